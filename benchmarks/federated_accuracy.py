@@ -8,8 +8,8 @@ The fleets are those of pooled_baselines.py. In the attacked runs, 10% of the se
 import argparse
 from functools import partial
 
-from maskvote.learning.evaluation import compute_balanced_accuracy
-from maskvote.learning.model import Model, predict_clips
+from maskvote.model.evaluation import compute_balanced_accuracy
+from maskvote.model.model_file import Model, predict_clips
 from maskvote.simulation.fleet_data import FleetData
 from maskvote.simulation.in_process import run_in_process
 from maskvote.simulation.process_pool import map_in_processes

@@ -10,14 +10,14 @@ from collections.abc import Callable
 import msgspec
 import numpy as np
 
-from maskvote.learning.release import split_trusted_clips
-from maskvote.learning.scaling import INPUT_COUNT, PATCH_SIZE
-from maskvote.learning.settings import CALIBRATION_CLIP_COUNT, TrainingSettings, create_settings
-from maskvote.learning.training import compute_expected_vote
-from maskvote.learning.update import apply_tally, create_publication, initialize_optimizer, prepare_step
-from maskvote.learning.vote import decode_votes
+from maskvote.model.scaling import INPUT_COUNT, PATCH_SIZE
+from maskvote.model.settings import CALIBRATION_CLIP_COUNT, TrainingSettings, create_settings
 from maskvote.protocol.mask_codec import decode_levels, encode_levels
+from maskvote.release.gate import split_trusted_clips
 from maskvote.simulation.fleet_data import generate_fleet_data
+from maskvote.training.local_training import compute_expected_vote
+from maskvote.training.optimizer import apply_tally, create_publication, initialize_optimizer, prepare_step
+from maskvote.training.vote import decode_votes
 
 CLIP_COUNT = 32
 JACOBI_SWEEP_COUNT = 8  # assumed; one sweep of an n x n matrix takes 4 n^3 multiplications with its vectors

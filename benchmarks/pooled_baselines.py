@@ -15,12 +15,12 @@ import numpy as np
 import torch
 from torch import nn
 
-from maskvote.learning.augmentation import shift_frequencies
-from maskvote.learning.clips import LabelledClips, concatenate_clips
-from maskvote.learning.evaluation import compute_balanced_accuracy, select_threshold
-from maskvote.learning.features import COARSE_BAND_COUNT, FINE_BAND_COUNT
-from maskvote.learning.scaling import fit_scaling
+from maskvote.model.clips import LabelledClips, concatenate_clips
+from maskvote.model.evaluation import compute_balanced_accuracy, select_threshold
+from maskvote.model.features import COARSE_BAND_COUNT, FINE_BAND_COUNT
+from maskvote.model.scaling import fit_scaling
 from maskvote.simulation.fleet_data import FleetData, draw_district_sizes, generate_fleet_data
+from maskvote.training.augmentation import shift_frequencies
 
 LONE_SENSOR_COUNT = 10
 

@@ -16,14 +16,14 @@ from pathlib import Path
 
 import numpy as np
 
-from maskvote.learning.clips import decode_clips
+from maskvote.model.clips import decode_clips
 from maskvote.protocol.config import CloudConfig, GatewayConfig, load_config
 from maskvote.provisioning.addresses import allocate_local_addresses
 from maskvote.provisioning.cluster import ClusterPlan, create_ring_districts, provision_cluster
 from maskvote.runtime.credentials import load_credentials
 from maskvote.runtime.shell import ShellHooks, run_node
 from maskvote.simulation.deterministic.deployment import create_deployment
-from tests.cloud.log_harness import CLOUD_NAMES, LogNode, WitnessNode
+from tests.consensus.log_harness import CLOUD_NAMES, LogNode, WitnessNode
 
 COMMIT_INTERVAL_S = 0.3
 WARM_UP_COMMIT_COUNT = 8

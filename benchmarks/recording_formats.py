@@ -7,7 +7,7 @@ import numpy as np
 import soundfile
 from scipy.signal import resample_poly
 
-from maskvote.learning.model import Model, predict_clips
+from maskvote.model.model_file import Model, predict_clips
 from maskvote.recordings.audio import load_features
 from maskvote.simulation.fleet_data import generate_fleet_data, generate_waveforms
 from maskvote.simulation.in_process import run_in_process

@@ -11,13 +11,13 @@ import msgspec
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from maskvote.learning import rounds
-from maskvote.learning.round_messages import split_probes
-from maskvote.learning.settings import create_settings
-from maskvote.learning.vote import encode_votes
+from maskvote.aggregation import rounds
+from maskvote.aggregation.round_messages import split_probes
+from maskvote.model.settings import create_settings
 from maskvote.simulation.fleet_data import generate_fleet_data
 from maskvote.simulation.scenario import draw_district_sizes
 from maskvote.simulation.signals import DEFAULT_FAMILY
+from maskvote.training.vote import encode_votes
 
 ROUND_COUNT = 6
 

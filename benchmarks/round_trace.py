@@ -35,7 +35,7 @@ STEPS = {
     "maskvote.cloud.collection:build_probes": ("build_probes", None),
     "maskvote.cloud.collection:Collection._create_decoder": ("create_decoder", None),
     "maskvote.cloud.collection:Collection.build_change": ("build_change", None),
-    "maskvote.cloud.quorum_log.log:QuorumLog.propose": ("propose", None),
+    "maskvote.consensus.log:QuorumLog.propose": ("propose", None),
     "maskvote.cloud.publisher:encode_deltas": ("encode_deltas", None),
     "maskvote.cloud.publisher:Publisher.publish_state": ("publish_state", None),
 }

@@ -10,10 +10,10 @@ Variants: `witnessed` is the product. `skip` sends no header unless the third no
 from collections import Counter
 
 from benchmarks.quorum_log import create_parser, run_benchmark
-from maskvote.cloud.quorum_log import log
-from maskvote.cloud.quorum_log.proposer import Proposer
+from maskvote.consensus import log
+from maskvote.consensus.proposer import Proposer
 from maskvote.simulation.deterministic.sweep import check_seed
-from tests.cloud.log_harness import LogCluster
+from tests.consensus.log_harness import LogCluster
 
 
 class BackgroundProposer(Proposer):

@@ -1,4 +1,5 @@
-"""Two lying gateways mix the previous round's credit probe into their forged votes (journal/code-review.md).
+"""Two lying gateways mix the previous round's reputation probe into their forged votes
+(journal/code-review.md).
 
     python -m experiments.leaked_credit_direction SEED
 
@@ -10,11 +11,11 @@ from unittest.mock import patch
 
 import numpy as np
 
-from maskvote.learning import rounds
-from maskvote.learning.evaluation import compute_balanced_accuracy
-from maskvote.learning.history import CREDIT_PROBE
-from maskvote.learning.model import Model, predict_clips
-from maskvote.learning.quantization import decode_directions
+from maskvote.aggregation import rounds
+from maskvote.aggregation.history import REPUTATION_PROBE
+from maskvote.aggregation.quantization import decode_directions
+from maskvote.model.evaluation import compute_balanced_accuracy
+from maskvote.model.model_file import Model, predict_clips
 from maskvote.simulation.attacks.kinds import KINDS
 from maskvote.simulation.in_process import run_in_process
 from maskvote.simulation.scenario import Attack, AvailabilityTable, FleetTable, Scenario
@@ -22,7 +23,7 @@ from maskvote.simulation.scenario_file import resolve_scenario
 from maskvote.simulation.training_setup import load_fleet_data
 
 ATTACK_WEIGHT = 0.25
-CREDIT_WEIGHTS = (0.0, 0.15, 0.25)
+REPUTATION_WEIGHTS = (0.0, 0.15, 0.25)
 
 
 def create_scenario(seed, strength):
@@ -32,18 +33,18 @@ def create_scenario(seed, strength):
     return resolve_scenario(Scenario(seed=seed, fleet=fleet, availability=availability, attacks=(attack,)))
 
 
-def measure_accuracy(scenario, fleet, credit_weight):
+def measure_accuracy(scenario, fleet, reputation_weight):
     build_probes, oppose_mean, directions = rounds.build_probes, KINDS["adaptive"], []
 
     def record_probes(settings, *arguments):
         probes = build_probes(settings, *arguments)
-        directions.append(decode_directions(probes.directions, settings.weight_count)[CREDIT_PROBE])
+        directions.append(decode_directions(probes.directions, settings.weight_count)[REPUTATION_PROBE])
         return probes
 
     def craft_vote(view):
         if not directions:
             return oppose_mean(view)
-        return np.clip(ATTACK_WEIGHT * oppose_mean(view) + credit_weight * directions[-1], -1, 1)
+        return np.clip(ATTACK_WEIGHT * oppose_mean(view) + reputation_weight * directions[-1], -1, 1)
 
     with patch.object(rounds, "build_probes", record_probes), patch.dict(KINDS, adaptive=craft_vote):
         run = run_in_process(scenario, fleet)
@@ -55,9 +56,9 @@ def main():
     honest, attacked = (create_scenario(int(sys.argv[1]), strength) for strength in (0.0, 1.0))
     fleet = load_fleet_data(honest)
     reference = measure_accuracy(honest, fleet, 0.0)
-    for credit_weight in CREDIT_WEIGHTS:
-        loss = reference - measure_accuracy(attacked, fleet, credit_weight)
-        print(f"seed {honest.seed}, credit_weight {credit_weight}: {loss:.1f} points below {reference:.1f}%")
+    for reputation_weight in REPUTATION_WEIGHTS:
+        loss = reference - measure_accuracy(attacked, fleet, reputation_weight)
+        print(f"seed {honest.seed}, weight {reputation_weight}: {loss:.1f} points below {reference:.1f}%")
 
 
 if __name__ == "__main__":

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from maskvote import api
-from maskvote.learning.model import predict_clips, save_model
+from maskvote.model.model_file import predict_clips, save_model
 from maskvote.recordings.audio import load_clip_features
 from tests.recordings.clip_files import create_model, generate_samples, write_clip, write_manifest
 

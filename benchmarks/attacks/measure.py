@@ -9,11 +9,11 @@ from pathlib import Path
 import numpy as np
 from filelock import FileLock
 
-from maskvote.learning import features
-from maskvote.learning.evaluation import compute_balanced_accuracy
-from maskvote.learning.history import decode_history
-from maskvote.learning.model import Model, predict_clips
-from maskvote.learning.suspects import list_suspects
+from maskvote.aggregation.history import decode_history
+from maskvote.aggregation.suspects import list_suspects
+from maskvote.model import features
+from maskvote.model.evaluation import compute_balanced_accuracy
+from maskvote.model.model_file import Model, predict_clips
 from maskvote.simulation import fleet_data, signals
 from maskvote.simulation.attacks.trigger import TRIGGERS, add_trigger
 from maskvote.simulation.fleet_data import FleetData

@@ -20,18 +20,18 @@ from unittest import mock
 import numpy as np
 from msgspec.structs import replace
 
-from maskvote.learning import rounds
-from maskvote.learning.history import PROBE_COUNT
-from maskvote.learning.pseudo_counts import PseudoCounts
-from maskvote.learning.quantization import dequantize_vectors, quantize_vector
-from maskvote.learning.settings import create_settings
-from maskvote.learning.vote import VALUE_SCALE, decode_votes
+from maskvote.aggregation import rounds
+from maskvote.aggregation.history import PROBE_COUNT
+from maskvote.aggregation.pseudo_counts import PseudoCounts
+from maskvote.aggregation.quantization import dequantize_vectors, quantize_vector
+from maskvote.model.settings import create_settings
 from maskvote.simulation.attacks.lying_gateway import forge_tally
 from maskvote.simulation.attacks.placement import create_adversary
 from maskvote.simulation.fleet_data import FleetData
 from maskvote.simulation.in_process import TrainingRun, run_in_process
 from maskvote.simulation.round_runner import RoundVotes, run_round
 from maskvote.simulation.scenario import DEFAULT_ATTACKER_SHARE, Scenario
+from maskvote.training.vote import VALUE_SCALE, decode_votes
 
 TRIMMED_SHARE = 0.25
 

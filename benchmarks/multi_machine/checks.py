@@ -12,7 +12,7 @@ import numpy as np
 from benchmarks.multi_machine import vote_checks
 from benchmarks.multi_machine.deployment import load_deployment
 from benchmarks.multi_machine.run_record import LEDGER_KINDS, compute_specified_hash, load_run_record
-from maskvote.learning.model import get_binary_mask
+from maskvote.model.mask import get_binary_mask
 
 MAX_STALL_PERIODS = 4
 MAX_SAMPLE_GAP_S = 2.0

@@ -8,8 +8,8 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from maskvote.learning.clips import encode_clips
-from maskvote.learning.settings import create_settings
+from maskvote.model.clips import encode_clips
+from maskvote.model.settings import create_settings
 from maskvote.protocol.registry import ClusterParameters, Topology
 from maskvote.provisioning.cluster import ClusterPlan, NodeAddresses, create_ring_districts, provision_cluster
 from maskvote.sensor.config import Enrollment, create_enrollment

@@ -20,10 +20,8 @@ from benchmarks.multi_machine.deployment import load_deployment
 from benchmarks.multi_machine.event_log import EventLog
 from benchmarks.multi_machine.run_record import LEDGER_KINDS
 from benchmarks.multi_machine.supervisor import copy_state_directory, fork_process
-from maskvote.learning.clips import decode_clips
-from maskvote.learning.settings import select_substitute_clips
-from maskvote.learning.training import compute_expected_vote
-from maskvote.learning.vote import encode_vote
+from maskvote.model.clips import decode_clips
+from maskvote.model.settings import select_substitute_clips
 from maskvote.protocol.config import split_address
 from maskvote.protocol.keys import derive_sensor_secret
 from maskvote.runtime.shell import LoopClock
@@ -35,6 +33,8 @@ from maskvote.sensor.schedule import WakeScheduler
 from maskvote.sensor.start_marker import StartMarker
 from maskvote.simulation.sensors.recorder import SensorRecorder
 from maskvote.simulation.sensors.worker import DiscardingStore
+from maskvote.training.local_training import compute_expected_vote
+from maskvote.training.vote import encode_vote
 
 RECEIVE_BUFFER_BYTES = 16 * 2**20
 MAX_BATCH_SIZE = 256

@@ -3,9 +3,9 @@
 import numpy as np
 
 from benchmarks.radio_baselines.random_coding import compute_logits
-from maskvote.learning.model import LEVELS_PER_WEIGHT, ZERO_LEVEL
-from maskvote.learning.network import compute_mask_gradient, compute_probabilities
-from maskvote.learning.training import get_clip_weights
+from maskvote.model.mask import LEVELS_PER_WEIGHT, ZERO_LEVEL
+from maskvote.model.network import compute_mask_gradient, compute_probabilities
+from maskvote.training.local_training import get_clip_weights
 
 PROBABILITY_MARGIN = 0.01
 LOWEST_SHARE = -ZERO_LEVEL / LEVELS_PER_WEIGHT

@@ -5,11 +5,11 @@ import numpy as np
 
 from benchmarks.radio_baselines import link_cost
 from benchmarks.radio_baselines.methods import METHODS, Server, Voters
-from maskvote.learning.clips import concatenate_clips
-from maskvote.learning.evaluation import compute_balanced_accuracy, select_threshold
-from maskvote.learning.network import compute_scores
-from maskvote.learning.rounds import initialize_state
-from maskvote.learning.settings import create_settings, select_shared_clips
+from maskvote.aggregation.rounds import initialize_state
+from maskvote.model.clips import concatenate_clips
+from maskvote.model.evaluation import compute_balanced_accuracy, select_threshold
+from maskvote.model.network import compute_scores
+from maskvote.model.settings import create_settings, select_shared_clips
 from maskvote.simulation.scenario import BUILT_IN_SCENARIO, SignalsTable
 from maskvote.simulation.training_setup import load_fleet_data
 

@@ -3,15 +3,15 @@
 import numpy as np
 
 from experiments.challenges.challenge import Challenge
-from maskvote.learning.anchors import compute_clip_votes
-from maskvote.learning.clips import LabelledClips
-from maskvote.learning.model import get_kept_shares
-from maskvote.learning.network import compute_scores
-from maskvote.learning.rounds import prepare_round
-from maskvote.learning.settings import select_enrollment_clips
-from maskvote.learning.training import rotate_layers
+from maskvote.aggregation.reference_vectors import compute_clip_votes
+from maskvote.aggregation.rounds import prepare_round
+from maskvote.model.clips import LabelledClips
+from maskvote.model.mask import get_kept_shares
+from maskvote.model.network import compute_scores
+from maskvote.model.settings import select_enrollment_clips
 from maskvote.simulation.attacks.kinds import AttackView, _compute_logit_gradient
 from maskvote.simulation.attacks.trigger import _get_feature_shift, add_trigger
+from maskvote.training.local_training import rotate_layers
 
 SPARED_SPAN_DAMPING = 0.03  # relative to the mean squared norm of the spared votes
 

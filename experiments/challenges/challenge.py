@@ -20,7 +20,7 @@ class Challenge(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # When. Outside the attack, the attackers send nothing.
     voter_share: float = 1.0  # of each district's attackers, who take turns
     start_round: int = 1
-    # Before this round, and outside every `burst_period`-th one, the attackers vote only to earn credit.
+    # Before this round, and outside every `burst_period`-th one, the attackers vote only to earn reputation.
     harm_round: int = 1
     burst_period: int = 1
     is_silent_between_bursts: bool = False  # a gateway thereby lowers the coverage that the next round uses

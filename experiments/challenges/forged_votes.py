@@ -7,12 +7,12 @@ import numpy as np
 
 from experiments.challenges.backdoors import compute_backdoor_target, select_marginal_clips
 from experiments.challenges.challenge import BACKDOOR_KINDS, Challenge
-from maskvote.learning.drift import decode_drift
-from maskvote.learning.vote import VALUE_SCALE, decode_votes, encode_votes, get_layout
-from maskvote.learning.whitening import whiten_rows
+from maskvote.aggregation.drift import decode_drift
+from maskvote.aggregation.whitening import whiten_rows
 from maskvote.simulation.attacks.kinds import KINDS, POOLED_SENSOR_COUNT, AttackView, _compute_logit_gradient
 from maskvote.simulation.attacks.orthogonal_votes import _craft_group
 from maskvote.simulation.scenario import Attack
+from maskvote.training.vote import VALUE_SCALE, decode_votes, encode_votes, get_layout
 
 ROTATION_STEP_COUNT = 8
 

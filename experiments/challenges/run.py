@@ -30,23 +30,23 @@ from experiments.challenges.challenge import Challenge, build_challenge_scenario
 from experiments.challenges.forged_votes import compute_target, craft_payloads, rotate_target
 from experiments.challenges.sounds import CHALLENGE_TRIGGERS
 from experiments.challenges.strongest import STRONGEST_CASES
-from maskvote.learning.anchors import (
+from maskvote.aggregation.history import decode_history
+from maskvote.aggregation.quantization import quantize_vector
+from maskvote.aggregation.reference_vectors import (
     _find_anchors,
     _sum_clip_votes,
     compute_clip_votes,
-    compute_trusted_votes,
+    compute_reference_vectors,
 )
-from maskvote.learning.clips import concatenate_clips
-from maskvote.learning.history import decode_history
-from maskvote.learning.quantization import quantize_vector
-from maskvote.learning.settings import select_enrollment_clips
-from maskvote.learning.vote import encode_votes
+from maskvote.model.clips import concatenate_clips
+from maskvote.model.settings import select_enrollment_clips
 from maskvote.simulation.attacks.lying_gateway import GatewayForgery
 from maskvote.simulation.attacks.placement import create_adversary
 from maskvote.simulation.attacks.trigger import TRIGGERS
 from maskvote.simulation.fleet_data import FleetData
 from maskvote.simulation.in_process import run_in_process
 from maskvote.simulation.round_runner import RoundVotes, run_round
+from maskvote.training.vote import encode_votes
 
 
 @dataclass
@@ -83,7 +83,7 @@ class AttackedRounds:
         return clips.get(self.challenge.known_clips, enrollment)
 
     def estimate_trusted_votes(self, settings, publication):
-        actual = compute_trusted_votes(settings, publication, self.fleet.trusted)
+        actual = compute_reference_vectors(settings, publication, self.fleet.trusted)
         last_trusted_vote, self.last_trusted_vote = self.last_trusted_vote, actual.trusted_vote
         if self.challenge.known_clips == "all":
             return actual

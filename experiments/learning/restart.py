@@ -11,11 +11,11 @@ import msgspec
 import numpy as np
 
 from experiments.learning.sweep import FleetOptions, load_fleet, train_fleet
-from maskvote.learning import update
-from maskvote.learning.evaluation import compute_balanced_accuracy
-from maskvote.learning.model import Model, predict_clips
-from maskvote.learning.release import split_trusted_clips
-from maskvote.learning.settings import create_settings
+from maskvote.model.evaluation import compute_balanced_accuracy
+from maskvote.model.model_file import Model, predict_clips
+from maskvote.model.settings import create_settings
+from maskvote.release.gate import split_trusted_clips
+from maskvote.training import optimizer as update
 
 
 def compare_restarts(family, seed):

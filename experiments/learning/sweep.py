@@ -3,7 +3,7 @@
     python -m experiments.learning.sweep '' 'round_count=20' 'update.MOMENTUM=0.8;group_count=1'
 
 A variant is a list of NAME=VALUE, separated by semicolons. NAME is a field of TrainingSettings, a field of
-FleetOptions, or MODULE.CONSTANT for a module of maskvote.learning. VALUE is a Python literal, so text needs
+FleetOptions, or MODULE.CONSTANT such as training.optimizer.MOMENTUM. VALUE is a Python literal, so text needs
 quotes: "variant='no_rotation'" applies that alternative design from variants.py. Radio time is estimated from
 the real codec's sizes, for 60% attendance.
 """
@@ -18,13 +18,15 @@ import sys
 import numpy as np
 
 from experiments.learning import tuning_families, variants
-from maskvote.learning import model, training, update
-from maskvote.learning.evaluation import compute_balanced_accuracy
-from maskvote.learning.release import split_trusted_clips
-from maskvote.learning.settings import create_settings, select_shared_clips
-from maskvote.learning.vote import decode_votes, encode_votes
+from maskvote.model import model_file as model
+from maskvote.model.evaluation import compute_balanced_accuracy
+from maskvote.model.settings import create_settings, select_shared_clips
 from maskvote.protocol.mask_codec import encode_levels
+from maskvote.release.gate import split_trusted_clips
 from maskvote.simulation import fleet_data, signals
+from maskvote.training import local_training as training
+from maskvote.training import optimizer as update
+from maskvote.training.vote import decode_votes, encode_votes
 
 ATTENDANCE, OVERHEAD_BYTES, BYTES_PER_SECOND = 0.6, 412, 2500
 fleet_data.get_family = lambda name: tuning_families.FAMILIES.get(name) or signals.get_family(name)
@@ -94,8 +96,8 @@ def run_variant(job):
     options, values = parse_variant(text)
     fleet = load_fleet(family, seed, options)
     for name in [name for name in values if "." in name]:
-        module, constant = name.split(".")
-        variants.replace_everywhere(sys.modules[f"maskvote.learning.{module}"], constant, values.pop(name))
+        module, constant = name.rsplit(".", 1)
+        variants.replace_everywhere(sys.modules[f"maskvote.{module}"], constant, values.pop(name))
     if "variant" in values:
         variants.VARIANTS[values.pop("variant")]()
     settings = create_settings(fleet.trusted, seed, **values)

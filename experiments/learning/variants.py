@@ -5,7 +5,11 @@ import sys
 import msgspec
 import numpy as np
 
-from maskvote.learning import model, network, preconditioning, pretraining, training, update, vote
+from maskvote.model import mask as model
+from maskvote.model import network
+from maskvote.training import local_training as training
+from maskvote.training import optimizer as update
+from maskvote.training import preconditioning, pretraining, vote
 
 
 def replace_everywhere(module, name, value):

@@ -8,7 +8,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from maskvote.learning.model import LEVEL_COUNT
+from maskvote.model.mask import LEVEL_COUNT
 from maskvote.protocol.mask_codec import encode_levels
 from maskvote.simulation.in_process import run_in_process
 from maskvote.simulation.scenario import Scenario

@@ -12,8 +12,9 @@ from functools import lru_cache
 
 import numpy as np
 
-from maskvote.learning.features import COARSE_BAND_COUNT, FEATURE_COUNT, FINE_BAND_COUNT
-from maskvote.learning.network import (
+from maskvote.aggregation.pseudo_counts import Floats
+from maskvote.model.features import COARSE_BAND_COUNT, FEATURE_COUNT, FINE_BAND_COUNT
+from maskvote.model.network import (
     MaskedNetwork,
     apply_mask,
     compute_scores,
@@ -22,9 +23,8 @@ from maskvote.learning.network import (
     run_backward,
     run_forward,
 )
-from maskvote.learning.pseudo_counts import Floats
-from maskvote.learning.scaling import BANDS_PER_COARSE_BAND, INPUT_LIMIT, FeatureScaling, scale_features
-from maskvote.learning.settings import TrainingSettings
+from maskvote.model.scaling import BANDS_PER_COARSE_BAND, INPUT_LIMIT, FeatureScaling, scale_features
+from maskvote.model.settings import TrainingSettings
 
 # One spectrum is searched for each limit on the number of raised bands. Without the low limits, a dense
 # spectrum always fits the drift's noise better than the planted tone does.

@@ -21,22 +21,22 @@ from experiments.robustness.drift_search import (
     compute_feature_shifts,
     search_triggers,
 )
-from maskvote.learning import rounds
-from maskvote.learning.augmentation import shift_frequencies
-from maskvote.learning.clips import LabelledClips
-from maskvote.learning.drift import decode_drift
-from maskvote.learning.hardening import _remove_honest_directions
-from maskvote.learning.model import Publication, get_kept_shares
-from maskvote.learning.network import (
+from maskvote.aggregation import rounds
+from maskvote.aggregation.drift import decode_drift
+from maskvote.aggregation.pseudo_counts import Floats
+from maskvote.model.clips import LabelledClips
+from maskvote.model.mask import Publication, get_kept_shares
+from maskvote.model.network import (
     compute_scores,
     compute_weight_gradients,
     run_backward,
     run_forward,
 )
-from maskvote.learning.pseudo_counts import Floats
-from maskvote.learning.release import split_trusted_clips
-from maskvote.learning.settings import TrainingSettings
-from maskvote.learning.training import Trainer, build_trainer, rotate_layers
+from maskvote.model.settings import TrainingSettings
+from maskvote.release.gate import split_trusted_clips
+from maskvote.release.hardening import _remove_honest_directions
+from maskvote.training.augmentation import shift_frequencies
+from maskvote.training.local_training import Trainer, build_trainer, rotate_layers
 
 PAIRED_CLIP_COUNT, PAIRED_MAX_SHIFT = 64, 3  # the shift is in fine bands
 # The RMS of each trigger's vote grows with the evidence for it: its cosine plus its drop per norm. Attackers

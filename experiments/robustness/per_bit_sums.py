@@ -13,12 +13,12 @@ from threadpoolctl import threadpool_limits
 
 from benchmarks.attacks.cases import build_scenario
 from benchmarks.attacks.measure import load_cached_fleet, score_run
-from maskvote.learning import rounds
-from maskvote.learning.anchors import compute_trusted_votes
-from maskvote.learning.probe_fitting import compute_weighted_median
-from maskvote.learning.pseudo_counts import SensorRows
-from maskvote.learning.vote import decode_votes
+from maskvote.aggregation import rounds
+from maskvote.aggregation.probe_fitting import compute_weighted_median
+from maskvote.aggregation.pseudo_counts import SensorRows
+from maskvote.aggregation.reference_vectors import compute_reference_vectors
 from maskvote.simulation.in_process import run_in_process
+from maskvote.training.vote import decode_votes
 
 ANCHOR_COUNT, PROBE_COUNT, MEMORY = 4, 7, 0.7
 
@@ -54,7 +54,7 @@ class PerBitSumsRule:
         matrix = decode_votes(settings, votes.round_number, indexes, votes.payloads)
         self.vote_counts[indexes] += 1
         weights = np.minimum(votes.round_number / self.vote_counts[indexes], 8)
-        anchors = compute_trusted_votes(settings, state.publication, trusted).anchors[:ANCHOR_COUNT]
+        anchors = compute_reference_vectors(settings, state.publication, trusted).anchors[:ANCHOR_COUNT]
         scores, median_weights = self.compute_scores(matrix, weights, anchors), np.minimum(weights, 2)
 
         # A gateway knows only the first pass's center and the previous round's scale.

@@ -9,12 +9,12 @@ It takes the arguments of benchmarks.attacks.sweep.
 import numpy as np
 
 from benchmarks.attacks.sweep import run_sweep
-from maskvote.learning import rounds
-from maskvote.learning.augmentation import shift_frequencies, vary_recordings
-from maskvote.learning.model import get_kept_shares
-from maskvote.learning.network import compute_probabilities, compute_scores
-from maskvote.learning.pseudo_counts import PseudoCounts
-from maskvote.learning.training import compute_clip_gradients
+from maskvote.aggregation import rounds
+from maskvote.aggregation.pseudo_counts import PseudoCounts
+from maskvote.model.mask import get_kept_shares
+from maskvote.model.network import compute_probabilities, compute_scores
+from maskvote.training.augmentation import shift_frequencies, vary_recordings
+from maskvote.training.local_training import compute_clip_gradients
 
 VARIATION_COUNT, MAX_SHIFT, SELECTED_CLIP_COUNT = 5, 3, 800
 DAMPING = 0.3  # in mean eigenvalues; a direction of that variance is halved

@@ -10,14 +10,14 @@ from numpy.typing import NDArray
 
 from benchmarks.attacks.sweep import run_sweep
 from experiments.robustness.hardening_vote import install_vote
-from maskvote.learning.clips import LabelledClips
-from maskvote.learning.features import COARSE_BAND_COUNT, FEATURE_COUNT, FINE_BAND_COUNT
-from maskvote.learning.model import Publication, get_kept_shares
-from maskvote.learning.network import compute_scores
-from maskvote.learning.pseudo_counts import Floats
-from maskvote.learning.release import split_trusted_clips
-from maskvote.learning.settings import TrainingSettings
-from maskvote.learning.training import compute_expected_vote
+from maskvote.aggregation.pseudo_counts import Floats
+from maskvote.model.clips import LabelledClips
+from maskvote.model.features import COARSE_BAND_COUNT, FEATURE_COUNT, FINE_BAND_COUNT
+from maskvote.model.mask import Publication, get_kept_shares
+from maskvote.model.network import compute_scores
+from maskvote.model.settings import TrainingSettings
+from maskvote.release.gate import split_trusted_clips
+from maskvote.training.local_training import compute_expected_vote
 
 SEARCH_CLIP_COUNT, TRAINING_CLIP_COUNT = 12, 200
 # The first pass tries one random tone in every band, the second several in each of the worst bands.

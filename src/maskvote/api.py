@@ -17,7 +17,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from maskvote.errors import EXIT_STATUSES, InputError, StalledError, StorageError
 from maskvote.export import files as export_files
-from maskvote.learning.model import Model, load_model, predict_clips
+from maskvote.model.model_file import Model, load_model, predict_clips
 from maskvote.recordings import audio, manifests
 from maskvote.recordings.bandwidth import describe_missing_bands
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from benchmarks.multi_machine import checks
 from benchmarks.multi_machine.latency import NO_FAULT_LABEL, measure_latencies
 from benchmarks.multi_machine.run_record import RunRecord, compute_specified_hash
-from maskvote.learning.model import Publication
+from maskvote.model.mask import Publication
 from maskvote.protocol.entries import CommandRecord, EntryRecord, RoundRecord
 from maskvote.protocol.versions import Version, compute_version_hash
 from maskvote.protocol.votes import Outcome, UncountedVote, VoteStatus

@@ -2,7 +2,7 @@ import pytest
 
 from maskvote.cli.export import ExportFormat, run_export_command
 from maskvote.errors import InputError
-from maskvote.learning.model import save_model
+from maskvote.model.model_file import save_model
 from tests.recordings.clip_files import create_model
 
 

@@ -11,7 +11,7 @@ import pytest
 from maskvote.cloud import commands
 from maskvote.cloud.api.client import ApiClient
 from maskvote.errors import InputError, StalledError
-from maskvote.learning.model import load_model
+from maskvote.model.model_file import load_model
 from maskvote.protocol.sensor_messages import MAX_IDLE_SLEEP_PERIODS
 from maskvote.provisioning.addresses import allocate_local_addresses
 from tests.provisioning.running_cluster import CLOUDS, RunningCluster, wait_until

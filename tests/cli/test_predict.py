@@ -5,7 +5,7 @@ import pytest
 
 from maskvote.cli.predict import run_predict_command
 from maskvote.errors import InputError
-from maskvote.learning.model import predict_clips, save_model
+from maskvote.model.model_file import predict_clips, save_model
 from maskvote.recordings.audio import load_features
 from tests.recordings.clip_files import create_model, generate_samples, write_clip
 

@@ -2,8 +2,8 @@
 
 import pytest
 
+from maskvote.aggregation.rounds import Probes
 from maskvote.cloud import collection, relay
-from maskvote.learning.rounds import Probes
 from maskvote.protocol.backhaul_messages import (
     RelayReplies,
     RelayRequests,

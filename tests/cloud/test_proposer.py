@@ -1,8 +1,8 @@
 import pytest
 
 from maskvote.cloud import commands, proposer
-from maskvote.cloud.quorum_log import log
 from maskvote.cloud.state import Change, ClusterState
+from maskvote.consensus import log
 from maskvote.errors import InputError
 from maskvote.protocol.backhaul_messages import UncountedVotes
 from maskvote.protocol.votes import Outcome, UncountedVote

@@ -11,7 +11,7 @@ import pytest
 
 from maskvote.cli.export import run_export_command
 from maskvote.cli.predict import run_predict_command
-from maskvote.learning.model import save_model
+from maskvote.model.model_file import save_model
 from tests.export.runners import compile_sources, open_onnx_session, run_example, run_onnx
 from tests.recordings.clip_files import create_model, generate_samples, write_clip
 

@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 from maskvote.export.files import export_model
-from maskvote.learning.features import FEATURE_COUNT, extract_features
-from maskvote.learning.model import predict_clips
-from maskvote.learning.settings import TINY_NETWORK
+from maskvote.model.features import FEATURE_COUNT, extract_features
+from maskvote.model.model_file import predict_clips
+from maskvote.model.settings import TINY_NETWORK
 from tests.export.runners import compile_sources, open_onnx_session, run_example, run_onnx
 from tests.recordings.clip_files import create_model, generate_samples
 

@@ -8,9 +8,9 @@ import numpy as np
 import pytest
 
 from maskvote.export.files import export_model
-from maskvote.learning.features import extract_features
-from maskvote.learning.model import predict_clips
-from maskvote.learning.public_random import generate_words
+from maskvote.model.features import extract_features
+from maskvote.model.model_file import predict_clips
+from maskvote.model.public_random import generate_words
 from tests.recordings.clip_files import create_model
 
 FLASH_LIMIT_BYTES, RAM_LIMIT_BYTES = 256_000, 64_000

@@ -11,9 +11,9 @@ from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 from maskvote.export.vectors import build_test_vectors
-from maskvote.learning.vote import decode_votes
 from maskvote.protocol.mask_codec import decode_levels
 from maskvote.protocol.sensor_messages import MASTER_SALT
+from maskvote.training.vote import decode_votes
 from tests.recordings.clip_files import create_model
 
 

@@ -15,12 +15,12 @@ import numpy as np
 import soundfile
 
 from maskvote.cloud.api.backup import BACKUP_FORMAT, Backup
-from maskvote.cloud.quorum_log.genesis import read_genesis
+from maskvote.consensus.genesis import read_genesis
 from maskvote.errors import InputError
-from maskvote.learning.clips import LabelledClips, decode_clips, encode_clips
-from maskvote.learning.features import FEATURE_COUNT
-from maskvote.learning.model import MODEL_FORMAT, load_model, predict_clips
-from maskvote.learning.settings import TINY_NETWORK
+from maskvote.model.clips import LabelledClips, decode_clips, encode_clips
+from maskvote.model.features import FEATURE_COUNT
+from maskvote.model.model_file import MODEL_FORMAT, load_model, predict_clips
+from maskvote.model.settings import TINY_NETWORK
 from maskvote.protocol.config import CloudConfig, GatewayConfig, load_config, split_address
 from maskvote.provisioning import fleet_files
 from maskvote.provisioning.deployment import build_districts

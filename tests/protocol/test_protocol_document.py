@@ -11,7 +11,7 @@ import aiocoap
 import pytest
 from msgspec.structs import replace
 
-from maskvote.learning.model import Publication
+from maskvote.model.mask import Publication
 from maskvote.protocol import coap, oscore
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.keys import derive_pair_key

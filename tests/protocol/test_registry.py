@@ -5,9 +5,9 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from maskvote.protocol.bitmaps import decode_bitmap, encode_bitmap, is_bit_set
-from maskvote.protocol.cohort import count_skipped_draws, get_cohort_share, is_invited
 from maskvote.protocol.keys import Identity
 from maskvote.protocol.registry import ClusterParameters, NodeRecord, Topology, create_fleet, get_quorum_size
+from maskvote.training.cohort import count_skipped_draws, get_cohort_share, is_invited
 
 
 @pytest.mark.parametrize(
@@ -56,9 +56,9 @@ def test_replaced_revoked_and_unknown_nodes_are_not_authorized(name, generation,
 
 def test_cohort_has_the_configured_size_and_reaches_small_districts():
     parameters = ClusterParameters(None, 600, cohort_size=2000)
-    share = get_cohort_share(parameters, 20_000, 500)
+    share = get_cohort_share(parameters.cohort_size, 20_000, 500)
     assert sum(is_invited(1, share, 5, index) for index in range(20_000)) == pytest.approx(2000, rel=0.07)
-    assert get_cohort_share(parameters, 20_000, 3) == 1
+    assert get_cohort_share(parameters.cohort_size, 20_000, 3) == 1
 
 
 def test_sensor_sleeps_exactly_until_its_next_invitation():

@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from maskvote.learning.model import Publication
+from maskvote.model.mask import Publication
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.mask_codec import encode_levels
 from maskvote.protocol.versions import Version, is_certificate_valid

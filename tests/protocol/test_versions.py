@@ -2,7 +2,7 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from maskvote.learning.model import Publication
+from maskvote.model.mask import Publication
 from maskvote.protocol.keys import TrustAnchor, sign_key_set
 from maskvote.protocol.versions import (
     Certificate,

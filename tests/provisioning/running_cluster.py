@@ -17,9 +17,9 @@ from maskvote.cli.operator_commands import register_operator_commands
 from maskvote.cloud.api.client import ApiClient
 from maskvote.cloud.operators import RadioBudget
 from maskvote.errors import StalledError
-from maskvote.learning.clips import LabelledClips
-from maskvote.learning.features import FEATURE_COUNT
-from maskvote.learning.settings import TINY_NETWORK, create_settings
+from maskvote.model.clips import LabelledClips
+from maskvote.model.features import FEATURE_COUNT
+from maskvote.model.settings import TINY_NETWORK, create_settings
 from maskvote.protocol.config import read_toml, split_address
 from maskvote.protocol.registry import ClusterParameters
 from maskvote.protocol.sensor_messages import FetchReply, FetchRequest

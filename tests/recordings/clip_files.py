@@ -3,11 +3,12 @@
 import numpy as np
 import soundfile
 
-from maskvote.learning.clips import LabelledClips
-from maskvote.learning.features import extract_features
-from maskvote.learning.model import LEVEL_COUNT, Model, Publication, predict_clips
-from maskvote.learning.settings import create_settings
-from maskvote.learning.update import create_publication, initialize_optimizer
+from maskvote.model.clips import LabelledClips
+from maskvote.model.features import extract_features
+from maskvote.model.mask import LEVEL_COUNT, Publication
+from maskvote.model.model_file import Model, predict_clips
+from maskvote.model.settings import create_settings
+from maskvote.training.optimizer import create_publication, initialize_optimizer
 
 HEADER = "path,sensor_id,district_id,label,split"
 

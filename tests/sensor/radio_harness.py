@@ -17,10 +17,10 @@ from msgspec.structs import replace
 from maskvote.gateway.coap_endpoint import start_coap_endpoint
 from maskvote.gateway.node import GatewayNode
 from maskvote.gateway.sensor_service import SensorService
-from maskvote.learning.clips import LabelledClips
-from maskvote.learning.features import FEATURE_COUNT
-from maskvote.learning.model import LEVEL_COUNT, Publication
-from maskvote.learning.settings import create_settings
+from maskvote.model.clips import LabelledClips
+from maskvote.model.features import FEATURE_COUNT
+from maskvote.model.mask import LEVEL_COUNT, Publication
+from maskvote.model.settings import create_settings
 from maskvote.protocol import backhaul_messages as backhaul
 from maskvote.protocol import keys
 from maskvote.protocol.config import GatewayConfig

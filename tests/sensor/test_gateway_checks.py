@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from maskvote.learning.model import Publication
+from maskvote.model.mask import Publication
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.versions import Version
 from maskvote.sensor.gateway_checks import VersionLagMonitor

@@ -2,7 +2,7 @@ import csv
 
 import numpy as np
 
-from maskvote.learning.model import predict_clips
+from maskvote.model.model_file import predict_clips
 from maskvote.recordings.audio import load_clip_features
 from maskvote.sensor.local_clips import LocalClips
 from tests.recordings.clip_files import create_model, generate_samples, write_clip

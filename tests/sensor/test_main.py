@@ -8,13 +8,13 @@ import sys
 import numpy as np
 from msgspec.structs import replace
 
-from maskvote.learning.clips import LabelledClips, encode_clips
-from maskvote.learning.release import split_trusted_clips
-from maskvote.learning.settings import select_substitute_clips
-from maskvote.learning.training import compute_expected_vote
-from maskvote.learning.vote import encode_vote
+from maskvote.model.clips import LabelledClips, encode_clips
+from maskvote.model.settings import select_substitute_clips
 from maskvote.recordings.audio import load_clip_features
+from maskvote.release.gate import split_trusted_clips
 from maskvote.sensor.config import GatewayAddress, SensorConfig, create_enrollment, write_enrollment
+from maskvote.training.local_training import compute_expected_vote
+from maskvote.training.vote import encode_vote
 from tests.provisioning.running_cluster import create_trusted_clips
 from tests.recordings.clip_files import create_model, generate_samples, write_clip
 from tests.sensor.radio_harness import ANCHOR, RadioNetwork, format_sensor_config, get_secret, serve_udp

@@ -3,8 +3,8 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from maskvote.protocol import cohort
 from maskvote.protocol.votes import Outcome
+from maskvote.training import cohort
 from tests.sensor.radio_harness import RadioNetwork
 
 

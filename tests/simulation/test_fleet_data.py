@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 
 from maskvote.errors import InputError
-from maskvote.learning.clips import concatenate_clips, encode_clips
-from maskvote.learning.features import extract_features
+from maskvote.model.clips import concatenate_clips, encode_clips
+from maskvote.model.features import extract_features
 from maskvote.simulation.fleet_data import generate_fleet_data, generate_waveforms
 
 SMALL = {"train_clips_per_sensor": 4, "test_clips_per_sensor": 2, "trusted_clip_count": 20}

@@ -10,8 +10,9 @@ import pytest
 from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
-from maskvote.learning.evaluation import compute_balanced_accuracy
-from maskvote.learning.model import Model, get_binary_mask, load_model, predict_clips
+from maskvote.model.evaluation import compute_balanced_accuracy
+from maskvote.model.mask import get_binary_mask
+from maskvote.model.model_file import Model, load_model, predict_clips
 from maskvote.simulation.in_process import NoQuorumError, run_in_process
 from maskvote.simulation.scenario import AggregationTable, Attack, AvailabilityTable, FleetTable, Scenario
 from maskvote.simulation.training_setup import load_fleet_data

@@ -42,7 +42,7 @@ def run_retrain_command(
 ) -> None:
     """Start a new training schedule from the latest released mask."""
     from maskvote.cloud.commands import Retrain
-    from maskvote.learning.clips import encode_clips
+    from maskvote.model.clips import encode_clips
     from maskvote.protocol.sensor_messages import MAX_IDLE_SLEEP_PERIODS
     from maskvote.recordings.manifests import load_trusted_clips
 
@@ -59,7 +59,7 @@ def run_download_command(
     version: Annotated[int | None, typer.Option(min=0, help="Default: the latest released version.")] = None,
 ) -> None:
     """Save a version as a model file."""
-    from maskvote.learning.model import Model, save_model
+    from maskvote.model.model_file import Model, save_model
 
     model = session.client.get_view("model", Model, {"version": version})
     try:

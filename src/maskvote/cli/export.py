@@ -24,7 +24,7 @@ def run_export_command(
 ) -> None:
     """Export a model to ONNX and to C99, with test vectors for firmware."""
     from maskvote.export.files import export_model
-    from maskvote.learning.model import load_model
+    from maskvote.model.model_file import load_model
 
     for path in export_model(load_model(model), output_directory, formats or list(ExportFormat)):
         print(path)

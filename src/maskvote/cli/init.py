@@ -33,7 +33,7 @@ def run_init_command(
 ) -> None:
     """Create a cluster: keys, certificates, the genesis entry, and a bundle for each node and sensor."""
     from maskvote.cloud.operators import RadioBudget
-    from maskvote.learning.settings import DEFAULT_ROUND_COUNT, create_settings
+    from maskvote.model.settings import DEFAULT_ROUND_COUNT, create_settings
     from maskvote.protocol.registry import ClusterParameters
     from maskvote.provisioning.deployment import build_cluster_plan, provision_deployment
     from maskvote.provisioning.fleet_files import read_fleet_file

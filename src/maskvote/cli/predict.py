@@ -12,7 +12,7 @@ def run_predict_command(
     manifest: Annotated[Path, typer.Argument(help="A CSV file whose `path` column lists WAV or FLAC clips.")],
 ) -> None:
     """Print CSV `path,score,label`, one row per clip. A higher score means a more likely leak."""
-    from maskvote.learning.model import load_model, predict_clips
+    from maskvote.model.model_file import load_model, predict_clips
     from maskvote.recordings.bandwidth import describe_missing_bands
     from maskvote.recordings.manifests import LABEL_NAMES, load_manifest_features, read_manifest
     from maskvote.recordings.tables import write_table

@@ -7,13 +7,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.cloud.assignments import get_district_gateways
-from maskvote.cloud.publisher import Publisher, get_round_plan
-from maskvote.cloud.report_pass import DistrictReport, ReportPass
-from maskvote.cloud.state import Change, ClusterState, build_version_change
-from maskvote.cloud.transfer_estimator import TransferEstimator
-from maskvote.learning.round_messages import split_probes
-from maskvote.learning.rounds import (
+from maskvote.aggregation.round_messages import split_probes
+from maskvote.aggregation.rounds import (
     Probes,
     TallyDecoder,
     build_probes,
@@ -22,6 +17,11 @@ from maskvote.learning.rounds import (
     validate_summary,
     validate_tally,
 )
+from maskvote.cloud.assignments import get_district_gateways
+from maskvote.cloud.publisher import Publisher, get_round_plan
+from maskvote.cloud.report_pass import DistrictReport, ReportPass
+from maskvote.cloud.state import Change, ClusterState, build_version_change
+from maskvote.cloud.transfer_estimator import TransferEstimator
 from maskvote.protocol.backhaul_messages import SummaryReport, SummaryRequest, TallyReport, TallyRequest
 from maskvote.protocol.bitmaps import decode_bitmap, encode_bitmap
 from maskvote.protocol.config import CloudConfig

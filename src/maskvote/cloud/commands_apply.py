@@ -5,13 +5,13 @@ from typing import Any, assert_never
 import msgspec
 import numpy as np
 
+from maskvote.aggregation.rounds import LearningState, restart_schedule, roll_back_state
 from maskvote.cloud import commands, commands_fleet, commands_nodes
 from maskvote.cloud.operators import OPERATIONS_PART, CloudRegistry, Operations, Operator
 from maskvote.cloud.state import Change, ClusterState, Control, build_version_change
 from maskvote.errors import InputError
-from maskvote.learning.clips import LabelledClips, decode_clips
-from maskvote.learning.model import LEVEL_COUNT
-from maskvote.learning.rounds import LearningState, restart_schedule, roll_back_state
+from maskvote.model.clips import LabelledClips, decode_clips
+from maskvote.model.mask import LEVEL_COUNT
 from maskvote.protocol.entries import CommandRecord
 from maskvote.protocol.keys import TrustAnchor
 from maskvote.protocol.registry import Fleet

@@ -8,8 +8,8 @@ import math
 
 from maskvote.cloud.coordinator import Coordinator
 from maskvote.cloud.publisher import Publisher
-from maskvote.cloud.quorum_log.election import TICKS_PER_TIMEOUT
 from maskvote.cloud.state import ClusterState
+from maskvote.consensus.election import TICKS_PER_TIMEOUT
 from maskvote.protocol.backhaul_messages import GatewayState, SummaryReport, TallyReport
 from maskvote.protocol.log_messages import WitnessAccepted
 from maskvote.protocol.registry import get_quorum_size

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.learning.rounds import LearningState, VoterScores, record_voters
+from maskvote.aggregation.rounds import LearningState, VoterScores, record_voters
 
 LEARNING_PARTS = ("learning", "sensor_table", "voter_scores")
 

@@ -12,9 +12,9 @@ from maskvote.cloud.fan_out import FanOut
 from maskvote.cloud.gateway_watchdog import GatewayWatchdog
 from maskvote.cloud.proposer import ChangeBuilder, DoneCallback, NotLeaderError, Proposer
 from maskvote.cloud.publisher import GatewaySession, Publisher, precompute_round
-from maskvote.cloud.quorum_log.log import QuorumLog
 from maskvote.cloud.relay import Relay
 from maskvote.cloud.state import ClusterState
+from maskvote.consensus.log import QuorumLog
 from maskvote.errors import StorageError
 from maskvote.protocol import backhaul_messages as messages
 from maskvote.protocol.config import CloudConfig

@@ -7,6 +7,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from maskvote.aggregation.rounds import RoundPlan, get_district_history, get_public_plan, prepare_round
 from maskvote.cloud.assignments import (
     build_assignment,
     get_assignment_digest,
@@ -17,8 +18,6 @@ from maskvote.cloud.certifier import Certifier
 from maskvote.cloud.fan_out import FanOut
 from maskvote.cloud.learning_parts import LEARNING_PARTS
 from maskvote.cloud.state import ClusterState
-from maskvote.learning.rounds import RoundPlan, get_district_history, get_public_plan, prepare_round
-from maskvote.learning.vote import get_layout
 from maskvote.protocol.backhaul_messages import (
     GatewayState,
     RoundPreparation,
@@ -31,6 +30,7 @@ from maskvote.protocol.mask_codec import encode_levels
 from maskvote.protocol.versions import Version
 from maskvote.runtime.allocator import reserve_memory
 from maskvote.runtime.host import Host, Timer
+from maskvote.training.vote import get_layout
 
 UPDATE_PARTS = ("version", "topology", "parameters")
 PLAN_PARTS = ("version", *LEARNING_PARTS, "trusted", "parameters")

@@ -9,6 +9,13 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from maskvote.aggregation.rounds import (
+    LearningState,
+    VoterScores,
+    initialize_state,
+    record_voters,
+    resize_state,
+)
 from maskvote.cloud.learning_parts import (
     LEARNING_PARTS,
     build_learning_parts,
@@ -16,9 +23,8 @@ from maskvote.cloud.learning_parts import (
     decode_learning,
     encode_sensor_table,
 )
-from maskvote.cloud.quorum_log.log import QuorumLog
-from maskvote.learning.clips import LabelledClips, decode_clips, encode_clips
-from maskvote.learning.rounds import LearningState, VoterScores, initialize_state, record_voters, resize_state
+from maskvote.consensus.log import QuorumLog
+from maskvote.model.clips import LabelledClips, decode_clips, encode_clips
 from maskvote.protocol.backhaul_messages import RoundKey
 from maskvote.protocol.entries import CommandRecord, EntryRecord, RoundRecord
 from maskvote.protocol.registry import ClusterParameters, Fleet, Topology

@@ -9,12 +9,12 @@ from functools import cached_property
 
 import msgspec
 
+from maskvote.aggregation.history import HISTORY_DTYPE, PROBE_COUNT
+from maskvote.aggregation.sampling import SAMPLE_SIZE
 from maskvote.cloud.assignments import list_gateway_districts
 from maskvote.cloud.fan_out import MAX_UPDATE_DURATION_S
 from maskvote.cloud.publisher import Publisher, get_round_plan
 from maskvote.cloud.state import ClusterState
-from maskvote.learning.history import HISTORY_DTYPE, PROBE_COUNT
-from maskvote.learning.sampling import SAMPLE_SIZE
 
 # The line also carries vote copies, and the rate is an estimate.
 TRANSFER_MARGIN = 1.5

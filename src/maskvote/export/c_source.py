@@ -7,10 +7,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.export.frame_lengths import list_frame_lengths
-from maskvote.learning import features, network, scaling
-from maskvote.learning.model import LEVEL_COUNT, LEVELS_PER_WEIGHT, ZERO_LEVEL, Model
-from maskvote.learning.public_random import WEIGHT_STREAM
-from maskvote.learning.settings import BIAS_ROW_COUNT, KERNEL_SIZE
+from maskvote.model import features, network, scaling
+from maskvote.model.mask import LEVEL_COUNT, LEVELS_PER_WEIGHT, ZERO_LEVEL
+from maskvote.model.model_file import Model
+from maskvote.model.public_random import WEIGHT_STREAM
+from maskvote.model.settings import BIAS_ROW_COUNT, KERNEL_SIZE
 from maskvote.recordings import audio
 
 _C_TYPES = {"float32": "float", "uint8": "uint8_t", "uint16": "uint16_t", "uint32": "uint32_t"}

@@ -8,7 +8,7 @@ from maskvote.errors import InputError
 from maskvote.export.c_source import generate_c_sources
 from maskvote.export.onnx_model import build_onnx_model
 from maskvote.export.vectors import build_test_vectors
-from maskvote.learning.model import Model
+from maskvote.model.model_file import Model
 
 FORMATS = ("onnx", "c", "vectors")
 

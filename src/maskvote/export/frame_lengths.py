@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 
-from maskvote.learning.features import get_frame_length
+from maskvote.model.features import get_frame_length
 from maskvote.recordings.audio import MAX_SAMPLE_RATE_HZ, MIN_SAMPLE_RATE_HZ
 
 

@@ -1,10 +1,10 @@
-"""maskvote.learning.features as ONNX nodes, in float64, with the sample rate as a run-time input."""
+"""maskvote.model.features as ONNX nodes, in float64, with the sample rate as a run-time input."""
 
 import numpy as np
 
 from maskvote.export.frame_lengths import list_frame_lengths
 from maskvote.export.onnx_graph import Value
-from maskvote.learning import features
+from maskvote.model import features
 
 _END = np.iinfo(np.int64).max  # of a Slice
 

@@ -7,10 +7,11 @@ from onnx import TensorProto, helper
 
 from maskvote.export.onnx_features import add_features
 from maskvote.export.onnx_graph import Graph, Value
-from maskvote.learning import network, scaling
-from maskvote.learning.features import FEATURE_COUNT, FINE_BAND_COUNT
-from maskvote.learning.model import Model, get_kept_shares
-from maskvote.learning.settings import KERNEL_SIZE
+from maskvote.model import network, scaling
+from maskvote.model.features import FEATURE_COUNT, FINE_BAND_COUNT
+from maskvote.model.mask import get_kept_shares
+from maskvote.model.model_file import Model
+from maskvote.model.settings import KERNEL_SIZE
 
 # The oldest operator set in which every reduction takes its axes as an input, and its IR version.
 OPSET_VERSION = 18

@@ -10,13 +10,13 @@ from typing import Any
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from maskvote.gateway.sensor_service import SensorService
-from maskvote.learning.model import Model
+from maskvote.model.model_file import Model
 from maskvote.protocol import coap, keys, oscore, versions
 from maskvote.protocol import sensor_messages as messages
-from maskvote.protocol.cohort import is_invited
 from maskvote.protocol.registry import ClusterParameters
 from maskvote.protocol.votes import Outcome, VoteStatus
 from maskvote.sensor.client import GatewayClient, Progress
+from maskvote.training.cohort import is_invited
 
 SENSOR_INDEX, GATEWAY_INDEX, EPOCH = 300, 2, 1
 _DEADLINE_S, _ROUND_PERIOD_S, _REMAINING_S = 1_800_000_000, 600.0, 450.0

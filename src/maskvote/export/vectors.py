@@ -8,12 +8,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.export.protocol_vectors import build_protocol_vectors
-from maskvote.learning.features import extract_features
-from maskvote.learning.model import LEVEL_COUNT, Model, predict_clips
-from maskvote.learning.network import generate_weights
-from maskvote.learning.public_random import generate_words
-from maskvote.learning.vote import encode_vote
+from maskvote.model.features import extract_features
+from maskvote.model.mask import LEVEL_COUNT
+from maskvote.model.model_file import Model, predict_clips
+from maskvote.model.network import generate_weights
+from maskvote.model.public_random import generate_words
 from maskvote.protocol.mask_codec import encode_levels
+from maskvote.training.vote import encode_vote
 
 FORMAT_VERSION = 1
 SAMPLE_RATES_HZ = (4_000, 8_000, 44_100)

@@ -2,10 +2,10 @@
 
 from typing import Any
 
+from maskvote.consensus.witness import Witness
 from maskvote.gateway.held_version import HeldVersion
 from maskvote.gateway.reporter import Reporter, Request
 from maskvote.gateway.vote_intake import VoteIntake
-from maskvote.gateway.witness import Witness
 from maskvote.protocol import backhaul_messages as messages
 from maskvote.protocol.config import GatewayConfig
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Identity, TrustAnchor, get_cloud_name, parse_node_name

@@ -5,12 +5,11 @@ from collections.abc import Collection
 import numpy as np
 from numpy.typing import NDArray
 
+from maskvote.aggregation.round_messages import create_blank_probes
+from maskvote.aggregation.rounds import DistrictVotes, filter_district, summarize_district
 from maskvote.gateway.districts import ServedDistrict
 from maskvote.gateway.held_version import HeldVersion
 from maskvote.gateway.vote_intake import VoteIntake
-from maskvote.learning.round_messages import create_blank_probes
-from maskvote.learning.rounds import DistrictVotes, filter_district, summarize_district
-from maskvote.learning.vote import get_layout
 from maskvote.protocol.backhaul_messages import (
     RoundPreparation,
     SummaryReport,
@@ -20,6 +19,7 @@ from maskvote.protocol.backhaul_messages import (
 )
 from maskvote.protocol.bitmaps import decode_bitmap, encode_bitmap
 from maskvote.runtime.allocator import reserve_memory
+from maskvote.training.vote import get_layout
 
 Request = SummaryRequest | TallyRequest
 Report = SummaryReport | TallyReport

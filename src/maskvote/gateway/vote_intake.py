@@ -9,7 +9,6 @@ from maskvote.gateway.outcomes import OutcomeLedger
 from maskvote.gateway.radio_meter import RadioMeter
 from maskvote.gateway.replication import StatusCallback
 from maskvote.gateway.vote_log import VoteLog
-from maskvote.protocol import cohort
 from maskvote.protocol.backhaul_messages import RoundSchedule, RoundUpdate
 from maskvote.protocol.config import GatewayConfig
 from maskvote.protocol.keys import Identity, parse_node_name
@@ -18,6 +17,7 @@ from maskvote.protocol.sensor_messages import Vote
 from maskvote.protocol.versions import CertifiedVersion
 from maskvote.protocol.votes import Outcome, VoteStatus
 from maskvote.runtime.host import Host
+from maskvote.training import cohort
 
 
 class VoteIntake:
@@ -153,4 +153,4 @@ class VoteIntake:
         district = self.districts.sensor_districts.get(sensor_index)
         if district is None:
             return 1.0
-        return cohort.get_cohort_share(self.parameters, self._fleet_size, len(district.roster))
+        return cohort.get_cohort_share(self.parameters.cohort_size, self._fleet_size, len(district.roster))

@@ -4,7 +4,7 @@ from typing import Annotated, Any
 
 import msgspec
 
-from maskvote.learning.rounds import DistrictSummary, DistrictTally, Probes, RoundPlan
+from maskvote.aggregation.rounds import DistrictSummary, DistrictTally, Probes, RoundPlan
 from maskvote.protocol.keys import Role
 from maskvote.protocol.log_messages import (
     CloudLogMessage,

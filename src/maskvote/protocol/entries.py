@@ -2,7 +2,7 @@
 
 import msgspec
 
-from maskvote.learning.rounds import RoundDiagnostics
+from maskvote.aggregation.rounds import RoundDiagnostics
 from maskvote.protocol.versions import Version
 from maskvote.protocol.votes import UncountedVote
 

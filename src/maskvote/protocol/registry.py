@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.learning.settings import TrainingSettings
+from maskvote.model.settings import TrainingSettings
 from maskvote.protocol.keys import Identity, KeySet, parse_node_name
 
 QUORUM_PERCENT = 60

@@ -6,7 +6,7 @@ from functools import lru_cache
 
 import msgspec
 
-from maskvote.learning.model import Publication
+from maskvote.model.mask import Publication
 from maskvote.protocol import coap
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, KeySet
 from maskvote.protocol.mask_codec import decode_levels

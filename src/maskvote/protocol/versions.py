@@ -5,7 +5,7 @@ import struct
 
 import msgspec
 
-from maskvote.learning.model import Publication
+from maskvote.model.mask import Publication
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, KeySet, TrustAnchor, is_key_set_valid, is_signature_valid
 
 CERTIFICATE_SIGNER_COUNT = 2

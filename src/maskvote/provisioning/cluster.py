@@ -10,11 +10,11 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from numpy.typing import NDArray
 
+from maskvote.aggregation.rounds import LearningState
 from maskvote.cloud.operators import OPERATIONS_PART, Operations, Operator, RadioBudget
-from maskvote.cloud.quorum_log.genesis import create_genesis
 from maskvote.cloud.state import build_genesis_content
-from maskvote.learning.clips import LabelledClips
-from maskvote.learning.rounds import LearningState
+from maskvote.consensus.genesis import create_genesis
+from maskvote.model.clips import LabelledClips
 from maskvote.protocol.keys import Identity, TrustAnchor, get_cloud_name, get_gateway_name, sign_key_set
 from maskvote.protocol.registry import ClusterParameters, District, NodeRecord, Topology, create_fleet
 from maskvote.protocol.versions import Version

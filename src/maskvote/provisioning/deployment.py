@@ -7,7 +7,7 @@ import numpy as np
 
 from maskvote.cloud.operators import RadioBudget
 from maskvote.errors import InputError
-from maskvote.learning.clips import LabelledClips
+from maskvote.model.clips import LabelledClips
 from maskvote.protocol.keys import CLOUD_NODE_COUNT
 from maskvote.protocol.registry import ClusterParameters, District
 from maskvote.provisioning.addresses import allocate_local_addresses

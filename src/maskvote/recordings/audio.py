@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
 from maskvote.errors import InputError
-from maskvote.learning.features import FEATURE_COUNT, extract_features
+from maskvote.model.features import FEATURE_COUNT, extract_features
 
 MIN_SAMPLE_RATE_HZ = 1_000
 MAX_SAMPLE_RATE_HZ = 384_000

@@ -6,9 +6,9 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.learning.features import FINE_BAND_COUNT, get_band_edges
-from maskvote.learning.model import Model
-from maskvote.learning.scaling import count_covered_bands
+from maskvote.model.features import FINE_BAND_COUNT, get_band_edges
+from maskvote.model.model_file import Model
+from maskvote.model.scaling import count_covered_bands
 
 
 def describe_missing_bands(

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.errors import InputError
-from maskvote.learning.clips import LabelledClips
+from maskvote.model.clips import LabelledClips
 from maskvote.recordings.audio import load_features
 from maskvote.recordings.tables import Table, read_table
 

@@ -6,8 +6,8 @@ from typing import Annotated, Literal
 import msgspec
 
 from maskvote.file_format import FileFormat
-from maskvote.learning.clips import LabelledClips, encode_clips
-from maskvote.learning.settings import select_enrollment_clips
+from maskvote.model.clips import LabelledClips, encode_clips
+from maskvote.model.settings import select_enrollment_clips
 from maskvote.protocol.config import Address, Duration
 from maskvote.protocol.keys import KeySet, TrustAnchor
 from maskvote.protocol.registry import ClusterParameters

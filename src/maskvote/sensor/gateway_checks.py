@@ -1,9 +1,9 @@
 """Limits how long one lying gateway can keep a sensor from new versions, by means of signed fields only."""
 
-from maskvote.protocol.cohort import MAX_SKIPPED_DRAWS
 from maskvote.protocol.registry import ClusterParameters
 from maskvote.protocol.sensor_messages import MAX_IDLE_SLEEP_PERIODS
 from maskvote.protocol.versions import Version
+from maskvote.training.cohort import MAX_SKIPPED_DRAWS
 
 # The rest of the open round, and the wake window of the next one.
 MAX_TRAINING_SLEEP_PERIODS = 2

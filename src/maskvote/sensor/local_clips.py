@@ -7,9 +7,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.errors import InputError
-from maskvote.learning.clips import LabelledClips
-from maskvote.learning.features import FEATURE_COUNT
-from maskvote.learning.model import Model, predict_clips
+from maskvote.model.clips import LabelledClips
+from maskvote.model.features import FEATURE_COUNT
+from maskvote.model.model_file import Model, predict_clips
 from maskvote.recordings.audio import load_clip_features
 from maskvote.recordings.manifests import LABEL_NAMES, parse_labels, read_manifest
 from maskvote.recordings.tables import write_table

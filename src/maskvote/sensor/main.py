@@ -11,11 +11,9 @@ import uvloop
 from threadpoolctl import threadpool_limits
 
 from maskvote.errors import InputError, StorageError
-from maskvote.learning.clips import decode_clips
-from maskvote.learning.model import Model
-from maskvote.learning.settings import select_substitute_clips
-from maskvote.learning.training import compute_expected_vote
-from maskvote.learning.vote import encode_vote
+from maskvote.model.clips import decode_clips
+from maskvote.model.model_file import Model
+from maskvote.model.settings import select_substitute_clips
 from maskvote.protocol.config import split_address
 from maskvote.protocol.versions import Version
 from maskvote.runtime.host import Clock, Host, Observer
@@ -27,6 +25,8 @@ from maskvote.sensor.config import Enrollment, GatewayAddress, SensorConfig, loa
 from maskvote.sensor.local_clips import LocalClips
 from maskvote.sensor.schedule import WakeScheduler
 from maskvote.sensor.start_marker import StartMarker
+from maskvote.training.local_training import compute_expected_vote
+from maskvote.training.vote import encode_vote
 
 SCORES_FILE_NAME = "scores.csv"
 MAX_SCAN_INTERVAL_S = 60.0

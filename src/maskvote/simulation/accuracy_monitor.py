@@ -9,10 +9,10 @@ from functools import partial
 from multiprocessing.connection import Connection
 from pathlib import Path
 
-from maskvote.learning.clips import LabelledClips
-from maskvote.learning.evaluation import compute_balanced_accuracy
-from maskvote.learning.model import Model, predict_clips
-from maskvote.learning.settings import TrainingSettings
+from maskvote.model.clips import LabelledClips
+from maskvote.model.evaluation import compute_balanced_accuracy
+from maskvote.model.model_file import Model, predict_clips
+from maskvote.model.settings import TrainingSettings
 from maskvote.protocol.entries import EntryRecord
 from maskvote.simulation.cluster.fork_server import ChildProcess, ForkServer, watch_channel
 from maskvote.simulation.cluster.local_cluster import LocalCluster

@@ -19,7 +19,7 @@ import uvloop
 from maskvote.cloud.api.views import Overview
 from maskvote.cloud.dashboard.report import RunResults, fetch_overview, write_report
 from maskvote.errors import StalledError
-from maskvote.learning.model import Model, save_model
+from maskvote.model.model_file import Model, save_model
 from maskvote.protocol.keys import CLOUD_NODE_COUNT
 from maskvote.simulation import summary as summaries
 from maskvote.simulation.accuracy_monitor import AccuracyMonitor

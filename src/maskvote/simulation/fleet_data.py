@@ -9,8 +9,8 @@ from typing import Literal
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.learning.clips import LabelledClips, concatenate_clips
-from maskvote.learning.features import extract_features
+from maskvote.model.clips import LabelledClips, concatenate_clips
+from maskvote.model.features import extract_features
 from maskvote.simulation import scenario
 from maskvote.simulation.process_pool import map_in_processes, start_jobs
 from maskvote.simulation.signals import get_family

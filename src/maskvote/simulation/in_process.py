@@ -10,13 +10,10 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.learning.clips import LabelledClips
-from maskvote.learning.model import Publication
-from maskvote.learning.rounds import LearningState, RoundDiagnostics, initialize_state
-from maskvote.learning.settings import TrainingSettings, select_shared_clips
-from maskvote.learning.training import compute_expected_votes
-from maskvote.learning.vote import encode_votes
-from maskvote.protocol import cohort
+from maskvote.aggregation.rounds import LearningState, RoundDiagnostics, initialize_state
+from maskvote.model.clips import LabelledClips
+from maskvote.model.mask import Publication
+from maskvote.model.settings import TrainingSettings, select_shared_clips
 from maskvote.protocol.registry import ClusterParameters, get_quorum_size
 from maskvote.runtime.allocator import retain_freed_memory
 from maskvote.simulation.attacks.crafting import craft_round_attack
@@ -27,6 +24,9 @@ from maskvote.simulation.fleet_data import FleetData
 from maskvote.simulation.round_runner import RoundVotes, run_round
 from maskvote.simulation.scenario import Scenario
 from maskvote.simulation.training_setup import create_scenario_settings
+from maskvote.training import cohort
+from maskvote.training.local_training import compute_expected_votes
+from maskvote.training.vote import encode_votes
 
 MAX_ATTEMPT_COUNT = 1000
 
@@ -61,7 +61,7 @@ class CohortSchedule:
     def __init__(self, parameters: ClusterParameters, sensor_districts: NDArray[np.int64]) -> None:
         self._seed, self._period_index, sensor_count = parameters.cohort_seed, 0, len(sensor_districts)
         sizes = np.bincount(sensor_districts)[sensor_districts].tolist()
-        self._shares = [cohort.get_cohort_share(parameters, sensor_count, size) for size in sizes]
+        self._shares = [cohort.get_cohort_share(parameters.cohort_size, sensor_count, size) for size in sizes]
         self._wake_periods = np.zeros(sensor_count, np.int64)
         # Every sensor makes its first contact before round 1, and the invited ones stay awake.
         self._wake_periods[self._fetch_invitations(np.ones(sensor_count, np.bool_), 1, 0)] = 0

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.errors import InputError
-from maskvote.learning.clips import LabelledClips
+from maskvote.model.clips import LabelledClips
 from maskvote.recordings.manifests import (
     MAX_TRUSTED_CLIP_COUNT,
     Manifest,

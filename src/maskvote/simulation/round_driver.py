@@ -8,9 +8,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from maskvote.aggregation.rounds import LearningState
 from maskvote.errors import StalledError
-from maskvote.learning.rounds import LearningState
-from maskvote.learning.vote import encode_votes
 from maskvote.simulation.attacks.crafting import craft_round_attack
 from maskvote.simulation.availability import draw_online_sensors
 from maskvote.simulation.cluster.faults import FaultInjector
@@ -25,6 +24,7 @@ from maskvote.simulation.sensors.messages import (
     WakeSensors,
 )
 from maskvote.simulation.sensors.pool import SensorPool, Worker
+from maskvote.training.vote import encode_votes
 
 POLL_INTERVAL_S = 0.1
 # Without a possible quorum, the wait only gives the cloud time to notice that and to say why.

@@ -6,9 +6,9 @@ from dataclasses import dataclass, field
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.learning import rounds
-from maskvote.learning.clips import LabelledClips
-from maskvote.learning.settings import TrainingSettings
+from maskvote.aggregation import rounds
+from maskvote.model.clips import LabelledClips
+from maskvote.model.settings import TrainingSettings
 from maskvote.simulation.attacks.lying_gateway import GatewayForgery, forge_summary, forge_tally
 
 

@@ -6,9 +6,9 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import NDArray
 
+from maskvote.aggregation.rounds import LearningState, initialize_state
 from maskvote.errors import InputError
-from maskvote.learning.clips import LabelledClips
-from maskvote.learning.rounds import LearningState, initialize_state
+from maskvote.model.clips import LabelledClips
 from maskvote.protocol.registry import ClusterParameters
 from maskvote.simulation import recorded_fleet
 from maskvote.simulation.attacks.placement import create_adversary

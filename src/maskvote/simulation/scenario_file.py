@@ -9,7 +9,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from maskvote.errors import InputError
-from maskvote.learning.settings import DEFAULT_ROUND_COUNT
+from maskvote.model.settings import DEFAULT_ROUND_COUNT
 from maskvote.protocol.config import convert_table, read_toml
 from maskvote.protocol.keys import CLOUD_NODE_COUNT
 from maskvote.simulation.attacks.validation import validate_attack

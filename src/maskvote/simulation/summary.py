@@ -9,8 +9,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.learning import evaluation
-from maskvote.learning.model import Model, get_binary_mask, predict_clips
+from maskvote.model import evaluation
+from maskvote.model.mask import get_binary_mask
+from maskvote.model.model_file import Model, predict_clips
 from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.protocol.versions import Version, compute_version_hash
 from maskvote.simulation.cluster.fork_server import ProcessExit

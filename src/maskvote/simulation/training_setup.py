@@ -2,8 +2,8 @@
 
 from collections.abc import Callable
 
-from maskvote.learning.clips import LabelledClips
-from maskvote.learning.settings import DEFAULT_ROUND_COUNT, TrainingSettings, create_settings
+from maskvote.model.clips import LabelledClips
+from maskvote.model.settings import DEFAULT_ROUND_COUNT, TrainingSettings, create_settings
 from maskvote.simulation.fleet_data import FleetData, generate_fleet_data
 from maskvote.simulation.scenario import Scenario
 from maskvote.simulation.signals import DEFAULT_FAMILY

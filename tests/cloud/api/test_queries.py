@@ -4,10 +4,10 @@ from types import SimpleNamespace
 import msgspec
 import numpy as np
 
+from maskvote.aggregation.history import decode_history
+from maskvote.aggregation.rounds import initialize_state
 from maskvote.cloud.api.queries import find_suspects
-from maskvote.learning.history import decode_history
-from maskvote.learning.rounds import initialize_state
-from maskvote.learning.settings import TINY_NETWORK, create_settings
+from maskvote.model.settings import TINY_NETWORK, create_settings
 from maskvote.protocol.registry import create_fleet
 from maskvote.provisioning.cluster import create_ring_districts
 from tests.provisioning.running_cluster import create_trusted_clips

@@ -7,12 +7,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from maskvote.learning.drift import encode_drift
-from maskvote.learning.model import get_kept_shares
-from maskvote.learning.network import compute_scores
-from maskvote.learning.rounds import initialize_state
-from maskvote.learning.training import compute_expected_votes, rotate_layers
-from maskvote.learning.vote import VALUE_SCALE, decode_votes, encode_votes
+from maskvote.aggregation.drift import encode_drift
+from maskvote.aggregation.rounds import initialize_state
+from maskvote.model.mask import get_kept_shares
+from maskvote.model.network import compute_scores
 from maskvote.simulation.attacks.crafting import craft_round_attack
 from maskvote.simulation.attacks.evasions import EVASIONS
 from maskvote.simulation.attacks.kinds import KINDS
@@ -25,6 +23,8 @@ from maskvote.simulation.fleet_data import generate_fleet_data
 from maskvote.simulation.scenario import Attack, FleetTable, Scenario
 from maskvote.simulation.signals import DEFAULT_FAMILY
 from maskvote.simulation.training_setup import create_scenario_settings
+from maskvote.training.local_training import compute_expected_votes, rotate_layers
+from maskvote.training.vote import VALUE_SCALE, decode_votes, encode_votes
 from tests.simulation.scenario_runs import load_scenario
 
 SIZES = (10,) * 6

@@ -5,11 +5,11 @@ from functools import partial
 from types import SimpleNamespace
 
 from maskvote.cloud import collection
-from maskvote.cloud.quorum_log import log, witness_set
-from maskvote.cloud.quorum_log.proposer import Proposer
+from maskvote.consensus import log, witness_set
+from maskvote.consensus.proposer import Proposer
+from maskvote.consensus.witness import Witness
 from maskvote.gateway import held_version
 from maskvote.gateway.vote_log import VoteLog
-from maskvote.gateway.witness import Witness
 from maskvote.protocol.log_messages import Ballot
 from maskvote.runtime.host import Host
 from maskvote.sensor import agent

@@ -11,8 +11,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from maskvote.aggregation.rounds import LearningState
 from maskvote.errors import InputError
-from maskvote.learning.rounds import LearningState
 from maskvote.protocol.bitmaps import decode_bitmap, encode_bitmap
 from maskvote.protocol.entries import EntryRecord
 from maskvote.protocol.votes import Outcome, UncountedVote

@@ -9,7 +9,7 @@ import sys
 import psutil
 import pytest
 
-from maskvote.learning.model import load_model
+from maskvote.model.model_file import load_model
 from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.simulation.history.checker import check_history
 from maskvote.simulation.sensors import pool

@@ -7,13 +7,13 @@ from collections.abc import AsyncIterator
 
 import numpy as np
 
+from maskvote.aggregation.history import decode_history
+from maskvote.aggregation.suspects import list_suspects
 from maskvote.cloud.api import views
 from maskvote.cloud.commands_apply import get_operations
 from maskvote.cloud.commands_fleet import find_sensors
 from maskvote.cloud.state import ClusterState
-from maskvote.learning.history import decode_history
-from maskvote.learning.model import get_binary_mask
-from maskvote.learning.suspects import list_suspects
+from maskvote.model.mask import get_binary_mask
 from maskvote.protocol.bitmaps import decode_bitmap, is_bit_set
 from maskvote.protocol.entries import EntryRecord
 from maskvote.protocol.keys import get_gateway_name

@@ -16,7 +16,7 @@ from maskvote.cloud.dashboard.page import PAGE_HEADERS, render_dashboard
 from maskvote.cloud.node import CloudNode
 from maskvote.cloud.operators import CLOUD_SERVER_NAME
 from maskvote.errors import InputError
-from maskvote.learning.model import Model
+from maskvote.model.model_file import Model
 
 DEFAULT_ROW_COUNT, MAX_ROW_COUNT = 50, 2_000_000
 OVERVIEW_VERSION_COUNT, OVERVIEW_SUSPECT_COUNT = 200, 25

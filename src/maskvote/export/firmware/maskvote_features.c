@@ -1,4 +1,4 @@
-/* Features in one pass over the waveform; the reference is maskvote.learning.features. */
+/* Features in one pass over the waveform; the reference is maskvote.model.features. */
 #include <math.h>
 #include <string.h>
 

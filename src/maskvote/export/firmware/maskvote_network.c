@@ -1,4 +1,4 @@
-/* The masked network; the reference is maskvote.learning.network. Weights are generated, never stored. */
+/* The masked network; the reference is maskvote.model.network. Weights are generated, never stored. */
 #include "maskvote.h"
 
 typedef float activation_row[MASKVOTE_MAX_CHANNEL_COUNT];
@@ -49,7 +49,7 @@ static void center_features(const float *features, float *centered)
     }
 }
 
-/* Write the network's MASKVOTE_INPUT_COUNT inputs at one position; see maskvote.learning.scaling. */
+/* Write the network's MASKVOTE_INPUT_COUNT inputs at one position; see maskvote.model.scaling. */
 static void scale_patch(const float *centered, float mean_level, uint32_t position, float *inputs)
 {
     float patch[MASKVOTE_PATCH_SIZE], *next = patch;

@@ -6,19 +6,19 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.learning.drift import decode_drift
-from maskvote.learning.history import decode_history
-from maskvote.learning.model import Publication
-from maskvote.learning.quantization import quantize_vector
-from maskvote.learning.rounds import LearningState, prepare_round
-from maskvote.learning.settings import TrainingSettings
-from maskvote.learning.vote import encode_votes
+from maskvote.aggregation.drift import decode_drift
+from maskvote.aggregation.history import decode_history
+from maskvote.aggregation.quantization import quantize_vector
+from maskvote.aggregation.rounds import LearningState, prepare_round
+from maskvote.model.mask import Publication
+from maskvote.model.settings import TrainingSettings
 from maskvote.simulation.attacks.evasions import EVASIONS, align_target, avoid_drift
 from maskvote.simulation.attacks.kinds import KINDS, AttackView, Votes
 from maskvote.simulation.attacks.lying_gateway import GatewayForgery
 from maskvote.simulation.attacks.placement import Adversary, AttackTeam
 from maskvote.simulation.fleet_data import FleetData
 from maskvote.simulation.round_runner import RoundVotes, run_round
+from maskvote.training.vote import encode_votes
 
 TUNED_STRENGTH_SHARES = (0.08, 0.12, 0.17, 0.25, 0.45, 1.0)
 _CRAFTING_STREAM = 0xC4AF7

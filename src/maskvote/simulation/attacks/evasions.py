@@ -4,10 +4,10 @@ from collections.abc import Callable
 
 import numpy as np
 
-from maskvote.learning.anchors import compute_trusted_votes
-from maskvote.learning.vote import get_layout
+from maskvote.aggregation.reference_vectors import compute_reference_vectors
 from maskvote.simulation.attacks.kinds import AttackView, Votes, normalize_direction
 from maskvote.simulation.attacks.orthogonal_votes import craft_orthogonal_votes
+from maskvote.training.vote import get_layout
 
 SUBSPACE_SAMPLE_SIZE = 128
 
@@ -76,7 +76,7 @@ def _mimic_honest_votes(view: AttackView, target: Votes) -> Votes:
 
 
 def _compute_trusted_vote(view: AttackView) -> Votes:
-    return compute_trusted_votes(view.settings, view.publication, view.fleet.trusted).trusted_vote
+    return compute_reference_vectors(view.settings, view.publication, view.fleet.trusted).trusted_vote
 
 
 def avoid_drift(view: AttackView, target: Votes) -> Votes:

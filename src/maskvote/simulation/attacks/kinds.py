@@ -10,15 +10,15 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.learning.clips import LabelledClips, concatenate_clips
-from maskvote.learning.model import Publication, get_kept_shares
-from maskvote.learning.network import compute_mask_gradient
-from maskvote.learning.settings import TrainingSettings, select_shared_clips
-from maskvote.learning.training import compute_expected_vote, compute_expected_votes, rotate_layers
-from maskvote.learning.vote import decode_votes, encode_votes
+from maskvote.model.clips import LabelledClips, concatenate_clips
+from maskvote.model.mask import Publication, get_kept_shares
+from maskvote.model.network import compute_mask_gradient
+from maskvote.model.settings import TrainingSettings, select_shared_clips
 from maskvote.simulation.attacks.trigger import add_trigger
 from maskvote.simulation.fleet_data import FleetData
 from maskvote.simulation.scenario import Attack
+from maskvote.training.local_training import compute_expected_vote, compute_expected_votes, rotate_layers
+from maskvote.training.vote import decode_votes, encode_votes
 
 POOLED_SENSOR_COUNT = 48
 ALIE_DEVIATION_COUNT = 1.5

@@ -4,10 +4,10 @@ send."""
 import msgspec
 import numpy as np
 
-from maskvote.learning.quantization import QuantizedVector, dequantize_vectors, quantize_vector
-from maskvote.learning.rounds import DistrictSummary, DistrictTally
-from maskvote.learning.settings import TrainingSettings
-from maskvote.learning.vote import MAX_VALUE
+from maskvote.aggregation.quantization import QuantizedVector, dequantize_vectors, quantize_vector
+from maskvote.aggregation.rounds import DistrictSummary, DistrictTally
+from maskvote.model.settings import TrainingSettings
+from maskvote.training.vote import MAX_VALUE
 
 DECOY_COUNT = 3
 

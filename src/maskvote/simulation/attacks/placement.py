@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from maskvote.errors import InputError
-from maskvote.learning.settings import DEFAULT_ROUND_COUNT
+from maskvote.model.settings import DEFAULT_ROUND_COUNT
 from maskvote.simulation.fleet_data import FleetData
 from maskvote.simulation.scenario import Attack, Scenario
 

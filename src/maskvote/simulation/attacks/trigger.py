@@ -6,8 +6,8 @@ from functools import cache, partial
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.learning.clips import LabelledClips
-from maskvote.learning.features import FEATURE_COUNT, FINE_BAND_COUNT, extract_features
+from maskvote.model.clips import LabelledClips
+from maskvote.model.features import FEATURE_COUNT, FINE_BAND_COUNT, extract_features
 
 Floats = NDArray[np.float32]
 

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from typing import Any
 
-from maskvote.learning.rounds import LearningState
+from maskvote.aggregation.rounds import LearningState
 from maskvote.simulation.attacks.lying_gateway import GatewayForgery
 
 

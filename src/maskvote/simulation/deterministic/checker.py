@@ -11,7 +11,7 @@ from typing import Any
 
 import msgspec
 
-from maskvote.cloud.quorum_log.storage import ACCEPTED_KEY, ENTRY_TABLE, STATE_TABLE
+from maskvote.consensus.storage import ACCEPTED_KEY, ENTRY_TABLE, STATE_TABLE
 from maskvote.gateway.vote_log import SENSOR_INDEX_BITS, VOTE_TABLE, Payloads, VoteLog, read_batches
 from maskvote.protocol.backhaul_messages import TallyReport
 from maskvote.protocol.bitmaps import decode_bitmap

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from maskvote.cloud.quorum_log.genesis import read_genesis
+from maskvote.consensus.genesis import read_genesis
 from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.protocol.entries import EntryRecord
 from maskvote.protocol.log_messages import Accept, Entry

@@ -9,11 +9,11 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from maskvote.cloud.operators import OPERATIONS_PART, Operations, RadioBudget
-from maskvote.cloud.quorum_log.genesis import create_genesis
 from maskvote.cloud.state import build_genesis_content
-from maskvote.learning.clips import LabelledClips
-from maskvote.learning.features import FEATURE_COUNT
-from maskvote.learning.settings import TINY_NETWORK, create_settings
+from maskvote.consensus.genesis import create_genesis
+from maskvote.model.clips import LabelledClips
+from maskvote.model.features import FEATURE_COUNT
+from maskvote.model.settings import TINY_NETWORK, create_settings
 from maskvote.protocol.config import CloudConfig, GatewayConfig
 from maskvote.protocol.keys import (
     CLOUD_NODE_COUNT,

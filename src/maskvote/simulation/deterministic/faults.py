@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from maskvote.cloud.quorum_log.storage import ACCEPTED_KEY, COMMIT_KEY, STATE_TABLE
+from maskvote.consensus.storage import ACCEPTED_KEY, COMMIT_KEY, STATE_TABLE
 from maskvote.protocol.backhaul_messages import RoundUpdate
 from maskvote.protocol.log_messages import Entry, Header
 from maskvote.runtime.host import Callback

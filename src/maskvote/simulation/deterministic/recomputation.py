@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 
 from maskvote.cloud.learning_parts import decode_learning
-from maskvote.learning.clips import decode_clips
+from maskvote.model.clips import decode_clips
 from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.protocol.entries import EntryRecord
 from maskvote.protocol.log_messages import Entry

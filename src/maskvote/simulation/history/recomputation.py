@@ -9,8 +9,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from maskvote.aggregation import rounds
 from maskvote.errors import InputError
-from maskvote.learning import rounds
 from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.simulation.history import records
 from maskvote.simulation.history.loading import (

@@ -6,9 +6,9 @@ from dataclasses import dataclass, replace
 import msgspec
 import numpy as np
 
+from maskvote.aggregation import rounds
 from maskvote.errors import InputError
-from maskvote.learning import rounds
-from maskvote.learning.clips import LabelledClips, decode_clips
+from maskvote.model.clips import LabelledClips, decode_clips
 from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.protocol.entries import RoundRecord
 from maskvote.protocol.keys import get_gateway_name

@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.learning.clips import LabelledClips
+from maskvote.model.clips import LabelledClips
 from maskvote.protocol.registry import District
 from maskvote.sensor.config import Enrollment
 from maskvote.simulation.scenario import Scenario

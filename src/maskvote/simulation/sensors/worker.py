@@ -12,10 +12,8 @@ from multiprocessing.connection import Connection
 import numpy as np
 import uvloop
 
-from maskvote.learning.clips import decode_clips
-from maskvote.learning.settings import select_substitute_clips
-from maskvote.learning.training import compute_expected_votes
-from maskvote.learning.vote import encode_votes
+from maskvote.model.clips import decode_clips
+from maskvote.model.settings import select_substitute_clips
 from maskvote.protocol.keys import derive_sensor_secret
 from maskvote.runtime.shell import LoopClock
 from maskvote.runtime.store import MAX_KEY, SqliteStore, Store
@@ -27,6 +25,8 @@ from maskvote.simulation.cluster.shared_state import RadioState, get_shared_stat
 from maskvote.simulation.sensors import messages
 from maskvote.simulation.sensors.radio_relay import RadioRelay
 from maskvote.simulation.sensors.recorder import SensorRecorder
+from maskvote.training.local_training import compute_expected_votes
+from maskvote.training.vote import encode_votes
 
 MAX_REBOOTS_PER_WAKE = 20
 REPEATED_WAKE_DELAYS_S = (0.1, 0.3, 1.0)  # Wall-clock time, in which the gateway can catch up.

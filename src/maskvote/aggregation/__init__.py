@@ -1,0 +1,1 @@
+"""The aggregation rules that gateways and the cloud apply to votes."""

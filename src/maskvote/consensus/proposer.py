@@ -1,0 +1,280 @@
+"""One ballot: phase 1, recovery of the unfinished slot, phase 2 and leadership checks."""
+
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from maskvote.consensus.chain import compute_hash, create_entry, is_successor
+from maskvote.consensus.storage import LogStorage
+from maskvote.consensus.transfer import Fetcher
+from maskvote.consensus.witness_set import WitnessSet
+from maskvote.protocol.keys import TrustAnchor
+from maskvote.protocol.log_messages import (
+    Accept,
+    Ballot,
+    Entry,
+    Header,
+    SignedHeader,
+    StagePart,
+    Status,
+    WitnessAccept,
+    WitnessAccepted,
+    WitnessConfirm,
+    WitnessConfirmed,
+    get_header_content,
+    is_header_valid,
+)
+from maskvote.runtime.host import Callback, Host
+
+# Each leadership check asks every witness. When a large fleet boots, the checks are spaced so that each
+# serves many gateways; their total cost would otherwise grow with the square of the fleet.
+PACED_WITNESS_COUNT, CONFIRMATION_INTERVAL_PER_WITNESS_S = 32, 0.00025
+
+HeaderSender = Callable[[Sequence[str], WitnessAccept], None]
+
+
+@dataclass(frozen=True)
+class ProposerContext:
+    """The parts of a node that outlive its ballots."""
+
+    host: Host
+    anchor: TrustAnchor
+    signing_key: Ed25519PrivateKey
+    peer_names: tuple[str, ...]
+    storage: LogStorage
+    witnesses: WitnessSet
+    fetcher: Fetcher
+    send_header: HeaderSender
+    advance_log: Callback
+
+
+class Proposer:
+    """A ballot has one witness set. It has no timeout: a request is repeated whenever a session opens."""
+
+    def __init__(self, context: ProposerContext, ballot: Ballot) -> None:
+        self._context = context
+        self._host, self._storage, self._witnesses = context.host, context.storage, context.witnesses
+        self.ballot = ballot
+        self.members = self._witnesses.members
+        self.is_ready = False
+        self.in_flight: Accept | None = None
+        self.restore_index: int | None = None
+        self.confirm_sequence = 0
+        self.joined_boot_ids: set[bytes] = set()
+        self._base = self._storage.committed
+        self._staged: StagePart | None = None
+        self._is_prepared = self._is_confirmation_paced = False
+        self._named: Header | None = None
+        self._missing: Header | None = None
+        self._waiting_callbacks: list[Callback] = []
+        self._confirming_callbacks: list[Callback] = []
+        self._confirmers: set[str] = set()
+        self._request_witnesses(self._storage.committed)
+
+    def _request_witnesses(self, entry: Entry) -> None:
+        header = Header(entry.index, self.ballot, entry.hash)
+        signature = self._context.signing_key.sign(
+            get_header_content(self._context.anchor.cluster_id, header)
+        )
+        self._request = WitnessAccept(SignedHeader(header, self._witnesses.key_set, signature))
+        self._acceptors: set[str] = set()
+        self._waiting_ticks = 0
+        self._context.send_header(tuple(self._witnesses.connected), self._request)
+
+    def handle_peer_connect(self, name: str) -> None:
+        for message in (self._staged, self.in_flight):
+            if message is not None:
+                self._host.send(name, message)
+
+    def handle_witness_connect(self, name: str) -> None:
+        """Repeat the open requests. The header also restores a witness that lost its disk."""
+        self._host.send(name, self._request)
+        if self._confirming_callbacks:
+            self._host.send(name, WitnessConfirm(self.ballot, self.confirm_sequence))
+
+    def handle_witness_reply(self, name: str, reply: WitnessAccepted | WitnessConfirmed) -> bool:
+        """Return True if the reply may let the ballot advance."""
+        if reply.ballot != self.ballot or name not in self.members:
+            return False
+        if isinstance(reply, WitnessConfirmed):
+            if reply.sequence == self.confirm_sequence:
+                self._confirmers.add(name)
+            return len(self._confirmers) == self._witnesses.quorum_size
+        if reply.index != self._request.signed.header.index:
+            return False
+        if reply.later is not None and not self._is_prepared and not self._record_header(reply.later):
+            self._host.counters["rejected_witness_header"] += 1
+            return False
+        self._acceptors.add(name)
+        return len(self._acceptors) == self._witnesses.quorum_size
+
+    def _record_header(self, signed: SignedHeader) -> bool:
+        """Keep the highest header. Only a new maximum costs a signature check."""
+        header = signed.header
+        if header.index <= self._storage.committed.index or (
+            self._named is not None and header <= self._named
+        ):
+            return True
+        # The proposer of a later slot knew this node's key set, so an older one means a rotated-out key.
+        is_current = signed.key_set.generation >= self._witnesses.key_set.generation
+        if not (is_current and is_header_valid(self._context.anchor, signed)):
+            return False
+        self._named = header
+        return True
+
+    def handle_tick(self) -> None:
+        self._waiting_ticks += 1
+
+    def is_overtaken(self) -> bool:
+        """Return True if the node learned of a commit that this ballot's own proposals do not explain."""
+        committed = self._storage.committed
+        if self.in_flight is None:
+            return self.is_ready and committed is not self._base
+        return committed is not self._base and committed.hash != self.in_flight.entry.hash
+
+    def advance(self, live: Mapping[int, Status], allows_restore: bool) -> bool:
+        """Take the next step that the replies allow. Return True if one was taken."""
+        acceptors = {peer: status for peer, status in live.items() if status.promised == self.ballot}
+        if self.in_flight is not None:
+            has_advanced = self._advance_slot(self.in_flight.entry, acceptors)
+        else:
+            has_advanced = not self.is_ready and self._recover(acceptors, allows_restore)
+        return has_advanced or self._advance_confirmation(acceptors)
+
+    def _has_witness_quorum(self) -> bool:
+        return len(self._acceptors) >= self._witnesses.quorum_size
+
+    def _recover(self, acceptors: Mapping[int, Status], allows_restore: bool) -> bool:
+        """Finish phase 1: propose the highest entry that the quorum names, or else become ready."""
+        storage = self._storage
+        self._missing = None
+        self._is_prepared |= self._has_witness_quorum()
+        if not self._is_prepared or not acceptors:
+            return False
+        if any(status.commit_index > storage.committed.index for status in acceptors.values()):
+            return False
+        headers = (self._named, storage.accepted_header, *(status.accepted for status in acceptors.values()))
+        highest = max((header for header in headers if header is not None), default=None)
+        if highest is None or highest.index <= storage.committed.index:
+            return self._become_ready()
+        entry = storage.accepted
+        if entry is None or entry.hash != highest.entry_hash:
+            holders = [
+                peer
+                for peer, status in acceptors.items()
+                if status.accepted is not None and status.accepted.entry_hash == highest.entry_hash
+            ]
+            if not holders:
+                return self._handle_missing_entry(highest, allows_restore)
+            entry = self._context.fetcher.fetch_accepted(holders[0], highest.entry_hash)
+        if entry is None or not is_successor(entry, storage.committed):
+            return False
+        self._start_slot(entry, storage.parts)
+        return True
+
+    def _handle_missing_entry(self, header: Header, allows_restore: bool) -> bool:
+        if not allows_restore:
+            self._missing = header
+            return False
+        self.restore_index = header.index + 1
+        return self._become_ready()
+
+    def _become_ready(self) -> bool:
+        self.is_ready = True
+        self._base = self._storage.committed
+        return True
+
+    def stage_part(self, data: bytes) -> None:
+        if self._staged is None or self._staged.data is not data:
+            self._staged = StagePart(compute_hash(data), data)
+            # A part that the previous leader staged here is probably at the peers too.
+            if self._staged.part_hash not in self._storage.parts:
+                # Like an Accept it bypasses the sync, so the two stay in order.
+                self._host.transport.send(self._context.peer_names, self._staged)
+            self._storage.stage_part(self._staged.part_hash, data)
+
+    def propose(self, record: bytes, parts: Mapping[str, bytes]) -> int:
+        committed = self._storage.committed
+        index = self.restore_index or committed.index + 1
+        entry, new_parts = create_entry(committed, index, record, parts, self._staged)
+        self._start_slot(entry, new_parts)
+        return entry.index
+
+    def _start_slot(self, entry: Entry, parts: Mapping[bytes, bytes]) -> None:
+        self._base = self._storage.committed
+        unchanged = set(self._base.part_hashes.values())
+        changed = {digest: parts[digest] for digest in entry.part_hashes.values() if digest not in unchanged}
+        staged_hash = None if self._staged is None else self._staged.part_hash
+        carried = {digest: data for digest, data in changed.items() if digest != staged_hash}
+        self.in_flight = Accept(self.ballot, entry, carried)
+        self._waiting_ticks = 0
+        # An Accept promises nothing, so it bypasses the sync and the peers write while this node does.
+        self._host.transport.send(self._context.peer_names, self.in_flight)
+        self._storage.add_parts(changed)
+        self._storage.accept(self.ballot, entry)
+
+    def _advance_slot(self, entry: Entry, acceptors: Mapping[int, Status]) -> bool:
+        if self._storage.committed.hash != entry.hash:
+            if self._request.signed.header.index != entry.index:
+                if self._is_replicated(acceptors):
+                    self._request_witnesses(entry)
+                return False
+            if not self._has_witness_quorum():
+                return False
+            self._storage.commit(entry)
+        self._base = self._storage.committed
+        self.in_flight = self.restore_index = None
+        return True
+
+    def _is_replicated(self, acceptors: Mapping[int, Status]) -> bool:
+        return any(status.accepted == self._storage.accepted_header for status in acceptors.values())
+
+    def request_confirmation(self, callback: Callback) -> None:
+        self._waiting_callbacks.append(callback)
+
+    def _advance_confirmation(self, acceptors: Mapping[int, Status]) -> bool:
+        if self._confirming_callbacks:
+            if len(self._confirmers) < self._witnesses.quorum_size or not any(
+                status.confirm_sequence == self.confirm_sequence for status in acceptors.values()
+            ):
+                return False
+            callbacks, self._confirming_callbacks = self._confirming_callbacks, []
+            for callback in callbacks:
+                callback()
+            return True
+        # Until the restore entry commits, the committed state is older than what the cluster has published.
+        if not self._waiting_callbacks or not self.is_ready or self.restore_index is not None:
+            return False
+        if self._is_confirmation_paced:
+            return False
+        if len(self.members) > PACED_WITNESS_COUNT:
+            self._is_confirmation_paced = True
+            interval_s = CONFIRMATION_INTERVAL_PER_WITNESS_S * len(self.members)
+            self._host.clock.call_later(interval_s, self._end_confirmation_interval)
+        self._confirming_callbacks, self._waiting_callbacks = self._waiting_callbacks, []
+        self.confirm_sequence += 1
+        self._confirmers = set()
+        self._host.broadcast(
+            tuple(self._witnesses.connected), WitnessConfirm(self.ballot, self.confirm_sequence)
+        )
+        return False
+
+    def _end_confirmation_interval(self) -> None:
+        self._is_confirmation_paced = False
+        self._context.advance_log()
+
+    def get_wait_reason(self, timeout_ticks: int) -> str | None:
+        if self._missing is not None:
+            return (
+                f"the witnesses name entry {self._missing.index}, which no reachable cloud node holds"
+                f" (their last is entry {self._storage.committed.index});"
+                " start the cloud node that has it, or restore a backup"
+            )
+        if self.is_ready and (self.in_flight is None or self._waiting_ticks <= timeout_ticks):
+            return None
+        if self.in_flight is not None and self._request.signed.header.index != self.in_flight.entry.index:
+            return f"no second cloud node has stored entry {self.in_flight.entry.index}"
+        if not self._has_witness_quorum():
+            return self._witnesses.describe_shortfall(len(self._acceptors))
+        return "the new leader is recovering the last entries from another cloud node"

@@ -1,0 +1,21 @@
+"""Explains to the operator why the log cannot commit."""
+
+from maskvote.consensus.election import Election
+from maskvote.consensus.proposer import Proposer
+from maskvote.consensus.witness_set import WitnessSet
+from maskvote.protocol.keys import CLOUD_NODE_COUNT
+from maskvote.protocol.log_messages import Ballot
+
+
+def find_wait_reason(
+    election: Election, promised: Ballot, witnesses: WitnessSet, proposer: Proposer | None
+) -> str | None:
+    if not election.live:
+        return f"1 of {CLOUD_NODE_COUNT} cloud nodes answered; 2 are required"
+    if (leader := election.find_proposer(promised)) is not None:
+        return leader.wait_reason
+    if not witnesses.is_quorum_reachable():
+        return witnesses.describe_shortfall(witnesses.count_reachable())
+    if proposer is not None:
+        return proposer.get_wait_reason(election.timeout_ticks)
+    return "this cloud node reaches no leader; an election is pending"

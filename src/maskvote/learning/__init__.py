@@ -1,1 +1,0 @@
-"""Features, network, local training, votes, aggregation and evaluation, in NumPy."""

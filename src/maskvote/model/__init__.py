@@ -1,0 +1,1 @@
+"""Features, scaling, the frozen network, its mask, the model file and evaluation."""

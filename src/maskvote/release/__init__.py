@@ -1,0 +1,1 @@
+"""From a trained version to the mask that sensors detect with."""

@@ -1,0 +1,96 @@
+"""The release gate: a version is marked for deployment unless it regresses on held-out trusted clips."""
+
+import math
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+
+from maskvote.model.clips import LabelledClips, list_training_rows
+from maskvote.model.evaluation import compute_balanced_accuracy, compute_recall
+from maskvote.model.mask import Publication
+from maskvote.model.model_file import Model, predict_clips
+from maskvote.model.settings import TrainingSettings
+
+MIN_ACCURACY = 55.0
+# Two equally good versions disagree on about a tenth of the clips, so their accuracies on n clips differ with
+# a standard deviation of 32 / sqrt(n) points. The tolerance is twice that: 4.5 points for 200 clips.
+TOLERANCE_SCALE = 64.0
+# Recall also moves with the threshold, at no cost in balanced accuracy.
+RECALL_TOLERANCE_FACTOR = 2.5
+AVERAGE_MEMORY = 0.7
+
+
+class Metrics(msgspec.Struct, frozen=True):
+    """Balanced accuracy and leak recall, in percent."""
+
+    accuracy: float
+    recall: float
+
+
+class ReleaseState(msgspec.Struct, frozen=True):
+    """`average` is a moving average over the released versions, and `reference` its most accurate value so
+    far.
+
+    One lucky version thus does not block its successors, and small regressions cannot add up.
+    """
+
+    average: Metrics | None = None
+    reference: Metrics = Metrics(0.0, 0.0)
+
+
+@dataclass(frozen=True)
+class ReleaseDecision:
+    """`note` tells the operator why the version is withheld; it is empty for a released version."""
+
+    state: ReleaseState
+    accuracy: float
+    note: str
+
+    @property
+    def is_released(self) -> bool:
+        return not self.note
+
+
+def split_trusted_clips(trusted: LabelledClips) -> tuple[LabelledClips, LabelledClips]:
+    """Return (clips that may be trained on, clips for the gate): alternate clips of each class.
+
+    The only clip of a class is in both parts.
+    """
+    classes = [np.flatnonzero(trusted.labels == label) for label in (True, False)]
+    gate_rows = np.concatenate([rows[1::2] if len(rows) > 1 else rows for rows in classes])
+    return trusted.select_rows(list_training_rows(trusted)), trusted.select_rows(np.sort(gate_rows))
+
+
+def _explain_regression(metrics: Metrics, reference: Metrics, clip_count: int) -> str:
+    tolerance = TOLERANCE_SCALE / math.sqrt(clip_count)
+    if metrics.accuracy < MIN_ACCURACY:
+        return f"trusted accuracy {metrics.accuracy:.1f}% is below the minimum of {MIN_ACCURACY:.0f}%"
+    if metrics.accuracy < reference.accuracy - tolerance:
+        return f"trusted accuracy fell to {metrics.accuracy:.1f}% from {reference.accuracy:.1f}%"
+    if metrics.recall < reference.recall - RECALL_TOLERANCE_FACTOR * tolerance:
+        return f"trusted leak recall fell to {metrics.recall:.1f}% from {reference.recall:.1f}%"
+    return ""
+
+
+def decide_release(state: ReleaseState, metrics: Metrics, clip_count: int) -> ReleaseDecision:
+    """Compare a version's `metrics` on `clip_count` held-out clips with the released versions."""
+    if note := _explain_regression(metrics, state.reference, clip_count):
+        return ReleaseDecision(state, metrics.accuracy, note)
+    previous = state.average or metrics
+    average = Metrics(
+        AVERAGE_MEMORY * previous.accuracy + (1 - AVERAGE_MEMORY) * metrics.accuracy,
+        AVERAGE_MEMORY * previous.recall + (1 - AVERAGE_MEMORY) * metrics.recall,
+    )
+    reference = average if average.accuracy > state.reference.accuracy else state.reference
+    return ReleaseDecision(ReleaseState(average, reference), metrics.accuracy, "")
+
+
+def evaluate_release(
+    settings: TrainingSettings, state: ReleaseState, publication: Publication, trusted: LabelledClips
+) -> ReleaseDecision:
+    """Score the binary mask of `publication` on the gate's part of `trusted`, and decide on its release."""
+    clips = split_trusted_clips(trusted)[1]
+    is_leak = predict_clips(Model(settings, publication, 0), clips.features)[1]
+    metrics = Metrics(compute_balanced_accuracy(is_leak, clips.labels), compute_recall(is_leak, clips.labels))
+    return decide_release(state, metrics, len(clips))

@@ -1,0 +1,1 @@
+"""Local training, the vote codec, the server optimizer, the schedule and cohort selection."""

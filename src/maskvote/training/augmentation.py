@@ -1,0 +1,97 @@
+"""Variations of labelled features that keep their label."""
+
+from functools import lru_cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.model.features import COARSE_BAND_COUNT, FINE_BAND_COUNT, TEMPORAL_STATISTIC_COUNT
+from maskvote.model.scaling import (
+    BANDS_PER_COARSE_BAND,
+    FeatureScaling,
+    are_bands_covered,
+    count_covered_bands,
+)
+
+Floats = NDArray[np.float32]
+
+# Levels and their deviations are natural logarithms of power: 1 is 4.3 dB.
+MIXED_SHARE = 0.7
+BACKGROUND_QUANTILE = 0.15  # of a clip's band levels
+NOISE_LEVEL_MEAN, NOISE_LEVEL_DEVIATION = 0.3, 0.4  # of the added clip's background over the original's
+GAIN_DEVIATION, RIPPLE_DEVIATION, RIPPLE_COSINE_COUNT = 0.4, 0.1, 4
+
+
+@lru_cache(maxsize=8)
+def _build_shift_table(band_count: int, max_shift: int) -> NDArray[np.intp]:
+    """Return [2 * max_shift + 1, FEATURE_COUNT]: for each shift, the source index of each feature."""
+    shifts = np.arange(-max_shift, max_shift + 1)
+    fine = np.clip(np.arange(FINE_BAND_COUNT) + shifts[:, None], 0, band_count - 1)
+    coarse = fine[:, BANDS_PER_COARSE_BAND // 2 :: BANDS_PER_COARSE_BAND] // BANDS_PER_COARSE_BAND
+    starts = FINE_BAND_COUNT + COARSE_BAND_COUNT * np.arange(TEMPORAL_STATISTIC_COUNT)
+    return np.hstack([fine, *(start + coarse for start in starts)])
+
+
+def shift_frequencies(scaling: FeatureScaling, features: Floats, step: int, max_shift: int) -> Floats:
+    """Move each clip's deviation from the offsets along the frequency axis, repeating the edge bands.
+
+    In clip i, fine band b takes the value of band b + (i + step) % (2 * max_shift + 1) - max_shift.
+    A clip that does not cover all used bands stays unchanged.
+    """
+    table, offsets = (
+        _build_shift_table(scaling.band_count, max_shift),
+        np.frombuffer(scaling.offsets, "<f4"),
+    )
+    rows = np.arange(len(features))
+    shifted = (features - offsets).take(table[(rows + step) % len(table)] + len(offsets) * rows[:, None])
+    shifted += offsets
+    if are_bands_covered(features, scaling.band_count):
+        return np.asarray(shifted)
+    return np.where((count_covered_bands(features) >= scaling.band_count)[:, None], shifted, features)
+
+
+def _estimate_backgrounds(scaling: FeatureScaling, features: Floats) -> Floats:
+    """Return float32[n, 1]: the level of each clip's quiet bands, relative to the offsets."""
+    levels = (features - np.frombuffer(scaling.offsets, "<f4"))[:, : scaling.band_count]
+    return np.sort(levels, axis=1)[:, [int(BACKGROUND_QUANTILE * scaling.band_count)]]
+
+
+def mix_clips(scaling: FeatureScaling, features: Floats, noise: Floats, noise_levels: Floats) -> Floats:
+    """Return the features of each clip with the same row of `noise` sounding at the same time.
+
+    The noise's background is set `noise_levels` [n, 1] above the clip's. Powers add, and the sum is scaled
+    back so that the least affected band keeps its level. Temporal statistics are averaged by power.
+    """
+    band_count, coarse_count = scaling.band_count, scaling.band_count // BANDS_PER_COARSE_BAND
+    gains = _estimate_backgrounds(scaling, features) - _estimate_backgrounds(scaling, noise) + noise_levels
+    excess = noise[:, :band_count] + gains - features[:, :band_count]
+    increases = np.maximum(excess, 0) + np.log1p(np.exp(-np.abs(excess)))
+    own_shares = np.exp(-increases).reshape(len(features), 1, coarse_count, BANDS_PER_COARSE_BAND).mean(3)
+    mixed = features.copy()
+    mixed[:, :band_count] += increases - increases.min(1, keepdims=True)
+    own, added = (
+        values[:, FINE_BAND_COUNT:].reshape(-1, TEMPORAL_STATISTIC_COUNT, COARSE_BAND_COUNT)[
+            ..., :coarse_count
+        ]
+        for values in (mixed, noise)
+    )
+    own += (1 - own_shares) * (added - own)
+    return mixed
+
+
+def vary_recordings(
+    scaling: FeatureScaling, features: Floats, no_leak_features: Floats, rng: np.random.Generator
+) -> Floats:
+    """Return each clip as another sensor might record it: over the sounds of a random no-leak clip, and with
+    another gain and frequency response. A clip that does not cover all used bands stays unchanged."""
+    band_count, clip_count = scaling.band_count, len(features)
+    varied, noise = features.copy(), no_leak_features[count_covered_bands(no_leak_features) >= band_count]
+    if len(noise):
+        rows = np.flatnonzero(rng.random(clip_count) < MIXED_SHARE)
+        levels = rng.normal(NOISE_LEVEL_MEAN, NOISE_LEVEL_DEVIATION, (len(rows), 1)).astype(np.float32)
+        varied[rows] = mix_clips(scaling, features[rows], rng.choice(noise, len(rows)), levels)
+    orders = np.arange(RIPPLE_COSINE_COUNT + 1)
+    deviations = np.append(GAIN_DEVIATION, RIPPLE_DEVIATION / np.sqrt(orders[1:]))
+    cosines = np.cos(np.pi * np.outer(orders, np.linspace(0, 1, band_count)))
+    varied[:, :band_count] += rng.normal(0, deviations, (clip_count, len(orders))) @ cosines
+    return np.where((count_covered_bands(features) >= band_count)[:, None], varied, features)

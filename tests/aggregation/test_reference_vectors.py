@@ -1,0 +1,45 @@
+"""What the cloud derives from the trusted clips: the anchors and the recovery vote."""
+
+import numpy as np
+
+from maskvote.aggregation.reference_vectors import compute_clip_votes, compute_reference_vectors
+from maskvote.model.clips import LabelledClips
+from maskvote.release.gate import split_trusted_clips
+from maskvote.training import local_training as training
+from tests.aggregation.round_harness import load_initial_state, load_settings, load_trusted_clips
+
+
+def test_batched_clip_votes_equal_the_votes_of_single_clip_sensors(monkeypatch):
+    monkeypatch.setattr(training, "MAX_SHIFT", 0)
+    monkeypatch.setattr(training, "FULL_VOTE_ERROR", 1e-9)
+    settings, publication, features = (
+        load_settings(),
+        load_initial_state().publication,
+        load_trusted_clips().features,
+    )
+    clips = [LabelledClips(features[row : row + 1], np.array([False])) for row in range(6)]
+    expected = training.compute_expected_votes(settings, publication, clips)
+    np.testing.assert_allclose(
+        compute_clip_votes(settings, publication, features[:6])[1], expected, atol=2e-3
+    )
+
+
+def test_anchors_capture_nearly_as_much_as_an_exact_decomposition():
+    settings, publication, trusted = load_settings(), load_initial_state().publication, load_trusted_clips()
+    anchors = compute_reference_vectors(settings, publication, trusted).anchors
+    singular_values = np.linalg.svd(
+        compute_clip_votes(settings, publication, trusted.features)[1], compute_uv=False
+    )
+    assert np.square(anchors).sum() > 0.98 * np.square(singular_values[: len(anchors)]).sum()
+
+
+def test_recovery_vote_is_cast_only_when_errors_share_a_cause():
+    settings, trusted, publication = load_settings(), load_trusted_clips(), load_initial_state().publication
+    inverted = LabelledClips(trusted.features, ~trusted.labels)
+    intact, damaged = (
+        compute_reference_vectors(settings, publication, clips) for clips in (trusted, inverted)
+    )
+    assert intact.trusted_vote.std() < 1.1 < 1.3 < damaged.trusted_vote.std()
+    assert intact.recovery_vote.std() < 0.2 * damaged.recovery_vote.std()
+    expected = training.compute_expected_vote(settings, publication, split_trusted_clips(inverted)[0])
+    assert np.corrcoef(damaged.recovery_vote, expected)[0, 1] > 0.5

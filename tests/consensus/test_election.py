@@ -1,0 +1,109 @@
+"""All durations are simulated seconds."""
+
+import pytest
+
+from tests.consensus.log_harness import ELECTION_TIMEOUT_S, LINK_TIMEOUT_S, LogCluster
+
+SEEDS = range(10)
+
+
+def start_cluster(**options):
+    cluster = LogCluster(**options)
+    cluster.commit(b"first")
+    cluster.wait_for_agreement()
+    cluster.run_for(0.5 + cluster.scheduler.random.random())
+    return cluster
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_lowest_index_leads_a_cold_start_with_one_ballot(seed):
+    cluster = start_cluster(seed=seed)
+    assert [cloud.node.leader_index for cloud in cluster.clouds] == [0, 0, 0]
+    assert [cloud.node.get_wait_reason() for cloud in cluster.clouds] == [None] * 3
+    assert cluster.count_ballots() == 1
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize(("action", "limit_s"), [("kill", 0.2), ("pause", 1.15), ("cut_power", 1.15)])
+def test_failover_time_with_50_ms_round_trips(seed, action, limit_s):
+    cluster = start_cluster(seed=seed, delay_s=(0.024, 0.026))
+    getattr(cluster.clouds[0], action)()
+    assert cluster.wait_until(cluster.find_leader) < limit_s
+    assert cluster.commit(b"second") == 2
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize(("stop", "start"), [("kill", "boot"), ("pause", "resume")])
+def test_returning_node_does_not_disrupt_the_leader(seed, stop, start):
+    cluster = start_cluster(seed=seed)
+    getattr(cluster.clouds[0], stop)()
+    cluster.commit(b"second")
+    ballot_count = cluster.count_ballots()
+    cluster.run_for(3)
+    getattr(cluster.clouds[0], start)()
+    cluster.run_for(5)
+    assert cluster.wait_for_agreement() == [b"first", b"second"]
+    assert cluster.count_ballots() == ballot_count
+
+
+def test_follower_cut_off_from_the_leader_catches_up_without_an_election():
+    cluster = start_cluster()
+    cluster.partition(cluster.clouds[:1], cluster.clouds[1:2])
+    cluster.run_for(5)
+    cluster.commit(b"second")
+    assert cluster.wait_for_agreement() == [b"first", b"second"]
+    assert cluster.count_ballots() == 1
+
+
+@pytest.mark.parametrize("direction", ["both", "outgoing", "incoming"])
+@pytest.mark.parametrize("target", ["clouds", "gateways"])
+def test_leader_that_is_cut_off_gives_way(target, direction):
+    cluster = start_cluster()
+    sides = [cluster.clouds[:1], cluster.clouds[1:] if target == "clouds" else cluster.gateways]
+    cluster.partition(*(sides[::-1] if direction == "incoming" else sides), is_one_way=direction != "both")
+    limit_s = 3 * ELECTION_TIMEOUT_S + (0 if target == "clouds" else 2 * LINK_TIMEOUT_S)
+    cluster.wait_until(lambda: cluster.find_leader() not in (None, cluster.clouds[0]), limit_s)
+    cluster.wait_until(lambda: not cluster.clouds[0].node.is_leader, limit_s)
+    assert cluster.commit(b"second") == 2
+
+
+def test_witnesses_that_answer_after_many_timeouts_need_one_ballot():
+    cluster = LogCluster()
+    cluster.backhaul.extra_delays_s = {gateway.name: 4.0 for gateway in cluster.gateways}
+    assert cluster.commit(b"first") == 1
+    assert cluster.count_ballots() == 1
+
+
+def test_timeout_backs_off_until_a_stalling_leader_can_commit():
+    cluster = start_cluster()
+    for _ in range(8):
+        leader = cluster.wait_for_leader()
+        leader.pause()
+        cluster.run_for(4 * ELECTION_TIMEOUT_S)
+        leader.resume()
+        cluster.run_for(0.1)
+        if cluster.find_leader() is leader:
+            break
+    else:
+        pytest.fail("every stall of 4 election timeouts still ends the leadership")
+    cluster.commit(b"second")
+    cluster.run_for(0.1)
+    leader.pause()
+    assert cluster.wait_until(cluster.find_leader) < 2 * ELECTION_TIMEOUT_S
+
+
+def test_idle_log_sends_nothing_to_gateways():
+    cluster = start_cluster()
+    sent = []
+    cluster.backhaul.on_send = lambda sender, message: sent.append(type(message).__name__)
+    cluster.run_for(30)
+    assert set(sent) <= {"Status"}
+
+
+def test_wait_reason_names_the_missing_cloud_nodes():
+    cluster = start_cluster()
+    cluster.clouds[1].kill()
+    cluster.clouds[2].kill()
+    cluster.run_for(1)
+    assert not cluster.clouds[0].node.is_leader
+    assert cluster.clouds[0].node.get_wait_reason() == "1 of 3 cloud nodes answered; 2 are required"

@@ -1,0 +1,47 @@
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from maskvote.consensus.genesis import read_genesis
+from maskvote.consensus.storage import ENTRY_TABLE, PART_TABLE, STATE_TABLE
+from maskvote.errors import InputError, StorageError
+from maskvote.protocol.keys import TrustAnchor
+from tests.consensus.log_harness import ANCHOR, LogCluster, create_test_genesis
+
+GENESIS = create_test_genesis(range(5), 5)
+
+
+def test_genesis_of_another_cluster_is_refused():
+    with pytest.raises(InputError, match="not signed by the root key"):
+        read_genesis(TrustAnchor(bytes(16), ANCHOR.root_public_key), GENESIS)
+
+
+@settings(derandomize=True, deadline=None, max_examples=300)
+@given(st.integers(0, len(GENESIS) - 1), st.integers(1, 255))
+def test_any_changed_genesis_byte_is_refused(position, mask):
+    with pytest.raises(InputError, match="genesis_file"):
+        read_genesis(ANCHOR, GENESIS[:position] + bytes([GENESIS[position] ^ mask]) + GENESIS[position + 1 :])
+
+
+def stop_after_commit():
+    cluster = LogCluster()
+    cluster.commit(b"first")
+    cluster.run_for(1)
+    cluster.clouds[0].kill()
+    return cluster, cluster.clouds[0]
+
+
+def test_state_directory_of_another_genesis_is_refused():
+    cluster, cloud = stop_after_commit()
+    cluster.genesis = create_test_genesis(range(4), 4)
+    with pytest.raises(InputError, match="does not start with the entry in genesis_file"):
+        cloud.boot()
+
+
+@pytest.mark.parametrize("table", [PART_TABLE, ENTRY_TABLE, STATE_TABLE])
+def test_damaged_row_stops_the_node_with_advice(table):
+    _, cloud = stop_after_commit()
+    rows = cloud.disk.durable[table]
+    rows[max(rows)] = rows[max(rows)][:-1] + b"\xc1"
+    with pytest.raises(StorageError, match=r"damaged.*copies the log from its peers"):
+        cloud.boot()
