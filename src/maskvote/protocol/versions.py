@@ -50,11 +50,17 @@ def get_signed_content(cluster_id: bytes, version: Version) -> bytes:
 
 
 def is_certificate_valid(anchor: TrustAnchor, certified: CertifiedVersion) -> bool:
-    certificate, key_set = certified.certificate, certified.key_set
     try:
         content = get_signed_content(anchor.cluster_id, certified.version)
     except (struct.error, OverflowError):
         return False
+    return is_content_certified(anchor, content, certified.certificate, certified.key_set)
+
+
+def is_content_certified(
+    anchor: TrustAnchor, content: bytes, certificate: Certificate, key_set: KeySet
+) -> bool:
+    """Whether two cloud nodes of a root-endorsed key set have signed `content`."""
     return (
         certificate.key_generation == key_set.generation
         and 0 <= certificate.signers[0] < certificate.signers[1] < CLOUD_NODE_COUNT

@@ -1,0 +1,48 @@
+"""Releases: the binary masks that sensors detect leaks with, and their certificates."""
+
+import hashlib
+import struct
+
+import msgspec
+
+from maskvote.model.mask import Publication
+from maskvote.protocol.keys import KeySet, TrustAnchor
+from maskvote.protocol.versions import Certificate, is_content_certified
+
+
+class Release(msgspec.Struct, frozen=True):
+    """Numbers start at 1 and only rise, so a rollback is a new release with an earlier mask.
+
+    `publication` and `novelty` are those of a Model, and `version_number` is the version that they came from.
+    """
+
+    number: int
+    version_number: int
+    publication: Publication
+    novelty: bytes = b""
+
+
+class CertifiedRelease(msgspec.Struct, frozen=True):
+    release: Release
+    certificate: Certificate
+    key_set: KeySet
+
+
+def compute_release_hash(release: Release) -> bytes:
+    """Return the SHA-256 of everything in `release` that a sensor predicts with."""
+    publication = release.publication
+    header = struct.pack(">IeH", publication.step, publication.threshold, len(release.novelty))
+    return hashlib.sha256(header + release.novelty + publication.levels).digest()
+
+
+def get_signed_release_content(cluster_id: bytes, release: Release) -> bytes:
+    fields = struct.pack(">II", release.number, release.version_number)
+    return b"maskvote release 1" + cluster_id + fields + compute_release_hash(release)
+
+
+def is_release_certificate_valid(anchor: TrustAnchor, certified: CertifiedRelease) -> bool:
+    try:
+        content = get_signed_release_content(anchor.cluster_id, certified.release)
+    except (struct.error, OverflowError):
+        return False
+    return is_content_certified(anchor, content, certified.certificate, certified.key_set)
