@@ -14,7 +14,7 @@ from maskvote.cloud.state import Change, ClusterState, build_version_change, enc
 from maskvote.errors import InputError, StorageError
 from maskvote.protocol.backhaul_messages import UncountedVotesReceipt
 from maskvote.protocol.bitmaps import is_bit_set
-from maskvote.protocol.entries import EntryRecord
+from maskvote.protocol.entries import EntryRecord, encode_record
 from maskvote.protocol.versions import Version
 from maskvote.protocol.votes import Outcome, UncountedVote
 from maskvote.runtime.host import Host, Timer
@@ -84,6 +84,8 @@ class Proposer:
         if log.needs_new_version:
             now_s = self._host.schedule_clock.get_time_s()
             self._propose_change(build_version_change(self._state, self._state.learning, now_s), None)
+        elif self._state.upgraded_parts:
+            self._propose_change(Change(), None)
         elif (change := self._coordinator.take_change()) is not None:
             self._propose_change(change, None)
         while self._in_flight is None and self._commands:
@@ -141,7 +143,8 @@ class Proposer:
             change.command,
             self._select_uncounted_votes([vote for votes in uncounted.values() for vote in votes]),
         )
-        index = self._state.log.propose(msgspec.msgpack.encode(record), encode_parts(change.parts))
+        parts = self._state.upgraded_parts | encode_parts(change.parts)
+        index = self._state.log.propose(encode_record(record), parts)
         self._in_flight = Proposal(index, on_done, uncounted)
         self._uncounted = {peer: votes for peer, votes in self._uncounted.items() if peer not in uncounted}
         if version is not None:

@@ -1,7 +1,7 @@
 """The replicated state of the cluster, as named parts of the quorum log, and changes to it."""
 
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeVar, cast
 
@@ -23,10 +23,12 @@ from maskvote.cloud.learning_parts import (
     decode_learning,
     encode_sensor_table,
 )
+from maskvote.cloud.migration import FORMATS_PART, PART_FORMATS, StoredState, encode_part, upgrade_parts
+from maskvote.consensus.chain import compute_hash
 from maskvote.consensus.log import QuorumLog
 from maskvote.model.clips import LabelledClips, decode_clips, encode_clips
 from maskvote.protocol.backhaul_messages import RoundKey
-from maskvote.protocol.entries import CommandRecord, EntryRecord, RoundRecord
+from maskvote.protocol.entries import CommandRecord, EntryRecord, RoundRecord, decode_record, encode_record
 from maskvote.protocol.registry import ClusterParameters, Fleet, Topology
 from maskvote.protocol.sensor_messages import MAX_IDLE_SLEEP_PERIODS
 from maskvote.protocol.versions import Version, compute_version_hash
@@ -71,6 +73,20 @@ class ClusterState:
         self.log = log
         self._cache: dict[str, tuple[tuple[bytes, ...], Any]] = {}
         self._checked_indexes: dict[str, int] = {}
+        self._upgrade_index, self._upgraded_parts, self._upgraded_hashes = (
+            -1,
+            dict[str, bytes](),
+            dict[str, bytes](),
+        )
+
+    @property
+    def upgraded_parts(self) -> dict[str, bytes]:
+        """The current form of each part that the log holds in an old format. The next entry has them."""
+        if self._upgrade_index != self.log.commit_index:
+            self._upgraded_parts = upgrade_parts(StoredState(self.log.get_part, self._iterate_stored_records))
+            self._upgraded_hashes = {name: compute_hash(part) for name, part in self._upgraded_parts.items()}
+            self._upgrade_index = self.log.commit_index
+        return self._upgraded_parts
 
     @property
     def parameters(self) -> ClusterParameters:
@@ -78,7 +94,7 @@ class ClusterState:
 
     @property
     def trusted(self) -> LabelledClips:
-        return self.compute_cached("trusted", ["trusted"], lambda: decode_clips(self.log.get_part("trusted")))
+        return self.compute_cached("trusted", ["trusted"], lambda: decode_clips(self.get_part("trusted")))
 
     @property
     def topology(self) -> Topology:
@@ -104,7 +120,7 @@ class ClusterState:
 
     @property
     def learning(self) -> LearningState:
-        return self.compute_cached("learning", LEARNING_PARTS, lambda: decode_learning(self.log.get_part))
+        return self.compute_cached("learning", LEARNING_PARTS, lambda: decode_learning(self.get_part))
 
     @property
     def open_round(self) -> OpenRound:
@@ -120,7 +136,7 @@ class ClusterState:
         return self.compute_cached(
             "counted_rounds",
             [*LEARNING_PARTS, "version"],
-            lambda: decode_counted_rounds(self.log.get_part, self.version.number),
+            lambda: decode_counted_rounds(self.get_part, self.version.number),
         )
 
     @property
@@ -151,13 +167,19 @@ class ClusterState:
             "rosters", ["fleet", "topology"], lambda: self.fleet.build_rosters(len(self.topology.districts))
         )
 
+    def get_part(self, name: str) -> bytes:
+        return self.upgraded_parts[name] if name in self.upgraded_parts else self.log.get_part(name)
+
+    def get_part_hash(self, name: str) -> bytes:
+        return self._upgraded_hashes[name] if name in self.upgraded_parts else self.log.get_part_hash(name)
+
     def read_part(self, name: str, part_type: type[T]) -> T:
         return self.compute_cached(
-            name, [name], lambda: msgspec.msgpack.decode(self.log.get_part(name), type=part_type)
+            name, [name], lambda: msgspec.msgpack.decode(self.get_part(name), type=part_type)
         )
 
     def get_part_hashes(self, part_names: Sequence[str]) -> tuple[bytes, ...]:
-        return tuple(map(self.log.get_part_hash, part_names))
+        return tuple(map(self.get_part_hash, part_names))
 
     def compute_cached(self, name: str, part_names: Sequence[str], compute: Callable[[], T]) -> T:
         """Return `compute()`, which is called again only after one of `part_names` has changed."""
@@ -170,7 +192,7 @@ class ClusterState:
 
     def get_record(self, index: int) -> EntryRecord | None:
         record = self.log.get_record(index)
-        return None if record is None else msgspec.msgpack.decode(record, type=EntryRecord)
+        return None if record is None else decode_record(record)
 
     def find_version_record(self, version_number: int) -> EntryRecord | None:
         """Bisect the log for the entry that created a version.
@@ -193,12 +215,12 @@ class ClusterState:
         )
         return record if is_found else None
 
+    def _iterate_stored_records(self) -> Iterator[bytes]:
+        return filter(None, map(self.log.get_record, range(self.log.commit_index, -1, -1)))
+
 
 def encode_parts(parts: Mapping[str, object]) -> dict[str, bytes]:
-    return {
-        name: part if isinstance(part, bytes) else msgspec.msgpack.encode(part)
-        for name, part in parts.items()
-    }
+    return {name: encode_part(part) for name, part in parts.items()}
 
 
 def _build_version(number: int, learning: LearningState, fleet: Fleet, deadline_s: float) -> Version:
@@ -264,6 +286,7 @@ def build_genesis_content(
     version = _build_version(0, learning, fleet, now_s + parameters.round_period_s)
     table = encode_sensor_table(learning, np.zeros(fleet.sensor_count, "<u4"))
     parts = {
+        FORMATS_PART: PART_FORMATS,
         "parameters": parameters,
         "trusted": encode_clips(trusted),
         "topology": topology,
@@ -275,4 +298,4 @@ def build_genesis_content(
         "open_round": OpenRound(),
         "control": Control(),
     }
-    return msgspec.msgpack.encode(EntryRecord(now_s, 0, version)), encode_parts(parts), version
+    return encode_record(EntryRecord(now_s, 0, version)), encode_parts(parts), version

@@ -3,8 +3,11 @@
 import msgspec
 
 from maskvote.aggregation.rounds import RoundDiagnostics
+from maskvote.errors import InputError
 from maskvote.protocol.versions import Version
 from maskvote.protocol.votes import UncountedVote
+
+RECORD_FORMAT = 2
 
 
 class RoundRecord(msgspec.Struct, frozen=True):
@@ -39,3 +42,19 @@ class EntryRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     round: RoundRecord | None = None
     command: CommandRecord | None = None
     uncounted: tuple[UncountedVote, ...] = ()
+    format: int = 1
+
+
+def encode_record(record: EntryRecord) -> bytes:
+    return msgspec.msgpack.encode(msgspec.structs.replace(record, format=RECORD_FORMAT))
+
+
+def decode_record(data: bytes) -> EntryRecord:
+    """Read any format up to RECORD_FORMAT, since the hash chain keeps old records as they were written."""
+    record = msgspec.msgpack.decode(data, type=EntryRecord)
+    if record.format > RECORD_FORMAT:
+        raise InputError(
+            f"a record of the log has format {record.format}, and this release of maskvote reads at most "
+            f"{RECORD_FORMAT}; install the release that wrote it"
+        )
+    return record

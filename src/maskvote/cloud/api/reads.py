@@ -123,7 +123,7 @@ class Reader:
             node.host.schedule_clock.get_time_s(),
             self._state.version.number,
             msgspec.msgpack.encode(self._state.learning),
-            log.get_part("trusted"),
+            self._state.get_part("trusted"),
             log.export_backup(),
         )
         return await asyncio.to_thread(BACKUP_FORMAT.encode_body, backup)
