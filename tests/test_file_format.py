@@ -4,7 +4,7 @@ from pathlib import Path
 import pytest
 
 from maskvote.errors import InputError
-from maskvote.file_format import FileFormat
+from maskvote.file_format import FileFormat, Migration
 
 FORMAT = FileFormat("example", b"EXAMPLE", 1, list[str], 100)
 BODY = ["first", "second"]
@@ -28,6 +28,17 @@ def test_intact_file_of_another_version_or_type_is_refused():
         FORMAT.decode_body(replace(FORMAT, version=2).encode_body(BODY), "file")
     with pytest.raises(InputError, match="damaged: Expected `str`"):
         FORMAT.decode_body(FORMAT.encode_body([1]), "file")
+
+
+def test_earlier_version_is_migrated():
+    migration = Migration(list[str], lambda names: [int(name) for name in names])
+    later = FileFormat("example", b"EXAMPLE", 2, list[int], 100, {1: migration})
+    assert later.decode_body(FORMAT.encode_body(["7"]), "file") == [7]
+    assert later.decode_body(later.encode_body([8]), "file") == [8]
+    with pytest.raises(InputError, match="damaged: invalid literal"):
+        later.decode_body(DATA, "file")
+    with pytest.raises(InputError, match="has format 3, expected 1 or 2; a later release"):
+        later.decode_body(replace(later, version=3).encode_body([8]), "file")
 
 
 def test_size_limit_applies_to_files_and_devices(tmp_path):

@@ -13,4 +13,15 @@ class StorageError(RuntimeError):
     """The state directory cannot be read or written (exit status 4)."""
 
 
+class DamagedRowError(StorageError):
+    """A stored row does not match its checksum. The store stays usable, and rewriting the row repairs it."""
+
+    def __init__(self, table: str, key: int) -> None:
+        super().__init__(table, key)
+        self.table, self.key = table, key
+
+    def __str__(self) -> str:
+        return f"row {self.key} of table {self.table!r} in state_directory is damaged: wrong checksum"
+
+
 EXIT_STATUSES: dict[type[Exception], int] = {InputError: 2, StalledError: 3, StorageError: 4}

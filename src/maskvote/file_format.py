@@ -1,9 +1,10 @@
 """The envelope of the model, backup and enrollment files: magic, format version, MessagePack, SHA-256."""
 
 import hashlib
-from dataclasses import dataclass
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
 import msgspec
 
@@ -33,14 +34,26 @@ def read_file(path: Path, max_size_bytes: int, description: str) -> bytes:
 
 
 @dataclass(frozen=True)
+class Migration(Generic[BodyT]):
+    """`convert_body` turns an earlier format's `body_type` into the current one, or raises ValueError."""
+
+    body_type: Any
+    convert_body: Callable[[Any], BodyT]
+
+
+@dataclass(frozen=True)
 class FileFormat(Generic[BodyT]):
-    """`description` names the kind of file in error messages. The digest covers everything before it."""
+    """`description` names the kind of file in error messages. The digest covers everything before it.
+
+    Files are written in `version`, and also read in each earlier version that `migrations` has.
+    """
 
     description: str
     magic: bytes
     version: int
     body_type: type[BodyT]
     max_size_bytes: int
+    migrations: Mapping[int, Migration[BodyT]] = field(default_factory=dict)
 
     def encode_body(self, body: BodyT) -> bytes:
         content = self.magic + bytes([self.version]) + msgspec.msgpack.encode(body)
@@ -56,12 +69,17 @@ class FileFormat(Generic[BodyT]):
             )
         if len(content) <= magic_size or hashlib.sha256(content).digest() != data[-DIGEST_SIZE_BYTES:]:
             raise self.create_damage_error(source, "its checksum does not match")
-        if (version := content[magic_size]) != self.version:
+        version, body = content[magic_size], content[magic_size + 1 :]
+        if version != self.version and version not in self.migrations:
+            expected = " or ".join(map(str, sorted({*self.migrations, self.version})))
+            advice = "; a later release of maskvote wrote it" if version > self.version else ""
             raise InputError(
-                f"{source}: the {self.description} has format {version}, expected {self.version}"
+                f"{source}: the {self.description} has format {version}, expected {expected}{advice}"
             )
         try:
-            return msgspec.msgpack.decode(content[magic_size + 1 :], type=self.body_type)
+            if migration := self.migrations.get(version):
+                return migration.convert_body(msgspec.msgpack.decode(body, type=migration.body_type))
+            return msgspec.msgpack.decode(body, type=self.body_type)
         except (msgspec.DecodeError, ValueError, RecursionError) as error:
             raise self.create_damage_error(source, error) from error
 

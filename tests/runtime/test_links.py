@@ -45,7 +45,7 @@ async def wait_until(condition):
             await asyncio.sleep(0.01)
 
 
-async def connect_client(directory, client_name, link_timeout_s=60.0):
+async def connect_client(directory, client_name, link_timeout_s=60.0, protocol=links.ALPN_PROTOCOL):
     """Return the server's host and node, and the client's stream writer."""
     authority = create_authority(directory / "authority", {}, {})
     address = allocate_local_addresses(1)[0].address
@@ -71,7 +71,7 @@ async def connect_client(directory, client_name, link_timeout_s=60.0):
     node = RecordingNode()
     await transport.start(host, node)
     context = create_tls_context(create_config(client_name), is_server=False)
-    context.set_alpn_protocols([links.ALPN_PROTOCOL])
+    context.set_alpn_protocols([protocol])
     _, writer = await asyncio.open_connection(*split_address(address), ssl=context)
     return host, node, writer
 
@@ -102,6 +102,16 @@ def test_unauthorized_certificate_delivers_no_message(tmp_path):
         assert (node.peers, node.messages) == ([], [])
 
     uvloop.run(run_client())
+
+
+def test_incompatible_release_is_refused_by_name(tmp_path, caplog):
+    async def run_client():
+        host, node, _ = await connect_client(tmp_path, "gateway-0", protocol="maskvote/2")
+        await wait_until(lambda: host.counters["rejected_incompatible_release"])
+        assert node.peers == []
+
+    uvloop.run(run_client())
+    assert "gateway-0 runs an incompatible release" in caplog.text
 
 
 def test_peer_that_sends_keepalives_but_does_not_read_is_disconnected(tmp_path, monkeypatch):

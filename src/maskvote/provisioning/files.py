@@ -7,8 +7,8 @@ from typing import Any
 
 import tomli_w
 
+from maskvote.atomic_files import sync_path
 from maskvote.errors import InputError
-from maskvote.runtime.store import sync_directory
 
 
 def create_private_directory(path: Path) -> None:
@@ -32,7 +32,7 @@ def write_private_file(path: Path, content: bytes, is_synced: bool = False) -> N
                 file.flush()
                 os.fsync(file.fileno())
         if is_synced:
-            sync_directory(path.parent)
+            sync_path(path.parent)
     except OSError as error:
         if is_created:
             path.unlink(missing_ok=True)

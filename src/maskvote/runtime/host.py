@@ -5,14 +5,16 @@ node (runtime/shell.py) and simulated in the deterministic simulation.
 """
 
 import os
+import pickle
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
-from typing import Any, Protocol
+from typing import Any, Protocol, TypeVar
 
 from maskvote.protocol.keys import Identity
 from maskvote.runtime.store import Store
 
+ResultT = TypeVar("ResultT")
 Callback = Callable[[], object]
 Observer = Callable[[str, dict[str, Any]], None]
 
@@ -42,6 +44,48 @@ class Transport(Protocol):
     def disconnect(self, peer: str) -> None: ...
 
 
+class Worker(Protocol):
+    def submit_job(
+        self,
+        function: Callable[..., ResultT],
+        arguments: tuple[Any, ...],
+        on_result: Callable[[ResultT], object],
+        on_error: Callable[[Exception], object],
+    ) -> Timer:
+        """Compute `function(*arguments)`, and later call one of the callbacks, unless the job is cancelled.
+
+        `function` is defined at module level and has no side effects, since it may run more than once. The
+        arguments are pickled now. The node goes on meanwhile, so `on_result` must check that they still
+        apply.
+        """
+
+
+class InlineWorker:
+    """A Worker that computes in a timer of `clock`, `delay_s` after the submission: for simulated hosts."""
+
+    def __init__(self, clock: Clock, delay_s: float = 0.0) -> None:
+        self._clock, self.delay_s = clock, delay_s
+
+    def submit_job(
+        self,
+        function: Callable[..., ResultT],
+        arguments: tuple[Any, ...],
+        on_result: Callable[[ResultT], object],
+        on_error: Callable[[Exception], object],
+    ) -> Timer:
+        pickled_arguments = pickle.dumps(arguments, pickle.HIGHEST_PROTOCOL)
+
+        def run_job() -> None:
+            try:
+                result = function(*pickle.loads(pickled_arguments))
+            except Exception as error:
+                on_error(error)
+            else:
+                on_result(result)
+
+        return self._clock.call_later(self.delay_s, run_job)
+
+
 class StateMachine(Protocol):
     """What the shell calls on a gateway or cloud node."""
 
@@ -59,8 +103,9 @@ class StateMachine(Protocol):
 class Host:
     """Holds back every output until the store is synced, so nothing is promised before it is durable.
 
-    `clock` is monotonic and drives timeouts. `schedule_clock` is Unix time and drives round deadlines; the
-    simulator replaces it with its logical clock.
+    `clock` is monotonic and drives network timeouts. `duration_clock` is monotonic too, and measures round
+    periods and other durations of the schedule; its readings mean nothing after a restart or on another node.
+    `schedule_clock` is Unix time, which can step. The simulator replaces the last two with its logical clock.
     """
 
     def __init__(
@@ -71,11 +116,15 @@ class Host:
         schedule_clock: Clock,
         observer: Observer,
         get_random_bytes: Callable[[int], bytes] = os.urandom,
+        duration_clock: Clock | None = None,
+        worker: Worker | None = None,
     ) -> None:
         self.store = store
         self.transport = transport
         self.clock = clock
         self.schedule_clock = schedule_clock
+        self.duration_clock = duration_clock or clock
+        self.worker: Worker = worker or InlineWorker(clock)
         self.get_random_bytes = get_random_bytes
         self.counters: defaultdict[str, int] = defaultdict(int)  # Counter's `+=` takes twice as long.
         self._observer = observer

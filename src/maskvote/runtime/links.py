@@ -17,7 +17,8 @@ from maskvote.runtime.credentials import create_tls_context
 from maskvote.runtime.framing import KEEPALIVE_FRAME, FrameReader, encode_frame
 from maskvote.runtime.host import Host, StateMachine
 
-ALPN_PROTOCOL = "maskvote/2"
+# Raised with every incompatible change of a backhaul message. Nodes with different values refuse each other.
+ALPN_PROTOCOL = "maskvote/3"
 MAX_FRAME_SIZE_BYTES = {"cloud": 256 * 2**20, "gateway": 64 * 2**20}
 # A peer that sends keepalives but reads nothing would otherwise grow the write buffer without bound.
 MAX_BUFFERED_FRAME_COUNT = 2
@@ -27,11 +28,15 @@ KEEPALIVES_PER_TIMEOUT = 4
 GATEWAY_RECORD_SIZE_BYTES = 4096
 MIN_REDIAL_DELAY_S, MAX_REDIAL_DELAY_S = 0.05, 0.8
 DIAL_TIMEOUT_S = 20.0
-DIAL_WARNING_INTERVAL_S = 30.0
+WARNING_INTERVAL_S = 30.0
 ACCEPT_BACKLOG = 4096
 MALFORMED_FRAME_ERRORS = (ValueError, msgspec.DecodeError, RecursionError)
 
 logger = logging.getLogger(__name__)
+
+
+class IncompatibleReleaseError(ValueError):
+    """The peer has a certificate of this cluster, but another ALPN_PROTOCOL."""
 
 
 class Session(asyncio.Protocol):
@@ -49,6 +54,11 @@ class Session(asyncio.Protocol):
         self.transport = cast(asyncio.Transport, transport)
         try:
             identity = self._authenticate_peer()
+        except IncompatibleReleaseError as error:
+            if self.expected_peer is None:
+                self.links.log_warning("refused a session", str(error))
+            self.reject("incompatible_release", str(error))
+            return
         except ValueError as error:
             self.reject("unauthorized_peer", str(error))
             return
@@ -106,9 +116,12 @@ class Session(asyncio.Protocol):
 
     def _authenticate_peer(self) -> Identity:
         tls = self.transport.get_extra_info("ssl_object")
-        if tls.selected_alpn_protocol() != ALPN_PROTOCOL:
-            raise ValueError(f"the peer does not speak {ALPN_PROTOCOL}")
         identity = read_identity(x509.load_der_x509_certificate(tls.getpeercert(binary_form=True)))
+        if tls.selected_alpn_protocol() != ALPN_PROTOCOL:
+            raise IncompatibleReleaseError(
+                f"{identity.name} runs an incompatible release, which does not speak {ALPN_PROTOCOL}; "
+                "install the same release of maskvote on every node"
+            )
         if self.expected_peer not in (None, identity.name):
             raise ValueError(f"the peer is {identity.name}, not {self.expected_peer}")
         if not self.links.node.is_authorized(identity):
@@ -130,6 +143,7 @@ class Links:
         self._config, self._route_address, self._filter_message = config, route_address, filter_message
         self._sessions: dict[str, Session] = {}
         self._dialers: dict[str, tuple[str, asyncio.Task[None]]] = {}
+        self._next_warning_times_s: dict[str, float] = {}
         self._server_context = create_tls_context(config, is_server=True)
         self._client_context = create_tls_context(config, is_server=False)
         for context in (self._server_context, self._client_context):
@@ -191,6 +205,13 @@ class Links:
                 logger.exception("cannot handle %s from %s", type(message).__name__, peer)
             session.reject("failed_message", repr(error))
 
+    def log_warning(self, subject: str, reason: str) -> None:
+        """Log at most one warning about `subject` per WARNING_INTERVAL_S."""
+        time_s = self.host.clock.get_time_s()
+        if time_s >= self._next_warning_times_s.get(subject, time_s):
+            self._next_warning_times_s[subject] = time_s + WARNING_INTERVAL_S
+            logger.warning("%s: %s", subject, reason)
+
     def _check_sessions(self) -> None:
         """Count silent intervals, not seconds, so that a pause of this process does not end its sessions."""
         for session in list(self._sessions.values()):
@@ -207,7 +228,7 @@ class Links:
     async def _dial_peer(self, peer: str, address: str) -> None:
         loop = asyncio.get_running_loop()
         routed_address = self._route_address(peer, address) if self._route_address else address
-        delay_s, next_warning_s = MIN_REDIAL_DELAY_S, loop.time() + 2 * MAX_REDIAL_DELAY_S
+        delay_s, first_warning_s = MIN_REDIAL_DELAY_S, loop.time() + 2 * MAX_REDIAL_DELAY_S
         while True:
             try:
                 async with asyncio.timeout(DIAL_TIMEOUT_S):
@@ -225,8 +246,7 @@ class Links:
                 reason = session.close_reason
                 if loop.time() - opened_s > MAX_REDIAL_DELAY_S:
                     delay_s = MIN_REDIAL_DELAY_S
-            if delay_s == MAX_REDIAL_DELAY_S and loop.time() >= next_warning_s:
-                next_warning_s = loop.time() + DIAL_WARNING_INTERVAL_S
-                logger.warning("cannot keep a session to %s at %s: %s", peer, address, reason)
+            if delay_s == MAX_REDIAL_DELAY_S and loop.time() >= first_warning_s:
+                self.log_warning(f"cannot keep a session to {peer} at {address}", reason)
             await asyncio.sleep(delay_s * random.uniform(0.5, 1))
             delay_s = min(2 * delay_s, MAX_REDIAL_DELAY_S)

@@ -7,7 +7,9 @@ import msgspec
 
 # Per-vote and per-entry events are for the simulator's history; a log of them would grow with the fleet.
 DEBUG_EVENTS = frozenset({"votes_stored", "report_requested", "entry_accepted", "entry_committed"})
-WARNING_EVENTS = frozenset({"round_delayed", "vote_conflict", "release_withheld", "report_rejected"})
+WARNING_EVENTS = frozenset(
+    {"round_delayed", "vote_conflict", "release_withheld", "report_rejected", "row_damaged"}
+)
 
 logger = logging.getLogger("maskvote")
 

@@ -23,6 +23,7 @@ from maskvote.runtime.host import Callback, Clock, Host, Observer, StateMachine,
 from maskvote.runtime.links import Links
 from maskvote.runtime.logs import log_event
 from maskvote.runtime.store import SqliteStore
+from maskvote.runtime.worker import ProcessWorker
 
 # A cloud node writes rows of megabytes, and a gateway rows of a few hundred bytes.
 PAGE_SIZES_BYTES = {"cloud": 32768, "gateway": 4096}
@@ -75,8 +76,16 @@ def run_node(
     async def serve() -> None:
         stopped = install_stop_handlers()
         links = Links(config, role, hooks.route_address, hooks.filter_message)
-        schedule_clock = hooks.schedule_clock or LoopClock(time.time)
-        host = Host(store, links, LoopClock(time.monotonic), schedule_clock, hooks.observer or log_event)
+        clock = LoopClock(time.monotonic)
+        host = Host(
+            store,
+            links,
+            clock,
+            hooks.schedule_clock or LoopClock(time.time),
+            hooks.observer or log_event,
+            duration_clock=hooks.schedule_clock or clock,
+            worker=ProcessWorker(),
+        )
         node = create_node(host)
         try:
             await links.start(host, node)

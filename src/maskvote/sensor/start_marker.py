@@ -9,9 +9,9 @@ import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from maskvote.atomic_files import create_synced_directory, sync_path
 from maskvote.errors import StorageError
 from maskvote.runtime.host import Host
-from maskvote.runtime.store import create_synced_directory, sync_directory
 from maskvote.sensor.budget import LEDGER_TABLE, AirtimeBudget, Ledger
 from maskvote.sensor.config import SensorConfig
 from maskvote.sensor.state import load_row
@@ -40,7 +40,7 @@ class StartMarker:
         self._host.store.sync()
         with self._convert_errors():
             self._write_count(budget.reservation_count)
-            sync_directory(self._path.parent)
+            sync_path(self._path.parent)
 
     def record_reservations(self) -> None:
         """Call this before each transmission, once the ledger is synced."""

@@ -1,11 +1,15 @@
-"""A Store in memory that can lose unsynced writes, roll back and fill up."""
+"""A Store in memory that can lose unsynced writes, roll back, fill up and damage rows."""
 
 from collections.abc import Callable
 
-from maskvote.errors import StorageError
-from maskvote.runtime.store import MAX_KEY
+from maskvote.errors import DamagedRowError, StorageError
+from maskvote.runtime.store import MAX_KEY, RowId
 
 Tables = dict[str, dict[int, bytes]]
+
+
+class DamagedValue(bytes):
+    """The value of a row whose checksum no longer matches."""
 
 
 class SimulatedDisk:
@@ -21,21 +25,33 @@ class SimulatedDisk:
         self._unsynced_puts: list[tuple[str, int, bytes | None, bytes]] = []
 
     def get(self, table: str, key: int = 0) -> bytes | None:
+        if isinstance(value := self._get_unverified(table, key), DamagedValue):
+            raise DamagedRowError(table, key)
+        return value
+
+    def _get_unverified(self, table: str, key: int) -> bytes | None:
         changes = self._unsynced.get(table)
         if changes is not None and key in changes:
             return changes[key]
         return self.durable.get(table, {}).get(key)
 
     def put(self, table: str, key: int, value: bytes) -> None:
-        self._unsynced_puts.append((table, key, self.get(table, key), value))
+        self._unsynced_puts.append((table, key, self._get_unverified(table, key), value))
         self._unsynced.setdefault(table, {})[key] = value
 
     def scan(self, table: str, start: int = 0, stop: int = MAX_KEY) -> list[tuple[int, bytes]]:
+        rows = self._scan_unverified(table, start, stop)
+        for key, value in rows:
+            if isinstance(value, DamagedValue):
+                raise DamagedRowError(table, key)
+        return rows
+
+    def _scan_unverified(self, table: str, start: int, stop: int) -> list[tuple[int, bytes]]:
         rows = self.durable.get(table, {}) | self._unsynced.get(table, {})
         return sorted((key, row) for key, row in rows.items() if start <= key < stop and row is not None)
 
     def delete(self, table: str, start: int = 0, stop: int = MAX_KEY) -> None:
-        for key, _ in self.scan(table, start, stop):
+        for key, _ in self._scan_unverified(table, start, stop):
             self._unsynced.setdefault(table, {})[key] = None
 
     def sync(self) -> None:
@@ -54,6 +70,15 @@ class SimulatedDisk:
         self.drop_unsynced_writes()
         for put in puts:
             self.on_synced_put(*put)
+
+    def verify_rows(self, start: RowId, max_size_bytes: int) -> tuple[list[RowId], RowId | None]:
+        rows = sorted((table, key) for table, values in self.durable.items() for key in values)
+        return [
+            row for row in rows if row >= start and isinstance(self._get_unverified(*row), DamagedValue)
+        ], None
+
+    def damage_row(self, table: str, key: int) -> None:
+        self.durable[table][key] = DamagedValue(self.durable[table][key])
 
     def drop_unsynced_writes(self) -> None:
         self._unsynced, self._unsynced_puts = {}, []

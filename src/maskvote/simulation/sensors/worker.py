@@ -16,7 +16,7 @@ from maskvote.model.clips import decode_clips
 from maskvote.model.settings import select_substitute_clips
 from maskvote.protocol.keys import derive_sensor_secret
 from maskvote.runtime.shell import LoopClock
-from maskvote.runtime.store import MAX_KEY, SqliteStore, Store
+from maskvote.runtime.store import MAX_KEY, RowId, SqliteStore, Store
 from maskvote.sensor.agent import DoneCallback, SensorAgent, WakeResult
 from maskvote.sensor.config import GatewayAddress, SensorConfig
 from maskvote.sensor.main import create_sensor_host
@@ -54,6 +54,9 @@ class DiscardingStore:
 
     def sync(self) -> None:
         pass
+
+    def verify_rows(self, start: RowId, max_size_bytes: int) -> tuple[list[RowId], RowId | None]:
+        return [], None
 
 
 def run_worker_process(launch: messages.WorkerLaunch, channel: Connection) -> None:

@@ -1,0 +1,165 @@
+"""The child process that runs a node's long computations, one at a time, off its event loop."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import pickle
+import queue
+import subprocess
+import sys
+import threading
+import traceback
+from collections.abc import Callable
+from dataclasses import dataclass
+from multiprocessing import Pipe
+from multiprocessing.connection import Connection
+from typing import Any
+
+MAX_ATTEMPT_COUNT = 3
+JOB_TIMEOUT_S = 1800.0
+POLL_INTERVAL_S = 0.1
+NICENESS = 5  # The node's own process has priority on a shared core.
+
+logger = logging.getLogger(__name__)
+
+
+class WorkerError(RuntimeError):
+    """The worker process died or timed out in every attempt at a job."""
+
+
+@dataclass
+class _Job:
+    name: str
+    request: bytes
+    on_result: Callable[[Any], object]
+    on_error: Callable[[Exception], object]
+    is_cancelled: bool = False
+
+    def cancel(self) -> None:
+        self.is_cancelled = True
+
+    def deliver_outcome(self, result: Any, error: Exception | None) -> None:
+        if self.is_cancelled:
+            return
+        if error is None:
+            self.on_result(result)
+        else:
+            self.on_error(error)
+
+
+class ProcessWorker:
+    """The Worker of a deployed node. The process starts with the first job, and again after it has died.
+
+    It is executed, not forked, so it inherits neither the node's keys nor its sockets and locks.
+    """
+
+    def __init__(self) -> None:
+        self._jobs: queue.SimpleQueue[_Job] = queue.SimpleQueue()
+        self._thread: threading.Thread | None = None
+        self._child: tuple[subprocess.Popen[bytes], Connection] | None = None
+
+    def submit_job(
+        self,
+        function: Callable[..., Any],
+        arguments: tuple[Any, ...],
+        on_result: Callable[[Any], object],
+        on_error: Callable[[Exception], object],
+    ) -> _Job:
+        request = pickle.dumps((function, arguments), pickle.HIGHEST_PROTOCOL)
+        job = _Job(getattr(function, "__name__", "a job"), request, on_result, on_error)
+        if self._thread is None:
+            loop = asyncio.get_running_loop()
+            self._thread = threading.Thread(target=self._dispatch_jobs, args=(loop,), daemon=True)
+            self._thread.start()
+        self._jobs.put(job)
+        return job
+
+    def _dispatch_jobs(self, loop: asyncio.AbstractEventLoop) -> None:
+        while True:
+            job = self._jobs.get()
+            try:
+                outcome = self._run_job(job)
+            except Exception as error:
+                outcome = None, error
+            with contextlib.suppress(RuntimeError):  # The node has stopped, and its loop is closed.
+                loop.call_soon_threadsafe(job.deliver_outcome, *outcome)
+
+    def _run_job(self, job: _Job) -> tuple[Any, Exception | None]:
+        reason = "the job was cancelled"
+        for _ in range(MAX_ATTEMPT_COUNT):
+            if job.is_cancelled:
+                break
+            try:
+                result, error = pickle.loads(self._exchange_messages(job))
+                return result, error
+            except (OSError, EOFError) as failure:
+                reason = f"{str(failure) or 'the process ended'}; exit status {self._stop_child()}"
+            if not job.is_cancelled:
+                logger.warning("the worker process failed in %s: %s", job.name, reason)
+        raise WorkerError(f"{job.name} failed in {MAX_ATTEMPT_COUNT} worker processes: {reason}")
+
+    def _exchange_messages(self, job: _Job) -> bytes:
+        if self._child is None:
+            self._child = _start_child()
+        channel = self._child[1]
+        channel.send_bytes(job.request)
+        # Counting intervals, not seconds, lets a job outlast a pause of the whole machine.
+        for _ in range(round(JOB_TIMEOUT_S / POLL_INTERVAL_S)):
+            if channel.poll(POLL_INTERVAL_S):
+                return channel.recv_bytes()
+            if job.is_cancelled:
+                break
+        raise TimeoutError(f"no result within {JOB_TIMEOUT_S} s")
+
+    def _stop_child(self) -> int | None:
+        if self._child is None:
+            return None
+        (process, channel), self._child = self._child, None
+        process.kill()
+        channel.close()
+        return process.wait()
+
+
+def _start_child() -> tuple[subprocess.Popen[bytes], Connection]:
+    channel, child_channel = Pipe()
+    with child_channel:
+        descriptor = child_channel.fileno()
+        process = subprocess.Popen(
+            [sys.executable, "-P", "-c", f"from {__name__} import serve_jobs; serve_jobs({descriptor})"],
+            stdin=subprocess.DEVNULL,
+            pass_fds=[descriptor],
+            # One BLAS thread, as in the node: threaded sums would depend on the core count.
+            env=os.environ | {"OPENBLAS_NUM_THREADS": "1", "PYTHONPATH": os.pathsep.join(sys.path)},
+            process_group=0,  # Ctrl-C reaches the node alone.
+        )
+    return process, channel
+
+
+def serve_jobs(descriptor: int) -> None:
+    """Run the worker process. It exits when the node does, also in the middle of a job."""
+    from maskvote.runtime.allocator import retain_freed_memory
+
+    channel = Connection(descriptor)
+    requests: queue.SimpleQueue[bytes] = queue.SimpleQueue()
+
+    def read_requests() -> None:
+        with contextlib.suppress(OSError, EOFError):
+            while True:
+                requests.put(channel.recv_bytes())
+        os._exit(0)
+
+    os.nice(NICENESS)
+    retain_freed_memory()
+    threading.Thread(target=read_requests, daemon=True).start()
+    while True:
+        channel.send_bytes(_compute_reply(requests.get()))
+
+
+def _compute_reply(request: bytes) -> bytes:
+    try:
+        function, arguments = pickle.loads(request)
+        return pickle.dumps((function(*arguments), None), pickle.HIGHEST_PROTOCOL)
+    except Exception as error:
+        error.add_note(f"In the worker process:\n{traceback.format_exc()}")
+        return pickle.dumps((None, error))

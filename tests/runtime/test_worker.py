@@ -1,0 +1,72 @@
+import asyncio
+import os
+import signal
+import subprocess
+import sys
+import time
+
+import psutil
+import pytest
+import uvloop
+
+from maskvote.runtime.host import InlineWorker
+from maskvote.runtime.worker import ProcessWorker, WorkerError
+from tests.runtime.fakes import ManualClock
+
+
+def die_once(marker):
+    if not marker.exists():
+        marker.touch()
+        os.kill(os.getpid(), signal.SIGKILL)
+    return os.getpid()
+
+
+def submit_job(worker, function, *arguments):
+    future = asyncio.get_running_loop().create_future()
+    worker.submit_job(function, arguments, future.set_result, future.set_exception)
+    return future
+
+
+def test_worker_survives_exceptions_deaths_and_cancellations(tmp_path):
+    async def run_jobs():
+        worker, outcomes = ProcessWorker(), []
+        first_id = await submit_job(worker, os.getpid)
+        with pytest.raises(ValueError, match="invalid literal"):
+            await submit_job(worker, int, "x")
+        assert await submit_job(worker, os.getpid) == first_id != os.getpid()
+        assert await submit_job(worker, die_once, tmp_path / "marker") != first_id
+        with pytest.raises(WorkerError, match="_exit failed in 3 worker processes"):
+            await submit_job(worker, os._exit, 1)
+        job = worker.submit_job(time.sleep, (3600,), outcomes.append, outcomes.append)
+        await asyncio.sleep(0.2)
+        job.cancel()
+        assert (await submit_job(worker, len, bytes(2**24)), outcomes) == (2**24, [])
+
+    uvloop.run(run_jobs())
+
+
+def test_worker_ends_with_its_node_during_a_job():
+    script = (
+        "import asyncio, os, time; from maskvote.runtime.worker import ProcessWorker\n"
+        "async def main():\n"
+        "    worker = ProcessWorker()\n"
+        "    worker.submit_job(os.getpid, (), lambda pid: print(pid, flush=True), print)\n"
+        "    worker.submit_job(time.sleep, (3600,), print, print)\n"
+        "    await asyncio.sleep(3600)\n"
+        "asyncio.run(main())"
+    )
+    with subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE) as node:
+        assert psutil.Process(int(node.stdout.readline())).ppid() == node.pid
+        node.kill()
+        assert node.communicate(timeout=60)[0] == b""  # The worker holds the pipe open until it ends.
+
+
+def test_inline_worker_uses_the_arguments_as_they_were_submitted():
+    clock, values, outcomes = ManualClock(), [1, 2], []
+    worker = InlineWorker(clock)
+    worker.submit_job(sum, (values,), outcomes.append, pytest.fail)
+    worker.submit_job(sum, (values,), pytest.fail, pytest.fail).cancel()
+    worker.submit_job(int, ("x",), pytest.fail, lambda error: outcomes.append(type(error)))
+    values.append(3)
+    clock.advance_time()
+    assert outcomes == [3, ValueError]
