@@ -25,6 +25,7 @@ from maskvote.model.features import (
     FINE_BAND_COUNT,
     TEMPORAL_STATISTIC_COUNT,
 )
+from maskvote.model.views import flatten_views, get_feature_version
 
 Floats = NDArray[np.float32]
 
@@ -47,6 +48,7 @@ class FeatureScaling(msgspec.Struct, frozen=True):
     band_count: int  # fine bands in use, a multiple of 4; the others are above the Nyquist frequency
     offsets: bytes  # float32[FEATURE_COUNT]
     projection: bytes  # float32[PATCH_SIZE, INPUT_COUNT]
+    feature_version: int = 1  # of the feature specification; data without this field has version 1
 
     @property
     def position_count(self) -> int:
@@ -116,7 +118,8 @@ def scale_features(scaling: FeatureScaling, features: Floats) -> Floats:
 
 
 def fit_scaling(features: Floats) -> FeatureScaling:
-    """Fit on the trusted clips' features float32[n, FEATURE_COUNT]."""
+    """Fit on the trusted clips' features float32[n, view count, FEATURE_COUNT], pooling the views."""
+    feature_version, features = get_feature_version(features), flatten_views(features)
     covered_counts = count_covered_bands(features)
     band_count = FINE_BAND_COUNT
     if covered_counts.any():
@@ -139,4 +142,4 @@ def fit_scaling(features: Floats) -> FeatureScaling:
     standardized = patches @ basis
     projection = basis @ compute_inverse_root(standardized.T @ standardized, _WHITENING_DAMPING)
     projection[PATCH_BAND_COUNT : -POSITION_CODE_COUNT - 1] *= _TEMPORAL_GAIN
-    return FeatureScaling(band_count, offsets.tobytes(), projection.astype("<f4").tobytes())
+    return FeatureScaling(band_count, offsets.tobytes(), projection.astype("<f4").tobytes(), feature_version)
