@@ -4,6 +4,8 @@ import pytest
 from maskvote.errors import InputError
 from maskvote.model.clips import concatenate_clips, encode_clips
 from maskvote.model.features import extract_features
+from maskvote.simulation import fleet_data
+from maskvote.simulation.clip_cache import CACHE_VARIABLE, ClipCache
 from maskvote.simulation.fleet_data import generate_fleet_data, generate_waveforms
 
 SMALL = {"train_clips_per_sensor": 4, "test_clips_per_sensor": 2, "trusted_clip_count": 20}
@@ -61,3 +63,42 @@ def test_trusted_labels_do_not_identify_the_sensor():
 def test_unknown_family_is_refused():
     with pytest.raises(InputError, match="'absent'"):
         generate_fleet_data("absent", 1, [1])
+
+
+def test_unlabelled_and_wrong_label_shares_change_only_the_training_labels():
+    exact = generate_fleet_data("builtin", 1, [200], worker_count=1, **SMALL)
+    fleet = generate_fleet_data(
+        "builtin", 1, [200], worker_count=1, unlabelled_share=0.4, wrong_label_share=0.2, **SMALL
+    )
+    labelled = [index for index, clips in enumerate(fleet.train) if len(clips)]
+    actual, expected = (
+        concatenate_clips([data.train[index] for index in labelled]) for data in (fleet, exact)
+    )
+    assert len(labelled) == pytest.approx(120, abs=20)
+    assert (actual.labels != expected.labels).mean() == pytest.approx(0.2, abs=0.05)
+    np.testing.assert_array_equal(actual.features, expected.features)
+    assert encode_clips(fleet.test) == encode_clips(exact.test)
+
+
+@pytest.mark.parametrize("family", ["builtin", "field"])
+def test_clips_and_labels_on_demand_equal_the_resident_ones(monkeypatch, family):
+    resident = generate_fleet_data(family, 1, [20, 9], unlabelled_share=0.3, **SMALL)
+    monkeypatch.setattr(fleet_data, "MAX_RESIDENT_SENSOR_COUNT", 10)
+    on_demand = generate_fleet_data(family, 1, [20, 9], unlabelled_share=0.3, **SMALL)
+    assert isinstance(on_demand.train, fleet_data.OnDemandClips)
+    assert encode_fleet(on_demand) == encode_fleet(resident)
+    assert [row.tolist() for row in on_demand.list_train_labels()] == [
+        clips.labels.tolist() for clips in resident.train
+    ]
+
+
+def test_cache_replaces_generation_separates_seeds_and_ignores_damaged_rows(monkeypatch, tmp_path):
+    expected = [encode_fleet(generate_fleet_data("builtin", seed, [3], **SMALL)) for seed in (1, 2)]
+    monkeypatch.setenv(CACHE_VARIABLE, str(tmp_path))
+    generate_fleet_data("builtin", 1, [3], **SMALL)
+    ClipCache(next(tmp_path.iterdir())).execute_statement("UPDATE items SET value = x'00' WHERE rowid = 2")
+    for _ in range(2):
+        assert [
+            encode_fleet(generate_fleet_data("builtin", seed, [3], **SMALL)) for seed in (1, 2)
+        ] == expected
+        monkeypatch.setattr(fleet_data, "generate_waveforms", None)

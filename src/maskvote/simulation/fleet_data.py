@@ -1,26 +1,39 @@
 """Synthetic clips for a whole fleet. Every draw is keyed by (seed, stream, district or sensor)."""
 
+import inspect
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
-from functools import lru_cache, partial
+from dataclasses import dataclass, replace
+from functools import cached_property, lru_cache, partial
 from itertools import chain, islice
-from typing import Literal
+from pathlib import Path
+from typing import Literal, SupportsIndex, overload
 
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.model.clips import LabelledClips, concatenate_clips
+from maskvote.model.clips import LabelledClips, concatenate_clips, decode_clips, encode_clips
 from maskvote.model.features import extract_features
 from maskvote.simulation import scenario
+from maskvote.simulation.clip_cache import ClipCache, open_clip_cache
 from maskvote.simulation.process_pool import map_in_processes, start_jobs
 from maskvote.simulation.signals import get_family
-from maskvote.simulation.signals.family import SensorSite
+from maskvote.simulation.signals.family import (
+    AnnotatedSite,
+    ClipContents,
+    DistrictSite,
+    SensorSite,
+    concatenate_contents,
+    remove_interference,
+)
 
 TRUSTED_CLIP_COUNT = 400
 MIN_TEST_CLIP_COUNT = 2000
+MAX_TEST_SENSOR_COUNT = 4000
+MAX_RESIDENT_SENSOR_COUNT = 4000  # A larger fleet's training clips are generated on demand.
+_LABEL_BLOCK_SENSOR_COUNT = 2000
 _MAX_WORKER_COUNT = 24
 _MIN_JOBS_PER_WORKER, _JOBS_PER_CHUNK = 64, 12
-_MATERIALS, _DISTRICT, _SENSOR, _SOURCES, _TRAIN, _TEST, _TRUSTED = range(1, 8)
+_MATERIALS, _DISTRICT, _SENSOR, _SOURCES, _TRAIN, _TEST, _TRUSTED, _REPORTED = range(1, 9)
 
 Split = Literal["train", "test", "trusted"]
 
@@ -37,6 +50,8 @@ class FleetSource:
     train_clips_per_sensor: int = 32
     test_clips_per_sensor: int = 10
     trusted_clip_count: int = TRUSTED_CLIP_COUNT
+    unlabelled_share: float = 0.0
+    wrong_label_share: float | None = None
 
     @property
     def sample_rate_hz(self) -> int:
@@ -45,13 +60,66 @@ class FleetSource:
 
 @dataclass(frozen=True)
 class FleetData:
-    train: list[LabelledClips]  # by sensor index
+    train: "list[LabelledClips] | OnDemandClips"  # by sensor index; only the labelled clips
     sensor_districts: NDArray[np.int64]  # [sensor count]
     district_materials: tuple[str, ...]
     trusted: LabelledClips
     test: LabelledClips
     test_districts: NDArray[np.int64]  # [len(test)]
     source: FleetSource | None = None  # None for recordings
+
+    def list_train_labels(self) -> list[NDArray[np.bool_]]:
+        """Return `train[index].labels` for every sensor, without generating any clip."""
+        if isinstance(self.train, OnDemandClips):
+            return self.train.labels
+        return [clips.labels for clips in self.train]
+
+
+@dataclass(frozen=True)
+class OnDemandClips(Sequence[LabelledClips]):
+    """Each sensor's training clips, generated or read from `cache` whenever they are indexed."""
+
+    source: FleetSource
+    cache: ClipCache
+    worker_count: int = 1
+
+    def __len__(self) -> int:
+        return sum(self.source.district_sizes)
+
+    @overload
+    def __getitem__(self, index: SupportsIndex) -> LabelledClips: ...
+    @overload
+    def __getitem__(self, index: slice) -> list[LabelledClips]: ...
+    def __getitem__(self, index: SupportsIndex | slice) -> LabelledClips | list[LabelledClips]:
+        indexes = range(len(self))
+        if isinstance(index, slice):
+            return map_in_processes(self.load_clips, indexes[index], self.worker_count, _JOBS_PER_CHUNK)
+        return self.load_clips(indexes[index])
+
+    def load_clips(self, sensor_index: int) -> LabelledClips:
+        return _load_clips(self.source, self.cache, (sensor_index, "train"))
+
+    @cached_property
+    def labels(self) -> list[NDArray[np.bool_]]:
+        starts = range(0, len(self), _LABEL_BLOCK_SENSOR_COUNT)
+        data = b"".join(map_in_processes(self._load_label_block, starts, self.worker_count))
+        codes = np.frombuffer(data, np.int8).reshape(len(self), -1)
+        return [row[:count] for row, count in zip(codes > 0, (codes >= 0).sum(1).tolist(), strict=True)]
+
+    def _load_label_block(self, start: int) -> bytes:
+        """Return int8[sensor, clip] for the sensors from `start` on: the label, or -1 without one."""
+        source, indexes = self.source, range(start, min(start + _LABEL_BLOCK_SENSOR_COUNT, len(self)))
+
+        def draw_block() -> bytes:
+            codes = np.full((len(indexes), source.train_clips_per_sensor), -1, np.int8)
+            for row, index in zip(codes, indexes, strict=True):
+                site, _, labels = _start_recording(source, index, "train")
+                labels = _report_labels(source, site, index, labels)
+                row[: len(labels)] = labels
+            return codes.tobytes()
+
+        key = f"labels/{start}/{source.unlabelled_share}/{source.wrong_label_share}"
+        return self.cache.load_or_compute(key, draw_block)
 
 
 def _create_rng(seed: int, *path: int) -> np.random.Generator:
@@ -72,12 +140,27 @@ def assign_materials(source: FleetSource) -> tuple[str, ...]:
     return tuple(materials[position % len(materials)] for position in order)
 
 
-def _create_site(source: FleetSource, sensor_index: int) -> SensorSite:
-    district = int(np.searchsorted(np.cumsum(source.district_sizes), sensor_index, side="right"))
-    site = get_family(source.family).create_district(
-        _create_rng(source.seed, _DISTRICT, district), assign_materials(source)[district]
-    )
-    return site.create_sensor(_create_rng(source.seed, _SENSOR, sensor_index))
+@lru_cache(maxsize=4)
+def _create_districts(source: FleetSource) -> tuple[NDArray[np.int64], list[DistrictSite]]:
+    """Return each district's end index among the sensors, and its site."""
+    create_district = get_family(source.family).create_district
+    return np.cumsum(source.district_sizes), [
+        create_district(_create_rng(source.seed, _DISTRICT, district), material)
+        for district, material in enumerate(assign_materials(source))
+    ]
+
+
+def create_site(source: FleetSource, sensor_index: int) -> SensorSite:
+    end_indexes, districts = _create_districts(source)
+    district = districts[int(end_indexes.searchsorted(sensor_index, side="right"))]
+    return district.create_sensor(_create_rng(source.seed, _SENSOR, sensor_index))
+
+
+def list_test_sensors(source: FleetSource) -> list[int]:
+    """Return the sensors that have test clips: all, or MAX_TEST_SENSOR_COUNT evenly spaced ones."""
+    sensor_count = sum(source.district_sizes)
+    test_sensor_count = min(sensor_count, MAX_TEST_SENSOR_COUNT)
+    return [rank * sensor_count // test_sensor_count for rank in range(test_sensor_count)]
 
 
 @lru_cache(maxsize=4)
@@ -112,21 +195,69 @@ def _draw_labels(
     return labels
 
 
+def _start_recording(
+    source: FleetSource, sensor_index: int, split: Split
+) -> tuple[SensorSite, np.random.Generator, NDArray[np.bool_]]:
+    """Return the sensor's site, the generator from which its clips follow, and their true labels."""
+    site = create_site(source, sensor_index)
+    rng = _create_rng(source.seed, {"train": _TRAIN, "test": _TEST, "trusted": _TRUSTED}[split], sensor_index)
+    return site, rng, _draw_labels(source, site, rng, sensor_index, split)
+
+
+def _report_labels(
+    source: FleetSource, site: SensorSite, sensor_index: int, labels: NDArray[np.bool_]
+) -> NDArray[np.bool_]:
+    """Return what the sensor is told of its training clips' true `labels`; empty if it is unlabelled."""
+    rng = _create_rng(source.seed, _REPORTED, sensor_index)
+    if rng.random() < source.unlabelled_share:
+        return labels[:0]
+    if source.wrong_label_share is not None:
+        return labels ^ (rng.random(len(labels)) < source.wrong_label_share)
+    return site.draw_reported_labels(rng, labels) if isinstance(site, AnnotatedSite) else labels
+
+
 def generate_waveforms(
     source: FleetSource, sensor_index: int, split: Split = "train"
 ) -> tuple[NDArray[np.float32], NDArray[np.bool_]]:
-    """Return (waveforms float32[n, sample_count], labels bool[n]): the clips behind a sensor's features."""
-    site = _create_site(source, sensor_index)
-    rng = _create_rng(source.seed, {"train": _TRAIN, "test": _TEST, "trusted": _TRUSTED}[split], sensor_index)
-    labels = _draw_labels(source, site, rng, sensor_index, split)
+    """Return (waveforms float32[n, sample_count], true labels bool[n]) behind a sensor's features."""
+    site, rng, labels = _start_recording(source, sensor_index, split)
     if not len(labels):
         return np.empty((0, 0), np.float32), labels
+    if split == "trusted" and isinstance(site, AnnotatedSite):
+        return site.render_clips(rng, remove_interference(site.draw_contents(rng, labels))), labels
     return site.generate_clips(rng, labels), labels
 
 
-def _generate_clips(source: FleetSource, job: tuple[int, Split]) -> LabelledClips:
-    waveforms, labels = generate_waveforms(source, *job)
-    return LabelledClips(extract_features(waveforms, source.sample_rate_hz), labels)
+def describe_test_clips(source: FleetSource) -> ClipContents | None:
+    """Return the contents of the rows of `FleetData.test`, or None if the family does not name them."""
+    parts = []
+    for sensor_index in list_test_sensors(source):
+        site, rng, labels = _start_recording(source, sensor_index, "test")
+        if not isinstance(site, AnnotatedSite):
+            return None
+        parts.append(site.draw_contents(rng, labels))
+    return concatenate_contents(parts)
+
+
+def _load_clips(source: FleetSource, cache: ClipCache, job: tuple[int, Split]) -> LabelledClips:
+    sensor_index, split = job
+
+    def generate_clips() -> bytes:
+        waveforms, labels = generate_waveforms(source, *job)
+        return encode_clips(LabelledClips(extract_features(waveforms, source.sample_rate_hz), labels))
+
+    clips = decode_clips(cache.load_or_compute(f"{split}/{sensor_index}", generate_clips))
+    if split != "train":
+        return clips
+    labels = _report_labels(source, create_site(source, sensor_index), sensor_index, clips.labels)
+    return LabelledClips(clips.features[: len(labels)], labels)
+
+
+def _open_cache(source: FleetSource) -> ClipCache:
+    """Fleets that differ only in their reported labels share a cache."""
+    waveform_source = replace(source, unlabelled_share=0.0, wrong_label_share=None)
+    family_path = Path(inspect.getfile(get_family(source.family).create_district))
+    return open_clip_cache(f"{waveform_source}{family_path.read_bytes()!r}")
 
 
 def generate_fleet_data(
@@ -140,13 +271,17 @@ def generate_fleet_data(
     trusted_clip_count: int = TRUSTED_CLIP_COUNT,
     worker_count: int | None = None,
     on_trusted_clips: Callable[[LabelledClips], None] | None = None,
+    unlabelled_share: float = 0.0,
+    wrong_label_share: float | None = None,
 ) -> FleetData:
-    """Generate and featurize every clip; the result does not depend on `worker_count`.
+    """Generate and featurize the clips; the result does not depend on `worker_count`.
 
     `leak_free_share` is the expected share of sensors without a leak clip (None: the family's own skew).
     `trusted_district_share` is the share of districts in which the trusted clips are recorded.
     `test_clips_per_sensor` defaults to 10, or more if that gives fewer than MIN_TEST_CLIP_COUNT.
     `on_trusted_clips` is called while the workers generate the other clips.
+    `unlabelled_share` is the expected share of sensors whose element of `train` is empty.
+    `wrong_label_share` is the probability that a training label is inverted (None: the family's own errors).
     """
     sensor_count = sum(district_sizes)
     if test_clips_per_sensor is None:
@@ -160,17 +295,20 @@ def generate_fleet_data(
         train_clips_per_sensor,
         test_clips_per_sensor,
         trusted_clip_count,
+        unlabelled_share,
+        wrong_label_share,
     )
-    materials = assign_materials(source)
+    materials, cache, test_sensors = assign_materials(source), _open_cache(source), list_test_sensors(source)
+    resident_count = sensor_count if sensor_count <= MAX_RESIDENT_SENSOR_COUNT else 0
 
     jobs: list[tuple[int, Split]] = [
         (int(index), "trusted") for index in np.unique(_draw_trusted_sensors(source))
     ]
     trusted_job_count = len(jobs)
-    jobs += [(index, "train") for index in range(sensor_count)]
-    jobs += [(index, "test") for index in range(sensor_count)]
+    jobs += [(index, "train") for index in range(resident_count)]
+    jobs += [(index, "test") for index in test_sensors]
     worker_count = worker_count or min(_MAX_WORKER_COUNT, len(jobs) // _MIN_JOBS_PER_WORKER)
-    generate = partial(_generate_clips, source)
+    generate = partial(_load_clips, source, cache)
     # The first job runs here, so that the workers inherit the lazily imported modules.
     first = map_in_processes(generate, jobs[:1], 1)
     with start_jobs(generate, jobs[1:], worker_count, _JOBS_PER_CHUNK) as results:
@@ -178,14 +316,14 @@ def generate_fleet_data(
         trusted = concatenate_clips(list(islice(parts, trusted_job_count)))
         if on_trusted_clips is not None:
             on_trusted_clips(trusted)
-        train, test = list(islice(parts, sensor_count)), list(parts)
+        train, test = list(islice(parts, resident_count)), list(parts)
     districts = np.repeat(np.arange(len(district_sizes)), district_sizes)
     return FleetData(
-        train,
+        train or OnDemandClips(source, cache, worker_count),
         districts,
         materials,
         trusted,
         concatenate_clips(test),
-        np.repeat(districts, test_clips_per_sensor),
+        np.repeat(districts[test_sensors], test_clips_per_sensor),
         source,
     )

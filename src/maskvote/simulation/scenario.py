@@ -49,6 +49,8 @@ class SignalsTable(Table, frozen=True, kw_only=True):
 
     family: str | None = None
     leak_free_share: Share | None = None
+    unlabelled_share: Share = 0.0
+    wrong_label_share: Share | None = None
     trusted_district_share: Annotated[float, Meta(gt=0, le=1)] = 1.0
 
 
@@ -68,6 +70,7 @@ class RadioTable(Table, frozen=True, kw_only=True):
 
     bits_per_second: BitRate = 20000.0
     seconds_per_hour: Annotated[float, Meta(gt=0, le=3600)] = 30.0
+    channel_count: Annotated[int, Meta(ge=1, le=1024)] = 1
     loss_rate: Share = 0.0
     duplicate_rate: Share = 0.0
     reorder_rate: Share = 0.0

@@ -24,6 +24,8 @@ def load_fleet_data(
         trusted_district_share=signals.trusted_district_share,
         worker_count=worker_count,
         on_trusted_clips=on_trusted_clips,
+        unlabelled_share=signals.unlabelled_share,
+        wrong_label_share=signals.wrong_label_share,
     )
 
 
