@@ -47,6 +47,7 @@ def enroll_sensors(state: ClusterState, command: commands.EnrollSensors) -> dict
         fleet.districts + districts.tobytes(),
         fleet.revoked + bytes(added_count),
         fleet.key_generations + bytes(2 * added_count),
+        fleet.strata,
     )
     parts: dict[str, object] = {
         "next_fleet": next_fleet,

@@ -8,6 +8,8 @@ from numpy.typing import NDArray
 
 from maskvote.model.settings import TrainingSettings
 from maskvote.protocol.keys import Identity, KeySet, parse_node_name
+from maskvote.training.cohort import get_cell_indexes
+from maskvote.training.plan_radio import RadioSettings
 
 QUORUM_PERCENT = 60
 
@@ -17,12 +19,16 @@ def get_quorum_size(gateway_count: int) -> int:
 
 
 class ClusterParameters(msgspec.Struct, frozen=True):
+    """Without `cohort_size` every round invites every sensor, and without `radio` no channel limits a plan.
+
+    `cohort_seed` decides which sensors vote together, so sensors must not learn it.
+    """
+
     settings: TrainingSettings
     round_period_s: float
-    # Off: a cohort keeps a gateway's shared radio channel below saturation, but leaves most sensors' clips
-    # out of each round. Set it if a district's channel occupancy nears 1 (journal/simulator.md).
     cohort_size: int | None = None
     cohort_seed: int = 0
+    radio: RadioSettings | None = None
 
 
 class NodeRecord(msgspec.Struct, frozen=True):
@@ -77,6 +83,8 @@ class Topology(msgspec.Struct, frozen=True):
 class Fleet(msgspec.Struct, frozen=True):
     """Sensors by index: districts int32[N], revoked bool[N], key_generations uint16[N], all little-endian.
 
+    `strata` is uint8 for the first sensors (0 neither, 1 confirmed no-leak, 2 confirmed leak); the others
+    have 0.
     A change raises `epoch` and takes effect with the next version.
     """
 
@@ -84,6 +92,7 @@ class Fleet(msgspec.Struct, frozen=True):
     districts: bytes
     revoked: bytes
     key_generations: bytes
+    strata: bytes = b""
 
     @property
     def sensor_count(self) -> int:
@@ -98,6 +107,13 @@ class Fleet(msgspec.Struct, frozen=True):
     def get_key_generations(self) -> NDArray[np.uint16]:
         return np.frombuffer(self.key_generations, "<u2")
 
+    def get_strata(self) -> NDArray[np.uint8]:
+        return np.frombuffer(self.strata.ljust(self.sensor_count, b"\0"), np.uint8)
+
+    def get_cells(self) -> NDArray[np.int64]:
+        """Return each sensor's cell of the cohort plan, which is negative if the sensor is revoked."""
+        return get_cell_indexes(self.get_active_districts(), self.get_strata())
+
     def get_active_districts(self) -> NDArray[np.int64]:
         """Return each sensor's district, or -1 if it is revoked."""
         return np.where(self.get_revoked(), np.int64(-1), self.get_districts())
@@ -110,6 +126,6 @@ class Fleet(msgspec.Struct, frozen=True):
         return [order[bounds[district] : bounds[district + 1]] for district in range(district_count)]
 
 
-def create_fleet(sensor_districts: NDArray[np.integer]) -> Fleet:
-    sensor_count = len(sensor_districts)
-    return Fleet(0, sensor_districts.astype("<i4").tobytes(), bytes(sensor_count), bytes(2 * sensor_count))
+def create_fleet(sensor_districts: NDArray[np.integer], strata: bytes = b"") -> Fleet:
+    districts, sensor_count = sensor_districts.astype("<i4").tobytes(), len(sensor_districts)
+    return Fleet(0, districts, bytes(sensor_count), bytes(2 * sensor_count), strata)

@@ -1,11 +1,225 @@
-"""The public random cohort: which sensors a round invites.
+"""Which sensors a round invites, and how many rounds each of the others may sleep (docs/cohorts.md).
 
-A draw is numbered round + attempt. Draws are known in advance, so an uninvited sensor sleeps until its next
-one, and the sensors that wake during a delay are the ones that the next attempt invites.
+A cell is the sensors of one stratum in one district. Each sensor has a keyed pseudorandom phase on a ring,
+and each cell has a cursor that advances by the cell's rate per round. When the cursor passes a sensor's
+phase, the sensor has an invitation for `length` rounds and at most `vote_limit` counted votes. Phases do not
+depend on the other sensors, so a change of the fleet does not move the invitations of sleeping sensors.
 """
 
 import hashlib
 import struct
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.model.public_random import generate_words
+
+UNCONFIRMED_STRATUM, NO_LEAK_STRATUM, LEAK_STRATUM, STRATUM_COUNT = range(4)
+RING_BITS = 31
+RING_SIZE = 2**RING_BITS
+EXPECTED_TURNOUT = 0.6
+MAX_VOTES_PER_INVITATION = 3
+
+CELL_DTYPE = np.dtype(
+    [
+        ("cursor", "<u4"),  # at round_index 0
+        ("rate", "<u4"),
+        ("weight", "<f4"),  # inverse invitation rate; its mean over a stratum's invitations is 1
+        ("length", "u1"),
+        ("vote_limit", "u1"),
+    ]
+)
+
+Indexes = NDArray[np.int64]
+
+
+class CohortPlan(msgspec.Struct, frozen=True):
+    """`cells` is CELL_DTYPE[district count * STRATUM_COUNT]. Every sensor polls once per
+    `poll_interval_s`."""
+
+    key: int
+    cells: bytes
+    poll_interval_s: float
+
+    def get_cells(self) -> NDArray[np.void]:
+        return np.frombuffer(self.cells, CELL_DTYPE)
+
+
+class CohortProgress(msgspec.Struct, frozen=True):
+    """`round_index` counts the closed rounds of the schedule.
+
+    `used_votes` is ascending uint32: a sensor's index once for each counted vote of its current invitation.
+    """
+
+    round_index: int = 0
+    used_votes: bytes = b""
+
+    def get_used_votes(self) -> Indexes:
+        return np.frombuffer(self.used_votes, "<u4").astype(np.int64)
+
+
+class Cohort(msgspec.Struct, frozen=True):
+    plan: CohortPlan
+    progress: CohortProgress = CohortProgress()
+
+
+class Invitations(NamedTuple):
+    """int64[n] each. The remaining rounds include the open one, and both counts are 0 without an invitation.
+
+    `wait_rounds` is the number of rounds until the next invitation starts, at least 1.
+    """
+
+    remaining_rounds: Indexes
+    remaining_votes: Indexes
+    wait_rounds: Indexes
+
+    def mark_invited(self, attempt: int) -> NDArray[np.bool_]:
+        return (self.remaining_votes > 0) | (self.wait_rounds <= count_extension_rounds(attempt))
+
+    def count_sleep_periods(self, attempt: int) -> Indexes:
+        """Return the whole periods after the current deadline in which a sensor cannot be invited.
+
+        A sensor that is invited now is assumed to vote now. The result holds for any pattern of later delays.
+        """
+        is_invited_again = (self.remaining_votes > 1) & (self.remaining_rounds > 1)
+        extension_periods = 2 ** np.minimum(self.wait_rounds, RING_BITS) - attempt
+        periods = np.minimum(self.wait_rounds, np.where(extension_periods > 0, extension_periods, RING_SIZE))
+        return np.where(is_invited_again, 0, periods - 1)
+
+
+def count_extension_rounds(attempt: int) -> int:
+    """A delayed round also invites the sensors of one more future round whenever its delay doubles.
+
+    A round thus ends even if all of its own sensors have failed. The extension uses up no invitation.
+    """
+    return max(0, attempt.bit_length() - 1)
+
+
+def get_cell_indexes(districts: NDArray[np.integer], strata: NDArray[np.uint8]) -> Indexes:
+    """A sensor whose district is -1 gets a negative index."""
+    return districts.astype(np.int64) * STRATUM_COUNT + strata
+
+
+def compute_phases(key: int, sensor_indexes: Indexes) -> Indexes:
+    return (generate_words(key, sensor_indexes) >> np.uint64(64 - RING_BITS)).astype(np.int64)
+
+
+def _compute_cursors(cohort: Cohort) -> Indexes:
+    cells = cohort.plan.get_cells()
+    advances = cells["rate"].astype(np.int64) * cohort.progress.round_index
+    return np.asarray((cells["cursor"] + advances) % RING_SIZE, np.int64)
+
+
+def compute_invitations(cohort: Cohort, sensor_indexes: Indexes, cell_indexes: Indexes) -> Invitations:
+    cells, used = cohort.plan.get_cells(), cohort.progress.get_used_votes()
+    rates, lengths, vote_limits = (
+        cells[name].astype(np.int64)[cell_indexes] for name in ("rate", "length", "vote_limit")
+    )
+    phases = compute_phases(cohort.plan.key, sensor_indexes)
+    offsets = (_compute_cursors(cohort)[cell_indexes] - phases) & (RING_SIZE - 1)
+    ages = offsets // rates
+    used_counts = used.searchsorted(sensor_indexes, "right") - used.searchsorted(sensor_indexes)
+    # Rounds before the schedule count as used, so that the first rounds invite no more votes than later ones.
+    used_counts += np.maximum(0, ages - cohort.progress.round_index)
+    remaining_rounds = np.maximum(0, lengths - ages)
+    remaining_votes = np.clip(vote_limits - used_counts, 0, remaining_rounds)
+    return Invitations(remaining_rounds, remaining_votes, (RING_SIZE - 1 - offsets) // rates + 1)
+
+
+def build_cohort(
+    key: int,
+    shares: NDArray[np.float64],
+    cell_sizes: Indexes,
+    round_count: int,
+    poll_interval_s: float,
+) -> Cohort:
+    """Return the cohort of a schedule's first round.
+
+    `shares` float[D, STRATUM_COUNT] is the votes per round to invite from each sensor, at most 1.
+    """
+    shares = np.clip(shares, 1 / RING_SIZE, 1)
+    # Consecutive votes need only a short delta. The spare rounds let a sensor make up for missed deadlines.
+    vote_limits = np.where(
+        shares < 1, np.clip(np.floor(shares * round_count), 1, MAX_VOTES_PER_INVITATION), 1
+    )
+    rates = np.maximum(1, np.floor(RING_SIZE * shares / vote_limits))
+    mean_shares = (shares * cell_sizes).sum(0) / np.maximum(1, cell_sizes.sum(0))
+    cells = np.zeros(shares.shape, CELL_DTYPE)
+    cells["rate"], cells["vote_limit"], cells["weight"] = rates, vote_limits, mean_shares / shares
+    cells["length"] = np.minimum(np.ceil(vote_limits / EXPECTED_TURNOUT), RING_SIZE // rates)
+    return Cohort(CohortPlan(key, cells.tobytes(), poll_interval_s))
+
+
+def continue_cohort(previous: Cohort, plan: CohortPlan) -> Cohort:
+    """Adopt the rates of `plan` in mid-schedule. The key, the cursors and the used votes carry over."""
+    cells, cursors = plan.get_cells().copy(), _compute_cursors(previous)
+    shared = cells[: len(cursors)]
+    advances = shared["rate"].astype(np.int64) * previous.progress.round_index
+    shared["cursor"] = (cursors[: len(shared)] - advances) % RING_SIZE
+    return Cohort(CohortPlan(previous.plan.key, cells.tobytes(), plan.poll_interval_s), previous.progress)
+
+
+def advance_cohort(cohort: Cohort, sensor_cells: Indexes, voters: Indexes) -> Cohort:
+    """Close a round that counted `voters`. `sensor_cells` int64[N] is from `get_cell_indexes`."""
+    used = np.zeros(0, np.int64)
+    cells = cohort.plan.get_cells()
+    if (cells["vote_limit"] < cells["length"]).any():
+        used = np.concatenate([cohort.progress.get_used_votes(), voters])
+        used = used[used < len(sensor_cells)]
+        used = used[sensor_cells[used] >= 0]
+        used = np.sort(used[compute_invitations(cohort, used, sensor_cells[used]).remaining_rounds > 1])
+    return Cohort(cohort.plan, CohortProgress(cohort.progress.round_index + 1, used.astype("<u4").tobytes()))
+
+
+def split_cohort(cohort: Cohort, sensor_cells: Indexes) -> list[Cohort]:
+    """Return each district's part, in which a sensor's cell index is its stratum."""
+    plan, size_bytes = cohort.plan, STRATUM_COUNT * CELL_DTYPE.itemsize
+    used = np.frombuffer(cohort.progress.used_votes, "<u4")
+    used = used[used < len(sensor_cells)]
+    districts = sensor_cells[used] // STRATUM_COUNT
+    order = np.argsort(districts, kind="stable")
+    bounds = (4 * districts[order].searchsorted(np.arange(len(plan.cells) // size_bytes + 1))).tolist()
+    data = used[order].tobytes()
+    return [
+        Cohort(
+            CohortPlan(plan.key, plan.cells[start : start + size_bytes], plan.poll_interval_s),
+            CohortProgress(cohort.progress.round_index, data[bounds[district] : bounds[district + 1]]),
+        )
+        for district, start in enumerate(range(0, len(plan.cells), size_bytes))
+    ]
+
+
+def get_vote_weights(cohort: Cohort, cell_indexes: NDArray[np.integer]) -> NDArray[np.float32]:
+    """Return the weights that undo the unequal invitation rates of a stratum's districts."""
+    return np.asarray(cohort.plan.get_cells()["weight"][cell_indexes], np.float32)
+
+
+class CohortIndex:
+    """The fleet sorted by cell and phase, to list a round's invited sensors without visiting the others."""
+
+    def __init__(self, key: int, sensor_cells: Indexes) -> None:
+        self._sensor_cells = sensor_cells
+        positions = sensor_cells * RING_SIZE + compute_phases(key, np.arange(len(sensor_cells)))
+        self._order = np.argsort(positions)
+        self._positions = positions[self._order]
+
+    def list_invited(self, cohort: Cohort, attempt: int) -> Indexes:
+        """Return the ascending indexes of the sensors that may vote in the open round."""
+        cells = cohort.plan.get_cells()
+        rates, extension = cells["rate"].astype(np.int64), count_extension_rounds(attempt)
+        widths = np.minimum(rates * cells["length"] + rates * extension, RING_SIZE)
+        ends = (_compute_cursors(cohort) + rates * extension) % RING_SIZE + 1
+        # An arc that crosses phase 0 is two ranges; otherwise the second one is empty.
+        ranges = np.clip([ends - widths, ends, ends - widths + RING_SIZE, ends + RING_SIZE], 0, RING_SIZE)
+        rows = self._positions.searchsorted(ranges + np.arange(len(cells)) * RING_SIZE)
+        starts, counts = rows[::2].ravel(), (rows[1::2] - rows[::2]).ravel()
+        selected = np.repeat(starts - np.cumsum(counts) + counts, counts) + np.arange(counts.sum())
+        candidates = np.sort(self._order[selected])
+        invitations = compute_invitations(cohort, candidates, self._sensor_cells[candidates])
+        return candidates[invitations.mark_invited(attempt)]
+
 
 # A district needs a vote to count toward the 60% rule. At a 40% miss rate, 4 expected invitations give one
 # in 91% of rounds.

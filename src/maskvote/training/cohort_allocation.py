@@ -1,0 +1,78 @@
+"""Divides a round's invitations among the districts and strata (journal/cohorts.md)."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.training.cohort import LEAK_STRATUM, STRATUM_COUNT, UNCONFIRMED_STRATUM, Indexes
+
+# Most sensors without a confirmed label abstain, so they are invited at this fraction of the others' rate.
+UNCONFIRMED_PREFERENCE = 0.1
+# Per schedule. The rule needs this many votes to judge a district, but must not exhaust a tiny one for them.
+MIN_VOTES_PER_DISTRICT, MAX_EXTRA_VOTES_PER_SENSOR = 80, 8
+# Bounds those extra invitations, as a fraction of the cohort.
+MAX_EXTRA_SHARE = 0.1
+
+Shares = NDArray[np.float64]
+
+
+def allocate_shares(
+    cell_sizes: Indexes, cohort_size: int, round_count: int, max_share: float, district_limits: Shares
+) -> Shares:
+    """Return float[D, STRATUM_COUNT]: the votes per round to invite from each sensor of a cell.
+
+    They sum to `cohort_size`, unless `district_limits` float[D], in votes per round, allow only less. No
+    share exceeds both `max_share` and the share that an even allocation would need.
+    """
+    district_sizes = np.maximum(1, cell_sizes.sum(1, keepdims=True))
+    even_share = cohort_size / max(1, int(cell_sizes.sum()))
+    if even_share >= 1:
+        return np.ones(cell_sizes.shape)
+    max_share = min(1.0, max(max_share, even_share))
+    floors = np.minimum(MIN_VOTES_PER_DISTRICT / district_sizes, MAX_EXTRA_VOTES_PER_SENSOR) / round_count
+    extras = np.maximum(0, floors - even_share)
+    extras *= min(1.0, MAX_EXTRA_SHARE * cohort_size / max(float((extras * cell_sizes).sum()), 1e-9))
+    preferences = (1 + extras / even_share) * _compute_stratum_preferences(cell_sizes.sum(0))
+
+    def compute_shares(scale: float) -> Shares:
+        shares: Shares = np.minimum(scale * preferences, max_share)
+        totals = np.maximum((shares * cell_sizes).sum(1), 1e-30)
+        shares *= np.minimum(1, district_limits / totals)[:, None]
+        return shares
+
+    low, high = -40.0, 4.0  # bounds of the scale's logarithm
+    for _ in range(40):
+        middle = (low + high) / 2
+        is_too_small = (compute_shares(2**middle) * cell_sizes).sum() < cohort_size
+        low, high = (middle, high) if is_too_small else (low, middle)
+    return compute_shares(2**high)
+
+
+def _compute_stratum_preferences(stratum_sizes: Indexes) -> Shares:
+    """Return relative invitation rates that give the sensors with a leak at least half of the cohort."""
+    preferences = np.ones(STRATUM_COUNT)
+    preferences[UNCONFIRMED_STRATUM] = UNCONFIRMED_PREFERENCE
+    other_mass = float(preferences[:LEAK_STRATUM] @ stratum_sizes[:LEAK_STRATUM])
+    preferences[LEAK_STRATUM] = max(1.0, other_mass / max(1, stratum_sizes[LEAK_STRATUM]))
+    return preferences
+
+
+def sum_channel_loads(loads: NDArray[np.number], district_gateways: Sequence[Sequence[int]]) -> Shares:
+    """Return float[2, D]: the sum of `loads` [D] over the districts that share a channel with each district.
+
+    Row 0 holds without failures, and row 1 at the busier of its gateways after the worst failure of one
+    gateway. `district_gateways` has each district's primary, and its standby if it has one.
+    """
+    own: defaultdict[int, float] = defaultdict(float)
+    pairs: defaultdict[tuple[int, ...], float] = defaultdict(float)
+    for load, gateways in zip(loads.tolist(), district_gateways, strict=True):
+        own[gateways[0]] += load
+        pairs[tuple(gateways)] += load
+    worst = own.copy()
+    for pair, load in pairs.items():
+        for standby in pair[1:]:
+            worst[standby] = max(worst[standby], own[standby] + load)
+    rows = [(own[pair[0]], max(worst[gateway] for gateway in pair)) for pair in district_gateways]
+    return np.array(rows).T

@@ -1,0 +1,228 @@
+"""Fits a schedule to a fleet and its channels, and estimates what it costs (docs/cohorts.md)."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from maskvote.errors import InputError
+from maskvote.training.cohort import EXPECTED_TURNOUT, MAX_VOTES_PER_INVITATION, Cohort, Indexes, build_cohort
+from maskvote.training.cohort_allocation import Shares, allocate_shares, sum_channel_loads
+from maskvote.training.plan_radio import (
+    MAX_OCCUPANCY,
+    ROLLOUT_OCCUPANCY,
+    VOTE_OCCUPANCY,
+    Airtimes,
+    RadioSettings,
+)
+
+# (sensors, rounds, cohort size) at which accuracy was measured. Other fleets are interpolated on log scales.
+MEASURED_SCHEDULES = ((1000, 30, 210), (200_000, 200, 700))
+# Unless the channels need more, the period is the longest up to the default that trains within this time.
+DEFAULT_PERIOD_S, TRAINING_DURATION_S = 600.0, 5 * 3600.0
+MAX_DEFAULT_PERIOD_S = 3600.0
+# Unless the rollout needs more, a sensor polls once in the shorter of these times.
+POLL_INTERVAL_PERIODS, POLL_INTERVAL_S = 44, 6 * 3600.0
+MAX_POLL_INTERVAL_S = 12 * 3600.0
+# First contacts are not scheduled by the gateway, and unslotted random access collapses above 18%.
+FIRST_CONTACT_OCCUPANCY = 0.15
+# A sensor of a preferred stratum or a tiny district is invited for at most this much airtime per schedule,
+# and any sensor for at most this share of its hourly budget.
+MAX_PREFERRED_AIRTIME_S, MAX_BUDGET_SHARE = 30.0, 0.5
+# The share of invited votes that arrive when an invitation has spare rounds, at EXPECTED_TURNOUT.
+USED_VOTE_SHARE = 0.86
+
+
+@dataclass(frozen=True)
+class Schedule:
+    """A `cohort_size` of at least the fleet's size invites every sensor to every round."""
+
+    round_count: int
+    round_period_s: float
+    cohort_size: int
+
+
+@dataclass(frozen=True)
+class Estimate:
+    """One schedule and its release, at EXPECTED_TURNOUT and without retries. Times are in seconds.
+
+    `vote_occupancy` is the busiest channel's mean share during the rounds, without failures.
+    """
+
+    first_contact_s: float
+    training_s: float
+    rollout_s: float
+    radio_seconds_mean: float
+    radio_seconds_max: float
+    radio_seconds_worst_hour: float
+    vote_occupancy: float
+    rollout_occupancy: float
+
+    @property
+    def duration_s(self) -> float:
+        return self.first_contact_s + self.training_s + self.rollout_s
+
+
+def _interpolate_schedule(sensor_count: int, column: int) -> int:
+    logarithms = np.log(MEASURED_SCHEDULES).T
+    return round(math.exp(np.interp(math.log(max(1, sensor_count)), logarithms[0], logarithms[column])))
+
+
+def choose_round_count(sensor_count: int) -> int:
+    return _interpolate_schedule(sensor_count, 1)
+
+
+def choose_cohort_size(sensor_count: int) -> int:
+    return _interpolate_schedule(sensor_count, 2)
+
+
+@dataclass(frozen=True)
+class Planner:
+    """`cell_sizes` int[D, STRATUM_COUNT] counts the active sensors. A district lists its primary first."""
+
+    cell_sizes: Indexes
+    district_gateways: Sequence[Sequence[int]]
+    radio: RadioSettings
+    airtimes: Airtimes
+
+    @cached_property
+    def sensor_count(self) -> int:
+        return max(1, int(self.cell_sizes.sum()))
+
+    @cached_property
+    def _channel_sizes(self) -> Shares:
+        return np.maximum(1, sum_channel_loads(self.cell_sizes.sum(1), self.district_gateways))
+
+    @property
+    def first_contact_s(self) -> float:
+        """The time over which a whole fleet's first contacts must be spread."""
+        return self._compute_busiest_airtime_s(self.airtimes.first_contact_s) / FIRST_CONTACT_OCCUPANCY
+
+    def choose_schedule(
+        self, round_count: int | None, round_period_s: float | None, cohort_size: int | None
+    ) -> Schedule:
+        """Choose the settings that are None."""
+        round_count = round_count or choose_round_count(self.sensor_count)
+        size = cohort_size or choose_cohort_size(self.sensor_count)
+        # The period at which every sensor could be invited, also after a gateway's failure.
+        channel_s = float(self._channel_sizes[1].max()) / self._count_channel_votes(1.0)
+        full_period_s = max(channel_s, 1 / self._compute_affordable_share(1.0))
+        if round_period_s is None:
+            needed_s = math.ceil(full_period_s * min(1.0, size / self.sensor_count) / 10) * 10.0
+            needed_s = needed_s if cohort_size else min(needed_s, MAX_DEFAULT_PERIOD_S)
+            round_period_s = max(needed_s, min(DEFAULT_PERIOD_S, TRAINING_DURATION_S // round_count))
+        if cohort_size is None and round_period_s < full_period_s:
+            limits = np.minimum(self._compute_district_limits(round_period_s), self.cell_sizes.sum(1))
+            affordable_count = self._compute_affordable_share(round_period_s) * self.sensor_count
+            size = max(1, int(min(size, limits.sum(), affordable_count)))
+        return Schedule(round_count, round_period_s, size)
+
+    def compute_poll_interval_s(self, round_period_s: float) -> float:
+        """Return the longest sleep, which is also the time in which a release reaches the fleet."""
+        rollout_s = self._compute_busiest_airtime_s(self.airtimes.release_s) / ROLLOUT_OCCUPANCY
+        interval_s = max(rollout_s, min(POLL_INTERVAL_PERIODS * round_period_s, POLL_INTERVAL_S))
+        return min(interval_s, MAX_POLL_INTERVAL_S)
+
+    def build_cohort(self, schedule: Schedule, key: int) -> Cohort:
+        interval_s = self.compute_poll_interval_s(schedule.round_period_s)
+        shares = self._allocate_shares(schedule)
+        return build_cohort(key, shares, self.cell_sizes, schedule.round_count, interval_s)
+
+    def estimate_cost(self, schedule: Schedule) -> Estimate:
+        airtimes, period_s, shares = self.airtimes, schedule.round_period_s, self._allocate_shares(schedule)
+        votes = self.cell_sizes * np.minimum(USED_VOTE_SHARE * shares, EXPECTED_TURNOUT)
+        channel_votes = float(sum_channel_loads(votes.sum(1), self.district_gateways)[0].max())
+        training_s, interval_s = schedule.round_count * period_s, self.compute_poll_interval_s(period_s)
+        release_airtime_s = self._compute_busiest_airtime_s(airtimes.release_s)
+        rollout_s = max(interval_s, release_airtime_s / ROLLOUT_OCCUPANCY)
+        fixed_s = airtimes.first_contact_s + airtimes.poll_s * training_s / interval_s + airtimes.release_s
+        max_share = float(shares[self.cell_sizes > 0].max(initial=0))
+        hourly_rounds = min(schedule.round_count, math.ceil(3600 / period_s))
+        consecutive_votes = min(MAX_VOTES_PER_INVITATION, math.ceil(max_share * schedule.round_count))
+        hourly_votes = min(hourly_rounds, max(consecutive_votes, max_share * hourly_rounds))
+        return Estimate(
+            self.first_contact_s,
+            training_s,
+            rollout_s,
+            fixed_s + airtimes.vote_s * schedule.round_count * float(votes.sum()) / self.sensor_count,
+            fixed_s + airtimes.vote_s * math.ceil(max_share * schedule.round_count),
+            airtimes.vote_s * hourly_votes,
+            airtimes.vote_s * channel_votes / period_s / self.radio.channel_count
+            + self._compute_busiest_airtime_s(airtimes.poll_s) / interval_s,
+            release_airtime_s / rollout_s,
+        )
+
+    def validate_schedule(self, schedule: Schedule) -> None:
+        """Raise InputError if the schedule overloads a channel or exceeds the sensors' budget."""
+        estimate, budget_s = self.estimate_cost(schedule), self.radio.seconds_per_hour
+        if max(self.airtimes) > budget_s:
+            raise InputError(
+                f"one wake takes {max(self.airtimes):.3g} s at {self.radio.bits_per_second:g} bit/s, "
+                f"more than the budget of {budget_s:g} s per hour; use a faster radio or a narrower network"
+            )
+        invited_count = min(schedule.cohort_size, self.sensor_count)
+        fitted_count = round(float((self._allocate_shares(schedule) * self.cell_sizes).sum()))
+        if estimate.vote_occupancy > MAX_OCCUPANCY:
+            problem = (
+                f"need {estimate.vote_occupancy:.0%} of the busiest channel, and may use {MAX_OCCUPANCY:.0%}"
+            )
+        elif fitted_count < invited_count:
+            problem = f"overload the channels, which carry {fitted_count:,}"
+        elif estimate.radio_seconds_worst_hour > budget_s:
+            problem = f"need {estimate.radio_seconds_worst_hour:.0f} s of a sensor's {budget_s:g} s per hour"
+        else:
+            return
+        period_s = self.choose_schedule(schedule.round_count, None, schedule.cohort_size).round_period_s
+        raise InputError(
+            f"{invited_count:,} sensors in each round of {schedule.round_period_s:g} s {problem}; raise the "
+            f"round period ({period_s:g} s fits), lower the cohort size, or omit both"
+        )
+
+    def _compute_busiest_airtime_s(self, airtime_per_sensor_s: float) -> float:
+        return airtime_per_sensor_s * float(self._channel_sizes[0].max()) / self.radio.channel_count
+
+    def _count_channel_votes(self, round_period_s: float) -> float:
+        """Return how many votes one gateway's channels can be invited to carry per round."""
+        capacity_s = VOTE_OCCUPANCY * self.radio.channel_count * round_period_s
+        return capacity_s / (USED_VOTE_SHARE * self.airtimes.vote_s)
+
+    def _compute_affordable_share(self, round_period_s: float) -> float:
+        return MAX_BUDGET_SHARE * self.radio.seconds_per_hour * round_period_s / 3600 / self.airtimes.vote_s
+
+    def _compute_district_limits(self, round_period_s: float) -> Shares:
+        """Districts that share a channel after a gateway's failure divide it by their sizes."""
+        channel_shares = self.cell_sizes.sum(1) / self._channel_sizes[1]
+        limits: Shares = np.maximum(1, self._count_channel_votes(round_period_s) * channel_shares)
+        return limits
+
+    def _allocate_shares(self, schedule: Schedule) -> Shares:
+        max_share = min(
+            MAX_PREFERRED_AIRTIME_S / self.airtimes.vote_s / schedule.round_count,
+            self._compute_affordable_share(schedule.round_period_s),
+        )
+        limits = self._compute_district_limits(schedule.round_period_s)
+        return allocate_shares(self.cell_sizes, schedule.cohort_size, schedule.round_count, max_share, limits)
+
+
+def _format_duration(duration_s: float) -> str:
+    if duration_s < 120:
+        return f"{duration_s:.0f} s"
+    return f"{duration_s / 60:.0f} min" if duration_s < 3600 else f"{duration_s / 3600:.1f} h"
+
+
+def describe_plan(planner: Planner, schedule: Schedule) -> str:
+    estimate, invited_count = planner.estimate_cost(schedule), min(schedule.cohort_size, planner.sensor_count)
+    phases_s = (estimate.duration_s, estimate.first_contact_s, estimate.training_s, estimate.rollout_s)
+    return (
+        f"Plan: {schedule.round_count:,} rounds of {schedule.round_period_s:g} s, each inviting "
+        f"{invited_count:,} of {planner.sensor_count:,} sensors. Estimates, without retries:\n"
+        + "  Duration          {} (first contact {}, training {}, rollout {})\n".format(
+            *map(_format_duration, phases_s)
+        )
+        + f"  Radio per sensor  {estimate.radio_seconds_mean:.2g} s on average, at most "
+        f"{estimate.radio_seconds_max:.3g} s, and {estimate.radio_seconds_worst_hour:.2g} s in one hour\n"
+        f"  Busiest channel   {estimate.vote_occupancy:.0%} in training, "
+        f"{estimate.rollout_occupancy:.0%} in the rollout"
+    )

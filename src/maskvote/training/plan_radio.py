@@ -1,0 +1,62 @@
+"""The airtime of each kind of exchange, and what a gateway's shared channels can carry (docs/cohorts.md)."""
+
+import math
+from typing import NamedTuple
+
+import msgspec
+
+# Bytes with all headers, in both directions (docs/protocol.md).
+SESSION_BYTES, POLL_BYTES, VOTE_OVERHEAD_BYTES, CERTIFICATE_BYTES, BLOCK_OVERHEAD_BYTES = (
+    145,
+    145,
+    140,
+    140,
+    75,
+)
+# Measured sizes of the deltas from version 0, per voted weight and per mask bit (journal/radio-plan.md).
+VERSION_BITS_PER_WEIGHT, RELEASE_BITS_PER_MASK_BIT = 2.2, 0.8
+
+# Shares of a channel's time. Votes arrive in random numbers and releases in even slots, hence the different
+# margins to the maximum.
+MAX_OCCUPANCY, VOTE_OCCUPANCY, ROLLOUT_OCCUPANCY = 0.5, 0.3, 0.36
+
+
+class RadioSettings(msgspec.Struct, frozen=True):
+    """A gateway's sensors share `channel_count` channels, and each sensor has `seconds_per_hour` of
+    airtime."""
+
+    bits_per_second: float = 20000.0
+    seconds_per_hour: float = 30.0
+    channel_count: int = 1
+    max_datagram_bytes: int = 1024
+
+
+class Airtimes(NamedTuple):
+    """Seconds per wake, without retries. A vote's wake includes the download of its version."""
+
+    first_contact_s: float
+    poll_s: float
+    vote_s: float
+    release_s: float
+
+
+def estimate_transfer_s(bits_per_second: float, max_datagram_bytes: int, size_bytes: float) -> float:
+    """Return the airtime that a body of `size_bytes` adds to an exchange."""
+    extra_block_count = math.floor(size_bytes / (max_datagram_bytes + 48 - BLOCK_OVERHEAD_BYTES))
+    return 8 * (size_bytes + extra_block_count * BLOCK_OVERHEAD_BYTES) / bits_per_second
+
+
+def estimate_airtimes(radio: RadioSettings, vote_bit_count: int, mask_bit_count: int) -> Airtimes:
+    def estimate_exchange_s(overhead_bytes: float, body_bytes: float = 0) -> float:
+        body_s = estimate_transfer_s(radio.bits_per_second, radio.max_datagram_bytes, body_bytes)
+        return 8 * overhead_bytes / radio.bits_per_second + body_s
+
+    version_bytes = CERTIFICATE_BYTES + VERSION_BITS_PER_WEIGHT * vote_bit_count / 8
+    release_bytes = CERTIFICATE_BYTES + RELEASE_BITS_PER_MASK_BIT * mask_bit_count / 8
+    upload_s = estimate_exchange_s(VOTE_OVERHEAD_BYTES, vote_bit_count / 8)
+    return Airtimes(
+        estimate_exchange_s(SESSION_BYTES + POLL_BYTES),
+        estimate_exchange_s(POLL_BYTES),
+        estimate_exchange_s(POLL_BYTES, version_bytes) + upload_s,
+        estimate_exchange_s(POLL_BYTES, release_bytes),
+    )
