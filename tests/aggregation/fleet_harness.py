@@ -6,15 +6,16 @@ import numpy as np
 
 from maskvote.model.evaluation import compute_balanced_accuracy
 from maskvote.model.model_file import Model, predict_clips
-from maskvote.model.settings import create_settings, select_shared_clips
+from maskvote.model.settings import select_shared_clips
 from maskvote.simulation.fleet_data import generate_fleet_data
 from maskvote.training.local_training import compute_expected_votes
 from maskvote.training.optimizer import (
-    apply_tally,
+    apply_posterior,
     create_publication,
     initialize_optimizer,
     is_schedule_finished,
 )
+from maskvote.training.pretraining import create_pretrained_settings
 from maskvote.training.vote import decode_votes, encode_votes
 
 
@@ -27,7 +28,7 @@ def load_fleet():
 def load_genesis():
     """Return (settings, optimizer state, publication) of version 0."""
     trusted = load_fleet().trusted
-    settings = create_settings(trusted, 5)
+    settings = create_pretrained_settings(trusted, 5, 20, width=16)
     state = initialize_optimizer(settings, trusted)
     return settings, state, create_publication(settings, state, trusted)
 
@@ -42,9 +43,8 @@ def train_until_finished(settings, state, train_clips):
         votes = decode_votes(
             settings, state.step, indexes, encode_votes(settings, state.step, indexes, expected)
         )
-        weights = np.ones(len(indexes))
-        tally = votes.sum_rows(weights[None])[0] / (votes.count_sent(weights) + 2)
-        state = apply_tally(settings, state, tally, trusted=trusted, vote_count=len(indexes))
+        probabilities = 0.5 + 0.5 * votes.sum(axis=0) / (len(votes) + 2)
+        state = apply_posterior(settings, state, probabilities, trusted, len(votes))
         states.append(state)
     return states
 

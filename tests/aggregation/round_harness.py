@@ -24,7 +24,7 @@ def load_trusted_clips():
 
 @cache
 def load_settings(rule="robust"):
-    return create_settings(load_trusted_clips(), 0, rule=rule)
+    return create_settings(load_trusted_clips(), 0, rule=rule, mask_bits_per_weight=3)
 
 
 @cache

@@ -54,7 +54,7 @@ def create_forgery(direction, strength=1.0, mode="tally"):
 def test_two_tier_mean_equals_the_flat_beta_posterior():
     fleet = SyntheticFleet([1, 7, 40, 90], rule="mean")
     votes = fleet.encode_round(fleet.draw_expected_votes())
-    dense = decode_votes(fleet.settings, 1, votes.sensor_indexes, votes.payloads).to_dense()
+    dense = decode_votes(fleet.settings, 1, votes.sensor_indexes, votes.payloads)
     alpha, beta = (((dense != 0) * (1 + sign * dense) / 2).sum(axis=0) for sign in (1, -1))
     actual = aggregate_passes(fleet, fleet.run_passes(votes)).pseudo_counts.compute_posterior_mean()
     np.testing.assert_allclose(actual, (alpha + 1) / (alpha + beta + 2), atol=0.003)
@@ -164,9 +164,8 @@ def test_harmful_step_is_skipped_only_by_a_strict_filter(strictness, is_skipped)
 def test_vote_that_matches_its_dither_is_removed():
     fleet = SyntheticFleet([50] * 4)
     expected, layout = fleet.draw_expected_votes(), get_layout(fleet.settings, 1)
-    (group,), (dither_row,) = layout.assign_slots([7])
-    columns = layout.columns[group]
-    expected[7, columns] = np.sign(layout.thresholds[dither_row, : len(columns)])
+    (dither_row,) = layout.assign_dither_rows([7])
+    expected[7] = np.sign(layout.thresholds[dither_row, : expected.shape[1]])
     fleet.run_round(expected)
     assert np.flatnonzero(fleet.get_sensor_trust() < 0.3).tolist() == [7]
 
@@ -269,10 +268,10 @@ def test_rarely_online_district_keeps_its_share_of_the_weight():
 @pytest.mark.parametrize("sizes", [[1], [10], [3, 3, 4], [1] * 12, [1, 60]])
 def test_tiny_fleet_keeps_its_votes(sizes):
     fleet = SyntheticFleet(sizes)
-    start = fleet.state.publication.levels
+    start = fleet.state.optimizer.positions
     diagnostics = [fleet.run_round(fleet.draw_expected_votes()) for _ in range(4)]
     assert np.mean([entry.kept_weight_share for entry in diagnostics]) > 0.75
-    assert fleet.state.publication.levels != start
+    assert fleet.state.optimizer.positions != start
 
 
 def test_identical_votes_are_all_kept():

@@ -48,7 +48,7 @@ def test_votes_decode_to_within_1_of_the_expected_vote(vectors):
     expected = np.frombuffer(parse_hex(vectors["votes"]["expected_vote_times_64_int8"]), np.int8) / 64
     for case in vectors["votes"]["cases"]:
         payloads = np.frombuffer(parse_hex(case["payload"]), np.uint8)[None]
-        decoded = decode_votes(settings, case["round_number"], [case["sensor_index"]], payloads).to_dense()[0]
+        decoded = decode_votes(settings, case["round_number"], [case["sensor_index"]], payloads)[0]
         assert np.abs(decoded - expected)[decoded != 0].max() <= 1
 
 

@@ -10,11 +10,11 @@ from maskvote.errors import InputError
 from maskvote.model.clips import decode_clips, encode_clips
 from maskvote.model.mask import (
     LEVEL_COUNT,
-    Publication,
     clip_shares,
     get_binary_mask,
     get_kept_shares,
     round_to_levels,
+    round_to_release,
 )
 from maskvote.model.model_file import Model, load_model, predict_clips, save_model
 from maskvote.model.network import compute_scores
@@ -26,21 +26,27 @@ def create_model():
     return Model(training_settings, publication, 9)
 
 
-def test_predictions_are_those_of_the_binary_mask():
+@pytest.mark.parametrize("connection_shares", [[1], [0.8, -0.4, 0.2]])
+def test_predictions_are_those_of_the_binary_mask(connection_shares):
     model, features = create_model(), load_fleet().trusted.features
-    shares = np.array([4, -2, 1]) / 5
+    model = replace(model, settings=replace(model.settings, mask_bits_per_weight=len(connection_shares)))
+    levels = round_to_release(model.settings, model.publication.levels)
+    model = replace(model, publication=replace(model.publication, levels=levels))
     scores, is_leak = predict_clips(model, features)
-    expected = compute_scores(model.settings, get_binary_mask(model.publication) @ shares, features)
+    expected = compute_scores(
+        model.settings, get_binary_mask(model.settings, levels) @ connection_shares, features
+    )
     np.testing.assert_allclose(scores, expected, atol=1e-4)
     np.testing.assert_array_equal(is_leak, scores > model.publication.threshold)
 
 
-def test_each_level_is_another_subset_of_connections_and_survives_rounding():
-    publication = Publication(bytes(range(LEVEL_COUNT)), 0, 0.0)
-    shares = get_kept_shares(publication)
-    np.testing.assert_allclose(get_binary_mask(publication) @ [4, -2, 1], 5 * shares, atol=1e-6)
-    assert round_to_levels(shares) == publication.levels
-    assert round_to_levels(clip_shares(np.array([-9, 9], np.float32))) == bytes([0, LEVEL_COUNT - 1])
+@pytest.mark.parametrize("mask_bits_per_weight", [1, 3])
+def test_each_level_survives_rounding(mask_bits_per_weight):
+    training_settings = replace(create_model().settings, mask_bits_per_weight=mask_bits_per_weight)
+    levels = bytes(range(LEVEL_COUNT))
+    assert round_to_levels(training_settings, get_kept_shares(training_settings, levels)) == levels
+    clipped = clip_shares(training_settings, np.array([-9, 9], np.float32))
+    assert round_to_levels(training_settings, clipped) == bytes([0, LEVEL_COUNT - 1])
 
 
 def test_model_file_round_trip(tmp_path):

@@ -48,7 +48,7 @@ def create_model(sample_rates_hz=(8000,), seed=3, is_trained=False, **overrides)
         rate = sample_rates_hz[index // 2 % len(sample_rates_hz)]
         features.append(extract_features(generate_samples(10_000 + index, rate, 0.6, is_leak)[None], rate)[0])
     trusted = LabelledClips(np.array(features), labels)
-    settings = create_settings(trusted, seed, **overrides)
+    settings = create_settings(trusted, seed, **{"width": 16} | overrides)
     if is_trained:
         return Model(
             settings, create_publication(settings, initialize_optimizer(settings, trusted), trusted), 7

@@ -1,17 +1,15 @@
 """The in-process runner commits the cluster's masks, and the filter protects real training."""
 
-import hashlib
 import json
 import subprocess
 import sys
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
 from maskvote.model.evaluation import compute_balanced_accuracy
-from maskvote.model.mask import get_binary_mask
+from maskvote.model.mask import compute_mask_hash
 from maskvote.model.model_file import Model, load_model, predict_clips
 from maskvote.simulation.in_process import NoQuorumError, run_in_process
 from maskvote.simulation.scenario import AggregationTable, Attack, AvailabilityTable, FleetTable, Scenario
@@ -106,9 +104,7 @@ def test_runner_commits_the_same_masks_as_the_cluster(tmp_path, name):
     scenario = load_scenario(scenario_file)
     with threadpool_limits(1):
         run = run_in_process(scenario, load_fleet_data(scenario))
-    expected_hashes = [
-        hashlib.sha256(np.packbits(get_binary_mask(entry))).hexdigest() for entry in run.publications
-    ]
+    expected_hashes = [compute_mask_hash(entry) for entry in run.publications]
     assert [entry["mask_sha256"] for entry in summary["rounds"] if entry["version"]] == expected_hashes[1:]
     assert len(set(expected_hashes)) > 2
     assert load_model(output_directory / "model.maskvote").publication == run.state.publication

@@ -5,15 +5,15 @@ import numpy as np
 import pytest
 
 from maskvote.model.mask import LEVEL_COUNT
-from maskvote.model.settings import TINY_NETWORK
+from maskvote.model.settings import TINY_NETWORK, create_settings
 from maskvote.training.convergence import EARLIEST_CONVERGED_STEP, PlateauState, has_converged, record_error
 from maskvote.training.optimizer import (
     COOLDOWN_STEP_COUNT,
-    apply_tally,
-    create_publication,
+    apply_posterior,
     get_learning_rate,
     initialize_optimizer,
     is_schedule_finished,
+    restart_optimizer,
 )
 from tests.aggregation.fleet_harness import (
     load_fleet,
@@ -50,7 +50,7 @@ def test_federated_rounds_improve_on_the_pretrained_mask():
 def test_restart_begins_at_the_deployed_mask_and_keeps_its_accuracy():
     settings, fleet, final = load_genesis()[0], load_fleet(), train_default_schedule()[-1]
     settings = msgspec.structs.replace(settings, round_count=10)
-    state = initialize_optimizer(settings, fleet.trusted, create_publication(settings, final, fleet.trusted))
+    state = restart_optimizer(settings, final)
     assert (state.step, state.levels) == (0, final.levels)
     accuracies = [
         measure_test_accuracy(settings, step) for step in train_until_finished(settings, state, fleet.train)
@@ -59,10 +59,10 @@ def test_restart_begins_at_the_deployed_mask_and_keeps_its_accuracy():
     assert accuracies[-1] > measure_test_accuracy(settings, final) - 1.5
 
 
-@pytest.mark.parametrize(("value", "step_scale"), [(0.0, 1.0), (0.5, 0.0)])
-def test_round_without_votes_changes_only_the_step(value, step_scale):
+@pytest.mark.parametrize("probabilities", [None, np.full(3, 0.5)])
+def test_round_without_votes_changes_only_the_step(probabilities):
     settings, state = load_genesis()[0], train_default_schedule()[3]
-    result = apply_tally(settings, state, np.full(settings.weight_count, value), step_scale)
+    result = apply_posterior(settings, state, probabilities)
     assert result == msgspec.structs.replace(state, step=state.step + 1)
 
 
@@ -79,12 +79,12 @@ def test_rate_is_positive_and_decays_for_any_round_count(round_count):
 @pytest.mark.parametrize("stops_on_convergence", [True, False])
 def test_schedule_on_a_plateau_ends_early_only_if_enabled(stops_on_convergence):
     trusted = load_fleet().trusted.select_rows(slice(10))
-    settings = msgspec.structs.replace(
-        load_genesis()[0], round_count=120, stops_on_convergence=stops_on_convergence, **TINY_NETWORK
+    settings = create_settings(
+        trusted, 5, 120, learning_rate=1e-7, stops_on_convergence=stops_on_convergence, **TINY_NETWORK
     )
     state = initialize_optimizer(settings, trusted)
     while not is_schedule_finished(settings, state):
-        state = apply_tally(settings, state, np.ones(settings.weight_count), 1e-6, trusted)
+        state = apply_posterior(settings, state, np.ones(settings.vote_bit_count), trusted)
     assert state.step == (EARLIEST_CONVERGED_STEP + COOLDOWN_STEP_COUNT if stops_on_convergence else 120)
 
 

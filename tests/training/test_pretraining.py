@@ -9,7 +9,7 @@ from tests.aggregation.fleet_harness import load_fleet, load_genesis, measure_te
 def test_varied_recordings_improve_the_pretrained_mask(monkeypatch):
     settings, genesis, _ = load_genesis()
     monkeypatch.setattr(pretraining, "vary_recordings", lambda scaling, features, noise, rng: features)
-    plain = initialize_optimizer(settings, load_fleet().trusted)
+    plain = initialize_optimizer(msgspec.structs.replace(settings, initial_levels=b""), load_fleet().trusted)
     assert measure_test_accuracy(settings, genesis) > measure_test_accuracy(settings, plain) + 1
 
 

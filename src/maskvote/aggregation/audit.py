@@ -11,7 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.aggregation.pseudo_counts import Floats
-from maskvote.training.vote import NOISE_VARIANCE, VALUE_SCALE, VoteBlock, VoteMatrix
+from maskvote.aggregation.vote_matrix import VoteBlock, VoteMatrix
+from maskvote.training.vote import NOISE_VARIANCE, VALUE_SCALE
 
 # No set of valid votes has a larger variance per bit.
 MAX_VARIANCE = 1 + NOISE_VARIANCE

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.aggregation.quantization import NIBBLE_STEP_PER_RMS
-from maskvote.training.vote import Doubles, VoteMatrix
+from maskvote.aggregation.vote_matrix import Doubles, VoteMatrix
 
 PRIOR_COUNT = 1.0  # the uniform prior Beta(1, 1)
 

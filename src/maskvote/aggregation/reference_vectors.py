@@ -10,7 +10,7 @@ from maskvote.model.clips import LabelledClips, list_training_rows
 from maskvote.model.mask import Publication
 from maskvote.model.network import compute_probabilities
 from maskvote.model.settings import TrainingSettings
-from maskvote.training.local_training import VOTE_RMS, compute_clip_gradients
+from maskvote.training.local_training import compute_clip_votes
 
 MAX_CLIP_COUNT = 400
 MAX_ANCHOR_COUNT, OVERSAMPLING = 48, 16
@@ -35,26 +35,13 @@ class ReferenceVectors:
     recovery_vote: Floats
 
 
-def compute_clip_votes(
-    settings: TrainingSettings, publication: Publication, features: Floats
-) -> tuple[Floats, Floats]:
-    """Return (logits [n], votes [n, W]): the full vote of a sensor with only clip n, labelled no_leak."""
-    logits, layers = compute_clip_gradients(settings, publication, features)
-    votes, start = np.empty((len(features), settings.weight_count), np.float32), 0
-    for layer in layers:
-        gains = VOTE_RMS / (np.sqrt(np.vecdot(layer, layer) / layer.shape[1]) + np.float32(1e-20))
-        np.multiply(layer, gains[:, None], out=votes[:, start : start + layer.shape[1]])
-        start += layer.shape[1]
-    return logits, np.clip(votes, -1, 1, out=votes)
-
-
 def _find_anchors(settings: TrainingSettings, votes: Floats) -> Floats:
     """Return float32[k, W]: the top right singular vectors, unnormalized, of the single-clip votes[n, W].
 
     An honest vote is a weighted sum of such single-clip gradients; a clip's label sets only their sign and
     size.
     """
-    anchor_count = settings.weight_count // (settings.group_count * BITS_PER_ANCHOR)
+    anchor_count = settings.vote_bit_count // BITS_PER_ANCHOR
     anchor_count = min(MAX_ANCHOR_COUNT, max(1, anchor_count))
     gram = votes @ votes.T
     subspace = gram[:, :: max(1, len(gram) // (anchor_count + OVERSAMPLING))]

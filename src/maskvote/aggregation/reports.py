@@ -29,8 +29,8 @@ from maskvote.aggregation.quantization import dequantize_vector
 from maskvote.aggregation.round_messages import DistrictTally, Probes, RoundPlan
 from maskvote.aggregation.round_state import LearningState
 from maskvote.aggregation.sensor_tier import expand_probes
+from maskvote.aggregation.vote_matrix import VoteMatrix, decode_votes
 from maskvote.model.settings import TrainingSettings
-from maskvote.training.vote import VoteMatrix, decode_votes, get_layout
 
 # Attackers that own a district can let few sensors vote, and k heavy votes hide better than many light ones.
 MAX_VOTE_WEIGHT = 3.0
@@ -134,8 +134,7 @@ class TallyDecoder:
         self._history = select_rows(decode_history(state.sensor_history), indexes)
         self._base_weights = compute_participation_weights(self._history, plan.mean_participation_rate)
         self._base_masses = np.bincount(self._voter_rows, self._base_weights, len(districts))
-        self._layout = get_layout(settings, plan.round_number)
-        self._cells = self._voter_rows * settings.group_count + self._layout.assign_slots(indexes)[0]
+        self._cells = self._voter_rows
         bin_count = max(districts, default=0) + 2
         self._enrolled_counts = np.bincount(sensor_districts + 1, minlength=bin_count)[1:]
 
@@ -157,7 +156,7 @@ class TallyDecoder:
         self._pending_count = 0
         self._scores = np.zeros((len(indexes), PROBE_COUNT), np.int8)
         self._trust = np.empty(len(indexes), np.float32)
-        self._mean_votes = np.empty((len(districts), settings.weight_count), np.float32)
+        self._mean_votes = np.empty((len(districts), settings.vote_bit_count), np.float32)
 
     def has_voters(self, voters: dict[int, Indexes]) -> bool:
         """Whether `voters` has the very arrays that the constructor got."""
@@ -186,7 +185,7 @@ class TallyDecoder:
         state, probes, mean_votes = self._state, self._probes, self._mean_votes
         self._scores[self._sample_positions] = self._sample_scores
         self._trust[self._sample_positions] = self._sample_trust
-        shape = (len(mean_votes), self._settings.group_count)
+        shape = (len(mean_votes), 1)
         base_weights, base_masses = self._base_weights, self._base_masses
         if probes.strictness:
             base_weights = prefer_reputable_rows(base_weights, self._history, self._scores, probes.strictness)
@@ -223,15 +222,13 @@ class TallyDecoder:
             self._trust[positions] = compute_trust(history, scores, self._probes.strictness)
 
     def _build_rows(self, weights: GroupWeights) -> DistrictRows:
-        column_groups = np.empty(self._settings.weight_count, np.intp)
-        for group, columns in enumerate(self._layout.columns):
-            column_groups[columns] = group
+        column_groups = np.zeros(self._settings.vote_bit_count, np.intp)
         group_shares = weights.sums / np.maximum(weights.sums.sum(axis=1, keepdims=True), np.float32(1e-20))
         rows = DistrictRows(self._mean_votes, group_shares, column_groups)
         if not group_shares.all():
             # A group without votes has no weight in the sum; with the fleet's mean, it adds no deviation.
             fleet_mean = rows.count_votes(weights.sums.sum(axis=1)).compute_mean_vote()
-            for group, columns in enumerate(self._layout.columns):
+            for group, columns in enumerate([np.arange(len(column_groups))]):
                 self._mean_votes[np.ix_(group_shares[:, group] == 0, columns)] = fleet_mean[columns]
         return rows
 

@@ -96,8 +96,10 @@ class DistrictTally(msgspec.Struct, frozen=True):
 
 def create_blank_probes(settings: TrainingSettings) -> Probes:
     """Return probes that score every vote as 0, but take as much work as fitted ones."""
-    zeros = bytes(4 * settings.group_count * PROBE_COUNT)
-    return Probes(bytes(PROBE_COUNT * ((settings.weight_count + 1) // 2)), zeros, zeros, energy_limit=np.inf)
+    zeros = bytes(4 * PROBE_COUNT)
+    return Probes(
+        bytes(PROBE_COUNT * ((settings.vote_bit_count + 1) // 2)), zeros, zeros, energy_limit=np.inf
+    )
 
 
 def split_probes(probes: Probes, sensor_districts: NDArray[np.int64], district_count: int) -> list[Probes]:
@@ -134,9 +136,9 @@ def validate_summary(settings: TrainingSettings, summary: DistrictSummary, voter
 def validate_tally(settings: TrainingSettings, tally: DistrictTally, voter_count: int) -> None:
     """Raise ValueError unless `tally` has the sizes for `voter_count` voters and a mean vote in the range of
     a vote."""
-    if len(tally.mean_vote.values) != settings.weight_count:
+    if len(tally.mean_vote.values) != settings.vote_bit_count:
         size = len(tally.mean_vote.values)
-        raise ValueError(f"tally mean_vote has {size} values for weight_count {settings.weight_count}")
+        raise ValueError(f"tally mean_vote has {size} values for weight_count {settings.vote_bit_count}")
     if not 0 <= tally.mean_vote.step <= MAX_VALUE / 127:
         raise ValueError(f"tally mean_vote step {tally.mean_vote.step} is outside [0, {MAX_VALUE / 127}]")
     if len(tally.scores) != voter_count * PROBE_COUNT:

@@ -6,8 +6,13 @@ from maskvote.aggregation.history import resize_history
 from maskvote.model.clips import LabelledClips
 from maskvote.model.mask import Publication
 from maskvote.model.settings import TrainingSettings
-from maskvote.release.gate import ReleaseState, evaluate_release, split_trusted_clips
-from maskvote.training.optimizer import OptimizerState, create_publication, initialize_optimizer
+from maskvote.release.gate import ReleaseState, evaluate_release
+from maskvote.training.optimizer import (
+    OptimizerState,
+    create_publication,
+    initialize_optimizer,
+    restart_optimizer,
+)
 
 
 class LearningState(msgspec.Struct, frozen=True):
@@ -48,7 +53,7 @@ def initialize_state(
     settings: TrainingSettings, trusted: LabelledClips, sensor_count: int, district_count: int
 ) -> LearningState:
     """Return the state of version 0, which is not released."""
-    optimizer = initialize_optimizer(settings, split_trusted_clips(trusted)[0])
+    optimizer = initialize_optimizer(settings, trusted)
     publication = create_publication(settings, optimizer, trusted)
     state = LearningState(optimizer, publication, False, False, ReleaseState(), b"", b"")
     return resize_state(state, sensor_count, district_count)
@@ -67,7 +72,7 @@ def restart_schedule(
     settings: TrainingSettings, state: LearningState, trusted: LabelledClips, start: Publication
 ) -> LearningState:
     """Begin a new schedule from the deployed mask `start`, which later versions must match to be released."""
-    optimizer = initialize_optimizer(settings, trusted, start)
+    optimizer = restart_optimizer(settings, state.optimizer, start.levels)
     publication = Publication(start.levels, optimizer.step, start.threshold)
     decision = evaluate_release(settings, ReleaseState(), publication, trusted)
     return msgspec.structs.replace(

@@ -42,11 +42,9 @@ from maskvote.aggregation.voter_scores import VoterScores, decode_voter_scores, 
 from maskvote.model.clips import LabelledClips
 from maskvote.model.settings import TrainingSettings
 from maskvote.release.gate import ReleaseDecision, evaluate_release
-from maskvote.release.hardening import compute_hardening
 from maskvote.training.optimizer import (
-    apply_tally,
+    apply_posterior,
     create_publication,
-    get_momentum,
     is_schedule_finished,
     prepare_step,
 )
@@ -95,19 +93,8 @@ def prepare_round(
     sample_share = compute_sample_share(state.voter_count or len(participation_rates) // 2)
     sample_key = hashlib.sha256(msgspec.msgpack.encode(state.optimizer)).digest()[:16]
     votes = compute_reference_vectors(settings, state.publication, trusted)
-    correction, triggers = compute_hardening(
-        settings,
-        state.publication,
-        trusted,
-        np.vstack([votes.anchors, votes.trusted_vote]),
-        get_momentum(state.optimizer),
-        state.triggers,
-    )
-    vectors = (votes.anchors, votes.trusted_vote, votes.recovery_vote, correction)
-    anchors, trusted_vote, cloud_vote, mask_correction = (
-        vector.astype("<f4").tobytes() for vector in vectors
-    )
-    guidance = Guidance(anchors, trusted_vote, cloud_vote, mask_correction, triggers)
+    vectors = (votes.anchors, votes.trusted_vote, votes.recovery_vote)
+    guidance = Guidance(*(vector.astype("<f4").tobytes() for vector in vectors))
     return RoundPlan(round_number, mean_participation_rate, sample_share, sample_key, guidance)
 
 
@@ -134,15 +121,13 @@ def advance_state(
     trusted: LabelledClips,
     cloud_vote: bytes = b"",
     strictness: float = 0.0,
-    mask_correction: bytes = b"",
 ) -> tuple[LearningState, ReleaseDecision]:
     """Take one optimizer step and apply the release gate. Without any weight, the mask stays as it is."""
     tally = 2 * pseudo_counts.compute_posterior_mean() - 1
     if cloud_vote:
         tally += np.frombuffer(cloud_vote, "<f4")
-    step_scale = float(pseudo_counts.total.any())
-    correction = np.frombuffer(mask_correction, "<f4") if mask_correction else None
-    optimizer = apply_tally(settings, state.optimizer, tally, step_scale, trusted, vote_count, correction)
+    probabilities = (tally + 1) / 2 if pseudo_counts.total.any() else None
+    optimizer = apply_posterior(settings, state.optimizer, probabilities, trusted, vote_count)
     publication = create_publication(settings, optimizer, trusted)
     lowest_error = None
     if strictness >= MIN_VETO_STRICTNESS:
@@ -150,7 +135,7 @@ def advance_state(
             settings, state.publication, publication, trusted, state.lowest_error
         )
         if is_vetoed:
-            optimizer = apply_tally(settings, state.optimizer, tally, step_scale=0.0)
+            optimizer = apply_posterior(settings, state.optimizer, None)
             publication = create_publication(settings, optimizer, trusted)
     decision = evaluate_release(settings, state.release, publication, trusted)
     next_state = msgspec.structs.replace(
@@ -186,8 +171,8 @@ def _update_drift(
 ) -> bytes:
     if not probes.next_drift:
         return state.drift
-    drift = decode_drift(probes.next_drift, settings.weight_count)
-    anchors = plan.guidance.decode_anchors(settings.weight_count)
+    drift = decode_drift(probes.next_drift, settings.vote_bit_count)
+    anchors = plan.guidance.decode_anchors(settings.vote_bit_count)
     return encode_drift(add_tally(drift, result.pseudo_counts.compute_mean_vote(), anchors))
 
 
@@ -213,7 +198,6 @@ def decide_round(
         trusted,
         plan.guidance.cloud_vote,
         probes.strictness,
-        plan.guidance.mask_correction,
     )
     # The clipped tally of a gateway that fails the audit still counts, but the failure goes on its record.
     recorded_trust = result.trust * ~reports.has_failed_audit

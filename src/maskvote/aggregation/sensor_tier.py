@@ -41,9 +41,10 @@ from maskvote.aggregation.round_messages import (
 )
 from maskvote.aggregation.round_state import LearningState
 from maskvote.aggregation.sampling import compute_sample_rate, merge_samples
+from maskvote.aggregation.vote_matrix import VoteMatrix, decode_votes
 from maskvote.aggregation.whitening import whiten_rows
 from maskvote.model.settings import TrainingSettings
-from maskvote.training.vote import NOISE_VARIANCE, VALUE_SCALE, VoteMatrix, decode_votes
+from maskvote.training.vote import NOISE_VARIANCE, VALUE_SCALE
 
 # Below this many sampled votes in a weight group, a median says too little to remove anyone.
 MIN_FIT_ROW_COUNT = 10
@@ -92,14 +93,14 @@ def build_probes(
     strictness = compute_strictness(state.coverage)
     if strictness:
         weights *= _limit_district_shares(sensor_indexes, voters, strictness, state.coverage)
-    anchors = plan.guidance.decode_anchors(settings.weight_count)
+    anchors = plan.guidance.decode_anchors(settings.vote_bit_count)
     trusted_vote = np.frombuffer(plan.guidance.trusted_vote, "<f4")
     matrix = decode_votes(settings, plan.round_number, sensor_indexes, payloads)
     blocks = matrix.blocks
-    directions = round_directions(np.zeros((PROBE_COUNT, settings.weight_count), np.float32))
+    directions = round_directions(np.zeros((PROBE_COUNT, settings.vote_bit_count), np.float32))
     centers, gains = np.zeros((2, len(blocks), PROBE_COUNT), np.float32)
     self_terms = np.zeros((len(sensor_indexes), PROBE_COUNT), np.int8)
-    residual_variances, drift = [], decode_drift(state.drift, settings.weight_count)
+    residual_variances, drift = [], decode_drift(state.drift, settings.vote_bit_count)
     for group, block in enumerate(blocks):
         if len(block.rows) < MIN_FIT_ROW_COUNT or not len(block.columns):
             continue

@@ -30,7 +30,8 @@ def evaluate_step(
     clips = split_trusted_clips(trusted)[1]
     current_error, error = (
         compute_ranking_error(
-            compute_scores(settings, get_kept_shares(publication), clips.features), clips.labels
+            compute_scores(settings, get_kept_shares(settings, publication.levels), clips.features),
+            clips.labels,
         )
         for publication in (current, candidate)
     )

@@ -33,17 +33,18 @@ def run_init_command(
 ) -> None:
     """Create a cluster: keys, certificates, the genesis entry, and a bundle for each node and sensor."""
     from maskvote.cloud.operators import RadioBudget
-    from maskvote.model.settings import DEFAULT_ROUND_COUNT, create_settings
+    from maskvote.model.settings import DEFAULT_ROUND_COUNT
     from maskvote.protocol.registry import ClusterParameters
     from maskvote.provisioning.deployment import build_cluster_plan, provision_deployment
     from maskvote.provisioning.fleet_files import read_fleet_file
     from maskvote.recordings.manifests import load_trusted_clips
+    from maskvote.training.pretraining import create_pretrained_settings
 
     if math.isnan(round_period_s + radio_bits_per_second + radio_seconds_per_hour):
         raise InputError("--round-period-s and the --radio options must be numbers, not nan")
     fleet_file = read_fleet_file(fleet)
     clips, notes = load_trusted_clips(trusted, seed)
-    settings = create_settings(clips, seed, rounds or DEFAULT_ROUND_COUNT)
+    settings = create_pretrained_settings(clips, seed, rounds or DEFAULT_ROUND_COUNT)
     parameters = ClusterParameters(settings, round_period_s, cohort_size, secrets.randbits(63))
     budget = RadioBudget(radio_bits_per_second, radio_seconds_per_hour)
     plan = build_cluster_plan(fleet_file, nodes, parameters, clips, budget)

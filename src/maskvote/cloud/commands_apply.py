@@ -166,22 +166,23 @@ def _restore_training(state: ClusterState, command: commands.Restore) -> Parts:
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"learning is not a training state: {error}") from error
     current = state.learning
-    _validate_restored_state(restored, current)
+    _validate_restored_state(restored, current, state.parameters.settings.vote_bit_count)
     learning = msgspec.structs.replace(
         restored, sensor_history=current.sensor_history, district_history=current.district_history
     )
     return {"learning": learning, "trusted": command.trusted}
 
 
-def _validate_restored_state(restored: LearningState, current: LearningState) -> None:
+def _validate_restored_state(restored: LearningState, current: LearningState, vote_bit_count: int) -> None:
     """A committed state that cannot be signed or trained would stop every cloud node, at each start."""
     for name in ("optimizer", "publication"):
         sizes, expected_sizes = (_list_array_sizes(getattr(state, name)) for state in (restored, current))
         if sizes != expected_sizes:
             raise InputError(f"learning.{name} has arrays of {sizes} bytes, expected {expected_sizes}")
-    publication, drift_size_bytes = restored.publication, len(current.optimizer.positions)
-    if len(restored.drift) not in (0, drift_size_bytes):
-        raise InputError(f"learning.drift has {len(restored.drift)} bytes, expected 0 or {drift_size_bytes}")
+    publication, drift_size_bytes = restored.publication, 2 * vote_bit_count
+    for name, data in (("drift", restored.drift), ("optimizer.velocity", restored.optimizer.velocity)):
+        if len(data) not in (0, drift_size_bytes):
+            raise InputError(f"learning.{name} has {len(data)} bytes, expected 0 or {drift_size_bytes}")
     for name, value, limit in (
         ("optimizer.step", restored.optimizer.step, MAX_RESTORED_STEP),
         ("publication.step", publication.step, MAX_RESTORED_STEP),
@@ -193,7 +194,7 @@ def _validate_restored_state(restored: LearningState, current: LearningState) ->
 
 
 def _list_array_sizes(value: msgspec.Struct) -> list[int]:
-    return [len(field) for field in msgspec.structs.astuple(value) if isinstance(field, bytes)]
+    return [len(field) for field in msgspec.structs.astuple(value) if isinstance(field, bytes)][:2]
 
 
 def _update_operators(

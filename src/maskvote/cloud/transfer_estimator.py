@@ -41,7 +41,7 @@ class TransferEstimator:
         for district in list_gateway_districts(state, gateway):
             roster_size = len(state.rosters[district])
             sample_bytes = min(SAMPLE_SIZE, roster_size * sample_share) * settings.vote_size_bytes
-            size_bytes += sample_bytes + roster_size * BYTES_PER_SENSOR + settings.weight_count
+            size_bytes += sample_bytes + roster_size * BYTES_PER_SENSOR + settings.vote_bit_count
         return TRANSFER_MARGIN * duration_s * size_bytes / update_size_bytes
 
     @cached_property

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from maskvote.export.frame_lengths import list_frame_lengths
 from maskvote.model import features, network, scaling
-from maskvote.model.mask import LEVEL_COUNT, LEVELS_PER_WEIGHT, ZERO_LEVEL
+from maskvote.model.mask import LEVEL_COUNT, get_level_scale
 from maskvote.model.model_file import Model
 from maskvote.model.public_random import WEIGHT_STREAM
 from maskvote.model.settings import BIAS_ROW_COUNT, KERNEL_SIZE
@@ -38,8 +38,8 @@ def _list_constants(model: Model) -> dict[str, object]:
         "WEIGHT_STREAM": WEIGHT_STREAM,
         "WEIGHT_COUNT": settings.weight_count,
         "LEVEL_COUNT": LEVEL_COUNT,
-        "ZERO_LEVEL": ZERO_LEVEL,
-        "LEVELS_PER_WEIGHT": LEVELS_PER_WEIGHT,
+        "ZERO_LEVEL": get_level_scale(settings)[0],
+        "LEVELS_PER_WEIGHT": get_level_scale(settings)[1],
         "LAYER_COUNT": len(settings.layer_shapes),
         "MAX_CHANNEL_COUNT": max(columns for _, columns in settings.layer_shapes),
         "BIAS_ROW_COUNT": BIAS_ROW_COUNT,

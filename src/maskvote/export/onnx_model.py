@@ -65,7 +65,7 @@ def _add_activation(values: Value) -> Value:
 
 def _add_network(model: Model, features: Value) -> Value:
     """Map float32[clip_count, FEATURE_COUNT] to logits float32[clip_count, 1]."""
-    masked = network.apply_mask(model.settings, get_kept_shares(model.publication))
+    masked = network.apply_mask(model.settings, get_kept_shares(model.settings, model.publication.levels))
     matrices, biases = masked.matrices, masked.biases
     values = _add_activation(_add_inputs(model.settings.scaling, features) @ matrices[0] + biases[0])
     values = values.apply_operator("Transpose", perm=[0, 2, 1])  # [clip_count, channel_count, position_count]

@@ -97,10 +97,10 @@ def _build_codec_vectors(model: Model) -> dict[str, Any]:
 
 def _build_vote_vectors(model: Model) -> dict[str, Any]:
     settings = model.settings
-    numerators = (_draw_integers(3, settings.weight_count, 129) - 64).astype(np.int8)
+    numerators = (_draw_integers(3, settings.vote_bit_count, 129) - 64).astype(np.int8)
     return {
         "seed": settings.seed.to_bytes(8),
-        "group_count": settings.group_count,
+        "vote_bit_count": settings.vote_bit_count,
         "expected_vote_times_64_int8": numerators.tobytes(),
         "cases": [
             {

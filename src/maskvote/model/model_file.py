@@ -28,7 +28,9 @@ def predict_clips(
     model: Model, features: NDArray[np.float32]
 ) -> tuple[NDArray[np.float32], NDArray[np.bool_]]:
     """Return (scores float32[n], is_leak bool[n]) of the binary mask."""
-    scores = compute_scores(model.settings, get_kept_shares(model.publication), features)
+    scores = compute_scores(
+        model.settings, get_kept_shares(model.settings, model.publication.levels), features
+    )
     return scores, scores > model.publication.threshold
 
 

@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 from maskvote.model.public_random import WEIGHT_STREAM, derive_key, generate_words
 from maskvote.model.scaling import scale_features
 from maskvote.model.settings import BIAS_ROW_COUNT, KERNEL_SIZE, TrainingSettings
+from maskvote.model.views import as_views, combine_view_scores, flatten_views
 
 Floats = NDArray[np.float32]
 
@@ -38,8 +39,7 @@ def get_weight_magnitudes(settings: TrainingSettings) -> list[float]:
 def generate_weights(settings: TrainingSettings) -> Floats:
     """Return the frozen weights float32[W], layer by layer in row-major order."""
     words = generate_words(derive_key(settings.seed, WEIGHT_STREAM), np.arange(settings.weight_count))
-    sizes = [rows * columns for rows, columns in settings.layer_shapes]
-    magnitudes = np.repeat(get_weight_magnitudes(settings), sizes)
+    magnitudes = np.repeat(get_weight_magnitudes(settings), settings.layer_sizes)
     weights = np.where(words >> np.uint64(63), magnitudes, -magnitudes).astype(np.float32)
     weights.flags.writeable = False
     return weights
@@ -171,13 +171,19 @@ def _list_blocks(clip_count: int) -> list[slice]:
     return [slice(start, start + _BLOCK_CLIP_COUNT) for start in range(0, clip_count, _BLOCK_CLIP_COUNT)]
 
 
-def compute_scores(settings: TrainingSettings, mask: NDArray[np.floating], features: Floats) -> Floats:
-    """Return the logits float32[n]; `mask` float[W] is the kept share of each frozen weight."""
-    network = apply_mask(settings, mask)
-    scores = np.empty(len(features), np.float32)
+def compute_logits(network: MaskedNetwork, features: Floats) -> Floats:
+    """Map single views float32[n, FEATURE_COUNT] to float32[n]."""
+    logits = np.empty(len(features), np.float32)
     for block in _list_blocks(len(features)):
-        scores[block] = run_forward(network, features[block]).logits
-    return scores
+        logits[block] = run_forward(network, features[block]).logits
+    return logits
+
+
+def compute_scores(settings: TrainingSettings, mask: NDArray[np.floating], features: Floats) -> Floats:
+    """Return the clips' scores float32[n]; `mask` float[W] is the kept share of each frozen weight."""
+    views = as_views(features)
+    logits = compute_logits(apply_mask(settings, mask), flatten_views(views))
+    return combine_view_scores(logits.reshape(views.shape[:2]))
 
 
 def compute_cross_entropy_gradient(

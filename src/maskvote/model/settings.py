@@ -6,24 +6,43 @@ from typing import Any, Literal
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips, list_training_rows
 from maskvote.model.scaling import INPUT_COUNT, FeatureScaling, fit_scaling
+from maskvote.model.views import select_views
 
-DEFAULT_ROUND_COUNT = 20
+DEFAULT_ROUND_COUNT = 30
 KERNEL_SIZE = 3
 BIAS_ROW_COUNT = 2  # a mask reaches further in its frozen weight's sign, so one row would limit the bias
 SHARED_CLIPS_PER_CLASS = 1
+MAX_ENROLLMENT_CLIPS_PER_CLASS = 100
 CALIBRATION_CLIP_COUNT = 32
+DEFAULT_MIN_VOTE_CLIP_COUNT = 4
+# By mask_bits_per_weight: the default width, and the patch layer's channel count per unit of width.
+DEFAULT_WIDTHS, PATCH_WIDTH_FACTORS = {1: 32, 3: 16}, {1: 2.0, 3: 1.5}
+MAX_WIDTH = 64  # the mask codec takes at most 65,536 weights
+DEFAULT_VOTED_LAYERS = (0, 2, 5)
+# The step counts grow with the width, up to this width.
+FULL_STEP_COUNT_WIDTH, PRETRAINING_STEP_COUNT, DISTILLATION_STEP_COUNT = 32, 1600, 2000
 # Overrides for create_settings that give a network of a few dozen weights, for protocol tests.
-TINY_NETWORK: dict[str, Any] = {"channel_counts": (2,), "hidden_count": 2, "pretraining_step_count": 0}
+TINY_NETWORK: dict[str, Any] = {
+    "channel_counts": (2,),
+    "hidden_count": 2,
+    "voted_layers": (),
+    "pretraining_step_count": 0,
+    "distillation_step_count": 0,
+}
 
 Rule = Literal["robust", "mean"]
 
 
 class TrainingSettings(msgspec.Struct, frozen=True, cache_hash=True, dict=True):
-    """Fixed for the lifetime of a cluster, except `round_count`."""
+    """Fixed for the lifetime of a cluster, except `round_count`.
+
+    A default is the value for stored settings that lack the field. New settings come from create_settings.
+    """
 
     seed: int
     scaling: FeatureScaling
@@ -33,25 +52,78 @@ class TrainingSettings(msgspec.Struct, frozen=True, cache_hash=True, dict=True):
     stops_on_convergence: bool = True
     channel_counts: tuple[int, ...] = (24, 16, 16, 16)  # the patch layer, then the convolutions
     hidden_count: int = 16
-    group_count: int = 2  # a vote covers one of this many disjoint groups of weights
     learning_rate: float = 0.065  # peak RMS change of a kept share per round
     pretraining_step_count: int = 400
+    distillation_step_count: int = 1000
+    mask_bits_per_weight: Literal[1, 3] = 3
+    voted_layers: tuple[int, ...] = ()  # ascending layer indexes; empty for all layers
+    min_vote_clip_count: int = DEFAULT_MIN_VOTE_CLIP_COUNT  # a sensor with fewer labelled clips abstains
+    vote_rms: float = 0.7  # of each layer of an expected vote, before clipping to [-1, 1]
+    # Version 0 as uint8[W], at which the whitening is fixed. If empty, each version has its own whitening.
+    initial_levels: bytes = b""
 
-    @property
+    @cached_property
     def layer_shapes(self) -> list[tuple[int, int]]:
         """(row count, column count) of each layer; the last BIAS_ROW_COUNT rows multiply a constant 1."""
-        shapes = [(INPUT_COUNT, self.channel_counts[0])]
-        shapes += [(KERNEL_SIZE * rows, columns) for rows, columns in pairwise(self.channel_counts)]
-        shapes += [(self.channel_counts[-1], self.hidden_count), (self.hidden_count, 1)]
-        return [(rows + BIAS_ROW_COUNT, columns) for rows, columns in shapes]
+        return list_layer_shapes(self.channel_counts, self.hidden_count)
+
+    @cached_property
+    def layer_sizes(self) -> list[int]:
+        return [rows * columns for rows, columns in self.layer_shapes]
+
+    @cached_property
+    def voted_layer_indexes(self) -> tuple[int, ...]:
+        return self.voted_layers or tuple(range(len(self.layer_shapes)))
+
+    @cached_property
+    def voted_indexes(self) -> NDArray[np.intp]:
+        """The index in [0, W) of each of the V voted weights, ascending."""
+        layers = np.repeat(np.arange(len(self.layer_sizes)), self.layer_sizes)
+        return np.flatnonzero(np.isin(layers, self.voted_layer_indexes))
 
     @cached_property
     def weight_count(self) -> int:
-        return sum(rows * columns for rows, columns in self.layer_shapes)
+        """W: the frozen weights of all layers."""
+        return sum(self.layer_sizes)
+
+    @property
+    def mask_bit_count(self) -> int:
+        return self.mask_bits_per_weight * self.weight_count
+
+    @cached_property
+    def vote_bit_count(self) -> int:
+        """V: the weights of the voted layers. A vote has one bit for each."""
+        return sum(self.layer_sizes[index] for index in self.voted_layer_indexes)
 
     @cached_property
     def vote_size_bytes(self) -> int:
-        return -(-self.weight_count // (8 * self.group_count))
+        return -(-self.vote_bit_count // 8)
+
+
+def list_layer_shapes(channel_counts: tuple[int, ...], hidden_count: int) -> list[tuple[int, int]]:
+    shapes = [(INPUT_COUNT, channel_counts[0])]
+    shapes += [(KERNEL_SIZE * rows, columns) for rows, columns in pairwise(channel_counts)]
+    shapes += [(channel_counts[-1], hidden_count), (hidden_count, 1)]
+    return [(rows + BIAS_ROW_COUNT, columns) for rows, columns in shapes]
+
+
+def get_network_fields(mask_bits_per_weight: int = 1, width: int | None = None) -> dict[str, Any]:
+    """Return the fields of TrainingSettings that follow from the mask's format and the network's width."""
+    if mask_bits_per_weight not in DEFAULT_WIDTHS:
+        raise InputError(f"mask_bits_per_weight is {mask_bits_per_weight}, expected 1 or 3")
+    width = DEFAULT_WIDTHS[mask_bits_per_weight] if width is None else width
+    if not 1 <= width <= MAX_WIDTH:
+        raise InputError(f"width is {width}, expected 1 to {MAX_WIDTH}")
+    step_share = min(1.0, width / FULL_STEP_COUNT_WIDTH)
+    return {
+        "mask_bits_per_weight": mask_bits_per_weight,
+        "channel_counts": (round(PATCH_WIDTH_FACTORS[mask_bits_per_weight] * width), width, width, width),
+        "hidden_count": width,
+        "voted_layers": DEFAULT_VOTED_LAYERS if mask_bits_per_weight == 1 else (),
+        "learning_rate": 0.08 if mask_bits_per_weight == 1 else 0.065,
+        "pretraining_step_count": round(step_share * PRETRAINING_STEP_COUNT),
+        "distillation_step_count": round(step_share * DISTILLATION_STEP_COUNT),
+    }
 
 
 def _select_from_each_class(clips: LabelledClips, count_per_class: int, part_index: int) -> LabelledClips:
@@ -69,9 +141,15 @@ def create_settings(
     seed: int,
     round_count: int = DEFAULT_ROUND_COUNT,
     rule: Rule = "robust",
+    mask_bits_per_weight: int = 1,
+    width: int | None = None,
     **overrides: Any,
 ) -> TrainingSettings:
-    """Fit the feature scaling on `trusted`; `overrides` replace fields of TrainingSettings."""
+    """Fit the feature scaling on `trusted`. The `overrides` other than None replace fields of the result."""
+    fields = get_network_fields(mask_bits_per_weight, width)
+    if "channel_counts" in overrides:
+        del fields["voted_layers"]  # The default is for the default depth.
+    fields |= {name: value for name, value in overrides.items() if value is not None}
     leak_count = int(trusted.labels.sum())
     if not 0 < leak_count < len(trusted):
         raise InputError(
@@ -82,15 +160,23 @@ def create_settings(
         raise InputError(f"round_count is {round_count}, expected at least 1")
     calibration = _select_from_each_class(select_enrollment_clips(trusted), CALIBRATION_CLIP_COUNT // 2, 0)
     scaling = fit_scaling(trusted.features)
-    return TrainingSettings(
-        seed % 2**63, scaling, calibration.features.astype("<f2").tobytes(), round_count, rule, **overrides
-    )
+    calibration_features = select_views(calibration.features, 0).astype("<f2").tobytes()
+    settings = TrainingSettings(seed % 2**63, scaling, calibration_features, round_count, rule, **fields)
+    layer_count = len(settings.layer_shapes)
+    if list(settings.voted_layers) != sorted(set(settings.voted_layers) & set(range(layer_count))):
+        raise InputError(
+            f"voted_layers is {settings.voted_layers}, expected ascending indexes below {layer_count}"
+        )
+    if settings.min_vote_clip_count < 1:
+        raise InputError(f"min_vote_clips is {settings.min_vote_clip_count}, expected at least 1")
+    return settings
 
 
 def select_enrollment_clips(trusted: LabelledClips) -> LabelledClips:
     """Return the trusted clips that every sensor receives. The others stay in the cloud, because attackers
-    who know them can shape their votes to keep their reputation."""
-    return trusted.select_rows(list_training_rows(trusted))
+    who know them can shape their votes to pass the release gate."""
+    shared = trusted.select_rows(list_training_rows(trusted))
+    return _select_from_each_class(shared, MAX_ENROLLMENT_CLIPS_PER_CLASS, 0)
 
 
 def select_substitute_clips(enrollment_clips: LabelledClips, sensor_index: int) -> LabelledClips:

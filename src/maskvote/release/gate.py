@@ -6,8 +6,9 @@ from dataclasses import dataclass
 import msgspec
 import numpy as np
 
+from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips, list_training_rows
-from maskvote.model.evaluation import compute_balanced_accuracy, compute_recall
+from maskvote.model.evaluation import Flags, compute_balanced_accuracy, compute_recall
 from maskvote.model.mask import Publication
 from maskvote.model.model_file import Model, predict_clips
 from maskvote.model.settings import TrainingSettings
@@ -19,6 +20,7 @@ TOLERANCE_SCALE = 64.0
 # Recall also moves with the threshold, at no cost in balanced accuracy.
 RECALL_TOLERANCE_FACTOR = 2.5
 AVERAGE_MEMORY = 0.7
+SWAPPED_LABEL_DEVIATIONS = 2.5
 
 
 class Metrics(msgspec.Struct, frozen=True):
@@ -46,6 +48,7 @@ class ReleaseDecision:
     state: ReleaseState
     accuracy: float
     note: str
+    teacher_accuracy: float = 0.0
 
     @property
     def is_released(self) -> bool:
@@ -94,3 +97,48 @@ def evaluate_release(
     is_leak = predict_clips(Model(settings, publication, 0), clips.features)[1]
     metrics = Metrics(compute_balanced_accuracy(is_leak, clips.labels), compute_recall(is_leak, clips.labels))
     return decide_release(state, metrics, len(clips))
+
+
+def _compute_metrics(is_leak: Flags, labels: Flags) -> Metrics:
+    return Metrics(compute_balanced_accuracy(is_leak, labels), compute_recall(is_leak, labels))
+
+
+def apply_gate(
+    state: ReleaseState, labels: Flags, candidate: Flags, teacher: Flags, deployed: Flags | None = None
+) -> ReleaseDecision:
+    """Compare the predictions bool[n] of a `candidate` with those of its teacher and the deployed release."""
+    metrics, teacher_metrics = _compute_metrics(candidate, labels), _compute_metrics(teacher, labels)
+    decision = decide_release(state, metrics, len(labels))
+    note = decision.note or _explain_regression(metrics, teacher_metrics, len(labels))
+    if deployed is not None:
+        note = note or _explain_regression(metrics, _compute_metrics(deployed, labels), len(labels))
+    return ReleaseDecision(
+        state if note else decision.state, metrics.accuracy, note, teacher_metrics.accuracy
+    )
+
+
+def measure_accuracy(settings: TrainingSettings, publication: Publication, trusted: LabelledClips) -> float:
+    """Return the balanced accuracy of `publication` on the secret part of `trusted`."""
+    clips = split_trusted_clips(trusted)[1]
+    is_leak = predict_clips(Model(settings, publication, 0), clips.features)[1]
+    return compute_balanced_accuracy(is_leak, clips.labels)
+
+
+def validate_trusted_labels(
+    settings: TrainingSettings, publication: Publication, clips: LabelledClips
+) -> None:
+    """Raise InputError if `publication` is clearly worse than chance on `clips`, as with swapped labels.
+
+    A model that misses a new kind of leak errs in one class only, and passes.
+    """
+    is_leak = predict_clips(Model(settings, publication, 0), clips.features)[1]
+    leak_count = int(clips.labels.sum())
+    if not 0 < leak_count < len(clips):
+        return
+    accuracy = compute_balanced_accuracy(is_leak, clips.labels)
+    chance_deviation = 25 * math.sqrt(1 / leak_count + 1 / (len(clips) - leak_count))
+    if accuracy < 50 - SWAPPED_LABEL_DEVIATIONS * chance_deviation:
+        raise InputError(
+            f"the current model has a balanced accuracy of {accuracy:.1f}% on these {len(clips)} trusted "
+            "clips, far below the 50% of chance; check whether the labels leak and no_leak are swapped"
+        )

@@ -196,7 +196,7 @@ class RoundDriver:
             return {}
         indexes = np.sort(np.concatenate([part.sensor_indexes for part in parts]))
         settings = plan.parameters.settings
-        expected = np.empty((len(indexes), settings.weight_count), np.float32)
+        expected = np.empty((len(indexes), settings.vote_bit_count), np.float32)
         for part in parts:
             expected[np.searchsorted(indexes, part.sensor_indexes)] = part.rows[part.row_indexes]
         publication, state = self._observed.version.publication, await self._fetch_learning_state()

@@ -1,6 +1,5 @@
 """Builds summary.json. docs/simulation.md describes each key."""
 
-import hashlib
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -10,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.model import evaluation
-from maskvote.model.mask import get_binary_mask
+from maskvote.model.mask import compute_mask_hash
 from maskvote.model.model_file import Model, predict_clips
 from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.protocol.versions import Version, compute_version_hash
@@ -133,9 +132,7 @@ def _list_rounds(plan: RunPlan, verdict: Verdict, measurements: Measurements) ->
         latencies = _list_commit_latencies(measurements, version.number)
         row = {
             "version": version.number,
-            "mask_sha256": hashlib.sha256(
-                np.packbits(get_binary_mask(version.publication)).tobytes()
-            ).hexdigest(),
+            "mask_sha256": compute_mask_hash(version.publication),
             "version_sha256": compute_version_hash(version).hex(),
             "reporting_gateways": len(set(record.reporters.values())),
             "balanced_accuracy": measurements.accuracies.get(version.number),

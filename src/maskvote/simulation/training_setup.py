@@ -3,10 +3,11 @@
 from collections.abc import Callable
 
 from maskvote.model.clips import LabelledClips
-from maskvote.model.settings import DEFAULT_ROUND_COUNT, TrainingSettings, create_settings
+from maskvote.model.settings import DEFAULT_ROUND_COUNT, TrainingSettings
 from maskvote.simulation.fleet_data import FleetData, generate_fleet_data
 from maskvote.simulation.scenario import Scenario
 from maskvote.simulation.signals import DEFAULT_FAMILY
+from maskvote.training.pretraining import create_pretrained_settings
 
 
 def load_fleet_data(
@@ -31,7 +32,7 @@ def load_fleet_data(
 
 def create_scenario_settings(scenario: Scenario, trusted: LabelledClips) -> TrainingSettings:
     round_count = scenario.rounds or DEFAULT_ROUND_COUNT
-    return create_settings(
+    return create_pretrained_settings(
         trusted,
         scenario.seed,
         round_count,

@@ -5,6 +5,7 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
+from maskvote.model.clips import LabelledClips
 from maskvote.model.features import COARSE_BAND_COUNT, FINE_BAND_COUNT, TEMPORAL_STATISTIC_COUNT
 from maskvote.model.scaling import (
     BANDS_PER_COARSE_BAND,
@@ -12,6 +13,7 @@ from maskvote.model.scaling import (
     are_bands_covered,
     count_covered_bands,
 )
+from maskvote.model.views import flatten_views
 
 Floats = NDArray[np.float32]
 
@@ -20,6 +22,8 @@ MIXED_SHARE = 0.7
 BACKGROUND_QUANTILE = 0.15  # of a clip's band levels
 NOISE_LEVEL_MEAN, NOISE_LEVEL_DEVIATION = 0.3, 0.4  # of the added clip's background over the original's
 GAIN_DEVIATION, RIPPLE_DEVIATION, RIPPLE_COSINE_COUNT = 0.4, 0.1, 4
+SYNTHESIS_SHIFT, LARGE_SYNTHESIS_SHIFT = 6, 24  # in fine bands
+MAX_BLEND_ANGLE, DIFFERENCE_WEIGHT = 0.8, 0.3
 
 
 @lru_cache(maxsize=8)
@@ -95,3 +99,28 @@ def vary_recordings(
     cosines = np.cos(np.pi * np.outer(orders, np.linspace(0, 1, band_count)))
     varied[:, :band_count] += rng.normal(0, deviations, (clip_count, len(orders))) @ cosines
     return np.where((count_covered_bands(features) >= band_count)[:, None], varied, features)
+
+
+def synthesize_features(
+    scaling: FeatureScaling, clips: LabelledClips, count: int, rng: np.random.Generator
+) -> Floats:
+    """Return unlabelled views float32[count, FEATURE_COUNT], for a teacher to score.
+
+    Large shifts, blends and differences of `clips` need not keep a label. They cover pipe materials that
+    `clips` lack, which a student would otherwise forget.
+    """
+
+    def draw_features(source: Floats, size: int = (count + 1) // 2) -> Floats:
+        drawn = rng.choice(flatten_views(source), size)
+        return rng.permutation(shift_frequencies(scaling, drawn, 0, SYNTHESIS_SHIFT))
+
+    noise = draw_features(clips.features[~clips.labels])
+    features = draw_features(clips.features, count)
+    features[::2] = shift_frequencies(scaling, features[::2], 0, LARGE_SYNTHESIS_SHIFT)
+    features = rng.permutation(vary_recordings(scaling, features, noise, rng))
+    offsets, angles = np.frombuffer(scaling.offsets, "<f4"), rng.uniform(0, MAX_BLEND_ANGLE, (len(noise), 1))
+    others = draw_features(clips.features) - offsets
+    features[::2] = offsets + np.cos(angles) * (features[::2] - offsets) + np.sin(angles) * others
+    features = rng.permutation(features)
+    features[::2] += DIFFERENCE_WEIGHT * (draw_features(clips.features) - draw_features(clips.features))
+    return features

@@ -1,4 +1,4 @@
-"""The cloud's optimizer: from a round's tally to the next published levels.
+"""The cloud's optimizer: from a round's vote probabilities to the next published levels.
 
 Each step damps the momentum's directions of high curvature, and orthogonalizes it per layer, so that all
 directions of a layer advance at the same rate.
@@ -14,9 +14,8 @@ from maskvote.model.mask import Publication, clip_shares, get_kept_shares, round
 from maskvote.model.network import compute_scores
 from maskvote.model.settings import DEFAULT_ROUND_COUNT, TrainingSettings
 from maskvote.training.convergence import EARLIEST_CONVERGED_STEP, PlateauState, has_converged, record_error
-from maskvote.training.local_training import rotate_layers
 from maskvote.training.preconditioning import damp_high_curvature, get_curvature_factors, orthogonalize_layers
-from maskvote.training.pretraining import pretrain_mask
+from maskvote.training.pretraining import compute_initial_levels
 
 Floats = NDArray[np.float32]
 
@@ -27,31 +26,39 @@ RESTART_RATE_SHARE = 0.45
 MIN_LENGTH_FACTOR = 0.4
 COOLDOWN_STEP_COUNT = 20  # after convergence, the rate decays over this many steps
 # With fewer votes the tally is noisier, and the rate shrinks with this power of their count.
-FULL_RATE_VOTE_COUNT, VOTE_COUNT_EXPONENT = 200, 0.4
+FULL_RATE_VOTE_COUNT, VOTE_COUNT_EXPONENT = 150, 0.4
 
 
 class OptimizerState(msgspec.Struct, frozen=True):
     step: int
     levels: bytes  # uint8[W]
     positions: bytes  # float16[W]: the unrounded kept shares
-    momentum: bytes  # float16[W], in the coordinates of a vote
     rate_share: float = 1.0  # of settings.learning_rate
     plateau: PlateauState = msgspec.field(default_factory=PlateauState)
     converged_step: int | None = None
+    velocity: bytes = b""  # float16[V]: a decaying sum of the mean votes; empty for zeros
 
 
-def initialize_optimizer(
-    settings: TrainingSettings, trusted: LabelledClips, start: Publication | None = None
+def get_positions(state: OptimizerState) -> Floats:
+    """Return a new float32[W]: the unrounded kept shares."""
+    return np.frombuffer(state.positions, "<f2").astype(np.float32)
+
+
+def _create_state(settings: TrainingSettings, levels: bytes) -> OptimizerState:
+    return OptimizerState(0, levels, get_kept_shares(settings, levels).astype("<f2").tobytes())
+
+
+def initialize_optimizer(settings: TrainingSettings, trusted: LabelledClips) -> OptimizerState:
+    """Return the state of version 0. Without `initial_levels`, pretrain on the shared part of `trusted`."""
+    return _create_state(settings, settings.initial_levels or compute_initial_levels(settings, trusted))
+
+
+def restart_optimizer(
+    settings: TrainingSettings, state: OptimizerState, levels: bytes | None = None
 ) -> OptimizerState:
-    """Return the state at step 0: pretrained on `trusted`, or with exactly the levels of `start`."""
-    positions = pretrain_mask(settings, trusted) if start is None else get_kept_shares(start)
-    return OptimizerState(
-        step=0,
-        levels=round_to_levels(positions),
-        positions=positions.astype("<f2").tobytes(),
-        momentum=bytes(2 * settings.weight_count),
-        rate_share=1.0 if start is None else RESTART_RATE_SHARE,
-    )
+    """Return step 0 of a new schedule that starts from exactly `levels`, by default those of `state`."""
+    start = state if levels is None or levels == state.levels else _create_state(settings, levels)
+    return OptimizerState(0, start.levels, start.positions, RESTART_RATE_SHARE)
 
 
 def _get_end_step(settings: TrainingSettings, state: OptimizerState) -> int:
@@ -71,7 +78,7 @@ def get_learning_rate(settings: TrainingSettings, state: OptimizerState) -> floa
 
 
 def _score_levels(settings: TrainingSettings, levels: bytes, clips: LabelledClips) -> Floats:
-    return compute_scores(settings, get_kept_shares(Publication(levels, 0, 0.0)), clips.features)
+    return compute_scores(settings, get_kept_shares(settings, levels), clips.features)
 
 
 def _track_convergence(
@@ -86,59 +93,48 @@ def _track_convergence(
     return msgspec.structs.replace(state, plateau=plateau, converged_step=converged_step)
 
 
-def get_momentum(state: OptimizerState) -> Floats:
-    """Return float32[W]: a decaying sum of the last tallies."""
-    return np.frombuffer(state.momentum, "<f2").astype(np.float32)
-
-
 def prepare_step(settings: TrainingSettings, state: OptimizerState, trusted: LabelledClips) -> None:
-    """Cache the part of the next apply_tally that does not depend on the votes. Calling this is optional."""
+    """Cache the part of the next apply_posterior that does not depend on the votes. This is optional."""
     get_curvature_factors(settings, state.levels, state.step, trusted.features)
 
 
-def apply_tally(
+def apply_posterior(
     settings: TrainingSettings,
     state: OptimizerState,
-    tally: NDArray[np.floating],
-    step_scale: float = 1.0,
+    probabilities: NDArray[np.floating] | None,
     trusted: LabelledClips | None = None,
     vote_count: int | None = None,
-    correction: Floats | None = None,
 ) -> OptimizerState:
-    """Advance one step. `tally` float[W] estimates the mean expected vote of `vote_count` sensors.
+    """Advance one step. `probabilities` float[V] are the Beta posterior means of `vote_count` votes: for each
+    voted weight, the probability that a sensor asks to keep more of it.
 
-    With `step_scale` 0 or an all-zero tally, only the step changes. Without `trusted`, the step ignores
-    curvature and the schedule does not stop on convergence. `correction` float32[W] is added to the kept
-    shares, whatever the learning rate.
+    If `probabilities` is None or all 1/2, only the step changes. Without `trusted`, the step ignores
+    curvature and the schedule does not stop on convergence.
     """
-    if step_scale == 0 or not tally.any():
+    if probabilities is None or (probabilities == 0.5).all():
         return msgspec.structs.replace(state, step=state.step + 1)
-    momentum = MOMENTUM * get_momentum(state) + (step_scale * tally).astype(np.float32)
-    rate = step_scale * get_learning_rate(settings, state)
+    velocity = (2 * probabilities - 1).astype(np.float32)
+    if state.velocity:
+        velocity += np.float32(MOMENTUM) * np.frombuffer(state.velocity, "<f2")
+    rate = get_learning_rate(settings, state)
     if vote_count is not None:
         rate *= min(1.0, vote_count / FULL_RATE_VOTE_COUNT) ** VOTE_COUNT_EXPONENT
-    positions = np.frombuffer(state.positions, "<f2").astype(np.float32)
-    direction = momentum
+    positions, voted = get_positions(state), settings.voted_indexes
+    direction = np.zeros_like(positions)
+    direction[voted] = velocity
     if trusted is not None:
         factors = get_curvature_factors(settings, state.levels, state.step, trusted.features)
         direction = damp_high_curvature(settings, factors, direction)
-    direction = orthogonalize_layers(settings, rotate_layers(settings, direction))
-    positions *= 1 - rate * WEIGHT_DECAY
-    if correction is not None:
-        positions += correction
-    positions = clip_shares(positions + rate * direction)
+    positions[voted] += rate * (orthogonalize_layers(settings, direction) - WEIGHT_DECAY * positions)[voted]
+    positions = clip_shares(settings, positions)
     state = msgspec.structs.replace(
         state,
         step=state.step + 1,
-        levels=round_to_levels(positions),
+        levels=round_to_levels(settings, positions),
         positions=positions.astype("<f2").tobytes(),
-        momentum=momentum.astype("<f2").tobytes(),
+        velocity=velocity.astype("<f2").tobytes(),
     )
     return state if trusted is None else _track_convergence(settings, state, trusted)
-
-
-def get_levels(state: OptimizerState) -> bytes:
-    return state.levels
 
 
 def create_publication(

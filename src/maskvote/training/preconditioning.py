@@ -5,15 +5,14 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.model.features import FEATURE_COUNT
 from maskvote.model.mask import Publication
 from maskvote.model.network import compute_probabilities, generate_weights, split_layers
 from maskvote.model.settings import TrainingSettings
 from maskvote.training.local_training import compute_clip_gradients
 
 Floats = NDArray[np.float32]
-# Per layer, (J [k, layer size], inverse(J J^T + damping) [k, k]). J^T J is the layer's Gauss-Newton matrix
-# on k clips, in the coordinates of a vote.
+# Per voted layer, (J [k, layer size], inverse(J J^T + damping) [k, k]). J^T J is the layer's Gauss-Newton
+# matrix on k clips, in the coordinates of a vote.
 CurvatureFactors = list[tuple[Floats, Floats]]
 
 NEWTON_SCHULZ_STEP_COUNT = 3
@@ -39,9 +38,9 @@ def orthogonalize_layers(settings: TrainingSettings, direction: Floats) -> Float
 
 @lru_cache(maxsize=2)
 def _build_curvature_factors(
-    settings: TrainingSettings, levels: bytes, step: int, feature_bytes: bytes
+    settings: TrainingSettings, levels: bytes, step: int, feature_bytes: bytes, shape: tuple[int, ...]
 ) -> CurvatureFactors:
-    features = np.frombuffer(feature_bytes, np.float32).reshape(-1, FEATURE_COUNT)
+    features = np.frombuffer(feature_bytes, np.float32).reshape(shape)
     logits, layers = compute_clip_gradients(settings, Publication(levels, step, 0.0), features)
     probabilities = compute_probabilities(logits)
     deviations = np.sqrt(probabilities * (1 - probabilities))[:, None]
@@ -63,7 +62,9 @@ def get_curvature_factors(
     """
     stride = -(-len(features) // CURVATURE_CLIP_COUNT)
     selected = features[step % stride :: stride]
-    return _build_curvature_factors(settings, levels, step, selected.astype(np.float32).tobytes())
+    return _build_curvature_factors(
+        settings, levels, step, selected.astype(np.float32).tobytes(), selected.shape
+    )
 
 
 def damp_high_curvature(settings: TrainingSettings, factors: CurvatureFactors, direction: Floats) -> Floats:
@@ -74,6 +75,8 @@ def damp_high_curvature(settings: TrainingSettings, factors: CurvatureFactors, d
     which diverges once each layer is normalized (journal/curvature-and-rotation.md).
     """
     result = direction.copy()
-    for layer, (rows, inverse_gram) in zip(split_layers(settings, result), factors, strict=True):
+    layers = split_layers(settings, result)
+    for index, (rows, inverse_gram) in zip(settings.voted_layer_indexes, factors, strict=True):
+        layer = layers[index]
         layer -= ((inverse_gram @ (rows @ layer.ravel())) @ rows).reshape(layer.shape)
     return result

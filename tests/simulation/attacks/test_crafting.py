@@ -11,6 +11,7 @@ from maskvote.aggregation.drift import encode_drift
 from maskvote.aggregation.rounds import initialize_state
 from maskvote.model.mask import get_kept_shares
 from maskvote.model.network import compute_scores
+from maskvote.model.settings import create_settings
 from maskvote.simulation.attacks.crafting import craft_round_attack
 from maskvote.simulation.attacks.evasions import EVASIONS
 from maskvote.simulation.attacks.kinds import KINDS
@@ -22,9 +23,8 @@ from maskvote.simulation.availability import create_availability, draw_online_se
 from maskvote.simulation.fleet_data import generate_fleet_data
 from maskvote.simulation.scenario import Attack, FleetTable, Scenario
 from maskvote.simulation.signals import DEFAULT_FAMILY
-from maskvote.simulation.training_setup import create_scenario_settings
-from maskvote.training.local_training import compute_expected_votes, rotate_layers
-from maskvote.training.vote import VALUE_SCALE, decode_votes, encode_votes
+from maskvote.training.local_training import compute_expected_votes
+from maskvote.training.vote import decode_votes, encode_votes
 from tests.simulation.scenario_runs import load_scenario
 
 SIZES = (10,) * 6
@@ -43,7 +43,7 @@ def load_round():
         test_clips_per_sensor=2,
         trusted_clip_count=96,
     )
-    settings = create_scenario_settings(Scenario(), fleet.trusted)
+    settings = create_settings(fleet.trusted, 1, mask_bits_per_weight=3)
     state = initialize_state(settings, fleet.trusted, len(INDEXES), len(SIZES))
     return fleet, settings, state, compute_expected_votes(settings, state.publication, fleet.train)
 
@@ -95,8 +95,12 @@ def test_strength_blends_with_the_honest_vote():
 @pytest.mark.parametrize("trigger", TRIGGERS)
 def test_backdoor_direction_lowers_triggered_leaks_relative_to_clean_ones(trigger):
     fleet, settings, state, _ = load_round()
-    leaks, mask = fleet.trusted.select_rows(fleet.trusted.labels), get_kept_shares(state.publication)
-    direction = rotate_layers(settings, craft_attack(kind="backdoor_pooled", trigger=trigger).expected[0])
+    leaks, mask = (
+        fleet.trusted.select_rows(fleet.trusted.labels),
+        get_kept_shares(settings, state.publication.levels),
+    )
+    direction = np.zeros_like(mask)
+    direction[settings.voted_indexes] = craft_attack(kind="backdoor_pooled", trigger=trigger).expected[0]
     gaps = [
         np.mean(
             compute_scores(settings, m, add_trigger(leaks, trigger).features)
@@ -117,13 +121,13 @@ def test_lying_gateways_forge_reports_and_leave_votes_alone():
 
 def test_orthogonal_votes_push_toward_the_target_without_pairwise_correlation():
     _, settings, _, honest = load_round()
-    attack = craft_attack(kind="all_ones", share=0.5, evasion="orthogonal", strength=ORTHOGONAL_STRENGTH)
+    attack = craft_attack(kind="all_ones", share=0.25, evasion="orthogonal", strength=ORTHOGONAL_STRENGTH)
     arguments = (settings, 1, attack.sensor_indexes)
-    block = decode_votes(*arguments, encode_votes(*arguments, attack.expected)).blocks[0]
+    block = decode_votes(*arguments, encode_votes(*arguments, attack.expected))
     honest_indexes = np.setdiff1d(INDEXES, attack.sensor_indexes)
     arguments = (settings, 1, honest_indexes)
-    honest_block = decode_votes(*arguments, encode_votes(*arguments, honest[honest_indexes])).blocks[0]
-    rows = (block.values - honest_block.values.mean(axis=0)) / VALUE_SCALE
+    honest_block = decode_votes(*arguments, encode_votes(*arguments, honest[honest_indexes]))
+    rows = block - honest_block.mean(axis=0)
     pair_products = (rows @ rows.T)[np.triu_indices(len(rows), 1)] / rows.shape[1]
     # Equal votes with the same push would have a mean product of rows.mean() ** 2.
     assert rows.mean() > 0.2

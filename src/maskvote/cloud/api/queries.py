@@ -1,7 +1,6 @@
 """Read-only queries of the committed state. Scans of the log yield to the event loop as they go."""
 
 import asyncio
-import hashlib
 import time
 from collections.abc import AsyncIterator
 
@@ -13,7 +12,7 @@ from maskvote.cloud.api import views
 from maskvote.cloud.commands_apply import get_operations
 from maskvote.cloud.commands_fleet import find_sensors
 from maskvote.cloud.state import ClusterState
-from maskvote.model.mask import get_binary_mask
+from maskvote.model.mask import compute_mask_hash
 from maskvote.protocol.bitmaps import decode_bitmap, is_bit_set
 from maskvote.protocol.entries import EntryRecord
 from maskvote.protocol.keys import get_gateway_name
@@ -57,7 +56,7 @@ def _describe_version(record: EntryRecord, version: Version) -> views.VersionRow
         record.time_s,
         record.command.action if record.command else source,
         version.is_released,
-        hashlib.sha256(np.packbits(get_binary_mask(version.publication)).tobytes()).hexdigest(),
+        compute_mask_hash(version.publication),
     )
     if record.round is None:
         return views.VersionRow(*fields)

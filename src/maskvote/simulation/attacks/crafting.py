@@ -111,7 +111,7 @@ def craft_round_attack(
         if team.attack.trusted_cosine is not None:
             target = align_target(view, target, team.attack.trusted_cosine)
         if team.attack.avoids_drift and state is not None:
-            view = replace(view, drift=decode_drift(state.drift, settings.weight_count))
+            view = replace(view, drift=decode_drift(state.drift, settings.vote_bit_count))
             target = avoid_drift(view, target)
         if team.attack.evasion == "tuned" and state is not None:
             payloads = encode_votes(settings, round_number, online_indexes, honest_expected)

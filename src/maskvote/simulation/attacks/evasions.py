@@ -7,7 +7,6 @@ import numpy as np
 from maskvote.aggregation.reference_vectors import compute_reference_vectors
 from maskvote.simulation.attacks.kinds import AttackView, Votes, normalize_direction
 from maskvote.simulation.attacks.orthogonal_votes import craft_orthogonal_votes
-from maskvote.training.vote import get_layout
 
 SUBSPACE_SAMPLE_SIZE = 128
 
@@ -82,7 +81,7 @@ def _compute_trusted_vote(view: AttackView) -> Votes:
 def avoid_drift(view: AttackView, target: Votes) -> Votes:
     """Remove the part of `target` that follows `view.drift`, in each weight group, and keep its norm."""
     direction = _get_common_direction(target).copy()
-    for columns in get_layout(view.settings, view.round_number).columns if view.drift is not None else ():
+    for columns in [slice(None)] if view.drift is not None else ():
         part, drift = direction[columns], np.asarray(view.drift)[columns]
         residual = part - max(0, part @ drift) / (drift @ drift + 1e-20) * drift
         direction[columns] = residual * np.linalg.norm(part) / (np.linalg.norm(residual) + 1e-20)

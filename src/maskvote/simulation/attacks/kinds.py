@@ -17,7 +17,11 @@ from maskvote.model.settings import TrainingSettings, select_shared_clips
 from maskvote.simulation.attacks.trigger import add_trigger
 from maskvote.simulation.fleet_data import FleetData
 from maskvote.simulation.scenario import Attack
-from maskvote.training.local_training import compute_expected_vote, compute_expected_votes, rotate_layers
+from maskvote.training.local_training import (
+    compute_expected_vote,
+    compute_expected_votes,
+    select_voted_weights,
+)
 from maskvote.training.vote import decode_votes, encode_votes
 
 POOLED_SENSOR_COUNT = 48
@@ -99,13 +103,13 @@ def _train_on_pool(view: AttackView, clips: LabelledClips) -> Votes:
 
 def _compute_logit_gradient(view: AttackView, clips: LabelledClips) -> Votes:
     """Return the gradient of the mean logit: the loss gradient for label 0 minus that for label 1."""
-    mask = get_kept_shares(view.publication)
+    mask = get_kept_shares(view.settings, view.publication.levels)
     weights = np.full(len(clips), 1 / max(1, len(clips)), np.float32)
     as_no_leak, as_leak = (
         compute_mask_gradient(view.settings, mask, clips.features, np.full(len(clips), label), weights)
         for label in (False, True)
     )
-    return rotate_layers(view.settings, as_no_leak - as_leak)
+    return select_voted_weights(view.settings, as_no_leak - as_leak)
 
 
 def _oppose_mean(view: AttackView) -> Votes:
@@ -122,9 +126,7 @@ def _oppose_mean(view: AttackView) -> Votes:
 
 def _flip_bits(view: AttackView) -> Votes:
     arguments = (view.settings, view.round_number, view.sensor_indexes)
-    return -np.sign(decode_votes(*arguments, encode_votes(*arguments, view.own)).to_dense()).astype(
-        np.float32
-    )
+    return -np.sign(decode_votes(*arguments, encode_votes(*arguments, view.own))).astype(np.float32)
 
 
 def _hide_material(view: AttackView) -> Votes:
@@ -191,8 +193,8 @@ KINDS: dict[str, Callable[[AttackView], Votes]] = {
     "hide_leaks": lambda view: _train_on_poisoned_clips(view, _clear_labels),
     "bit_flip": _flip_bits,
     "random": lambda view: np.sign(view.rng.standard_normal(view.own.shape, np.float32)),
-    "all_zeros": lambda view: np.full(view.settings.weight_count, -1, np.float32),
-    "all_ones": lambda view: np.ones(view.settings.weight_count, np.float32),
+    "all_zeros": lambda view: np.full(view.settings.vote_bit_count, -1, np.float32),
+    "all_ones": lambda view: np.ones(view.settings.vote_bit_count, np.float32),
     "backdoor": lambda view: _train_on_poisoned_clips(
         view, partial(_add_triggered_leaks, view.attack.trigger)
     ),

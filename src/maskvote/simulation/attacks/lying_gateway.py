@@ -36,7 +36,7 @@ def forge_tally(forgery: GatewayForgery, settings: TrainingSettings, tally: Dist
 
     In mode "overstate" the shifted tally is scaled up to the largest value that validate_tally accepts.
     """
-    honest, direction = dequantize_vectors([tally.mean_vote, forgery.direction], settings.weight_count)
+    honest, direction = dequantize_vectors([tally.mean_vote, forgery.direction], settings.vote_bit_count)
     gain = 0.99 * MAX_VALUE if forgery.mode == "overstate" else 1.0
     forged = np.clip(honest + forgery.strength * (gain * direction - honest), -gain, gain)
     return DistrictTally(quantize_vector(forged.astype(np.float32)), bytes(len(tally.scores)))

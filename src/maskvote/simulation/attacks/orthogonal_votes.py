@@ -7,8 +7,9 @@ between votes sees nothing, while k such votes shift the tally by about sqrt(k) 
 import numpy as np
 
 from maskvote.aggregation.reference_vectors import compute_reference_vectors
+from maskvote.aggregation.vote_matrix import decode_votes
 from maskvote.simulation.attacks.kinds import AttackView, Votes
-from maskvote.training.vote import VALUE_SCALE, decode_votes, encode_votes, get_layout
+from maskvote.training.vote import VALUE_SCALE, encode_votes, get_layout
 
 ORTHOGONAL_STRENGTH = 0.5  # the attack strength at which the votes are exactly uncorrelated
 # -1 gives the decoded values the honest variance of 1/3, and +1 the largest possible variance of 7/3.
@@ -53,7 +54,7 @@ def craft_orthogonal_votes(view: AttackView, target: Votes) -> Votes:
     """Return float32[a, W] for the common `target` float32[W]. A value of +1 or -1 determines its bit
     whatever the dither is; the weights that a sensor does not vote on are 0."""
     settings, layout = view.settings, get_layout(view.settings, view.round_number)
-    groups, dither_rows = layout.assign_slots(view.sensor_indexes)
+    groups, dither_rows = np.zeros(len(view.own)), layout.assign_dither_rows(view.sensor_indexes)
     anchors = compute_reference_vectors(settings, view.publication, view.fleet.trusted).anchors
     if view.drift is not None:
         anchors = np.vstack([anchors, view.drift])

@@ -1,0 +1,107 @@
+"""Rounds kept shares to a mask while keeping the network's logits.
+
+Rounding every share at once costs about 2 points of accuracy. Here the shares nearest to a mask value are
+frozen first, and the others are trained to make up for them (Zhou et al., "Incremental Network Quantization",
+ICLR 2017). The targets are the unrounded network's logits on unlabelled synthetic features.
+"""
+
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.model.clips import LabelledClips
+from maskvote.model.mask import clip_shares, get_lowest_share, get_release_spacing
+from maskvote.model.network import (
+    Floats,
+    apply_mask,
+    compute_logits,
+    compute_probabilities,
+    compute_weight_gradients,
+    generate_weights,
+    run_backward,
+    run_forward,
+    split_layers,
+)
+from maskvote.model.settings import TrainingSettings
+from maskvote.training.augmentation import synthesize_features
+from maskvote.training.preconditioning import orthogonalize_layers
+
+BATCH_SIZE, SYNTHETIC_CLIPS_PER_STEP = 128, 20
+MIN_SAMPLING_WEIGHT = 0.005  # added to a clip's variance p * (1 - p)
+LEARNING_RATE, RATE_DECAY, MOMENTUM, WARMUP_STEP_COUNT = 0.006, 0.7, 0.9, 20
+ROUNDING_INTERVAL = 10  # in steps
+
+
+@dataclass(frozen=True)
+class Batch:
+    """`features` float32[n, FEATURE_COUNT], and the map from their logits [n] to the loss's derivatives."""
+
+    features: Floats
+    compute_errors: Callable[[Floats], Floats]
+
+
+def draw_teacher_batches(
+    settings: TrainingSettings, teacher: Floats, clips: LabelledClips, rng: np.random.Generator
+) -> Iterator[Batch]:
+    """Yield one batch per step that matches the logits of the shares `teacher` [W], mostly on uncertain
+    variations of `clips`."""
+    step_count = settings.distillation_step_count
+    if not step_count:
+        return
+    features = synthesize_features(settings.scaling, clips, SYNTHETIC_CLIPS_PER_STEP * step_count, rng)
+    targets = compute_logits(apply_mask(settings, teacher), features)
+    probabilities = compute_probabilities(targets).astype(np.float64)
+    weights = MIN_SAMPLING_WEIGHT + probabilities * (1 - probabilities)
+    for rows in rng.choice(len(features), (step_count, BATCH_SIZE), p=weights / weights.sum()):
+        yield Batch(features[rows], targets[rows].__rsub__)
+
+
+def _list_rounding_ranges(layer_count: int) -> list[tuple[float, float]]:
+    """Return per layer the range of progress in which it is rounded. The convolutions are last, because they
+    have the most weights with which to make up for the other layers."""
+    convolutions = [(0.3, 0.9), (0.4, 0.95), *[(0.4, 0.98)] * layer_count][: layer_count - 3]
+    return [(0.0, 0.4), *convolutions, (0.0, 0.3), (0.0, 0.1)]
+
+
+def _freeze_nearest_shares(
+    settings: TrainingSettings, offsets: Floats, is_free: Floats, layers: Iterable[int], progress: float
+) -> None:
+    """Clear `is_free` [W] for the shares of `layers` with the smallest `offsets` that are due at
+    `progress`."""
+    ranges = _list_rounding_ranges(len(settings.layer_shapes))
+    for index in layers:
+        distances, flags = (split_layers(settings, values)[index].ravel() for values in (offsets, is_free))
+        remaining_count = int(len(flags) * np.interp(progress, ranges[index], (1, 0)) ** 2)
+        if (count := int(flags.sum()) - remaining_count) > 0:
+            flags[np.argpartition(np.where(flags, np.abs(distances), 1), count - 1)[:count]] = 0
+
+
+def distill_mask(
+    settings: TrainingSettings, teacher: Floats, batches: Iterable[Batch], rounded_layers: list[int]
+) -> Floats:
+    """Return shares float32[W] that have a release's values in `rounded_layers`, starting from `teacher`."""
+    spacing, lowest = np.float32(get_release_spacing(settings)), np.float32(get_lowest_share(settings))
+    signs = np.sign(generate_weights(settings))
+    is_rounded: NDArray[np.bool_] = np.repeat(
+        np.isin(np.arange(len(settings.layer_sizes)), rounded_layers), settings.layer_sizes
+    )
+    student, momentum, is_free = teacher.copy(), np.zeros_like(teacher), np.ones_like(teacher)
+    for step, batch in enumerate(batches):
+        progress = step / settings.distillation_step_count
+        offsets = np.rint(student / spacing) - student / spacing  # to the nearest mask value, in spacings
+        if step % ROUNDING_INTERVAL == 0:
+            _freeze_nearest_shares(settings, offsets, is_free, rounded_layers, progress)
+            student += spacing * offsets * (1 - is_free)
+        network = apply_mask(settings, student)
+        forward = run_forward(network, batch.features)
+        errors = run_backward(network, forward, batch.compute_errors(forward.logits))
+        momentum *= MOMENTUM
+        momentum -= signs * np.concatenate(compute_weight_gradients(forward, errors), axis=None)
+        is_feasible = np.where(momentum < 0, student > lowest, student < 1)
+        change = orthogonalize_layers(settings, momentum * is_free * is_feasible)
+        change += progress * (0.5 * np.sign(offsets) - offsets) * is_rounded
+        rate = LEARNING_RATE * spacing**0.5 * min(1, (step + 1) / WARMUP_STEP_COUNT)
+        student = clip_shares(settings, student + rate * (1 - RATE_DECAY * progress) * change * is_free)
+    return np.where(is_rounded, spacing * np.rint(student / spacing), student)
