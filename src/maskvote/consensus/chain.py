@@ -27,20 +27,23 @@ def create_entry(
     parent: Entry | None,
     index: int,
     record: bytes,
-    parts: Mapping[str, bytes],
+    parts: Mapping[str, bytes | None],
     staged: StagePart | None = None,
 ) -> tuple[Entry, dict[bytes, bytes]]:
-    """Return the entry that changes `parts` after `parent` (None for entry 0), and those parts by hash."""
-    changed = {
-        name: staged.part_hash if staged is not None and data is staged.data else compute_hash(data)
-        for name, data in parts.items()
-    }
-    if parent is None:
-        entry = Entry(index, -1, bytes(32), record, changed, b"")
-    else:
-        entry = Entry(index, parent.index, parent.hash, record, parent.part_hashes | changed, b"")
-    entry = msgspec.structs.replace(entry, hash=_compute_entry_hash(entry))
-    return entry, {changed[name]: data for name, data in parts.items()}
+    """Return the entry that changes `parts` after `parent` (None for entry 0), and those parts by hash.
+
+    A part whose value is None is removed.
+    """
+    part_hashes, changed = {} if parent is None else dict(parent.part_hashes), {}
+    for name, data in parts.items():
+        if data is None:
+            part_hashes.pop(name, None)
+            continue
+        part_hash = staged.part_hash if staged is not None and data is staged.data else compute_hash(data)
+        part_hashes[name], changed[part_hash] = part_hash, data
+    link = (-1, bytes(32)) if parent is None else (parent.index, parent.hash)
+    entry = Entry(index, *link, record, part_hashes, b"")
+    return msgspec.structs.replace(entry, hash=_compute_entry_hash(entry)), changed
 
 
 def is_entry_intact(entry: Entry) -> bool:

@@ -1,5 +1,6 @@
 """A cloud node's replica of the quorum log: acceptor, learner and, while elected, proposer."""
 
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -9,7 +10,9 @@ from maskvote.consensus.backup import adopt_backup, encode_backup
 from maskvote.consensus.chain import is_entry_intact
 from maskvote.consensus.election import TICKS_PER_TIMEOUT, Election
 from maskvote.consensus.genesis import read_genesis
+from maskvote.consensus.part_view import PartUpgrade, PartView, keep_parts
 from maskvote.consensus.proposer import HeaderSender, Proposer, ProposerContext
+from maskvote.consensus.read_barrier import BarrierCallback, ReadBarrier
 from maskvote.consensus.storage import LogStorage
 from maskvote.consensus.transfer import Fetcher, build_fetch_reply
 from maskvote.consensus.wait_reason import find_wait_reason
@@ -29,6 +32,8 @@ class QuorumLog:
 
     `on_change` follows a change of `commit_index`, `leader_index`, `is_leader`, `is_caught_up` or
     `can_propose`. `send_header` may take another path to the witnesses than `host.broadcast`.
+    `upgrade_parts` converts the parts of an earlier release. Compaction keeps an old entry only if
+    `is_permanent` accepts its record.
     """
 
     def __init__(
@@ -41,6 +46,8 @@ class QuorumLog:
         election_timeout_s: float,
         on_change: Callback,
         send_header: HeaderSender | None = None,
+        upgrade_parts: PartUpgrade = keep_parts,
+        is_permanent: Callable[[bytes], bool] = lambda record: True,
     ) -> None:
         self._host = host
         self._node_index = node_index
@@ -53,6 +60,8 @@ class QuorumLog:
             get_cloud_name(index): index for index in range(CLOUD_NODE_COUNT) if index != node_index
         }
         self._storage = LogStorage(host, *read_genesis(anchor, genesis))
+        self._upgrade_parts, self._is_permanent = upgrade_parts, is_permanent
+        self._part_view = self._create_part_view()
         self._witnesses = WitnessSet(self.get_part(TOPOLOGY_PART))
         self._election = Election(node_index)
         self._fetcher = Fetcher(host, self._storage)
@@ -62,7 +71,7 @@ class QuorumLog:
         )
         self._proposer: Proposer | None = None
         self._acceptor = Acceptor(self._storage, self._fetcher)
-        self._joined_index: int | None = None
+        self._reads = ReadBarrier(host)
         self._allows_restore = False
         self._ping_count = 0
         self._applied = self._storage.committed
@@ -116,20 +125,48 @@ class QuorumLog:
         return None if entry is None else entry.record
 
     def get_part(self, name: str) -> bytes:
-        return self._storage.parts[self.get_part_hash(name)]
+        return self._get_part_view().parts[name]
+
+    def has_part(self, name: str) -> bool:
+        return name in self._get_part_view().parts
+
+    def list_indexes(self) -> Sequence[int]:
+        """Return the ascending indexes of the committed entries that the log retains."""
+        return range(self.commit_index + 1)
 
     def get_part_hash(self, name: str) -> bytes:
-        return self._storage.committed.part_hashes[name]
+        return self._get_part_view().hashes[name]
+
+    def _get_part_view(self) -> PartView:
+        if self._part_view.entry is not self._storage.committed:
+            self._part_view = self._create_part_view()
+        return self._part_view
+
+    def _create_part_view(self) -> PartView:
+        def read_records() -> Iterator[bytes]:
+            return filter(None, map(self.get_record, reversed(self.list_indexes())))
+
+        return PartView(self._storage.committed, self._storage.parts, self._upgrade_parts, read_records)
+
+    def request_read_barrier(self, timeout_s: float, on_done: BarrierCallback) -> None:
+        """Call `on_done(True)` once this node has every entry that was committed before this call.
+
+        It works on any node and across elections. After `timeout_s` without a quorum it calls
+        `on_done(False)`.
+        """
+        self._reads.add_read(timeout_s, on_done)
+        self._host.call_after_sync(self._advance)
 
     def get_wait_reason(self) -> str | None:
         """Return why nothing can commit, or None."""
         return find_wait_reason(self._election, self._storage.promised, self._witnesses, self._proposer)
 
-    def propose(self, record: bytes, parts: dict[str, bytes]) -> int:
+    def propose(self, record: bytes, parts: Mapping[str, bytes | None]) -> int:
         """Return the entry's index. It is committed if `commit_index` reaches it while `is_leader` holds."""
         if self._proposer is None or not self.can_propose:
             raise RuntimeError("propose requires can_propose")
-        size_bytes = len(record) + sum(map(len, parts.values()))
+        parts = {**self._get_part_view().unstored, **parts}
+        size_bytes = len(record) + sum(len(data or b"") for data in parts.values())
         if size_bytes > MAX_ENTRY_SIZE_BYTES:
             raise InputError(f"the log entry has {size_bytes} bytes; the limit is {MAX_ENTRY_SIZE_BYTES}")
         index = self._proposer.propose(record, parts)
@@ -202,7 +239,7 @@ class QuorumLog:
         if self._fetcher.source == peer:
             self._fetcher.source = None
         if self._proposer is not None:
-            self._proposer.joined_boot_ids.clear()
+            self._proposer.read_sequences.clear()
 
     def handle_message(self, peer: str, message: CloudLogMessage | WitnessReply) -> None:
         if isinstance(message, messages.WitnessAccepted | messages.WitnessConfirmed):
@@ -241,9 +278,9 @@ class QuorumLog:
                 self._handle_accept(peer, message)
             case messages.StagePart():
                 self._storage.stage_part(message.part_hash, message.data)
-            case messages.Joined():
+            case messages.ReadIndex():
                 if message.boot_id == self._boot_id:
-                    self._joined_index = message.commit_index
+                    self._reads.set_read_index(message.sequence, message.commit_index)
             case messages.FetchEntries() | messages.FetchPart():
                 self._host.send(name, build_fetch_reply(self._storage, message))
             case messages.Entries() | messages.PartChunk():
@@ -310,8 +347,8 @@ class QuorumLog:
                 self._proposer = None
 
     def _notify_change(self) -> bool:
-        has_joined = self._joined_index is not None and self.commit_index >= self._joined_index
-        self.is_caught_up |= has_joined or self.is_leader
+        self._reads.release_reads(self.commit_index)
+        self.is_caught_up |= self._reads.is_caught_up or self.is_leader
         self._allows_restore = self._allows_restore and not self._is_leader_serving()
         view = self._get_view()
         if view == self._notified_view:
@@ -338,10 +375,14 @@ class QuorumLog:
         if proposer.members is not self._witnesses.members:
             self._start_ballot()
             return True
-        for peer, status in election.live.items():
-            if not status.is_caught_up and status.boot_id not in proposer.joined_boot_ids:
-                proposer.joined_boot_ids.add(status.boot_id)
-                proposer.request_confirmation(partial(self._send_joined, peer, status.boot_id))
+        reads = [(peer, status.boot_id, status.read_sequence) for peer, status in election.live.items()]
+        for node, boot_id, sequence in (
+            *reads,
+            (self._node_index, self._boot_id, self._reads.get_open_sequence()),
+        ):
+            if sequence > proposer.read_sequences.get(boot_id, 0):
+                proposer.read_sequences[boot_id] = sequence
+                proposer.request_confirmation(partial(self._send_read_index, node, boot_id, sequence))
         allows_restore = self._allows_restore or any(
             status.allows_restore for status in election.live.values()
         )
@@ -353,8 +394,11 @@ class QuorumLog:
         self._proposer = Proposer(self._context, ballot)
         self._host.record_event("ballot_started", counter=ballot.counter)
 
-    def _send_joined(self, peer: int, boot_id: bytes) -> None:
-        self._host.send(get_cloud_name(peer), messages.Joined(boot_id, self.commit_index))
+    def _send_read_index(self, node: int, boot_id: bytes, sequence: int) -> None:
+        if node == self._node_index:
+            self._reads.set_read_index(sequence, self.commit_index)
+        else:
+            self._host.send(get_cloud_name(node), messages.ReadIndex(boot_id, sequence, self.commit_index))
 
     def _is_key_enrolled(self) -> bool:
         return self._witnesses.key_set.public_keys[self._node_index] == self._public_key
@@ -386,7 +430,7 @@ class QuorumLog:
             proposer=None if proposer is None else storage.promised.node,
             is_serving=self.is_leader and not self.needs_new_version,
             can_campaign=self._can_campaign(),
-            is_caught_up=self.is_caught_up,
+            read_sequence=self._reads.get_open_sequence(),
             allows_restore=self._allows_restore,
             wait_reason=None if self._proposer is None else self.get_wait_reason(),
             ping_count=self._ping_count,

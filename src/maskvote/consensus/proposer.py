@@ -61,7 +61,7 @@ class Proposer:
         self.in_flight: Accept | None = None
         self.restore_index: int | None = None
         self.confirm_sequence = 0
-        self.joined_boot_ids: set[bytes] = set()
+        self.read_sequences: dict[bytes, int] = {}  # The latest read of each boot ID that has a check.
         self._base = self._storage.committed
         self._staged: StagePart | None = None
         self._is_prepared = self._is_confirmation_paced = False
@@ -194,7 +194,7 @@ class Proposer:
                 self._host.transport.send(self._context.peer_names, self._staged)
             self._storage.stage_part(self._staged.part_hash, data)
 
-    def propose(self, record: bytes, parts: Mapping[str, bytes]) -> int:
+    def propose(self, record: bytes, parts: Mapping[str, bytes | None]) -> int:
         committed = self._storage.committed
         index = self.restore_index or committed.index + 1
         entry, new_parts = create_entry(committed, index, record, parts, self._staged)

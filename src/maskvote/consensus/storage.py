@@ -15,6 +15,15 @@ PART_TABLE = "log_parts"
 PROMISED_KEY, ACCEPTED_KEY, COMMIT_KEY = range(3)
 SCAN_ROW_COUNT = 16
 
+
+class DamagedEntryError(Exception):
+    """This node's copy of a committed entry is damaged. Another node, or a later attempt, may have it."""
+
+    def __init__(self, index: int) -> None:
+        super().__init__(f"log entry {index} is damaged on this cloud node, and is not repaired yet")
+        self.index = index
+
+
 _encode = msgspec.msgpack.encode
 
 

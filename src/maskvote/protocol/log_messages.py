@@ -74,6 +74,7 @@ class Status(msgspec.Struct, frozen=True, array_like=True, tag=1):
 
     From a proposer it is the prepare and the commit message; from an acceptor, the promise and the receipt.
     `confirm_sequence` is the proposer's latest leadership check, which its acceptors echo.
+    `read_sequence` is the sender's latest read that awaits a ReadIndex, or 0.
     A proposer raises `ping_count` to make its peers ping the witnesses.
     """
 
@@ -87,7 +88,7 @@ class Status(msgspec.Struct, frozen=True, array_like=True, tag=1):
     proposer: CloudIndex | None
     is_serving: bool
     can_campaign: bool
-    is_caught_up: bool
+    read_sequence: Natural
     allows_restore: bool
     wait_reason: str | None
     ping_count: Natural = 0
@@ -101,10 +102,11 @@ class Accept(msgspec.Struct, frozen=True, array_like=True, tag=2):
     parts: dict[Digest, bytes]
 
 
-class Joined(msgspec.Struct, frozen=True, array_like=True, tag=3):
-    """A quorum that was asked after the receiver's boot knows no commit above `commit_index`."""
+class ReadIndex(msgspec.Struct, frozen=True, array_like=True, tag=3):
+    """A quorum that was asked after the receiver's read `sequence` knows no commit above `commit_index`."""
 
     boot_id: BootId
+    sequence: Natural
     commit_index: Natural
 
 
@@ -172,6 +174,6 @@ class WitnessPing(msgspec.Struct, frozen=True, array_like=True, tag=15):
     """Any cloud node may send it, and the witness sends it back. Safety does not depend on it."""
 
 
-CloudLogMessage = Status | Accept | StagePart | Joined | FetchEntries | Entries | FetchPart | PartChunk
+CloudLogMessage = Status | Accept | StagePart | ReadIndex | FetchEntries | Entries | FetchPart | PartChunk
 WitnessRequest = WitnessAccept | WitnessConfirm | WitnessPing
 WitnessReply = WitnessAccepted | WitnessConfirmed | WitnessRefused | WitnessPing
