@@ -6,10 +6,10 @@ It takes the arguments of benchmarks.attacks.sweep.
 """
 
 import numpy as np
+from experiments.robustness.hardening_vote import install_vote
 from numpy.typing import NDArray
 
 from benchmarks.attacks.sweep import run_sweep
-from experiments.robustness.hardening_vote import install_vote
 from maskvote.aggregation.pseudo_counts import Floats
 from maskvote.model.clips import LabelledClips
 from maskvote.model.features import COARSE_BAND_COUNT, FEATURE_COUNT, FINE_BAND_COUNT
