@@ -28,7 +28,7 @@ def test_waveform_file_and_manifest_give_the_same_prediction(tmp_path):
     [
         (np.ones(8000, np.int16), 8000, "dtype int16"),
         (np.zeros(8000), 8000, "is silent"),
-        (np.ones((2, 8000)), 8000, "is too short: 2 samples"),
+        (np.ones((2, 8000)), 8000, r"shape \(2, 8000\)"),
         (generate_samples(1), 8, "sample_rate_hz is 8"),
     ],
 )
@@ -43,7 +43,9 @@ def test_a_sample_rate_below_the_model_warns():
 
 
 def test_export_accepts_only_known_formats(tmp_path):
-    assert api.export_model(create_model(), str(tmp_path), "onnx") == [tmp_path / "model.onnx"]
+    assert api.export_model(create_model(feature_version=1), str(tmp_path), "onnx") == [
+        tmp_path / "model.onnx"
+    ]
     with pytest.raises(api.InputError, match="format is 'tflite'"):
         api.export_model(create_model(), tmp_path, ["tflite"])
 

@@ -13,13 +13,13 @@ from typing import Any
 
 import numpy as np
 import tomli_w
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike
 
 from maskvote.errors import EXIT_STATUSES, InputError, StalledError, StorageError
 from maskvote.export import files as export_files
-from maskvote.model.model_file import Model, load_model, predict_clips
-from maskvote.recordings import audio, manifests
-from maskvote.recordings.bandwidth import describe_missing_bands
+from maskvote.model.assessment import Assessment, assess_clips, get_cause_name
+from maskvote.model.model_file import Model, load_model
+from maskvote.recordings import audio, manifests, prediction
 
 __all__ = [
     "InputError",
@@ -42,11 +42,16 @@ _RETAINED_LINE_COUNT = 30
 
 @dataclass(frozen=True)
 class Prediction:
-    """`is_leak` is true if `score`, a logit, exceeds the model's threshold."""
+    """`is_leak` is true if `score`, a logit, exceeds the model's threshold.
+
+    If the clip is `uncertain`, `cause` names the reason, and `is_leak` is unreliable.
+    """
 
     score: float
     is_leak: bool
     path: Path | None = None
+    uncertain: bool = False
+    cause: str | None = None
 
 
 @dataclass(frozen=True)
@@ -56,19 +61,22 @@ class ScenarioResult:
     model: Model
 
 
-def _predict_paths(
-    model: Model, features: NDArray[np.float32], paths: Sequence[Path | None]
-) -> list[Prediction]:
-    if warning := describe_missing_bands(model, features, paths):
+def _list_predictions(model: Model, result: Assessment, paths: Sequence[Path | None]) -> list[Prediction]:
+    for warning in prediction.describe_uncertain_clips(model, result, paths):
         warnings.warn(warning, stacklevel=3)
-    scores, is_leak = predict_clips(model, features)
-    return [Prediction(*row) for row in zip(scores.tolist(), is_leak.tolist(), paths, strict=True)]
+    rows = zip(result.scores.tolist(), result.is_leak.tolist(), paths, result.causes.tolist(), strict=True)
+    return [
+        Prediction(score, is_leak, path, causes != 0, get_cause_name(causes))
+        for score, is_leak, path, causes in rows
+    ]
 
 
 def predict_waveform(model: Model, samples: ArrayLike, sample_rate_hz: int) -> Prediction:
     """Score float[sample_count] or float[sample_count, channel_count] with full scale 1."""
-    waveform = audio.convert_samples(np.asarray(samples), sample_rate_hz)
-    return _predict_paths(model, audio.extract_waveform_features(waveform)[None], [None])[0]
+    analysis = audio.analyze_samples(
+        np.asarray(samples), sample_rate_hz, model.settings.scaling.feature_version
+    )
+    return _list_predictions(model, assess_clips(model, analysis), [None])[0]
 
 
 def predict_files(model: Model, paths: Iterable[Path | str]) -> list[Prediction]:
@@ -76,13 +84,13 @@ def predict_files(model: Model, paths: Iterable[Path | str]) -> list[Prediction]
     if isinstance(paths, str | Path):
         raise InputError(f"paths is the single path {str(paths)!r}, expected a list of paths")
     clip_paths = [Path(path) for path in paths]
-    return _predict_paths(model, audio.load_features(clip_paths), clip_paths)
+    return _list_predictions(model, prediction.assess_files(model, clip_paths), clip_paths)
 
 
 def predict_manifest(model: Model, manifest_path: Path | str) -> list[Prediction]:
     """Score the clips of a manifest, as `maskvote predict` does."""
     manifest = manifests.read_manifest(Path(manifest_path), allow_empty=True)
-    return _predict_paths(model, manifests.load_manifest_features(manifest), manifest.paths)
+    return _list_predictions(model, prediction.assess_manifest(model, manifest), manifest.paths)
 
 
 def export_model(

@@ -20,8 +20,8 @@ def test_prints_one_row_per_clip_in_manifest_order(tmp_path, capsys):
     run_predict_command(tmp_path / "model.maskvote", tmp_path / "clips.csv")
     header, *rows = csv.reader(capsys.readouterr().out.splitlines())
     scores, is_leak = predict_clips(model, load_features(paths))
-    assert header == ["path", "score", "label"]
-    assert [(path, np.float32(score), label) for path, score, label in rows] == list(
+    assert header == ["path", "score", "label", "uncertain"]
+    assert [(path, np.float32(score), label) for path, score, label, _ in rows] == list(
         zip(names, scores, np.where(is_leak, "leak", "no_leak"), strict=True)
     )
 

@@ -31,7 +31,10 @@ def generate_pcm16(seed, sample_rate_hz):
 
 @pytest.fixture(scope="module")
 def reference(tmp_path_factory):
-    directory, model = tmp_path_factory.mktemp("agreement"), create_model(MODEL_RATES_HZ, is_trained=True)
+    directory, model = (
+        tmp_path_factory.mktemp("agreement"),
+        create_model(MODEL_RATES_HZ, is_trained=True, feature_version=1),
+    )
     save_model(directory / "model.maskvote", model)
     clips = {
         rate: [generate_pcm16(rate + i, rate) for i in range(CLIPS_PER_RATE)] for rate in SAMPLE_RATES_HZ

@@ -20,7 +20,12 @@ SAMPLES = generate_samples(1, 8000, 1)
 @pytest.fixture(scope="module")
 def directory(tmp_path_factory):
     directory = tmp_path_factory.mktemp("c")
-    export_model(create_model(), directory)
+    export_model(
+        create_model(
+            feature_version=1,
+        ),
+        directory,
+    )
     return directory
 
 
@@ -53,7 +58,7 @@ def test_features_equal_the_reference_at_the_limits(library, sample_rate_hz, dur
     samples = generate_samples(2, sample_rate_hz, duration_s)
     status, features = extract_c_features(library, samples, sample_rate_hz)
     assert status == OK
-    np.testing.assert_allclose(features, extract_features(samples[None], sample_rate_hz)[0], atol=1e-3)
+    np.testing.assert_allclose(features, extract_features(samples[None], sample_rate_hz, 1)[0, 0], atol=1e-3)
 
 
 @pytest.mark.parametrize(
@@ -72,7 +77,12 @@ def test_unusable_clips_are_refused(library, samples, sample_rate_hz, expected):
 
 
 def test_a_later_mask_needs_no_new_export(library):
-    model, features = create_model(), extract_features(SAMPLES[None], 8000)
+    model, features = (
+        create_model(
+            feature_version=1,
+        ),
+        extract_features(SAMPLES[None], 8000, 1),
+    )
     publication = msgspec.structs.replace(model.publication, levels=model.publication.levels[::-1])
     expected, _ = predict_clips(msgspec.structs.replace(model, publication=publication), features)
     score = library.maskvote_compute_score(features.ctypes, publication.levels)
@@ -81,10 +91,10 @@ def test_a_later_mask_needs_no_new_export(library):
 
 @pytest.mark.parametrize("overrides", [TINY_NETWORK, {"channel_counts": (3, 9), "hidden_count": 30}])
 def test_other_network_shapes_agree(tmp_path, overrides):
-    model, samples = create_model(**overrides), np.rint(SAMPLES * 32767).astype(np.int16)
+    model, samples = create_model(feature_version=1, **overrides), np.rint(SAMPLES * 32767).astype(np.int16)
     export_model(model, tmp_path, ["c", "onnx"])
     waveforms = samples[None] / np.float32(32768)
-    expected = pytest.approx(predict_clips(model, extract_features(waveforms, 8000))[0], abs=1e-4)
+    expected = pytest.approx(predict_clips(model, extract_features(waveforms, 8000, 1))[0], abs=1e-4)
     assert run_onnx(open_onnx_session(tmp_path / "model.onnx"), waveforms, 8000)[0] == expected
     program = compile_sources(tmp_path.glob("c/*.c"), tmp_path / "example")
     assert run_example(program, tmp_path, 8000, [samples])[0] == expected

@@ -30,7 +30,7 @@ pytestmark = pytest.mark.skipif(
 @pytest.mark.parametrize("processor", PROCESSORS)
 @pytest.mark.parametrize("sample_rate_hz", [8000, 48000])
 def test_firmware_fits_and_agrees(tmp_path, processor, sample_rate_hz):
-    model, program = create_model((sample_rate_hz,)), tmp_path / "probe.elf"
+    model, program = create_model((sample_rate_hz,), feature_version=1), tmp_path / "probe.elf"
     export_model(model, tmp_path, ["c"])
     command = [
         "arm-none-eabi-gcc",
@@ -59,6 +59,6 @@ def test_firmware_fits_and_agrees(tmp_path, processor, sample_rate_hz):
         f"(stack {stack_bytes} B), {tick_count * INSTRUCTIONS_PER_TICK / 1e6:.1f} million instructions"
     )
     samples = ((generate_words(1, np.arange(sample_rate_hz)) >> np.uint64(54)).astype(np.int64) - 512) / 32768
-    expected, _ = predict_clips(model, extract_features(samples[None], sample_rate_hz))
+    expected, _ = predict_clips(model, extract_features(samples[None], sample_rate_hz, 1))
     assert np.uint32(score_bits).view(np.float32) == pytest.approx(expected[0], abs=1e-3)
     assert flash_bytes <= FLASH_LIMIT_BYTES and ram_bytes <= RAM_LIMIT_BYTES

@@ -17,10 +17,12 @@ import soundfile
 from maskvote.cloud.api.backup import BACKUP_FORMAT, Backup
 from maskvote.consensus.genesis import read_genesis
 from maskvote.errors import InputError
+from maskvote.model.assessment import assess_clips
 from maskvote.model.clips import LabelledClips, decode_clips, encode_clips
-from maskvote.model.features import FEATURE_COUNT
-from maskvote.model.model_file import MODEL_FORMAT, load_model, predict_clips
+from maskvote.model.features import FEATURE_COUNT, analyze_waveforms
+from maskvote.model.model_file import MODEL_FORMAT, StoredModel, load_model
 from maskvote.model.settings import TINY_NETWORK
+from maskvote.model.specification import get_specification
 from maskvote.protocol.config import CloudConfig, GatewayConfig, load_config, split_address
 from maskvote.provisioning import fleet_files
 from maskvote.provisioning.deployment import build_districts
@@ -104,10 +106,12 @@ def get_model():
 
 
 def check_model(data):
-    for content in list_mutated_files(MODEL_FORMAT, get_model(), data):
+    stored = StoredModel(get_specification(get_model().settings), get_model())
+    for content in list_mutated_files(MODEL_FORMAT, stored, data):
         with suppress(InputError):
             model = load_model(write_file("model", content))
-            assert predict_clips(model, np.zeros((2, FEATURE_COUNT), np.float32))[0].shape == (2,)
+            analysis = analyze_waveforms([generate_samples(0)], 8000, model.settings.scaling.feature_version)
+            assert np.isfinite(assess_clips(model, analysis).scores).all()
 
 
 def check_enrollment(data):

@@ -47,12 +47,12 @@ def test_features_match_a_naive_reference(sample_rate_hz):
     expected = np.concatenate(
         [np.log(fine.mean(0)), intermittency, fast.std(0), np.abs(np.diff(fast, axis=0)).mean(0)]
     )
-    np.testing.assert_allclose(extract_features(waveform[None], sample_rate_hz)[0], expected, atol=2e-3)
+    np.testing.assert_allclose(extract_features(waveform[None], sample_rate_hz, 1)[0, 0], expected, atol=2e-3)
 
 
 @pytest.mark.parametrize("sample_rate_hz", SAMPLE_RATES_HZ)
 def test_levels_are_densities_at_every_sample_rate(sample_rate_hz):
-    levels = extract_features(generate_noise(8 * sample_rate_hz), sample_rate_hz)[0, :FINE_BAND_COUNT]
+    levels = extract_features(generate_noise(8 * sample_rate_hz), sample_rate_hz)[0, 0, :FINE_BAND_COUNT]
     edges = get_band_edges(FINE_BAND_COUNT)
     assert levels[edges[1:] < sample_rate_hz / 2].mean() == pytest.approx(
         np.log(2e-4 / sample_rate_hz), abs=0.05
@@ -63,14 +63,14 @@ def test_levels_are_densities_at_every_sample_rate(sample_rate_hz):
 def test_gain_moves_only_the_levels_and_an_offset_moves_nothing():
     noise = generate_noise(48000)
     change = extract_features(10 * noise + 0.3, 48000) - extract_features(noise, 48000)
-    np.testing.assert_allclose(change[0, :FINE_BAND_COUNT], np.log(100), atol=1e-3)
-    np.testing.assert_allclose(change[0, FINE_BAND_COUNT:], 0, atol=1e-3)
+    np.testing.assert_allclose(change[0, 0, :FINE_BAND_COUNT], np.log(100), atol=1e-3)
+    np.testing.assert_allclose(change[0, :, FINE_BAND_COUNT:], 0, atol=1e-3)
 
 
 def test_result_does_not_depend_on_the_block_size_or_on_other_clips(monkeypatch):
     noise = generate_noise(20000, 3)
     expected = extract_features(noise, 8000)[1]
-    monkeypatch.setattr(features, "_BLOCK_SAMPLE_COUNT", 1024)
+    monkeypatch.setattr(features, "_BATCH_SAMPLE_COUNT", 1024)
     np.testing.assert_allclose(extract_features(noise[1:2], 8000)[0], expected, atol=1e-5)
 
 
@@ -78,6 +78,6 @@ def test_result_does_not_depend_on_the_block_size_or_on_other_clips(monkeypatch)
 @pytest.mark.parametrize("gain", [0, 1])
 def test_empty_short_and_silent_clips_give_finite_features(shape, gain):
     result = extract_features(gain * generate_noise(shape[1], shape[0]), 8000)
-    assert result.shape == (shape[0], FEATURE_COUNT)
+    assert result.shape == (shape[0], 2, FEATURE_COUNT)
     assert result.dtype == np.float32
     assert np.isfinite(result).all()

@@ -29,5 +29,5 @@ def test_a_spectrum_parallel_to_the_offsets_is_restored_exactly(model):
 @pytest.mark.parametrize("sample_rate_hz", [4000, 8000])
 def test_leaks_below_the_nyquist_frequency_are_found_at_a_lower_sample_rate(model, sample_rate_hz):
     features = extract_features(resample_poly(WAVEFORMS, sample_rate_hz, 16000, axis=1), sample_rate_hz)
-    assert (count_covered_bands(features) < model.settings.scaling.band_count).all()
+    assert (count_covered_bands(features[:, 0]) < model.settings.scaling.band_count).all()
     assert (predict_clips(model, features)[1] == LABELS).mean() >= 0.85

@@ -40,13 +40,17 @@ def write_manifest(directory, rows, name="manifest.csv"):
     return directory / name
 
 
-def create_model(sample_rates_hz=(8000,), seed=3, is_trained=False, **overrides):
+def create_model(sample_rates_hz=(8000,), seed=3, is_trained=False, feature_version=2, **overrides):
     """Return a model fitted to 200 clips, or one with a random mask and the median score as threshold."""
     labels = np.arange(200) % 2 == 1
     features = []
     for index, is_leak in enumerate(labels):
         rate = sample_rates_hz[index // 2 % len(sample_rates_hz)]
-        features.append(extract_features(generate_samples(10_000 + index, rate, 0.6, is_leak)[None], rate)[0])
+        features.append(
+            extract_features(
+                generate_samples(10_000 + index, rate, 0.6, is_leak)[None], rate, feature_version
+            )[0]
+        )
     trusted = LabelledClips(np.array(features), labels)
     settings = create_settings(trusted, seed, **{"width": 16} | overrides)
     if is_trained:

@@ -68,12 +68,12 @@ def test_unusable_content_is_named(tmp_path, samples, message):
 
 
 @pytest.mark.parametrize("name", ["a.wav", "a.flac"])
-@pytest.mark.parametrize("share", [0.3, 0.9, 0.999])
+@pytest.mark.parametrize("share", [0.1, 0.45])
 def test_truncated_file_is_named(tmp_path, name, share):
     path = write_clip(tmp_path / name, generate_samples(1, duration_s=3))
     path.write_bytes(path.read_bytes()[: int(share * path.stat().st_size)])
     with pytest.raises(InputError, match=f"{name}: the clip is truncated"):
-        read_waveform(path)
+        load_clip_features(path)
 
 
 def test_streamed_wav_without_a_length_is_read(tmp_path):

@@ -25,6 +25,8 @@ def run_assign_command(
 ) -> None:
     """Set a district's gateways."""
     from maskvote.cloud.commands import AssignDistrict, DistrictAssignment
+    from maskvote.recordings.tables import normalize_identifier
 
+    district = normalize_identifier(district)
     message = "Its sensors need new bundles to reach a new gateway: `maskvote sensors bundle --district`."
     session.commit_command(AssignDistrict(DistrictAssignment(district, primary, standby)), message)

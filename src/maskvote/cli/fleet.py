@@ -36,7 +36,9 @@ def run_list_command(
 def _list_sensors(session: Session, district: str | None) -> list[tuple[str, str, int, bool, int]]:
     """Return (name, district, index, is_revoked, key_generation) of the sensors in one or all districts."""
     from maskvote.cloud.api.views import SensorTable
+    from maskvote.recordings.tables import normalize_identifier
 
+    district = district and normalize_identifier(district)
     table = session.client.get_view("sensors", SensorTable)
     names = [entry.name for entry in session.get_registry().topology.districts]
     selected = {index for index, name in enumerate(names) if (district or name).casefold() == name.casefold()}
@@ -95,8 +97,9 @@ def run_move_command(
 ) -> None:
     """Move sensors to another district, and write bundles that name its gateways."""
     from maskvote.cloud.commands import MoveSensors
+    from maskvote.recordings.tables import normalize_identifier
 
-    command = MoveSensors(_collect_names(sensors, file), district)
+    command = MoveSensors(_collect_names(sensors, file), normalize_identifier(district))
     _commit_with_bundles(session, command, "Sensors moved", authority, output_directory)
 
 
@@ -136,8 +139,9 @@ def run_bundle_command(
 
 def _collect_names(sensors: list[str] | None, file: Path | None) -> list[str]:
     from maskvote.provisioning.fleet_files import read_sensor_names
+    from maskvote.recordings.tables import normalize_identifier
 
-    names = [*(sensors or ()), *(read_sensor_names(file) if file else ())]
+    names = [*map(normalize_identifier, sensors or ()), *(read_sensor_names(file) if file else ())]
     if not names:
         raise InputError("name at least one sensor, or pass --file")
     return list({name.casefold(): name for name in names}.values())

@@ -64,8 +64,11 @@ def run_votes_command(
 ) -> None:
     """Show what became of one sensor's vote in each round: counted, late, lost, or none on record."""
     from maskvote.cloud.api.views import SensorVotes, VoteRow
+    from maskvote.recordings.tables import normalize_identifier
 
-    votes = session.client.get_view("votes", SensorVotes, {"sensor": sensor, "limit": limit})
+    votes = session.client.get_view(
+        "votes", SensorVotes, {"sensor": normalize_identifier(sensor), "limit": limit}
+    )
     if session.is_json and not is_csv:
         print_json(votes)
         return

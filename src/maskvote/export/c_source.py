@@ -12,7 +12,7 @@ from maskvote.model.mask import LEVEL_COUNT, get_level_scale
 from maskvote.model.model_file import Model
 from maskvote.model.public_random import WEIGHT_STREAM
 from maskvote.model.settings import BIAS_ROW_COUNT, KERNEL_SIZE
-from maskvote.recordings import audio
+from maskvote.recordings import audio, decoding
 
 _C_TYPES = {"float32": "float", "uint8": "uint8_t", "uint16": "uint16_t", "uint32": "uint32_t"}
 
@@ -62,7 +62,7 @@ def _list_constants(model: Model) -> dict[str, object]:
         "FINE_BAND_COUNT": features.FINE_BAND_COUNT,
         "COARSE_BAND_COUNT": features.COARSE_BAND_COUNT,
         "DENSITY_FLOOR": _format_float(features.DENSITY_FLOOR),
-        "MIN_SAMPLE_RATE_HZ": audio.MIN_SAMPLE_RATE_HZ,
+        "MIN_SAMPLE_RATE_HZ": decoding.MIN_SAMPLE_RATE_HZ,
         "MIN_DURATION_MS": round(1000 * audio.MIN_DURATION_S),
         "MAX_AMPLITUDE": _format_float(audio.MAX_AMPLITUDE),
         "FRAME_LENGTH(rate)": _format_frame_length_macro(),

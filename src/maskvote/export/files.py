@@ -18,6 +18,8 @@ def export_model(model: Model, output_directory: Path, formats: Collection[str] 
     for name in formats:
         if name not in FORMATS:
             raise InputError(f"format is {name!r}, expected one of {', '.join(FORMATS)}")
+    if model.settings.scaling.feature_version > 1 and {"onnx", "c"} & set(formats):
+        raise InputError("the formats onnx and c need a model with feature_version 1")
     contents: dict[Path, bytes] = {}
     if "onnx" in formats:
         contents[output_directory / "model.onnx"] = build_onnx_model(model).SerializeToString()

@@ -3,7 +3,7 @@
 from bisect import bisect_right
 
 from maskvote.model.features import get_frame_length
-from maskvote.recordings.audio import MAX_SAMPLE_RATE_HZ, MIN_SAMPLE_RATE_HZ
+from maskvote.recordings.decoding import MAX_SAMPLE_RATE_HZ, MIN_SAMPLE_RATE_HZ
 
 
 def list_frame_lengths() -> tuple[list[int], list[int]]:

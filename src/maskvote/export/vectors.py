@@ -30,12 +30,14 @@ def _describe_clip(model: Model, sample_rate_hz: int) -> dict[str, Any]:
     indexes = np.arange(int(sample_rate_hz * _CLIP_DURATION_S))
     noise = (_draw_integers(sample_rate_hz, len(indexes), 2001) - 1000) * (1 + 4 * indexes // len(indexes))
     samples = (noise + 100 * (indexes % 37 - 18)).astype("<i2")
-    features = extract_features(samples[None] / np.float32(32768), sample_rate_hz)
+    features = extract_features(
+        samples[None] / np.float32(32768), sample_rate_hz, model.settings.scaling.feature_version
+    )
     scores, is_leak = predict_clips(model, features)
     return {
         "sample_rate_hz": sample_rate_hz,
         "samples_int16_little_endian": samples.tobytes(),
-        "features": features[0].tolist(),
+        "features": features.ravel().tolist(),
         "score": scores.item(),
         "is_leak": is_leak.item(),
     }

@@ -9,60 +9,86 @@ from numpy.typing import NDArray
 
 from maskvote.errors import InputError
 from maskvote.model.features import FEATURE_COUNT
+from maskvote.model.views import FEATURE_VERSION, VIEW_COUNTS, as_views, get_feature_version
 
 _MAGIC = b"MVCL"
-_FORMAT_VERSION = 1
-_HEADER = struct.Struct("<4sHHI")  # magic, format version, feature count, clip count
+_HEADER = struct.Struct("<4sHHI")  # magic, version of the feature specification, feature count, clip count
+# Bit 0 of a clip's last byte is its label. The bits above it are 0, or one of these for every clip.
+_SECRET_ROLE, _SHARED_ROLE = 1, 2
 
 
 @dataclass(frozen=True)
 class LabelledClips:
-    """`features` is float32[n, FEATURE_COUNT]; `labels` is bool[n], True for a leak."""
+    """`features` is float32[n, view count, FEATURE_COUNT]; `labels` is bool[n], True for a leak.
+
+    `is_shared` bool[n] marks the trusted clips that sensors may receive.
+    """
 
     features: NDArray[np.float32]
     labels: NDArray[np.bool_]
+    is_shared: NDArray[np.bool_] | None = None
 
     def __len__(self) -> int:
         return len(self.labels)
 
     def select_rows(self, rows: NDArray[np.integer] | NDArray[np.bool_] | slice) -> "LabelledClips":
-        return LabelledClips(self.features[rows], self.labels[rows])
+        is_shared = None if self.is_shared is None else self.is_shared[rows]
+        return LabelledClips(self.features[rows], self.labels[rows], is_shared)
+
+
+def create_empty_features(feature_version: int = FEATURE_VERSION) -> NDArray[np.float32]:
+    return np.empty((0, VIEW_COUNTS[feature_version], FEATURE_COUNT), np.float32)
 
 
 def concatenate_clips(parts: Sequence[LabelledClips]) -> LabelledClips:
+    """The result has `is_shared` only if every part with clips has."""
+    parts = list(filter(len, parts)) or parts[:1]
+    if not parts:
+        return LabelledClips(create_empty_features(), np.empty(0, np.bool_))
+    flags = [part.is_shared for part in parts if part.is_shared is not None]
     return LabelledClips(
-        np.concatenate([np.empty((0, FEATURE_COUNT), np.float32), *(part.features for part in parts)]),
-        np.concatenate([np.empty(0, np.bool_), *(part.labels for part in parts)]),
+        np.concatenate([as_views(part.features) for part in parts]),
+        np.concatenate([part.labels for part in parts]),
+        np.concatenate(flags) if len(flags) == len(parts) else None,
     )
 
 
 def list_training_rows(trusted: LabelledClips) -> NDArray[np.intp]:
-    """Return every second clip of each class, ascending. The others are kept for the release gate."""
+    """Return the shared clips, by default every second of each class. The others serve the release gate."""
+    if trusted.is_shared is not None:
+        return np.flatnonzero(trusted.is_shared)
     return np.sort(np.concatenate([np.flatnonzero(trusted.labels == label)[::2] for label in (True, False)]))
 
 
 def encode_clips(clips: LabelledClips) -> bytes:
-    header = _HEADER.pack(_MAGIC, _FORMAT_VERSION, clips.features.shape[1], len(clips))
-    return header + clips.features.astype("<f4").tobytes() + clips.labels.astype(np.uint8).tobytes()
+    header = _HEADER.pack(_MAGIC, get_feature_version(clips.features), clips.features.shape[-1], len(clips))
+    roles = 0 if clips.is_shared is None else np.where(clips.is_shared, _SHARED_ROLE, _SECRET_ROLE)
+    flags = np.asarray(clips.labels + 2 * roles, np.uint8)
+    return header + clips.features.astype("<f4").tobytes() + flags.tobytes()
 
 
-def decode_clips(data: bytes) -> LabelledClips:
-    """Invert encode_clips; raise InputError if `data` is malformed."""
+def decode_clips(data: bytes, feature_version: int | None = None) -> LabelledClips:
+    """Invert encode_clips; raise InputError if `data` is malformed or not of the given `feature_version`."""
     if len(data) < _HEADER.size:
         raise InputError(f"clip data has {len(data)} bytes, expected at least {_HEADER.size}")
     magic, version, feature_count, clip_count = _HEADER.unpack_from(data)
-    if (magic, version, feature_count) != (_MAGIC, _FORMAT_VERSION, FEATURE_COUNT):
+    versions = list(VIEW_COUNTS) if feature_version is None else [feature_version]
+    if (magic, feature_count) != (_MAGIC, FEATURE_COUNT) or version not in versions:
         raise InputError(
-            f"clip data has magic={magic!r}, format_version={version}, feature_count={feature_count}; "
-            f"expected {_MAGIC!r}, {_FORMAT_VERSION}, {FEATURE_COUNT}"
+            f"clip data has magic={magic!r}, feature_version={version}, feature_count={feature_count}; "
+            f"expected {_MAGIC!r}, {' or '.join(map(str, versions))}, {FEATURE_COUNT}"
         )
-    label_offset = _HEADER.size + 4 * FEATURE_COUNT * clip_count
+    label_offset = _HEADER.size + 4 * FEATURE_COUNT * VIEW_COUNTS[version] * clip_count
     if len(data) != label_offset + clip_count:
         raise InputError(
             f"clip data has {len(data)} bytes, expected {label_offset + clip_count} for {clip_count} clips"
         )
     features = np.frombuffer(data[_HEADER.size : label_offset], "<f4").astype(np.float32)
-    labels = np.frombuffer(data[label_offset:], np.uint8)
-    if not np.isfinite(features).all() or (labels > 1).any():
-        raise InputError("clip data contains a non-finite feature or a label other than 0 and 1")
-    return LabelledClips(features.reshape(clip_count, FEATURE_COUNT), labels.astype(np.bool_))
+    roles, labels = np.divmod(np.frombuffer(data[label_offset:], np.uint8), 2)
+    if not np.isfinite(features).all() or (roles > _SHARED_ROLE).any() or roles.any() > roles.all():
+        raise InputError("clip data contains a non-finite feature or an invalid label byte")
+    return LabelledClips(
+        features.reshape(clip_count, VIEW_COUNTS[version], FEATURE_COUNT),
+        labels.astype(np.bool_),
+        roles == _SHARED_ROLE if roles.any() else None,
+    )

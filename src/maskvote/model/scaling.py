@@ -95,11 +95,18 @@ def _fill_missing_bands(centered: Floats, covered_counts: NDArray[np.intp], band
         temporal[:, start // BANDS_PER_COARSE_BAND :, clips] = 0
 
 
-def _build_patches(features: Floats, offsets: Floats, band_count: int) -> Floats:
+def center_features(scaling: FeatureScaling, features: Floats) -> Floats:
+    """Map float32[n, FEATURE_COUNT] to [FEATURE_COUNT, n]: less the offsets, with missing bands filled."""
+    offsets = np.frombuffer(scaling.offsets, "<f4")
+    centered: Floats = np.subtract(features.T, offsets[:, None], dtype=np.float32, order="C")
+    if not are_bands_covered(features, scaling.band_count):
+        _fill_missing_bands(centered, count_covered_bands(features), scaling.band_count)
+    return centered
+
+
+def _build_patches(scaling: FeatureScaling, features: Floats) -> Floats:
+    band_count, centered = scaling.band_count, center_features(scaling, features)
     indexes, codes = get_patch_layout(band_count)
-    centered = np.subtract(features.T, offsets[:, None], dtype=np.float32, order="C")
-    if not are_bands_covered(features, band_count):
-        _fill_missing_bands(centered, count_covered_bands(features), band_count)
     mean_levels = centered[:band_count].sum(0) / band_count
     centered[:band_count] -= mean_levels
     patches = np.empty((len(codes), PATCH_SIZE, len(features)), np.float32)
@@ -111,7 +118,7 @@ def _build_patches(features: Floats, offsets: Floats, band_count: int) -> Floats
 
 def scale_features(scaling: FeatureScaling, features: Floats) -> Floats:
     """Map features float32[n, FEATURE_COUNT] to inputs float32[position_count, n, INPUT_COUNT]."""
-    patches = _build_patches(features, np.frombuffer(scaling.offsets, "<f4"), scaling.band_count)
+    patches = _build_patches(scaling, features)
     projection = np.frombuffer(scaling.projection, "<f4").reshape(PATCH_SIZE, INPUT_COUNT)
     inputs: Floats = patches @ projection
     return inputs.clip(-INPUT_LIMIT, INPUT_LIMIT, out=inputs)
@@ -130,7 +137,8 @@ def fit_scaling(features: Floats) -> FeatureScaling:
         whole_count = covered_count - (covered_count < FINE_BAND_COUNT)
         band_count = max(1, whole_count // BANDS_PER_COARSE_BAND) * BANDS_PER_COARSE_BAND
     offsets = features.mean(0, dtype=np.float64).astype("<f4")
-    patches = _build_patches(features, offsets, band_count).reshape(-1, PATCH_SIZE).astype(np.float64)
+    scaling = FeatureScaling(band_count, offsets.tobytes(), b"", feature_version)
+    patches = _build_patches(scaling, features).reshape(-1, PATCH_SIZE).astype(np.float64)
 
     basis = np.zeros((PATCH_SIZE, INPUT_COUNT))
     angles = np.outer(np.arange(PATCH_BAND_COUNT) + 0.5, np.arange(_COSINE_COUNT)) * np.pi / PATCH_BAND_COUNT
@@ -142,4 +150,4 @@ def fit_scaling(features: Floats) -> FeatureScaling:
     standardized = patches @ basis
     projection = basis @ compute_inverse_root(standardized.T @ standardized, _WHITENING_DAMPING)
     projection[PATCH_BAND_COUNT : -POSITION_CODE_COUNT - 1] *= _TEMPORAL_GAIN
-    return FeatureScaling(band_count, offsets.tobytes(), projection.astype("<f4").tobytes(), feature_version)
+    return msgspec.structs.replace(scaling, projection=projection.astype("<f4").tobytes())

@@ -61,6 +61,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, cache_hash=True, dict=True):
     vote_rms: float = 0.7  # of each layer of an expected vote, before clipping to [-1, 1]
     # Version 0 as uint8[W], at which the whitening is fixed. If empty, each version has its own whitening.
     initial_levels: bytes = b""
+    scoring_hash: bytes = b""  # of the specification that created them; see specification.py
 
     @cached_property
     def layer_shapes(self) -> list[tuple[int, int]]:

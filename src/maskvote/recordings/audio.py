@@ -1,151 +1,95 @@
-"""WAV and FLAC clips: validation, mixing to one channel, and parallel feature extraction."""
+"""From clips to features: validation, mixing to one channel, and parallel analysis."""
 
 import multiprocessing
 import os
-import stat
-import struct
 import sys
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import partial
+from operator import attrgetter
 from pathlib import Path
-from typing import BinaryIO
+from typing import TypeVar
 
 import numpy as np
-import soundfile
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
 from maskvote.errors import InputError
-from maskvote.model.features import FEATURE_COUNT, extract_features
+from maskvote.model.assessment import MIN_USABLE_SHARE
+from maskvote.model.features import ClipAnalysis, ClipAnalyzer
+from maskvote.model.views import FEATURE_VERSION
+from maskvote.recordings.channels import compute_channel_weights
+from maskvote.recordings.containers import ClipError
+from maskvote.recordings.decoding import MAX_SAMPLE_RATE_HZ, MIN_SAMPLE_RATE_HZ, Decoder, open_decoder
 
-MIN_SAMPLE_RATE_HZ = 1_000
-MAX_SAMPLE_RATE_HZ = 384_000
+Floats = NDArray[np.float32]
+T = TypeVar("T")
+
 MIN_DURATION_S = 0.05
-MAX_SAMPLE_COUNT = 1 << 28  # of all channels together: 93 minutes of mono at 48 kHz
 # Float files may use the scale of 32-bit integers; squares of much larger values overflow float32.
 MAX_AMPLITUDE = 2.0**32
-# A channel with less than this share of the strongest channel's variance (-20 dB) is unconnected.
-_LIVE_CHANNEL_POWER_RATIO = 0.01
-# Recorders that stream a WAV file cannot seek back, and leave one of these as the data chunk's size.
-_UNKNOWN_CHUNK_SIZES = (0x7FFFFFFF, 0xFFFFFFFF, 0x7FFFF000, 0x80000000)
-_MAX_CHUNK_COUNT = 1000  # before the data chunk; a zero-filled file would parse as millions
+MAX_CHANNEL_COUNT = 1024  # as in libsndfile
+_CHUNK_SAMPLE_COUNT = 1 << 22  # of all channels together; each full chunk has its own channel weights
 _CLIPS_PER_TASK = 128
-_MIN_TASKS_PER_PROCESS = 4
+_MIN_TASKS_PER_PROCESS = 2
 
 
 @dataclass(frozen=True)
 class Waveform:
-    samples: NDArray[np.float32]  # [sample_count], full scale is 1
+    samples: Floats  # [sample_count], full scale is 1
     sample_rate_hz: int
 
 
-class _ClipError(Exception):
-    """The message completes a sentence whose subject is the clip."""
-
-
-def _check_wav_length(file: BinaryIO, size_bytes: int) -> None:
-    """Compare a WAV file's data chunk with the file size: libsndfile reads a truncated one silently."""
-    header = file.read(12)
-    if header[:4] != b"RIFF" or header[8:] != b"WAVE":
-        return
-    for _ in range(_MAX_CHUNK_COUNT):
-        if len(chunk := file.read(8)) < 8:
-            raise _ClipError(f"is truncated: its {size_bytes} bytes contain no data chunk")
-        name, chunk_size = struct.unpack("<4sI", chunk)
-        if name == b"data":
-            available = size_bytes - file.tell()
-            if chunk_size > available and chunk_size not in _UNKNOWN_CHUNK_SIZES:
-                raise _ClipError(f"is truncated: it holds {available} of {chunk_size} bytes of audio")
-            return
-        file.seek(chunk_size + chunk_size % 2, os.SEEK_CUR)
-    raise _ClipError(f"is damaged: none of its first {_MAX_CHUNK_COUNT} chunks is a data chunk")
-
-
-def _decode_channels(file: BinaryIO) -> tuple[NDArray[np.float32], int]:
-    """Return (samples float32[sample_count, channel_count], sample rate)."""
-    try:
-        # libsndfile closes the descriptor that it receives, also when opening fails.
-        sound = soundfile.SoundFile(os.dup(file.fileno()))
-    except soundfile.LibsndfileError as error:
-        raise _ClipError(f"is not a readable WAV or FLAC file: {error.error_string}") from error
-    with sound:
-        if not MIN_SAMPLE_RATE_HZ <= sound.samplerate <= MAX_SAMPLE_RATE_HZ:
-            raise _ClipError(
-                f"has a sample rate of {sound.samplerate} Hz, expected {MIN_SAMPLE_RATE_HZ} to "
-                f"{MAX_SAMPLE_RATE_HZ}"
+def _mix_chunks(chunks: Iterable[Floats], sample_rate_hz: int) -> Iterator[Floats]:
+    """Map float32[frame_count, channel_count] to [frame_count]; raise ClipError if the clip is unusable."""
+    frame_count, lowest, highest, weights = 0, np.inf, -np.inf, None
+    for channels in chunks:
+        samples, low, high = channels[:, 0], channels.min(), channels.max()
+        if not max(high, -low) <= MAX_AMPLITUDE:
+            index, channel = np.argwhere(~(np.abs(channels) <= MAX_AMPLITUDE))[0]
+            raise ClipError(
+                f"has the value {channels[index, channel]:g} at sample {frame_count + index}, expected a "
+                f"finite number of magnitude at most {MAX_AMPLITUDE:g}"
             )
-        if sound.frames * sound.channels > MAX_SAMPLE_COUNT:
-            raise _ClipError(
-                f"declares {sound.frames * sound.channels} samples, expected at most {MAX_SAMPLE_COUNT}"
-            )
-        try:
-            channels = sound.read(sound.frames, dtype="float32", always_2d=True)
-        except soundfile.LibsndfileError as error:
-            raise _ClipError(f"is truncated or damaged: {error.error_string}") from error
-        if len(channels) < sound.frames:
-            raise _ClipError(f"is truncated: it holds {len(channels)} of {sound.frames} samples")
-        return channels, sound.samplerate
-
-
-def _mix_channels(channels: NDArray[np.float32]) -> NDArray[np.float32]:
-    """Average the live channels, inverting those that correlate negatively with the strongest one."""
-    if channels.shape[1] == 1:
-        return channels[:, 0]
-    centered = channels - channels.mean(0, dtype=np.float64).astype(np.float32)
-    covariance = centered.T @ centered
-    powers = np.diag(covariance)
-    is_live = powers >= _LIVE_CHANNEL_POWER_RATIO * powers.max()
-    signs = np.where(covariance[powers.argmax()] < 0, -1, 1) * is_live
-    weights: NDArray[np.float32] = (signs * signs[is_live.argmax()] / is_live.sum()).astype(np.float32)
-    return channels @ weights
-
-
-def _create_waveform(channels: NDArray[np.float32], sample_rate_hz: int) -> Waveform:
-    if len(channels) < MIN_DURATION_S * sample_rate_hz:
-        raise _ClipError(
-            f"is too short: {len(channels)} samples at {sample_rate_hz} Hz, expected at least "
+        if channels.shape[1] > 1:
+            if weights is None or 2 * channels.size > _CHUNK_SAMPLE_COUNT:
+                weights = compute_channel_weights(channels, sample_rate_hz)
+            samples = channels @ weights
+            low, high = samples.min(), samples.max()
+        frame_count, lowest, highest = frame_count + len(samples), min(lowest, low), max(highest, high)
+        yield samples
+    if frame_count < MIN_DURATION_S * sample_rate_hz:
+        raise ClipError(
+            f"is too short: {frame_count} samples at {sample_rate_hz} Hz, expected at least "
             f"{MIN_DURATION_S} s"
         )
-    if not max(channels.max(), -channels.min()) <= MAX_AMPLITUDE:
-        index, channel = np.argwhere(~(np.abs(channels) <= MAX_AMPLITUDE))[0]
-        raise _ClipError(
-            f"has the value {channels[index, channel]:g} at sample {index}, expected a finite number "
-            f"of magnitude at most {MAX_AMPLITUDE:g}"
-        )
-    samples = _mix_channels(channels)
-    if samples.min() == samples.max():
-        raise _ClipError(f"is silent: all {len(samples)} samples equal {samples[0]:g}")
-    return Waveform(samples, sample_rate_hz)
+    if lowest == highest:
+        raise ClipError(f"is silent: all {frame_count} samples equal {lowest:g}")
 
 
-def _read_clip(path: Path) -> Waveform:
-    try:
-        status = path.stat()
-        if not stat.S_ISREG(status.st_mode):
-            raise _ClipError("is not a regular file")
-        with path.open("rb", buffering=0) as file:
-            _check_wav_length(file, status.st_size)
-            file.seek(0)
-            return _create_waveform(*_decode_channels(file))
-    except FileNotFoundError as error:
-        raise _ClipError(f"is missing: there is no file {str(path)!r}") from error
-    except OSError as error:
-        raise _ClipError(f"cannot be read: {error.strerror}") from error
+@contextmanager
+def _open_samples(path: Path) -> Iterator[tuple[Decoder, Iterator[Floats]]]:
+    with open_decoder(path) as decoder:
+        chunks = decoder.iterate_chunks(_CHUNK_SAMPLE_COUNT // decoder.channel_count)
+        yield decoder, _mix_chunks(chunks, decoder.sample_rate_hz)
 
 
 def read_waveform(path: Path) -> Waveform:
     """Read a clip as one channel; raise InputError if it is missing, damaged, silent or too short."""
     try:
-        return _read_clip(path)
-    except _ClipError as error:
+        with _open_samples(path) as (decoder, chunks):
+            return Waveform(np.concatenate(list(chunks)), decoder.sample_rate_hz)
+    except ClipError as error:
         raise InputError(f"{path}: the clip {error}") from error
 
 
-def convert_samples(samples: NDArray[np.floating], sample_rate_hz: int) -> Waveform:
-    """Validate and mix float[sample_count] or float[sample_count, channel_count] like a file's content."""
-    if samples.ndim not in (1, 2) or samples.dtype.kind != "f" or not samples.size:
+def analyze_samples(samples: NDArray[np.floating], sample_rate_hz: int, feature_version: int) -> ClipAnalysis:
+    """Treat float[sample_count] or float[sample_count, channel_count] like a file's content."""
+    is_valid = samples.ndim in (1, 2) and samples.dtype.kind == "f"
+    if not (is_valid and 0 < samples.size <= MAX_CHANNEL_COUNT * len(samples)):
         raise InputError(
             f"samples has shape {samples.shape} and dtype {samples.dtype}, expected floats with full scale 1 "
             "and shape [sample_count] or [sample_count, channel_count]"
@@ -154,32 +98,46 @@ def convert_samples(samples: NDArray[np.floating], sample_rate_hz: int) -> Wavef
         raise InputError(
             f"sample_rate_hz is {sample_rate_hz}, expected {MIN_SAMPLE_RATE_HZ} to {MAX_SAMPLE_RATE_HZ}"
         )
+    channels, analyzer = samples.reshape(len(samples), -1), ClipAnalyzer(feature_version)
+    step = _CHUNK_SAMPLE_COUNT // channels.shape[1]
+    chunks = (channels[start : start + step].astype(np.float32) for start in range(0, len(channels), step))
     try:
-        return _create_waveform(samples.astype(np.float32).reshape(len(samples), -1), sample_rate_hz)
-    except _ClipError as error:
+        analyzer.add_clip(_mix_chunks(chunks, sample_rate_hz), sample_rate_hz)
+    except ClipError as error:
         raise InputError(f"samples: the clip {error}") from error
+    return analyzer.finish_analysis()
 
 
-def extract_waveform_features(waveform: Waveform) -> NDArray[np.float32]:
-    """Return float32[FEATURE_COUNT]."""
-    features: NDArray[np.float32] = extract_features(waveform.samples[None], waveform.sample_rate_hz)[0]
-    return features
-
-
-def load_clip_features(path: Path) -> NDArray[np.float32]:
-    """Return float32[FEATURE_COUNT]; raise InputError as read_waveform does."""
-    return extract_waveform_features(read_waveform(path))
-
-
-def _extract_batch(paths: Sequence[Path]) -> tuple[NDArray[np.float32], dict[int, str]]:
-    """Return (features float32[n, FEATURE_COUNT], the problem of each unusable clip by index)."""
-    features, problems = np.zeros((len(paths), FEATURE_COUNT), np.float32), {}
+def _analyze_batch(
+    paths: Sequence[Path], feature_version: int, min_present_share: float
+) -> tuple[ClipAnalysis, dict[int, str]]:
+    """Return (the analysis of the readable clips, the problem of each unusable clip by index)."""
+    analyzer, present_shares, problems = ClipAnalyzer(feature_version), [], {}
     for index, path in enumerate(paths):
         try:
-            features[index] = extract_waveform_features(_read_clip(path))
-        except _ClipError as error:
+            with _open_samples(path) as (decoder, chunks):
+                analyzer.add_clip(chunks, decoder.sample_rate_hz)
+            present_shares.append(decoder.present_share)
+            if decoder.present_share < min_present_share:
+                problems[index] = f"is truncated: it holds less than {min_present_share:.0%} of its audio"
+        except ClipError as error:
             problems[index] = str(error)
-    return features, problems
+    analysis = analyzer.finish_analysis()
+    analysis.usable_shares[:] *= np.array(present_shares, np.float32)
+    return analysis, problems
+
+
+def analyze_file(path: Path, feature_version: int = FEATURE_VERSION) -> ClipAnalysis:
+    """Return the analysis of one clip; raise InputError as load_features does."""
+    analysis, problems = _analyze_batch([path], feature_version, MIN_USABLE_SHARE)
+    if problems:
+        raise InputError(f"{path}: the clip {problems[0]}")
+    return analysis
+
+
+def load_clip_features(path: Path, feature_version: int = FEATURE_VERSION) -> Floats:
+    """Return the features float32[view count, FEATURE_COUNT] of analyze_file."""
+    return np.asarray(analyze_file(path, feature_version).features[0])
 
 
 def _count_worker_processes(task_count: int) -> int:
@@ -189,20 +147,37 @@ def _count_worker_processes(task_count: int) -> int:
     return max(1, min(len(os.sched_getaffinity(0)), task_count // _MIN_TASKS_PER_PROCESS))
 
 
-def load_features(paths: Sequence[Path], describe: Callable[[int], str] | None = None) -> NDArray[np.float32]:
-    """Return float32[len(paths), FEATURE_COUNT], the same on any number of cores.
+def _run_task(
+    convert: Callable[[ClipAnalysis], T],
+    feature_version: int,
+    min_present_share: float,
+    paths: Sequence[Path],
+) -> tuple[T, dict[int, str]]:
+    analysis, problems = _analyze_batch(paths, feature_version, min_present_share)
+    return convert(analysis), problems
+
+
+def map_clip_batches(
+    convert: Callable[[ClipAnalysis], T],
+    paths: Sequence[Path],
+    describe: Callable[[int], str] | None,
+    feature_version: int,
+    min_present_share: float = 0,
+) -> list[T]:
+    """Return the picklable `convert` of one or more consecutive batches, the same on any number of cores.
 
     The InputError for unusable clips names the first by `describe(index)` and lists the others.
     """
-    batches = [paths[start : start + _CLIPS_PER_TASK] for start in range(0, len(paths), _CLIPS_PER_TASK)]
+    batches = [paths[start : start + _CLIPS_PER_TASK] for start in range(0, len(paths) or 1, _CLIPS_PER_TASK)]
     worker_count = _count_worker_processes(len(batches))
+    run_task = partial(_run_task, convert, feature_version, min_present_share)
     with threadpool_limits(1):
         if worker_count == 1:
-            results = list(map(_extract_batch, batches))
+            results = list(map(run_task, batches))
         else:
-            _extract_batch(paths[:1])  # imports the FFT and fills the caches once, before the fork
+            run_task(paths[:1])  # imports the FFT and fills the caches once, before the fork
             with ProcessPoolExecutor(worker_count, multiprocessing.get_context("fork")) as pool:
-                results = list(pool.map(_extract_batch, batches))
+                results = list(pool.map(run_task, batches))
     problems = [
         (batch_index * _CLIPS_PER_TASK + index, problem)
         for batch_index, (_, batch_problems) in enumerate(results)
@@ -216,4 +191,18 @@ def load_features(paths: Sequence[Path], describe: Callable[[int], str] | None =
             message += f". Other unusable clips ({len(problems) - 1}): {examples}"
             message += ", ..." if len(problems) > 6 else ""
         raise InputError(message)
-    return np.concatenate([np.empty((0, FEATURE_COUNT), np.float32), *(features for features, _ in results)])
+    return [result for result, _ in results]
+
+
+def load_features(
+    paths: Sequence[Path],
+    describe: Callable[[int], str] | None = None,
+    feature_version: int = FEATURE_VERSION,
+) -> Floats:
+    """Return float32[len(paths), view count, FEATURE_COUNT]; raise InputError as map_clip_batches does.
+
+    Training cannot mark a clip as uncertain, so a file that lacks most of its audio is refused.
+    """
+    return np.concatenate(
+        map_clip_batches(attrgetter("features"), paths, describe, feature_version, MIN_USABLE_SHARE)
+    )

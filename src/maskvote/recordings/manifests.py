@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips
+from maskvote.model.views import FEATURE_VERSION
 from maskvote.recordings.audio import load_features
 from maskvote.recordings.tables import Table, read_table
 
@@ -32,18 +33,20 @@ class Manifest:
     paths: list[Path]  # by row
 
 
-def _resolve_path(table: Table, row_index: int) -> Path:
-    cell, directory = table.columns["path"][row_index], table.path.parent
+def _resolve_path(table: Table, directory: Path, row_index: int) -> Path:
+    cell = table.columns["path"][row_index]
     if not cell.isprintable() and any(character < " " for character in cell):
         raise table.create_error(row_index, "path", "contains a control character or an unclosed quote")
     if ("\\" not in cell and cell.isascii()) or os.path.lexists(directory / cell):
         return directory / cell
     if os.name != "nt" and PureWindowsPath(cell).drive:
         raise table.create_error(row_index, "path", "names a Windows drive; make it relative to the manifest")
-    # macOS and Windows store accented letters in different Unicode normalization forms.
+    # macOS and Windows store accented letters in different Unicode normalization forms. A name has the
+    # manifest's own UTF-8 bytes, whatever the locale's encoding is.
     cell = cell.replace("\\", "/")
-    candidates = [directory / unicodedata.normalize(form, cell) for form in ("NFC", "NFD")]
-    return next(filter(os.path.lexists, candidates), directory / cell)
+    names = cell, unicodedata.normalize("NFC", cell), unicodedata.normalize("NFD", cell)
+    candidates = [directory / os.fsdecode(name.encode()) for name in names]
+    return next(filter(os.path.lexists, candidates), candidates[0])
 
 
 def read_manifest(
@@ -54,8 +57,8 @@ def read_manifest(
     nullable: Sequence[str] = (),
 ) -> Manifest:
     """Read the `path` column and the named ones; no clip is opened."""
-    table = read_table(path, ["path", *required], optional, allow_empty, nullable)
-    return Manifest(table, [_resolve_path(table, row_index) for row_index in range(len(table))])
+    table, directory = read_table(path, ["path", *required], optional, allow_empty, nullable), path.parent
+    return Manifest(table, [_resolve_path(table, directory, row_index) for row_index in range(len(table))])
 
 
 def parse_labels(table: Table) -> NDArray[np.bool_]:
@@ -67,12 +70,15 @@ def parse_splits(table: Table) -> list[Split]:
     return table.parse_choices("split", _SPLITS)
 
 
-def load_manifest_features(manifest: Manifest, rows: Rows | None = None) -> NDArray[np.float32]:
-    """Return float32[len(rows), FEATURE_COUNT]; `rows` defaults to all."""
+def load_manifest_features(
+    manifest: Manifest, rows: Rows | None = None, feature_version: int = FEATURE_VERSION
+) -> NDArray[np.float32]:
+    """Return float32[len(rows), view count, FEATURE_COUNT]; `rows` defaults to all."""
     indexes = range(len(manifest.paths)) if rows is None else rows.tolist()
     return load_features(
         [manifest.paths[row] for row in indexes],
         lambda position: manifest.table.describe_cell(indexes[position], "path"),
+        feature_version,
     )
 
 
@@ -125,11 +131,13 @@ def select_trusted_rows(
     return selected, notes
 
 
-def load_trusted_clips(manifest_path: Path, seed: int = 0) -> tuple[LabelledClips, list[str]]:
+def load_trusted_clips(
+    manifest_path: Path, seed: int = 0, feature_version: int = FEATURE_VERSION
+) -> tuple[LabelledClips, list[str]]:
     """Return (clips, notes for the user). With a `split` column, only validation rows are candidates."""
     manifest = read_manifest(manifest_path, ["label"], ["split"])
     labels, rows = parse_labels(manifest.table), np.arange(len(manifest.paths))
     if "split" in manifest.table.columns:
         rows = rows[np.array(parse_splits(manifest.table)) == "validation"]
     rows, notes = select_trusted_rows(manifest, rows, labels, seed)
-    return LabelledClips(load_manifest_features(manifest, rows), labels[rows]), notes
+    return LabelledClips(load_manifest_features(manifest, rows, feature_version), labels[rows]), notes

@@ -22,9 +22,12 @@ _HEADER_SEARCH_LENGTH = 1 << 18
 _FORMULA_PREFIXES = ("=", "+", "-", "@", "\t", "\r", "\n")
 _NAME_PUNCTUATION = re.compile(r"[\s_-]+")
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f]")
-# Spreadsheets write long integers as 1.23E+11, which drops digits, and dataframes write 7 as 7.0.
-_ROUNDED_NUMBER = re.compile(r"\d[.,]\d+E\+\d+")
+# Spreadsheets and dataframes write long integers as 1.23E+11 or 9e+18, which drops digits, and 7 as 7.0.
+# 1E10 is left alone, because it is also a hexadecimal serial number.
+_SCIENTIFIC_NUMBER = re.compile(r"-?\d([.,]\d+e\+?|e\+)\d+", re.IGNORECASE)
 _INTEGER_AS_FLOAT = re.compile(r"\d+\.0")
+_EXACT_DIGIT_COUNT = 15  # of a float64; a spreadsheet writes zeros in place of further digits
+_IMPLAUSIBLE_ZERO_COUNT = 6
 _DIGIT_RUN = re.compile(r"([0-9]+)")
 
 T = TypeVar("T")
@@ -32,6 +35,28 @@ T = TypeVar("T")
 
 def _normalize_name(text: str) -> str:
     return _NAME_PUNCTUATION.sub("", text).casefold()
+
+
+def normalize_identifier(text: str) -> str:
+    """Return the spelling under which an ID from a file or from an argument is stored and looked up."""
+    name = unicodedata.normalize("NFC", " ".join(text.split()))
+    return name[:-2] if name.endswith(".0") and _INTEGER_AS_FLOAT.fullmatch(name) else name
+
+
+def _find_rounded_number(cells: Iterable[str]) -> str | None:
+    """Return one of the distinct `cells` that has lost digits as a floating-point number."""
+    long_numbers = []
+    for cell in cells:
+        if _SCIENTIFIC_NUMBER.fullmatch(cell):
+            return cell
+        if len(cell) > _EXACT_DIGIT_COUNT:
+            if _INTEGER_AS_FLOAT.fullmatch(cell) and float(cell) >= 2**53:
+                return cell
+            if cell.isdigit():
+                long_numbers.append(cell)
+    last_digits = "".join(cell[_EXACT_DIGIT_COUNT:] for cell in long_numbers)
+    is_rounded = len(last_digits) >= _IMPLAUSIBLE_ZERO_COUNT and not last_digits.strip("0")
+    return long_numbers[0] if is_rounded else None
 
 
 def _quote_value(value: str) -> str:
@@ -74,18 +99,17 @@ class Table:
         first_spellings: dict[str, str] = {}
         parsed = {}
         for cell in dict.fromkeys(cells):
-            name, problem = unicodedata.normalize("NFC", " ".join(cell.split())), None
+            name, problem = normalize_identifier(cell), None
             if len(name) > MAX_IDENTIFIER_LENGTH:
                 problem = f"has {len(name)} characters, expected at most {MAX_IDENTIFIER_LENGTH}"
             elif not name.isprintable() and _CONTROL_CHARACTER.search(name):
                 problem = "contains a control character"
-            elif "E+" in name and _ROUNDED_NUMBER.fullmatch(name):
-                problem = "is a number that a spreadsheet rounded; format the column as text and save again"
-            elif name.endswith(".0") and _INTEGER_AS_FLOAT.fullmatch(name):
-                name = name[:-2]
             if problem:
                 raise self.create_error(cells.index(cell), column, problem)
             parsed[cell] = first_spellings.setdefault(name.casefold(), name)
+        if rounded := _find_rounded_number(parsed):
+            problem = "is a number that a spreadsheet rounded; format the column as text and export it again"
+            raise self.create_error(cells.index(rounded), column, problem)
         return [parsed[cell] for cell in cells]
 
     def require_unique(self, column: str, values: Sequence[Hashable]) -> None:

@@ -7,6 +7,7 @@ from maskvote.model.clips import decode_clips
 from maskvote.model.evaluation import select_threshold
 from maskvote.model.mask import Publication, get_kept_shares, round_to_levels
 from maskvote.model.network import compute_scores
+from maskvote.model.novelty import fit_novelty
 from maskvote.model.settings import TrainingSettings
 from maskvote.release.gate import ReleaseState, apply_gate, split_trusted_clips
 from maskvote.training.distillation import distill_mask, draw_teacher_batches
@@ -72,6 +73,7 @@ def compute_release(inputs: ReleaseInputs) -> ReleaseResult:
     ]
     decision = apply_gate(inputs.gate, secret.labels, *predictions)
     publication = Publication(levels, inputs.optimizer.step, thresholds[0])
+    novelty = fit_novelty(settings.scaling, trusted.features)
     return ReleaseResult(
-        publication, b"", decision.accuracy, decision.teacher_accuracy, decision.note, decision.state
+        publication, novelty, decision.accuracy, decision.teacher_accuracy, decision.note, decision.state
     )

@@ -10,6 +10,7 @@ from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips
 from maskvote.model.features import FEATURE_COUNT
 from maskvote.model.model_file import Model, predict_clips
+from maskvote.model.views import FEATURE_VERSION, VIEW_COUNTS
 from maskvote.recordings.audio import load_clip_features
 from maskvote.recordings.manifests import LABEL_NAMES, parse_labels, read_manifest
 from maskvote.recordings.tables import write_table
@@ -39,7 +40,8 @@ def _resolve_path(path: Path) -> Path:
 class LocalClips:
     """An unattended sensor must not stop for a bad file, so each one is logged once and skipped."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, feature_version: int = FEATURE_VERSION) -> None:
+        self._feature_version = feature_version
         self._directory = _resolve_path(directory)
         self._labels: dict[Path, bool] = {}
         self._labels_stamp: FileStamp | None = _UNREAD_STAMP
@@ -63,7 +65,7 @@ class LocalClips:
         for path, stamp in stamps.items():
             if path not in self._stamps or stamp != self._stamps[path]:
                 try:
-                    features[path] = load_clip_features(path)
+                    features[path] = load_clip_features(path, self._feature_version)
                 except InputError as error:
                     logger.warning("skipping a clip: %s", error)
             elif path in self._features:
@@ -95,7 +97,8 @@ class LocalClips:
         return str(path.relative_to(self._directory) if path.is_relative_to(self._directory) else path)
 
     def _stack_features(self, paths: list[Path]) -> NDArray[np.float32]:
-        return np.array([self._features[path] for path in paths], np.float32).reshape(-1, FEATURE_COUNT)
+        features = np.array([self._features[path] for path in paths], np.float32)
+        return features.reshape(-1, VIEW_COUNTS[self._feature_version], FEATURE_COUNT)
 
     def _read_labels(self) -> None:
         """A clip's last row has its label. A bad file leaves the previous labels in use."""

@@ -57,7 +57,7 @@ class SensorProcess:
         self._shared_clips = select_substitute_clips(
             decode_clips(enrollment.shared_clips), config.sensor_index
         )
-        self._clips = LocalClips(config.recordings_directory)
+        self._clips = LocalClips(config.recordings_directory, self._settings.scaling.feature_version)
         self._scored_version: Version | None = None
         self._sockets = {gateway.index: _open_socket(gateway) for gateway in config.gateways}
         self._start_marker = StartMarker(host, config)

@@ -10,6 +10,7 @@ from maskvote.model.mask import clip_shares, round_to_levels
 from maskvote.model.network import Floats, compute_mask_gradient
 from maskvote.model.public_random import BATCH_STREAM, INITIAL_MASK_STREAM, derive_key, generate_words
 from maskvote.model.settings import DEFAULT_ROUND_COUNT, Rule, TrainingSettings, create_settings
+from maskvote.model.specification import compute_scoring_hash
 from maskvote.model.views import flatten_views, select_views
 from maskvote.training.augmentation import shift_frequencies, vary_recordings
 from maskvote.training.distillation import distill_mask, draw_teacher_batches
@@ -73,4 +74,8 @@ def create_pretrained_settings(
 ) -> TrainingSettings:
     """Return the settings of a new cluster: those of create_settings, with version 0."""
     settings = create_settings(trusted, seed, round_count, rule, **options)
-    return msgspec.structs.replace(settings, initial_levels=compute_initial_levels(settings, trusted))
+    return msgspec.structs.replace(
+        settings,
+        initial_levels=compute_initial_levels(settings, trusted),
+        scoring_hash=compute_scoring_hash(settings.scaling.feature_version),
+    )

@@ -14,6 +14,7 @@ from maskvote.model.clips import LabelledClips, concatenate_clips
 from maskvote.model.mask import Publication, get_kept_shares
 from maskvote.model.network import compute_mask_gradient
 from maskvote.model.settings import TrainingSettings, select_shared_clips
+from maskvote.model.views import select_views
 from maskvote.simulation.attacks.trigger import add_trigger
 from maskvote.simulation.fleet_data import FleetData
 from maskvote.simulation.scenario import Attack
@@ -105,8 +106,9 @@ def _compute_logit_gradient(view: AttackView, clips: LabelledClips) -> Votes:
     """Return the gradient of the mean logit: the loss gradient for label 0 minus that for label 1."""
     mask = get_kept_shares(view.settings, view.publication.levels)
     weights = np.full(len(clips), 1 / max(1, len(clips)), np.float32)
+    features = select_views(clips.features, view.publication.step)
     as_no_leak, as_leak = (
-        compute_mask_gradient(view.settings, mask, clips.features, np.full(len(clips), label), weights)
+        compute_mask_gradient(view.settings, mask, features, np.full(len(clips), label), weights)
         for label in (False, True)
     )
     return select_voted_weights(view.settings, as_no_leak - as_leak)

@@ -1,0 +1,98 @@
+"""How far a clip lies from the trusted clips (journal/uncertain-clips.md).
+
+A profile is the steady view less the scaling's offsets, by coarse band: its level, then each temporal
+statistic. The steady view ignores the passing sounds and the hum that an ordinary street adds. A profile's
+descriptors are, in this order:
+
+    1                  the highest band's level less the mean level
+    COSINE_COUNTS[i]   for each row i, the mean of the row times cos(pi * j * (band + 0.5) / band count) for
+                       j = 0, 1, ...; the first is the mean level
+
+The novelty parameters are a format byte, then a center (int8) and a scale (uint8) for each descriptor. A
+deviation is (descriptor - center) / scale. The scales include the margin, so that every limit is 1.
+"""
+
+from functools import lru_cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.model.features import COARSE_BAND_COUNT, FINE_BAND_COUNT, TEMPORAL_STATISTIC_COUNT
+from maskvote.model.scaling import BANDS_PER_COARSE_BAND, FeatureScaling, center_features
+from maskvote.model.views import STEADY_VIEW, as_views
+
+Floats = NDArray[np.float32]
+
+NOVELTY_FORMAT = 1
+COSINE_COUNTS = (13, 3, 3, 3)
+ROLLOFF_INDEX, LEVEL_INDEX, SHAPE_START = 0, 1, 2
+DESCRIPTOR_COUNT = 1 + sum(COSINE_COUNTS)
+NOVELTY_SIZE_BYTES = 1 + 2 * DESCRIPTOR_COUNT
+# A scale is MIN_SCALE * exp(code / SCALE_STEPS); a center is its scale * code / CENTER_STEPS.
+MIN_SCALE, SCALE_STEPS, CENTER_STEPS = 0.02, 32, 32
+_TAIL_QUANTILE = 0.99
+_RANGE_MARGIN, _SHAPE_MARGIN = 1.3, 1.5  # factors on that quantile of the trusted clips
+_EXTRA_RANGE = 0.7  # 3 dB, added to the limits of the level and the roll-off
+_SMALL_SAMPLE_COUNT = 10  # n clips underestimate the tail, so the margins grow by this count / n
+
+
+def compute_profiles(scaling: FeatureScaling, features: Floats) -> Floats:
+    """Return float32[n, 1 + TEMPORAL_STATISTIC_COUNT, used coarse bands]."""
+    centered = center_features(scaling, as_views(features)[:, STEADY_VIEW]).T
+    clip_count, band_count = len(features), scaling.band_count // BANDS_PER_COARSE_BAND
+    levels = centered[:, : scaling.band_count].reshape(clip_count, 1, band_count, BANDS_PER_COARSE_BAND)
+    temporal = centered[:, FINE_BAND_COUNT:].reshape(clip_count, TEMPORAL_STATISTIC_COUNT, COARSE_BAND_COUNT)
+    return np.concatenate([levels.mean(3), temporal[:, :, :band_count]], axis=1)
+
+
+@lru_cache(maxsize=8)
+def build_descriptor_matrix(band_count: int) -> Floats:
+    """Return float32[row count * band_count, DESCRIPTOR_COUNT], which maps a flat profile to descriptors."""
+    matrix, start = np.zeros((len(COSINE_COUNTS), band_count, DESCRIPTOR_COUNT), np.float32), LEVEL_INDEX
+    matrix[0, :, ROLLOFF_INDEX] = (np.arange(band_count) == band_count - 1) - 1 / band_count
+    for row, count in zip(matrix, COSINE_COUNTS, strict=True):
+        angles = np.outer(np.arange(band_count) + 0.5, np.arange(count)) * np.pi / band_count
+        row[:, start : start + count] = np.cos(angles) / band_count
+        start += count
+    return matrix.reshape(-1, DESCRIPTOR_COUNT)
+
+
+def _compute_descriptors(scaling: FeatureScaling, features: Floats) -> Floats:
+    matrix = build_descriptor_matrix(scaling.band_count // BANDS_PER_COARSE_BAND)
+    return compute_profiles(scaling, features).reshape(-1, len(matrix)) @ matrix
+
+
+def fit_novelty(scaling: FeatureScaling, features: Floats) -> bytes:
+    """Return NOVELTY_SIZE_BYTES that describe the trusted `features` [n > 0, view count, FEATURE_COUNT]."""
+    descriptors = _compute_descriptors(scaling, features).astype(np.float64)
+    lowest, centers, highest = np.quantile(descriptors, [1 - _TAIL_QUANTILE, 0.5, _TAIL_QUANTILE], axis=0)
+    scales = np.maximum((highest - lowest) / 2, MIN_SCALE)
+    distances = np.sqrt(np.mean(((descriptors - centers) / scales)[:, SHAPE_START:] ** 2, axis=1))
+    scales[SHAPE_START:] *= _SHAPE_MARGIN * np.quantile(distances, _TAIL_QUANTILE)
+    scales[:SHAPE_START] = _RANGE_MARGIN * scales[:SHAPE_START] + _EXTRA_RANGE
+    centers[:SHAPE_START] = (lowest + highest)[:SHAPE_START] / 2
+    scales = np.maximum(
+        scales * (1 + _SMALL_SAMPLE_COUNT / len(features)), np.abs(centers) * CENTER_STEPS / 127
+    )
+    scale_codes = np.ceil(SCALE_STEPS * np.log(np.maximum(scales / MIN_SCALE, 1))).clip(0, 255)
+    center_codes = np.rint(CENTER_STEPS * centers / (MIN_SCALE * np.exp(scale_codes / SCALE_STEPS)))
+    codes = center_codes.clip(-127, 127).astype(np.int8).tobytes() + scale_codes.astype(np.uint8).tobytes()
+    return bytes([NOVELTY_FORMAT, *codes])
+
+
+def decode_novelty(novelty: bytes) -> tuple[Floats, Floats]:
+    """Return the centers and the scales, float32[DESCRIPTOR_COUNT]; raise ValueError for another format."""
+    if len(novelty) != NOVELTY_SIZE_BYTES or novelty[0] != NOVELTY_FORMAT:
+        raise ValueError(
+            f"novelty has {len(novelty)} bytes and starts with {novelty[:1]!r}, expected "
+            f"{NOVELTY_SIZE_BYTES} bytes of format {NOVELTY_FORMAT}"
+        )
+    scales = MIN_SCALE * np.exp(np.frombuffer(novelty, np.uint8, offset=1 + DESCRIPTOR_COUNT) / SCALE_STEPS)
+    centers = scales * np.frombuffer(novelty, np.int8, DESCRIPTOR_COUNT, 1) / CENTER_STEPS
+    return centers.astype(np.float32), scales.astype(np.float32)
+
+
+def compute_deviations(scaling: FeatureScaling, novelty: bytes, features: Floats) -> Floats:
+    """Return float32[n, DESCRIPTOR_COUNT]."""
+    centers, scales = decode_novelty(novelty)
+    return (_compute_descriptors(scaling, features) - centers) / scales
