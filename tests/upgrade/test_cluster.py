@@ -1,0 +1,131 @@
+"""A cluster that an earlier release ran until it was killed in mid-schedule goes on under this release."""
+
+import csv
+import fcntl
+import json
+import os
+import shutil
+import tempfile
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+from maskvote.api import load_model
+from maskvote.cloud.api.client import ApiClient
+from maskvote.errors import InputError
+from maskvote.provisioning import local_cluster
+from maskvote.runtime.store import SqliteStore
+from tests.provisioning.running_cluster import CLOUDS, WAIT_TIMEOUT_S, RunningCluster, wait_until
+from tests.upgrade import clips
+
+ACTIVE_SENSOR_COUNT = len(clips.SENSOR_NAMES) - 1
+# Each start of a process ends just before the commit with this number. A start that completes one commit
+# advances a migration by one step, so the process is restarted from every durable state on the way.
+CRASH_COMMIT_NUMBERS = (1, 2, 2, 2, 2, 3, 3, 4)
+CRASH_EXIT_STATUS = 77
+
+
+class UpgradedCluster(RunningCluster):
+    def __init__(self, fixture_directory):
+        self.directory, self.processes = fixture_directory / "cluster", {}
+        self.client = ApiClient(self.directory / "operators/admin/operator.toml", WAIT_TIMEOUT_S)
+        self.expected = json.loads((fixture_directory / "expected.json").read_text())
+        clips.write_sensor_clips(self.directory / "recordings")
+
+    def assert_history_is_kept(self):
+        def select_expected(view, rows):
+            pairs = zip(self.expected[view], rows, strict=False)
+            return [{key: row[key] for key in expected} for expected, row in pairs]
+
+        versions = self.list_versions()
+        assert select_expected("rounds", versions) == self.expected["rounds"]
+        assert [row["version"] for row in versions] == sorted({row["version"] for row in versions})
+        for view in ("audit", "sensors list", "operators list"):
+            name = view.split()[0]
+            assert select_expected(name, self.run_json(*view.split())) == self.expected[name]
+        assert self.run_json("rounds", credentials=self.directory / "operators/viewer")
+        with pytest.raises(InputError, match="revoked"):
+            self.run("rounds", credentials=self.directory / "operators/former")
+        expected_model = load_model(self.directory.parent / "model.maskvote")
+        self.run("download", self.directory / "model.maskvote", "--version", expected_model.version)
+        assert load_model(self.directory / "model.maskvote").publication == expected_model.publication
+
+
+@pytest.fixture
+def cluster(fixture_directory):
+    """The fixture's ports are fixed, so one such cluster runs on a machine at a time."""
+    with Path(tempfile.gettempdir(), f"maskvote-upgrade-ports-{os.getuid()}").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        cluster = UpgradedCluster(fixture_directory)
+        yield cluster
+        cluster.__exit__()
+
+
+def run_until_commit(job, commit_number):
+    execute, commit_counts = SqliteStore._execute, {}
+
+    def execute_or_crash(store, statement, parameters=()):
+        if statement == "COMMIT":
+            commit_counts[store] = commit_counts.get(store, 0) + 1
+            if commit_counts[store] == commit_number:
+                os._exit(CRASH_EXIT_STATUS)
+        return execute(store, statement, parameters)
+
+    SqliteStore._execute = execute_or_crash
+    job()
+
+
+def test_training_goes_on_after_a_crash_at_each_step_of_the_migrations(cluster):
+    jobs = local_cluster.list_node_jobs(cluster.directory)
+    first_sensor, *other_sensors = sorted(cluster.directory.glob("sensors/*.toml"))
+    recordings = cluster.directory / "recordings"
+    cluster.start_node("sensors", partial(local_cluster.run_sensors, other_sensors, recordings))
+    jobs["sensor"] = partial(local_cluster.run_sensors, [first_sensor], recordings)
+    commit_numbers = {name: [*CRASH_COMMIT_NUMBERS, None] for name in jobs}
+
+    def restart_crashed_processes():
+        for name, job in jobs.items():
+            exit_status = cluster.processes[name].exitcode if name in cluster.processes else CRASH_EXIT_STATUS
+            if exit_status is not None:
+                assert exit_status == CRASH_EXIT_STATUS, (cluster.directory / f"run/{name}.log").read_text()
+                cluster.start_node(name, partial(run_until_commit, job, commit_numbers[name].pop(0)))
+        return not any(commit_numbers.values())
+
+    wait_until(restart_crashed_processes, "the last crash")
+    cluster.wait_for_round(counted_votes=ACTIVE_SENSOR_COUNT)
+    cluster.assert_history_is_kept()
+
+
+def test_training_goes_on_and_the_backup_restores(cluster, fixture_directory):
+    scores_file = cluster.directory / "sensors/state/S0/scores.csv"
+    expected_scores = list(csv.DictReader(scores_file.read_text().splitlines()))
+    scores_file.unlink()
+    cluster.start_sensors()
+    wait_until(scores_file.exists, "scores from the sensor's stored model, without any gateway")
+    scores = list(csv.DictReader(scores_file.read_text().splitlines()))
+    assert [row["version"] for row in scores] == [row["version"] for row in expected_scores]
+    assert [float(row["score"]) for row in scores] == pytest.approx(
+        [float(row["score"]) for row in expected_scores], abs=1e-3
+    )
+
+    for name in local_cluster.list_node_jobs(cluster.directory):
+        cluster.start_node(name)
+    for _ in range(2):
+        cluster.wait_for_round(counted_votes=ACTIVE_SENSOR_COUNT)
+    cluster.assert_history_is_kept()
+    cluster.run("restore", fixture_directory / "cluster.backup")
+    cluster.wait_for_round(counted_votes=ACTIVE_SENSOR_COUNT)
+
+    cluster.kill_nodes(*CLOUDS)
+    for state_directory in cluster.directory.glob("nodes/cloud-*/state"):
+        shutil.rmtree(state_directory)
+    for name in CLOUDS:
+        cluster.start_node(name)
+    wait_until(
+        lambda: cluster.run("restore", fixture_directory / "cluster.backup", "--after-disk-loss"), "a restore"
+    )
+    cluster.wait_for_round(counted_votes=ACTIVE_SENSOR_COUNT)
+    assert [row["sensor_id"] for row in cluster.run_json("sensors", "list", "--revoked")] == ["S1"]
+    audit = [row["command_id"] for row in cluster.run_json("audit")]
+    assert audit[:-1] == [row["command_id"] for row in cluster.expected["audit"]]

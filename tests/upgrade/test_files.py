@@ -1,0 +1,37 @@
+"""The files of earlier releases open whole."""
+
+import csv
+import json
+import subprocess
+import sys
+
+import pytest
+
+from maskvote.model.clips import decode_clips
+from maskvote.protocol.config import load_config
+from maskvote.protocol.keys import is_key_set_valid
+from maskvote.provisioning.authority import load_authority
+from maskvote.sensor.config import SensorConfig, load_enrollment
+from tests.upgrade import clips
+
+
+def test_model_gives_the_same_scores(fixture_directory):
+    manifest = clips.write_scored_clips(fixture_directory / "scored")
+    command = [sys.executable, "-m", "maskvote", "predict", fixture_directory / "model.maskvote", manifest]
+    rows = list(csv.DictReader(subprocess.check_output(command, text=True).splitlines()))
+    expected = list(csv.DictReader((fixture_directory / "scores.csv").read_text().splitlines()))
+    assert [(row["path"], row["label"]) for row in rows] == [(row["path"], row["label"]) for row in expected]
+    assert [float(row["score"]) for row in rows] == pytest.approx(
+        [float(row["score"]) for row in expected], abs=1e-3
+    )
+
+
+def test_sensor_bundles_and_enrollment_file_load(fixture_directory):
+    for sensor in json.loads((fixture_directory / "expected.json").read_text())["sensors"]:
+        config = load_config(fixture_directory / f"cluster/sensors/{sensor['sensor_id']}.toml", SensorConfig)
+        assert config.sensor_index == sensor["index"]
+    enrollment = load_enrollment(config.enrollment_file)
+    assert enrollment.anchor == load_authority(fixture_directory / "cluster/authority").anchor
+    assert is_key_set_valid(enrollment.anchor, enrollment.key_set)
+    assert len(decode_clips(enrollment.shared_clips)) == clips.TRUSTED_CLIP_COUNT // 2
+    assert enrollment.parameters.settings.mask_bits_per_weight == 3
