@@ -12,7 +12,7 @@ from maskvote.simulation.signals import field, get_family
 from maskvote.simulation.signals.artifacts import ARTIFACTS
 from maskvote.simulation.signals.family import ABSENT, ClipContents
 
-FAMILIES = ["field"]
+FAMILIES = ["field", "hydrophone"]
 
 
 def render_clips(family, seed, leak_kind=ABSENT, sound=ABSENT, artifact=ABSENT):
