@@ -13,15 +13,17 @@ from pathlib import Path
 from maskvote.simulation import cluster_run, run
 from maskvote.simulation.cluster.local_cluster import LocalCluster
 from maskvote.simulation.round_driver import RoundDriver
+from maskvote.simulation.sensor_driver import SensorDriver
 from maskvote.simulation.sensors.pool import SensorPool
 from maskvote.simulation.sensors.worker import SensorWorker
 
 STEPS = {
     cluster_run: ("fetch_overview", "check_history", "_write_results"),
     LocalCluster: ("__init__", "start", "fetch_statuses", "stop"),
-    SensorPool: ("start", "run_step", "stop"),
-    RoundDriver: ("wait_for_start", "run_rounds", "_craft_attack"),
-    SensorWorker: ("_fetch_versions", "_train_sensors", "_send_votes"),
+    SensorPool: ("start", "run_steps", "stop"),
+    RoundDriver: ("wait_for_start", "run_rounds", "roll_out_release"),
+    SensorDriver: ("_craft_attack",),
+    SensorWorker: ("run_step",),
 }
 durations_s = Counter()
 
@@ -30,7 +32,7 @@ def time_calls(owner, name):
     function, label = getattr(owner, name), f"{owner.__name__.rpartition('.')[2]}.{name}"
 
     def record_duration(target, started_s):
-        counters = target._host.counters if owner is SensorWorker else durations_s
+        counters = target._counters if owner is SensorWorker else durations_s
         counters[label] += time.monotonic() - started_s
 
     def call_function(target, *arguments):

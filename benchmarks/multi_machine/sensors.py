@@ -32,7 +32,7 @@ from maskvote.sensor.main import create_sensor_host
 from maskvote.sensor.schedule import WakeScheduler
 from maskvote.sensor.start_marker import StartMarker
 from maskvote.simulation.sensors.recorder import SensorRecorder
-from maskvote.simulation.sensors.worker import DiscardingStore
+from maskvote.simulation.sensors.stores import DiscardingStore
 from maskvote.training.local_training import compute_expected_vote
 from maskvote.training.vote import encode_vote
 

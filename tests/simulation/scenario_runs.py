@@ -11,6 +11,7 @@ from maskvote.simulation.run import run_scenario
 from maskvote.simulation.scenario_file import read_scenario, resolve_scenario
 
 FAULT_SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios" / "faults"
+NARROW_MODEL = {"width": 6}  # Pretraining and releases take seconds at the default width.
 COMMAND = (sys.executable, "-m", "maskvote")
 
 
@@ -26,7 +27,7 @@ def create_fault(round_number, phase, target, action, **keys):
 def write_scenario(directory, **keys):
     directory.mkdir(parents=True, exist_ok=True)
     path = directory / "scenario.toml"
-    path.write_text(tomli_w.dumps(keys))
+    path.write_text(tomli_w.dumps({"model": NARROW_MODEL} | keys))
     return path
 
 

@@ -10,7 +10,7 @@ from maskvote.simulation.attacks.placement import Adversary, compute_miss_rates
 from maskvote.simulation.fleet_data import FleetData
 from maskvote.simulation.scenario import Scenario
 
-_REPORTING_STREAM, _MISS_STREAM = 0xAB5E47, 0x3155
+_REPORTING_STREAM, _MISS_STREAM, _POLL_STREAM, _LATE_STREAM = 0xAB5E47, 0x3155, 0x9011, 0x1A7E
 
 
 @dataclass(frozen=True)
@@ -60,3 +60,15 @@ def draw_online_sensors(availability: Availability, round_number: int, attempt: 
         if team.attack.schedule == "take_turns":
             is_online[np.setdiff1d(team.sensor_indexes, team.select_active_sensors(round_number))] = False
     return is_online
+
+
+def draw_polling_sensors(availability: Availability, period_index: int) -> NDArray[np.bool_]:
+    """Return bool[N]: the sensors that can wake in a period that ends without a deadline."""
+    rng = np.random.default_rng([availability.seed, _POLL_STREAM, period_index])
+    return rng.random(len(availability.miss_rates)) >= availability.miss_rates
+
+
+def draw_late_sensors(scenario: Scenario, sensor_count: int, period_index: int) -> NDArray[np.bool_]:
+    """Return bool[N]: the sensors whose vote, if any, is sent while the deadline passes."""
+    rng = np.random.default_rng([scenario.seed, _LATE_STREAM, period_index])
+    return rng.random(sensor_count) < scenario.availability.late_share

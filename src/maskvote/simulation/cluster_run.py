@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import math
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -35,7 +34,8 @@ from maskvote.simulation.progress import ProgressDisplay
 from maskvote.simulation.round_driver import RoundDriver
 from maskvote.simulation.run_plan import RunPlan
 from maskvote.simulation.scenario import Scenario
-from maskvote.simulation.sensors.pool import SensorPool, select_block_size
+from maskvote.simulation.sensor_driver import SensorDriver
+from maskvote.simulation.sensors.pool import SensorPool, assign_districts
 
 
 @dataclass(frozen=True)
@@ -58,7 +58,7 @@ def run_plan_on_cluster(
 ) -> tuple[Path, dict[str, Any]]:
     """Return the output directory and the summary. `get_plan` is called once the fork server exists."""
     sizes, shared_state = scenario.get_district_sizes(), create_shared_state()
-    worker_count = math.ceil(sum(sizes) / select_block_size(sum(sizes)))
+    worker_count = len(assign_districts(scenario))
     process_count = CLOUD_NODE_COUNT + len(sizes) + worker_count + (not is_load_test)  # with the evaluator
     with closing(ForkServer(process_count)) as fork_server:
         plan = get_plan()
@@ -131,7 +131,8 @@ async def _run_cluster(
     faults = FaultInjector(
         scenario.faults, cluster, directory.cluster / "old-disks", history, display.print_message
     )
-    driver = RoundDriver(plan, cluster, sensors, faults)
+    sensor_driver = SensorDriver(plan, cluster, sensors)
+    driver = RoundDriver(plan, cluster, sensor_driver, faults)
     overview = None
     try:
         await cluster.start()
@@ -166,6 +167,8 @@ async def _run_cluster(
     measurements = summaries.Measurements(
         cluster.observed,
         driver.timings,
+        sensor_driver.periods,
+        sensor_driver.get_training_duration_s(),
         {role: cpu_ms / 1000 for role, cpu_ms in driver.serving_cpu_ms.items()},
         {role: [result for node in nodes for result in node.exits] for role, nodes in roles.items()}
         | {"sensor": sensors.exits},
@@ -184,9 +187,9 @@ async def _run_rounds(cluster: LocalCluster, driver: RoundDriver, monitor: Accur
         await driver.wait_for_start()
         await driver.run_rounds(monitor.submit_new_versions)
         await driver.heal_cluster()
-        await driver.fetch_final_version(can_advance_time=True)
+        await driver.roll_out_release(can_advance_time=True)
     except StalledError as error:
         if not cluster.has_crashed:
-            await driver.fetch_final_version(can_advance_time=False)
+            await driver.roll_out_release(can_advance_time=False)
         return str(error)
     return None

@@ -8,23 +8,13 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from maskvote.aggregation.rounds import LearningState
 from maskvote.errors import StalledError
-from maskvote.simulation.attacks.crafting import craft_round_attack
 from maskvote.simulation.availability import draw_online_sensors
 from maskvote.simulation.cluster.faults import FaultInjector
 from maskvote.simulation.cluster.local_cluster import LocalCluster
-from maskvote.simulation.cluster.messages import PrepareRound, SetForgery
+from maskvote.simulation.cluster.messages import PrepareRound
 from maskvote.simulation.run_plan import RunPlan
-from maskvote.simulation.sensors.messages import (
-    FetchFinal,
-    InstallSensors,
-    StepResult,
-    SubmitVotes,
-    WakeSensors,
-)
-from maskvote.simulation.sensors.pool import SensorPool, Worker
-from maskvote.training.vote import encode_votes
+from maskvote.simulation.sensor_driver import SensorDriver
 
 POLL_INTERVAL_S = 0.1
 # Without a possible quorum, the wait only gives the cloud time to notice that and to say why.
@@ -36,8 +26,8 @@ RETRY_TIMEOUT_S = 4.0
 MAX_DELAY_PERIODS, MAX_DELAY_S = 100, 3 * 3600
 MAX_FINAL_HEAL_WAIT_S = 15.0
 CATCH_UP_TIMEOUT_S = 30.0
-# A sensor that is over its budget gets this many more chances, this far apart, to fetch the final version.
-MAX_FINAL_FETCH_COUNT, FINAL_FETCH_INTERVAL_S = 12, 1900
+# Sensors take no wall-clock time to wake, so a gateway that has just come back gets this long to catch up.
+REJOIN_TIMEOUT_S = 1.5
 
 
 @dataclass
@@ -52,11 +42,10 @@ class RoundTiming:
 
 class RoundDriver:
     def __init__(
-        self, plan: RunPlan, cluster: LocalCluster, sensors: SensorPool, faults: FaultInjector
+        self, plan: RunPlan, cluster: LocalCluster, sensors: SensorDriver, faults: FaultInjector
     ) -> None:
         self._plan, self._cluster, self._sensors, self._faults = plan, cluster, sensors, faults
         self._observed, self._adversary = cluster.observed, plan.availability.adversary
-        self._forged_districts: set[int] = set()
         self.serving_cpu_ms: Counter[str] = Counter()  # by role, during the rounds
         self.timings: dict[int, RoundTiming] = {}
 
@@ -69,9 +58,6 @@ class RoundDriver:
 
     async def run_rounds(self, on_commit: Callable[[], None]) -> None:
         """`on_commit` runs after each round."""
-        if self._plan.scenario.aggregation.cohort_size is not None:
-            # Real sensors are installed over weeks. Without this, round 1 would wake the whole fleet.
-            await self._sensors.run_step(lambda _: InstallSensors())
         start_cpu_ms = await self._cluster.measure_cpu_time()
         while self._observed.version.is_training:
             await self._run_round()
@@ -82,7 +68,7 @@ class RoundDriver:
         """Return once the next version is committed and every live gateway holds it."""
         observed, round_number = self._observed, self._observed.version.number + 1
         attempt, deadline_s = 0, float(observed.version.deadline_s)
-        first_deadline_s, self._forged_districts = deadline_s, set()
+        first_deadline_s = deadline_s
         await self._wait_for_gateway_quorum(round_number)
         timing = self.timings[round_number] = RoundTiming(time.monotonic())
 
@@ -127,15 +113,10 @@ class RoundDriver:
                 self._has_caught_up, f"restored nodes wait for version {observed.version.number}"
             )
 
-    async def fetch_final_version(self, can_advance_time: bool) -> None:
-        """Let the sensors fetch the last version and their outcomes, and wait until those are logged."""
+    async def roll_out_release(self, can_advance_time: bool) -> None:
+        """Let the sensors fetch the last release and their outcomes, and wait until those are logged."""
         cluster, observed = self._cluster, self._observed
-        for _ in range(MAX_FINAL_FETCH_COUNT if can_advance_time else 1):
-            results = await self._sensors.run_step(lambda _: FetchFinal(observed.version.number + 1))
-            if not any(result.unfinished_count for result in results):
-                break
-            if can_advance_time:
-                cluster.advance_time(cluster.time_s + FINAL_FETCH_INTERVAL_S)
+        await self._sensors.roll_out_release(can_advance_time)
         await cluster.fetch_statuses(cluster.gateways)  # Their events have arrived once they have answered.
         if self._faults.has_quorum(includes_healing=False):
             await self._wait_at_most(lambda: not observed.count_uncommitted_outcomes(), CATCH_UP_TIMEOUT_S)
@@ -149,80 +130,26 @@ class RoundDriver:
         )
 
     async def _collect_votes(self, round_number: int, attempt: int, deadline_s: float) -> None:
-        adversary = self._adversary
-        is_online = draw_online_sensors(self._plan.availability, round_number, attempt)
         if attempt == 0:
+            is_online = draw_online_sensors(self._plan.availability, round_number)
             voter_counts = np.bincount(
-                adversary.sensor_districts[is_online], minlength=len(self._cluster.gateways)
+                self._adversary.sensor_districts[is_online], minlength=len(self._cluster.gateways)
             )
             await self._faults.arm_round(round_number, dict(enumerate(voter_counts.tolist())))
         leaders = [node for node in [self._cluster.clouds[self._observed.leader_index]] if node.is_reachable]
         for leader in leaders:
             leader.send(PrepareRound())
-        is_attacked = any(
-            len(team.select_active_sensors(round_number))
-            or (team.lying_districts and team.attack.is_active(round_number))
-            for team in adversary.teams
-        )
+        if self._faults.has_quorum(includes_healing=False):
+            await self._wait_at_most(self._cluster.are_answering_gateways_live, REJOIN_TIMEOUT_S)
 
-        def build_wake(worker: Worker) -> WakeSensors:
-            return WakeSensors(round_number, attempt, deadline_s, worker.select_own(is_online), is_attacked)
-
-        def pass_deadline() -> None:
+        async def pass_deadline() -> None:
+            await self._cluster.fetch_statuses(leaders)  # The answer follows the preparation.
             if self._cluster.time_s < deadline_s and self._observed.version.number < round_number:
                 self._faults.end_phase("collect")
                 self.timings[round_number].deadline_s = time.monotonic()
-                self._cluster.advance_time(deadline_s)
+            self._cluster.advance_time(deadline_s)
 
-        on_deadline = pass_deadline if self._plan.scenario.availability.late_share else None
-        results = await self._sensors.run_step(build_wake, None if is_attacked else on_deadline)
-        if is_attacked:
-            payloads = await self._craft_attack(round_number, results)
-            await self._sensors.run_step(
-                lambda worker: SubmitVotes(
-                    round_number,
-                    {sensor: vote for sensor, vote in payloads.items() if sensor in worker.sensors},
-                ),
-                on_deadline,
-            )
-        if self._cluster.time_s < deadline_s:
-            await self._cluster.fetch_statuses(leaders)  # The answer follows the preparation.
-            pass_deadline()
-
-    async def _craft_attack(self, round_number: int, results: list[StepResult]) -> dict[int, bytes]:
-        """Return the attackers' payloads, given all honest votes, and send the lying gateways' forgeries."""
-        parts, plan = [result.expected for result in results if result.expected is not None], self._plan
-        if not parts or self._observed.version.number >= round_number:
-            return {}
-        indexes = np.sort(np.concatenate([part.sensor_indexes for part in parts]))
-        settings = plan.parameters.settings
-        expected = np.empty((len(indexes), settings.vote_bit_count), np.float32)
-        for part in parts:
-            expected[np.searchsorted(indexes, part.sensor_indexes)] = part.rows[part.row_indexes]
-        publication, state = self._observed.version.publication, await self._fetch_learning_state()
-        if self._adversary.needs_state and state is None:
-            return {}
-        attack = craft_round_attack(
-            self._adversary, round_number, settings, publication, plan.fleet, indexes, expected, state
-        )
-        liars = [
-            self._cluster.gateways[district] for district in attack.forgeries.keys() - self._forged_districts
-        ]
-        for gateway in liars:
-            if gateway.is_reachable:
-                gateway.send(SetForgery(round_number, attack.forgeries[gateway.index]))
-        self._forged_districts.update(attack.forgeries)
-        await self._cluster.fetch_statuses(liars)
-        payloads = encode_votes(settings, round_number, attack.sensor_indexes, attack.expected)
-        return dict(zip(attack.sensor_indexes.tolist(), map(bytes, payloads), strict=True))
-
-    async def _fetch_learning_state(self) -> LearningState | None:
-        if not self._adversary.needs_state:
-            return None
-        statuses = await self._cluster.fetch_statuses(self._cluster.clouds, includes_learning=True)
-        states = (status.learning for status in statuses.values())
-        publication = self._observed.version.publication
-        return next((state for state in states if state and state.publication == publication), None)
+        await self._sensors.run_attempt(round_number, attempt, deadline_s, pass_deadline)
 
     async def _wait_for_gateway_quorum(self, round_number: int) -> None:
         """Sensors do not spend their budget on attempts that cannot commit while a fault lasts."""

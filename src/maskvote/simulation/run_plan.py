@@ -6,9 +6,9 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.aggregation.rounds import LearningState, initialize_state
 from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips
+from maskvote.model.settings import TrainingSettings
 from maskvote.protocol.registry import ClusterParameters
 from maskvote.simulation import recorded_fleet
 from maskvote.simulation.attacks.placement import create_adversary
@@ -34,7 +34,6 @@ class RunPlan:
     sensor_names: Sequence[str]
     district_names: Sequence[str]
     is_load_test: bool
-    initial_state: LearningState | None = None  # if it is already pretrained
 
     @property
     def has_test_clips(self) -> bool:
@@ -46,19 +45,21 @@ class RunPlan:
 def plan_training_run(
     scenario: Scenario, source: str, recordings: recorded_fleet.RecordedFleet | None
 ) -> RunPlan:
-    states: list[LearningState] = []
+    pretrained: list[TrainingSettings] = []
 
     def pretrain_model(trusted: LabelledClips) -> None:
-        settings, sizes = create_scenario_settings(scenario, trusted), scenario.get_district_sizes()
-        states.append(initialize_state(settings, trusted, sum(sizes), len(sizes)))
+        pretrained.append(create_scenario_settings(scenario, trusted))
 
     if recordings is None:
         fleet = load_fleet_data(scenario, on_trusted_clips=pretrain_model)
     else:
         fleet = recorded_fleet.load_fleet_data(recordings)
-    plan = _create_plan(scenario, source, fleet, np.arange(len(fleet.train)), is_load_test=False)
+        pretrain_model(fleet.trusted)
+    plan = _create_plan(
+        scenario, source, fleet, pretrained[0], np.arange(len(fleet.train)), is_load_test=False
+    )
     if recordings is None:
-        return replace(plan, initial_state=states[0])
+        return plan
     return replace(plan, sensor_names=recordings.sensor_names, district_names=recordings.district_names)
 
 
@@ -84,18 +85,23 @@ def plan_load_test(scenario: Scenario, source: str) -> RunPlan:
         source=None,
     )
     _, first_sensors, inverse = np.unique(template_indexes, return_index=True, return_inverse=True)
-    return _create_plan(scenario, source, fleet, first_sensors[inverse], is_load_test=True)
+    settings = create_scenario_settings(scenario, fleet.trusted)
+    return _create_plan(scenario, source, fleet, settings, first_sensors[inverse], is_load_test=True)
 
 
 def _create_plan(
-    scenario: Scenario, source: str, fleet: FleetData, clip_indexes: NDArray[np.int64], is_load_test: bool
+    scenario: Scenario,
+    source: str,
+    fleet: FleetData,
+    settings: TrainingSettings,
+    clip_indexes: NDArray[np.int64],
+    is_load_test: bool,
 ) -> RunPlan:
     """`source` names the scenario in messages."""
     try:
         availability = create_availability(scenario, create_adversary(scenario, fleet), fleet)
     except InputError as error:
         raise InputError(f"{source}: {error}") from None
-    settings = create_scenario_settings(scenario, fleet.trusted)
     return RunPlan(
         scenario,
         fleet,

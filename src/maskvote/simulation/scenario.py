@@ -8,6 +8,8 @@ import msgspec
 import numpy as np
 from msgspec import Meta
 
+from maskvote.model.settings import MAX_WIDTH
+
 MAX_SENSOR_COUNT = 2_000_000
 MAX_DISTRICT_COUNT = 4_000
 MAX_ROUND_COUNT = 100_000
@@ -52,6 +54,14 @@ class SignalsTable(Table, frozen=True, kw_only=True):
     unlabelled_share: Share = 0.0
     wrong_label_share: Share | None = None
     trusted_district_share: Annotated[float, Meta(gt=0, le=1)] = 1.0
+
+
+class ModelTable(Table, frozen=True, kw_only=True):
+    """None selects the default of `settings.create_settings`."""
+
+    mask_bits_per_weight: Literal[1, 3] = 1
+    width: Annotated[int, Meta(ge=1, le=MAX_WIDTH)] | None = None
+    min_vote_clips: Annotated[int, Meta(ge=1, le=100_000)] | None = None
 
 
 class AvailabilityTable(Table, frozen=True, kw_only=True):
@@ -163,6 +173,7 @@ class Scenario(Table, frozen=True, kw_only=True):
     round_period_s: Annotated[float, Meta(ge=1, le=31 * 86400)] = 600.0
     fleet: FleetTable = FleetTable()
     signals: SignalsTable = SignalsTable()
+    model: ModelTable = ModelTable()
     availability: AvailabilityTable = AvailabilityTable()
     radio: RadioTable = RadioTable()
     backhaul: BackhaulTable = BackhaulTable()

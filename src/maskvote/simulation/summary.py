@@ -6,7 +6,6 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from maskvote.model import evaluation
 from maskvote.model.mask import compute_mask_hash
@@ -17,8 +16,10 @@ from maskvote.simulation.cluster.fork_server import ProcessExit
 from maskvote.simulation.cluster.observed_state import ObservedState
 from maskvote.simulation.history.checker import Verdict
 from maskvote.simulation.history.records import FaultChanged
+from maskvote.simulation.radio_use import RadioUse, measure_radio_use
 from maskvote.simulation.round_driver import RoundTiming
 from maskvote.simulation.run_plan import RunPlan
+from maskvote.simulation.sensor_driver import Period
 
 SUMMARY_FORMAT = 1
 
@@ -31,6 +32,8 @@ class Measurements:
 
     observed: ObservedState
     timings: Mapping[int, RoundTiming]
+    periods: Sequence[Period]
+    training_duration_s: float | None
     serving_cpu_s: Mapping[str, float]
     exits: Mapping[str, Sequence[ProcessExit]]
     counters: Mapping[str, Counter[str]]
@@ -110,23 +113,10 @@ def _summarize_latency(measurements: Measurements) -> dict[str, Any]:
     return {"commit_latency_s": _compute_percentiles(latencies), "phase_latency_s": phase_latencies}
 
 
-def _compute_peak_channel_seconds(plan: RunPlan, verdict: Verdict, last_number: int) -> NDArray[np.float64]:
-    """Return, by round, the airtime of the busiest gateway's channel."""
-    rounds, gateway_count = verdict.history.datagram_rounds.astype(np.int64), len(plan.district_names)
-    cells = rounds * gateway_count + verdict.history.tables["datagrams"]["gateway"]
-    round_count = max(int(rounds.max(initial=0)), last_number) + 1
-    seconds = np.bincount(cells, verdict.airtime.by_datagram, round_count * gateway_count)
-    return np.asarray(seconds.reshape(round_count, gateway_count).max(axis=1), np.float64)
-
-
-def _list_rounds(plan: RunPlan, verdict: Verdict, measurements: Measurements) -> list[dict[str, Any]]:
-    is_honest, history = ~plan.availability.adversary.is_attacker, verdict.history
-    honest_seconds = verdict.airtime.by_datagram * is_honest[history.tables["datagrams"]["sensor"]]
-    last_number = measurements.observed.version.number
-    # The final download counts toward the last version.
-    by_round = np.bincount(np.minimum(history.datagram_rounds, last_number), honest_seconds, last_number + 1)
-    cumulative_s = np.cumsum(by_round) / max(1, is_honest.sum())
-    channel_seconds, rows = _compute_peak_channel_seconds(plan, verdict, last_number), []
+def _list_rounds(
+    plan: RunPlan, verdict: Verdict, measurements: Measurements, radio: RadioUse
+) -> list[dict[str, Any]]:
+    rows = []
     for entry in verdict.rounds:
         version, record = entry.version, entry.record
         latencies = _list_commit_latencies(measurements, version.number)
@@ -136,10 +126,10 @@ def _list_rounds(plan: RunPlan, verdict: Verdict, measurements: Measurements) ->
             "version_sha256": compute_version_hash(version).hex(),
             "reporting_gateways": len(set(record.reporters.values())),
             "balanced_accuracy": measurements.accuracies.get(version.number),
-            "radio_seconds_mean": float(cumulative_s[version.number]),
+            "radio_seconds_mean": float(radio.cumulative_s[version.number]),
+            "listening_seconds_mean": float(radio.cumulative_listening_s[version.number]),
             "votes_counted": len(decode_bitmap(record.counted)),
-            "channel_occupancy": float(channel_seconds[version.number])
-            / (plan.scenario.round_period_s * (1 + record.attempt)),
+            "channel_occupancy": float(radio.occupancies[version.number]),
             "is_delayed": record.was_delayed or measurements.timings[version.number].is_delayed,
             "is_released": version.is_released,
             "commit_latency_s": round(max(latencies), 6) if latencies else None,
@@ -163,7 +153,11 @@ def _summarize_processes(exits: Sequence[ProcessExit]) -> dict[str, float]:
 def build_summary(plan: RunPlan, verdict: Verdict, measurements: Measurements) -> dict[str, Any]:
     """Return every key but `wall_seconds` and `stall_reason`."""
     is_honest, airtime, votes = ~plan.availability.adversary.is_attacker, verdict.airtime, verdict.votes
-    rounds, backhaul_bytes = _list_rounds(plan, verdict, measurements), measurements.gateway_backhaul_bytes
+    radio = measure_radio_use(plan, verdict, measurements.periods, measurements.observed.version.number)
+    rounds, backhaul_bytes = (
+        _list_rounds(plan, verdict, measurements, radio),
+        measurements.gateway_backhaul_bytes,
+    )
     delayed = {row["version"] for row in rounds if row["is_delayed"]}
     delayed.update(number for number, timing in measurements.timings.items() if timing.is_delayed)
     round_count, started_s = (
@@ -182,7 +176,11 @@ def build_summary(plan: RunPlan, verdict: Verdict, measurements: Measurements) -
         "radio_seconds_mean": float(airtime.total[is_honest].sum() / max(1, is_honest.sum())),
         "radio_seconds_max": float(airtime.total[is_honest].max(initial=0)),
         "radio_seconds_worst_hour": float(airtime.worst_hour[is_honest].max(initial=0)),
-        "channel_occupancy_max": max((row["channel_occupancy"] for row in rounds), default=0.0),
+        "channel_occupancy_max": float(radio.occupancies.max()),
+        "listening_seconds_mean": float(radio.cumulative_listening_s[-1]),
+        "rollout_seconds_mean": radio.rollout_s,
+        "rollout_channel_occupancy": float(radio.occupancies[-1]),
+        "training_duration_s": measurements.training_duration_s,
         "sensors_with_final_version": int(
             np.count_nonzero(
                 verdict.history.tables["versions"]["version"] == measurements.observed.version.number

@@ -37,5 +37,8 @@ def create_scenario_settings(scenario: Scenario, trusted: LabelledClips) -> Trai
         scenario.seed,
         round_count,
         scenario.aggregation.rule,
+        mask_bits_per_weight=scenario.model.mask_bits_per_weight,
+        width=scenario.model.width,
+        min_vote_clip_count=scenario.model.min_vote_clips,
         stops_on_convergence=scenario.rounds is None,
     )

@@ -76,7 +76,7 @@ def test_load_test_writes_no_accuracy_and_its_meter_agrees_with_the_gateways(tmp
     summary = run_scenario_keys(tmp_path, **SMALL)
     assert summary.keys() >= COMMON_KEYS
     assert not ACCURACY_KEYS & {*summary, *summary["rounds"][0]}
-    assert 30 * summary["radio_seconds_mean"] == pytest.approx(
+    assert 30 * (summary["radio_seconds_mean"] - summary["listening_seconds_mean"]) == pytest.approx(
         8 * summary["counters"]["gateway"]["radio_bytes"] / 20000
     )
 
@@ -88,7 +88,7 @@ def test_result_does_not_depend_on_the_core_count(tmp_path, monkeypatch):
         summary = run_scenario_keys(
             tmp_path,
             rounds=4,
-            fleet={"sensors": 320, "districts": 3},
+            fleet={"sensors": 320, "districts": 4},
             radio=radio,
             attack=[{"kind": "adaptive"}],
         )

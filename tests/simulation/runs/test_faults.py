@@ -20,7 +20,6 @@ from tests.simulation.scenario_runs import (
     create_fault,
     list_version_hashes,
     read_summary,
-    run_scenario_file,
     run_scenario_keys,
 )
 
@@ -31,6 +30,7 @@ LARGE_DISTRICT = {
     "rounds": 3,
     "fleet": {"district_sizes": [500, 4, 4, 4, 4]},
     "availability": {"miss_rate": 0.0},
+    "radio": {"channel_count": 16},
 }
 
 
@@ -39,8 +39,8 @@ def fault_free(tmp_path_factory):
     return run_scenario_keys(tmp_path_factory.mktemp("fault_free"), rounds=8, fleet=FLEET)
 
 
-def run_named_scenario(name, directory):
-    return run_scenario_file(FAULT_SCENARIO_DIRECTORY / f"{name}.toml", directory)
+def run_named_scenario(name, directory, **keys):
+    return run_scenario_keys(directory, **read_toml(FAULT_SCENARIO_DIRECTORY / f"{name}.toml") | keys)
 
 
 def get_last_commit_indexes(history):
@@ -194,7 +194,7 @@ def test_rounds_without_any_vote_publish_nothing(tmp_path):
 
 
 def test_budget_holds_with_loss_duplicates_reordering_and_reboots(tmp_path):
-    summary = run_named_scenario("lossy_radio", tmp_path)
+    summary = run_named_scenario("lossy_radio", tmp_path, model={"mask_bits_per_weight": 3})
     counters = summary["counters"]
     assert (
         min(counters["sensor"][name] for name in ("over_budget", "reboots", "retries", "rejected_reply")) > 0

@@ -1,6 +1,7 @@
 """Provisions and runs the cloud nodes and gateways of a scenario on this machine."""
 
 import asyncio
+import math
 import signal
 import socket
 import sys
@@ -101,8 +102,15 @@ class LocalCluster:
 
     def advance_time(self, time_s: float) -> None:
         self._shared.time_s[0] = max(time_s, self.time_s)
-        for node, due_s in list(self._wakeup_times_s.items()):
-            self._request_wakeup(node, due_s)
+        self._run_due_timers(self.clouds)
+
+    async def run_gateway_timers(self) -> None:
+        """Call between periods: at a deadline, waking all gateways would delay the commit being measured."""
+        await self.fetch_statuses(self._run_due_timers(self.gateways))
+
+    def are_answering_gateways_live(self) -> bool:
+        states = self._shared.radio_states[: len(self.gateways)]
+        return states.tobytes().count(RadioState.ANSWERING) <= len(self.observed.live_gateways)
 
     async def wait_for_change(self, timeout_s: float) -> None:
         """Return after an event, a fault or `timeout_s`. Raise StalledError if a process has crashed."""
@@ -173,16 +181,19 @@ class LocalCluster:
         self._shared.radio_states[node.index] = RadioState.UNREACHABLE if is_unreachable else state
         self.observed.update_gateway(node.index, node.is_reachable)
 
-    def _request_wakeup(self, node: NodeHandle, due_s: float) -> None:
-        self._wakeup_times_s[node] = due_s
-        if due_s <= self.time_s:
+    def _run_due_timers(self, nodes: Iterable[NodeHandle]) -> list[NodeHandle]:
+        """Return those of `nodes` that had any."""
+        due_nodes = [node for node in nodes if self._wakeup_times_s.get(node, math.inf) <= self.time_s]
+        for node in due_nodes:
             del self._wakeup_times_s[node]
             node.send(messages.RunTimers())
+        return due_nodes
 
     def _handle_message(self, node: NodeHandle, message: object) -> None:
         match message:
             case messages.WakeupRequest():
-                self._request_wakeup(node, message.due_s)
+                self._wakeup_times_s[node] = message.due_s
+                self._run_due_timers(self.clouds)
             case messages.BreakpointHit():
                 self.on_breakpoint(node, message.breakpoint)
             case messages.NodeEvent() if node.role == "cloud":
@@ -237,7 +248,6 @@ class LocalCluster:
             clouds=clouds,
             gateways=gateways,
             start_time_s=START_TIME_S,
-            initial_state=plan.initial_state,
             cloud_overrides=self.timeouts.cloud,
             gateway_overrides=self.timeouts.gateway
             | {

@@ -18,6 +18,7 @@ from maskvote.gateway.main import run_gateway
 from maskvote.gateway.node import GatewayNode
 from maskvote.protocol.backhaul_messages import SummaryReport, TallyReport
 from maskvote.protocol.config import CloudConfig, GatewayConfig
+from maskvote.protocol.keys import parse_node_name
 from maskvote.runtime.logs import configure_logging
 from maskvote.runtime.shell import ShellHooks
 from maskvote.simulation.attacks.lying_gateway import forge_summary, forge_tally
@@ -80,9 +81,10 @@ class NodeAgent:
         self._breakpoints: tuple[messages.Breakpoint, ...] = ()
         self._hit_counts: Counter[messages.Breakpoint] = Counter()
         self._forgery: messages.SetForgery | None = None
-        time_s = get_shared_state().time_s
-        self._is_cloud = isinstance(launch.config, CloudConfig)
-        self.clock = LogicalClock(lambda: time_s[0], self._request_wakeup)
+        shared, (role, index) = get_shared_state(), parse_node_name(launch.name)
+        time_s = shared.time_s
+        own_time_s = time_s if role == "cloud" else shared.gateway_times_s[index : index + 1]
+        self.clock = LogicalClock(lambda: max(time_s[0], own_time_s[0]), self._request_wakeup)
 
     def attach_node(self, node: CloudNode | GatewayNode) -> None:
         self._node = node
@@ -130,9 +132,7 @@ class NodeAgent:
         return msgspec.structs.replace(message, content=content)
 
     def _request_wakeup(self, due_s: float) -> None:
-        """A gateway's only schedule timer guards against a clock that steps back, which this one cannot."""
-        if self._is_cloud:
-            self._channel.send(messages.WakeupRequest(due_s))
+        self._channel.send(messages.WakeupRequest(due_s))
 
     def _block_until_resumed(self, point: messages.Breakpoint) -> None:
         self._channel.send(messages.BreakpointHit(point))

@@ -16,10 +16,16 @@ class RadioState(IntEnum):
 
 
 class SharedState:
-    """Only the controller writes. `time_s` has one element; the other arrays are indexed by gateway."""
+    """`time_s` has one element; the other arrays are indexed by gateway.
+
+    The sensors' processes write `gateway_times_s`, the arrival time of each gateway's latest request, which
+    runs ahead of `time_s` within a period, and `channel_loads`. The controller writes the rest.
+    """
 
     def __init__(self) -> None:
         self.time_s = memoryview(mmap.mmap(-1, 8)).cast("d")
+        self.gateway_times_s = memoryview(mmap.mmap(-1, 8 * MAX_DISTRICT_COUNT)).cast("d")
+        self.channel_loads = memoryview(mmap.mmap(-1, 8 * MAX_DISTRICT_COUNT)).cast("d")
         self.radio_ports = memoryview(mmap.mmap(-1, 2 * MAX_DISTRICT_COUNT)).cast("H")
         self.radio_states = memoryview(mmap.mmap(-1, MAX_DISTRICT_COUNT))
 

@@ -7,16 +7,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.simulation.history.loading import History, Violation
-from maskvote.simulation.history.records import RunStarted
+from maskvote.simulation.history.records import HEADER_SIZE_BYTES, RunStarted
 
-# The meter has its own constants, so that an error in the sensor's ledger does not cancel out.
-HEADER_SIZE_BYTES = 48
 WINDOW_LENGTH_S = 3600
 
 
 @dataclass(frozen=True)
 class Airtime:
-    """Seconds on the air: `by_datagram` for each row of the history's table, the others by sensor."""
+    """Radio seconds: `by_datagram` for each row of that table; the others by sensor, with listening."""
 
     by_datagram: NDArray[np.float64]
     total: NDArray[np.float64]
@@ -25,19 +23,22 @@ class Airtime:
 
 def measure_airtime(history: History, bits_per_second: float, sensor_count: int) -> Airtime:
     """A window includes both of its ends."""
-    rows = history.tables["datagrams"]
-    sensors, sizes_bytes = rows["sensor"].astype(np.int64), rows["size_bytes"] + np.int64(HEADER_SIZE_BYTES)
-    times_s = np.unique(rows["time_s"])
-    ranks = np.searchsorted(times_s, rows["time_s"])
+    datagrams, listening = history.tables["datagrams"], history.tables["listening"]
+    by_datagram = 8 * (datagrams["size_bytes"] + np.int64(HEADER_SIZE_BYTES)) / bits_per_second
+    sensors = np.concatenate([datagrams["sensor"], listening["sensor"]]).astype(np.int64)
+    seconds = np.concatenate([by_datagram, listening["duration_s"]])
+    times_s, ranks = np.unique(
+        np.concatenate([datagrams["time_s"], listening["time_s"]]), return_inverse=True
+    )
     keys = sensors * len(times_s) + ranks
     order = np.argsort(keys, kind="stable")
     last_ranks = np.searchsorted(times_s, times_s + WINDOW_LENGTH_S, "right") - 1
     ends = np.searchsorted(keys[order], (keys + (last_ranks[ranks] - ranks))[order], "right")
-    cumulative_bytes = np.concatenate([[0], np.cumsum(sizes_bytes[order])])
-    total_bytes = np.bincount(sensors, sizes_bytes, sensor_count)
-    worst_bytes = np.zeros(len(total_bytes), np.int64)
-    np.maximum.at(worst_bytes, sensors[order], cumulative_bytes[ends] - cumulative_bytes[:-1])
-    return Airtime(*(8 * size / bits_per_second for size in (sizes_bytes, total_bytes, worst_bytes)))
+    cumulative_ns = np.concatenate([[0], np.cumsum(np.rint(1e9 * seconds[order]).astype(np.int64))])
+    total = np.asarray(np.bincount(sensors, seconds, sensor_count), np.float64)
+    worst_ns = np.zeros(len(total), np.int64)
+    np.maximum.at(worst_ns, sensors[order], cumulative_ns[ends] - cumulative_ns[:-1])
+    return Airtime(by_datagram, total, worst_ns / 1e9)
 
 
 def check_budget(run: RunStarted, airtime: Airtime) -> Iterator[Violation]:

@@ -1,4 +1,4 @@
-"""The records of a history. Times are Unix seconds, except the logical times in DATAGRAM_ROW."""
+"""The records of a history. Times are Unix seconds, except the simulated times in the rows."""
 
 from typing import Annotated, Literal
 
@@ -10,10 +10,13 @@ from maskvote.protocol.votes import UncountedVote
 from maskvote.simulation.scenario import MAX_SENSOR_COUNT
 
 LEARNING_CHECKPOINT_INTERVAL = 3
+# The meter has its own constant, so that an error in the sensor's ledger does not cancel out.
+HEADER_SIZE_BYTES = 48
 HASH_PREFIX_TYPE = "<u8"  # The first 8 bytes of a version's hash.
 
 # Frequent events are rows of these types. A `payload_crc` is the CRC-32 of a vote's payload.
 DATAGRAM_ROW = np.dtype([("sensor", "<u4"), ("time_s", "<f8"), ("size_bytes", "<u2"), ("gateway", "<u2")])
+LISTENING_ROW = np.dtype([("sensor", "<u4"), ("time_s", "<f8"), ("duration_s", "<f4")])
 VERSION_ROW = np.dtype([("sensor", "<u4"), ("version", "<u4"), ("hash_prefix", HASH_PREFIX_TYPE)])
 SENT_ROW = np.dtype([("sensor", "<u4"), ("round", "<u4"), ("payload_crc", "<u4")])
 ACKNOWLEDGMENT_ROW = np.dtype([("sensor", "<u4"), ("round", "<u4"), ("payload_crc", "<u4"), ("status", "u1")])
@@ -24,6 +27,7 @@ STORED_ROW = SENT_ROW
 
 SENSOR_ROW_TYPES = {
     "datagrams": DATAGRAM_ROW,
+    "listening": LISTENING_ROW,
     "versions": VERSION_ROW,
     "sent": SENT_ROW,
     "acknowledgments": ACKNOWLEDGMENT_ROW,

@@ -9,16 +9,21 @@ from numpy.typing import NDArray
 from maskvote.model.clips import LabelledClips
 from maskvote.protocol.registry import District
 from maskvote.sensor.config import Enrollment
+from maskvote.simulation.fleet_data import OnDemandClips
 from maskvote.simulation.scenario import Scenario
 
 Indexes = NDArray[np.int64]
 
+# A sensor's flags in one period. The vote of a tampered or late sensor waits for SubmitVotes.
+CAN_WAKE, CAN_VOTE, IS_TAMPERED, IS_LATE = 1, 2, 4, 8
+
 
 @dataclass(frozen=True)
 class WorkerLaunch:
-    """The worker runs the n sensors from `first_sensor` on; `sensor_districts` is int[n].
+    """The worker runs the sensors of `district_groups`; each group shares a Medium.
 
-    Sensor i trains on the clips `clips[clip_indexes[i - first_sensor]]`. Without a `state_directory`, the
+    `sensor_indexes`, `sensor_districts` and `clip_indexes` are int[n], by position in the worker. A sensor
+    trains on `clips[clip_index]`, and powers on within `boot_window_s`. Without a `state_directory`, the
     sensors keep their state in memory only. At most `window_size` of them have a request in flight.
     """
 
@@ -27,10 +32,12 @@ class WorkerLaunch:
     enrollment: Enrollment
     fleet_secret: bytes = field(repr=False)
     districts: tuple[District, ...]
-    first_sensor: int
+    district_groups: list[list[int]]
+    sensor_indexes: Indexes
     sensor_districts: Indexes
     clip_indexes: Indexes
-    clips: dict[int, LabelledClips]
+    clips: dict[int, LabelledClips] | OnDemandClips
+    boot_window_s: tuple[float, float]
     state_directory: Path | None
     history_directory: Path
     window_size: int
@@ -39,49 +46,46 @@ class WorkerLaunch:
 
 
 @dataclass(frozen=True)
-class WakeSensors:
-    """The `online` sensors fetch, train and vote.
+class RolloutTarget:
+    """A sensor has finished once it has reached a gateway and holds this release."""
 
-    If `is_observed`, the result has their expected votes, for the attackers, and they wait for SubmitVotes.
+    release_number: int
+
+
+@dataclass(frozen=True)
+class RunPeriod:
+    """Run the sensors' events before `end_s`. `flags` is uint8[n], by position in the worker.
+
+    If `is_observed`, the results have the expected votes, for the attackers.
     """
 
     round_number: int
-    attempt: int
-    deadline_s: float
-    online: Indexes
+    start_s: float
+    end_s: float
+    round_period_s: float
+    flags: bytes
     is_observed: bool
+    target: RolloutTarget | None
 
 
 @dataclass(frozen=True)
 class SubmitVotes:
-    """The waiting sensors vote: with their entry of `payloads`, or else honestly."""
+    """The held sensors vote: with their entry of `payloads`, or else honestly."""
 
-    round_number: int
     payloads: dict[int, bytes]
+    includes_late: bool
 
 
 @dataclass(frozen=True)
-class InstallSensors:
-    """Every sensor makes its first contact, and learns when its cohort is next invited."""
+class Resume:
+    """Continue the sensors that wait for a remote gateway of their Medium, or else for a local one."""
 
-    round_number: int = 0
-
-
-@dataclass(frozen=True)
-class FetchFinal:
-    """Every sensor fetches the base version of `round_number` and its last outcome, unless it has done so."""
-
-    round_number: int
-
-
-@dataclass(frozen=True)
-class DeadlineRequest:
-    """Sent during a step, when only `availability.late_share` of its votes remain."""
+    is_remote: bool
 
 
 @dataclass(frozen=True)
 class ExpectedVotes:
-    """The expected vote of `sensor_indexes[i]` is `rows[row_indexes[i]]`; `rows` is float32[m, W]."""
+    """The expected vote of `sensor_indexes[i]` is `rows[row_indexes[i]]`; `rows` is float32[m, V]."""
 
     sensor_indexes: Indexes
     row_indexes: Indexes
@@ -90,11 +94,18 @@ class ExpectedVotes:
 
 @dataclass(frozen=True)
 class StepResult:
-    """`unfinished_count` is the number of sensors that need another FetchFinal."""
+    """`held_count` sensors wait for SubmitVotes, and `suspended_count` for Resume.
+
+    `unfinished_count` sensors with a live gateway have yet to reach the RolloutTarget, and `finish_times_s`
+    are of those that reached it in this step.
+    """
 
     counters: dict[str, int]
-    expected: ExpectedVotes | None = None
-    unfinished_count: int = 0
+    expected: ExpectedVotes | None
+    held_count: int
+    suspended_count: int
+    unfinished_count: int
+    finish_times_s: list[float]
 
 
-Command = InstallSensors | WakeSensors | SubmitVotes | FetchFinal
+Command = RunPeriod | SubmitVotes | Resume

@@ -5,14 +5,14 @@ import contextlib
 import math
 import signal
 import socket
-from collections import Counter
-from collections.abc import Callable
+from collections import Counter, defaultdict
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from functools import partial
 
 import numpy as np
-from numpy.typing import NDArray
 
+from maskvote.model.clips import LabelledClips
 from maskvote.sensor.budget import get_burst_length
 from maskvote.sensor.config import create_enrollment
 from maskvote.simulation.cluster.fork_server import (
@@ -23,15 +23,18 @@ from maskvote.simulation.cluster.fork_server import (
 )
 from maskvote.simulation.cluster.local_cluster import LocalCluster
 from maskvote.simulation.cluster.node_handle import describe_crash
+from maskvote.simulation.fleet_data import OnDemandClips
 from maskvote.simulation.output_directory import RunDirectory
 from maskvote.simulation.process_pool import count_usable_cores
+from maskvote.simulation.radio.relay import create_radio_socket
 from maskvote.simulation.run_plan import RunPlan
+from maskvote.simulation.scenario import Scenario
 from maskvote.simulation.sensors import messages
-from maskvote.simulation.sensors.radio_relay import create_radio_socket
 from maskvote.simulation.sensors.worker import run_worker_process
 
 MIN_SENSORS_PER_WORKER = 40
 MAX_WINDOW_SIZE = 256
+DISTRICT_COST_IN_SENSORS = 20  # A cohort invites a larger share of a small district.
 LOAD_TEST_NICENESS = 10  # The clients must not take cores from the nodes that are measured.
 # What Linux charges a socket's buffer per datagram, beyond twice its size.
 DATAGRAM_BUFFER_OVERHEAD_BYTES = 1024
@@ -40,30 +43,52 @@ DATAGRAM_BUFFER_OVERHEAD_BYTES = 1024
 @dataclass(eq=False)
 class Worker:
     name: str
-    sensors: range
+    sensor_indexes: messages.Indexes
     process: ChildProcess
     result: messages.StepResult | None = None
-    has_requested_deadline: bool = False
-
-    def select_own(self, sensor_mask: NDArray[np.bool_]) -> messages.Indexes:
-        return np.flatnonzero(sensor_mask[self.sensors.start : self.sensors.stop]) + self.sensors.start
 
 
-def select_block_size(sensor_count: int) -> int:
-    """Return the number of sensors per worker."""
-    return max(MIN_SENSORS_PER_WORKER, math.ceil(sensor_count / count_usable_cores()))
+def assign_districts(scenario: Scenario) -> list[list[list[int]]]:
+    """Return each worker's groups of districts. A district whose primary fails joins its standby's group."""
+    sizes = scenario.get_district_sizes()
+    targets = {fault.parse_target() for fault in scenario.faults}
+    groups: list[list[int]] = [[]]
+    for district in range(len(sizes)):
+        groups[-1].append(district)
+        if ("gateway", district) not in targets:
+            groups.append([])
+    if len(groups) > 1:
+        groups[0] += groups.pop()  # The last district's standby is gateway 0.
+
+    def estimate_cost(group: list[int]) -> int:
+        return sum(sizes[district] + DISTRICT_COST_IN_SENSORS for district in group)
+
+    worker_count = min(count_usable_cores(), len(groups), math.ceil(sum(sizes) / MIN_SENSORS_PER_WORKER))
+    assignments: list[list[list[int]]] = [[] for _ in range(worker_count)]
+    costs = [0] * worker_count
+    for group in sorted(groups, key=estimate_cost, reverse=True):
+        cheapest = costs.index(min(costs))
+        assignments[cheapest].append(group)
+        costs[cheapest] += estimate_cost(group)
+    return assignments
 
 
-def _select_window_size(plan: RunPlan, block_size: int) -> int:
+def _select_clips(plan: RunPlan, clip_indexes: messages.Indexes) -> dict[int, LabelledClips] | OnDemandClips:
+    clips = plan.fleet.train
+    if isinstance(clips, OnDemandClips):
+        return OnDemandClips(clips.source, clips.cache)
+    return {index: clips[index] for index in set(clip_indexes.tolist())}
+
+
+def _select_window_size(plan: RunPlan) -> int:
     """Limit the datagrams in flight, since an overflow of a socket buffer would be an unseeded loss."""
     with create_radio_socket() as probe:
         buffer_bytes = probe.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
     datagram_bytes = min(plan.scenario.radio.max_datagram_bytes, plan.parameters.settings.weight_count)
     capacity = buffer_bytes // (2 * datagram_bytes + DATAGRAM_BUFFER_OVERHEAD_BYTES)
     capacity //= get_burst_length(plan.scenario.radio.max_datagram_bytes)
-    workers_per_gateway = math.ceil(2 * max(plan.scenario.get_district_sizes()) / block_size) + 1
     copy_count = 2 if plan.scenario.radio.duplicate_rate or plan.scenario.radio.reorder_rate else 1
-    return max(1, min(MAX_WINDOW_SIZE, capacity // (workers_per_gateway * copy_count)))
+    return max(1, min(MAX_WINDOW_SIZE, capacity // copy_count))
 
 
 class SensorPool:
@@ -72,30 +97,39 @@ class SensorPool:
     ) -> None:
         self._plan, self._cluster, self._directory, self._fork_server = plan, cluster, directory, fork_server
         self._workers: list[Worker] = []
+        self._worker_numbers = np.zeros(len(plan.sensor_names), np.int64)  # by sensor
         self.exits: list[ProcessExit] = []
         self.counters: Counter[str] = Counter()
 
     def start(self) -> None:
         plan, provisioned, anchor = self._plan, self._cluster.provisioned, self._cluster.provisioned.anchor
-        sensor_count, topology = len(plan.clip_indexes), provisioned.topology
-        block_size = select_block_size(sensor_count)
+        topology, start_s, period_s = (
+            provisioned.topology,
+            self._cluster.time_s,
+            plan.parameters.round_period_s,
+        )
+        last_boot_s = max(provisioned.genesis_version.deadline_s - period_s, start_s + period_s / 2)
         enrollment = create_enrollment(
             anchor, topology.key_set, plan.parameters, provisioned.genesis_version, plan.fleet.trusted
         )
-        window_size = _select_window_size(plan, block_size)
+        window_size = _select_window_size(plan)
         needs_disk = not plan.is_load_test or plan.scenario.availability.reboot_rate > 0
-        for number, first in enumerate(range(0, sensor_count, block_size)):
-            name, block = f"sensors-{number}", slice(first, first + block_size)
+        for number, groups in enumerate(assign_districts(plan.scenario)):
+            name = f"sensors-{number}"
+            indexes = np.flatnonzero(np.isin(plan.fleet.sensor_districts, np.concatenate(groups)))
+            self._worker_numbers[indexes] = number
             launch = messages.WorkerLaunch(
                 name=name,
                 scenario=plan.scenario,
                 enrollment=enrollment,
                 fleet_secret=provisioned.fleet_secret,
                 districts=topology.districts,
-                first_sensor=first,
-                sensor_districts=plan.fleet.sensor_districts[block],
-                clip_indexes=plan.clip_indexes[block],
-                clips={index: plan.fleet.train[index] for index in set(plan.clip_indexes[block].tolist())},
+                district_groups=groups,
+                sensor_indexes=indexes,
+                sensor_districts=plan.fleet.sensor_districts[indexes],
+                clip_indexes=plan.clip_indexes[indexes],
+                clips=_select_clips(plan, plan.clip_indexes[indexes]),
+                boot_window_s=(start_s, last_boot_s),
                 state_directory=self._directory.cluster / "sensors" / name if needs_disk else None,
                 history_directory=self._directory.history,
                 window_size=window_size,
@@ -104,7 +138,7 @@ class SensorPool:
             )
             log_file = self._directory.logs / f"{name}.log"
             process = self._fork_server.start_process(partial(run_worker_process, launch), log_file)
-            self._workers.append(worker := Worker(name, range(sensor_count)[block], process))
+            self._workers.append(worker := Worker(name, indexes, process))
             watch_channel(process.channel, partial(self._read_message, worker))
 
     def stop(self) -> None:
@@ -113,21 +147,38 @@ class SensorPool:
         for worker in list(self._workers):
             self._collect_exit(worker)
 
-    async def run_step(
+    def split_by_worker(self, payloads: Mapping[int, bytes]) -> dict[Worker, dict[int, bytes]]:
+        parts: defaultdict[int, dict[int, bytes]] = defaultdict(dict)
+        for sensor_index, payload in payloads.items():
+            parts[self._worker_numbers[sensor_index]][sensor_index] = payload
+        return {worker: parts[number] for number, worker in enumerate(self._workers)}
+
+    async def run_steps(
         self,
         build_command: Callable[[Worker], messages.Command],
-        on_deadline: Callable[[], None] | None = None,
+        on_start: Callable[[], Awaitable[None]] | None = None,
+    ) -> list[list[messages.StepResult]]:
+        """Run one command on each worker, then resume sensors until none is suspended.
+
+        `on_start` runs while the workers do. Return the workers' results of each step.
+        """
+        steps = [await self._run_step([build_command(worker) for worker in self._workers], on_start)]
+        while any(result.suspended_count for result in steps[-1]):
+            command = messages.Resume(is_remote=len(steps) % 2 == 1)
+            steps.append(await self._run_step([command] * len(self._workers), None))
+        return steps
+
+    async def _run_step(
+        self, commands: list[messages.Command], on_start: Callable[[], Awaitable[None]] | None
     ) -> list[messages.StepResult]:
-        """Send each worker its command, and wait for all. `on_deadline` runs once only late votes remain."""
         workers = list(self._workers)
-        for worker in workers:
-            worker.result, worker.has_requested_deadline = None, False
+        for worker, command in zip(workers, commands, strict=True):
+            worker.result = None
             with contextlib.suppress(ConnectionError):  # `_read_message` reports the crash.
-                worker.process.channel.send(build_command(worker))
+                worker.process.channel.send(command)
+        if on_start is not None:
+            await on_start()
         while len(results := [worker.result for worker in workers if worker.result]) < len(workers):
-            if on_deadline and all(worker.result or worker.has_requested_deadline for worker in workers):
-                on_deadline()
-                on_deadline = None
             await self._cluster.wait_for_change(1.0)
         self.counters = sum((Counter(result.counters) for result in results), Counter())
         return results
@@ -139,10 +190,7 @@ class SensorPool:
             log_file = self._directory.logs / f"{worker.name}.log"
             self._cluster.report_crash(describe_crash(worker.name, self._collect_exit(worker), log_file))
             return
-        if isinstance(message, messages.DeadlineRequest):
-            worker.has_requested_deadline = True
-        else:
-            worker.result = message
+        worker.result = message
         self._cluster.notify_change()
 
     def _collect_exit(self, worker: Worker) -> ProcessExit:

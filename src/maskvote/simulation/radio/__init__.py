@@ -1,0 +1,1 @@
+"""The simulated radio between sensors and the real gateways. docs/simulation.md states the model."""

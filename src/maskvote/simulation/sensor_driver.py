@@ -1,0 +1,164 @@
+"""Runs the sensors through periods of simulated time, with the scenario's misses and attacks."""
+
+import math
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.aggregation.rounds import LearningState
+from maskvote.simulation.attacks.crafting import craft_round_attack
+from maskvote.simulation.availability import draw_late_sensors, draw_online_sensors, draw_polling_sensors
+from maskvote.simulation.cluster.local_cluster import START_TIME_S, LocalCluster
+from maskvote.simulation.cluster.messages import SetForgery
+from maskvote.simulation.run_plan import RunPlan
+from maskvote.simulation.sensors import messages
+from maskvote.simulation.sensors.pool import SensorPool, Worker
+from maskvote.training.vote import encode_votes
+
+ROLLOUT_SHARE = 0.99
+# The rollout is abandoned once no further sensor has got the release for this long: twice the longest sleep.
+MAX_ROLLOUT_GAP_S, MAX_ROLLOUT_GAP_PERIODS = 24 * 3600.0, 3000
+
+
+class Period(NamedTuple):
+    """The rollout's periods have the number of the round that would follow the last one."""
+
+    round_number: int
+    start_s: float
+    end_s: float
+
+
+class SensorDriver:
+    def __init__(self, plan: RunPlan, cluster: LocalCluster, sensors: SensorPool) -> None:
+        self._plan, self._cluster, self._sensors = plan, cluster, sensors
+        self._observed, self._adversary = cluster.observed, plan.availability.adversary
+        self._forgeries: set[tuple[int, int]] = set()  # (round number, district)
+        self._finish_times_s: list[float] = []
+        self.periods: list[Period] = []
+
+    def get_training_duration_s(self) -> float | None:
+        """Return the simulated time until ROLLOUT_SHARE of all sensors had the release, if they got it."""
+        rank = math.ceil(ROLLOUT_SHARE * len(self._plan.sensor_names)) - 1
+        return sorted(self._finish_times_s)[rank] - START_TIME_S if rank < len(self._finish_times_s) else None
+
+    async def run_attempt(
+        self, round_number: int, attempt: int, deadline_s: float, pass_deadline: Callable[[], Awaitable[None]]
+    ) -> None:
+        """Run the sensors up to `deadline_s`, then call `pass_deadline` while the late votes are sent."""
+        availability, start_s = self._plan.availability, self._cluster.time_s
+        is_online = draw_online_sensors(availability, round_number, attempt)
+        flags = is_online * (messages.CAN_WAKE | messages.CAN_VOTE)
+        flags |= self._find_tampered_sensors(round_number) * messages.IS_TAMPERED
+        # A round that wakes the fleet lasts many periods. A sensor that misses it can still poll in them.
+        period_count = max(1, int((deadline_s - start_s) / self._plan.parameters.round_period_s))
+        for end_s in np.linspace(start_s, deadline_s, period_count + 1)[1:-1].tolist():
+            is_polling = draw_polling_sensors(availability, len(self.periods))
+            await self._run_period(round_number, end_s, flags | is_polling * messages.CAN_WAKE)
+            self._cluster.advance_time(end_s)
+        flags |= draw_late_sensors(self._plan.scenario, len(flags), len(self.periods)) * messages.IS_LATE
+        results = await self._run_period(round_number, max(start_s, deadline_s), flags)
+        if not any(result.held_count for result in results):
+            await pass_deadline()
+        while any(result.held_count for result in results):
+            steps = await self._sensors.run_steps(lambda _: messages.SubmitVotes({}, True), pass_deadline)
+            results = steps[-1]
+
+    async def roll_out_release(self, can_advance_time: bool) -> None:
+        """Run periods until every sensor with a live gateway has the release and its last vote's outcome."""
+        cluster, version_number = self._cluster, self._observed.version.number
+        period_s, target = self._plan.parameters.round_period_s, messages.RolloutTarget(version_number)
+        max_gap_s = min(max(MAX_ROLLOUT_GAP_S, 30 * period_s), MAX_ROLLOUT_GAP_PERIODS * period_s)
+        progress_s = cluster.time_s
+        while cluster.time_s < progress_s + max_gap_s:
+            is_polling = draw_polling_sensors(self._plan.availability, len(self.periods))
+            # Misses would prolong the last sensors' wait, and add the others' idle polls to the job's cost.
+            is_polling |= (self._plan.availability.miss_rates == 1) | (
+                len(self._finish_times_s) >= ROLLOUT_SHARE * len(is_polling)
+            )
+            end_s = cluster.time_s + period_s
+            results = await self._run_period(
+                version_number + 1, end_s, is_polling * messages.CAN_WAKE, target
+            )
+            if not can_advance_time or not any(result.unfinished_count for result in results):
+                return
+            progress_s = max([progress_s, *self._finish_times_s[-1:]])
+            self._cluster.advance_time(end_s)
+
+    def _find_tampered_sensors(self, round_number: int) -> NDArray[np.bool_]:
+        """Return bool[N]: the sensors whose vote an attack replaces."""
+        is_tampered = np.zeros(len(self._plan.sensor_names), np.bool_)
+        for team in self._adversary.teams:
+            is_tampered[team.select_active_sensors(round_number)] = True
+        return is_tampered
+
+    async def _run_period(
+        self,
+        round_number: int,
+        end_s: float,
+        flags: NDArray[np.int_],
+        target: messages.RolloutTarget | None = None,
+    ) -> list[messages.StepResult]:
+        """The attackers' votes are held until they have seen all honest ones. Return the last results."""
+        await self._cluster.run_gateway_timers()
+        self.periods.append(period := Period(round_number, self._cluster.time_s, end_s))
+        is_attacked = target is None and (
+            bool((flags & messages.IS_TAMPERED).any())
+            or any(
+                team.lying_districts and team.attack.is_active(round_number) for team in self._adversary.teams
+            )
+        )
+
+        def build_period(worker: Worker) -> messages.RunPeriod:
+            own_flags = flags[worker.sensor_indexes].astype(np.uint8).tobytes()
+            return messages.RunPeriod(
+                *period, self._plan.parameters.round_period_s, own_flags, is_attacked, target
+            )
+
+        steps = await self._sensors.run_steps(build_period)
+        results = [result for step in steps for result in step]
+        self._finish_times_s += [time_s for result in results for time_s in result.finish_times_s]
+        if is_attacked:
+            payloads = self._sensors.split_by_worker(await self._craft_attack(round_number, results))
+            steps = await self._sensors.run_steps(
+                lambda worker: messages.SubmitVotes(payloads[worker], False)
+            )
+        return steps[-1]
+
+    async def _craft_attack(self, round_number: int, results: list[messages.StepResult]) -> dict[int, bytes]:
+        """Return the attackers' payloads, given all honest votes, and send the lying gateways' forgeries."""
+        parts, plan = [result.expected for result in results if result.expected is not None], self._plan
+        if not parts or self._observed.version.number >= round_number:
+            return {}
+        indexes = np.sort(np.concatenate([part.sensor_indexes for part in parts]))
+        settings = plan.parameters.settings
+        expected = np.empty((len(indexes), settings.vote_bit_count), np.float32)
+        for part in parts:
+            expected[np.searchsorted(indexes, part.sensor_indexes)] = part.rows[part.row_indexes]
+        publication, state = self._observed.version.publication, await self._fetch_learning_state()
+        if self._adversary.needs_state and state is None:
+            return {}
+        attack = craft_round_attack(
+            self._adversary, round_number, settings, publication, plan.fleet, indexes, expected, state
+        )
+        liars = [
+            self._cluster.gateways[district]
+            for district in attack.forgeries
+            if (round_number, district) not in self._forgeries
+        ]
+        for gateway in liars:
+            if gateway.is_reachable:
+                gateway.send(SetForgery(round_number, attack.forgeries[gateway.index]))
+        self._forgeries.update((round_number, district) for district in attack.forgeries)
+        await self._cluster.fetch_statuses(liars)
+        payloads = encode_votes(settings, round_number, attack.sensor_indexes, attack.expected)
+        return dict(zip(attack.sensor_indexes.tolist(), map(bytes, payloads), strict=True))
+
+    async def _fetch_learning_state(self) -> LearningState | None:
+        if not self._adversary.needs_state:
+            return None
+        statuses = await self._cluster.fetch_statuses(self._cluster.clouds, includes_learning=True)
+        states = (status.learning for status in statuses.values())
+        publication = self._observed.version.publication
+        return next((state for state in states if state and state.publication == publication), None)

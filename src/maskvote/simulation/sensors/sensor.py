@@ -1,0 +1,132 @@
+"""One simulated sensor: the production agent and wake scheduler, with misses, reboots and tampering."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+from maskvote.protocol.versions import Version
+from maskvote.runtime.host import Host
+from maskvote.sensor.agent import DoneCallback, SensorAgent, WakeResult
+from maskvote.sensor.config import Enrollment, SensorConfig
+from maskvote.sensor.schedule import WakeScheduler
+from maskvote.simulation.radio.event_queue import SensorClock
+from maskvote.simulation.radio.medium import Lane
+from maskvote.simulation.radio.transceiver import Transceiver
+from maskvote.simulation.sensors import messages
+from maskvote.simulation.sensors.trainer import VoteTrainer
+
+MAX_CLOCK_DRIFT = 20e-6
+MAX_REBOOTS_PER_WAKE = 20
+# A vote leaves this long after its fetch, or after this share of a period if that is shorter.
+VOTE_COMPUTATION_S, VOTE_COMPUTATION_SHARE = 1.0, 0.01
+
+
+@dataclass
+class SensorContext:
+    """What the sensors of one process share. `flags` are those of `period`, by position in the process."""
+
+    enrollment: Enrollment
+    trainer: VoteTrainer
+    reboot_rate: float
+    create_host: Callable[[SensorClock, Lane], Host]
+    create_config: Callable[[int, Lane], SensorConfig]
+    on_contact: Callable[["SimulatedSensor"], None]
+    period: messages.RunPeriod = field(init=False)
+    held_sensors: list["SimulatedSensor"] = field(default_factory=list)
+
+
+class _InterceptedAgent(SensorAgent):
+    """Passes the scheduler's calls through `sensor`."""
+
+    sensor: "SimulatedSensor"
+
+    def fetch(self, on_done: DoneCallback) -> None:
+        self.sensor.start_fetch(on_done)
+
+    def submit_vote(self, payload: bytes, on_done: DoneCallback) -> None:
+        self.sensor.start_vote(payload, on_done)
+
+
+class SimulatedSensor:
+    """It powers on at `boot_time_s`. While it is in `context.held_sensors`, `payload` can be replaced."""
+
+    __slots__ = (
+        "_context",
+        "_lane",
+        "_reboot_count",
+        "_scheduler",
+        "_transceiver",
+        "agent",
+        "clock",
+        "index",
+        "payload",
+        "position",
+    )
+
+    def __init__(
+        self, context: SensorContext, index: int, position: int, lane: Lane, boot_time_s: float
+    ) -> None:
+        self._context, self.index, self.position, self._lane = context, index, position, lane
+        self.clock = SensorClock(lane.queue, 1 + lane.medium.rng.uniform(-MAX_CLOCK_DRIFT, MAX_CLOCK_DRIFT))
+        self._transceiver = Transceiver(index, lane, self.clock)
+        self.payload, self._reboot_count = b"", 0
+        self.clock.call_at(boot_time_s, self._boot_agent)
+
+    def has_flag(self, flag: int) -> bool:
+        return bool(self._context.period.flags[self.position] & flag)
+
+    def start_fetch(self, on_done: DoneCallback) -> None:
+        """A sensor that misses a wake sends nothing, and wakes one period later."""
+        if not self.has_flag(messages.CAN_WAKE):
+            self.clock.call_later(self._context.period.round_period_s, partial(self.start_fetch, on_done))
+        elif self._context.reboot_rate:
+            SensorAgent.fetch(self.agent, partial(self._draw_reboot, on_done))
+        else:
+            SensorAgent.fetch(self.agent, on_done)
+
+    def start_vote(self, payload: bytes, on_done: DoneCallback) -> None:
+        self.payload = payload
+        delay_s = min(VOTE_COMPUTATION_S, VOTE_COMPUTATION_SHARE * self._context.period.round_period_s)
+        schedule_vote = partial(self.clock.call_later, delay_s, partial(self._send_vote, on_done))
+        if self.has_flag(messages.IS_TAMPERED | messages.IS_LATE):
+            self.clock.suspend(schedule_vote)
+            self._context.held_sensors.append(self)
+        else:
+            schedule_vote()
+
+    def _send_vote(self, on_done: DoneCallback) -> None:
+        payload, self.payload = self.payload, b""
+        SensorAgent.submit_vote(self.agent, payload, on_done)
+
+    def _boot_agent(self) -> None:
+        context = self._context
+        host, config = (
+            context.create_host(self.clock, self._lane),
+            context.create_config(self.index, self._lane),
+        )
+        self.agent = _InterceptedAgent(host, config, context.enrollment, self._transceiver.send_datagram)
+        self.agent.sensor, self._transceiver.receiver = self, self.agent
+        self._scheduler = WakeScheduler(self.agent, self._compute_vote, self._handle_wake_end)
+        self._scheduler.start()
+
+    def _draw_reboot(self, on_done: DoneCallback, result: WakeResult) -> None:
+        if (
+            self._reboot_count < MAX_REBOOTS_PER_WAKE
+            and self._lane.medium.rng.random() < self._context.reboot_rate
+        ):
+            self._reboot_count += 1
+            self.agent.host.counters["reboots"] += 1
+            self._scheduler.stop()
+            self._boot_agent()
+        else:
+            self._reboot_count = 0
+            on_done(result)
+
+    def _compute_vote(self, version: Version) -> bytes | None:
+        if not self.has_flag(messages.CAN_VOTE):
+            return None
+        return self._context.trainer.compute_vote(self.position, version, self.has_flag(messages.IS_TAMPERED))
+
+    def _handle_wake_end(self, result: WakeResult) -> None:
+        if result not in (WakeResult.UNREACHABLE, WakeResult.OVER_BUDGET):
+            self._context.on_contact(self)
