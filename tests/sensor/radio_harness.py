@@ -252,7 +252,9 @@ class RadioNetwork:
         self.log_index += 1
         remaining_s = self.version.deadline_s + extension_s - self.clock.time_s
         schedule = backhaul.RoundSchedule(self.version.number + 1, attempt, remaining_s, False)
-        counted = {0: np.array([self.counted_rounds[index] for index in self.roster], "<u4").tobytes()}
+        counted = defaultdict(bytes)
+        for sensor_index, round_number in self.counted_rounds.items():
+            counted[round_number] += sensor_index.to_bytes(4, "little")
         certified = certify_version(self.version, self.key_set)
         for gateway in self.gateways.values():
             digest, assignment = (

@@ -34,6 +34,15 @@ def run_rollback_command(
     session.commit_command(RollBack(version), f"It carries the mask of version {version}.")
 
 
+def run_approve_command(
+    session: ChangeSession, version: Annotated[int, typer.Argument(min=0, help="See `maskvote status`.")]
+) -> None:
+    """Release a version that has passed the gate and waits for approval."""
+    from maskvote.cloud.commands import ApproveRelease
+
+    session.commit_command(ApproveRelease(version), f"Version {version} is released.")
+
+
 def run_retrain_command(
     session: ChangeSession,
     trusted: Annotated[

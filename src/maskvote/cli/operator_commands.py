@@ -34,6 +34,7 @@ COMMANDS: Commands = {
     "pause": control.run_pause_command,
     "resume": control.run_resume_command,
     "rollback": control.run_rollback_command,
+    "approve": control.run_approve_command,
     "retrain": control.run_retrain_command,
     "download": control.run_download_command,
     "backup": backup.run_backup_command,

@@ -61,10 +61,11 @@ def _find_unready_nodes(client: "ApiClient") -> str | None:
 def format_status(status: "Status") -> str:
     lines = {"Health": status.health, "Reason": format_cell(status.reason)}
     if (progress := status.progress) is not None:
-        release = "released" if progress.is_released else "not released"
         schedule = f"step {progress.schedule_step} of {progress.schedule_length}"
-        lines["Version"] = f"{progress.version}, {release}, {schedule}"
-        if progress.phase not in ("finished", "paused"):
+        lines["Version"] = f"{progress.version}, {schedule}"
+        release = "none yet" if progress.released_version is None else f"version {progress.released_version}"
+        lines["Release"] = "; ".join(filter(None, (release, progress.release_note)))
+        if progress.phase not in ("finished", "release", "paused"):
             remaining_s = progress.remaining_s
             deadline = f"in {remaining_s:.0f} s" if remaining_s >= 0 else f"{-remaining_s:.0f} s ago"
             lines["Round"] = f"{progress.round}, attempt {progress.attempt}, deadline {deadline}"

@@ -67,4 +67,13 @@ def build_assignment(
         districts.append(
             DistrictAssignment(index, district, partner, roster.astype("<u4").tobytes(), pair_keys)
         )
-    return Assignment(state.parameters, topology.clouds, districts)
+    return Assignment(state.parameters, topology.clouds, districts, _get_genesis_levels(state))
+
+
+def _get_genesis_levels(state: ClusterState) -> bytes:
+    def read_levels() -> bytes:
+        record = state.get_record(0)
+        assert record is not None and record.version is not None
+        return record.version.publication.levels
+
+    return state.compute_cached("genesis_levels", [], read_levels)

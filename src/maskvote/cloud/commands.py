@@ -40,6 +40,10 @@ class RollBack(BaseCommand, frozen=True, tag="rollback"):
     version: Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
 
 
+class ApproveRelease(BaseCommand, frozen=True, tag="approve_release"):
+    version: Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
+
+
 class Retrain(BaseCommand, frozen=True, tag="retrain"):
     """Start a new schedule from the current mask. `trusted` is the output of `encode_clips`."""
 
@@ -130,6 +134,7 @@ Command = (
     Pause
     | Resume
     | RollBack
+    | ApproveRelease
     | Retrain
     | Restore
     | RecordRecovery

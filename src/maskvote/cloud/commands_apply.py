@@ -1,21 +1,21 @@
 """Turns an operator's command into the content of one log entry."""
 
+import hashlib
 from typing import Any, assert_never
 
 import msgspec
 import numpy as np
 
-from maskvote.aggregation.rounds import LearningState, restart_schedule, roll_back_state
-from maskvote.cloud import commands, commands_fleet, commands_nodes
+from maskvote.aggregation.rounds import LearningState
+from maskvote.cloud import commands, commands_fleet, commands_nodes, commands_training
 from maskvote.cloud.operators import OPERATIONS_PART, CloudRegistry, Operations, Operator
-from maskvote.cloud.state import Change, ClusterState, Control, build_version_change
+from maskvote.cloud.state import Change, ClusterState, build_version_change
 from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips, decode_clips
 from maskvote.model.mask import LEVEL_COUNT
 from maskvote.protocol.entries import CommandRecord
 from maskvote.protocol.keys import TrustAnchor
 from maskvote.protocol.registry import Fleet
-from maskvote.protocol.versions import Version
 
 MAX_AUDITED_NAMES = 10_000
 MAX_TRUSTED_CLIPS = 400
@@ -34,13 +34,6 @@ class RepeatedCommandError(InputError):
 
 def get_operations(state: ClusterState) -> Operations:
     return state.read_part(OPERATIONS_PART, Operations)
-
-
-def find_version(state: ClusterState, number: int) -> Version:
-    record = state.find_version_record(number)
-    if record is None or record.version is None:
-        raise InputError(f"version {number} is not in the log; the latest is {state.version.number}")
-    return record.version
 
 
 def build_command_change(
@@ -88,20 +81,23 @@ def build_command_record(operator: Operator, request: commands.CommandRequest) -
             arguments[name] = list(dict.fromkeys(str(getattr(item, "name", item)) for item in value))
         elif isinstance(value, str | int):
             arguments[name] = value
-    return CommandRecord(request.command_id, operator.name, str(command.__struct_config__.tag), arguments)
+    action, digest = (
+        str(command.__struct_config__.tag),
+        hashlib.sha256(msgspec.msgpack.encode(command)).digest(),
+    )
+    return CommandRecord(request.command_id, operator.name, action, arguments, digest)
 
 
 def _build_parts(state: ClusterState, anchor: TrustAnchor, command: commands.Command) -> Parts:
     """Return the changed parts. A "learning" part is published as a new version."""
     match command:
         case commands.Pause() | commands.Resume():
-            return {"control": Control(is_paused=isinstance(command, commands.Pause))}
+            is_paused = isinstance(command, commands.Pause)
+            return {"control": msgspec.structs.replace(state.control, is_paused=is_paused)}
         case commands.RollBack():
-            publication, settings = (
-                find_version(state, command.version).publication,
-                state.parameters.settings,
-            )
-            return {"learning": roll_back_state(settings, state.learning, publication, state.trusted)}
+            return commands_training.roll_back(state, command.version)
+        case commands.ApproveRelease():
+            return commands_training.approve_release(state, command.version)
         case commands.Retrain():
             return _start_schedule(state, command)
         case commands.Restore():
@@ -142,19 +138,9 @@ def _decode_trusted(data: bytes) -> LabelledClips:
     return trusted
 
 
-def find_released_version(state: ClusterState) -> Version | None:
-    """Return the version that the sensors score clips with."""
-    for index in range(state.log.commit_index, -1, -1):
-        record = state.get_record(index)
-        if record is not None and record.version is not None and record.version.is_released:
-            return record.version
-    return None
-
-
 def _start_schedule(state: ClusterState, command: commands.Retrain) -> Parts:
     trusted = state.trusted if command.trusted is None else _decode_trusted(command.trusted)
-    start = (find_released_version(state) or state.version).publication
-    parts: Parts = {"learning": restart_schedule(state.parameters.settings, state.learning, trusted, start)}
+    parts = commands_training.start_schedule(state, trusted)
     return parts if command.trusted is None else parts | {"trusted": command.trusted}
 
 

@@ -52,9 +52,10 @@ class Coordinator:
         return "collect" if self.collection is None else "report"
 
     def get_schedule(self) -> RoundSchedule:
-        remaining_s = self._get_remaining_s()
+        state, remaining_s = self._state, self._get_remaining_s()
+        is_paused, is_release_pending = state.control.is_paused, self._publisher.is_release_pending()
         return RoundSchedule(
-            self._state.version.number + 1, self.attempt, remaining_s, self._state.control.is_paused
+            state.version.number + 1, self.attempt, remaining_s, is_paused, is_release_pending
         )
 
     def reset_round(self) -> None:

@@ -8,8 +8,6 @@ the version, and replicates the result ahead of the next deadline (journal/state
 from collections.abc import Callable
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
 from maskvote.aggregation.rounds import LearningState, VoterScores, record_voters
 
@@ -19,17 +17,9 @@ PartReader = Callable[[str], bytes]
 
 
 class SensorTable(msgspec.Struct, frozen=True):
-    """`history` is LearningState.sensor_history, and `counted_rounds` uint32[N] each sensor's last counted
-    round, or 0."""
+    """`history` is LearningState.sensor_history."""
 
     history: bytes
-    counted_rounds: bytes
-
-
-class _CountedRounds(msgspec.Struct, frozen=True):
-    """Decodes a SensorTable without a copy of its history."""
-
-    counted_rounds: bytes
 
 
 def build_learning_parts(
@@ -42,8 +32,8 @@ def build_learning_parts(
     }
 
 
-def encode_sensor_table(learning: LearningState, counted_rounds: NDArray[np.uint32]) -> bytes:
-    return msgspec.msgpack.encode(SensorTable(learning.sensor_history, counted_rounds.tobytes()))
+def encode_sensor_table(learning: LearningState) -> bytes:
+    return msgspec.msgpack.encode(SensorTable(learning.sensor_history))
 
 
 def decode_learning(get_part: PartReader) -> LearningState:
@@ -52,12 +42,3 @@ def decode_learning(get_part: PartReader) -> LearningState:
     learning = msgspec.structs.replace(learning, sensor_history=history)
     voter_scores = msgspec.msgpack.decode(get_part("voter_scores"), type=VoterScores)
     return record_voters(learning, voter_scores) if voter_scores.voters else learning
-
-
-def decode_counted_rounds(get_part: PartReader, version_number: int) -> NDArray[np.uint32]:
-    """Return each sensor's last counted round, or 0. The last round created `version_number`."""
-    table = msgspec.msgpack.decode(get_part("sensor_table"), type=_CountedRounds)
-    counted_rounds = np.frombuffer(table.counted_rounds, "<u4").copy()
-    voter_scores = msgspec.msgpack.decode(get_part("voter_scores"), type=VoterScores)
-    counted_rounds[voter_scores.list_voters()] = version_number
-    return counted_rounds

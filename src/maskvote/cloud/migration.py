@@ -1,15 +1,17 @@
 """The format of each part of the log, and the upgrade of a state that an earlier release wrote.
 
-The upgrade is a pure function of the committed state. Each node serves its result at once, and the leader
-commits it as one entry, so it applies once and a crash at any point leaves the old state or the new one.
+The upgrade is a pure function of the committed state. Each node serves its result at once, and the next entry
+stores it, so it applies once and a crash at any point leaves the old state or the new one.
 """
 
-from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from collections.abc import Callable, Mapping
 
 import msgspec
 
+from maskvote.cloud.release_state import Candidate, Releases
+from maskvote.consensus.part_view import RecordReader
 from maskvote.errors import InputError
+from maskvote.protocol.entries import decode_record
 
 FORMATS_PART = "formats"
 # A new field with a default that describes the old data needs no new format. Any other change raises the
@@ -22,6 +24,8 @@ PART_FORMATS = {
     "open_round": 1,
     "operations": 1,
     "parameters": 1,
+    "release_jobs": 1,
+    "releases": 1,
     "sensor_names": 1,
     "sensor_table": 1,
     "topology": 1,
@@ -38,43 +42,42 @@ _FIRST_FORMATS = dict.fromkeys(
     1,
 )
 
-PartReader = Callable[[str], bytes]
+Parts = Mapping[str, bytes]
 
 
-@dataclass(frozen=True)
-class StoredState:
-    """`get_part` raises KeyError for a missing part. `iterate_records` yields the newest record first."""
-
-    get_part: PartReader
-    iterate_records: Callable[[], Iterable[bytes]]
+def _find_releases(parts: Parts, read_records: RecordReader) -> Releases:
+    records = map(decode_record, read_records())
+    release = next((record.release for record in records if record.release), None)
+    return Releases(None if release is None else Candidate(release, release.publication))
 
 
 # By part name: returns the part in the current format, as bytes or as a value for MessagePack.
-_UPGRADES: dict[str, Callable[[StoredState], object]] = {}
+_UPGRADES: dict[str, Callable[[Parts, RecordReader], object]] = {
+    "release_jobs": lambda *_: [],
+    "releases": _find_releases,
+}
 
 
 def encode_part(part: object) -> bytes:
     return part if isinstance(part, bytes) else msgspec.msgpack.encode(part)
 
 
-def upgrade_parts(stored: StoredState) -> dict[str, bytes]:
-    """Return the parts that differ in the current formats. A part that is no longer used becomes empty."""
-    try:
-        formats = msgspec.msgpack.decode(stored.get_part(FORMATS_PART), type=dict[str, int])
-    except KeyError:
-        formats = _FIRST_FORMATS
-    else:
-        if formats == PART_FORMATS:
-            return {}
+def upgrade_parts(parts: Parts, read_records: RecordReader) -> Parts:
+    """Return `parts` itself if it has the current formats. Raise InputError for a later format."""
+    formats = _FIRST_FORMATS
+    if FORMATS_PART in parts:
+        formats = msgspec.msgpack.decode(parts[FORMATS_PART], type=dict[str, int])
+    if formats == PART_FORMATS:
+        return parts
     for name, number in formats.items():
         if number > (supported := (_FIRST_FORMATS | PART_FORMATS).get(name, 0)):
             raise InputError(
                 f"part {name!r} of the log has format {number}, and this release of maskvote reads at most "
                 f"{supported}; install the release that wrote it"
             )
-    outdated = [name for name, number in PART_FORMATS.items() if formats.get(name, 0) < number]
-    return {
-        **{name: b"" for name in formats if name not in PART_FORMATS},
-        **{name: encode_part(_UPGRADES[name](stored)) for name in outdated},
-        FORMATS_PART: encode_part(PART_FORMATS),
+    return {FORMATS_PART: encode_part(PART_FORMATS)} | {
+        name: parts[name]
+        if formats.get(name) == number
+        else encode_part(_UPGRADES[name](parts, read_records))
+        for name, number in PART_FORMATS.items()
     }

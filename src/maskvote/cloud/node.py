@@ -10,14 +10,18 @@ from maskvote.cloud.certifier import Certifier
 from maskvote.cloud.coordinator import Coordinator, Phase
 from maskvote.cloud.fan_out import FanOut
 from maskvote.cloud.gateway_watchdog import GatewayWatchdog
+from maskvote.cloud.migration import upgrade_parts
 from maskvote.cloud.proposer import ChangeBuilder, DoneCallback, NotLeaderError, Proposer
 from maskvote.cloud.publisher import GatewaySession, Publisher, precompute_round
 from maskvote.cloud.relay import Relay
+from maskvote.cloud.releaser import Releaser
 from maskvote.cloud.state import ClusterState
 from maskvote.consensus.log import QuorumLog
 from maskvote.errors import StorageError
+from maskvote.model.specification import compute_specification_hash
 from maskvote.protocol import backhaul_messages as messages
 from maskvote.protocol.config import CloudConfig
+from maskvote.protocol.entries import decode_record
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Identity, get_cloud_name, parse_node_name
 from maskvote.protocol.log_messages import StagePart, WitnessAccepted
 from maskvote.protocol.registry import select_cloud_addresses
@@ -60,11 +64,14 @@ class CloudNode:
             config.election_timeout_s,
             self._handle_log_change,
             lambda gateways, request: self._fan_out.broadcast_request(gateways, request),
+            upgrade_parts,
+            lambda record: decode_record(record).is_permanent(),
         )
         self._peers: dict[str, Identity] = {}
         self._relay = Relay(host, self._peers)
         self._fan_out: FanOut = FanOut(host, config, self.index, self._can_relay, self._get_update_duration_s)
         self.state = ClusterState(self.log)
+        compute_specification_hash(self.state.parameters.settings)  # It refuses constants that differ.
         self._certifier = Certifier(host, self.state, self.index, self.anchor.cluster_id, signing_key)
         self._publisher: Publisher = Publisher(
             host,
@@ -79,6 +86,7 @@ class CloudNode:
             host, config, self.state, self._publisher, lambda: self._proposer.advance_log()
         )
         self._proposer: Proposer = Proposer(host, self.state, self._coordinator, self._publisher)
+        self.releaser = Releaser(host, self.state, self._proposer)
         self._watchdog = GatewayWatchdog(
             host, config.election_timeout_s, self.state, self._publisher, self._coordinator
         )
@@ -234,7 +242,7 @@ class CloudNode:
         while self._announced_index < self.log.commit_index:
             self._announced_index += 1
             if (record := self.log.get_record(self._announced_index)) is not None:
-                self.host.record_event("entry_committed", index=self._announced_index, record=record)
+                self._announce_entry(self._announced_index, record)
         if self.log.is_leader and not self._was_leader:
             self.host.record_event("leader_ready", index=self.index)
         self._was_leader = self.log.is_leader
@@ -243,7 +251,16 @@ class CloudNode:
         self._certifier.sign_version()
         self._coordinator.reset_round()
         self._publisher.publish_state()
+        self.releaser.update_job()
         self._proposer.advance_log()
+
+    def _announce_entry(self, index: int, record: bytes) -> None:
+        """Every node logs each command, since its leader may fail before it learns of the commit."""
+        self.host.record_event("entry_committed", index=index, record=record)
+        if (command := decode_record(record).command) is not None:
+            self.host.record_event(
+                "command_committed", index=index, operator=command.operator, action=command.action
+            )
 
     def _apply_topology(self) -> None:
         """Dial the cloud nodes with higher indexes, and end the sessions of revoked or replaced nodes."""

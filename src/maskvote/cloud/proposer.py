@@ -8,9 +8,11 @@ from itertools import accumulate
 
 import msgspec
 
+from maskvote.cloud.commands_training import build_recovery_change
 from maskvote.cloud.coordinator import Coordinator
 from maskvote.cloud.publisher import Publisher
-from maskvote.cloud.state import Change, ClusterState, build_version_change, encode_parts
+from maskvote.cloud.release_state import Releases
+from maskvote.cloud.state import Change, ClusterState, encode_parts
 from maskvote.errors import InputError, StorageError
 from maskvote.protocol.backhaul_messages import UncountedVotesReceipt
 from maskvote.protocol.bitmaps import is_bit_set
@@ -83,9 +85,7 @@ class Proposer:
             return
         if log.needs_new_version:
             now_s = self._host.schedule_clock.get_time_s()
-            self._propose_change(build_version_change(self._state, self._state.learning, now_s), None)
-        elif self._state.upgraded_parts:
-            self._propose_change(Change(), None)
+            self._propose_change(build_recovery_change(self._state, now_s), None)
         elif (change := self._coordinator.take_change()) is not None:
             self._propose_change(change, None)
         while self._in_flight is None and self._commands:
@@ -134,6 +134,8 @@ class Proposer:
     def _propose_change(self, change: Change, on_done: DoneCallback | None) -> None:
         part = change.parts.get("version")
         version = part if isinstance(part, Version) else None
+        releases = change.parts.get("releases")
+        release = releases.deployed.release if isinstance(releases, Releases) and releases.deployed else None
         uncounted = self._mark_counted_votes(self._select_uncounted_batches())
         record = EntryRecord(
             self._host.schedule_clock.get_time_s(),
@@ -142,9 +144,11 @@ class Proposer:
             change.round,
             change.command,
             self._select_uncounted_votes([vote for votes in uncounted.values() for vote in votes]),
+            release=None if release == self._state.release else release,
+            gate=change.gate,
+            is_release_due=bool(change.parts.get("release_jobs")),
         )
-        parts = self._state.upgraded_parts | encode_parts(change.parts)
-        index = self._state.log.propose(encode_record(record), parts)
+        index = self._state.log.propose(encode_record(record), encode_parts(change.parts))
         self._in_flight = Proposal(index, on_done, uncounted)
         self._uncounted = {peer: votes for peer, votes in self._uncounted.items() if peer not in uncounted}
         if version is not None:

@@ -15,6 +15,7 @@ from maskvote.cloud.assignments import (
     list_gateway_districts,
 )
 from maskvote.cloud.certifier import Certifier
+from maskvote.cloud.counted_votes import get_counted_votes, split_counted_sensors
 from maskvote.cloud.fan_out import FanOut
 from maskvote.cloud.learning_parts import LEARNING_PARTS
 from maskvote.cloud.state import ClusterState
@@ -25,6 +26,7 @@ from maskvote.protocol.backhaul_messages import (
     RoundUpdate,
     SummaryRequest,
     TallyRequest,
+    get_release_key,
 )
 from maskvote.protocol.mask_codec import encode_levels
 from maskvote.protocol.versions import Version
@@ -42,6 +44,9 @@ PREPARATION_DELAY_S = 0.2
 # At a 40% miss rate, 99.9% of fetches are from one of this many versions.
 SHARED_DELTA_COUNT = 8
 TEMPORARY_BYTES_PER_SENSOR = 150
+
+# The certified release's number and key generation, and whether another release is pending.
+ReleaseView = tuple[tuple[int, int] | None, bool]
 
 
 @dataclass
@@ -62,6 +67,7 @@ class GatewaySession:
     update_sent_s: float | None = None
     update_duration_s: float = math.inf
     last_update: RoundUpdate | None = None
+    sent_release: ReleaseView | None = None
 
 
 def get_round_plan(state: ClusterState) -> RoundPlan:
@@ -95,16 +101,6 @@ def encode_deltas(state: ClusterState, version: Version) -> dict[int, bytes]:
     }
 
 
-def get_district_counted_rounds(state: ClusterState) -> list[bytes]:
-    """Return RoundUpdate.counted_rounds of every district."""
-
-    def split_rounds() -> list[bytes]:
-        counted_rounds = state.counted_rounds
-        return [counted_rounds.take(roster).tobytes() for roster in state.rosters]
-
-    return state.compute_cached("district_counted_rounds", ["version", "fleet", "topology"], split_rounds)
-
-
 def precompute_round(state: ClusterState) -> None:
     """Fill the caches of everything that closing the open round needs and its votes do not change."""
     get_round_plan(state)
@@ -131,6 +127,7 @@ class Publisher:
         self._fan_out = fan_out
         self.sessions: dict[int, GatewaySession] = {}
         self._published: tuple[bytes, ...] | None = None
+        self._published_release: ReleaseView | None = None
         self._derived_key_count = 0
         self._deferred_gateways: dict[int, None] = {}
         self._preparation_timer: Timer | None = None
@@ -138,6 +135,10 @@ class Publisher:
 
     def is_published(self) -> bool:
         return self._published is not None
+
+    def is_release_pending(self) -> bool:
+        is_unsigned = self._state.release is not None and self._certifier.certified_release is None
+        return is_unsigned or self._state.release_job is not None
 
     def is_available(self, gateway: int) -> bool:
         """Whether a request sent now would find the gateway serving and on the open round."""
@@ -174,14 +175,18 @@ class Publisher:
             return
         is_publishable = self._certifier.certified is not None and not self._state.log.needs_new_version
         published = self._state.get_part_hashes(UPDATE_PARTS) if is_publishable else None
-        if published != self._published:
-            self._published = published
+        release = get_release_key(self._certifier.certified_release), self.is_release_pending()
+        is_release_new = release != self._published_release and (release[0] is not None or not release[1])
+        if published != self._published or is_release_new:
+            self._published, self._published_release = published, release
             if self._preparation_timer is not None:  # It would fire during this version's fan-out.
                 self._preparation_timer.cancel()
                 self._preparation_timer = None
             self._update_gateways(list(self.sessions))
         if self._certifier.certified is None:  # This fills a cache while a follower signs the version.
-            self._host.call_after_sync(partial(get_district_counted_rounds, self._state))
+            self._host.call_after_sync(
+                partial(split_counted_sensors, self._state, self._state.version.number)
+            )
 
     def prepare_round(self) -> None:
         """Do all of the open round's work that does not depend on its votes."""
@@ -258,12 +263,12 @@ class Publisher:
                     session.is_confirming = True
                     state.log.confirm_leadership(partial(self._handle_confirmation, gateway, session))
                 continue
-            if session.sent_update != self._published:
-                self._send_update(gateway, session.state.nonce, shared)
+            if (session.sent_update, session.sent_release) != (self._published, self._published_release):
+                self._send_update(gateway, session.state, shared)
             if self.is_available(gateway):
                 self._on_available(gateway)
 
-    def _send_update(self, gateway: int, nonce: bytes | None, shared: RoundUpdate) -> None:
+    def _send_update(self, gateway: int, held: GatewayState, shared: RoundUpdate) -> None:
         """Send `shared` with the gateway's own fields, unless its keys must wait for the next slice."""
         session, state = self.sessions[gateway], self._state
         digest, assignment = get_assignment_digest(state, gateway, session.generation), None
@@ -276,13 +281,15 @@ class Publisher:
             if self._derived_key_count >= MAX_KEYS_PER_SLICE:
                 self._host.clock.call_later(SLICE_INTERVAL_S, self._start_next_slice)
             assignment = build_assignment(state, gateway, session.generation, self._fleet_secret)
-        counted_rounds = get_district_counted_rounds(state)
+        release, nonce = self._certifier.certified_release, held.nonce
+        known_round = held.version_number if nonce is None else 0
         update = replace(
             shared,
             nonce=nonce,
             assignment_digest=digest,
             assignment=assignment,
-            counted_rounds={index: counted_rounds[index] for index in districts},
+            counted_votes=get_counted_votes(state, gateway, known_round),
+            release=None if held.release_key == get_release_key(release) else release,
         )
         # Only a new version for a gateway with no other update in transit may take another path.
         is_independent = nonce is None and assignment is None and session.update_sent_s is None
@@ -291,6 +298,7 @@ class Publisher:
         else:
             self._fan_out.send_directly(session.name, update)
         session.sent_update, session.assignment_digest = self._published, digest
+        session.sent_release = self._published_release
         session.update_sent_s, session.last_update = self._host.clock.get_time_s(), update
         if self._preparation_timer is None:
             self._preparation_timer = self._host.clock.call_later(

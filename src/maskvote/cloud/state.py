@@ -1,7 +1,7 @@
 """The replicated state of the cluster, as named parts of the quorum log, and changes to it."""
 
 import math
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeVar, cast
 
@@ -19,27 +19,39 @@ from maskvote.aggregation.rounds import (
 from maskvote.cloud.learning_parts import (
     LEARNING_PARTS,
     build_learning_parts,
-    decode_counted_rounds,
     decode_learning,
     encode_sensor_table,
 )
-from maskvote.cloud.migration import FORMATS_PART, PART_FORMATS, StoredState, encode_part, upgrade_parts
-from maskvote.consensus.chain import compute_hash
+from maskvote.cloud.migration import FORMATS_PART, PART_FORMATS, encode_part
+from maskvote.cloud.release_state import ReleaseJob, Releases
 from maskvote.consensus.log import QuorumLog
 from maskvote.model.clips import LabelledClips, decode_clips, encode_clips
 from maskvote.protocol.backhaul_messages import RoundKey
-from maskvote.protocol.entries import CommandRecord, EntryRecord, RoundRecord, decode_record, encode_record
+from maskvote.protocol.entries import (
+    CommandRecord,
+    EntryRecord,
+    GateRecord,
+    RoundRecord,
+    decode_record,
+    encode_record,
+)
 from maskvote.protocol.registry import ClusterParameters, Fleet, Topology
+from maskvote.protocol.releases import Release
 from maskvote.protocol.sensor_messages import MAX_IDLE_SLEEP_PERIODS
 from maskvote.protocol.versions import Version, compute_version_hash
+from maskvote.release.computation import RELEASE_INTERVAL, is_release_due
 
 T = TypeVar("T")
+# A release costs every sensor a download, so by default a schedule has at most one a day.
+MIN_RELEASE_INTERVAL_S = 86400.0
 
 
 class Control(msgspec.Struct, frozen=True):
     """While paused, the open round keeps its votes and is not closed."""
 
     is_paused: bool = False
+    requires_approval: bool = False
+    release_interval_rounds: int | None = None
 
 
 class OpenRound(msgspec.Struct, frozen=True):
@@ -58,6 +70,7 @@ class Change:
     parts: Mapping[str, object] = field(default_factory=dict)
     round: RoundRecord | None = None
     command: CommandRecord | None = None
+    gate: GateRecord | None = None
 
 
 class _EntryKey(msgspec.Struct):
@@ -73,20 +86,6 @@ class ClusterState:
         self.log = log
         self._cache: dict[str, tuple[tuple[bytes, ...], Any]] = {}
         self._checked_indexes: dict[str, int] = {}
-        self._upgrade_index, self._upgraded_parts, self._upgraded_hashes = (
-            -1,
-            dict[str, bytes](),
-            dict[str, bytes](),
-        )
-
-    @property
-    def upgraded_parts(self) -> dict[str, bytes]:
-        """The current form of each part that the log holds in an old format. The next entry has them."""
-        if self._upgrade_index != self.log.commit_index:
-            self._upgraded_parts = upgrade_parts(StoredState(self.log.get_part, self._iterate_stored_records))
-            self._upgraded_hashes = {name: compute_hash(part) for name, part in self._upgraded_parts.items()}
-            self._upgrade_index = self.log.commit_index
-        return self._upgraded_parts
 
     @property
     def parameters(self) -> ClusterParameters:
@@ -94,7 +93,7 @@ class ClusterState:
 
     @property
     def trusted(self) -> LabelledClips:
-        return self.compute_cached("trusted", ["trusted"], lambda: decode_clips(self.get_part("trusted")))
+        return self.compute_cached("trusted", ["trusted"], lambda: decode_clips(self.log.get_part("trusted")))
 
     @property
     def topology(self) -> Topology:
@@ -120,7 +119,7 @@ class ClusterState:
 
     @property
     def learning(self) -> LearningState:
-        return self.compute_cached("learning", LEARNING_PARTS, lambda: decode_learning(self.get_part))
+        return self.compute_cached("learning", LEARNING_PARTS, lambda: decode_learning(self.log.get_part))
 
     @property
     def open_round(self) -> OpenRound:
@@ -131,21 +130,30 @@ class ClusterState:
         return self.read_part("control", Control)
 
     @property
-    def counted_rounds(self) -> NDArray[np.uint32]:
-        """Each sensor's last counted round, or 0."""
-        return self.compute_cached(
-            "counted_rounds",
-            [*LEARNING_PARTS, "version"],
-            lambda: decode_counted_rounds(self.get_part, self.version.number),
-        )
+    def releases(self) -> Releases:
+        return self.read_part("releases", Releases)
+
+    @property
+    def release(self) -> Release | None:
+        """What the sensors detect leaks with."""
+        return None if self.releases.deployed is None else self.releases.deployed.release
+
+    @property
+    def release_jobs(self) -> list[ReleaseJob]:
+        return self.read_part("release_jobs", list[ReleaseJob])
+
+    @property
+    def release_job(self) -> ReleaseJob | None:
+        """The job that the leader computes now."""
+        return next(iter(self.release_jobs), None)
 
     @property
     def next_sensor_table(self) -> bytes:
         """The `sensor_table` part of the open round's entry, which does not depend on that round's votes."""
         return self.compute_cached(
             "next_sensor_table",
-            [*LEARNING_PARTS, "version"],
-            lambda: encode_sensor_table(self.learning, self.counted_rounds),
+            LEARNING_PARTS,
+            lambda: encode_sensor_table(self.learning),
         )
 
     @property
@@ -167,19 +175,13 @@ class ClusterState:
             "rosters", ["fleet", "topology"], lambda: self.fleet.build_rosters(len(self.topology.districts))
         )
 
-    def get_part(self, name: str) -> bytes:
-        return self.upgraded_parts[name] if name in self.upgraded_parts else self.log.get_part(name)
-
-    def get_part_hash(self, name: str) -> bytes:
-        return self._upgraded_hashes[name] if name in self.upgraded_parts else self.log.get_part_hash(name)
-
     def read_part(self, name: str, part_type: type[T]) -> T:
         return self.compute_cached(
-            name, [name], lambda: msgspec.msgpack.decode(self.get_part(name), type=part_type)
+            name, [name], lambda: msgspec.msgpack.decode(self.log.get_part(name), type=part_type)
         )
 
     def get_part_hashes(self, part_names: Sequence[str]) -> tuple[bytes, ...]:
-        return tuple(map(self.get_part_hash, part_names))
+        return tuple(map(self.log.get_part_hash, part_names))
 
     def compute_cached(self, name: str, part_names: Sequence[str], compute: Callable[[], T]) -> T:
         """Return `compute()`, which is called again only after one of `part_names` has changed."""
@@ -215,9 +217,6 @@ class ClusterState:
         )
         return record if is_found else None
 
-    def _iterate_stored_records(self) -> Iterator[bytes]:
-        return filter(None, map(self.log.get_record, range(self.log.commit_index, -1, -1)))
-
 
 def encode_parts(parts: Mapping[str, object]) -> dict[str, bytes]:
     return {name: encode_part(part) for name, part in parts.items()}
@@ -232,6 +231,16 @@ def _build_version(number: int, learning: LearningState, fleet: Fleet, deadline_
         learning.is_released,
         not learning.is_finished,
     )
+
+
+def _is_release_due(state: ClusterState, learning: LearningState) -> bool:
+    """A release is due after a schedule's last round, and at intervals unless that round is near."""
+    default_interval = max(
+        RELEASE_INTERVAL, math.ceil(MIN_RELEASE_INTERVAL_S / state.parameters.round_period_s)
+    )
+    interval = state.control.release_interval_rounds or default_interval
+    is_due = is_release_due(state.parameters.settings, learning.optimizer, interval)
+    return learning.is_finished or (is_due and not state.release_jobs)
 
 
 def build_version_change(
@@ -251,22 +260,22 @@ def build_version_change(
     if voter_scores is not None and fleet == state.fleet:
         parts |= build_learning_parts(learning, state.next_sensor_table, voter_scores)
     else:
-        counted_rounds = np.zeros(fleet.sensor_count, "<u4")
-        retained = state.counted_rounds[: fleet.sensor_count]
-        counted_rounds[: len(retained)] = retained
         if voter_scores is not None:
             learning = record_voters(learning, voter_scores)
-            counted_rounds[voter_scores.list_voters()] = number
         if fleet != state.fleet:
             parts["fleet"] = fleet
             district_count = max(len(state.topology.districts), int(fleet.get_districts().max(initial=0)) + 1)
             learning = resize_state(learning, fleet.sensor_count, district_count)
-        parts |= build_learning_parts(learning, encode_sensor_table(learning, counted_rounds), VoterScores())
+        parts |= build_learning_parts(learning, encode_sensor_table(learning), VoterScores())
     # Idle sensors sleep for many periods and attackers do not, so a schedule's first round waits for them.
     is_fleet_asleep = not state.version.is_training or state.open_round.is_waking
     open_round = OpenRound(is_waking=is_fleet_asleep and voter_scores is None and not learning.is_finished)
     deadline_s = now_s + open_round.get_duration_s(state.parameters.round_period_s)
     version = _build_version(number, learning, fleet, deadline_s)
+    if voter_scores is not None and _is_release_due(state, learning):
+        # The gate may withhold this version, so a rollback before it must still be released.
+        rollbacks = [job for job in state.release_jobs if job.is_forced]
+        parts["release_jobs"] = [*rollbacks, ReleaseJob(number, learning.publication, learning.optimizer)]
     return Change(parts | {"version": version, "open_round": open_round})
 
 
@@ -284,7 +293,7 @@ def build_genesis_content(
         parameters.settings, trusted, fleet.sensor_count, len(topology.districts)
     )
     version = _build_version(0, learning, fleet, now_s + parameters.round_period_s)
-    table = encode_sensor_table(learning, np.zeros(fleet.sensor_count, "<u4"))
+    table = encode_sensor_table(learning)
     parts = {
         FORMATS_PART: PART_FORMATS,
         "parameters": parameters,
@@ -297,5 +306,7 @@ def build_genesis_content(
         **build_learning_parts(learning, table, VoterScores()),
         "open_round": OpenRound(),
         "control": Control(),
+        "releases": Releases(),
+        "release_jobs": [],
     }
     return encode_record(EntryRecord(now_s, 0, version)), encode_parts(parts), version

@@ -4,10 +4,12 @@ import msgspec
 
 from maskvote.protocol.backhaul_messages import Assignment, RoundKey, RoundUpdate
 from maskvote.protocol.keys import TrustAnchor
+from maskvote.protocol.releases import CertifiedRelease, is_release_certificate_valid
 from maskvote.protocol.versions import compute_version_hash, get_signed_content, is_certificate_valid
 from maskvote.runtime.store import Store
 
 UPDATE_TABLE, ASSIGNMENT_TABLE, LEVELS_TABLE = "round_update", "assignment", "levels"
+RELEASE_TABLE = "release"
 RETAINED_VERSION_COUNT = 32
 
 
@@ -20,6 +22,9 @@ class HeldVersion:
         self.assignment: Assignment | None = None
         self.key = RoundKey(0, b"", 0)
         self.deltas: dict[int, bytes] = {}
+        self.release: CertifiedRelease | None = None
+        if (stored_release := store.get(RELEASE_TABLE)) is not None:
+            self.release = msgspec.msgpack.decode(stored_release, type=CertifiedRelease)
         stored_update, stored_assignment = store.get(UPDATE_TABLE), store.get(ASSIGNMENT_TABLE)
         if stored_update is not None and stored_assignment is not None:
             self.assignment = msgspec.msgpack.decode(stored_assignment, type=Assignment)
@@ -33,6 +38,10 @@ class HeldVersion:
         """Return why `update` must not replace the held state, or None."""
         if not is_certificate_valid(self._anchor, update.certified):
             return "invalid_certificate"
+        if update.release is not None and not is_release_certificate_valid(self._anchor, update.release):
+            return "invalid_certificate"
+        if update.release and self.release and update.release.release.number < self.release.release.number:
+            return "stale_version"
         if self.update is None:
             return None
         held, offered = self.update.certified.version, update.certified.version
@@ -51,7 +60,12 @@ class HeldVersion:
         if update.assignment is not None:
             self.assignment = update.assignment
             self._store.put(ASSIGNMENT_TABLE, 0, msgspec.msgpack.encode(update.assignment))
-        self._set_update(msgspec.structs.replace(update, assignment=None, deltas={}))
+        if update.release is not None:
+            self.release = update.release
+            self._store.put(RELEASE_TABLE, 0, msgspec.msgpack.encode(update.release))
+        self._set_update(
+            msgspec.structs.replace(update, assignment=None, counted_votes={}, deltas={}, release=None)
+        )
         self.deltas = update.deltas
         self._store.put(UPDATE_TABLE, 0, msgspec.msgpack.encode(self.update))
         version = update.certified.version
@@ -59,6 +73,8 @@ class HeldVersion:
         self._store.delete(LEVELS_TABLE, 0, version.number - RETAINED_VERSION_COUNT)
 
     def get_levels(self, version_number: int) -> bytes | None:
+        if version_number == 0 and self.assignment is not None and self.assignment.genesis_levels:
+            return self.assignment.genesis_levels
         return (
             self._store.get(LEVELS_TABLE, version_number)
             if 0 <= version_number < self.key.round_number

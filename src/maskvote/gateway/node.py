@@ -2,6 +2,8 @@
 
 from typing import Any
 
+from msgspec.structs import replace
+
 from maskvote.consensus.witness import Witness
 from maskvote.gateway.held_version import HeldVersion
 from maskvote.gateway.reporter import Reporter, Request
@@ -69,6 +71,7 @@ class GatewayNode:
                 self._handle_update(peer, message)
             case messages.RoundSchedule():
                 self.intake.apply_schedule(message)
+                self._send_state(tuple(name for name in CLOUD_NAMES if name != peer))
             case messages.RoundPreparation():
                 self._reporter.handle_preparation(message)
                 self._finish_update()
@@ -147,6 +150,8 @@ class GatewayNode:
         if is_new_round or self._nonce is not None:
             version_number, version_hash = update.certified.version.number, self._held.key.base_hash
             self.host.record_event("version_held", version_number=version_number, version_hash=version_hash)
+        if update.release is not None:
+            self.host.record_event("release_held", release_number=update.release.release.number)
         if self._nonce is not None:
             self._nonce = None
             self.host.clock.call_later(self._config.partner_timeout_s, self._handle_partner_timeout)
@@ -203,6 +208,7 @@ class GatewayNode:
             self._send_state(CLOUD_NAMES)
 
     def _send_state(self, clouds: tuple[str, ...]) -> None:
+        schedule = self.intake.schedule
         state = messages.GatewayState(
             self._held.key.round_number - 1,
             self._held.assignment_digest,
@@ -210,5 +216,7 @@ class GatewayNode:
             self.is_serving,
             bool(self._vote_log.payloads),
             self.intake.radio_meter.last_round,
+            messages.get_release_key(self._held.release),
+            None if schedule is None else replace(schedule, remaining_s=self.intake.get_remaining_s()),
         )
         self.host.broadcast(clouds, state)

@@ -1,8 +1,10 @@
 """Finds acknowledged votes that no round counted, and keeps them until the cloud has committed that."""
 
 import itertools
+from collections.abc import Iterable
 
 import msgspec
+import numpy as np
 
 from maskvote.gateway.vote_log import get_vote_key
 from maskvote.protocol.backhaul_messages import MAX_UNCOUNTED_BATCH_SIZE, UncountedVotes
@@ -21,16 +23,23 @@ class OutcomeLedger:
         # By sensor, the outcomes of its MAX_UNLOGGED_VOTE_COUNT latest uncounted rounds.
         self._recent = {key: decode_outcomes(value) for key, value in host.store.scan(RECENT_TABLE)}
         self._pending = {key: decode(value) for key, value in host.store.scan(PENDING_TABLE)}
+        self._counted_rounds: dict[int, int] = {}  # by sensor, the latest that the cloud has listed
         self._leader: str | None = None
         self._is_awaiting_receipt = False
 
-    def record_late_votes(self, round_number: int, sensor_indexes: list[int]) -> None:
-        """The cloud discards any that were counted, which a gateway that skipped versions cannot tell."""
-        self._record_votes([UncountedVote(round_number, index, Outcome.LATE) for index in sensor_indexes])
+    def record_counted_votes(self, counted_votes: dict[int, bytes]) -> None:
+        """`counted_votes` has uint32[n] sensor indexes by round."""
+        for round_number, sensors in sorted(counted_votes.items()):
+            self._counted_rounds |= dict.fromkeys(np.frombuffer(sensors, "<u4").tolist(), round_number)
 
-    def resolve_outcome(self, sensor_index: int, round_number: int, counted_round: int) -> Outcome:
+    def record_late_votes(self, round_number: int, stored_sensors: Iterable[int]) -> None:
+        """The cloud discards any that were counted, which a gateway that skipped versions cannot tell."""
+        late = sorted(index for index in stored_sensors if self._counted_rounds.get(index) != round_number)
+        self._record_votes([UncountedVote(round_number, index, Outcome.LATE) for index in late])
+
+    def resolve_outcome(self, sensor_index: int, round_number: int) -> Outcome:
         """Return the outcome of a vote that the sensor says was acknowledged, in a round that has ended."""
-        if counted_round == round_number:
+        if self._counted_rounds.get(sensor_index) == round_number:
             return Outcome.COUNTED
         return self.resolve_uncounted_vote(sensor_index, round_number)
 

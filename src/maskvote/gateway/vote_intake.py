@@ -13,6 +13,7 @@ from maskvote.protocol.backhaul_messages import RoundSchedule, RoundUpdate
 from maskvote.protocol.config import GatewayConfig
 from maskvote.protocol.keys import Identity, parse_node_name
 from maskvote.protocol.registry import ClusterParameters
+from maskvote.protocol.releases import CertifiedRelease
 from maskvote.protocol.sensor_messages import Vote
 from maskvote.protocol.versions import CertifiedVersion
 from maskvote.protocol.votes import Outcome, VoteStatus
@@ -31,6 +32,7 @@ class VoteIntake:
         self.host, self.generation, self._held = host, identity.generation, held
         self.is_serving = False
         self.attempt = self._fleet_size = 0
+        self.schedule: RoundSchedule | None = None
         self.leader: str | None = None
         self.vote_log = VoteLog(host, held.key.round_number)
         self.outcomes = OutcomeLedger(host)
@@ -46,19 +48,16 @@ class VoteIntake:
         assert self._held.assignment is not None
         self.parameters, self.certified = self._held.assignment.parameters, update.certified
         self.vote_size_bytes, self._fleet_size = self.parameters.settings.vote_size_bytes, update.fleet_size
-        for district in self.districts:
-            district.set_counted_rounds(update.counted_rounds[district.index])
+        self.outcomes.record_counted_votes(update.counted_votes)
         self.apply_schedule(update.schedule)
 
     def apply_schedule(self, schedule: RoundSchedule) -> None:
         if schedule.round_number == self._held.key.round_number:
-            self.attempt = schedule.attempt
+            self.attempt, self.schedule = schedule.attempt, schedule
             self._deadline.set_remaining_s(schedule.remaining_s)
 
     def open_round(self) -> None:
-        ended_round = self.vote_log.round_number
-        counted = (district.list_counted_sensors(ended_round) for district in self.districts)
-        self.outcomes.record_late_votes(ended_round, sorted(set(self.vote_log.payloads).difference(*counted)))
+        self.outcomes.record_late_votes(self.vote_log.round_number, self.vote_log.payloads)
         self.vote_log.open_round(self._held.key.round_number)
         if not self.certified.version.is_training:  # No first vote will come to delete them.
             self.vote_log.delete_ended_rounds()
@@ -75,6 +74,10 @@ class VoteIntake:
     @property
     def is_stale(self) -> bool:
         return self.leader is None and self.get_remaining_s() <= 0
+
+    @property
+    def release(self) -> CertifiedRelease | None:
+        return self._held.release
 
     def get_levels(self, version_number: int) -> bytes | None:
         return self._held.get_levels(version_number)
@@ -112,8 +115,7 @@ class VoteIntake:
             return Outcome.UNKNOWN
         if last_acknowledged_round >= self.vote_log.round_number:
             return Outcome.PENDING
-        counted_round = district.get_counted_round(sensor_index)
-        return self.outcomes.resolve_outcome(sensor_index, last_acknowledged_round, counted_round)
+        return self.outcomes.resolve_outcome(sensor_index, last_acknowledged_round)
 
     def resolve_uncounted_vote(self, sensor_index: int, round_number: int) -> Outcome:
         if round_number >= self.vote_log.round_number:

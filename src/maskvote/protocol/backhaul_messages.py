@@ -14,6 +14,7 @@ from maskvote.protocol.log_messages import (
     WitnessRequest,
 )
 from maskvote.protocol.registry import ClusterParameters, District, NodeRecord
+from maskvote.protocol.releases import CertifiedRelease
 from maskvote.protocol.versions import CertifiedVersion
 from maskvote.protocol.votes import UncountedVote
 
@@ -48,11 +49,12 @@ class DistrictAssignment(Message, frozen=True):
 
 
 class Assignment(Message, frozen=True):
-    """The part of the registry that one gateway needs."""
+    """The part of the registry that one gateway needs. `genesis_levels` are those of version 0."""
 
     parameters: ClusterParameters
     clouds: tuple[NodeRecord, ...]
     districts: list[DistrictAssignment]
+    genesis_levels: bytes = b""
 
 
 class RadioUse(Message, frozen=True):
@@ -65,7 +67,11 @@ class RadioUse(Message, frozen=True):
 
 
 class GatewayState(Message, frozen=True, tag=50):
-    """Sent to every cloud node. `nonce` is set until a fresh quorum has confirmed this boot's version."""
+    """Sent to every cloud node. `nonce` is set until a fresh quorum has confirmed this boot's version.
+
+    `release_key` is the held release's number and key generation. `schedule` is the open round on the
+    gateway's monotonic clock, which a new leader adopts; it is None until a leader has sent one in this boot.
+    """
 
     version_number: int
     assignment_digest: Digest
@@ -73,21 +79,28 @@ class GatewayState(Message, frozen=True, tag=50):
     is_serving: bool
     has_votes: bool
     radio_use: RadioUse
+    release_key: tuple[int, int] | None = None
+    schedule: "RoundSchedule | None" = None
 
 
 class RoundSchedule(Message, frozen=True, tag=51):
-    """The deadline is relative, so that a gateway's wall clock does not matter."""
+    """The deadline is relative, so that a gateway's wall clock does not matter.
+
+    `is_release_pending`: the cloud is computing a release, which takes seconds.
+    """
 
     round_number: int
     attempt: int
     remaining_s: float
     is_paused: bool
+    is_release_pending: bool = False
 
 
 class RoundUpdate(Message, frozen=True, tag=52):
     """The committed state at `log_index`. `assignment` is None if the gateway has `assignment_digest`.
 
-    `counted_rounds` has, per district, each roster sensor's last counted round as uint32[n].
+    `counted_votes` has, by round, the gateway's sensors that recent rounds counted, as uint32[n].
+    `release` is None if the gateway holds the latest one, or if there is none.
     `deltas` has the version's levels encoded against recent versions, by their number.
     """
 
@@ -97,9 +110,10 @@ class RoundUpdate(Message, frozen=True, tag=52):
     fleet_size: int
     assignment_digest: bytes
     assignment: Assignment | None
-    counted_rounds: dict[int, bytes]
+    counted_votes: dict[int, bytes]
     deltas: dict[int, bytes]
     schedule: RoundSchedule
+    release: CertifiedRelease | None = None
 
 
 class RoundPreparation(Message, frozen=True, tag=53):
@@ -164,9 +178,13 @@ class UncountedVotesReceipt(Message, frozen=True, tag=59):
 
 
 class VersionSignature(Message, frozen=True, tag=60):
+    """One cloud node's signatures of a version, and of the latest release unless `release_number` is 0."""
+
     version_number: int
     key_generation: int
     signature: bytes
+    release_number: int = 0
+    release_signature: bytes = b""
 
 
 class VoteInventory(Message, frozen=True, tag=61):
@@ -254,3 +272,7 @@ DECODERS: dict[tuple[Role, Role], msgspec.msgpack.Decoder[Any]] = {
     ("gateway", "cloud"): msgspec.msgpack.Decoder(GatewayToCloudMessage),
     ("gateway", "gateway"): msgspec.msgpack.Decoder(GatewayToGatewayMessage),
 }
+
+
+def get_release_key(certified: CertifiedRelease | None) -> tuple[int, int] | None:
+    return None if certified is None else (certified.release.number, certified.key_set.generation)

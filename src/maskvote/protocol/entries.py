@@ -4,6 +4,7 @@ import msgspec
 
 from maskvote.aggregation.rounds import RoundDiagnostics
 from maskvote.errors import InputError
+from maskvote.protocol.releases import Release
 from maskvote.protocol.versions import Version
 from maskvote.protocol.votes import UncountedVote
 
@@ -25,16 +26,28 @@ class RoundRecord(msgspec.Struct, frozen=True):
 
 
 class CommandRecord(msgspec.Struct, frozen=True):
-    """One line of the audit trail."""
+    """One line of the audit trail. `arguments` may be abridged; `digest` covers the whole command."""
 
     command_id: str
     operator: str
     action: str
     arguments: dict[str, str | int | float | bool | list[str] | None]
+    digest: bytes = b""
+
+
+class GateRecord(msgspec.Struct, frozen=True):
+    """The release gate's verdict on a version. `note` says why it is not released, or is empty."""
+
+    version_number: int
+    trusted_accuracy: float
+    note: str
 
 
 class EntryRecord(msgspec.Struct, frozen=True, omit_defaults=True):
-    """`version_number` is the latest version after this entry; `version` is set if this entry created it."""
+    """`version_number` is the latest version after this entry; `version` is set if this entry created it.
+
+    `release` is set if this entry deployed it. `is_release_due`: a later entry has the verdict on `version`.
+    """
 
     time_s: float
     version_number: int
@@ -42,7 +55,24 @@ class EntryRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     round: RoundRecord | None = None
     command: CommandRecord | None = None
     uncounted: tuple[UncountedVote, ...] = ()
+    release: Release | None = None
+    gate: GateRecord | None = None
+    is_release_due: bool = False
     format: int = 1
+
+    def is_permanent(self) -> bool:
+        """Compaction keeps the audit trail, and each release with the version that it came from."""
+        return bool(self.command or self.release or self.gate or self.is_release_due)
+
+
+class _FirstFormatVersion(msgspec.Struct):
+    is_released: bool = False
+
+
+class _FirstFormatRecord(msgspec.Struct):
+    """In format 1, sensors detected with the latest version that had this flag."""
+
+    version: _FirstFormatVersion
 
 
 def encode_record(record: EntryRecord) -> bytes:
@@ -56,5 +86,14 @@ def decode_record(data: bytes) -> EntryRecord:
         raise InputError(
             f"a record of the log has format {record.format}, and this release of maskvote reads at most "
             f"{RECORD_FORMAT}; install the release that wrote it"
+        )
+    version = record.version
+    if (
+        record.format == 1
+        and version
+        and msgspec.msgpack.decode(data, type=_FirstFormatRecord).version.is_released
+    ):
+        return msgspec.structs.replace(
+            record, release=Release(version.number, version.number, version.publication)
         )
     return record

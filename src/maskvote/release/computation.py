@@ -41,10 +41,12 @@ class ReleaseResult(msgspec.Struct, frozen=True):
     gate: ReleaseState
 
 
-def is_release_due(settings: TrainingSettings, optimizer: OptimizerState) -> bool:
+def is_release_due(
+    settings: TrainingSettings, optimizer: OptimizerState, interval: int = RELEASE_INTERVAL
+) -> bool:
     """Whether to release this step: a schedule's last, or one of a long schedule that is not near its end."""
-    is_interval_end = optimizer.step > 0 and optimizer.step % RELEASE_INTERVAL == 0
-    is_near_end = settings.round_count - optimizer.step < RELEASE_INTERVAL // 2
+    is_interval_end = optimizer.step > 0 and optimizer.step % interval == 0
+    is_near_end = settings.round_count - optimizer.step < interval // 2
     return is_schedule_finished(settings, optimizer) or (is_interval_end and not is_near_end)
 
 

@@ -56,13 +56,14 @@ class ReleaseDecision:
 
 
 def split_trusted_clips(trusted: LabelledClips) -> tuple[LabelledClips, LabelledClips]:
-    """Return (clips that may be trained on, clips for the gate): alternate clips of each class.
+    """Return (clips that may be trained on, clips for the gate).
 
-    The only clip of a class is in both parts.
+    A class without a secret clip, such as one of a single clip, is in both parts.
     """
-    classes = [np.flatnonzero(trusted.labels == label) for label in (True, False)]
-    gate_rows = np.concatenate([rows[1::2] if len(rows) > 1 else rows for rows in classes])
-    return trusted.select_rows(list_training_rows(trusted)), trusted.select_rows(np.sort(gate_rows))
+    shared_rows = list_training_rows(trusted)
+    is_secret = ~np.isin(np.arange(len(trusted)), shared_rows)
+    is_secret |= ~np.isin(trusted.labels, trusted.labels[is_secret])
+    return trusted.select_rows(shared_rows), trusted.select_rows(is_secret)
 
 
 def _explain_regression(metrics: Metrics, reference: Metrics, clip_count: int) -> str:

@@ -14,8 +14,9 @@ from maskvote.cloud.commands_fleet import find_sensors
 from maskvote.cloud.state import ClusterState
 from maskvote.model.mask import compute_mask_hash
 from maskvote.protocol.bitmaps import decode_bitmap, is_bit_set
-from maskvote.protocol.entries import EntryRecord
+from maskvote.protocol.entries import EntryRecord, GateRecord
 from maskvote.protocol.keys import get_gateway_name
+from maskvote.protocol.releases import Release
 from maskvote.protocol.versions import Version
 
 # Each yield may wait for a slice of other work, so a scan yields by elapsed time and not by record count.
@@ -46,17 +47,32 @@ async def scan_versions(state: ClusterState, limit: int) -> AsyncIterator[tuple[
 
 async def list_versions(state: ClusterState, limit: int) -> list[views.VersionRow]:
     """Return the latest `limit` versions, oldest first."""
-    return [_describe_version(*pair) async for pair in scan_versions(state, limit)][::-1]
+    rows: list[views.VersionRow] = []
+    releases: dict[int, Release] = {}
+    verdicts: dict[int, GateRecord] = {}
+    async for record in scan_records(state):  # A release is recorded with or after its version.
+        if record.release is not None:
+            releases[record.release.number] = record.release
+        if record.gate is not None:
+            verdicts[record.gate.version_number] = record.gate
+        if (version := record.version) is not None:
+            release, verdict = releases.pop(version.number, None), verdicts.pop(version.number, None)
+            rows.append(_describe_version(record, version, release, verdict))
+            if len(rows) == limit:
+                break
+    return rows[::-1]
 
 
-def _describe_version(record: EntryRecord, version: Version) -> views.VersionRow:
+def _describe_version(
+    record: EntryRecord, version: Version, release: Release | None, verdict: GateRecord | None
+) -> views.VersionRow:
     source = "round" if record.round else "recovery" if version.number else "genesis"
     fields = (
         version.number,
         record.time_s,
         record.command.action if record.command else source,
-        version.is_released,
-        compute_mask_hash(version.publication),
+        release is not None,
+        compute_mask_hash((release or version).publication),
     )
     if record.round is None:
         return views.VersionRow(*fields)
@@ -68,8 +84,8 @@ def _describe_version(record: EntryRecord, version: Version) -> views.VersionRow
         distrusted_votes=record.round.diagnostics.distrusted_vote_count,
         reporting_gateways=len(set(reporters.values())),
         was_delayed=record.round.was_delayed,
-        trusted_accuracy=round(record.round.diagnostics.trusted_accuracy, 2),
-        note=record.round.diagnostics.release_note,
+        trusted_accuracy=round((verdict or record.round.diagnostics).trusted_accuracy, 2),
+        note=verdict.note if verdict and not release else "",
         failed_audit_gateways=" ".join(map(get_gateway_name, sorted(audited))),
     )
 

@@ -11,9 +11,10 @@ from maskvote.cloud.api import queries, views
 from maskvote.cloud.api.backup import BACKUP_FORMAT, Backup
 from maskvote.cloud.api.registry_view import Registry
 from maskvote.cloud.api.status import build_gauges, build_status
-from maskvote.cloud.commands_apply import find_released_version, find_version, get_operations
+from maskvote.cloud.commands_apply import get_operations
+from maskvote.cloud.commands_training import find_release, find_version
 from maskvote.cloud.dashboard.page import PAGE_HEADERS, render_dashboard
-from maskvote.cloud.node import CloudNode
+from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.cloud.operators import CLOUD_SERVER_NAME
 from maskvote.errors import InputError
 from maskvote.model.model_file import Model
@@ -108,13 +109,21 @@ class Reader:
         return Registry(self._node.anchor.cluster_id.hex(), self._state.topology, budget)
 
     async def get_model(self, request: web.Request) -> object:
+        """A version's model is its release if it has one. A release that is being computed is awaited."""
+        state, job = self._state, self._state.release_job
         if "version" in request.query:
-            version = find_version(self._state, parse_integer(request, "version", 0, 0, 2**32 - 1))
-        elif (released := find_released_version(self._state)) is not None:
-            version = released
+            number = parse_integer(request, "version", 0, 0, 2**32 - 1)
+        elif job is not None and (job.is_forced or not state.version.is_training):
+            number = job.version_number
+        elif state.release is not None:
+            number = state.release.number
         else:
             raise InputError("no version is released yet; name one with --version")
-        return Model(self._state.parameters.settings, version.publication, version.number)
+        if any(pending.version_number == number for pending in state.release_jobs):
+            raise NotLeaderError(f"the release of version {number} is being computed")
+        if (release := find_release(state, number)) is not None:
+            return Model(state.parameters.settings, release.publication, number, release.novelty)
+        return Model(state.parameters.settings, find_version(state, number).publication, number)
 
     async def get_backup(self, _: web.Request) -> bytes:
         node, log = self._node, self._node.log
@@ -123,7 +132,7 @@ class Reader:
             node.host.schedule_clock.get_time_s(),
             self._state.version.number,
             msgspec.msgpack.encode(self._state.learning),
-            self._state.get_part("trusted"),
+            log.get_part("trusted"),
             log.export_backup(),
         )
         return await asyncio.to_thread(BACKUP_FORMAT.encode_body, backup)

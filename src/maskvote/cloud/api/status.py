@@ -56,7 +56,8 @@ def build_gauges(status: Status) -> dict[str, float]:
     if status.progress is not None and status.radio is not None:
         gauges |= {
             "version": status.progress.version,
-            "is_released": status.progress.is_released,
+            "is_released": not status.progress.release_note,
+            "released_version": status.progress.released_version or 0,
             "is_training": status.progress.phase != "finished",
             "round_attempt": status.progress.attempt,
             "active_sensors": status.progress.active_sensors,
@@ -103,9 +104,13 @@ def _assess_health(
     if states.count("up") < (quorum_size := get_quorum_size(len(states))):
         holders = f"{states.count('up')} of {len(states)} gateways serve version {state.version.number}"
         return "stalled", f"{holders}; {quorum_size} are required{absence}"
+    if (job := state.release_job) is not None and node.releaser.failure is not None:
+        return "stalled", f"the release of version {job.version_number} failed: {node.releaser.failure}"
     if state.control.is_paused:
         return "paused", f"an operator paused training; `maskvote resume` continues it{absence}"
     health: Health = "degraded" if absence else "healthy"
+    if job is not None and not state.version.is_training:
+        return health, f"the release of version {job.version_number} is being computed{absence}"
     if not state.version.is_training:
         return health, f"the schedule is finished; `maskvote retrain` starts another{absence}"
     overdue_s = node.host.schedule_clock.get_time_s() - state.version.deadline_s
@@ -147,12 +152,17 @@ def _list_gateways(node: CloudNode, status: RoundStatus) -> list[NodeRow]:
 def _build_progress(node: CloudNode, status: RoundStatus) -> RoundProgress:
     state = node.state
     version, revoked_count = state.version, int(np.count_nonzero(state.fleet.get_revoked()))
-    phase = "paused" if state.control.is_paused else status.phase
+    phase: str = "paused" if state.control.is_paused else status.phase
+    releases, job = state.releases, state.release_job
+    note = f"the release of version {job.version_number} is being computed" if job else releases.note
+    released_version = None if state.release is None else state.release.number
+    if not version.is_training:
+        phase = "release" if job else "finished"
     return RoundProgress(
         version=version.number,
-        is_released=version.is_released,
+        is_released=released_version == version.number or not (version.is_training or note),
         round=status.round_number,
-        phase=phase if version.is_training else "finished",
+        phase=phase,
         attempt=status.attempt,
         remaining_s=round(status.deadline_s - node.host.schedule_clock.get_time_s(), 1),
         schedule_step=version.publication.step,
@@ -160,6 +170,9 @@ def _build_progress(node: CloudNode, status: RoundStatus) -> RoundProgress:
         active_sensors=state.fleet.sensor_count - revoked_count,
         revoked_sensors=revoked_count,
         has_pending_fleet_change=state.next_fleet.epoch != state.fleet.epoch,
+        released_version=released_version,
+        unapproved_version=None if releases.unapproved is None else releases.unapproved.release.number,
+        release_note=note,
     )
 
 

@@ -24,7 +24,10 @@ class NodeRow(msgspec.Struct, frozen=True):
 
 
 class RoundProgress(msgspec.Struct, frozen=True):
-    """`remaining_s` is the time to the deadline, negative if it has passed."""
+    """`remaining_s` is the time to the deadline, negative if it has passed.
+
+    Sensors detect with `released_version`. `release_note` says why a later candidate is not released yet.
+    """
 
     version: int
     is_released: bool
@@ -37,6 +40,9 @@ class RoundProgress(msgspec.Struct, frozen=True):
     active_sensors: int
     revoked_sensors: int
     has_pending_fleet_change: bool
+    released_version: int | None = None
+    unapproved_version: int | None = None
+    release_note: str = ""
 
 
 class RadioSummary(msgspec.Struct, frozen=True):

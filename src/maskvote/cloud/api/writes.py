@@ -44,12 +44,16 @@ async def run_command(node: CloudNode, request: web.Request, operator: Operator)
     body = await decode_body(request, CommandRequest, MAX_COMMAND_SIZE_BYTES)
     outcome: asyncio.Future[int | Exception] = asyncio.get_running_loop().create_future()
 
+    is_abandoned = False
+
     def build_change(state: ClusterState) -> Change:
+        if is_abandoned:
+            raise NotLeaderError("the command timed out in the queue")
         return build_command_change(state, node.anchor, operator, body, node.host.schedule_clock.get_time_s())
 
     node.submit_change(build_change, outcome.set_result)
     await asyncio.wait([outcome], timeout=COMMIT_TIMEOUT_S)
-    if not outcome.done():
+    if is_abandoned := not outcome.done():
         raise NotLeaderError(f"the command did not commit within {COMMIT_TIMEOUT_S:g} s")
     result = outcome.result()
     index = result.entry_index if isinstance(result, RepeatedCommandError) else result
@@ -58,15 +62,13 @@ async def run_command(node: CloudNode, request: web.Request, operator: Operator)
     record, expected = node.state.get_record(index), build_command_record(operator, body)
     if record is None or record.command is None or not _is_same_command(record.command, expected):
         raise InputError(f"command_id {body.command_id!r} belongs to another command, in entry {index}")
-    if not isinstance(result, RepeatedCommandError):
-        node.host.record_event(
-            "command_committed", index=index, operator=operator.name, action=expected.action
-        )
     return CommandResult(body.command_id, index, record.version_number)
 
 
 def _is_same_command(first: CommandRecord, second: CommandRecord) -> bool:
     """A retry may give another reason. Other arguments would be reported as applied, and not be."""
+    if first.digest:
+        return first.digest == second.digest
     no_reason = {"reason": ""}
     return first.action == second.action and first.arguments | no_reason == second.arguments | no_reason
 

@@ -1,0 +1,105 @@
+"""The leader's release pipeline: it computes a due release in the worker process, and commits the verdict."""
+
+import logging
+from functools import partial
+
+import msgspec
+
+from maskvote.cloud.proposer import Proposer
+from maskvote.cloud.publisher import PREPARATION_DELAY_S
+from maskvote.cloud.release_state import Candidate
+from maskvote.cloud.state import Change, ClusterState
+from maskvote.protocol.entries import GateRecord
+from maskvote.protocol.releases import Release
+from maskvote.release.computation import ReleaseInputs, ReleaseResult, compute_release
+from maskvote.runtime.host import Host, Timer
+
+INPUT_PARTS = ("release_jobs", "releases", "trusted")
+RETRY_DELAY_S = 30.0
+APPROVAL_NOTE = "it waits for `maskvote approve`"
+
+logger = logging.getLogger(__name__)
+
+
+class StaleResultError(Exception):
+    """The inputs of a computation changed before its result could be proposed."""
+
+
+def build_verdict_change(state: ClusterState, result: ReleaseResult) -> Change:
+    job, *later_jobs = state.release_jobs
+    number, releases = job.version_number, state.releases
+    candidate = Candidate(
+        Release(number, number, result.publication, result.novelty), job.publication, result.gate
+    )
+    note, unapproved = "" if job.is_forced else result.note, releases.unapproved
+    if not note and state.control.requires_approval and not job.is_forced:
+        note, unapproved = APPROVAL_NOTE, candidate
+    if note:
+        releases = msgspec.structs.replace(
+            releases, unapproved=unapproved, note=f"version {number} is not released: {note}"
+        )
+    else:
+        releases = releases.deploy_candidate(candidate, state.log.next_index)
+    return Change(
+        {"releases": releases, "release_jobs": later_jobs}, gate=GateRecord(number, result.accuracy, note)
+    )
+
+
+class Releaser:
+    """`failure` describes the error of the last attempt at the current job."""
+
+    def __init__(self, host: Host, state: ClusterState, proposer: Proposer) -> None:
+        self._host, self._state, self._proposer = host, state, proposer
+        self._input_hashes: tuple[bytes, ...] | None = None
+        self._task: Timer | None = None
+        self.failure: str | None = None
+
+    def update_job(self) -> None:
+        """Call after each commit or change of leadership; it acts if the job's inputs have changed."""
+        state = self._state
+        is_due = state.log.is_leader and state.release_job is not None
+        input_hashes = state.get_part_hashes(INPUT_PARTS) if is_due else None
+        if input_hashes == self._input_hashes:
+            return
+        if self._task is not None:
+            self._task.cancel()
+        self._input_hashes, self._task, self.failure = input_hashes, None, None
+        if input_hashes is not None:
+            self._task = self._host.clock.call_later(PREPARATION_DELAY_S, self._start_job)
+
+    def _start_job(self) -> None:
+        state, job = self._state, self._state.release_job
+        if job is not None:
+            inputs = ReleaseInputs(
+                state.parameters.settings,
+                job.optimizer,
+                state.log.get_part("trusted"),
+                None if state.release is None else state.release.publication,
+                state.releases.gate_state,
+            )
+            self._task = self._host.worker.submit_job(
+                compute_release,
+                (inputs,),
+                partial(self._propose_result, state.get_part_hashes(INPUT_PARTS)),
+                self._schedule_retry,
+            )
+
+    def _propose_result(self, input_hashes: tuple[bytes, ...], result: ReleaseResult) -> None:
+        def build_change(state: ClusterState) -> Change:
+            if state.get_part_hashes(INPUT_PARTS) != input_hashes:
+                raise StaleResultError
+            return build_verdict_change(state, result)
+
+        self._proposer.submit_change(build_change, partial(self._handle_outcome, input_hashes))
+
+    def _handle_outcome(self, input_hashes: tuple[bytes, ...], outcome: int | Exception) -> None:
+        """The leadership may have been lost and regained without a call of `update_job` in between."""
+        if isinstance(outcome, Exception) and input_hashes == self._input_hashes:
+            self._input_hashes = ()
+            self.update_job()
+
+    def _schedule_retry(self, error: Exception) -> None:
+        logger.error("the computation of a release failed", exc_info=error)
+        self._host.counters["release_failures"] += 1
+        self.failure = f"{type(error).__name__}: {error}"
+        self._task = self._host.clock.call_later(RETRY_DELAY_S, self._start_job)
