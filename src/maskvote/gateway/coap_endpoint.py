@@ -3,11 +3,11 @@
 import asyncio
 import contextlib
 import socket
-from typing import Any
 
 from maskvote.gateway.sensor_service import SensorService
 from maskvote.gateway.vote_intake import VoteIntake
-from maskvote.protocol.config import GatewayConfig, split_address
+from maskvote.protocol.config import GatewayConfig
+from maskvote.runtime.sockets import DatagramListener, ReplyRoute, send_reply
 
 # Holds one datagram from each sensor of the largest district. Linux caps it at net.core.rmem_max.
 RECEIVE_BUFFER_BYTES = 16 * 2**20
@@ -21,54 +21,55 @@ POLL_INTERVALS_S = (0.002, 0.002, 0.002, 0.002, 0.002, 0.004, 0.004, 0.007)
 class CoapEndpoint:
     """Reads the socket directly, because an asyncio transport delivers few datagrams per loop iteration."""
 
-    def __init__(self, intake: VoteIntake, config: GatewayConfig, udp_socket: socket.socket) -> None:
-        self._socket, self._counters = udp_socket, intake.host.counters
+    def __init__(self, intake: VoteIntake, config: GatewayConfig, listener: DatagramListener) -> None:
+        self._listener, self._counters = listener, intake.host.counters
         self._read_size_bytes = config.max_datagram_bytes + 1  # One more byte shows an oversized datagram.
         self._service = SensorService(intake, config.max_datagram_bytes, self._send_datagram)
         self._loop = asyncio.get_running_loop()
-        self._batch: list[tuple[bytes, Any]] = []
-        self._loop.add_reader(self._socket, self._start_batch)
-        self.port: int = udp_socket.getsockname()[1]
+        self._batch: list[tuple[bytes, ReplyRoute]] = []
+        self._add_readers()
+        self.port: int = listener.sockets[0].getsockname()[1]
 
     def close(self) -> None:
-        self._loop.remove_reader(self._socket)
-        self._socket.close()
+        for udp_socket in self._listener.sockets:
+            self._loop.remove_reader(udp_socket)
+            udp_socket.close()
+
+    def _add_readers(self) -> None:
+        for udp_socket in self._listener.sockets:
+            self._loop.add_reader(udp_socket, self._start_batch)
 
     def _start_batch(self) -> None:
-        self._loop.remove_reader(self._socket)
+        for udp_socket in self._listener.sockets:
+            self._loop.remove_reader(udp_socket)
         self._poll_socket(0)
 
     def _poll_socket(self, poll_count: int) -> None:
-        if self._socket.fileno() < 0:
+        if self._listener.sockets[0].fileno() < 0:
             return
         batch, previous_size = self._batch, len(self._batch)
-        with contextlib.suppress(OSError):
-            while len(batch) < MAX_BATCH_SIZE:
-                batch.append(self._socket.recvfrom(self._read_size_bytes))
+        batch += self._listener.read_datagrams(self._read_size_bytes, MAX_BATCH_SIZE - previous_size)
         if previous_size < len(batch) < MAX_BATCH_SIZE and poll_count < len(POLL_INTERVALS_S):
             self._loop.call_later(POLL_INTERVALS_S[poll_count], self._poll_socket, poll_count + 1)
             return
         self._batch = []
-        self._loop.add_reader(self._socket, self._start_batch)
+        self._add_readers()
         for data, address in batch:
             self._service.handle_datagram(data, address)
 
-    def _send_datagram(self, data: bytes, address: Any) -> None:
+    def _send_datagram(self, data: bytes, route: ReplyRoute) -> None:
         try:
-            self._socket.sendto(data, address)
+            send_reply(data, route)
         except OSError:
             self._counters["radio_send_errors"] += 1  # The sensor retries, as after any loss.
 
 
 async def start_coap_endpoint(intake: VoteIntake, config: GatewayConfig) -> CoapEndpoint:
-    host, port = split_address(config.radio_bind_address)
-    family, _, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_DGRAM)[0]
-    udp_socket = socket.socket(family, socket.SOCK_DGRAM)
-    udp_socket.setblocking(False)
-    with contextlib.suppress(OSError):  # BSD refuses a size above its limit, where Linux lowers it.
-        udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
-    udp_socket.bind(address)
-    endpoint = CoapEndpoint(intake, config, udp_socket)
+    listener = DatagramListener(config.radio_bind_address, "radio_bind_address")
+    for udp_socket in listener.sockets:
+        with contextlib.suppress(OSError):  # BSD refuses a size above its limit, where Linux lowers it.
+            udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+    endpoint = CoapEndpoint(intake, config, listener)
     buffer_bytes = udp_socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
     intake.host.record_event("radio_listening", port=endpoint.port, receive_buffer_bytes=buffer_bytes)
     return endpoint

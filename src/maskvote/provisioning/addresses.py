@@ -17,7 +17,7 @@ LOOPBACK_HOST = "127.0.0.1"
 # Below the ephemeral range, so that no outgoing connection takes the port of a node that is restarting.
 LOCAL_PORTS = range(10000, 32000)
 
-_ADDRESS = re.compile(r"(\[[0-9A-Fa-f:.]+\]|[A-Za-z0-9._-]+):([0-9]{1,5})")
+_ADDRESS = re.compile(r"(\[[0-9A-Fa-f:.]+\]|(?:[A-Za-z0-9_-]{1,63}\.)*[A-Za-z0-9_-]{1,63}\.?):([0-9]{1,5})")
 
 
 @dataclass(frozen=True)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import random
+import socket
 from collections.abc import Callable, Mapping, Sequence
 from typing import cast
 
@@ -16,6 +17,7 @@ from maskvote.protocol.keys import Identity, Role, parse_node_name, read_identit
 from maskvote.runtime.credentials import create_tls_context
 from maskvote.runtime.framing import KEEPALIVE_FRAME, FrameReader, encode_frame
 from maskvote.runtime.host import Host, StateMachine
+from maskvote.runtime.sockets import bind_sockets, connect_socket
 
 # Raised with every incompatible change of a backhaul message. Nodes with different values refuse each other.
 ALPN_PROTOCOL = "maskvote/3"
@@ -151,13 +153,16 @@ class Links:
 
     async def start(self, host: Host, node: StateMachine) -> None:
         self.host, self.node = host, node
-        self._server = await asyncio.get_running_loop().create_server(
-            lambda: Session(self, None),
-            *split_address(self._config.bind_address),
-            ssl=self._server_context,
-            ssl_handshake_timeout=DIAL_TIMEOUT_S,
-            backlog=ACCEPT_BACKLOG,
-        )
+        self._servers = [
+            await asyncio.get_running_loop().create_server(
+                lambda: Session(self, None),
+                sock=listener,
+                ssl=self._server_context,
+                ssl_handshake_timeout=DIAL_TIMEOUT_S,
+                backlog=ACCEPT_BACKLOG,
+            )
+            for listener in bind_sockets(self._config.bind_address, socket.SOCK_STREAM, "bind_address")
+        ]
         self._check_sessions()
 
     def send(self, peers: Sequence[str], message: object) -> None:
@@ -233,7 +238,10 @@ class Links:
             try:
                 async with asyncio.timeout(DIAL_TIMEOUT_S):
                     _, session = await loop.create_connection(
-                        lambda: Session(self, peer), *split_address(routed_address), ssl=self._client_context
+                        lambda: Session(self, peer),
+                        sock=await connect_socket(routed_address),
+                        ssl=self._client_context,
+                        server_hostname=split_address(routed_address)[0],
                     )
             except (OSError, ValueError, OverflowError) as error:
                 reason = str(error) or type(error).__name__

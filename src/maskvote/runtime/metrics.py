@@ -1,5 +1,6 @@
 """Prometheus metrics and health endpoints over plain HTTP. They expose counts only, never keys or models."""
 
+import socket
 import ssl
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
@@ -11,9 +12,8 @@ from prometheus_client import CollectorRegistry, Gauge, ProcessCollector, genera
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from maskvote.errors import InputError
-from maskvote.protocol.config import split_address
 from maskvote.runtime.credentials import read_file
+from maskvote.runtime.sockets import bind_sockets
 
 REJECTED_PREFIX = "rejected_"
 METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
@@ -87,8 +87,6 @@ async def serve_application(
         application, access_log=None, keepalive_timeout=KEEPALIVE_TIMEOUT_S, auto_decompress=False
     )
     await runner.setup()
-    try:
-        await web.TCPSite(runner, *split_address(address), ssl_context=tls_context).start()
-    except (OSError, OverflowError) as error:
-        raise InputError(f"{field_name} = {address!r}: cannot listen: {error}") from error
+    for listener in bind_sockets(address, socket.SOCK_STREAM, field_name):
+        await web.SockSite(runner, listener, ssl_context=tls_context).start()
     return runner

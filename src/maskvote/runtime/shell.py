@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import errno
 import gc
 import resource
 import signal
@@ -15,7 +14,7 @@ import numpy.ma  # noqa: F401 (np.unique would import it in the middle of the fi
 import uvloop
 from threadpoolctl import threadpool_limits
 
-from maskvote.errors import InputError, StorageError
+from maskvote.errors import StorageError
 from maskvote.protocol.config import NodeConfig
 from maskvote.protocol.keys import Role
 from maskvote.runtime.allocator import retain_freed_memory
@@ -87,14 +86,9 @@ def run_node(
             worker=ProcessWorker(),
         )
         node = create_node(host)
-        try:
-            await links.start(host, node)
-            node.start()
-            services = await start_services(node)  # noqa: F841 (referenced until the node stops)
-        except (OSError, UnicodeError) as error:  # A host name is encoded with IDNA.
-            is_in_use = isinstance(error, OSError) and error.errno == errno.EADDRINUSE
-            hint = "; is the node already running?" if is_in_use else ""
-            raise InputError(f"cannot listen on a configured bind address: {error}{hint}") from error
+        await links.start(host, node)
+        node.start()
+        services = await start_services(node)  # noqa: F841 (referenced until the node stops)
         if hooks.on_start is not None:
             hooks.on_start(node)
         gc.freeze()  # A full collection of the imported modules would pause a round for tens of ms.
