@@ -2,14 +2,25 @@ PYTHON ?= python3
 BIN := .venv/bin
 # The system's certificate store lets uv work behind the same proxies as pip.
 UV_SYNC := $(BIN)/uv sync --frozen --inexact --compile-bytecode --system-certs --python $(BIN)/python
+PYTEST_OPTIONS := --numprocesses logical --maxprocesses 8 --dist worksteal
+MINIMUMS := build/minimums
+# Together these call every dependency.
+MINIMUMS_TESTS := tests/cli/test_main.py tests/cli/test_export.py tests/cli/test_predict.py tests/protocol \
+	tests/recordings tests/runtime tests/test_api.py tests/upgrade
 
-.PHONY: demo test install install-dev lint
+.PHONY: demo test test-minimums install install-dev lint
 
 demo: install
 	$(BIN)/maskvote simulate
 
 test: lint
-	$(BIN)/pytest --numprocesses logical --maxprocesses 8 --dist worksteal
+	$(BIN)/pytest $(PYTEST_OPTIONS)
+
+# Each dependency at the lowest version that pyproject.toml allows, in an environment of its own.
+test-minimums: $(BIN)/uv
+	$(BIN)/uv venv --quiet --clear --python $(BIN)/python $(MINIMUMS)
+	$(BIN)/uv pip install --system-certs --python $(MINIMUMS) --resolution lowest-direct --editable . --group dev
+	$(MINIMUMS)/bin/pytest $(PYTEST_OPTIONS) $(MINIMUMS_TESTS)
 
 lint: install-dev
 	$(BIN)/ruff check .
@@ -21,7 +32,7 @@ install: $(BIN)/uv
 	$(UV_SYNC) --no-dev
 
 install-dev: $(BIN)/uv
-	$(UV_SYNC)
+	$(UV_SYNC) --group onnxruntime || { echo "Installing without onnxruntime; its tests will be skipped."; $(UV_SYNC); }
 
 $(BIN)/uv:
 	$(PYTHON) -m venv .venv

@@ -27,6 +27,11 @@ def test_version_is_printed():
     assert run_maskvote("--version").stdout.decode() == f"maskvote {version('maskvote')}\n"
 
 
+def test_missing_argument_is_a_usage_error():
+    result = run_maskvote("init")
+    assert result.returncode == 2 and b"Missing argument" in result.stderr
+
+
 def test_unexpected_error_is_not_reported_as_a_broken_promise(monkeypatch, capsys):
     monkeypatch.setattr(main, "create_app", lambda: 1 / 0)
     with pytest.raises(SystemExit) as exit_info:

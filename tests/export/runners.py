@@ -4,7 +4,6 @@ import shutil
 import subprocess
 
 import numpy as np
-import onnxruntime
 import pytest
 
 STRICT_FLAGS = ["-std=c99", "-pedantic", "-Wall", "-Wextra", "-Wshadow", "-Wdouble-promotion", "-Werror"]
@@ -29,6 +28,7 @@ def run_example(program, directory, sample_rate_hz, clips):
 
 
 def open_onnx_session(path):
+    onnxruntime = pytest.importorskip("onnxruntime")
     options = onnxruntime.SessionOptions()
     options.intra_op_num_threads = 1
     return onnxruntime.InferenceSession(path, options, providers=["CPUExecutionProvider"])
