@@ -174,6 +174,7 @@ def _prepare_bundles(session: Session, authority: Path | None, output_directory:
 
 
 def _write_bundles(session: Session, authority: "Authority", names: list[str], directory: Path) -> None:
+    from maskvote.cloud.api.client import Request
     from maskvote.cloud.api.views import SensorTable
     from maskvote.provisioning.sensor_bundles import SensorEntry, write_sensor_bundles
 
@@ -185,4 +186,7 @@ def _write_bundles(session: Session, authority: "Authority", names: list[str], d
         entries.append(
             SensorEntry(table.names[index], index, table.districts[index], table.key_generations[index])
         )
-    write_sensor_bundles(authority, registry.topology, registry.radio_budget, entries, directory)
+    shared_clips = session.client.send_request(Request("GET", "/v1/shared-clips"))
+    write_sensor_bundles(
+        authority, registry.topology, registry.radio_budget, entries, directory, shared_clips
+    )

@@ -47,10 +47,15 @@ def write_sensor_bundles(
     budget: RadioBudget,
     sensors: Sequence[SensorEntry],
     directory: Path,
+    shared_clips: bytes | None = None,
 ) -> None:
-    """Write STEM.toml for each sensor, the enrollment file, and an index from names to files."""
+    """Write STEM.toml for each sensor, the enrollment file, and an index from names to files.
+
+    `shared_clips` replace those that the cluster was created with.
+    """
     create_private_directory(directory)
     enrollment = load_enrollment(authority.directory / ENROLLMENT_FILE_NAME)
+    enrollment = msgspec.structs.replace(enrollment, shared_clips=shared_clips or enrollment.shared_clips)
     write_enrollment(
         directory / ENROLLMENT_FILE_NAME, msgspec.structs.replace(enrollment, key_set=topology.key_set)
     )

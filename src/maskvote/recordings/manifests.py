@@ -113,11 +113,15 @@ def require_both_labels(table: Table, labels: NDArray[np.bool_], description: st
 
 
 def select_trusted_rows(
-    manifest: Manifest, rows: Rows, labels: NDArray[np.bool_], seed: int
+    manifest: Manifest,
+    rows: Rows,
+    labels: NDArray[np.bool_],
+    seed: int,
+    max_count: int = MAX_TRUSTED_CLIP_COUNT,
 ) -> tuple[Rows, list[str]]:
-    """Return (at most MAX_TRUSTED_CLIP_COUNT of `rows`, notes for the user)."""
+    """Return (at most `max_count` of `rows`, notes for the user)."""
     require_both_labels(manifest.table, labels[rows], "validation clips")
-    selected = sample_balanced_rows(sort_rows_by_path(manifest, rows), labels, MAX_TRUSTED_CLIP_COUNT, seed)
+    selected = sample_balanced_rows(sort_rows_by_path(manifest, rows), labels, max_count, seed)
     notes = []
     if len(selected) < len(rows):
         notes.append(f"Using {len(selected)} of the {len(rows)} validation clips, drawn at random.")
@@ -135,9 +139,29 @@ def load_trusted_clips(
     manifest_path: Path, seed: int = 0, feature_version: int = FEATURE_VERSION
 ) -> tuple[LabelledClips, list[str]]:
     """Return (clips, notes for the user). With a `split` column, only validation rows are candidates."""
+    manifest, rows, labels = _read_trusted_rows(manifest_path)
+    rows, notes = select_trusted_rows(manifest, rows, labels, seed)
+    return LabelledClips(load_manifest_features(manifest, rows, feature_version), labels[rows]), notes
+
+
+def load_all_trusted_clips(
+    manifest_path: Path, feature_version: int, max_count: int, is_addition: bool
+) -> tuple[LabelledClips, list[str]]:
+    """Like load_trusted_clips, but refuse more than `max_count` clips. An addition may have one label."""
+    manifest, rows, labels = _read_trusted_rows(manifest_path)
+    if not 0 < len(rows) <= max_count:
+        raise InputError(f"{manifest_path}: it lists {len(rows)} trusted clips; expected 1 to {max_count}")
+    notes: list[str] = []
+    if is_addition:
+        rows = sort_rows_by_path(manifest, rows)
+    else:
+        rows, notes = select_trusted_rows(manifest, rows, labels, 0, max_count)
+    return LabelledClips(load_manifest_features(manifest, rows, feature_version), labels[rows]), notes
+
+
+def _read_trusted_rows(manifest_path: Path) -> tuple[Manifest, Rows, NDArray[np.bool_]]:
     manifest = read_manifest(manifest_path, ["label"], ["split"])
     labels, rows = parse_labels(manifest.table), np.arange(len(manifest.paths))
     if "split" in manifest.table.columns:
         rows = rows[np.array(parse_splits(manifest.table)) == "validation"]
-    rows, notes = select_trusted_rows(manifest, rows, labels, seed)
-    return LabelledClips(load_manifest_features(manifest, rows, feature_version), labels[rows]), notes
+    return manifest, rows, labels

@@ -89,20 +89,25 @@ class ApiClient:
         self.select_node()
         try:
             reply = self.send_request(Request("POST", "/v1/commands", body=body))
-        except StalledError as error:
+        except (StalledError, KeyboardInterrupt) as error:
             advice = f"The command may still commit; repeat it with --command-id {command_id}."
-            raise StalledError(f"{error}\n{advice}") from error
+            raise StalledError(f"{str(error) or 'interrupted'}\n{advice}") from error
         return msgspec.json.decode(reply, type=CommandResult)
 
     def get_status(self) -> Status:
-        """Return the leader's status, or the best-informed node's. Later requests try that node first."""
+        """Return the cluster's status. Without a quorum it is one node's view, and `is_current` is False."""
+        self._survey_nodes()
+        return msgspec.json.decode(self.send_request(Request("GET", "/v1/status")), type=Status)
+
+    def _survey_nodes(self) -> None:
+        """Find the leader, or else the best-informed node. Later requests try that node first."""
         answers: dict[str, tuple[Identity, Status]] = {}
         reasons: dict[str, str] = {}
-        untried = list(self.addresses)
+        untried, request = list(self.addresses), Request("GET", "/v1/status", {"confirm": 0})
         while untried:
             address = untried.pop(0)
             try:
-                identity, reply = self._exchange(address, Request("GET", "/v1/status"), STATUS_TIMEOUT_S)
+                identity, reply = self._exchange(address, request, STATUS_TIMEOUT_S)
             except UnavailableError as error:
                 reasons[address] = str(error)
                 continue
@@ -125,12 +130,11 @@ class ApiClient:
         self.addresses = list(dict.fromkeys([*answers, *self.addresses, *self.known_clouds.list_addresses()]))
         best_address = max(answers, key=lambda address: _rank_status(answers[address]))
         self._prefer_address(best_address)
-        return answers[best_address][1]
 
     def select_node(self) -> None:
-        """Prefer a node that reaches the leader, since one that is cut off would answer with old data."""
+        """Prefer a node that reaches the leader, and learn of replaced cloud nodes."""
         with suppress(StalledError):
-            self.get_status()
+            self._survey_nodes()
 
     def get_node_status(self, address: str) -> Status | None:
         """Return one node's own view, or None if it does not answer."""

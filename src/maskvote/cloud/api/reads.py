@@ -2,6 +2,7 @@
 
 import asyncio
 import ssl
+from contextlib import suppress
 
 import aiohttp
 import msgspec
@@ -9,6 +10,8 @@ from aiohttp import web
 
 from maskvote.cloud.api import queries, views
 from maskvote.cloud.api.backup import BACKUP_FORMAT, Backup
+from maskvote.cloud.api.barrier import pass_read_barrier
+from maskvote.cloud.api.configuration import describe_configuration
 from maskvote.cloud.api.registry_view import Registry
 from maskvote.cloud.api.status import build_gauges, build_status
 from maskvote.cloud.commands_apply import get_operations
@@ -17,11 +20,15 @@ from maskvote.cloud.dashboard.page import PAGE_HEADERS, render_dashboard
 from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.cloud.operators import CLOUD_SERVER_NAME
 from maskvote.errors import InputError
+from maskvote.model.clips import encode_clips
 from maskvote.model.model_file import Model
+from maskvote.model.settings import select_enrollment_clips
 
 DEFAULT_ROW_COUNT, MAX_ROW_COUNT = 50, 2_000_000
 OVERVIEW_VERSION_COUNT, OVERVIEW_SUSPECT_COUNT = 200, 25
-LEADER_TIMEOUT_S = 0.5
+LEADER_TIMEOUT_S, STATUS_BARRIER_TIMEOUT_S = 0.5, 1.5
+RELEASE_POLL_INTERVAL_S, RELEASE_POLL_COUNT = 0.05, 30
+UNCONFIRMED_NOTE = "no quorum has confirmed this view, so it may be old"
 
 OverviewData = tuple[list[views.VersionRow], list[views.DistrictRow], views.Suspects]
 
@@ -54,7 +61,22 @@ class Reader:
     async def get_local_status(self, _: web.Request) -> views.Status:
         return build_status(self._node)
 
-    async def get_status(self, _: web.Request) -> views.Status:
+    async def get_status(self, request: web.Request) -> views.Status:
+        """It answers without a quorum too, and then says that the view may be old."""
+        if not parse_integer(request, "confirm", 1, 0, 1):
+            return await self._fetch_leader_status()
+        return await self._confirm_status()
+
+    async def _confirm_status(self) -> views.Status:
+        has_quorum = self._node.log.get_wait_reason() is None
+        is_current = has_quorum and await pass_read_barrier(self._node, STATUS_BARRIER_TIMEOUT_S)
+        status = await self._fetch_leader_status()
+        if is_current:
+            return msgspec.structs.replace(status, is_current=True)
+        health = "degraded" if status.health == "healthy" else status.health
+        return msgspec.structs.replace(status, health=health, reason=f"{status.reason}; {UNCONFIRMED_NOTE}")
+
+    async def _fetch_leader_status(self) -> views.Status:
         """Only the leader knows why a round is delayed, so a follower relays its answer if it can."""
         if self._node.log.is_caught_up and (address := self.get_leader_address()) is not None:
             try:
@@ -73,11 +95,11 @@ class Reader:
                 self._node.host.counters["status_relay_failures"] += 1
         return build_status(self._node)
 
-    async def get_overview(self, request: web.Request) -> views.Overview:
-        if not self._node.log.is_caught_up:
-            return views.Overview(build_status(self._node))
-        data = await asyncio.shield(self._refresh_overview_data())
-        return views.Overview(await self.get_status(request), *data)
+    async def get_overview(self, _: web.Request) -> views.Overview:
+        status = await self._confirm_status()
+        if not status.is_current:
+            return views.Overview(status)
+        return views.Overview(status, *await asyncio.shield(self._refresh_overview_data()))
 
     async def get_dashboard(self, request: web.Request) -> web.Response:
         page = await asyncio.to_thread(render_dashboard, await self.get_overview(request))
@@ -110,6 +132,19 @@ class Reader:
 
     async def get_model(self, request: web.Request) -> object:
         """A version's model is its release if it has one. A release that is being computed is awaited."""
+        for _ in range(RELEASE_POLL_COUNT):
+            with suppress(NotLeaderError):
+                return self._find_model(request)
+            await asyncio.sleep(RELEASE_POLL_INTERVAL_S)
+        return self._find_model(request)
+
+    async def get_configuration(self, _: web.Request) -> object:
+        return describe_configuration(self._state)
+
+    async def get_shared_clips(self, _: web.Request) -> bytes:
+        return encode_clips(select_enrollment_clips(self._state.trusted))
+
+    def _find_model(self, request: web.Request) -> Model:
         state, job = self._state, self._state.release_job
         if "version" in request.query:
             number = parse_integer(request, "version", 0, 0, 2**32 - 1)

@@ -12,6 +12,7 @@ from aiohttp import web
 from cryptography import x509
 
 from maskvote.cloud.api import writes
+from maskvote.cloud.api.barrier import pass_read_barrier
 from maskvote.cloud.api.reads import Reader
 from maskvote.cloud.api.status import build_status
 from maskvote.cloud.api.views import ErrorReply
@@ -31,7 +32,7 @@ Handler = Callable[[web.Request, Operator], Awaitable[object]]
 
 @dataclass(frozen=True)
 class Route:
-    """`access` is the least role that may call it. Unless `needs_catch_up`, it serves no committed data."""
+    """`access` is the least role that may call it. `needs_catch_up`: it waits for a read barrier."""
 
     method: str
     path: str
@@ -66,6 +67,8 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
         read("/v1/audit", reader.get_audit),
         read("/v1/operators", reader.get_operators),
         read("/v1/registry", reader.get_registry),
+        read("/v1/configuration", reader.get_configuration),
+        read("/v1/shared-clips", reader.get_shared_clips),
         read("/v1/model", reader.get_model),
         read("/v1/backup", reader.get_backup, access="administrator"),
         Route("POST", "/v1/commands", partial(writes.run_command, node), "administrator"),
@@ -98,9 +101,10 @@ def _create_json_response(value: object, status: HTTPStatus = HTTPStatus.OK) -> 
 
 async def handle_request(node: CloudNode, reader: Reader, route: Route, request: web.Request) -> web.Response:
     try:
+        # The barrier comes first, since an old registry may still list a revoked credential.
+        if route.needs_catch_up and not await pass_read_barrier(node):
+            raise NotLeaderError("no quorum has confirmed that this cloud node's state is current")
         operator = authorize_request(node, request, route.access)
-        if route.needs_catch_up and not node.log.is_caught_up:
-            raise NotLeaderError("this cloud node has not caught up")
         result = await route.handler(request, operator)
     except ForbiddenError as error:
         node.host.counters["rejected_api_forbidden"] += 1

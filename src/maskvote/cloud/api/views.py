@@ -57,7 +57,10 @@ class RadioSummary(msgspec.Struct, frozen=True):
 
 
 class Status(msgspec.Struct, frozen=True):
-    """The view of `node`. Until that node has caught up, `progress` and `radio` are None."""
+    """The view of `node`. Until that node has caught up, `progress` and `radio` are None.
+
+    `is_current`: a quorum has confirmed that the view includes every command acknowledged before the request.
+    """
 
     node: str
     is_from_leader: bool
@@ -71,6 +74,15 @@ class Status(msgspec.Struct, frozen=True):
     progress: RoundProgress | None
     radio: RadioSummary | None
     cloud_registry: CloudRegistry
+    is_current: bool = False
+
+
+class Configuration(msgspec.Struct, frozen=True, kw_only=True):
+    """The settings after all committed commands. The `secret_clips` never leave the cloud."""
+
+    feature_version: int
+    trusted_clips: int
+    secret_clips: int
 
 
 class VersionRow(msgspec.Struct, frozen=True):
@@ -169,7 +181,7 @@ class AuditRow(msgspec.Struct, frozen=True):
 
 
 class Overview(msgspec.Struct, frozen=True):
-    """Everything that the dashboard shows. A node that has not caught up fills in `status` alone."""
+    """Everything that the dashboard shows. Without a quorum, a node fills in `status` alone."""
 
     status: Status
     versions: list[VersionRow] = []
