@@ -2,11 +2,13 @@ import random
 
 import numpy as np
 import pytest
+import soundfile
+from scipy.signal import resample_poly
 
 from maskvote.errors import InputError
 from maskvote.recordings.audio import load_clip_features
 from maskvote.simulation.recorded_fleet import load_fleet_data, read_recorded_fleet
-from tests.recordings.clip_files import HEADER, write_manifest
+from tests.recordings.clip_files import HEADER, write_clip, write_manifest
 
 ROWS = [
     ("a.wav", "s1", "d10", "leak", "train"),
@@ -40,7 +42,8 @@ def test_manifest_defines_the_fleet_in_natural_order(tmp_path):
     assert (fleet.district_names, fleet.district_sizes) == (("d2", "d10"), (2, 1))
     assert fleet.sensor_names == ("s9", "s10", "s1")
     assert len(fleet.notes) == 1 and "decision threshold" in fleet.notes[0]
-    data = load_fleet_data(fleet)
+    data, notes = load_fleet_data(fleet)
+    assert notes == []
     for clips, names in zip(
         [*data.train, data.trusted, data.test], ["cd", "b", "a", "ef", "ghi"], strict=True
     ):
@@ -57,6 +60,7 @@ def test_manifest_defines_the_fleet_in_natural_order(tmp_path):
         (("./a.wav", "s1", "d10", "leak", "test"), "has split 'test', but line 2 lists the same file"),
         (("e.wav", "", "", "leak", "test"), "has split 'test', but line 6 lists the same file"),
         (("a.wav", "s1", "d10", "no_leak", "train"), "has label 'no_leak', but line 2"),
+        (("x.wav", "", "", "", "test"), "column 'label': value '' is empty in a test row"),
         (("x.wav", "", "d2", "leak", "train"), "column 'sensor_id': value '' is empty"),
         (("x.wav", "s1", "d10", "leak", "holdout"), "'holdout' is not one of train, validation, test"),
     ],
@@ -107,3 +111,30 @@ def test_neither_test_rows_nor_row_order_affect_training(tmp_path):
     assert (first.sensor_names, first.district_sizes) == (second.sensor_names, second.district_sizes)
     assert list_paths(first, first.train_rows) == list_paths(second, second.train_rows)
     assert list_paths(first, first.trusted_rows) == list_paths(second, second.trusted_rows)
+
+
+def test_sensor_with_only_unlabelled_clips_is_in_the_fleet_without_training_clips(tmp_path):
+    rows = [*ROWS, ("x.wav", "s2", "d10", "", "train"), ("y.wav", "s1", "d10", " ", "train")]
+    fleet = read_recorded_fleet(write_manifest(tmp_path, rows), 1)
+    assert fleet.sensor_names == ("s9", "s10", "s1", "s2")
+    assert [len(clips) for clips in load_fleet_data(fleet)[0].train] == [2, 1, 1, 0]
+
+
+@pytest.mark.parametrize(("original", "line_number"), [("a.wav", 2), ("e.wav", 6)])
+@pytest.mark.parametrize(
+    ("name", "convert", "sample_rate_hz"),
+    [
+        ("x.wav", lambda samples: samples, 8000),
+        ("x.flac", lambda samples: 0.3 * samples, 8000),
+        ("x.wav", lambda samples: 0.5 * resample_poly(samples, 441, 80), 44100),
+        ("x.wav", lambda samples: np.pad(samples, (900, 0)), 8000),
+    ],
+)
+def test_copies_of_training_clips_are_not_scored(
+    tmp_path, original, line_number, name, convert, sample_rate_hz
+):
+    manifest = write_manifest(tmp_path, [*ROWS, (name, "", "", "leak", "test")])
+    write_clip(tmp_path / name, convert(soundfile.read(tmp_path / original)[0]), sample_rate_hz)
+    data, (note,) = load_fleet_data(read_recorded_fleet(manifest, 1))
+    assert (data.test_names, len(data.test)) == (["g.wav", "h.wav", "i.wav"], 3)
+    assert "1 of the 4 test clips" in note and f"line 11 has the audio of line {line_number}" in note

@@ -178,8 +178,8 @@ def test_output_directory_replaces_only_an_earlier_run(tmp_path):
 @pytest.mark.parametrize(
     ("text", "expected"),
     [
-        ("[[attack]]\nstart_round = 20", None),
-        ("[[attack]]\nstart_round = 25", 30),
+        ("[[attack]]\nstart_round = 30", None),
+        ("[[attack]]\nstart_round = 35", 40),
         ('[[fault]]\nround = 31\nphase = "collect"\ntarget = "cloud:0"\naction = "kill"', 36),
         ("rounds = 10\n[[attack]]\nstart_round = 10", 10),
     ],

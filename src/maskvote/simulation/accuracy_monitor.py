@@ -9,17 +9,21 @@ from functools import partial
 from multiprocessing.connection import Connection
 from pathlib import Path
 
+import numpy as np
+
 from maskvote.model.clips import LabelledClips
 from maskvote.model.evaluation import compute_balanced_accuracy
 from maskvote.model.model_file import Model, predict_clips
 from maskvote.model.settings import TrainingSettings
 from maskvote.protocol.entries import EntryRecord
+from maskvote.recordings.manifests import sample_balanced_rows
 from maskvote.simulation.cluster.fork_server import ChildProcess, ForkServer, watch_channel
 from maskvote.simulation.cluster.local_cluster import LocalCluster
 from maskvote.simulation.cluster.node_handle import describe_crash
 from maskvote.simulation.run_plan import RunPlan
 
 NICENESS = 5
+MAX_CLIP_COUNT = 10_000  # The release is scored on all test clips, and the versions on a sample.
 
 
 def _evaluate_versions(settings: TrainingSettings, test: LabelledClips, channel: Connection) -> None:
@@ -48,7 +52,9 @@ class AccuracyMonitor:
         self._process: ChildProcess | None = None
         self.accuracies: dict[int, float | None] = {}
         if plan.has_test_clips:
-            target = partial(_evaluate_versions, plan.parameters.settings, plan.fleet.test)
+            test = plan.fleet.test
+            rows = sample_balanced_rows(np.arange(len(test)), test.labels, MAX_CLIP_COUNT, 0)
+            target = partial(_evaluate_versions, plan.parameters.settings, test.select_rows(rows))
             self._process = fork_server.start_process(target, self._log_file)
             watch_channel(self._process.channel, self._read_accuracy)
 

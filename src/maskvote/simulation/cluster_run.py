@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -15,10 +16,13 @@ import numpy as np
 import tomli_w
 import uvloop
 
-from maskvote.cloud.api.views import Overview
-from maskvote.cloud.dashboard.report import RunResults, fetch_overview, write_report
+from maskvote.atomic_files import write_file
+from maskvote.cloud.api.client import ApiClient
+from maskvote.cloud.api.views import Overview, Suspects
+from maskvote.cloud.dashboard.report import FETCH_TIMEOUT_S, RunResults, fetch_overview, write_report
 from maskvote.errors import StalledError
-from maskvote.model.model_file import Model, save_model
+from maskvote.model.evaluation import compute_balanced_accuracy
+from maskvote.model.model_file import Model, predict_clips, save_model
 from maskvote.protocol.keys import CLOUD_NODE_COUNT
 from maskvote.simulation import summary as summaries
 from maskvote.simulation.accuracy_monitor import AccuracyMonitor
@@ -33,7 +37,8 @@ from maskvote.simulation.output_directory import SCENARIO_HEADER, RunDirectory, 
 from maskvote.simulation.progress import ProgressDisplay
 from maskvote.simulation.round_driver import RoundDriver
 from maskvote.simulation.run_plan import RunPlan
-from maskvote.simulation.scenario import Scenario
+from maskvote.simulation.scenario import MAX_SENSOR_COUNT, Scenario
+from maskvote.simulation.scoring import format_scores, score_test_clips
 from maskvote.simulation.sensor_driver import SensorDriver
 from maskvote.simulation.sensors.pool import SensorPool, assign_districts
 
@@ -53,7 +58,6 @@ def run_plan_on_cluster(
     *,
     is_load_test: bool,
     source: str,
-    notes: tuple[str, ...],
     started_s: float,
 ) -> tuple[Path, dict[str, Any]]:
     """Return the output directory and the summary. `get_plan` is called once the fork server exists."""
@@ -62,8 +66,10 @@ def run_plan_on_cluster(
     process_count = CLOUD_NODE_COUNT + len(sizes) + worker_count + (not is_load_test)  # with the evaluator
     with closing(ForkServer(process_count)) as fork_server:
         plan = get_plan()
+        for note in plan.notes:
+            display.print_message(note)
         with open_run_directory(output_directory, "load-test" if is_load_test else "simulate") as directory:
-            _write_scenario(directory.scenario_file, scenario)
+            _write_scenario(directory.scenario_file, plan.scenario)
             session = uvloop.run(_run_cluster(plan, directory, fork_server, shared_state, display))
             display.print_message("Checking the recorded history")
             summary = summaries.build_summary(plan, check_history(directory.history), session.measurements)
@@ -71,7 +77,7 @@ def run_plan_on_cluster(
                 "stall_reason": session.stall_reason,
                 "wall_seconds": round(time.monotonic() - started_s, 3),
             }
-            _write_results(plan, directory, session, summary, source, notes)
+            _write_results(plan, directory, session, summary, source)
     return directory.summary_file.parent, summary
 
 
@@ -81,9 +87,8 @@ def _write_scenario(path: Path, scenario: Scenario) -> None:
             return {key: remove_none(item) for key, item in value.items() if item is not None}
         return [remove_none(item) for item in value] if isinstance(value, list | tuple) else value
 
-    path.write_text(
-        SCENARIO_HEADER + tomli_w.dumps(remove_none(msgspec.to_builtins(scenario))), encoding="utf-8"
-    )
+    text = SCENARIO_HEADER + tomli_w.dumps(remove_none(msgspec.to_builtins(scenario)))
+    write_file(path, os.fsencode(text))  # A path keeps its bytes under any locale.
 
 
 def _write_results(
@@ -92,21 +97,37 @@ def _write_results(
     session: _Session,
     summary: dict[str, Any],
     source: str,
-    notes: tuple[str, ...],
 ) -> None:
-    version = session.measurements.observed.version
-    directory.summary_file.write_text(json.dumps(summary, indent=2) + "\n")
     if not plan.is_load_test:
-        save_model(directory.model_file, Model(plan.parameters.settings, version.publication, version.number))
+        save_model(directory.model_file, session.measurements.model)
+    if session.measurements.scored_clips is not None:
+        write_file(directory.scores_file, format_scores(plan, session.measurements.scored_clips))
     results = RunResults(
         title=Path(source).name,
         summary=summary,
         radio_budget_s=plan.scenario.radio.seconds_per_hour,
-        district_test_accuracy=summaries.compute_district_accuracies(plan, session.measurements.prediction),
+        district_test_accuracy={
+            row["district"]: row["balanced_accuracy"] for row in summary.get("district_results", ())
+        },
         attackers=frozenset(np.flatnonzero(plan.availability.adversary.is_attacker).tolist()),
-        notes=notes if session.stall_reason is None else (*notes, f"The run stalled: {session.stall_reason}"),
+        notes=plan.notes
+        if session.stall_reason is None
+        else (*plan.notes, f"The run stalled: {session.stall_reason}"),
     )
     write_report(directory.report_file, session.overview, results)
+    write_file(directory.summary_file, json.dumps(summary, indent=2) + "\n")  # last: the others then exist
+
+
+def _fetch_all_suspects(operator_config_file: Path, overview: Overview | None) -> Suspects | None:
+    """The overview lists only the first ones."""
+    suspects = overview.suspects if overview else None
+    if suspects is None or len(suspects.sensors) == suspects.sensor_count:
+        return suspects
+    try:
+        client = ApiClient(operator_config_file, 10 * FETCH_TIMEOUT_S)
+        return client.get_view("suspects", Suspects, {"limit": MAX_SENSOR_COUNT})
+    except StalledError:
+        return None
 
 
 async def _run_cluster(
@@ -133,7 +154,6 @@ async def _run_cluster(
     )
     sensor_driver = SensorDriver(plan, cluster, sensors)
     driver = RoundDriver(plan, cluster, sensor_driver, faults)
-    overview = None
     try:
         await cluster.start()
         sensors.start()
@@ -149,6 +169,9 @@ async def _run_cluster(
             if not node.is_reachable:  # The operator's client would wait for it, or get its stale view.
                 cluster.kill_node(node, has_lost_disk=False)
         overview = await asyncio.to_thread(fetch_overview, cluster.provisioned.operator_config_file)
+        suspects = await asyncio.to_thread(
+            _fetch_all_suspects, cluster.provisioned.operator_config_file, overview
+        )
     finally:
         faults.cancel_timers()
         sensors.stop()
@@ -164,6 +187,12 @@ async def _run_cluster(
         node: node.counters + cluster.ended_counters.get(node.name, Counter()) for node in cluster.nodes
     }
     roles = {"cloud": cluster.clouds, "gateway": cluster.gateways}
+    settings, release, test = plan.parameters.settings, cluster.observed.release, plan.fleet.test
+    model = Model(settings, cluster.provisioned.genesis_version.publication, 0)
+    if plan.has_test_clips:
+        monitor.accuracies[0] = compute_balanced_accuracy(predict_clips(model, test.features)[1], test.labels)
+    if release is not None:
+        model = Model(settings, release.publication, release.number, release.novelty)
     measurements = summaries.Measurements(
         cluster.observed,
         driver.timings,
@@ -176,7 +205,9 @@ async def _run_cluster(
         | {"sensor": sensors.counters},
         [summaries.count_backhaul_bytes(counters[node]) for node in cluster.gateways],
         monitor.accuracies,
-        summaries.predict_test_clips(plan, cluster.observed.version),
+        model,
+        score_test_clips(plan, model),
+        suspects,
     )
     return _Session(measurements, overview, stall_reason)
 
@@ -187,6 +218,7 @@ async def _run_rounds(cluster: LocalCluster, driver: RoundDriver, monitor: Accur
         await driver.wait_for_start()
         await driver.run_rounds(monitor.submit_new_versions)
         await driver.heal_cluster()
+        await driver.wait_for_release()
         await driver.roll_out_release(can_advance_time=True)
     except StalledError as error:
         if not cluster.has_crashed:

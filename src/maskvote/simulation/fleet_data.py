@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.model.clips import LabelledClips, concatenate_clips, decode_clips, encode_clips
-from maskvote.model.features import extract_features
+from maskvote.model.features import ClipAnalysis, extract_features
 from maskvote.simulation import scenario
 from maskvote.simulation.clip_cache import ClipCache, open_clip_cache
 from maskvote.simulation.process_pool import map_in_processes, start_jobs
@@ -67,6 +67,8 @@ class FleetData:
     test: LabelledClips
     test_districts: NDArray[np.int64]  # [len(test)]
     source: FleetSource | None = None  # None for recordings
+    test_names: Sequence[str] = ()  # of recordings: the paths as the manifest gives them
+    test_analysis: ClipAnalysis | None = None  # of recordings
 
     def list_train_labels(self) -> list[NDArray[np.bool_]]:
         """Return `train[index].labels` for every sensor, without generating any clip."""

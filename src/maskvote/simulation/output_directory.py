@@ -10,6 +10,7 @@ from contextlib import contextmanager
 from dataclasses import astuple, dataclass
 from pathlib import Path
 
+from maskvote.atomic_files import write_file
 from maskvote.errors import InputError
 from maskvote.simulation.history.files import HISTORY_DIRECTORY_NAME
 
@@ -19,10 +20,13 @@ SCENARIO_HEADER = "# The scenario of the maskvote run in this directory, with al
 
 @dataclass(frozen=True)
 class RunDirectory:
+    """The paths, in the order in which a later run deletes them."""
+
+    summary_file: Path
     cluster: Path
     history: Path
     logs: Path
-    summary_file: Path
+    scores_file: Path
     model_file: Path
     report_file: Path
     scenario_file: Path
@@ -49,7 +53,15 @@ def open_run_directory(path: Path | None, command_name: str) -> Iterator[RunDire
 
 
 def _prepare_directory(path: Path, descriptor: int) -> RunDirectory:
-    names = ("cluster", HISTORY_DIRECTORY_NAME, "logs", "summary.json", "model.maskvote", "report.html")
+    names = (
+        "summary.json",
+        "cluster",
+        HISTORY_DIRECTORY_NAME,
+        "logs",
+        "test-scores.csv",
+        "model.maskvote",
+        "report.html",
+    )
     directory = RunDirectory(*(path.absolute() / name for name in (*names, "resolved-scenario.toml")))
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -62,9 +74,10 @@ def _prepare_directory(path: Path, descriptor: int) -> RunDirectory:
                 )
             if output.is_dir():
                 shutil.rmtree(output)
-            else:
+            elif output != marker:  # It marks the directory as a run's, also if this one is interrupted.
                 output.unlink()
-        marker.write_text(SCENARIO_HEADER)
+        if not is_earlier_run:
+            write_file(marker, SCENARIO_HEADER)
         directory.logs.mkdir()
     except BlockingIOError as error:
         raise InputError(f"--output-directory = '{path}': another run is using it") from error

@@ -56,12 +56,18 @@ class ProgressDisplay:
         if summary.get("balanced_accuracy") is not None:
             lines["Test accuracy"] = (
                 "{balanced_accuracy:.1f}% balanced, {leak_recall:.1f}% of leaks found, "
-                "{false_positive_rate:.1f}% false positives"
+                "{false_positive_rate:.1f}% false positives (version 0: {initial_balanced_accuracy:.1f}%)"
             ).format_map(summary)
+        if summary["release_note"]:
+            kept = f"release {summary['release_number']}" if summary["release_number"] else "version 0"
+            lines["Not released"] = f"{summary['release_note']}; the results are of {kept}"
         lines["Radio per sensor"] = (
             "{radio_seconds_mean:.1f} s on average, {radio_seconds_max:.1f} s at most, "
             "{radio_seconds_worst_hour:.1f} s in the worst hour"
         ).format_map(summary)
+        lines["Busiest channel"] = f"{summary['channel_occupancy_max']:.0%} occupied in its worst period"
+        if (duration_s := summary["training_duration_s"]) is not None:
+            lines["Simulated time"] = f"{duration_s / 3600:.1f} h until 99% of the sensors have the result"
         lines["Votes"] = (
             "{votes_acknowledged:,} acknowledged, {votes_counted:,} counted, "
             "{votes_reported_uncounted:,} reported as uncounted, {votes_unaccounted:,} unaccounted"

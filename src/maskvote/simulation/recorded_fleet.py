@@ -1,21 +1,27 @@
 """The fleet and the clips that a recordings manifest defines."""
 
+import contextlib
+import copy
+import hashlib
 import os
 from collections import Counter
 from collections.abc import Hashable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.errors import InputError
+from maskvote.model.assessment import MIN_USABLE_SHARE
 from maskvote.model.clips import LabelledClips
+from maskvote.model.features import ClipAnalysis, concatenate_analyses
+from maskvote.model.views import FEATURE_VERSION
+from maskvote.recordings.audio import map_clip_batches
 from maskvote.recordings.manifests import (
     MAX_TRUSTED_CLIP_COUNT,
     Manifest,
     Rows,
-    load_manifest_features,
     parse_labels,
     parse_splits,
     read_manifest,
@@ -25,10 +31,12 @@ from maskvote.recordings.manifests import (
     sort_rows_by_path,
 )
 from maskvote.recordings.tables import Table, sort_naturally
+from maskvote.simulation.copied_clips import find_copies, read_duration_s
 from maskvote.simulation.fleet_data import FleetData
 
 # With fewer train clips than this, withholding takes half of them instead of MAX_TRUSTED_CLIP_COUNT.
 MIN_TRAIN_COUNT_FOR_FULL_WITHHOLDING = 500
+UNLABELLED = -1
 
 
 @dataclass(frozen=True)
@@ -40,10 +48,10 @@ class RecordedFleet:
     district_sizes: tuple[int, ...]
     sensor_names: tuple[str, ...]
     notes: tuple[str, ...]  # for the user
-    labels: NDArray[np.bool_]  # by row
+    labels: NDArray[np.bool_]  # by row; False for a row without a label
     row_sensors: NDArray[np.int64]  # by row; -1 if the row names no sensor of the fleet
     row_districts: NDArray[np.int64]  # by row; -1 if the row names no district of the fleet
-    train_rows: Rows  # ordered by sensor
+    train_rows: Rows  # those with a label, ordered by sensor
     trusted_rows: Rows
     test_rows: Rows
 
@@ -57,8 +65,18 @@ def _identify_file(path: Path) -> Hashable:
     return (status.st_dev, status.st_ino) if status.st_ino else os.path.realpath(path)
 
 
+def _parse_optional_labels(table: Table, splits: NDArray[np.str_]) -> NDArray[np.int8]:
+    """Return 1 for a leak, 0 for none, and UNLABELLED for an empty cell, which only a train row may have."""
+    cells = table.columns["label"]
+    is_empty = np.array([not cell for cell in cells], np.bool_)
+    for row in np.flatnonzero(is_empty & (splits != "train"))[:1].tolist():
+        raise table.create_error(row, "label", f"is empty in a {splits[row]} row")
+    filled = replace(table, columns={"label": [cell or "no_leak" for cell in cells]})
+    return np.where(is_empty, UNLABELLED, parse_labels(filled)).astype(np.int8)
+
+
 def _find_distinct_rows(
-    manifest: Manifest, labels: NDArray[np.bool_], splits: NDArray[np.str_], sensors: list[str]
+    manifest: Manifest, labels: NDArray[np.int8], splits: NDArray[np.str_], sensors: list[str]
 ) -> NDArray[np.bool_]:
     """Return bool[row_count], False for repetitions; raise InputError if a file's rows contradict."""
     table, is_distinct = manifest.table, np.ones(len(manifest.paths), np.bool_)
@@ -130,14 +148,16 @@ def _withhold_trusted_rows(
 def read_recorded_fleet(manifest_path: Path, seed: int) -> RecordedFleet:
     """Validate a manifest and assign its rows to sensors and splits, without reading any clip."""
     id_columns = ["sensor_id", "district_id"]
-    manifest = read_manifest(manifest_path, [*id_columns, "label", "split"], nullable=id_columns)
+    manifest = read_manifest(manifest_path, [*id_columns, "label", "split"], nullable=[*id_columns, "label"])
     table = manifest.table
-    labels, splits = parse_labels(table), np.array(parse_splits(table))
+    splits = np.array(parse_splits(table))
+    label_codes = _parse_optional_labels(table, splits)
+    labels, is_labelled = label_codes == 1, label_codes != UNLABELLED
     sensors, districts = table.parse_identifiers("sensor_id"), table.parse_identifiers("district_id")
     sensor_districts = _map_sensors_to_districts(table, sensors, districts, splits)
-    is_distinct = _find_distinct_rows(manifest, labels, splits, sensors)
+    is_distinct = _find_distinct_rows(manifest, label_codes, splits, sensors)
     rows = {
-        split: sort_rows_by_path(manifest, np.flatnonzero(is_distinct & (splits == split)))
+        split: sort_rows_by_path(manifest, np.flatnonzero(is_distinct & is_labelled & (splits == split)))
         for split in ("train", "validation", "test")
     }
     if len(rows["validation"]):
@@ -162,10 +182,8 @@ def read_recorded_fleet(manifest_path: Path, seed: int) -> RecordedFleet:
     if not is_distinct.all():
         line_number = table.line_numbers[int(is_distinct.argmin())]
         notes.append(f"Ignoring {(~is_distinct).sum()} repeated rows, the first on line {line_number}.")
-    if len(set(labels[rows["test"]].tolist())) < 2:
-        notes.append(
-            f"The {len(rows['test'])} test rows do not contain both labels: balanced accuracy is undefined."
-        )
+    if not len(train_rows):
+        raise InputError(f"{table.path}: column 'label': no labelled train row is left for the sensors")
     return RecordedFleet(
         manifest,
         tuple(district_names),
@@ -181,20 +199,67 @@ def read_recorded_fleet(manifest_path: Path, seed: int) -> RecordedFleet:
     )
 
 
-def load_fleet_data(fleet: RecordedFleet) -> FleetData:
-    """Read every clip in use; raise InputError for an unusable one."""
+def compute_recordings_hash(fleet: RecordedFleet) -> str:
+    """Return the SHA-256 of the manifest's cells, with each clip's content in place of its path."""
+    digest = hashlib.sha256()
+    table = fleet.manifest.table
+    digest.update(
+        repr([table.columns[name] for name in ("sensor_id", "district_id", "label", "split")]).encode()
+    )
+    for path in fleet.manifest.paths:
+        with contextlib.suppress(OSError):  # load_fleet_data reports an unreadable clip if it is in use.
+            if path.is_file():
+                with path.open("rb") as file:
+                    digest.update(hashlib.file_digest(file, "sha256").digest())
+    return digest.hexdigest()
+
+
+def _analyze_rows(manifest: Manifest, rows: list[int]) -> ClipAnalysis:
+    def describe_clip(position: int) -> str:
+        return manifest.table.describe_cell(rows[position], "path")
+
+    paths = [manifest.paths[row] for row in rows]
+    return concatenate_analyses(
+        map_clip_batches(copy.copy, paths, describe_clip, FEATURE_VERSION, MIN_USABLE_SHARE), FEATURE_VERSION
+    )
+
+
+def load_fleet_data(fleet: RecordedFleet) -> tuple[FleetData, list[str]]:
+    """Return the clips in use and notes for the user; raise InputError for an unusable clip."""
     used_rows = np.sort(np.concatenate([fleet.train_rows, fleet.trusted_rows, fleet.test_rows]))
-    clips = LabelledClips(load_manifest_features(fleet.manifest, used_rows), fleet.labels[used_rows])
+    analysis = _analyze_rows(fleet.manifest, used_rows.tolist())
+    clips = LabelledClips(analysis.features, fleet.labels[used_rows])
 
     def select_clips(rows: Rows) -> LabelledClips:
         return clips.select_rows(np.searchsorted(used_rows, rows))
 
+    notes, training_rows = [], np.concatenate([fleet.train_rows, fleet.trusted_rows])
+    durations_s = [read_duration_s(fleet.manifest.paths[row]) for row in fleet.test_rows.tolist()]
+    originals = find_copies(
+        select_clips(fleet.test_rows).features, durations_s, select_clips(training_rows).features
+    )
+    test_rows = fleet.test_rows[originals < 0]
+    if len(copies := np.flatnonzero(originals >= 0)):
+        line_numbers = fleet.manifest.table.line_numbers
+        notes.append(
+            f"Ignoring {len(copies)} of the {len(originals)} test clips, which are copies of train or "
+            f"validation clips: line {line_numbers[fleet.test_rows[copies[0]]]} has the audio of line "
+            f"{line_numbers[training_rows[originals[copies[0]]]]}."
+        )
+    if len(set(fleet.labels[test_rows].tolist())) < 2:
+        notes.append(
+            f"The {len(test_rows)} test rows do not contain both labels: balanced accuracy is undefined."
+        )
     bounds = np.searchsorted(fleet.row_sensors[fleet.train_rows], np.arange(1, len(fleet.sensor_names)))
-    return FleetData(
+    positions = np.searchsorted(used_rows, test_rows)
+    data = FleetData(
         train=[select_clips(rows) for rows in np.split(fleet.train_rows, bounds)],
         sensor_districts=np.repeat(np.arange(len(fleet.district_sizes)), fleet.district_sizes),
         district_materials=("unknown",) * len(fleet.district_sizes),
         trusted=select_clips(fleet.trusted_rows),
-        test=select_clips(fleet.test_rows),
-        test_districts=fleet.row_districts[fleet.test_rows],
+        test=select_clips(test_rows),
+        test_districts=fleet.row_districts[test_rows],
+        test_names=[fleet.manifest.table.columns["path"][row] for row in test_rows.tolist()],
+        test_analysis=ClipAnalysis(*(values[positions] for values in vars(analysis).values())),
     )
+    return data, notes

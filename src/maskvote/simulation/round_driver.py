@@ -26,6 +26,7 @@ RETRY_TIMEOUT_S = 4.0
 MAX_DELAY_PERIODS, MAX_DELAY_S = 100, 3 * 3600
 MAX_FINAL_HEAL_WAIT_S = 15.0
 CATCH_UP_TIMEOUT_S = 30.0
+RELEASE_TIMEOUT_S = 300.0  # in addition to the stall timeout
 # Sensors take no wall-clock time to wake, so a gateway that has just come back gets this long to catch up.
 REJOIN_TIMEOUT_S = 1.5
 
@@ -113,6 +114,15 @@ class RoundDriver:
                 self._has_caught_up, f"restored nodes wait for version {observed.version.number}"
             )
 
+    async def wait_for_release(self) -> None:
+        """Wait for the gate's verdict on the last version, and until the live gateways serve the release."""
+        observed, description = (
+            self._observed,
+            f"version {self._observed.version.number} waits for its release",
+        )
+        await self._wait_until(lambda: not observed.is_release_pending, description, RELEASE_TIMEOUT_S)
+        await self._wait_until(observed.have_gateways_got_release, "the live gateways wait for the release")
+
     async def roll_out_release(self, can_advance_time: bool) -> None:
         """Let the sensors fetch the last release and their outcomes, and wait until those are logged."""
         cluster, observed = self._cluster, self._observed
@@ -178,7 +188,9 @@ class RoundDriver:
         while not is_done() and time.monotonic() < limit_s:
             await self._cluster.wait_for_change(POLL_INTERVAL_S)
 
-    async def _wait_until(self, is_done: Callable[[], bool], description: str) -> None:
+    async def _wait_until(
+        self, is_done: Callable[[], bool], description: str, extra_timeout_s: float = 0.0
+    ) -> None:
         """Raise StalledError if `is_done` stays false and no fault that is about to end can change that."""
         started_s, faults = time.monotonic(), self._faults
         while not is_done():
@@ -186,6 +198,7 @@ class RoundDriver:
             if idle_s > min(timeout_s, self._cluster.timeouts.stall_timeout_s):
                 if faults.has_quorum(includes_healing=True):
                     timeout_s = float("inf") if faults.is_healing else self._cluster.timeouts.stall_timeout_s
+                    timeout_s += extra_timeout_s
                 if idle_s > timeout_s:
                     raise StalledError(f"{description}: {await self._fetch_wait_reason(idle_s)}")
             await self._cluster.wait_for_change(POLL_INTERVAL_S)

@@ -10,13 +10,13 @@ from typing import Any
 
 from threadpoolctl import threadpool_limits
 
-from maskvote.errors import StalledError
+from maskvote.errors import InputError, StalledError
 from maskvote.runtime.allocator import retain_freed_memory
 from maskvote.simulation.process_pool import start_call
 from maskvote.simulation.progress import ProgressDisplay
 from maskvote.simulation.recorded_fleet import read_recorded_fleet
 from maskvote.simulation.run_plan import RunPlan, plan_load_test, plan_training_run
-from maskvote.simulation.scenario_file import read_scenario, resolve_scenario
+from maskvote.simulation.scenario_file import read_scenario, resolve_recordings, resolve_scenario
 
 
 @dataclass(frozen=True)
@@ -44,11 +44,13 @@ def run_scenario(
     """
     started_s, display = started_s or time.monotonic(), ProgressDisplay(is_quiet)
     scenario, source = read_scenario(scenario_file, seed), str(scenario_file or "built-in scenario")
-    recordings = None if recordings_file is None else read_recorded_fleet(recordings_file, scenario.seed)
+    scenario = resolve_recordings(scenario, scenario_file, recordings_file)
+    if (manifest := scenario.signals.recordings) is not None and is_load_test:
+        raise InputError(
+            f"{source}: signals.recordings = {manifest!r}: load-test reads no clips; use simulate"
+        )
+    recordings = None if manifest is None else read_recorded_fleet(Path(manifest), scenario.seed)
     scenario = resolve_scenario(scenario, recordings.district_sizes if recordings else None, source)
-    notes = () if recordings is None else recordings.notes
-    for note in notes:
-        display.print_message(note)
     sizes = scenario.get_district_sizes()
     retain_freed_memory()
     display.print_message(f"Preparing the clips of {sum(sizes):,} sensors in {len(sizes):,} districts")
@@ -69,7 +71,6 @@ def run_scenario(
             display,
             is_load_test=is_load_test,
             source=source,
-            notes=notes,
             started_s=started_s,
         )
     display.print_summary(summary)

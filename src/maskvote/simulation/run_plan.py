@@ -4,11 +4,11 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
+from msgspec import structs
 from numpy.typing import NDArray
 
 from maskvote.errors import InputError
-from maskvote.model.clips import LabelledClips
-from maskvote.model.settings import TrainingSettings
+from maskvote.model.settings import DEFAULT_MIN_VOTE_CLIP_COUNT, TrainingSettings
 from maskvote.protocol.registry import ClusterParameters
 from maskvote.simulation import recorded_fleet
 from maskvote.simulation.attacks.placement import create_adversary
@@ -34,6 +34,7 @@ class RunPlan:
     sensor_names: Sequence[str]
     district_names: Sequence[str]
     is_load_test: bool
+    notes: tuple[str, ...] = ()  # for the user
 
     @property
     def has_test_clips(self) -> bool:
@@ -45,22 +46,47 @@ class RunPlan:
 def plan_training_run(
     scenario: Scenario, source: str, recordings: recorded_fleet.RecordedFleet | None
 ) -> RunPlan:
+    if recordings is not None:
+        return _plan_recorded_run(scenario, source, recordings)
     pretrained: list[TrainingSettings] = []
-
-    def pretrain_model(trusted: LabelledClips) -> None:
-        pretrained.append(create_scenario_settings(scenario, trusted))
-
-    if recordings is None:
-        fleet = load_fleet_data(scenario, on_trusted_clips=pretrain_model)
-    else:
-        fleet = recorded_fleet.load_fleet_data(recordings)
-        pretrain_model(fleet.trusted)
-    plan = _create_plan(
+    fleet = load_fleet_data(
+        scenario,
+        on_trusted_clips=lambda trusted: pretrained.append(create_scenario_settings(scenario, trusted)),
+    )
+    return _create_plan(
         scenario, source, fleet, pretrained[0], np.arange(len(fleet.train)), is_load_test=False
     )
-    if recordings is None:
-        return plan
-    return replace(plan, sensor_names=recordings.sensor_names, district_names=recordings.district_names)
+
+
+def _plan_recorded_run(scenario: Scenario, source: str, recordings: recorded_fleet.RecordedFleet) -> RunPlan:
+    fleet, notes = recorded_fleet.load_fleet_data(recordings)
+    digest, signals, model = (
+        recorded_fleet.compute_recordings_hash(recordings),
+        scenario.signals,
+        scenario.model,
+    )
+    if signals.recordings_sha256 not in (None, digest):
+        raise InputError(
+            f"{source}: signals.recordings_sha256 = {signals.recordings_sha256!r}: {signals.recordings} or "
+            "its clips have changed; remove the key to train on them as they are now"
+        )
+    median_count = int(np.median([len(labels) for labels in fleet.list_train_labels() if len(labels)]))
+    if model.min_vote_clips is None and median_count < DEFAULT_MIN_VOTE_CLIP_COUNT:
+        model = structs.replace(model, min_vote_clips=median_count)
+        notes.append(
+            f"Most sensors have fewer than the {DEFAULT_MIN_VOTE_CLIP_COUNT} labelled clips that a deployed "
+            f"sensor needs to vote: using model.min_vote_clips = {median_count}."
+        )
+    scenario = structs.replace(
+        scenario, model=model, signals=structs.replace(signals, recordings_sha256=digest)
+    )
+    settings = create_scenario_settings(scenario, fleet.trusted)
+    return replace(
+        _create_plan(scenario, source, fleet, settings, np.arange(len(fleet.train)), is_load_test=False),
+        sensor_names=recordings.sensor_names,
+        district_names=recordings.district_names,
+        notes=(*recordings.notes, *notes),
+    )
 
 
 def plan_load_test(scenario: Scenario, source: str) -> RunPlan:

@@ -47,8 +47,10 @@ class FleetTable(Table, frozen=True, kw_only=True):
 
 
 class SignalsTable(Table, frozen=True, kw_only=True):
-    """The synthetic recordings. None selects the default of `fleet_data.generate_fleet_data`."""
+    """The path of a manifest, or else synthetic clips. None selects a default of `generate_fleet_data`."""
 
+    recordings: Annotated[str, Meta(pattern=r"^[^\x00]+$")] | None = None
+    recordings_sha256: str | None = None
     family: str | None = None
     leak_free_share: Share | None = None
     unlabelled_share: Share = 0.0

@@ -1,12 +1,13 @@
 """Reads a scenario file, and checks the rules that span several of its keys."""
 
+import os
 import re
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from maskvote.errors import InputError
 from maskvote.model.settings import DEFAULT_ROUND_COUNT
@@ -21,6 +22,7 @@ from maskvote.simulation.scenario import (
     Fault,
     FleetTable,
     Scenario,
+    SignalsTable,
 )
 from maskvote.simulation.signals import FAMILY_NAMES
 
@@ -38,6 +40,23 @@ def read_scenario(path: Path | None, seed: int | None) -> Scenario:
     if not 0 <= seed <= MAX_SEED:
         raise InputError(f"--seed = {seed}: expected an integer from 0 to {MAX_SEED}")
     return replace(scenario, seed=seed)
+
+
+def resolve_recordings(
+    scenario: Scenario, scenario_file: Path | None, recordings_file: Path | None
+) -> Scenario:
+    """Make `signals.recordings` absolute. `recordings_file` replaces [signals]."""
+    signals = scenario.signals
+    if recordings_file is not None:
+        return replace(scenario, signals=SignalsTable(recordings=str(recordings_file.absolute())))
+    if signals.recordings is None or scenario_file is None:
+        return scenario
+    for name, value in asdict(signals).items():
+        if not name.startswith("recordings") and value != getattr(SignalsTable(), name):
+            reason = "it applies to synthetic clips, but signals.recordings is set"
+            raise _create_error(f"{scenario_file}: signals.{name}", value, reason)
+    path = scenario_file.absolute().parent / os.fsdecode(signals.recordings.encode())
+    return replace(scenario, signals=replace(signals, recordings=str(path)))
 
 
 def resolve_scenario(
@@ -86,9 +105,12 @@ def _resolve_fleet(scenario: Scenario, recorded_district_sizes: Sequence[int] | 
 
 
 def _normalize_case(value: Any, depth: int = 0) -> Any:
-    """Every string value of a scenario is a choice among lower-case names."""
+    """Every string value of a scenario but a path is a choice among lower-case names."""
     if isinstance(value, dict) and depth < MAX_VALUE_DEPTH:
-        return {key: _normalize_case(item, depth + 1) for key, item in value.items()}
+        return {
+            key: item if key == "recordings" else _normalize_case(item, depth + 1)
+            for key, item in value.items()
+        }
     if isinstance(value, list) and depth < MAX_VALUE_DEPTH:
         return [_normalize_case(item, depth + 1) for item in value]
     return value.strip().lower() if isinstance(value, str) else value

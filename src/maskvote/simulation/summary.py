@@ -7,23 +7,22 @@ from typing import Any
 
 import numpy as np
 
-from maskvote.model import evaluation
+from maskvote.cloud.api.views import Suspects
 from maskvote.model.mask import compute_mask_hash
-from maskvote.model.model_file import Model, predict_clips
+from maskvote.model.model_file import Model
 from maskvote.protocol.bitmaps import decode_bitmap
-from maskvote.protocol.versions import Version, compute_version_hash
+from maskvote.protocol.versions import compute_version_hash
 from maskvote.simulation.cluster.fork_server import ProcessExit
 from maskvote.simulation.cluster.observed_state import ObservedState
-from maskvote.simulation.history.checker import Verdict
+from maskvote.simulation.history.checker import PROMISES, Verdict
 from maskvote.simulation.history.records import FaultChanged
 from maskvote.simulation.radio_use import RadioUse, measure_radio_use
 from maskvote.simulation.round_driver import RoundTiming
 from maskvote.simulation.run_plan import RunPlan
+from maskvote.simulation.scoring import ScoredClips, summarize_scores
 from maskvote.simulation.sensor_driver import Period
 
 SUMMARY_FORMAT = 1
-
-Prediction = tuple[evaluation.Scores, evaluation.Flags]
 
 
 @dataclass(frozen=True)
@@ -39,40 +38,63 @@ class Measurements:
     counters: Mapping[str, Counter[str]]
     gateway_backhaul_bytes: Sequence[int]
     accuracies: Mapping[int, float | None]  # by version
-    prediction: Prediction | None  # of the last version, for the test clips
+    model: Model
+    scored_clips: ScoredClips | None
+    suspects: Suspects | None
 
 
-def predict_test_clips(plan: RunPlan, version: Version) -> Prediction | None:
-    model = Model(plan.parameters.settings, version.publication, version.number)
-    return predict_clips(model, plan.fleet.test.features) if plan.has_test_clips else None
-
-
-def compute_district_accuracies(plan: RunPlan, prediction: Prediction | None) -> dict[int, float]:
-    districts = plan.fleet.test_districts
-    if prediction is None:
-        return {}
-    selections = {
-        district: districts == district for district in np.unique(districts[districts >= 0]).tolist()
-    }
-    return {
-        district: evaluation.compute_balanced_accuracy(prediction[1][rows], plan.fleet.test.labels[rows])
-        for district, rows in selections.items()
-    }
-
-
-def _summarize_accuracy(plan: RunPlan, prediction: Prediction | None) -> dict[str, float | None]:
-    names = ("balanced_accuracy", "leak_recall", "false_positive_rate", "leak_recall_at_1pct_false_positives")
-    if prediction is None:
-        return dict.fromkeys((*names, "worst_district_accuracy"))
-    (scores, is_leak), labels = prediction, plan.fleet.test.labels
-    values = (
-        evaluation.compute_balanced_accuracy(is_leak, labels),
-        evaluation.compute_recall(is_leak, labels),
-        evaluation.compute_false_positive_rate(is_leak, labels),
-        evaluation.compute_recall_at_false_positive_rate(scores, labels),
+def _summarize_model(plan: RunPlan, measurements: Measurements) -> dict[str, Any]:
+    settings, release, verdict = (
+        plan.parameters.settings,
+        measurements.observed.release,
+        measurements.observed.verdict,
     )
-    worst = min(compute_district_accuracies(plan, prediction).values(), default=values[0])
-    return {**dict(zip(names, values, strict=True)), "worst_district_accuracy": worst}
+    result = {
+        "weight_count": settings.weight_count,
+        "mask_bit_count": settings.mask_bit_count,
+        "vote_bit_count": settings.vote_bit_count,
+        "release_number": release.number if release else None,
+        "release_mask_sha256": compute_mask_hash(release.publication) if release else None,
+        "release_note": verdict.note if verdict else "",
+    }
+    if plan.is_load_test:
+        return result
+    return result | {
+        "initial_balanced_accuracy": measurements.accuracies.get(0),
+        **summarize_scores(plan, measurements.scored_clips),
+    }
+
+
+def _summarize_attacks(plan: RunPlan, suspects: Suspects | None) -> dict[str, Any]:
+    adversary = plan.availability.adversary
+    attacked = {*adversary.sensor_districts[adversary.is_attacker].tolist(), *adversary.lying_districts}
+    attacked_names = {plan.district_names[district] for district in attacked}
+    is_listed_attacker = adversary.is_attacker.take(
+        [row.index for row in suspects.sensors] if suspects else [], mode="clip"
+    )
+    listed_names = {row.district_id for row in suspects.districts} if suspects else set()
+    counts = {
+        "honest_suspect_count": int((~is_listed_attacker).sum()),
+        "attacker_suspect_count": int(is_listed_attacker.sum()),
+        "honest_suspect_district_count": len(listed_names - attacked_names),
+        "attacked_suspect_district_count": len(listed_names & attacked_names),
+    }
+    attacks = [
+        {
+            "kind": team.attack.kind,
+            "evasion": team.attack.evasion,
+            "start_round": team.attack.start_round,
+            "end_round": team.attack.end_round,
+            "sensors": len(team.sensor_indexes),
+            "lying_gateways": len(team.lying_districts),
+        }
+        for team in adversary.teams
+    ]
+    return {
+        "attacks": attacks,
+        "attacked_district_count": len(attacked),
+        **(counts if suspects else dict.fromkeys(counts)),
+    }
 
 
 def _compute_percentiles(values: Sequence[float]) -> dict[str, float | None]:
@@ -172,7 +194,10 @@ def build_summary(plan: RunPlan, verdict: Verdict, measurements: Measurements) -
         "attackers": int((~is_honest).sum()),
         "committed_rounds": len(rounds),
         "delayed_rounds": len(delayed),
-        **({} if plan.is_load_test else _summarize_accuracy(plan, measurements.prediction)),
+        "round_period_s": plan.parameters.round_period_s,
+        "cohort_size": plan.parameters.cohort_size,
+        **_summarize_model(plan, measurements),
+        **_summarize_attacks(plan, measurements.suspects),
         "radio_seconds_mean": float(airtime.total[is_honest].sum() / max(1, is_honest.sum())),
         "radio_seconds_max": float(airtime.total[is_honest].max(initial=0)),
         "radio_seconds_worst_hour": float(airtime.worst_hour[is_honest].max(initial=0)),
@@ -209,9 +234,18 @@ def build_summary(plan: RunPlan, verdict: Verdict, measurements: Measurements) -
                 "node": record.node,
                 "action": record.action,
                 "change": record.change,
+                "round": record.round_number,
                 "time_s": round(record.time_s - started_s, 3),
             }
             for _, record in verdict.history.iterate_records(FaultChanged)
+        ],
+        "promises": [
+            {
+                "name": name,
+                "statement": statement,
+                "is_kept": all(row.promise != name for row in verdict.violations),
+            }
+            for name, statement in PROMISES.items()
         ],
         "violations": [str(violation) for violation in verdict.violations],
         "rounds": rounds,

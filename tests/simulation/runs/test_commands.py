@@ -1,6 +1,7 @@
 """`simulate`, `load-test` and `verify` as users run them."""
 
 import contextlib
+import csv
 import json
 import signal
 import subprocess
@@ -9,6 +10,7 @@ import sys
 import psutil
 import pytest
 
+from maskvote.model.mask import compute_mask_hash
 from maskvote.model.model_file import load_model
 from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.simulation.history.checker import check_history
@@ -18,6 +20,7 @@ from tests.recordings.clip_files import generate_samples, write_clip
 from tests.simulation.scenario_runs import (
     COMMAND,
     create_fault,
+    list_version_hashes,
     load_scenario,
     read_summary,
     run_command,
@@ -31,6 +34,7 @@ ACCURACY_KEYS = {
     "false_positive_rate",
     "leak_recall_at_1pct_false_positives",
     "worst_district_accuracy",
+    "initial_balanced_accuracy",
 }
 COMMON_KEYS = {
     *(
@@ -41,6 +45,8 @@ COMMON_KEYS = {
         "radio_seconds_worst_hour",
     ),
     *("votes_acknowledged", "votes_counted", "votes_reported_uncounted", "votes_unaccounted"),
+    *("honest_suspect_count", "attacker_suspect_count", "training_duration_s", "listening_seconds_mean"),
+    *("weight_count", "mask_bit_count", "vote_bit_count", "channel_occupancy_max"),
     *("commit_latency_s", "violations", "wall_seconds", "rounds"),
 }
 ROUND_KEYS = {"version", "mask_sha256", "reporting_gateways", "balanced_accuracy", "radio_seconds_mean"}
@@ -57,7 +63,13 @@ def test_simulate_writes_its_results_and_verify_accepts_them(tmp_path):
     assert (summary["seed"], summary["attackers"], summary["violations"]) == (7, 3, [])
     assert [row["version"] for row in summary["rounds"]] == [1, 2, 3]
     assert summary["rounds"][-1].keys() >= ROUND_KEYS
-    assert summary["rounds"][-1]["balanced_accuracy"] == summary["balanced_accuracy"]
+    scores = list(csv.DictReader((output / "test-scores.csv").read_text().splitlines()))
+    correct_count = sum(row["label"] == row["true_label"] for row in scores)
+    assert summary["balanced_accuracy"] == pytest.approx(100 * correct_count / len(scores))
+    assert summary["release_mask_sha256"] == compute_mask_hash(
+        load_model(output / "model.maskvote").publication
+    )
+    assert summary["training_duration_s"] > 3 * summary["round_period_s"]
     assert summary["rounds"][-1]["radio_seconds_mean"] == pytest.approx(summary["radio_seconds_mean"])
     assert 0 < summary["commit_latency_s"]["p50"] <= summary["commit_latency_s"]["max"]
     assert load_model(output / "model.maskvote").version == 3
@@ -114,6 +126,13 @@ def test_recordings_define_the_fleet(tmp_path):
     assert process.returncode == 0, process.stderr
     assert "withholding" in process.stdout
     assert [read_summary(output)[key] for key in ("sensors", "districts", "committed_rounds")] == [6, 3, 2]
+
+    replay = ("simulate", output / "resolved-scenario.toml", "--output-directory", tmp_path / "replay")
+    assert run_command(*replay).returncode == 0
+    assert list_version_hashes(read_summary(tmp_path / "replay")) == list_version_hashes(read_summary(output))
+    write_clip(tmp_path / "0.wav", generate_samples(99))
+    process = run_command(*replay)
+    assert (process.returncode, "signals.recordings_sha256" in process.stderr) == (2, True)
 
     process = run_command("simulate", write_scenario(tmp_path, **SMALL), "--recordings", manifest)
     assert process.returncode == 2

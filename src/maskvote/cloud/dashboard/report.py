@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from maskvote.atomic_files import write_file
 from maskvote.cloud.api.client import ApiClient
 from maskvote.cloud.api.views import Overview
 from maskvote.cloud.dashboard.page import render_page
@@ -36,4 +37,4 @@ def fetch_overview(operator_config_file: Path) -> Overview | None:
 def write_report(path: Path, overview: Overview | None, run: RunResults) -> None:
     rounds = [row for row in run.summary.get("rounds", ()) if row.get("balanced_accuracy") is not None]
     test_accuracy = [(row["version"], row["balanced_accuracy"]) for row in rounds]
-    path.write_text(render_page("report.html", overview, test_accuracy, run=run), encoding="utf-8")
+    write_file(path, render_page("report.html", overview, test_accuracy, run=run))

@@ -165,7 +165,9 @@ class FaultInjector:
         if fault.duration_s is not None:
             active.timer = asyncio.get_running_loop().call_later(fault.duration_s, self._end_fault, active)
         self._apply_faults(node)
-        self._history.append_record(FaultChanged(time.time(), node.name, fault.action, "started"))
+        self._history.append_record(
+            FaultChanged(time.time(), node.name, fault.action, "started", fault.round)
+        )
         duration = "permanently" if fault.end_round is None else f"until round {fault.end_round}"
         duration = duration if fault.duration_s is None else f"for {fault.duration_s:g} s"
         self._print_message(f"round {fault.round}, {fault.phase}: {fault.action} {node.name} {duration}")
@@ -175,7 +177,10 @@ class FaultInjector:
             active.timer.cancel()
         self._active.remove(active)
         self._apply_faults(active.node)
-        self._history.append_record(FaultChanged(time.time(), active.node.name, active.fault.action, "ended"))
+        round_number = self._cluster.observed.version.number + 1
+        self._history.append_record(
+            FaultChanged(time.time(), active.node.name, active.fault.action, "ended", round_number)
+        )
         self._print_message(f"{active.fault.action} of {active.node.name} has ended")
 
     def _apply_faults(self, node: NodeHandle) -> None:

@@ -35,6 +35,7 @@ FORWARDED_KINDS = frozenset(
         "entry_committed",
         "leader_ready",
         "radio_listening",
+        "release_held",
         "round_delayed",
         "round_proposed",
         "serving",

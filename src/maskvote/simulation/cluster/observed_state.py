@@ -6,7 +6,8 @@ from dataclasses import dataclass
 import msgspec
 
 from maskvote.protocol.bitmaps import is_bit_set
-from maskvote.protocol.entries import EntryRecord
+from maskvote.protocol.entries import EntryRecord, GateRecord
+from maskvote.protocol.releases import Release
 from maskvote.protocol.versions import Version
 from maskvote.simulation.cluster.messages import NodeEvent
 
@@ -24,6 +25,10 @@ class ObservedState:
     def __init__(self, genesis: Version) -> None:
         self.version = genesis
         self.version_entries: dict[int, EntryRecord] = {}
+        self.release: Release | None = None
+        self.verdict: GateRecord | None = None  # the latest
+        self._due_release_number = 0
+        self._held_releases: dict[int, int] = {}
         self.leader_index = 0
         self.delays: dict[int, Delay] = {}  # by round, the latest
         self.commit_indexes: dict[int, int] = {}  # by cloud node
@@ -36,6 +41,15 @@ class ObservedState:
         self._seen_indexes: set[int] = set()
         self._uncommitted_votes: defaultdict[int, set[tuple[int, int]]] = defaultdict(set)  # by gateway
         self._committed_votes: set[tuple[int, int]] = set()
+
+    @property
+    def is_release_pending(self) -> bool:
+        judged_number = self.verdict.version_number if self.verdict else 0
+        return self._due_release_number > max(judged_number, self.release.number if self.release else 0)
+
+    def have_gateways_got_release(self) -> bool:
+        number = self.release.number if self.release else 0
+        return all(self._held_releases.get(gateway, 0) >= number for gateway in self.live_gateways)
 
     def handle_cloud_event(self, cloud: int, event: NodeEvent) -> None:
         fields = event.fields
@@ -62,6 +76,8 @@ class ObservedState:
                 self._held_versions[gateway] = event.fields["version_number"]
                 if gateway in self.live_gateways:
                     self.held_times_s[event.fields["version_number"]].append(event.time_s)
+            case "release_held":
+                self._held_releases[gateway] = event.fields["release_number"]
             case "votes_uncounted":
                 votes = event.fields["votes"]
                 self._uncommitted_votes[gateway].update(
@@ -81,6 +97,7 @@ class ObservedState:
         self._serving_gateways.discard(gateway)
         if has_lost_disk:
             self._uncommitted_votes.pop(gateway, None)
+            self._held_releases.pop(gateway, None)
 
     def count_uncommitted_outcomes(self) -> int:
         """Return how many of the votes that live gateways found uncounted are not in the log yet."""
@@ -93,6 +110,11 @@ class ObservedState:
 
     def _add_entry(self, entry: EntryRecord, time_s: float) -> None:
         self._committed_votes.update((vote.round_number, vote.sensor_index) for vote in entry.uncounted)
+        if entry.release and not (self.release and self.release.number > entry.release.number):
+            self.release = entry.release
+        self.verdict = entry.gate or self.verdict
+        if entry.is_release_due:
+            self._due_release_number = max(self._due_release_number, entry.version_number)
         if entry.version is None:
             return
         number = entry.version.number

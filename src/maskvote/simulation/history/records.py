@@ -54,6 +54,7 @@ class FaultChanged(Record, frozen=True, tag="fault_changed"):
     node: str
     action: str
     change: Literal["started", "ended"]
+    round_number: int | None = None
 
 
 class RunFinished(Record, frozen=True, tag="run_finished"):
