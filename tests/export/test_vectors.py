@@ -84,7 +84,7 @@ def test_sessions_decrypt_and_end_with_a_saved_vote(vectors):
     protocol = vectors["protocol"]
     for session in protocol["sessions"]:
         hello, *exchanges = session["exchanges"]
-        assert Message.decode(parse_hex(hello["reply"])).code == Code.UNAUTHORIZED
+        assert Message.decode(parse_hex(hello["reply"])).code == Code.CONTENT
         for exchange in exchanges:
             expected = [parse_hex(exchange[name]) for name in ("request_plaintext", "reply_plaintext")]
             assert decrypt_exchange(protocol, session, exchange) == expected

@@ -8,6 +8,9 @@ import typer
 
 def run_sensor_command(
     config: Annotated[Path, typer.Argument(help="The sensor's configuration file.")],
+    is_single_wake: Annotated[
+        bool, typer.Option("--once", help="Exit after one wake, and print the seconds to the next.")
+    ] = False,
 ) -> None:
     """Run one sensor until SIGTERM or Ctrl-C."""
     from maskvote.protocol.config import load_config
@@ -16,4 +19,4 @@ def run_sensor_command(
     from maskvote.sensor.main import run_sensor
 
     configure_logging()
-    run_sensor(load_config(config, SensorConfig))
+    run_sensor(load_config(config, SensorConfig), is_single_wake)

@@ -8,19 +8,32 @@ from types import SimpleNamespace
 from typing import Any
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
 from maskvote.gateway.sensor_service import SensorService
+from maskvote.gateway.sensor_updates import Update, UpdateCache
+from maskvote.model.mask import round_to_release
 from maskvote.model.model_file import Model
-from maskvote.protocol import coap, keys, oscore, versions
+from maskvote.protocol import coap, field_messages, keys, oscore, releases, versions
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.registry import ClusterParameters
+from maskvote.protocol.varints import encode_varint
 from maskvote.protocol.votes import Outcome, VoteStatus
 from maskvote.sensor.client import GatewayClient, Progress
-from maskvote.training.cohort import is_invited
 
 SENSOR_INDEX, GATEWAY_INDEX, EPOCH = 300, 2, 1
 _DEADLINE_S, _ROUND_PERIOD_S, _REMAINING_S = 1_800_000_000, 600.0, 450.0
 _DATAGRAM_LIMITS_BYTES = (1024, 96)
+_MARK = field_messages.AlarmMark(3, field_messages.AlarmState.LEAK)
+_STATUS = field_messages.Status(
+    field_messages.AlarmRule(128, 3),
+    _MARK,
+    0,
+    bytes([150, 152, 149, 0, 101]),
+    0b10000,
+    (9, 0, 1, 3),
+    (field_messages.AlarmEvent(_MARK, 180000, 149),),
+)
 
 
 def _derive_bytes(label: str, size_bytes: int = 32) -> bytes:
@@ -33,22 +46,61 @@ def _create_byte_source(label: str) -> Callable[[int], bytes]:
     return lambda size_bytes: _derive_bytes(f"{label} {next(counter)}", size_bytes)
 
 
-def _certify_version(model: Model) -> tuple[keys.TrustAnchor, versions.CertifiedVersion]:
+def _certify_version(
+    model: Model,
+) -> tuple[keys.TrustAnchor, versions.CertifiedVersion, releases.CertifiedRelease]:
     root_key, *cloud_keys = (
         Ed25519PrivateKey.from_private_bytes(_derive_bytes(f"key {i}")) for i in range(4)
     )
     cluster_id = _derive_bytes("cluster", keys.CLUSTER_ID_SIZE_BYTES)
     first, second, third = (key.public_key().public_bytes_raw() for key in cloud_keys)
     key_set = keys.sign_key_set(root_key, cluster_id, 1, (first, second, third))
-    version = versions.Version(max(1, model.version), EPOCH, _DEADLINE_S, model.publication, True, True)
-    content = versions.get_signed_content(cluster_id, version)
-    certificate = versions.Certificate(1, (0, 2), (cloud_keys[0].sign(content), cloud_keys[2].sign(content)))
-    anchor = keys.TrustAnchor(cluster_id, root_key.public_key().public_bytes_raw())
-    return anchor, versions.CertifiedVersion(version, certificate, key_set)
+    number, levels = max(1, model.version), round_to_release(model.settings, model.publication.levels)
+    version = versions.Version(number, EPOCH, _DEADLINE_S, model.publication, False, True)
+    release = releases.Release(number, number, replace(model.publication, levels=levels), model.novelty)
+
+    def sign_content(content: bytes) -> versions.Certificate:
+        return versions.Certificate(1, (0, 2), (cloud_keys[0].sign(content), cloud_keys[2].sign(content)))
+
+    return (
+        keys.TrustAnchor(cluster_id, root_key.public_key().public_bytes_raw()),
+        versions.CertifiedVersion(
+            version, sign_content(versions.get_signed_content(cluster_id, version)), key_set
+        ),
+        releases.CertifiedRelease(
+            release, sign_content(releases.get_signed_release_content(cluster_id, release)), key_set
+        ),
+    )
 
 
-def _create_gateway_state(model: Model, certified: versions.CertifiedVersion, pair_key: bytes) -> Any:
-    """Return what SensorService reads of a gateway: one that serves `certified` and saves every vote."""
+class _FixedReplies(UpdateCache):
+    """Invites the sensor, and sends it every kind of section."""
+
+    def build_fetch_reply(self, sensor_index: int, request: messages.FetchRequest) -> tuple[bytes, Update]:
+        labels = [(_DEADLINE_S - 864000, _DEADLINE_S - 259200, 2), (_DEADLINE_S - 259200, _DEADLINE_S, 1)]
+        sections = self.build_model_sections(request, True, True) | {
+            messages.Section.CLOCK: messages.encode_clock_reading(messages.ClockReading(b"boot", 86400)),
+            messages.Section.LABELS: field_messages.encode_labels(
+                field_messages.LabelDelivery(7, False, _DEADLINE_S, labels)
+            ),
+            messages.Section.ALARM_RULE: field_messages.encode_rule(field_messages.AlarmRule(136, 2)),
+            messages.Section.ALARM_RECEIPT: field_messages.encode_mark(_STATUS.mark),
+        }
+        reply = messages.FetchReply(
+            Outcome.COUNTED,
+            messages.Participation.VOTE_NEEDED,
+            _ROUND_PERIOD_S,
+            _REMAINING_S,
+            660.5,
+            sections=sections,
+        )
+        return messages.encode_fetch_reply(reply), Update(messages.encode_sections(sections))
+
+
+def _create_gateway_state(
+    model: Model, certified: versions.CertifiedVersion, release: releases.CertifiedRelease, pair_key: bytes
+) -> Any:
+    """Return what SensorService reads of a gateway. Its version 0 has the same levels as `certified`."""
     host = SimpleNamespace(
         counters=Counter(),
         get_random_bytes=_create_byte_source("gateway"),
@@ -60,14 +112,12 @@ def _create_gateway_state(model: Model, certified: versions.CertifiedVersion, pa
         is_serving=True,
         is_stale=False,
         certified=certified,
+        release=release,
         vote_size_bytes=model.settings.vote_size_bytes,
         parameters=ClusterParameters(model.settings, _ROUND_PERIOD_S),
         get_pair_key=lambda sensor_index: pair_key,
-        get_levels=lambda version_number: None,
+        get_levels=lambda version_number: model.publication.levels,
         get_encoded_delta=lambda version_number: None,
-        get_remaining_s=lambda: _REMAINING_S,
-        get_vote_status=lambda sensor_index: None,
-        resolve_outcome=lambda sensor_index, round_number: Outcome.COUNTED,
         record_radio_use=lambda sensor_index, size_bytes: None,
         submit_vote=lambda *arguments: arguments[-1](VoteStatus.SAVED),
     )
@@ -78,7 +128,9 @@ def _record_session(
 ) -> dict[str, Any]:
     replies: list[bytes] = []
     exchanges: list[dict[str, Any]] = []
-    service = SensorService(gateway, max_datagram_bytes, lambda data, address: replies.append(data))
+    service = SensorService(
+        gateway, max_datagram_bytes, lambda data, address: replies.append(data), _FixedReplies(gateway)
+    )
     client = GatewayClient(
         SENSOR_INDEX, secret, GATEWAY_INDEX, 0, max_datagram_bytes, _create_byte_source("sensor")
     )
@@ -102,7 +154,9 @@ def _record_session(
             result = client.handle_datagram(replies[-1])
         return result
 
-    fetch_request = messages.FetchRequest(held_version=0)
+    fetch_request = messages.FetchRequest(
+        0, specification=messages.get_specification_prefix(gateway.parameters.settings), status=_STATUS
+    )
     client.start_fetch(fetch_request)
     fetch_reply = run_operation("fetch")
     client.start_vote(vote)
@@ -119,8 +173,8 @@ def _record_session(
 
 
 def build_protocol_vectors(model: Model) -> dict[str, Any]:
-    """Return keys, a certified version, and whole sessions without and with block transfer."""
-    anchor, certified = _certify_version(model)
+    """Return keys, a certified version and release, and whole sessions without and with block transfer."""
+    anchor, certified, release = _certify_version(model)
     secret = _derive_bytes("sensor secret")
     pair_key = keys.derive_pair_key(secret, GATEWAY_INDEX, 0)
     version, version_hash = certified.version, versions.compute_version_hash(certified.version)
@@ -136,19 +190,16 @@ def build_protocol_vectors(model: Model) -> dict[str, Any]:
         "certified_version": certified,
         "version_hash": version_hash,
         "signed_content": versions.get_signed_content(anchor.cluster_id, version),
+        "certified_release": release,
+        "signed_release_content": releases.get_signed_release_content(anchor.cluster_id, release.release),
         "vote": vote,
         "varints": [
-            {"value": value, "encoded": messages.encode_varint(value)}
-            for value in (0, 127, 128, 300, 2**32 - 1)
+            {"value": value, "encoded": encode_varint(value)} for value in (0, 127, 128, 300, 2**32 - 1)
         ],
-        "cohort": {
-            "seed": 1,
-            "share": 0.25,
-            "draw": 5,
-            "invited_indexes_below_64": [index for index in range(64) if is_invited(1, 0.25, 5, index)],
-        },
         "sessions": [
-            _record_session(_create_gateway_state(model, certified, pair_key), secret, vote, limit_bytes)
+            _record_session(
+                _create_gateway_state(model, certified, release, pair_key), secret, vote, limit_bytes
+            )
             for limit_bytes in _DATAGRAM_LIMITS_BYTES
         ],
     }

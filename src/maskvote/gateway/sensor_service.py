@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from maskvote.gateway.sensor_updates import NO_UPDATE, Update, UpdateCache, build_fetch_reply
+from maskvote.gateway.sensor_updates import NO_UPDATE, Update, UpdateCache
 from maskvote.gateway.vote_intake import VoteIntake
 from maskvote.protocol import coap, oscore
 from maskvote.protocol import sensor_messages as messages
@@ -59,14 +59,18 @@ class _Exchange(msgspec.Struct, gc=False):
 
 class SensorService:
     def __init__(
-        self, intake: VoteIntake, max_datagram_bytes: int, send_datagram: Callable[[bytes, Any], None]
+        self,
+        intake: VoteIntake,
+        max_datagram_bytes: int,
+        send_datagram: Callable[[bytes, Any], None],
+        updates: UpdateCache | None = None,
     ) -> None:
         self._intake, self._host, self._counters = intake, intake.host, intake.host.counters
         self._max_datagram_bytes = max_datagram_bytes
         self._send_datagram = send_datagram
         self._boot_nonce = intake.host.get_random_bytes(messages.NONCE_SIZE_BYTES)
         self._sessions: dict[int, _Session] = {}
-        self._updates = UpdateCache(intake)
+        self._updates = updates or UpdateCache(intake)
 
     def handle_datagram(self, data: bytes, address: Any) -> None:
         counters, size_bytes = self._counters, len(data)
@@ -111,7 +115,7 @@ class SensorService:
             return self._refuse(datagram, address, "malformed_datagram", coap.BAD_REQUEST)
         if self._intake.get_pair_key(sensor_index) is None:
             return self._refuse(datagram, address, "unknown_sensor", coap.FORBIDDEN)
-        self._send_challenge(sensor_index, datagram, address)
+        self._send_challenge(sensor_index, datagram, address, coap.CONTENT)
 
     def _handle_protected(self, data: bytes, datagram: Datagram, address: Any) -> None:
         try:
@@ -131,7 +135,7 @@ class SensorService:
             session = self._create_session(sensor_index, pair_key, option.kid_context)
             if session is None:
                 self._counters["rejected_unknown_session"] += 1
-                return self._send_challenge(sensor_index, datagram, address)
+                return self._send_challenge(sensor_index, datagram, address, coap.UNAUTHORIZED)
         sequence_number = int.from_bytes(option.partial_iv)
         if sequence_number <= session.highest_sequence_number:
             # Silence for a non-confirmable duplicate: a second reply would exceed the sensor's reservation.
@@ -169,12 +173,11 @@ class SensorService:
         session = self._sessions.get(sensor_index)
         return self._boot_nonce if session is None else session.next_nonce
 
-    def _send_challenge(self, sensor_index: int, datagram: Datagram, address: Any) -> None:
+    def _send_challenge(self, sensor_index: int, datagram: Datagram, address: Any, code: int) -> None:
+        """It is not in an Echo option, which would make an RFC 9175 client repeat the same request."""
         nonce = self._get_challenge_nonce(sensor_index)
-        echo = messages.encode_challenge(
-            messages.Challenge(nonce, self._max_datagram_bytes, self._intake.generation)
-        )
-        self._send_unprotected(datagram, address, Message(coap.UNAUTHORIZED, {coap.ECHO: echo}))
+        challenge = messages.Challenge(nonce, self._max_datagram_bytes, self._intake.generation)
+        self._send_unprotected(datagram, address, Message(code, {}, messages.encode_challenge(challenge)))
 
     # Requests
 
@@ -221,11 +224,13 @@ class SensorService:
         if block is None or block.offset == 0:
             if coap.IF_MATCH in request.options:  # It only resumes a download.
                 return self._reject("unknown_option", coap.BAD_OPTION)
-            if fetch.held_version > self._intake.certified.version.number:
+            if fetch.specification and fetch.specification != messages.get_specification_prefix(
+                self._intake.parameters.settings
+            ):
+                return self._reject("specification", coap.NOT_ACCEPTABLE)
+            if max(fetch.held_version, fetch.held_release) > self._intake.certified.version.number:
                 return self._reject("newer_sensor_version", coap.SERVICE_UNAVAILABLE)
-            payload, session.download = build_fetch_reply(
-                self._intake, self._updates, exchange.sensor_index, fetch
-            )
+            payload, session.download = self._updates.build_fetch_reply(exchange.sensor_index, fetch)
             if len(payload) <= available_bytes and len(payload) <= limit_bytes:
                 return Message(coap.CONTENT, {}, payload)
             self._updates.pin_update(session.download)

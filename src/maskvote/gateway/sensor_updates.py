@@ -1,33 +1,35 @@
-"""What a gateway tells a sensor that fetches: the update from its version, and when to wake again."""
+"""What a gateway sends to a sensor that fetches: a version if it is to vote, and a newer release."""
 
 import hashlib
-import math
 from collections import OrderedDict
 from dataclasses import dataclass
+from functools import cached_property
+
+from msgspec.structs import replace
 
 from maskvote.gateway.vote_intake import VoteIntake
+from maskvote.gateway.wake_plan import plan_wake
 from maskvote.protocol import sensor_messages as messages
-from maskvote.protocol.mask_codec import encode_levels
-from maskvote.protocol.sensor_messages import FetchReply, FetchRequest, Participation
+from maskvote.protocol import updates
+from maskvote.protocol.sensor_messages import FetchReply, FetchRequest, Participation, Section
 from maskvote.protocol.versions import CertifiedVersion
-from maskvote.protocol.votes import Outcome, VoteStatus
+from maskvote.protocol.votes import Outcome
 
 MAX_PINNED_UPDATE_COUNT = 1024
-# In round periods. Wake times start after the commit is expected, and leave time for retries and failover.
-WAKE_WINDOW_START, WAKE_WINDOW_LENGTH = 0.1, 0.6
-MIN_OVERDUE_SLEEP = 0.125
-
-_GOLDEN_RATIO = (math.sqrt(5) - 1) / 2
-_PARTICIPATIONS = {VoteStatus.RECEIVED: Participation.RECEIVED, VoteStatus.SAVED: Participation.SAVED}
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True)
 class Update:
+    """The encoded sections of a fetch reply."""
+
     data: bytes
-    etag: bytes
+
+    @cached_property
+    def etag(self) -> bytes:
+        return hashlib.sha256(self.data).digest()[: messages.ETAG_SIZE_BYTES]
 
 
-NO_UPDATE = Update(b"", b"")
+NO_UPDATE = Update(b"")
 
 
 class UpdateCache:
@@ -35,29 +37,63 @@ class UpdateCache:
 
     def __init__(self, intake: VoteIntake) -> None:
         self._intake = intake
+        self._clock_id = intake.host.get_random_bytes(messages.CLOCK_ID_SIZE_BYTES)
         self._certified: CertifiedVersion | None = None
-        self._current: dict[tuple[int | None, bool], Update] = {}
+        self._versions: dict[int, bytes] = {}
         self._pinned: OrderedDict[bytes, Update] = OrderedDict()
 
-    def get_update(self, request: FetchRequest) -> Update:
-        certified = self._intake.certified
-        if request.held_version >= certified.version.number:
-            return NO_UPDATE
-        if certified is not self._certified:
-            self._certified, self._current = certified, {}
-        includes_key_set = request.key_generation != certified.key_set.generation
-        update = self._current.get((request.held_version, includes_key_set))
-        if update is not None:
-            return update
-        # All unknown bases share the snapshot's entry, so the retained versions bound this cache.
-        base = self._intake.get_levels(request.held_version)
-        encoded_levels = self._intake.get_encoded_delta(request.held_version)
-        key = (request.held_version if base or encoded_levels else None, includes_key_set)
-        if key not in self._current:
-            encoded_levels = encoded_levels or encode_levels(certified.version.publication.levels, base)
-            data = messages.encode_update(certified, encoded_levels, includes_key_set)
-            self._current[key] = Update(data, hashlib.sha256(data).digest()[: messages.ETAG_SIZE_BYTES])
-        return self._current[key]
+    def build_fetch_reply(self, sensor_index: int, request: FetchRequest) -> tuple[bytes, Update]:
+        """Return the encoded reply and the update in it."""
+        intake = self._intake
+        plan = plan_wake(intake, sensor_index, request)
+        is_invited = plan.participation is not Participation.NOT_INVITED
+        is_invited |= not intake.certified.version.is_training  # The simulator waits for the last version.
+        sections = self.build_model_sections(request, is_invited, plan.can_send_release)
+        if request.needs_clock:
+            reading = messages.ClockReading(
+                self._clock_id, int(intake.host.duration_clock.get_time_s()) % 2**32
+            )
+            sections[Section.CLOCK] = messages.encode_clock_reading(reading)
+        reply = FetchReply(
+            Outcome.UNKNOWN,
+            plan.participation,
+            intake.parameters.round_period_s,
+            intake.get_remaining_s(),
+            plan.sleep_s,
+            plan.retry_periods,
+        )
+        if request.acknowledged_round:
+            reply = replace(reply, outcome=intake.resolve_outcome(sensor_index, request.acknowledged_round))
+        if request.unlogged_round:
+            outcome = intake.resolve_uncounted_vote(sensor_index, request.unlogged_round)
+            reply = replace(reply, unlogged_outcome=outcome)
+        update = Update(messages.encode_sections(sections)) if sections else NO_UPDATE
+        return messages.encode_fetch_reply(reply) + update.data, update
+
+    def build_model_sections(
+        self, request: FetchRequest, includes_version: bool, includes_release: bool
+    ) -> dict[Section, bytes]:
+        """Return the version and the release if they are included and newer, with the key set they need."""
+        certified, release, sections = self._intake.certified, self._intake.release, {}
+        base_number = request.held_version
+        if includes_version and base_number < certified.version.number:
+            sections[Section.VERSION], base_number = (
+                self._encode_version(base_number),
+                certified.version.number,
+            )
+        if (
+            includes_release
+            and release is not None
+            and release.release.number > request.held_release
+            and release.key_set.generation == certified.key_set.generation
+        ):
+            bases = self._intake.get_levels(0), self._intake.get_levels(base_number)
+            sections[Section.RELEASE] = updates.encode_release(
+                release, self._intake.parameters.settings, bases
+            )
+        if sections and request.key_generation != certified.key_set.generation:
+            sections[Section.KEY_SET] = updates.encode_key_set(certified.key_set)
+        return sections
 
     def pin_update(self, update: Update) -> None:
         self._pinned[update.etag] = update
@@ -66,49 +102,24 @@ class UpdateCache:
             self._pinned.popitem(last=False)
 
     def find_update(self, request: FetchRequest, etag: bytes) -> Update | None:
-        """The current update is the same at both gateways, so a download also survives a failover."""
-        update = self._pinned.get(etag) or self.get_update(request)
-        return update if update.data and update.etag == etag else None
+        """Versions and releases are the same at both gateways, so their download survives a failover."""
+        candidates = (
+            Update(messages.encode_sections(self.build_model_sections(request, *included)))
+            for included in ((True, True), (True, False), (False, True))
+        )
+        return self._pinned.get(etag) or next(
+            (item for item in candidates if item.data and item.etag == etag), None
+        )
 
-
-def build_fetch_reply(
-    intake: VoteIntake, cache: UpdateCache, sensor_index: int, request: FetchRequest
-) -> tuple[bytes, Update]:
-    """Return the encoded reply and the update in it. A sensor outside the cohort gets no update."""
-    parameters, is_training = intake.parameters, intake.certified.version.is_training
-    has_cohort = is_training and parameters.cohort_size is not None
-    status = intake.get_vote_status(sensor_index)
-    if status is not None:
-        participation = _PARTICIPATIONS[status]
-    elif not is_training or (has_cohort and not intake.is_invited(sensor_index)):
-        participation = Participation.NOT_INVITED
-    else:
-        participation = Participation.VOTE_NEEDED
-    is_withheld = is_training and participation is Participation.NOT_INVITED
-    update = NO_UPDATE if is_withheld else cache.get_update(request)
-    outcome = Outcome.UNKNOWN
-    if request.acknowledged_round:
-        outcome = intake.resolve_outcome(sensor_index, request.acknowledged_round)
-    unlogged_outcome = Outcome.PENDING
-    if request.unlogged_round:
-        unlogged_outcome = intake.resolve_uncounted_vote(sensor_index, request.unlogged_round)
-    remaining = intake.get_remaining_s() / parameters.round_period_s
-    skipped_count = intake.count_skipped_rounds(sensor_index) if has_cohort else 0
-    sleep = compute_sleep_periods(sensor_index, is_training, remaining, skipped_count)
-    remaining_ticks = min(max(0, int(remaining * messages.TICKS_PER_PERIOD)), messages.MAX_REMAINING_TICKS)
-    sleep_ticks = min(math.ceil(sleep * messages.TICKS_PER_PERIOD), messages.MAX_SLEEP_TICKS)
-    reply = FetchReply(outcome, participation, remaining_ticks, sleep_ticks, update.data, unlogged_outcome)
-    return messages.encode_fetch_reply(reply), update
-
-
-def compute_sleep_periods(
-    sensor_index: int, is_training: bool, remaining: float, skipped_count: int
-) -> float:
-    """Return the time to the next wake. It and `remaining`, the time to the deadline, are in periods."""
-    phase = sensor_index * _GOLDEN_RATIO % 1  # Spreads any run of consecutive indexes evenly.
-    if not is_training:
-        return messages.MAX_IDLE_SLEEP_PERIODS * (1 + phase) / 2
-    if remaining > 0:
-        return remaining + skipped_count + WAKE_WINDOW_START + WAKE_WINDOW_LENGTH * phase
-    # The commit is overdue or training is paused. Sleeping as long as it is overdue doubles the interval.
-    return skipped_count + min(1.0, max(-remaining, MIN_OVERDUE_SLEEP * (1 + phase)))
+    def _encode_version(self, base_number: int) -> bytes:
+        intake = self._intake
+        if intake.certified is not self._certified:
+            self._certified, self._versions = intake.certified, {}
+        if (data := self._versions.get(base_number)) is not None:
+            return data
+        base_levels, delta = intake.get_levels(base_number), None
+        if base_number and base_levels is None and delta is None:
+            return self._encode_version(0)  # so that the retained versions bound this cache
+        bases = intake.get_levels(0), base_levels
+        data = updates.encode_version(intake.certified, intake.parameters.settings, bases, delta)
+        return self._versions.setdefault(base_number, data)

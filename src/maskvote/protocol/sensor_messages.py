@@ -1,22 +1,24 @@
 """Payloads and session set-up of the sensor link (docs/protocol.md). Decoders raise ValueError."""
 
+import math
 import struct
+from collections.abc import Mapping
 from enum import IntEnum
 from functools import lru_cache
 
 import msgspec
 
-from maskvote.model.mask import Publication
+from maskvote.model.settings import TrainingSettings
+from maskvote.model.specification import compute_specification_hash
 from maskvote.protocol import coap
-from maskvote.protocol.keys import CLOUD_NODE_COUNT, KeySet
-from maskvote.protocol.mask_codec import decode_levels
+from maskvote.protocol.field_messages import Status, decode_status, encode_status
 from maskvote.protocol.oscore import SecurityContext, encode_integer
-from maskvote.protocol.versions import Certificate, CertifiedVersion, Version
+from maskvote.protocol.varints import PayloadReader, encode_varint, encode_varints
 from maskvote.protocol.votes import Outcome, VoteStatus
 
 # Both name the wire format's version, so that peers with different formats cannot set up a session.
-HELLO_PATH = b"v1"
-MASTER_SALT = b"maskvote 1"
+HELLO_PATH = b"v2"
+MASTER_SALT = b"maskvote 2"
 
 NONCE_SIZE_BYTES = 8
 MAX_ID_CONTEXT_SIZE_BYTES = 2 * NONCE_SIZE_BYTES + 3
@@ -25,12 +27,14 @@ MAX_BURST_LENGTH = 4
 MIN_DATAGRAM_BYTES = 64
 HASH_PREFIX_SIZE_BYTES = 2
 ETAG_SIZE_BYTES = 4
-TICKS_PER_PERIOD = 128
+SPECIFICATION_PREFIX_SIZE_BYTES = CLOCK_ID_SIZE_BYTES = 4
+REMAINING_TICKS_PER_PERIOD, SLEEP_TICKS_PER_SECOND = 128, 128
+MAX_SLEEP_S = 86400
+MIN_PERIOD_S, MAX_PERIOD_S = 2**-7, 65504  # as a reply states it; the maximum is that of float16
 MAX_IDLE_SLEEP_PERIODS = 48  # after training has ended
-MAX_REMAINING_TICKS, MAX_SLEEP_TICKS = 0xFF, 0xFFFF
 MAX_UNLOGGED_VOTE_COUNT = 8  # per sensor
 MAX_VOTE_HEADER_BYTES = 10 + HASH_PREFIX_SIZE_BYTES
-FETCH_HEADER = struct.Struct(">BBH")
+FETCH_HEADER = struct.Struct(">BBeB3s")
 
 VOTE_STATUS_CODES = {
     VoteStatus.SAVED: coap.CREATED,
@@ -42,9 +46,10 @@ VOTE_STATUS_CODES = {
     VoteStatus.UNAVAILABLE: coap.SERVICE_UNAVAILABLE,
 }
 
-_RELEASED_FLAG, _TRAINING_FLAG, _KEY_SET_FLAG = 0x04, 0x08, 0x10
-_SIGNER_PAIRS = ((1, 2), (0, 2), (0, 1))
-_SIGNATURE_SIZE_BYTES, _PUBLIC_KEY_SIZE_BYTES = 64, 32
+# The flags of a fetch request. Those that few requests have are in the varint's second byte.
+_INTEGER_FLAGS = (0x01, 0x02, 0x40, 0x80, 0x04, 0x08)  # in the order of FetchRequest's integers
+_ABSTENTION_FLAG, _SPECIFICATION_FLAG, _CLOCK_FLAG = 0x10, 0x20, 0x100
+_REQUEST_FLAG_COUNT, _SECTION_KIND_BITS = 9, 3
 
 
 class Participation(IntEnum):
@@ -56,8 +61,20 @@ class Participation(IntEnum):
     NOT_INVITED = 3
 
 
+class Section(IntEnum):
+    """The optional parts of a fetch reply. updates.py and field_messages.py have their codecs."""
+
+    KEY_SET = 0
+    VERSION = 1
+    RELEASE = 2
+    CLOCK = 3
+    LABELS = 4
+    ALARM_RULE = 5
+    ALARM_RECEIPT = 6
+
+
 class Challenge(msgspec.Struct, frozen=True):
-    """The gateway's half of a session, sent unprotected in the Echo option."""
+    """The gateway's half of a session, sent as an unprotected payload."""
 
     nonce: bytes
     max_datagram_bytes: int
@@ -68,23 +85,42 @@ class FetchRequest(msgspec.Struct, frozen=True, gc=False):
     """`acknowledged_round` is the last acknowledged vote's round while it may still be counted, else 0.
 
     `unlogged_round` is the round of the oldest uncounted vote whose outcome the log may lack, else 0.
+    An abstaining sensor has too few labelled clips to vote. `specification` is empty or a prefix of its hash.
     """
 
     held_version: int
     acknowledged_round: int = 0
     key_generation: int = 0
     unlogged_round: int = 0
+    held_release: int = 0
+    label_cursor: int = 0
+    is_abstaining: bool = False
+    needs_clock: bool = False
+    specification: bytes = b""
+    status: Status | None = None
 
 
 class FetchReply(msgspec.Struct, frozen=True, gc=False):
-    """A tick is 1/TICKS_PER_PERIOD round periods. `update` is empty if no newer version is sent."""
+    """`remaining_s` is the time to the deadline, and `sleep_s` to the next fetch.
+
+    If that fetch reaches no gateway, the sensor repeats it after `retry_periods` round periods.
+    """
 
     outcome: Outcome
     participation: Participation
-    remaining_ticks: int
-    sleep_ticks: int
-    update: bytes
+    round_period_s: float
+    remaining_s: float
+    sleep_s: float
+    retry_periods: int = 1
     unlogged_outcome: Outcome = Outcome.PENDING
+    sections: dict[Section, bytes] = {}
+
+
+class ClockReading(msgspec.Struct, frozen=True, array_like=True):
+    """A gateway's monotonic clock. Only readings with the same `clock_id` are comparable."""
+
+    clock_id: bytes
+    time_s: int
 
 
 class Vote(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -92,30 +128,6 @@ class Vote(msgspec.Struct, frozen=True, array_like=True, gc=False):
     base_hash_prefix: bytes
     epoch: int
     payload: bytes
-
-
-def encode_varint(value: int) -> bytes:
-    """Return the unsigned LEB128 form of `value`."""
-    data = b""
-    while value > 0x7F:
-        data += (value & 0x7F | 0x80).to_bytes()
-        value >>= 7
-    return data + value.to_bytes()
-
-
-def decode_varint(data: bytes, position: int, bit_count: int = 32) -> tuple[int, int]:
-    """Return the value, which must be below 2**bit_count, and the position after it."""
-    if position < len(data) and data[position] < 0x80:
-        return data[position], position + 1
-    value = shift = 0
-    while position < len(data) and shift < bit_count:
-        byte = data[position]
-        position += 1
-        value |= (byte & 0x7F) << shift
-        if byte < 0x80 and not value >> bit_count:
-            return value, position
-        shift += 7
-    raise ValueError(f"the varint before offset {position} is truncated or has more than {bit_count} bits")
 
 
 def decode_sensor_id(data: bytes) -> int:
@@ -130,11 +142,12 @@ def encode_challenge(challenge: Challenge) -> bytes:
 
 
 def decode_challenge(data: bytes) -> Challenge:
-    generation, end = decode_varint(data, NONCE_SIZE_BYTES + 2)
-    max_datagram_bytes = int.from_bytes(data[NONCE_SIZE_BYTES : NONCE_SIZE_BYTES + 2])
-    if end != len(data) or max_datagram_bytes < MIN_DATAGRAM_BYTES:
-        raise ValueError(f"challenge {data.hex()} has trailing bytes or a limit below {MIN_DATAGRAM_BYTES}")
-    return Challenge(data[:NONCE_SIZE_BYTES], max_datagram_bytes, generation)
+    reader = PayloadReader(data)
+    nonce, max_datagram_bytes = reader.read_bytes(NONCE_SIZE_BYTES), int.from_bytes(reader.read_bytes(2))
+    generation = reader.read_varint()
+    if not reader.is_at_end or max_datagram_bytes < MIN_DATAGRAM_BYTES:
+        raise ValueError(f"the challenge has trailing bytes, or a limit below {MIN_DATAGRAM_BYTES}")
+    return Challenge(nonce, max_datagram_bytes, generation)
 
 
 def build_id_context(
@@ -175,108 +188,93 @@ def derive_context(pair_key: bytes, id_context: bytes, sensor_index: int, is_sen
     return SecurityContext(pair_key, MASTER_SALT, id_context, encode_integer(sensor_index), b"", is_sensor)
 
 
+def get_specification_prefix(settings: TrainingSettings) -> bytes:
+    return compute_specification_hash(settings)[:SPECIFICATION_PREFIX_SIZE_BYTES]
+
+
 def encode_fetch_request(request: FetchRequest) -> bytes:
-    fields = (
-        request.held_version,
-        request.acknowledged_round,
-        request.key_generation,
-        request.unlogged_round,
+    integers = msgspec.structs.astuple(request)[: len(_INTEGER_FLAGS)]
+    flags = (
+        sum(flag for flag, value in zip(_INTEGER_FLAGS, integers, strict=True) if value)
+        | request.is_abstaining * _ABSTENTION_FLAG
+        | request.needs_clock * _CLOCK_FLAG
+        | bool(request.specification) * _SPECIFICATION_FLAG
     )
-    return b"".join(map(encode_varint, fields)).rstrip(b"\0")
+    status = b"" if request.status is None else encode_status(request.status)
+    if not flags and not status:
+        return b""
+    return encode_varints(flags, *filter(None, integers)) + request.specification + status
 
 
 @lru_cache(maxsize=64)  # Most sensors of a round send one of a few requests.
 def decode_fetch_request(data: bytes) -> FetchRequest:
-    """Fields that are missing at the end are 0."""
-    fields: list[int] = []
-    position = 0
-    while position < len(data):
-        if len(fields) == 4:
-            raise ValueError(f"the fetch request has {len(data) - position} bytes after its 4 fields")
-        value, position = decode_varint(data, position)
-        fields.append(value)
-    return FetchRequest(*fields or [0])
+    reader = PayloadReader(data or b"\0")
+    flags = reader.read_varint(_REQUEST_FLAG_COUNT)
+    version, acknowledged, generation, unlogged, release, cursor = (
+        reader.read_varint() if flags & flag else 0 for flag in _INTEGER_FLAGS
+    )
+    return FetchRequest(
+        *(version, acknowledged, generation, unlogged, release, cursor),
+        is_abstaining=bool(flags & _ABSTENTION_FLAG),
+        needs_clock=bool(flags & _CLOCK_FLAG),
+        specification=reader.read_bytes(SPECIFICATION_PREFIX_SIZE_BYTES * bool(flags & _SPECIFICATION_FLAG)),
+        status=None if reader.is_at_end else decode_status(reader.read_rest()),
+    )
 
 
 def encode_fetch_reply(reply: FetchReply) -> bytes:
-    flags = reply.unlogged_outcome << 5 | reply.participation << 3 | reply.outcome
-    return FETCH_HEADER.pack(flags, reply.remaining_ticks, reply.sleep_ticks) + reply.update
+    """`remaining_s` is rounded down and `sleep_s` up, and each field is limited to its range."""
+    period_s = min(max(reply.round_period_s, MIN_PERIOD_S), MAX_PERIOD_S)
+    header = FETCH_HEADER.pack(
+        reply.unlogged_outcome << 5 | reply.participation << 3 | reply.outcome,
+        min(max(int(reply.remaining_s / period_s * REMAINING_TICKS_PER_PERIOD), 0), 0xFF),
+        period_s,
+        min(max(reply.retry_periods, 1), 0xFF),
+        math.ceil(min(max(reply.sleep_s, 0), MAX_SLEEP_S) * SLEEP_TICKS_PER_SECOND).to_bytes(3),
+    )
+    return header + encode_sections(reply.sections)
 
 
 def decode_fetch_reply(data: bytes) -> FetchReply:
-    if len(data) < FETCH_HEADER.size:
-        raise ValueError(f"the fetch reply has {len(data)} bytes, expected at least {FETCH_HEADER.size}")
-    flags, remaining_ticks, sleep_ticks = FETCH_HEADER.unpack_from(data)
-    update = data[FETCH_HEADER.size :]
+    reader, sections = PayloadReader(data), {}
+    flags, remaining, period_s, retry_periods, sleep = FETCH_HEADER.unpack(
+        reader.read_bytes(FETCH_HEADER.size)
+    )
+    sleep_s = int.from_bytes(sleep) / SLEEP_TICKS_PER_SECOND
+    if not (MIN_PERIOD_S <= period_s <= MAX_PERIOD_S and retry_periods and sleep_s <= MAX_SLEEP_S):
+        raise ValueError(f"one of {period_s=}, {retry_periods=} and {sleep_s=} is out of range")
+    while not reader.is_at_end:
+        size_bytes, kind = divmod(reader.read_varint(), 1 << _SECTION_KIND_BITS)
+        sections[Section(kind)] = reader.read_bytes(size_bytes)
     outcome, participation = Outcome(flags & 7), Participation(flags >> 3 & 3)
-    return FetchReply(outcome, participation, remaining_ticks, sleep_ticks, update, Outcome(flags >> 5))
+    remaining_s = remaining * period_s / REMAINING_TICKS_PER_PERIOD
+    return FetchReply(
+        outcome, participation, period_s, remaining_s, sleep_s, retry_periods, Outcome(flags >> 5), sections
+    )
+
+
+def encode_sections(sections: Mapping[Section, bytes]) -> bytes:
+    return b"".join(
+        encode_varint(len(data) << _SECTION_KIND_BITS | kind) + data for kind, data in sections.items()
+    )
+
+
+def encode_clock_reading(reading: ClockReading) -> bytes:
+    return reading.clock_id + encode_varint(reading.time_s)
+
+
+def decode_clock_reading(data: bytes) -> ClockReading:
+    reader = PayloadReader(data)
+    reading = ClockReading(reader.read_bytes(CLOCK_ID_SIZE_BYTES), reader.read_varint())
+    reader.check_end()
+    return reading
 
 
 def encode_vote_request(vote: Vote) -> bytes:
-    return encode_varint(vote.round_number) + encode_varint(vote.epoch) + vote.base_hash_prefix + vote.payload
+    return encode_varints(vote.round_number, vote.epoch) + vote.base_hash_prefix + vote.payload
 
 
 def decode_vote_request(data: bytes) -> Vote:
-    round_number, position = decode_varint(data, 0)
-    epoch, position = decode_varint(data, position)
-    prefix, position = _read_bytes(data, position, HASH_PREFIX_SIZE_BYTES)
-    return Vote(round_number, prefix, epoch, data[position:])
-
-
-def encode_update(certified: CertifiedVersion, encoded_levels: bytes, includes_key_set: bool) -> bytes:
-    """The version's hash is not sent: the sensor computes it to check the signatures."""
-    version, certificate, key_set = certified.version, certified.certificate, certified.key_set
-    flags = (
-        _SIGNER_PAIRS.index(certificate.signers)
-        | version.is_released * _RELEASED_FLAG
-        | version.is_training * _TRAINING_FLAG
-        | includes_key_set * _KEY_SET_FLAG
-    )
-    integers = (version.number, version.epoch, version.deadline_s, version.publication.step)
-    parts = [
-        flags.to_bytes(),
-        *map(encode_varint, integers),
-        struct.pack(">e", version.publication.threshold),
-    ]
-    parts += certificate.signatures
-    if includes_key_set:
-        parts += [encode_varint(key_set.generation), *key_set.public_keys, key_set.root_signature]
-    return b"".join(parts) + encoded_levels
-
-
-def decode_update(data: bytes, base: Version, key_set: KeySet, weight_count: int) -> CertifiedVersion:
-    """Decode an update for a sensor that holds `base` and `key_set`. No signature is checked."""
-    if not data or data[0] >> 5 or data[0] & 3 == 3:
-        raise ValueError(f"the update starts with the invalid flags {data[:1].hex()!r}")
-    flags = data[0]
-    number, position = decode_varint(data, 1)
-    epoch, position = decode_varint(data, position)
-    deadline_s, position = decode_varint(data, position, 63)
-    step, position = decode_varint(data, position)
-    threshold, position = _read_bytes(data, position, 2)
-    first_signature, position = _read_bytes(data, position, _SIGNATURE_SIZE_BYTES)
-    second_signature, position = _read_bytes(data, position, _SIGNATURE_SIZE_BYTES)
-    if flags & _KEY_SET_FLAG:
-        key_set, position = _decode_key_set(data, position)
-    levels = decode_levels(data[position:], base.publication.levels, weight_count)
-    publication = Publication(levels, step, struct.unpack(">e", threshold)[0])
-    is_released, is_training = bool(flags & _RELEASED_FLAG), bool(flags & _TRAINING_FLAG)
-    certificate = Certificate(
-        key_set.generation, _SIGNER_PAIRS[flags & 3], (first_signature, second_signature)
-    )
-    version = Version(number, epoch, deadline_s, publication, is_released, is_training)
-    return CertifiedVersion(version, certificate, key_set)
-
-
-def _decode_key_set(data: bytes, position: int) -> tuple[KeySet, int]:
-    generation, position = decode_varint(data, position)
-    keys, position = _read_bytes(data, position, CLOUD_NODE_COUNT * _PUBLIC_KEY_SIZE_BYTES)
-    signature, position = _read_bytes(data, position, _SIGNATURE_SIZE_BYTES)
-    return KeySet(generation, (keys[:32], keys[32:64], keys[64:]), signature), position
-
-
-def _read_bytes(data: bytes, position: int, size_bytes: int) -> tuple[bytes, int]:
-    end = position + size_bytes
-    if end > len(data):
-        raise ValueError(f"the payload has {len(data)} bytes, expected at least {end}")
-    return data[position:end], end
+    reader = PayloadReader(data)
+    round_number, epoch = reader.read_varint(), reader.read_varint()
+    return Vote(round_number, reader.read_bytes(HASH_PREFIX_SIZE_BYTES), epoch, reader.read_rest())

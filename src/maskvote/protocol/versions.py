@@ -39,7 +39,7 @@ class CertifiedVersion(msgspec.Struct, frozen=True):
 def compute_version_hash(version: Version) -> bytes:
     """Return the SHA-256 of everything in `version` that a sensor trains or predicts with."""
     publication = version.publication
-    flags = version.is_released | version.is_training << 1
+    flags = version.is_training << 1
     header = struct.pack(">IeB", publication.step, publication.threshold, flags)
     return hashlib.sha256(header + publication.levels).digest()
 

@@ -26,10 +26,10 @@ from maskvote.provisioning.bundles import NODE_CONFIG_FILE_NAME
 from maskvote.recordings.tables import sort_naturally
 from maskvote.runtime.credentials import read_file
 from maskvote.runtime.logs import configure_logging
-from maskvote.runtime.shell import LoopClock
 from maskvote.runtime.store import SqliteStore
 from maskvote.sensor.config import SensorConfig, load_enrollment
-from maskvote.sensor.main import SensorProcess, create_sensor_host
+from maskvote.sensor.main import create_process_host
+from maskvote.sensor.process import SensorProcess
 
 MAX_LOCAL_SENSOR_COUNT = 2000
 SENSORS_PER_PROCESS = 50
@@ -88,11 +88,11 @@ def run_sensors(bundle_files: Sequence[Path], recordings_directory: Path) -> Non
         )
         for file in bundle_files
     ]
-    enrollment, clock = load_enrollment(configs[0].enrollment_file), LoopClock(time.monotonic)
+    enrollment = load_enrollment(configs[0].enrollment_file)
 
     async def serve() -> None:
         for config in configs:
-            host = create_sensor_host(SqliteStore(config.state_directory), clock, clock, lambda *_: None)
+            host = create_process_host(SqliteStore(config.state_directory), lambda *_: None)
             SensorProcess(host, config, enrollment).start()
             await asyncio.sleep(0)
         await asyncio.Event().wait()

@@ -1,23 +1,29 @@
-"""The sensor's state machine, without I/O or a clock of its own: it fetches versions and submits votes."""
+"""The sensor's state machine, without I/O or a clock of its own: it fetches updates and submits votes."""
 
 from collections.abc import Callable
 from enum import Enum
 from functools import partial
 
-from maskvote.errors import InputError
+from maskvote.protocol import coap
 from maskvote.protocol import sensor_messages as messages
-from maskvote.protocol.sensor_messages import FetchReply, FetchRequest, Participation, Vote
-from maskvote.protocol.versions import Version, compute_version_hash, is_certificate_valid
+from maskvote.protocol.releases import Release
+from maskvote.protocol.sensor_messages import FetchReply, FetchRequest, Participation, Section, Vote
+from maskvote.protocol.versions import Version, compute_version_hash
 from maskvote.protocol.votes import Outcome, VoteStatus
 from maskvote.runtime.host import Host
-from maskvote.sensor import state
+from maskvote.sensor.budget import AirtimeBudget
 from maskvote.sensor.client import MAX_SHORT_REPLY_BYTES, GatewayClient
 from maskvote.sensor.config import Enrollment, SensorConfig
-from maskvote.sensor.gateway_checks import VersionLagMonitor, get_max_sleep_periods
+from maskvote.sensor.field_state import FieldState
+from maskvote.sensor.held_models import HeldModels
 from maskvote.sensor.link import Failure, Operation, RadioLink
+from maskvote.sensor.state import VOTE_TABLE, SensorStore, VoteRecord
+from maskvote.sensor.wake_timing import WakeTiming
 
-# Round periods to sleep after the first, second, ... consecutive wake that reached no gateway.
-FALLBACK_SLEEP_PERIODS = (1, 1, 1, 2, 2, 4, 8)
+_INCOMPATIBILITIES = {
+    coap.NOT_FOUND: "it uses another format of the sensor protocol; upgrade the older side",
+    coap.NOT_ACCEPTABLE: "its specification differs; check enrollment_file, and upgrade the older side",
+}
 
 
 class WakeResult(Enum):
@@ -34,9 +40,10 @@ DoneCallback = Callable[[WakeResult], None]
 
 
 class SensorAgent:
-    """`host.clock` times replies. `host.schedule_clock`, a monotonic one, times the budget and wakes.
+    """`host.clock` times replies, and `host.duration_clock` the budget and the wakes.
 
-    `next_wake_s` and `deadline_s` are schedule times. Results are delivered after the store is synced.
+    Its owner sets `is_abstaining` while there are too few labelled clips to vote, and passes the scores of
+    the clips to `field`. Results are delivered after the store is synced.
     """
 
     def __init__(
@@ -46,31 +53,35 @@ class SensorAgent:
         enrollment: Enrollment,
         send_datagram: Callable[[int, bytes], None],
     ) -> None:
-        self.host, self.sensor_index, self.parameters = host, config.sensor_index, enrollment.parameters
-        self._anchor, self.has_standby = enrollment.anchor, len(config.gateways) > 1
-        self._link = RadioLink(host, config, self.parameters, send_datagram)
-        held = state.load_row(host.store, state.VERSION_TABLE, self.sensor_index, state.HeldVersion)
-        if held is not None and held.cluster_id != enrollment.cluster_id:
-            raise InputError(
-                f"state_directory = {str(config.state_directory)!r} belongs to cluster "
-                f"{held.cluster_id.hex()}, but {config.enrollment_file} to {enrollment.cluster_id.hex()}"
-            )
-        self.version = enrollment.genesis if held is None else held.version
-        key_sets = [enrollment.key_set] if held is None else [held.key_set, enrollment.key_set]
-        self._key_set = max(key_sets, key=lambda key_set: key_set.generation)
-        self.released = (
-            self.version
-            if self.version.is_released
-            else state.load_row(host.store, state.RELEASE_TABLE, self.sensor_index, Version)
-        )
-        record = state.load_row(host.store, state.VOTE_TABLE, self.sensor_index, state.VoteRecord)
-        self._record = record or state.VoteRecord()
-        self.next_wake_s = self.deadline_s = host.schedule_clock.get_time_s()
-        self._failure_count = 0
+        parameters = enrollment.parameters
+        self.host, self.sensor_index, self.settings = host, config.sensor_index, parameters.settings
+        self.has_standby, self.is_abstaining = len(config.gateways) > 1, False
+        self._store = store = SensorStore(host, config.sensor_index)
+        self.models = HeldModels(store, config, enrollment)
+        self.timing = WakeTiming(store, parameters.round_period_s, self.version)
+        self.field = FieldState(store, tuple(gateway.index for gateway in config.gateways))
+        self.budget = AirtimeBudget(store, config, self.settings.round_count * self.timing.round_period_s)
+        self._link = RadioLink(store, config, self.budget, self.timing, send_datagram)
+        self._record = store.load_row(VOTE_TABLE, VoteRecord) or VoteRecord()
         self._last_client: GatewayClient | None = None
-        self._lag_monitor = VersionLagMonitor(self.parameters.round_period_s, self.version, self.next_wake_s)
         self._next_client: GatewayClient | None = None  # Set while the last gateway may withhold versions.
         self._is_stopped = False
+
+    @property
+    def version(self) -> Version:
+        return self.models.version
+
+    @property
+    def release(self) -> Release | None:
+        return self.models.release
+
+    @property
+    def next_wake_s(self) -> float:
+        return self.timing.next_wake_s
+
+    @next_wake_s.setter
+    def next_wake_s(self, time_s: float) -> None:
+        self.timing.next_wake_s = time_s
 
     @property
     def is_busy(self) -> bool:
@@ -87,12 +98,27 @@ class SensorAgent:
         """Send nothing more, and record the time up to now in the budget's ledger."""
         self._is_stopped = True
         self._link.cancel_operation()
-        self._link.budget.save_ledger()
+        self.budget.save_ledger()
+
+    def save_rows(self) -> None:
+        """Rewrite every stored row from memory, which repairs a damaged one."""
+        for part in (self.models, self.timing, self.field, self._link):
+            part.save_rows()
+        self._save_record()
 
     def fetch(self, on_done: DoneCallback) -> None:
-        """Learn the current version and the last vote's outcome, and resend a kept vote that is not saved."""
-        first_client, self._next_client = self._next_client, None
-        self._run_fetch(self._link.list_clients(first_client), on_done)
+        """Send the status, learn what is new and the last vote's outcome, and resend an unsaved vote."""
+        clients, self._next_client = self._link.list_clients(self._next_client), None
+        if uninformed := self.field.uninformed_gateways:
+            clients.sort(key=lambda client: client.gateway_index not in uninformed)
+        elif self.timing.start_cross_check():
+            clients = self._link.list_clients()[::-1]
+        self._run_fetch(clients, on_done)
+
+    def schedule_alarm_report(self) -> None:
+        """Advance the next wake if a gateway has yet to learn of the current alarm."""
+        if self.field.uninformed_gateways and not self.timing.is_in_outage:
+            self.timing.advance_wake(self.timing.draw_report_delay_s())
 
     def submit_vote(self, payload: bytes, on_done: DoneCallback) -> None:
         """Vote on `version`. A vote that is already kept for this round is sent in place of `payload`."""
@@ -101,84 +127,88 @@ class SensorAgent:
             prefix = compute_version_hash(self.version)[: messages.HASH_PREFIX_SIZE_BYTES]
             record.vote, record.status = Vote(round_number, prefix, self.version.epoch, payload), None
             self._save_record()
-            self._record_event("vote_sent", round_number=round_number, payload=payload)
+            self._store.record_event("vote_sent", round_number=round_number, payload=payload)
         self._run_vote(record.vote, self._link.list_clients(self._last_client), on_done)
 
     # Fetching
 
     def _run_fetch(self, clients: list[GatewayClient], on_done: DoneCallback) -> None:
-        budget, wake_s = self._link.budget, self.host.schedule_clock.get_time_s()
-        is_resumed = self._link.download is not None
+        budget, clock, request = self.budget, self.host.duration_clock, FetchRequest(0)
+        wake_s, is_resumed, first_client = clock.get_time_s(), False, clients[0]
 
         def start_fetch(client: GatewayClient) -> None:
-            nonlocal is_resumed
-            is_resumed = self._link.download is not None
-            record = self._record
-            unlogged_round = min(record.unlogged_rounds, default=0)
-            request = FetchRequest(
-                self.version.number, record.acknowledged_round, self._key_set.generation, unlogged_round
-            )
+            nonlocal is_resumed, request
+            is_resumed, request = self._link.download is not None, self._build_request(client)
             client.start_fetch(request, self._link.download)
 
         def handle_reply(client: GatewayClient, reply: FetchReply | VoteStatus) -> bool:
             assert isinstance(reply, FetchReply)
-            if reply.update and not self._accept_update(reply.update):
+            age_s = None if is_resumed else clock.get_time_s() - wake_s
+            if reply.sections and (reason := self._apply_sections(reply.sections, age_s)):
+                self.host.counters[f"rejected_{reason}"] += 1
                 return False
             if is_resumed:  # The reply's header is old, and a newer version may exist.
                 self._run_fetch(self._link.list_clients(client), on_done)
-            else:
-                self._handle_round_state(client, reply, on_done)
+                return True
+            if request.status is not None and client.is_status_sent:
+                self.field.record_delivery(client.gateway_index, client.id_context, request.status)
+            if client is not first_client:
+                self.field.skip_gateway(first_client.gateway_index)
+            self._handle_round_state(client, reply, on_done)
             return True
 
         def handle_failure(failure: Failure) -> None:
-            index = min(self._failure_count, len(FALLBACK_SLEEP_PERIODS) - 1)
-            periods = FALLBACK_SLEEP_PERIODS[index] if failure is Failure.UNREACHABLE else 1
-            self._failure_count += failure is Failure.UNREACHABLE
-            self.next_wake_s = wake_s + periods * self.parameters.round_period_s
+            for client in self._link.list_clients():
+                if reason := _INCOMPATIBILITIES.get(client.error_code):
+                    self._store.record_event(
+                        "gateway_incompatible", gateway_index=client.gateway_index, reason=reason
+                    )
+            self.timing.handle_failure(wake_s, failure is Failure.UNREACHABLE)
             self._finish(on_done, WakeResult[failure.name])
 
         # A round is skipped unless its vote is affordable too; the cap lets a tiny budget follow versions.
-        vote_cost = budget.get_cost_bytes(self.parameters.settings.vote_size_bytes + MAX_SHORT_REPLY_BYTES)
+        vote_cost = budget.get_cost_bytes(self.settings.vote_size_bytes + MAX_SHORT_REPLY_BYTES)
         spare_bytes = min(
-            vote_cost + 2 * budget.get_cost_bytes(MAX_SHORT_REPLY_BYTES), budget.capacity_bytes // 3
+            vote_cost + 2 * budget.get_cost_bytes(MAX_SHORT_REPLY_BYTES), budget.capacity_bytes // 4
         )
         self._link.run_operation(Operation(clients, start_fetch, handle_reply, handle_failure, spare_bytes))
 
-    def _accept_update(self, update: bytes) -> bool:
+    def _build_request(self, client: GatewayClient) -> FetchRequest:
+        models, record = self.models, self._record
+        return FetchRequest(
+            held_version=models.base.number,
+            acknowledged_round=record.acknowledged_round,
+            key_generation=models.key_set.generation,
+            unlogged_round=min(record.unlogged_rounds, default=0),
+            held_release=models.verified_release_number,
+            label_cursor=self.field.label_cursor,
+            is_abstaining=self.is_abstaining,
+            needs_clock=self.budget.needs_clock,
+            specification=messages.get_specification_prefix(self.settings),
+            status=self.field.build_status(
+                client.gateway_index, client.id_context, models.verified_release_number
+            ),
+        )
+
+    def _apply_sections(self, sections: dict[Section, bytes], max_age_s: float | None) -> str | None:
+        """Return why the reply was refused, or None. `max_age_s` is None if the reply's age is unknown."""
+        if reason := self.models.apply_sections(sections):
+            return reason
         try:
-            weight_count = self.parameters.settings.weight_count
-            certified = messages.decode_update(update, self.version, self._key_set, weight_count)
+            self.field.apply_sections(sections, is_time_current=max_age_s is not None)
+            if Section.CLOCK in sections and max_age_s is not None:
+                self.budget.apply_clock_reading(
+                    messages.decode_clock_reading(sections[Section.CLOCK]), max_age_s
+                )
         except ValueError:
-            self.host.counters["rejected_malformed_update"] += 1
-            return False
-        version = certified.version
-        if version.number <= self.version.number or certified.key_set.generation < self._key_set.generation:
-            self.host.counters["rejected_old_version"] += 1
-            return False
-        if not is_certificate_valid(self._anchor, certified):
-            self.host.counters["rejected_certificate"] += 1
-            return False
-        if self.version.is_released and not version.is_released:
-            state.save_row(self.host.store, state.RELEASE_TABLE, self.sensor_index, self.version)
-        self.version, self._key_set = version, certified.key_set
-        self.released = version if version.is_released else self.released
-        held = state.HeldVersion(self._anchor.cluster_id, version, certified.key_set)
-        state.save_row(self.host.store, state.VERSION_TABLE, self.sensor_index, held)
-        version_hash = compute_version_hash(version)
-        self._record_event("version_accepted", version_number=version.number, version_hash=version_hash)
-        return True
+            return "malformed_update"
+        return None
 
     def _handle_round_state(self, client: GatewayClient, reply: FetchReply, on_done: DoneCallback) -> None:
-        now_s, record = self.host.schedule_clock.get_time_s(), self._record
-        tick_s = self.parameters.round_period_s / messages.TICKS_PER_PERIOD
-        max_sleep_ticks = get_max_sleep_periods(self.parameters, self.version) * messages.TICKS_PER_PERIOD
-        if reply.sleep_ticks > max_sleep_ticks:
-            self.host.counters["rejected_sleep_time"] += 1
-        self.next_wake_s = now_s + min(max(1, reply.sleep_ticks), max_sleep_ticks) * tick_s
-        self.deadline_s = now_s + reply.remaining_ticks * tick_s
-        self._failure_count, self._last_client = 0, client
-        if self._lag_monitor.check_lag(self.version, now_s):
+        record, self._last_client = self._record, client
+        if self.timing.handle_reply(reply, self.version):
             self._next_client = self._link.list_clients(client)[-1]
+        self.schedule_alarm_report()
         self._record_outcomes(reply)
         is_kept = record.vote is not None and record.vote.round_number == self.version.number + 1
         vote = record.vote if is_kept else None
@@ -205,7 +235,7 @@ class SensorAgent:
         if not round_number or (is_pending and round_number > self.version.number):
             return
         if not is_pending:
-            self._record_event("vote_outcome", round_number=round_number, outcome=reply.outcome)
+            self._store.record_event("vote_outcome", round_number=round_number, outcome=reply.outcome)
         else:
             record.unlogged_rounds.append(round_number)
             if len(record.unlogged_rounds) > messages.MAX_UNLOGGED_VOTE_COUNT:
@@ -216,7 +246,9 @@ class SensorAgent:
         self._save_record()
 
     def _settle_unlogged_vote(self, outcome: Outcome) -> None:
-        self._record_event("vote_outcome", round_number=self._record.unlogged_rounds.pop(0), outcome=outcome)
+        self._store.record_event(
+            "vote_outcome", round_number=self._record.unlogged_rounds.pop(0), outcome=outcome
+        )
         self._save_record()
 
     # Voting
@@ -226,6 +258,8 @@ class SensorAgent:
     ) -> None:
         def finish_vote(unacknowledged_result: WakeResult) -> None:
             status = self._record.status
+            if status is None:  # The invitation may have another chance in the next round.
+                self.timing.advance_wake(self.timing.round_period_s)
             self._finish(
                 on_done, unacknowledged_result if status is None else WakeResult[f"VOTE_{status.name}"]
             )
@@ -235,7 +269,7 @@ class SensorAgent:
             if status in (VoteStatus.RECEIVED, VoteStatus.SAVED):
                 self._acknowledge_vote(vote, status, client)
             else:
-                self._record_event("vote_refused", round_number=vote.round_number, status=status)
+                self._store.record_event("vote_refused", round_number=vote.round_number, status=status)
             if status in (VoteStatus.CONFLICT, VoteStatus.MALFORMED) and self._record.status is None:
                 self._record.vote = None  # A later acknowledgment would be for another payload.
                 self._save_record()
@@ -254,7 +288,7 @@ class SensorAgent:
         if record.status is None or status > record.status:
             record.status, record.acknowledged_round = status, vote.round_number
             self._save_record()
-            self._record_event(
+            self._store.record_event(
                 "vote_acknowledged",
                 round_number=vote.round_number,
                 status=status,
@@ -263,14 +297,10 @@ class SensorAgent:
             )
 
     def _save_record(self) -> None:
-        state.save_row(self.host.store, state.VOTE_TABLE, self.sensor_index, self._record)
-
-    def _record_event(self, kind: str, **fields: object) -> None:
-        self.host.record_event(kind, sensor_index=self.sensor_index, **fields)
+        self._store.save_row(VOTE_TABLE, self._record)
 
     def _finish(self, on_done: DoneCallback, result: WakeResult) -> None:
-        pacer = self._link.budget.pacer
-        self.next_wake_s = pacer.delay_wake(self.next_wake_s, self.parameters.round_period_s)
+        self.next_wake_s = self.budget.pacer.delay_wake(self.next_wake_s, self.timing.round_period_s)
         self.host.call_after_sync(partial(self._deliver_result, on_done, result))
 
     def _deliver_result(self, on_done: DoneCallback, result: WakeResult) -> None:

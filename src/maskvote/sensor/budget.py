@@ -1,5 +1,10 @@
-"""The sensor's airtime budget: a durable ledger of bytes over a sliding hour of monotonic time."""
+"""The sensor's airtime budget: a durable ledger of bytes over a sliding hour of monotonic time.
 
+The ledger's clock stops while the power is off. A gateway's monotonic clock then proves how much time has
+passed. The sensor's wall clock, which can step, only frees a reserve (journal/airtime-ledger.md).
+"""
+
+import math
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -7,14 +12,12 @@ from dataclasses import dataclass
 import msgspec
 
 from maskvote.protocol.coap import DATAGRAM_OVERHEAD_BYTES
-from maskvote.protocol.sensor_messages import MAX_BURST_LENGTH, MIN_DATAGRAM_BYTES
-from maskvote.runtime.host import Host
+from maskvote.protocol.sensor_messages import MAX_BURST_LENGTH, MIN_DATAGRAM_BYTES, ClockReading
 from maskvote.sensor.client import MAX_SHORT_REPLY_BYTES
 from maskvote.sensor.config import SensorConfig
 from maskvote.sensor.pacing import Pacer
-from maskvote.sensor.state import load_row, save_row
+from maskvote.sensor.state import LEDGER_TABLE, SensorStore
 
-LEDGER_TABLE = "ledger"
 # An hour and a margin for a fast clock (1.6%) or a datagram's time in flight.
 CHARGE_LIFETIME_S = 3660
 # A reply that has not come may still come, and then it counts for an hour from that time.
@@ -22,17 +25,37 @@ MAX_REPLY_DELAY_S = 3600
 BUCKET_LENGTH_S = 60
 # A lost request reserves its whole burst for two hours, so small datagrams share the limit of a large one.
 MAX_BURST_BYTES = 1024
+# Shares of the budget: the part that only the wall clock frees, and the use from which a gateway is asked for
+# its clock.
+RESERVE_SHARE, CLOCK_REQUEST_SHARE = 0.1, 0.25
+MIN_CLOCK_STEP_S = 3600
+# Carrier sense and the wait for a reply's start, per burst, as the bytes that would take as long.
+LISTENING_BYTES = 88
+
+
+class ClockSample(msgspec.Struct, frozen=True, array_like=True):
+    """A gateway took `reading` after the ledger's `time_s`, and all of `charges` were made before it came."""
+
+    reading: ClockReading
+    time_s: float
+    wall_time_s: float
+    charges: dict[int, int]
 
 
 class Ledger(msgspec.Struct, array_like=True):
     """`time_s` counts only time that the sensor ran. `charges` maps an expiry bucket to bytes.
 
     `reservation_count` never decreases, so that a StartMarker can recognize an old copy.
+    `wall_time_s` is the wall clock's highest reading at a reservation that may still count, and
+    `step_time_s` is when a gateway last showed that this clock had stepped forward.
     """
 
     time_s: float = 0.0
     charges: dict[int, int] = {}
     reservation_count: int = 0
+    wall_time_s: float | None = None
+    sample: ClockSample | None = None
+    step_time_s: float = -math.inf
 
 
 @dataclass(slots=True)
@@ -51,8 +74,8 @@ def get_burst_length(max_datagram_bytes: int, max_burst_bytes: int = MAX_BURST_B
 class AirtimeBudget:
     """A sensor cannot see what the link duplicates, so it charges each datagram 1 + max_duplicates times."""
 
-    def __init__(self, host: Host, config: SensorConfig, schedule_length_s: float) -> None:
-        self._host, self._sensor_index = host, config.sensor_index
+    def __init__(self, store: SensorStore, config: SensorConfig, schedule_length_s: float) -> None:
+        self._store, self._host = store, store.host
         self._copy_count = 1 + config.max_duplicates
         self.capacity_bytes = int(config.seconds_per_hour * config.bits_per_second / 8)
         # A small budget gets small blocks, so that a few lost replies do not reserve all of it.
@@ -63,25 +86,35 @@ class AirtimeBudget:
         # A training schedule of less than an hour may use the whole hour's budget.
         window_s = min(CHARGE_LIFETIME_S, schedule_length_s)
         self.pacer = Pacer(self.capacity_bytes, window_s, config.sensor_index)
-        ledger = load_row(host.store, LEDGER_TABLE, config.sensor_index, Ledger) or Ledger()
+        self._reserve_bytes = int(RESERVE_SHARE * self.capacity_bytes)
+        ledger = store.load_row(LEDGER_TABLE, Ledger) or Ledger()
         self._charges, self.reservation_count = Counter(ledger.charges), ledger.reservation_count
+        self._wall_time_s, self._sample = ledger.wall_time_s, ledger.sample
+        self._step_time_s = ledger.step_time_s
         # No time passes between the last save and this boot.
-        self._time_offset_s = ledger.time_s - host.schedule_clock.get_time_s()
+        self._time_offset_s = ledger.time_s - self._host.duration_clock.get_time_s()
+
+    @property
+    def needs_clock(self) -> bool:
+        return self.get_used_bytes() > CLOCK_REQUEST_SHARE * self.capacity_bytes
 
     def get_cost_bytes(self, size_bytes: int) -> int:
         return self._copy_count * (size_bytes + DATAGRAM_OVERHEAD_BYTES)
 
     def get_available_bytes(self) -> int:
+        return self.capacity_bytes - self._reserve_bytes - self.get_used_bytes()
+
+    def get_used_bytes(self) -> int:
         current_bucket = self._get_bucket(0)
         for bucket in [bucket for bucket in self._charges if bucket < current_bucket]:
             del self._charges[bucket]
-        return self.capacity_bytes - self._charges.total()
+        return self._charges.total()
 
     def reserve_exchange(
         self, request_sizes_bytes: Sequence[int], reply_limit_bytes: int, reply_count: int, spare_bytes: int
     ) -> Reservation | None:
         """Charge a burst and reserve its replies, if `spare_bytes` then remain. Sync before sending."""
-        request_cost = sum(map(self.get_cost_bytes, request_sizes_bytes))
+        request_cost = LISTENING_BYTES + sum(map(self.get_cost_bytes, request_sizes_bytes))
         share_bytes = self.get_cost_bytes(reply_limit_bytes)
         # A gateway answers a protected request once, but sends an unprotected error for each copy.
         reply_cost = max(
@@ -89,6 +122,7 @@ class AirtimeBudget:
             self._copy_count * self.get_cost_bytes(MAX_SHORT_REPLY_BYTES),
         )
         reservation = None
+        self._free_reserve()
         if request_cost + reply_cost + spare_bytes <= self.get_available_bytes():
             reservation = Reservation(
                 self._get_bucket(MAX_REPLY_DELAY_S + CHARGE_LIFETIME_S), reply_cost, share_bytes
@@ -96,6 +130,7 @@ class AirtimeBudget:
             self._add_charge(self._get_bucket(CHARGE_LIFETIME_S), request_cost)
             self._add_charge(reservation.bucket, reply_cost)
             self.reservation_count += 1
+            self._advance_wall_time()
         self.save_ledger()
         return reservation
 
@@ -103,7 +138,27 @@ class AirtimeBudget:
         """Reserve the whole budget for as long as an earlier charge can count, and return that time."""
         duration_s = MAX_REPLY_DELAY_S + CHARGE_LIFETIME_S
         self._charges[self._get_bucket(duration_s)] += self.capacity_bytes
+        self._advance_wall_time()
         return duration_s
+
+    def apply_clock_reading(self, reading: ClockReading, max_age_s: float) -> None:
+        """Age the charges before the previous reading by the time that the ledger has missed since then."""
+        sample, wall_time_s = self._sample, self._host.schedule_clock.get_time_s()
+        if sample is not None and sample.reading.clock_id == reading.clock_id:
+            if wall_time_s - sample.wall_time_s > reading.time_s - sample.reading.time_s + MIN_CLOCK_STEP_S:
+                self._step_time_s = self._get_time_s()
+                self._sample = msgspec.structs.replace(sample, wall_time_s=wall_time_s)
+                self.save_ledger()
+            # Both readings are rounded down to seconds.
+            missed_s = reading.time_s - sample.reading.time_s - 1 - (self._get_time_s() - sample.time_s)
+            bucket_count = int(missed_s // BUCKET_LENGTH_S)
+            aged = Counter(sample.charges) & self._charges
+            if bucket_count < 1 and aged:
+                return
+            self._charges -= aged
+            self._charges.update({bucket - bucket_count: size_bytes for bucket, size_bytes in aged.items()})
+        self._sample = ClockSample(reading, self._get_time_s() - max_age_s, wall_time_s, dict(+self._charges))
+        self.save_ledger()
 
     def settle_reply(self, reservation: Reservation, reply_bytes: int, is_complete: bool) -> None:
         """Charge an authenticated reply, and release its share, or the whole rest if no reply is missing."""
@@ -116,15 +171,38 @@ class AirtimeBudget:
 
     def save_ledger(self) -> None:
         charges = {bucket: size_bytes for bucket, size_bytes in self._charges.items() if size_bytes}
-        ledger = Ledger(self._get_time_s(), charges, self.reservation_count)
-        save_row(self._host.store, LEDGER_TABLE, self._sensor_index, ledger)
+        ledger = Ledger(
+            self._get_time_s(),
+            charges,
+            self.reservation_count,
+            self._wall_time_s,
+            self._sample,
+            self._step_time_s,
+        )
+        self._store.save_row(LEDGER_TABLE, ledger)
+
+    def _free_reserve(self) -> None:
+        """If the wall clock says that all charges have expired, drop enough of them to spend the reserve."""
+        if self._wall_time_s is None or not self.get_used_bytes():
+            self._wall_time_s = self._host.schedule_clock.get_time_s()
+        idle_s = self._host.schedule_clock.get_time_s() - self._wall_time_s
+        if min(idle_s, self._get_time_s() - self._step_time_s) > MAX_REPLY_DELAY_S + CHARGE_LIFETIME_S:
+            excess_bytes = self._reserve_bytes - self.get_available_bytes()
+            for bucket in sorted(self._charges):
+                dropped_bytes = min(max(excess_bytes, 0), self._charges[bucket])
+                self._charges[bucket] -= dropped_bytes
+                excess_bytes -= dropped_bytes
+
+    def _advance_wall_time(self) -> None:
+        now_s = self._host.schedule_clock.get_time_s()
+        self._wall_time_s = now_s if self._wall_time_s is None else max(self._wall_time_s, now_s)
 
     def _add_charge(self, bucket: int, size_bytes: int) -> None:
         self._charges[bucket] += size_bytes
-        self.pacer.add_bytes(size_bytes, self._host.schedule_clock.get_time_s())
+        self.pacer.add_bytes(size_bytes, self._host.duration_clock.get_time_s())
 
     def _get_time_s(self) -> float:
-        return self._host.schedule_clock.get_time_s() + self._time_offset_s
+        return self._host.duration_clock.get_time_s() + self._time_offset_s
 
     def _get_bucket(self, delay_s: float) -> int:
         return int((self._get_time_s() + delay_s) // BUCKET_LENGTH_S)

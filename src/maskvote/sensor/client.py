@@ -5,10 +5,12 @@ from collections.abc import Callable
 from enum import Enum
 
 import msgspec
+from msgspec.structs import replace
 
 from maskvote.protocol import coap, oscore
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.coap import Block, Message
+from maskvote.protocol.field_messages import truncate_status
 from maskvote.protocol.keys import derive_pair_key
 from maskvote.protocol.sensor_messages import FetchReply, FetchRequest, Vote
 from maskvote.protocol.votes import VoteStatus
@@ -16,7 +18,7 @@ from maskvote.sensor.download import DownloadBuffer, PartialDownload
 
 # The header, the longest OSCORE option, the inner code, two payload markers and the tag.
 REQUEST_OVERHEAD_BYTES = 4 + (6 + messages.MAX_ID_CONTEXT_SIZE_BYTES + 4) + 3 + oscore.TAG_SIZE_BYTES
-BLOCK1_OVERHEAD_BYTES, IF_MATCH_BYTES, NO_RESPONSE_BYTES = 5, 2, 3
+BLOCK_OPTION_BYTES, IF_MATCH_BYTES, NO_RESPONSE_BYTES = 5, 2, 3
 # Every reply but that to a fetch; the longest is a challenge.
 MAX_SHORT_REPLY_BYTES = 24
 MAX_SEQUENCE_NUMBER = 0xFFFF
@@ -53,7 +55,8 @@ class GatewayClient:
 
     `generation` is the highest gateway generation that has proved its key. `download` holds the blocks of an
     unfinished fetch. `authenticated_id` is the message ID of the last datagram handled, if it was authentic,
-    and `is_reply_complete` is whether every reply to that request has then arrived.
+    and `is_reply_complete` is whether every reply to that request has then arrived. `is_status_sent` is
+    whether the fetch's status fit the datagram, and `error_code` is that of the operation's last refusal.
     """
 
     __slots__ = (
@@ -64,6 +67,7 @@ class GatewayClient:
         "_get_random_bytes",
         "_is_confirmed",
         "_is_pinned",
+        "_is_specification_accepted",
         "_is_upload_burst_allowed",
         "_max_datagram_bytes",
         "_pending",
@@ -76,10 +80,12 @@ class GatewayClient:
         "_upload_limit_bytes",
         "_upload_offset",
         "authenticated_id",
+        "error_code",
         "gateway_index",
         "generation",
         "id_context",
         "is_reply_complete",
+        "is_status_sent",
         "message_id",
         "sequence_number",
     )
@@ -105,6 +111,8 @@ class GatewayClient:
         self._buffer = DownloadBuffer()
         self._context: oscore.SecurityContext | None = None
         self._is_confirmed = self._is_pinned = self._is_upload_burst_allowed = self.is_reply_complete = False
+        self._is_specification_accepted = self.is_status_sent = False
+        self.error_code = 0
         self._fetch: FetchRequest | None = None
         self._pending: tuple[_Request, ...] = ()
 
@@ -120,6 +128,7 @@ class GatewayClient:
         """If `download` is resumed, the times and flags in the reply are as old as its first block."""
         self._fetch, self._buffer, self._upload = request, DownloadBuffer(download), b""
         self._pending, self._restart_count, self._is_pinned = (), 0, False
+        self.is_status_sent, self.error_code = False, 0
 
     def start_vote(self, vote: Vote) -> None:
         self._fetch, self._buffer.prefix, self._upload = None, None, messages.encode_vote_request(vote)
@@ -240,13 +249,14 @@ class GatewayClient:
 
     def _handle_unprotected(self, message: Message) -> Progress:
         """Such a reply proves nothing, so it can only start a new session or a failover."""
-        if message.code < coap.BAD_REQUEST:
-            return Progress.IGNORED
-        if message.code != coap.UNAUTHORIZED:
+        if message.code not in (coap.UNAUTHORIZED, coap.CONTENT if self._context is None else None):
+            if message.code < coap.BAD_REQUEST:
+                return Progress.IGNORED
             self.end_session()
+            self.error_code = message.code
             return Progress.UNAVAILABLE
         try:
-            challenge = messages.decode_challenge(message.options.get(coap.ECHO, b""))
+            challenge = messages.decode_challenge(message.payload)
         except ValueError:
             return Progress.IGNORED
         if challenge.generation < self.generation:
@@ -259,7 +269,7 @@ class GatewayClient:
         self._context = messages.derive_context(pair_key, self.id_context, self._sensor_index, is_sensor=True)
         self._upload_limit_bytes = min(self._max_datagram_bytes, challenge.max_datagram_bytes)
         self._session_generation, self.sequence_number, self._pending = challenge.generation, 0, ()
-        self._is_confirmed = self._is_pinned = False
+        self._is_confirmed = self._is_pinned = self._is_specification_accepted = False
         return self._restart_upload()
 
     def _restart_upload(self, offset: int = 0) -> Progress:
@@ -271,17 +281,35 @@ class GatewayClient:
         """The Block2 option's `has_more` bit asks for a burst, and so does a request without that option."""
         download, has_gap = self._buffer.prefix, self._buffer.has_gap
         if download is None and not has_gap:
-            return Message(coap.POST, {}, messages.encode_fetch_request(request))
+            return Message(coap.POST, {}, self._encode_fetch(request))
         options = {coap.BLOCK2: coap.encode_block(Block(offset, coap.BYTE_RANGE, not has_gap))}
         if download is None:
-            return Message(coap.POST, options, messages.encode_fetch_request(request))
+            return Message(coap.POST, options, self._encode_fetch(request))
         if self._is_pinned:
             return Message(coap.POST, options)
-        payload = messages.encode_fetch_request(FetchRequest(request.held_version, 0, request.key_generation))
-        return Message(coap.POST, options | {coap.IF_MATCH: download.etag}, payload)
+        bases = FetchRequest(request.held_version, 0, request.key_generation, 0, request.held_release)
+        return Message(
+            coap.POST, options | {coap.IF_MATCH: download.etag}, messages.encode_fetch_request(bases)
+        )
+
+    def _encode_fetch(self, request: FetchRequest) -> bytes:
+        """The specification is sent once per session, and as much of the status as fits the datagram."""
+        if self._is_specification_accepted:
+            request = replace(request, specification=b"")
+        if request.status is not None:
+            used_bytes = max(1, len(messages.encode_fetch_request(replace(request, status=None))))
+            max_size_bytes = self._get_payload_limit_bytes() - BLOCK_OPTION_BYTES - used_bytes
+            request = replace(request, status=truncate_status(request.status, max_size_bytes))
+        self.is_status_sent = request.status is not None
+        return messages.encode_fetch_request(request)
+
+    def _get_payload_limit_bytes(self) -> int:
+        id_context_bytes = messages.MAX_ID_CONTEXT_SIZE_BYTES + 2  # with its two length bytes
+        return self._upload_limit_bytes - REQUEST_OVERHEAD_BYTES + self._is_confirmed * id_context_bytes
 
     def _handle_fetch_reply(self, request: _Request, reply: Message, reply_iv: bytes) -> Result:
         download, etag = self._buffer.prefix, reply.options.get(coap.ETAG, b"")
+        self._is_specification_accepted |= reply.code == coap.CONTENT and request.offset == 0
         if reply.code == coap.CONTENT and coap.BLOCK2 not in reply.options and request.offset == 0:
             self._buffer.prefix = None
             return messages.decode_fetch_reply(reply.payload)
@@ -290,6 +318,7 @@ class GatewayClient:
             self._buffer, self.is_reply_complete = DownloadBuffer(), self.is_reply_complete and not is_changed
             return self._restart_upload()
         if reply.code != coap.CONTENT:
+            self.error_code = reply.code
             return Progress.UNAVAILABLE
         block = coap.decode_block(reply.options.get(coap.BLOCK2, b""))
         if block.offset < request.offset or (request.reply_count == 1 and block.offset > request.offset):
@@ -304,15 +333,13 @@ class GatewayClient:
 
     def _build_upload(self, extra_bytes: int = 0) -> Message:
         """`extra_bytes` are left free for an outer option."""
-        available_bytes, start = self._upload_limit_bytes - REQUEST_OVERHEAD_BYTES, self._upload_offset
-        if self._is_confirmed:
-            available_bytes += 1 + messages.MAX_ID_CONTEXT_SIZE_BYTES + 1  # with its two length bytes
+        available_bytes, start = self._get_payload_limit_bytes(), self._upload_offset
         if start == 0 and len(self._upload) <= available_bytes:
             self._upload_end = len(self._upload)
             return Message(coap.PUT, {}, self._upload)
         # The round's first byte keeps the gateway from joining this block to those of an earlier vote.
         options = {coap.IF_MATCH: self._upload[:1]} if start else {}
-        available_bytes -= BLOCK1_OVERHEAD_BYTES + IF_MATCH_BYTES * bool(start) + extra_bytes
+        available_bytes -= BLOCK_OPTION_BYTES + IF_MATCH_BYTES * bool(start) + extra_bytes
         self._upload_end = end = start + available_bytes
         options[coap.BLOCK1] = coap.encode_block(Block(start, coap.BYTE_RANGE, end < len(self._upload)))
         return Message(coap.PUT, options, self._upload[start:end])

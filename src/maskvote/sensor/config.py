@@ -5,6 +5,8 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from maskvote.atomic_files import write_file
+from maskvote.errors import InputError
 from maskvote.file_format import FileFormat
 from maskvote.model.clips import LabelledClips, encode_clips
 from maskvote.model.settings import select_enrollment_clips
@@ -81,8 +83,16 @@ class SensorConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
             raise ValueError(f"gateways lists index {self.gateways[0].index} twice")
 
 
+def require_same_cluster(config: SensorConfig, enrollment: Enrollment, stored_cluster_id: bytes) -> None:
+    if stored_cluster_id != enrollment.cluster_id:
+        raise InputError(
+            f"state_directory = {str(config.state_directory)!r} belongs to cluster "
+            f"{stored_cluster_id.hex()}, but {config.enrollment_file} to {enrollment.cluster_id.hex()}"
+        )
+
+
 def write_enrollment(path: Path, enrollment: Enrollment) -> None:
-    path.write_bytes(ENROLLMENT_FORMAT.encode_body(enrollment))
+    write_file(path, ENROLLMENT_FORMAT.encode_body(enrollment))
 
 
 def load_enrollment(path: Path) -> Enrollment:

@@ -5,15 +5,15 @@ from dataclasses import dataclass, field
 from enum import Enum
 from functools import partial
 
-from maskvote.protocol.registry import ClusterParameters
 from maskvote.protocol.sensor_messages import FetchReply
 from maskvote.protocol.votes import VoteStatus
-from maskvote.runtime.host import Host, Timer
+from maskvote.runtime.host import Timer
 from maskvote.sensor.budget import AirtimeBudget, Reservation
 from maskvote.sensor.client import GatewayClient, Progress
 from maskvote.sensor.config import SensorConfig
 from maskvote.sensor.download import PartialDownload
-from maskvote.sensor.state import DOWNLOAD_TABLE, GENERATION_TABLE, load_row, save_row
+from maskvote.sensor.state import DOWNLOAD_TABLE, GENERATION_TABLE, SensorStore
+from maskvote.sensor.wake_timing import WakeTiming
 
 DEFAULT_REPLY_TIMEOUT_S = 2.0  # ACK_TIMEOUT of RFC 7252
 # In round periods: the longest default timeout, and the time until a failed primary is tried again.
@@ -41,22 +41,23 @@ class Operation:
     spare_bytes: int = 0
     is_optional: bool = False
     attempt_count: int = 0
+    has_reply: bool = False  # from the current gateway
     reservations: dict[int, Reservation] = field(default_factory=dict)
 
 
 class RadioLink:
     def __init__(
         self,
-        host: Host,
+        store: SensorStore,
         config: SensorConfig,
-        parameters: ClusterParameters,
+        budget: AirtimeBudget,
+        timing: WakeTiming,
         send_datagram: Callable[[int, bytes], None],
     ) -> None:
-        self._host, self._config, self._round_period_s = host, config, parameters.round_period_s
-        self._send_datagram = send_datagram
-        self.budget = AirtimeBudget(host, config, parameters.settings.round_count * self._round_period_s)
-        self.download = load_row(host.store, DOWNLOAD_TABLE, config.sensor_index, PartialDownload)
-        self._generations = load_row(host.store, GENERATION_TABLE, config.sensor_index, dict[int, int]) or {}
+        self._store, self._host, self._config = store, store.host, config
+        self.budget, self._timing, self._send_datagram = budget, timing, send_datagram
+        self.download = store.load_row(DOWNLOAD_TABLE, PartialDownload)
+        self._generations = store.load_row(GENERATION_TABLE, dict[int, int]) or {}
         self._clients = [
             GatewayClient(
                 config.sensor_index,
@@ -64,7 +65,7 @@ class RadioLink:
                 gateway.index,
                 max(gateway.generation, self._generations.get(gateway.index, 0)),
                 self.budget.max_datagram_bytes,
-                host.get_random_bytes,
+                store.host.get_random_bytes,
                 self.budget.burst_length,
             )
             for gateway in config.gateways
@@ -79,7 +80,7 @@ class RadioLink:
 
     def list_clients(self, first: GatewayClient | None = None) -> list[GatewayClient]:
         """Return the clients in the order to try: `first`, else the primary unless it failed recently."""
-        now_s = self._host.schedule_clock.get_time_s()
+        now_s = self._host.duration_clock.get_time_s()
         has_failed_over = self._failback_s is not None and now_s < self._failback_s
         order: Sequence[GatewayClient] = self._clients[::-1] if has_failed_over else self._clients
         return sorted(order, key=lambda client: client is not first)
@@ -88,6 +89,11 @@ class RadioLink:
         self.cancel_operation()
         self._operation = operation
         self._start_next_gateway(operation)
+
+    def save_rows(self) -> None:
+        self._store.save_row(DOWNLOAD_TABLE, self.download)
+        self._store.save_row(GENERATION_TABLE, self._generations)
+        self.budget.save_ledger()
 
     def cancel_operation(self) -> None:
         self._cancel_timer()
@@ -101,7 +107,7 @@ class RadioLink:
         if operation is None or result is Progress.IGNORED:
             self._host.counters["rejected_reply"] += 1
             return
-        client = operation.clients[0]
+        client, operation.has_reply = operation.clients[0], True
         if client.authenticated_id in operation.reservations:
             reservation = operation.reservations[client.authenticated_id]
             self.budget.settle_reply(reservation, len(data), client.is_reply_complete)
@@ -137,6 +143,8 @@ class RadioLink:
 
     def _get_attempt_limit(self, operation: Operation) -> int:
         """A primary that has failed is probed with one datagram, unless it is the last chance."""
+        if self._timing.is_in_outage and not operation.has_reply:
+            return 1
         has_failed = operation.clients[0] is self._clients[0] and self._failback_s is not None
         if has_failed and (len(operation.clients) > 1 or operation.is_optional):
             return 1
@@ -149,14 +157,14 @@ class RadioLink:
         self._start_next_gateway(operation)
 
     def _record_failure(self, client: GatewayClient) -> None:
-        failback_s = self._host.schedule_clock.get_time_s() + FAILBACK_PERIODS * self._round_period_s
+        failback_s = self._host.duration_clock.get_time_s() + FAILBACK_PERIODS * self._timing.round_period_s
         self._failback_s = failback_s if client is self._clients[0] else None
 
     def _start_next_gateway(self, operation: Operation) -> None:
         if not operation.clients:
             self._fail_operation(operation, Failure.UNREACHABLE)
             return
-        operation.attempt_count, operation.reservations = 0, {}
+        operation.attempt_count, operation.has_reply, operation.reservations = 0, False, {}
         operation.start(operation.clients[0])
         self._send_request(operation)
 
@@ -220,7 +228,7 @@ class RadioLink:
         timeout_s *= 1 + self._host.get_random_bytes(1)[0] / 512
         timeout_s += 8 * exchange_bytes / self._config.bits_per_second
         if self._config.reply_timeout_s is None:
-            return min(timeout_s, MAX_TIMEOUT_PERIODS * self._round_period_s)
+            return min(timeout_s, MAX_TIMEOUT_PERIODS * self._timing.round_period_s)
         return timeout_s
 
     def _cancel_timer(self) -> None:
@@ -229,10 +237,9 @@ class RadioLink:
             self._timer = None
 
     def _save_progress(self, client: GatewayClient) -> None:
-        store, sensor_index = self._host.store, self._config.sensor_index
         if client.download is not self.download:
             self.download = client.download
-            save_row(store, DOWNLOAD_TABLE, sensor_index, self.download)
+            self._store.save_row(DOWNLOAD_TABLE, self.download)
         if client.generation > self._generations.get(client.gateway_index, 0):
             self._generations[client.gateway_index] = client.generation
-            save_row(store, GENERATION_TABLE, sensor_index, self._generations)
+            self._store.save_row(GENERATION_TABLE, self._generations)

@@ -1,122 +1,209 @@
-"""The clips in a sensor's own directory: it trains on the labelled ones and scores all of them."""
+"""The clips in a sensor's own directory: it trains on the labelled ones and scores all of them.
 
+The long operations are generators that yield after each short step, so that the caller can handle the radio
+and signals in between.
+"""
+
+import hashlib
+import io
 import os
+import time
+from collections.abc import Generator, Iterator
+from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from maskvote.atomic_files import write_file
 from maskvote.errors import InputError
-from maskvote.model.clips import LabelledClips
-from maskvote.model.features import FEATURE_COUNT
-from maskvote.model.model_file import Model, predict_clips
-from maskvote.model.views import FEATURE_VERSION, VIEW_COUNTS
-from maskvote.recordings.audio import load_clip_features
-from maskvote.recordings.manifests import LABEL_NAMES, parse_labels, read_manifest
+from maskvote.model.assessment import Assessment, assess_clips, concatenate_assessments
+from maskvote.model.features import FEATURE_COUNT, ClipAnalysis
+from maskvote.model.model_file import Model
+from maskvote.model.views import VIEW_COUNTS
+from maskvote.protocol.field_messages import LabelValue
+from maskvote.recordings.audio import analyze_file
+from maskvote.recordings.manifests import parse_labels, read_manifest
+from maskvote.recordings.prediction import format_columns
 from maskvote.recordings.tables import write_table
 from maskvote.runtime.logs import logger
+from maskvote.runtime.migrations import migrate_table
+from maskvote.runtime.store import Store, scan_intact_rows
+from maskvote.sensor.clip_files import get_clip_time_s, iterate_clip_files
 
 LABELS_FILE_NAME = "labels.csv"
-CLIP_SUFFIXES = frozenset({".wav", ".flac"})
+CLIP_TABLE = "clips"
+SCORING_BATCH_SIZE = 256
+RETRY_INTERVAL_S = 3600.0  # for an unchanged file that could not be read
 
-FileStamp = tuple[int, int]
-_UNREAD_STAMP = (0, -1)
+FileStamp = tuple[int, int, int]
 
 
-def get_file_stamp(path: Path) -> FileStamp | None:
-    """Return (modification time, size), or None for a missing file."""
+class _CachedClip(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    modification_time_ns: int
+    size_bytes: int
+    features: bytes
+    usable_share: float
+    saturated_share: float
+
+
+@dataclass(frozen=True)
+class ClipSet:
+    """The readable clips, oldest first. `label_values` has the LabelValue of each in labels.csv."""
+
+    names: list[str]
+    times_s: NDArray[np.int64]
+    label_values: NDArray[np.uint8]
+    analysis: ClipAnalysis
+
+
+def get_file_stamp(path: str | Path) -> FileStamp | None:
+    """Return the modification time, the size and the time of the last change, also of the permissions."""
     try:
-        status = path.stat()
+        status = os.stat(path)  # noqa: PTH116 (a Path for each clip would double a scan's time)
     except OSError:
         return None
-    return status.st_mtime_ns, status.st_size
-
-
-def _resolve_path(path: Path) -> Path:
-    """Unlike Path.resolve, this does not raise for a loop of symbolic links."""
-    return Path(os.path.realpath(path))
+    return status.st_mtime_ns, status.st_size, status.st_ctime_ns
 
 
 class LocalClips:
     """An unattended sensor must not stop for a bad file, so each one is logged once and skipped."""
 
-    def __init__(self, directory: Path, feature_version: int = FEATURE_VERSION) -> None:
-        self._feature_version = feature_version
-        self._directory = _resolve_path(directory)
-        self._labels: dict[Path, bool] = {}
-        self._labels_stamp: FileStamp | None = _UNREAD_STAMP
-        self._stamps: dict[Path, FileStamp | None] = {}
-        self._features: dict[Path, NDArray[np.float32]] = {}
+    def __init__(self, directory: Path, feature_version: int, store: Store) -> None:
+        self._directory, self._feature_version, self._store = directory, feature_version, store
+        migrate_table(store, CLIP_TABLE)
+        decode = msgspec.msgpack.Decoder(_CachedClip).decode
+        self._cache = {key: decode(value) for key, value in scan_intact_rows(store, CLIP_TABLE)[0]}
+        self._labels: dict[str, LabelValue] = {}
+        self._labels_stamp: FileStamp | None = None
+        self._failures: dict[str, tuple[object, float]] = {}  # by path: its state, and when to retry
+        self._listing: list[tuple[str, LabelValue, _CachedClip]] = []
+        self.clips = self._build_clip_set()
 
-    def scan_directory(self) -> bool:
-        """Read the files that have changed, and return whether any clip has."""
-        self._read_labels()
+    def scan_directory(self) -> Iterator[None]:
+        """Read the files that have changed. `clips` is replaced at the end, if anything has."""
+        root, names = Path(os.path.realpath(self._directory)), dict[str, str]()
+        self._read_labels(root / LABELS_FILE_NAME)
+        for path, name in iterate_clip_files(root, self._report_directory):
+            names.setdefault(path, name)
+            yield
+        names |= {path: path.removeprefix(f"{root}/") for path in self._labels if path not in names}
+        listing, keys = [], set()
+        for path, name in names.items():
+            key = int.from_bytes(hashlib.sha256(os.fsencode(name)).digest()[:8]) >> 2
+            if (clip := self._load_clip(path, key)) is not None:
+                listing.append((name, self._labels.get(path, LabelValue.UNKNOWN), clip))
+                keys.add(key)
+            yield
+        for key in self._cache.keys() - keys:
+            self.discard_cached_clip(key)
+        if listing != self._listing:
+            self._listing = listing
+            self.clips = self._build_clip_set()
+
+    def discard_cached_clip(self, key: int) -> None:
+        self._cache.pop(key, None)
+        self._store.delete(CLIP_TABLE, key, key + 1)
+
+    def _load_clip(self, path: str, key: int) -> _CachedClip | None:
+        stamp, clip = get_file_stamp(path), self._cache.get(key)
+        if (
+            clip is not None
+            and stamp is not None
+            and (clip.modification_time_ns, clip.size_bytes) == stamp[:2]
+        ):
+            return clip
+        if self._has_failed(path, stamp):
+            return None
         try:
-            paths = {
-                _resolve_path(path)
-                for path in self._directory.rglob("*")
-                if path.suffix.lower() in CLIP_SUFFIXES
-            }
-        except OSError as error:
-            logger.warning("cannot list %s: %s", self._directory, error)
-            return False
-        stamps = {path: get_file_stamp(path) for path in sorted(paths | self._labels.keys())}
-        features = {}
-        for path, stamp in stamps.items():
-            if path not in self._stamps or stamp != self._stamps[path]:
-                try:
-                    features[path] = load_clip_features(path, self._feature_version)
-                except InputError as error:
-                    logger.warning("skipping a clip: %s", error)
-            elif path in self._features:
-                features[path] = self._features[path]
-        has_changed = stamps != self._stamps
-        self._stamps, self._features = stamps, features
-        return has_changed
+            analysis = analyze_file(Path(path), self._feature_version)
+        except InputError as error:
+            self._report_failure(path, stamp, f"skipping a clip: {error}")
+            return None
+        if stamp is None:  # It has appeared just now.
+            return None
+        self._failures.pop(path, None)
+        shares = float(analysis.usable_shares[0]), float(analysis.saturated_shares[0])
+        clip = self._cache[key] = _CachedClip(*stamp[:2], analysis.features.astype("<f4").tobytes(), *shares)
+        self._store.put(CLIP_TABLE, key, msgspec.msgpack.encode(clip))
+        return clip
 
-    def get_labelled_clips(self) -> LabelledClips:
-        paths = [path for path in self._features if path in self._labels]
-        return LabelledClips(
-            self._stack_features(paths), np.array([self._labels[path] for path in paths], np.bool_)
+    def _build_clip_set(self) -> ClipSet:
+        rows = sorted(
+            (get_clip_time_s(name, clip.modification_time_ns // 10**9), name, index)
+            for index, (name, _, clip) in enumerate(self._listing)
+        )
+        clips = [self._listing[index][2] for _, _, index in rows]
+        features = np.frombuffer(b"".join(clip.features for clip in clips), "<f4")
+        return ClipSet(
+            [name for _, name, _ in rows],
+            np.array([time_s for time_s, _, _ in rows], np.int64),
+            np.array([self._listing[index][1] for _, _, index in rows], np.uint8),
+            ClipAnalysis(
+                features.reshape(-1, VIEW_COUNTS[self._feature_version], FEATURE_COUNT),
+                np.array([clip.usable_share for clip in clips], np.float32),
+                np.array([clip.saturated_share for clip in clips], np.float32),
+            ),
         )
 
-    def write_scores(self, model: Model, path: Path) -> None:
-        """Replace `path` atomically with the CSV `path,score,label,version`."""
-        paths = list(self._features)
-        scores, is_leak = predict_clips(model, self._stack_features(paths))
-        rows = [
-            (self._get_display_name(clip_path), score, LABEL_NAMES[label], model.version)
-            for clip_path, score, label in zip(paths, scores, is_leak.tolist(), strict=True)
-        ]
-        temporary_path = path.with_suffix(".tmp")
-        with temporary_path.open("w", encoding="utf-8", errors="backslashreplace", newline="") as file:
-            write_table(file, ["path", "score", "label", "version"], rows)
-        temporary_path.replace(path)
-
-    def _get_display_name(self, path: Path) -> str:
-        return str(path.relative_to(self._directory) if path.is_relative_to(self._directory) else path)
-
-    def _stack_features(self, paths: list[Path]) -> NDArray[np.float32]:
-        features = np.array([self._features[path] for path in paths], np.float32)
-        return features.reshape(-1, VIEW_COUNTS[self._feature_version], FEATURE_COUNT)
-
-    def _read_labels(self) -> None:
+    def _read_labels(self, path: Path) -> None:
         """A clip's last row has its label. A bad file leaves the previous labels in use."""
-        path = self._directory / LABELS_FILE_NAME
         stamp = get_file_stamp(path)
-        if stamp == self._labels_stamp:
-            return
-        self._labels_stamp = stamp
         if stamp is None:
-            logger.warning("%s does not exist, so this sensor has no labelled clips", path)
-            self._labels = {}
+            self._labels, self._labels_stamp = {}, None
+            if self._failures.get(str(path)) != (None, 0):
+                logger.info("%s does not exist, so only imported labels apply", path)
+            self._failures[str(path)] = None, 0
+        if stamp == self._labels_stamp or self._has_failed(str(path), stamp):
             return
         try:
             manifest = read_manifest(path, ["label"], allow_empty=True)
-            labels = parse_labels(manifest.table).tolist()
+            is_leak = parse_labels(manifest.table).tolist()
         except InputError as error:
-            logger.warning("keeping the previous labels: %s", error)
+            self._report_failure(str(path), stamp, f"keeping the previous labels: {error}")
             return
+        self._labels_stamp = stamp
         self._labels = {
-            _resolve_path(clip_path): label for clip_path, label in zip(manifest.paths, labels, strict=True)
+            os.path.realpath(clip_path): LabelValue.LEAK if label else LabelValue.NO_LEAK
+            for clip_path, label in zip(manifest.paths, is_leak, strict=True)
         }
+
+    def _has_failed(self, path: str, stamp: object) -> bool:
+        return (
+            path in self._failures
+            and self._failures[path][0] == stamp
+            and time.monotonic() < self._failures[path][1]
+        )
+
+    def _report_directory(self, path: str, error: OSError) -> None:
+        self._report_failure(path, error.errno, f"cannot list {path}: {error.strerror}")
+
+    def _report_failure(self, path: str, stamp: object, message: str) -> None:
+        if path not in self._failures or self._failures[path][0] != stamp:
+            logger.warning("%s", message)
+        self._failures[path] = stamp, time.monotonic() + RETRY_INTERVAL_S
+
+
+def score_clips(model: Model, clips: ClipSet) -> Generator[None, None, Assessment]:
+    """Return the assessment of all `clips`, each of which is also compared with the earlier ones."""
+    analysis, parts = clips.analysis, []
+    for start in range(0, max(1, len(clips.names)), SCORING_BATCH_SIZE):
+        rows = slice(start, start + SCORING_BATCH_SIZE)
+        batch = ClipAnalysis(
+            analysis.features[rows], analysis.usable_shares[rows], analysis.saturated_shares[rows]
+        )
+        parts.append(assess_clips(model, batch))
+        yield
+    return concatenate_assessments(parts)
+
+
+def write_scores(path: Path, clips: ClipSet, result: Assessment, release_number: int) -> None:
+    """Replace `path` atomically with the CSV `path,score,label,version,uncertain`."""
+    columns, text = format_columns(result), io.StringIO()
+    versions = [release_number] * len(clips.names)
+    rows = zip(clips.names, columns["score"], columns["label"], versions, columns["uncertain"], strict=True)
+    write_table(
+        text, ["path", "score", "label", "version", "uncertain"], sorted(rows, key=lambda row: row[0])
+    )
+    write_file(path, text.getvalue().encode(errors="backslashreplace"))

@@ -16,10 +16,12 @@ class WakeScheduler:
         compute_vote: Callable[[Version], bytes | None],
         on_wake_end: Callable[[WakeResult], None] | None = None,
     ) -> None:
-        self._agent, self._clock = agent, agent.host.schedule_clock
+        self._agent, self._clock = agent, agent.host.duration_clock
         self._compute_vote, self._on_wake_end = compute_vote, on_wake_end
         self._timer: Timer | None = None
         self._retried_version: int | None = None
+        self._wake_s: float | None = None  # None unless the sensor sleeps
+        self._has_abstained = False
 
     def start(self) -> None:
         self._timer = self._clock.call_later(0, self._wake)
@@ -29,21 +31,42 @@ class WakeScheduler:
             self._timer.cancel()
         self._agent.stop()
 
+    def report_alarm(self) -> None:
+        """Call this after the alarm state has changed outside a wake."""
+        self._agent.schedule_alarm_report()
+        if self._timer is not None and self._wake_s is not None and self._agent.next_wake_s < self._wake_s:
+            self._timer.cancel()
+            self._sleep_until(self._agent.next_wake_s)
+
+    def get_sleep_s(self) -> float:
+        """Return the time to the next wake, or 0 during one."""
+        return 0.0 if self._wake_s is None else max(0.0, self._wake_s - self._clock.get_time_s())
+
+    def _sleep_until(self, wake_s: float) -> None:
+        self._wake_s = wake_s
+        self._timer = self._clock.call_later(self.get_sleep_s(), self._wake)
+
     def _wake(self) -> None:
+        self._wake_s, self._has_abstained = None, False
         self._agent.fetch(self._handle_result)
 
     def _handle_result(self, result: WakeResult) -> None:
         agent = self._agent
-        if result is WakeResult.VOTE_NEEDED and (payload := self._compute_vote(agent.version)) is not None:
-            agent.submit_vote(payload, self._handle_result)
+        if result is WakeResult.VOTE_NEEDED and not self._has_abstained:
+            payload = self._compute_vote(agent.version)
+            agent.is_abstaining = self._has_abstained = payload is None
+            if payload is None:  # The round would otherwise wait for this invitation.
+                agent.fetch(self._handle_result)
+            else:
+                agent.submit_vote(payload, self._handle_result)
             return
         now_s, wake_s = self._clock.get_time_s(), agent.next_wake_s
         is_unsaved = result is WakeResult.UNREACHABLE or (
             result is WakeResult.VOTE_RECEIVED and agent.has_standby
         )
-        if is_unsaved and now_s < agent.deadline_s and self._retried_version != agent.version.number:
+        if is_unsaved and now_s < agent.timing.deadline_s and self._retried_version != agent.version.number:
             self._retried_version = agent.version.number  # One extra wake per round, halfway to the deadline.
-            wake_s = min(wake_s, (now_s + agent.deadline_s) / 2)
-        self._timer = self._clock.call_later(max(0.0, wake_s - now_s), self._wake)
+            wake_s = min(wake_s, (now_s + agent.timing.deadline_s) / 2)
+        self._sleep_until(wake_s)
         if self._on_wake_end is not None:
             self._on_wake_end(result)

@@ -4,15 +4,17 @@ from typing import TypeVar
 
 import msgspec
 
-from maskvote.errors import StorageError
+from maskvote.errors import DamagedRowError
 from maskvote.protocol.keys import KeySet
+from maskvote.protocol.releases import Release
 from maskvote.protocol.sensor_messages import Vote
 from maskvote.protocol.versions import Version
 from maskvote.protocol.votes import VoteStatus
-from maskvote.runtime.store import Store
+from maskvote.runtime.host import Host
 
 VERSION_TABLE, RELEASE_TABLE, VOTE_TABLE = "version", "release", "vote"
-DOWNLOAD_TABLE, GENERATION_TABLE = "download", "generations"
+DOWNLOAD_TABLE, GENERATION_TABLE, LEDGER_TABLE = "download", "generations", "ledger"
+WAKE_TABLE, LABEL_TABLE, ALARM_TABLE = "wakes", "labels", "alarms"
 
 _ROW_FORMAT = b"\x01"
 
@@ -25,6 +27,13 @@ class HeldVersion(msgspec.Struct, frozen=True, array_like=True):
     cluster_id: bytes
     version: Version
     key_set: KeySet
+
+
+class HeldRelease(msgspec.Struct, frozen=True, array_like=True):
+    cluster_id: bytes
+    release: Release
+    key_set: KeySet
+    is_verified: bool
 
 
 class VoteRecord(msgspec.Struct, array_like=True):
@@ -40,21 +49,42 @@ class VoteRecord(msgspec.Struct, array_like=True):
     unlogged_rounds: list[int] = []
 
 
-def load_row(store: Store, table: str, sensor_index: int, row_type: type[RowT]) -> RowT | None:
-    data = store.get(table, sensor_index)
-    if data is None:
-        return None
+def encode_row(row: object) -> bytes:
+    return _ROW_FORMAT + msgspec.msgpack.encode(row)
+
+
+def decode_row(data: bytes, row_type: type[RowT]) -> RowT:
     if not data.startswith(_ROW_FORMAT):
-        raise StorageError(f"the sensor's {table} row has format {data[:1].hex()!r}; this release reads 01")
-    try:
-        return msgspec.msgpack.decode(data[1:], type=row_type)
-    except msgspec.DecodeError as error:
-        raise StorageError(f"the sensor's {table} row is damaged: {error}") from error
+        raise msgspec.DecodeError(f"the row starts with {data[:1].hex()!r}, expected {_ROW_FORMAT.hex()!r}")
+    return msgspec.msgpack.decode(data[1:], type=row_type)
 
 
-def save_row(store: Store, table: str, sensor_index: int, row: object) -> None:
-    """Write `row`, or delete the stored one if it is None."""
-    if row is None:
-        store.delete(table, sensor_index, sensor_index + 1)
-    else:
-        store.put(table, sensor_index, _ROW_FORMAT + msgspec.msgpack.encode(row))
+class SensorStore:
+    """One sensor's rows in its host's store, and its events."""
+
+    __slots__ = ("host", "sensor_index")
+
+    def __init__(self, host: Host, sensor_index: int) -> None:
+        self.host, self.sensor_index = host, sensor_index
+
+    def load_row(self, table: str, row_type: type[RowT]) -> RowT | None:
+        """A damaged row counts as absent. A gateway sends most of them again; see StartMarker for the
+        ledger."""
+        try:
+            data = self.host.store.get(table, self.sensor_index)
+            return None if data is None else decode_row(data, row_type)
+        except (DamagedRowError, msgspec.DecodeError):
+            self.host.counters["damaged_rows"] += 1
+            self.record_event("row_damaged", table=table)
+            self.save_row(table, None)
+            return None
+
+    def save_row(self, table: str, row: object) -> None:
+        """Write `row`, or delete the stored one if it is None."""
+        if row is None:
+            self.host.store.delete(table, self.sensor_index, self.sensor_index + 1)
+        else:
+            self.host.store.put(table, self.sensor_index, encode_row(row))
+
+    def record_event(self, kind: str, **fields: object) -> None:
+        self.host.record_event(kind, sensor_index=self.sensor_index, **fields)

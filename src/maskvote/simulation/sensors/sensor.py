@@ -77,6 +77,7 @@ class SimulatedSensor:
 
     def start_fetch(self, on_done: DoneCallback) -> None:
         """A sensor that misses a wake sends nothing, and wakes one period later."""
+        self.agent.is_abstaining = not self.has_flag(messages.CAN_VOTE)
         if not self.has_flag(messages.CAN_WAKE):
             self.clock.call_later(self._context.period.round_period_s, partial(self.start_fetch, on_done))
         elif self._context.reboot_rate:

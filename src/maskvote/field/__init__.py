@@ -1,0 +1,1 @@
+"""Labels, nightly scores, alarms and the operating point, as pure functions."""

@@ -1,0 +1,91 @@
+"""Resolves label rows, of which a later one overrides an earlier one of its sensor where they overlap.
+
+A position is sensor << 32 | time, which puts the ranges of all sensors on one axis.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.protocol.field_messages import LABEL_ROW, NIGHT_LENGTH_S, LabelValue, Rows
+
+Positions = NDArray[np.int64]
+
+
+def get_label_values(
+    rows: Rows, sensors: NDArray[np.integer], times_s: NDArray[np.integer]
+) -> NDArray[np.uint8]:
+    """Return the LabelValue of each of `sensors` at the corresponding time."""
+    bounds = _list_bounds(rows)
+    values = np.concatenate([np.zeros(1, np.uint8), _resolve_values(rows, bounds)])
+    return values[np.searchsorted(bounds, _get_positions(sensors, times_s), "right")]
+
+
+def get_night_labels(
+    rows: Rows, sensors: NDArray[np.integer], nights: NDArray[np.integer]
+) -> NDArray[np.uint8]:
+    """Return the highest LabelValue that each of `sensors` has at any time of the corresponding night."""
+    resolved = resolve_labels(rows)
+    resolved["start_s"], resolved["end_s"] = (
+        resolved["start_s"] // NIGHT_LENGTH_S,
+        (resolved["end_s"] - 1) // NIGHT_LENGTH_S + 1,
+    )
+    return get_label_values(resolved[np.argsort(resolved["value"])], sensors, nights)
+
+
+def find_label_changes(held: Rows, added: Rows) -> Rows:
+    """Return the fewest disjoint rows, in ascending order, that have the effect of `added` after `held`."""
+    rows = np.concatenate([held, added])
+    bounds = _list_bounds(rows)
+    values = _resolve_values(rows, bounds)
+    changes = np.where(values != _resolve_values(held, bounds), values.astype(np.int8), -1)
+    edges = np.flatnonzero(np.diff(changes, prepend=-1))  # The last bound starts an unchanged range.
+    is_changed = changes[edges[:-1]] >= 0
+    starts, ends = edges[:-1][is_changed], edges[1:][is_changed]
+    changed = np.zeros(len(starts), LABEL_ROW)
+    changed["sensor"], changed["value"] = bounds[starts] >> 32, changes[starts]
+    changed["start_s"], changed["end_s"] = bounds[starts] & 0xFFFFFFFF, bounds[ends] & 0xFFFFFFFF
+    return changed
+
+
+def resolve_labels(rows: Rows) -> Rows:
+    """Return the ranges that have a label in the end."""
+    return find_label_changes(rows[:0], rows)
+
+
+def compute_strata(rows: Rows, sensor_count: int) -> NDArray[np.uint8]:
+    """Return each sensor's highest LabelValue."""
+    bounds, strata = _list_bounds(rows), np.zeros(sensor_count, np.uint8)
+    values = _resolve_values(rows, bounds)
+    for value in (LabelValue.NO_LEAK, LabelValue.LEAK):
+        strata[bounds[values == value] >> 32] = value
+    return strata
+
+
+def _get_positions(sensors: NDArray[np.integer], times_s: NDArray[np.integer]) -> Positions:
+    return np.asarray(sensors.astype(np.int64) << 32 | np.clip(times_s.astype(np.int64), 0, 0xFFFFFFFF))
+
+
+def _list_bounds(rows: Rows) -> Positions:
+    bounds = np.sort(
+        np.concatenate([_get_positions(rows["sensor"], rows[name]) for name in ("start_s", "end_s")])
+    )
+    return np.asarray(bounds[np.diff(bounds, prepend=-1) > 0])
+
+
+def _resolve_values(rows: Rows, bounds: Positions) -> NDArray[np.uint8]:
+    """Return the value from each bound to the next. `bounds` includes the bounds of all `rows`.
+
+    A row covers two blocks of 2**level ranges, and each block passes its latest row on to both halves. Nested
+    rows thus take O(n log n) time, not O(n**2).
+    """
+    firsts, stops = (
+        np.searchsorted(bounds, _get_positions(rows["sensor"], rows[name])) for name in ("start_s", "end_s")
+    )
+    levels = np.frexp(stops - firsts)[1] - 1
+    latest = np.zeros(len(bounds), np.int64)  # 1 + the row's index
+    for level in range(int(levels.max(initial=0)), -1, -1):
+        size, indexes = 1 << level, np.flatnonzero(levels == level)
+        latest[size:] = np.maximum(latest[size:], latest[:-size])
+        np.maximum.at(latest, firsts[indexes], indexes + 1)
+        np.maximum.at(latest, stops[indexes] - size, indexes + 1)
+    return np.concatenate([np.zeros(1, np.uint8), rows["value"]])[latest]

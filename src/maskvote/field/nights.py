@@ -1,0 +1,80 @@
+"""From the scores of clips to the scores of nights, and from those to a sensor's alarm state."""
+
+from collections.abc import Callable, Sequence
+from itertools import takewhile
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.protocol.field_messages import MAX_RULE_NIGHT_COUNT, NIGHT_LENGTH_S, AlarmRule, AlarmState
+
+BINS_PER_SCORE_UNIT = 8
+THRESHOLD_BIN = 128  # the highest bin of a score that the release does not call a leak
+QUIET_NIGHT_COUNT = 2  # consecutive quiet nights that end an alarm
+# Applies until the fleet has reported enough nights for the cloud to derive a rule.
+DEFAULT_RULE = AlarmRule(THRESHOLD_BIN, MAX_RULE_NIGHT_COUNT)
+
+
+class Night(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The clips of one UTC day: the first one's time, and what more than half of them reach."""
+
+    time_s: int
+    score_bin: int
+    is_uncertain: bool
+
+    @property
+    def index(self) -> int:
+        return self.time_s // NIGHT_LENGTH_S
+
+
+def compute_score_bins(scores: NDArray[np.floating], threshold: float) -> NDArray[np.uint8]:
+    """Return bins from 1 to 255, relative to a release's per-clip `threshold`."""
+    bins = np.ceil((scores.astype(np.float64) - threshold) * BINS_PER_SCORE_UNIT) + THRESHOLD_BIN
+    return np.asarray(np.clip(bins, 1, 255), np.uint8)
+
+
+def get_score_margin(score_bin: float) -> float:
+    """Return how far the upper edge of a bin is above the release's per-clip threshold."""
+    return (score_bin - THRESHOLD_BIN) / BINS_PER_SCORE_UNIT
+
+
+def summarize_nights(
+    times_s: NDArray[np.int64], bins: NDArray[np.uint8], is_uncertain: NDArray[np.bool_], max_count: int
+) -> list[Night]:
+    """Return the latest `max_count` nights that have clips, oldest first. A leak is heard all night."""
+    indexes, nights = times_s // NIGHT_LENGTH_S, []
+    for index in np.unique(indexes)[-max_count:]:
+        rows = np.flatnonzero(indexes == index)
+        median_bin = np.sort(bins[rows])[(len(rows) - 1) // 2]
+        is_mostly_uncertain = 2 * np.count_nonzero(is_uncertain[rows]) > len(rows)
+        nights.append(Night(int(times_s[rows].min()), int(median_bin), bool(is_mostly_uncertain)))
+    return nights
+
+
+def find_alarm_change(
+    state: AlarmState, nights: Sequence[Night], rule: AlarmRule
+) -> tuple[AlarmState, list[Night]] | None:
+    """Return the new state and the nights that cause it, latest first, or None if `state` continues.
+
+    An uncertain night says nothing about a leak, so it can start only an UNCERTAIN alarm, and ends none.
+    """
+
+    def list_latest_run(condition: Callable[[Night], bool]) -> list[Night]:
+        return list(takewhile(condition, reversed(nights)))
+
+    def is_quiet(night: Night) -> bool:
+        return night.score_bin <= rule.threshold_bin and not night.is_uncertain
+
+    leak_nights = list_latest_run(lambda night: not (is_quiet(night) or night.is_uncertain))
+    suspect_nights, quiet_nights = (
+        list_latest_run(lambda night: not is_quiet(night)),
+        list_latest_run(is_quiet),
+    )
+    if len(leak_nights) >= rule.night_count and state is not AlarmState.LEAK:
+        return AlarmState.LEAK, leak_nights
+    if len(suspect_nights) >= MAX_RULE_NIGHT_COUNT and state is AlarmState.CLEAR:
+        return AlarmState.UNCERTAIN, suspect_nights
+    if len(quiet_nights) >= QUIET_NIGHT_COUNT and state is not AlarmState.CLEAR:
+        return AlarmState.CLEAR, quiet_nights
+    return None

@@ -1,0 +1,96 @@
+"""The version that a sensor trains on and the release that it detects with, verified and stored."""
+
+from maskvote.protocol import updates
+from maskvote.protocol.releases import compute_release_hash, is_release_certificate_valid
+from maskvote.protocol.sensor_messages import Section
+from maskvote.protocol.versions import compute_version_hash, is_certificate_valid
+from maskvote.sensor.config import Enrollment, SensorConfig, require_same_cluster
+from maskvote.sensor.state import RELEASE_TABLE, VERSION_TABLE, HeldRelease, HeldVersion, SensorStore
+
+
+class HeldModels:
+    """`base` is the version that the next delta applies to: `version`, or version 0 after a delta failed."""
+
+    def __init__(self, store: SensorStore, config: SensorConfig, enrollment: Enrollment) -> None:
+        self._store, self._enrollment = store, enrollment
+        held_version = store.load_row(VERSION_TABLE, HeldVersion)
+        held_release = store.load_row(RELEASE_TABLE, HeldRelease)
+        self.key_set = enrollment.key_set
+        rows: list[HeldVersion | HeldRelease | None] = [held_version, held_release]
+        for row in filter(None, rows):
+            require_same_cluster(config, enrollment, row.cluster_id)
+            self.key_set = max(self.key_set, row.key_set, key=lambda key_set: key_set.generation)
+        self.base = self.version = enrollment.genesis if held_version is None else held_version.version
+        self.release = None if held_release is None else held_release.release
+        self._is_release_verified = held_release is not None and held_release.is_verified
+        self._min_version = self._min_release = 0
+
+    @property
+    def verified_release_number(self) -> int:
+        return self.release.number if self.release is not None and self._is_release_verified else 0
+
+    def set_minimum_numbers(self, version_number: int, release_number: int) -> None:
+        """The sensor has held these before its disk was restored. An earlier release may be withdrawn."""
+        self._min_version, self._min_release = version_number, release_number
+        if self.release is not None and self.release.number < release_number:
+            self.release = None
+
+    def apply_sections(self, sections: dict[Section, bytes]) -> str | None:
+        """Return why a section was refused, or None."""
+        try:
+            reason = self._verify_and_store(sections)
+        except ValueError:
+            reason = "malformed_update"
+        if reason in ("malformed_update", "certificate"):  # The base itself may be damaged.
+            self.base = self._enrollment.genesis
+        return reason
+
+    def save_rows(self) -> None:
+        self._save_version()
+        self._save_release()
+
+    def _verify_and_store(self, sections: dict[Section, bytes]) -> str | None:
+        settings, key_set = self._enrollment.parameters.settings, self.key_set
+        if Section.KEY_SET in sections:
+            key_set = updates.decode_key_set(sections[Section.KEY_SET])
+            if key_set.generation < self.key_set.generation:
+                return "old_version"
+        if (data := sections.get(Section.VERSION)) is not None:
+            certified = updates.decode_version(data, settings, self._get_bases(), key_set)
+            number = certified.version.number
+            if number < max(self.base.number + 1, self.version.number, self._min_version):
+                return "old_version"
+            if not is_certificate_valid(self._enrollment.anchor, certified):
+                return "certificate"
+            if number > self.version.number:
+                version_hash = compute_version_hash(certified.version)
+                self._store.record_event("version_accepted", version_number=number, version_hash=version_hash)
+            self.base, self.version, self.key_set = certified.version, certified.version, key_set
+            self._save_version()
+        if (data := sections.get(Section.RELEASE)) is not None:
+            offered = updates.decode_release(data, settings, self._get_bases(), key_set)
+            number, held_number = offered.release.number, 0 if self.release is None else self.release.number
+            if number < max(self.verified_release_number + 1, held_number, self._min_release):
+                return "old_version"
+            if not is_release_certificate_valid(self._enrollment.anchor, offered):
+                return "certificate"
+            if number > held_number:
+                release_hash = compute_release_hash(offered.release)
+                self._store.record_event("release_accepted", release_number=number, release_hash=release_hash)
+            self.release, self._is_release_verified, self.key_set = offered.release, True, key_set
+            self._save_release()
+        return None
+
+    def _get_bases(self) -> tuple[bytes, bytes]:
+        return self._enrollment.genesis.publication.levels, self.base.publication.levels
+
+    def _save_version(self) -> None:
+        self._store.save_row(
+            VERSION_TABLE, HeldVersion(self._enrollment.cluster_id, self.version, self.key_set)
+        )
+
+    def _save_release(self) -> None:
+        row = self.release and HeldRelease(
+            self._enrollment.cluster_id, self.release, self.key_set, self._is_release_verified
+        )
+        self._store.save_row(RELEASE_TABLE, row)

@@ -1,0 +1,189 @@
+"""Joins a sensor's agent to its sockets, its clips and the score file."""
+
+import time
+from collections.abc import Callable, Iterator
+from functools import partial
+
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.errors import InputError, StorageError
+from maskvote.model.assessment import Assessment
+from maskvote.model.clips import LabelledClips, decode_clips
+from maskvote.model.model_file import Model
+from maskvote.model.settings import select_substitute_clips
+from maskvote.protocol.field_messages import LabelValue
+from maskvote.protocol.releases import Release
+from maskvote.protocol.versions import Version
+from maskvote.runtime.host import Host
+from maskvote.runtime.logs import log_event
+from maskvote.runtime.scrubbing import start_scrubbing
+from maskvote.sensor.agent import SensorAgent, WakeResult
+from maskvote.sensor.config import Enrollment, SensorConfig
+from maskvote.sensor.gateway_socket import GatewaySocket
+from maskvote.sensor.local_clips import CLIP_TABLE, ClipSet, LocalClips, score_clips, write_scores
+from maskvote.sensor.migration import migrate_state
+from maskvote.sensor.schedule import WakeScheduler
+from maskvote.sensor.start_marker import StartMarker
+from maskvote.training.local_training import can_vote, compute_expected_vote
+from maskvote.training.vote import encode_vote
+
+SCORES_FILE_NAME = "scores.csv"
+MAX_SCAN_INTERVAL_S = 60.0
+SCAN_SLICE_S = 0.05
+MAX_FIRST_SCAN_WAIT_S = 10.0  # The first wake waits this long to learn whether the sensor can vote.
+SCRUB_INTERVAL_S = 86400.0
+MAX_VOTE_CLIPS_PER_CLASS = 256
+
+
+class SensorProcess:
+    """`on_idle` gets the time to the next wake whenever neither a wake nor a scan is in progress."""
+
+    def __init__(
+        self,
+        host: Host,
+        config: SensorConfig,
+        enrollment: Enrollment,
+        on_idle: Callable[[float], None] | None = None,
+    ) -> None:
+        self._host, self._config, self._settings = host, config, enrollment.parameters.settings
+        self._shared_clips = select_substitute_clips(
+            decode_clips(enrollment.shared_clips), config.sensor_index
+        )
+        migrate_state(host.store, config, enrollment)
+        self._start_marker = StartMarker(host, config, enrollment.cluster_id)
+        self._start_marker.ensure_ledger()
+        self._agent = agent = SensorAgent(host, config, enrollment, self._send_datagram)
+        self._start_marker.restrict_models(agent)
+        self._sockets = {
+            gateway.index: GatewaySocket(
+                gateway,
+                config.max_datagram_bytes,
+                partial(agent.handle_datagram, gateway.index),
+                host.counters,
+            )
+            for gateway in config.gateways
+        }
+        self._scheduler = WakeScheduler(agent, self._compute_vote, self._handle_wake_end)
+        self._files = LocalClips(
+            config.recordings_directory, self._settings.scaling.feature_version, host.store
+        )
+        self._scored: tuple[Release, ClipSet, Assessment] | None = None
+        self._reported_cursor: int | None = None
+        self._scan: Iterator[None] | None = None
+        self._on_idle = on_idle
+        self._is_scheduler_started = self._is_stopped = False
+        agent.is_abstaining = True
+
+    def start(self) -> None:
+        self._scan_periodically()
+        self._host.clock.call_later(MAX_FIRST_SCAN_WAIT_S, self._start_scheduler)
+        start_scrubbing(self._host, self._repair_row, SCRUB_INTERVAL_S)
+
+    def stop(self) -> None:
+        self._is_stopped = True
+        self._scheduler.stop()
+        self._host.flush()
+        for gateway_socket in self._sockets.values():
+            gateway_socket.close()
+
+    def _start_scheduler(self) -> None:
+        if not (self._is_scheduler_started or self._is_stopped):
+            self._is_scheduler_started = True
+            self._scheduler.start()
+
+    def _send_datagram(self, gateway_index: int, data: bytes) -> None:
+        self._start_marker.record_progress(self._agent)
+        self._sockets[gateway_index].send_datagram(data)
+
+    def _repair_row(self, table: str, key: int) -> None:
+        if table == CLIP_TABLE:
+            self._files.discard_cached_clip(key)
+        else:
+            self._agent.save_rows()
+
+    def _get_label_values(self, clips: ClipSet) -> NDArray[np.uint8]:
+        """An imported label overrides labels.csv, which the operator cannot correct from afar."""
+        imported = self._agent.field.get_label_values(clips.times_s)
+        return np.where(imported == LabelValue.UNKNOWN, clips.label_values, imported)
+
+    def _select_vote_clips(self) -> tuple[LabelledClips, NDArray[np.int64]]:
+        """Return the latest labelled clips of each class, and their times."""
+        clips = self._files.clips
+        values = self._get_label_values(clips)
+        classes = (np.flatnonzero(values == value) for value in (LabelValue.NO_LEAK, LabelValue.LEAK))
+        rows = np.sort(np.concatenate([indexes[-MAX_VOTE_CLIPS_PER_CLASS:] for indexes in classes]))
+        return LabelledClips(clips.analysis.features[rows], values[rows] == LabelValue.LEAK), clips.times_s[
+            rows
+        ]
+
+    def _compute_vote(self, version: Version) -> bytes | None:
+        clips, times_s = self._select_vote_clips()
+        if not can_vote(self._settings, clips):
+            return None
+        self._agent.field.record_voted_clips(times_s)
+        self._reported_cursor = None
+        expected = compute_expected_vote(self._settings, version.publication, clips, self._shared_clips)
+        self._host.record_event("vote_computed", round_number=version.number + 1, clip_count=len(clips))
+        return encode_vote(self._settings, version.number + 1, self._config.sensor_index, expected)
+
+    def _handle_wake_end(self, result: WakeResult) -> None:
+        fields = {"result": result.name.lower(), "sleep_s": round(self._scheduler.get_sleep_s(), 3)}
+        log_event(
+            "wake_ended",
+            fields | {"is_abstaining": self._agent.is_abstaining, "counters": self._host.counters},
+        )
+        self._start_marker.record_progress(self._agent)
+        self._start_scan()
+
+    def _scan_periodically(self) -> None:
+        if self._agent.budget.get_used_bytes():  # After a reset, only the time up to the last save counts.
+            self._agent.budget.save_ledger()
+        self._start_scan()
+        interval_s = min(MAX_SCAN_INTERVAL_S, self._agent.timing.round_period_s)
+        self._host.clock.call_later(interval_s, self._scan_periodically)
+
+    def _start_scan(self) -> None:
+        if self._scan is None:
+            self._scan = self._update_clips()
+            self._host.clock.call_later(0, self._continue_scan)
+
+    def _continue_scan(self) -> None:
+        """Run the scan for one slice of time. Its cached clips are synced, so a reset loses little of it."""
+        if self._is_stopped or self._scan is None:
+            return
+        end_s = time.monotonic() + SCAN_SLICE_S
+        if any(time.monotonic() >= end_s for _ in self._scan):
+            self._host.call_after_sync(self._continue_scan)
+            return
+        self._scan = None
+        self._host.call_after_sync(self._report_idle_time)
+
+    def _report_idle_time(self) -> None:
+        if self._on_idle is not None and self._scan is None and (sleep_s := self._scheduler.get_sleep_s()):
+            self._on_idle(sleep_s)
+
+    def _update_clips(self) -> Iterator[None]:
+        agent = self._agent
+        yield from self._files.scan_directory()
+        clips = self._files.clips
+        agent.is_abstaining = not can_vote(self._settings, self._select_vote_clips()[0])
+        self._start_scheduler()
+        while (release := agent.release) is not None and (
+            self._scored is None or self._scored[0] is not release or self._scored[1] is not clips
+        ):
+            model = Model(self._settings, release.publication, release.number, release.novelty)
+            result = yield from score_clips(model, clips)
+            self._start_marker.record_progress(agent)
+            try:
+                write_scores(self._config.state_directory / SCORES_FILE_NAME, clips, result, release.number)
+            except InputError as error:
+                raise StorageError(str(error)) from error
+            self._scored, self._reported_cursor = (release, clips, result), None
+        if self._scored is not None and self._reported_cursor != agent.field.label_cursor:
+            (release, _, result), self._reported_cursor = self._scored, agent.field.label_cursor
+            label_values = self._get_label_values(clips)
+            agent.field.record_scores(
+                release, clips.times_s, result.scores, result.is_uncertain, label_values
+            )
+            self._scheduler.report_alarm()

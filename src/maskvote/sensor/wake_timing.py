@@ -1,0 +1,98 @@
+"""When a sensor wakes next, and when it must ask its other gateway."""
+
+import msgspec
+
+from maskvote.protocol.sensor_messages import MAX_SLEEP_S, FetchReply, Participation
+from maskvote.protocol.versions import Version
+from maskvote.sensor.gateway_checks import CROSS_CHECK_INTERVAL_S, VersionLagMonitor
+from maskvote.sensor.state import WAKE_TABLE, SensorStore
+
+# The retry interval is at least this share of the outage so far. The fleet's retries then grow only with the
+# logarithm of an outage's length, and it is back within that share of it.
+OUTAGE_BACKOFF_SHARE = 1 / 16
+MAX_BACKOFF_FACTOR = 48
+RETRY_JITTER = 0.25
+MIN_SLEEP_PERIODS = 1 / 128
+
+
+class _WakeRow(msgspec.Struct, frozen=True, array_like=True):
+    """What the last reply said, and the outage since then in units of its retry interval.
+
+    `cross_check_time_s` is on the wall clock, which also runs while the power is off.
+    """
+
+    round_period_s: float
+    cross_check_time_s: float
+    retry_periods: int = 1
+    outage_length: float = 0.0
+
+
+class WakeTiming:
+    """`next_wake_s` and `deadline_s` are on the host's `duration_clock`."""
+
+    __slots__ = ("_host", "_lag_monitor", "_row", "_store", "deadline_s", "next_wake_s")
+
+    def __init__(self, store: SensorStore, enrolled_period_s: float, version: Version) -> None:
+        self._store, self._host = store, store.host
+        row = store.load_row(WAKE_TABLE, _WakeRow)
+        self._row = row or _WakeRow(enrolled_period_s, self._host.schedule_clock.get_time_s())
+        if row is None:
+            self.save_rows()
+        self.next_wake_s = self.deadline_s = self._host.duration_clock.get_time_s()
+        self._lag_monitor = VersionLagMonitor(version, self.next_wake_s)
+
+    @property
+    def round_period_s(self) -> float:
+        return self._row.round_period_s
+
+    @property
+    def is_in_outage(self) -> bool:
+        """Whether at least two consecutive wakes have reached no gateway."""
+        return self._row.outage_length >= 2
+
+    def draw_report_delay_s(self) -> float:
+        """Return a random delay for an unscheduled wake, since many sensors record at the same hour."""
+        return self._get_retry_interval_s() * self._draw_share()
+
+    def handle_reply(self, reply: FetchReply, version: Version) -> bool:
+        """Return whether this gateway's versions lag behind the sensor's clock."""
+        now_s = self._host.duration_clock.get_time_s()
+        self._update_row(
+            round_period_s=reply.round_period_s, retry_periods=reply.retry_periods, outage_length=0.0
+        )
+        self.next_wake_s = now_s + max(reply.sleep_s, MIN_SLEEP_PERIODS * reply.round_period_s)
+        self.deadline_s = now_s + reply.remaining_s
+        is_invited = reply.participation is not Participation.NOT_INVITED
+        return is_invited and self._lag_monitor.check_lag(version, now_s, reply.round_period_s)
+
+    def handle_failure(self, wake_s: float, is_unreachable: bool) -> None:
+        """Schedule the repetition of a fetch that began at `wake_s`."""
+        factor = min(max(1.0, OUTAGE_BACKOFF_SHARE * self._row.outage_length), MAX_BACKOFF_FACTOR)
+        self._update_row(outage_length=self._row.outage_length + factor * is_unreachable)
+        delay_s = min(factor * self._get_retry_interval_s(), MAX_SLEEP_S)
+        self.next_wake_s = wake_s + delay_s * (1 - RETRY_JITTER * self._draw_share() * self.is_in_outage)
+
+    def advance_wake(self, delay_s: float) -> None:
+        self.next_wake_s = min(self.next_wake_s, self._host.duration_clock.get_time_s() + delay_s)
+
+    def start_cross_check(self) -> bool:
+        """Return True once per CROSS_CHECK_INTERVAL_S. A step of the wall clock adds at most one check."""
+        now_s = self._host.schedule_clock.get_time_s()
+        is_due = abs(now_s - self._row.cross_check_time_s) >= CROSS_CHECK_INTERVAL_S
+        if is_due:
+            self._update_row(cross_check_time_s=now_s)
+        return is_due
+
+    def save_rows(self) -> None:
+        self._store.save_row(WAKE_TABLE, self._row)
+
+    def _get_retry_interval_s(self) -> float:
+        return min(self._row.retry_periods * self._row.round_period_s, MAX_SLEEP_S)
+
+    def _draw_share(self) -> float:
+        return int.from_bytes(self._host.get_random_bytes(2)) / 2**16
+
+    def _update_row(self, **changes: float) -> None:
+        if (row := msgspec.structs.replace(self._row, **changes)) != self._row:
+            self._row = row
+            self.save_rows()
