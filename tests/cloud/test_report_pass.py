@@ -9,7 +9,9 @@ CONFIG = SimpleNamespace(hedge_delay_s=0.25, report_timeout_s=1.5, link_timeout_
 class Ring:
     """Five districts; district d has primary d and standby d + 1. The quorum is 3."""
 
-    def __init__(self, unavailable=(), unresponsive=(), transfer_s=0.0, is_slow=False):
+    def __init__(
+        self, unavailable=(), unresponsive=(), transfer_s=0.0, is_slow=False, is_suspended=False, **options
+    ):
         self.transfer_s, self.is_slow, self.max_pass_duration_s = transfer_s, is_slow, 240.0
         self.clock, self.requests, self.events = ManualClock(), [], []
         self.unavailable, self.unresponsive = set(unavailable), set(unresponsive)
@@ -23,8 +25,9 @@ class Ring:
             lambda *request: self.requests.append(request),
             lambda: self.events.append("stall"),
             lambda: self.events.append("finish"),
+            **options,
         )
-        self.report_pass.start()
+        self.report_pass.start(is_suspended)
 
     def is_available(self, gateway):
         return gateway not in self.unavailable
@@ -38,9 +41,11 @@ class Ring:
     def estimate_transfer_s(self, gateway):
         return self.transfer_s
 
-    def send_report(self, district, gateway, voter_count=5, is_merged=True):
+    def send_report(self, district, gateway, voter_count=5, is_merged=True, is_excused=False):
         assert self.report_pass.is_awaited(district, gateway)
-        report = DistrictReport(gateway, b"", voter_count, is_merged, "tally" if voter_count else None)
+        report = DistrictReport(
+            gateway, b"", voter_count, is_merged, "tally" if voter_count else None, is_excused
+        )
         self.report_pass.add_report(district, gateway, report)
 
     def send_primary_reports(self, districts):
@@ -185,3 +190,35 @@ def test_quorum_that_loses_a_signer_stalls_at_the_timeout():
     assert ring.report_pass.signer_count == 2
     ring.clock.advance_time(2)
     assert ring.events == ["stall"]
+
+
+def test_excused_empty_reports_count_toward_the_quorum():
+    ring = Ring(optional_districts={2, 3, 4})
+    ring.send_primary_reports(range(2))
+    assert ring.events == []
+    ring.send_report(2, 2, voter_count=0, is_excused=True)
+    assert (ring.events, ring.report_pass.has_quorum()) == (["finish"], True)
+
+
+def test_redundant_pass_finishes_without_waiting_for_a_lost_reply():
+    ring = Ring(is_redundant=True)
+    ring.send_primary_reports(range(4))
+    ring.send_report(4, 0)
+    assert (len(ring.requests), ring.events) == (10, ["finish"])
+
+
+def test_standby_cannot_displace_a_complete_primary_by_claiming_more_voters():
+    ring = Ring(is_redundant=True)
+    ring.send_report(0, 1, voter_count=500)
+    ring.send_primary_reports(range(5))
+    assert ring.get_reporters()[0] == 0
+
+
+def test_suspended_pass_neither_stalls_nor_finishes_before_it_resumes():
+    ring = Ring(is_suspended=True)
+    ring.send_primary_reports([0])
+    ring.clock.advance_time(30)
+    ring.send_primary_reports(range(1, 5))
+    assert ring.events == []
+    ring.report_pass.resume()
+    assert ring.events == ["finish"]

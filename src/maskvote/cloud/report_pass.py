@@ -2,11 +2,11 @@
 
 The primary is asked first. The standby is asked when the primary is unavailable, fails, may lack votes, or is
 slow. Slow is relative to the other gateways and to the district's size, so the same rule suits a fast
-backhaul and one of 20 kbit/s.
+backhaul and one of 20 kbit/s. A redundant pass asks both at once, so that no single lost packet delays it.
 """
 
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import Generic, Protocol, TypeVar
@@ -35,17 +35,28 @@ class TransferModel(Protocol):
 
 @dataclass(frozen=True)
 class DistrictReport(Generic[ContentT]):
-    """`content` is None if the gateway holds no vote. `is_merged`: its partner holds no other."""
+    """`content` is None if the gateway holds no vote. `is_merged`: its partner holds no other.
+
+    `is_excused`: the report counts toward the quorum even without a vote.
+    """
 
     gateway: int
     voters: bytes
     voter_count: int
     is_merged: bool
     content: ContentT | None
+    is_excused: bool = False
+
+    @property
+    def counts_toward_quorum(self) -> bool:
+        return self.content is not None or self.is_excused
 
 
 class ReportPass(Generic[ContentT]):
-    """Calls `on_finish` once, with or without a quorum, and `on_stall` when the quorum is overdue."""
+    """Calls `on_finish` once, with or without a quorum, and `on_stall` when the quorum is overdue.
+
+    The `optional_districts` cannot have votes, so the pass waits for them only while it lacks a quorum.
+    """
 
     def __init__(
         self,
@@ -58,10 +69,14 @@ class ReportPass(Generic[ContentT]):
         send_request: Callable[[int, int], None],
         on_stall: Callback,
         on_finish: Callback,
+        optional_districts: Container[int] = (),
+        is_redundant: bool = False,
     ) -> None:
         self._clock, self._config, self._directory, self._transfers = clock, config, directory, transfers
         self._candidates, self._quorum_size, self._send_request = candidates, quorum_size, send_request
         self._on_stall, self._on_finish = on_stall, on_finish
+        self._optional_districts, self._is_redundant = optional_districts, is_redundant
+        self.is_suspended = False
         self.reports: dict[int, DistrictReport[ContentT]] = {}
         self._signer_counts: Counter[int] = Counter()
         self._asked: dict[tuple[int, int], float] = {}  # in seconds since the start
@@ -71,12 +86,12 @@ class ReportPass(Generic[ContentT]):
         self._extended: set[tuple[int, int]] = set()
         self._started_s = clock.get_time_s()
         self._timers: list[Timer] = []
-        self._stall_s = 0.0
+        self._stall_s, self._has_votes = 0.0, False
         self._has_quorum_timers = self._is_hedged = self._is_timed_out = self._is_finished = False
 
     @property
     def signer_count(self) -> int:
-        """The distinct gateways whose reports, with votes, are in use."""
+        """The distinct gateways whose reports are in use and count toward the quorum."""
         return len(self._signer_counts)
 
     def has_quorum(self) -> bool:
@@ -88,9 +103,18 @@ class ReportPass(Generic[ContentT]):
     def is_awaited(self, district: int, gateway: int) -> bool:
         return (district, gateway) in self._outstanding
 
-    def start(self) -> None:
+    def start(self, is_suspended: bool = False) -> None:
+        """A suspended pass sends its requests, but neither times out nor finishes until `resume`."""
+        self.is_suspended = is_suspended
         for district in self._candidates:
             self._advance_district(district)
+        self._check_progress()
+
+    def resume(self) -> None:
+        self.is_suspended, self._started_s = False, self._clock.get_time_s()
+        self._asked = dict.fromkeys(self._asked, 0.0)
+        if self.reports:
+            self._postpone_stall(self._config.report_timeout_s)
         self._check_progress()
 
     def cancel(self) -> None:
@@ -104,13 +128,13 @@ class ReportPass(Generic[ContentT]):
         if report is not None and (
             current is None or self._rank(district, report) > self._rank(district, current)
         ):
-            had_signer = bool(self._signer_counts)
-            self._replace_report(district, report)
+            self.set_report(district, report)
             if report.content is not None and not self._has_quorum_timers:
-                if not had_signer:
+                if not self._has_votes:
                     self._cancel_timers()
+                self._has_votes = True
                 self._postpone_stall(self._config.report_timeout_s)
-        if not self._signer_counts and not self._has_quorum_timers:
+        if not self._has_votes and not self._has_quorum_timers:
             # An empty answer is short, so it says little about how long a report takes on this backhaul.
             self._postpone_stall(self._config.link_timeout_s)
         self._advance_district(district)
@@ -129,22 +153,25 @@ class ReportPass(Generic[ContentT]):
                 self._advance_district(district)
         self._check_progress()
 
-    def _rank(self, district: int, report: DistrictReport[ContentT]) -> tuple[int, int]:
-        return report.voter_count, -self._candidates[district].index(report.gateway)
+    def _rank(self, district: int, report: DistrictReport[ContentT]) -> tuple[bool, int, int]:
+        """A complete report of the first candidate wins, whatever the other one claims."""
+        order = self._candidates[district].index(report.gateway)
+        return order == 0 and report.is_merged, report.voter_count, -order
 
-    def _replace_report(self, district: int, report: DistrictReport[ContentT]) -> None:
+    def set_report(self, district: int, report: DistrictReport[ContentT]) -> None:
         previous = self.reports.get(district)
-        if previous is not None and previous.content is not None:
+        if previous is not None and previous.counts_toward_quorum:
             self._signer_counts[previous.gateway] -= 1
             if not self._signer_counts[previous.gateway]:
                 del self._signer_counts[previous.gateway]
-        if report.content is not None:
+        if report.counts_toward_quorum:
             self._signer_counts[report.gateway] += 1
         self.reports[district] = report
 
     def _advance_district(self, district: int) -> None:
         """Ask the next gateway that can help, and note whether the district still waits for one."""
         report, is_open = self.reports.get(district), False
+        is_optional = district in self._optional_districts
         for rank, gateway in enumerate(self._candidates[district]):
             is_final = report is not None and report.is_merged
             # The primary is always asked, even after the standby's report, because it is one more signer.
@@ -159,9 +186,9 @@ class ReportPass(Generic[ContentT]):
             if (district, gateway) in self._outstanding and not is_final:
                 is_on_time = self._is_on_time(district, gateway)
                 is_open |= report is None or is_on_time
-                if is_on_time:
+                if is_on_time and (is_optional or not self._is_redundant):
                     break
-        if is_open:
+        if is_open and not is_optional:
             self._open_districts.add(district)
         else:
             self._open_districts.discard(district)
@@ -191,7 +218,7 @@ class ReportPass(Generic[ContentT]):
         return any(district in self._open_districts for district, _ in self._extended & self._outstanding)
 
     def _check_progress(self) -> None:
-        if self._is_finished:
+        if self._is_finished or self.is_suspended:
             return
         if not self._outstanding or (self.has_quorum() and not self._is_waiting()):
             self.cancel()
@@ -209,6 +236,8 @@ class ReportPass(Generic[ContentT]):
         return max(self._config.report_timeout_s, TIMEOUT_FACTOR * reference_s)
 
     def _postpone_stall(self, min_timeout_s: float) -> None:
+        if self.is_suspended:
+            return
         elapsed_s = self._get_elapsed_s()
         self._stall_s = elapsed_s + max(min_timeout_s, self._get_timeout_s(elapsed_s))
         if not self._timers:

@@ -5,12 +5,13 @@ import asyncio
 from maskvote.cloud.node import CloudNode
 
 READ_BARRIER_TIMEOUT_S = 5.0
+QUORUM_CHECK_INTERVAL_S = 0.1
 
 
 async def pass_read_barrier(node: CloudNode, timeout_s: float = READ_BARRIER_TIMEOUT_S) -> bool:
-    """Return False without a quorum; at once if the node has no leader, so that the client tries another."""
-    if node.log.leader_index is None:
-        return False
+    """Return False without a quorum; early if the node knows that, so that the client tries another."""
     outcome: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
     node.log.request_read_barrier(timeout_s, outcome.set_result)
-    return await asyncio.shield(outcome)
+    while not outcome.done() and node.log.leader_index is not None and node.log.get_wait_reason() is None:
+        await asyncio.wait([outcome], timeout=QUORUM_CHECK_INTERVAL_S)
+    return outcome.done() and outcome.result()

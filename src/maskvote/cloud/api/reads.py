@@ -68,8 +68,7 @@ class Reader:
         return await self._confirm_status()
 
     async def _confirm_status(self) -> views.Status:
-        has_quorum = self._node.log.get_wait_reason() is None
-        is_current = has_quorum and await pass_read_barrier(self._node, STATUS_BARRIER_TIMEOUT_S)
+        is_current = await pass_read_barrier(self._node, STATUS_BARRIER_TIMEOUT_S)
         status = await self._fetch_leader_status()
         if is_current:
             return msgspec.structs.replace(status, is_current=True)
