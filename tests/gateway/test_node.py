@@ -22,6 +22,6 @@ def test_partner_that_withholds_its_votes_delays_serving_only_until_the_merge_ti
 
 def test_occupancy_stays_within_the_range_that_the_cloud_decodes():
     meter = RadioMeter(bits_per_second=1e-9)
-    meter.sensor_bytes[0] = 100
+    meter.add_bytes(0, 100)
     meter.close_round(1.0)
     assert meter.last_round.channel_occupancy == MAX_CHANNEL_OCCUPANCY

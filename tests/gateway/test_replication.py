@@ -1,5 +1,3 @@
-import zlib
-
 import numpy as np
 import pytest
 
@@ -138,7 +136,9 @@ def test_vote_that_both_gateways_got_from_its_sensor_is_saved_without_a_copy(rep
     standby.submit_vote(50)
     assert standby.statuses == [VoteStatus.SAVED]
     standby.clock.advance_time(1.0)
-    assert standby.transport.sent == [("partner", HeldVotes(1, 0, {50: zlib.crc32(b"ab")}))]
+    assert [(type(message), list(message.checksums)) for _, message in standby.transport.sent] == [
+        (HeldVotes, [50])
+    ]
     deliver_messages(replicas)
     assert primary.replicator.get_status(50) == VoteStatus.SAVED
 

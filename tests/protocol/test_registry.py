@@ -6,8 +6,7 @@ from msgspec.structs import replace
 
 from maskvote.protocol.bitmaps import decode_bitmap, encode_bitmap, is_bit_set
 from maskvote.protocol.keys import Identity
-from maskvote.protocol.registry import ClusterParameters, NodeRecord, Topology, create_fleet, get_quorum_size
-from maskvote.training.cohort import count_skipped_draws, get_cohort_share, is_invited
+from maskvote.protocol.registry import NodeRecord, Topology, create_fleet, get_quorum_size
 
 
 @pytest.mark.parametrize(
@@ -52,18 +51,3 @@ def test_bitmap_round_trip(indexes):
 def test_replaced_revoked_and_unknown_nodes_are_not_authorized(name, generation, expected):
     gateways = (NodeRecord("a:1", "a:2", 1), NodeRecord("b:1", "b:2", 0, is_enrolled=False))
     assert Topology((), gateways, (), None).is_authorized(Identity(name, generation)) == expected
-
-
-def test_cohort_has_the_configured_size_and_reaches_small_districts():
-    parameters = ClusterParameters(None, 600, cohort_size=2000)
-    share = get_cohort_share(parameters.cohort_size, 20_000, 500)
-    assert sum(is_invited(1, share, 5, index) for index in range(20_000)) == pytest.approx(2000, rel=0.07)
-    assert get_cohort_share(parameters.cohort_size, 20_000, 3) == 1
-
-
-def test_sensor_sleeps_exactly_until_its_next_invitation():
-    for index in range(50):
-        skipped = count_skipped_draws(1, 0.2, 9, index)
-        assert [is_invited(1, 0.2, 9 + draw, index) for draw in range(skipped + 1)] == [False] * skipped + [
-            True
-        ]

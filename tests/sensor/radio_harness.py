@@ -23,8 +23,9 @@ from maskvote.model.mask import LEVEL_COUNT, Publication
 from maskvote.model.settings import create_settings
 from maskvote.protocol import backhaul_messages as backhaul
 from maskvote.protocol import keys
+from maskvote.protocol.cohorts import plan_cohort
 from maskvote.protocol.config import GatewayConfig
-from maskvote.protocol.registry import ClusterParameters, District, NodeRecord
+from maskvote.protocol.registry import ClusterParameters, District, NodeRecord, create_fleet
 from maskvote.protocol.versions import Certificate, CertifiedVersion, Version, get_signed_content
 from maskvote.runtime.host import Host
 from maskvote.runtime.store import MAX_KEY
@@ -32,13 +33,16 @@ from maskvote.sensor.agent import SensorAgent, WakeResult
 from maskvote.sensor.config import Enrollment, GatewayAddress, SensorConfig
 from maskvote.sensor.main import create_sensor_host
 from maskvote.sensor.schedule import WakeScheduler
+from maskvote.training.cohort import Cohort, CohortProgress, advance_cohort
 from tests.runtime.fakes import ManualClock
 
 ROOT_KEY, *CLOUD_KEYS = (Ed25519PrivateKey.from_private_bytes(bytes([seed]) * 32) for seed in range(7))
 ANCHOR = keys.TrustAnchor(b"c" * 16, ROOT_KEY.public_key().public_bytes_raw())
 FLEET_SECRET = b"f" * 32
 FEATURES = np.random.default_rng(0).standard_normal((16, FEATURE_COUNT), np.float32)
-SETTINGS = create_settings(LabelledClips(FEATURES, np.arange(16) < 8), seed=1)
+SETTINGS = create_settings(
+    LabelledClips(FEATURES, np.arange(16) < 8), seed=1, mask_bits_per_weight=3, voted_layers=(0, 1, 5)
+)
 LATENCY_S = 0.01
 CLOUD = "cloud-0"
 GATEWAY_CONFIG = GatewayConfig(
@@ -101,6 +105,9 @@ class MemoryStore:
 
     def sync(self):
         self._undo = {}
+
+    def verify_rows(self, start, max_size_bytes):
+        return [], None
 
     def drop_unsynced_writes(self):
         return MemoryStore(
@@ -178,6 +185,7 @@ class RadioNetwork:
             max_datagram_bytes,
         )
         self.parameters = ClusterParameters(settings, period_s, **cohort)
+        self.cohort_progress = CohortProgress()
         self.key_generation = 0  # of every sensor
         self.logged_votes, self.commit_delay_s = [], 0.0  # of uncounted votes
         self.deltas = {}  # as the leader would encode them
@@ -234,8 +242,15 @@ class RadioNetwork:
         nodes = [gateway.node for gateway in self.gateways.values()]
         return [index for index in self.roster if any(node.intake.get_vote_status(index) for node in nodes)]
 
+    def plan_cohort(self):
+        fleet = create_fleet(np.zeros(len(self.roster), int))
+        return plan_cohort(self.parameters, fleet, [District("north", 0, 1)], 0)
+
     def commit_round(self, counted=None, changed_share=0.1, **changes):
-        for sensor_index in self.list_voters() if counted is None else counted:
+        counted = self.list_voters() if counted is None else counted
+        cohort, cells = Cohort(self.plan_cohort().plan, self.cohort_progress), np.zeros(len(self.roster), int)
+        self.cohort_progress = advance_cohort(cohort, cells, np.array(counted, int)).progress
+        for sensor_index in counted:
             self.counted_rounds[sensor_index] = self.version.number + 1
         levels = bytes(
             min(LEVEL_COUNT - 1, max(0, level + self.random.choice((-1, 1))))
@@ -265,7 +280,7 @@ class RadioNetwork:
                 self.log_index,
                 gateway.nonce,
                 certified,
-                len(self.roster),
+                {0: Cohort(self.plan_cohort().plan, self.cohort_progress)},
                 digest,
                 assignment,
                 counted,

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from maskvote.protocol.votes import Outcome
-from maskvote.training import cohort
+from maskvote.training.cohort import CohortIndex, advance_cohort
 from tests.sensor.radio_harness import RadioNetwork
 
 
@@ -86,17 +86,16 @@ def test_sensors_sleep_through_rounds_that_do_not_invite_them_and_get_the_final_
     network = RadioNetwork(40, cohort_size=8)
     start_sensors(network)
     network.run_rounds(10, changed_share=0.01)
-    invitations = [
-        (draw, index)
-        for draw in range(1, 11)
-        for index in range(40)
-        if cohort.is_invited(0, 0.2, draw, index)
-    ]
+    cohort, cells, invitations = network.plan_cohort(), np.zeros(40, int), []
+    for round_number in range(1, 11):
+        invited = CohortIndex(cohort.plan.key, cells).list_invited(cohort, 0)
+        invitations += [(round_number, index) for index in invited.tolist()]
+        cohort = advance_cohort(cohort, cells, invited)
     votes = [(vote["round_number"], vote["sensor_index"]) for vote in network.events["vote_acknowledged"]]
     assert sorted(votes) == invitations
     assert len(network.transmissions) == 4 * 40 + 4 * len(votes) - 2 * sum(draw == 1 for draw, _ in votes)
     network.commit_round(is_training=False, is_released=True)
-    network.clock.advance_time(600 * (cohort.MAX_SKIPPED_DRAWS + 2))
+    network.clock.advance_time(600 * 48)
     assert all(agent.released == network.version for agent in network.agents.values())
 
 

@@ -8,6 +8,7 @@ import msgspec
 from maskvote.cloud.state import ClusterState
 from maskvote.protocol.backhaul_messages import Assignment, DistrictAssignment
 from maskvote.protocol.keys import derive_pair_key, derive_sensor_secret
+from maskvote.training.cohort import STRATUM_COUNT
 
 ASSIGNMENT_PARTS = ("parameters", "topology", "fleet")
 
@@ -64,8 +65,9 @@ def build_assignment(
             secrets = (derive_sensor_secret(fleet_secret, *sensor) for sensor in sensors)
             pair_keys = b"".join(derive_pair_key(secret, gateway, generation) for secret in secrets)
         partner = partners[0] if partners else None
+        strata = (state.sensor_cells[roster] % STRATUM_COUNT).astype("u1").tobytes().rstrip(b"\0")
         districts.append(
-            DistrictAssignment(index, district, partner, roster.astype("<u4").tobytes(), pair_keys)
+            DistrictAssignment(index, district, partner, roster.astype("<u4").tobytes(), pair_keys, strata)
         )
     return Assignment(state.parameters, topology.clouds, districts, _get_genesis_levels(state))
 

@@ -18,6 +18,7 @@ from maskvote.aggregation.rounds import (
     validate_tally,
 )
 from maskvote.cloud.assignments import get_district_gateways
+from maskvote.cloud.invitations import get_invited_sensors
 from maskvote.cloud.publisher import Publisher, get_round_plan
 from maskvote.cloud.report_pass import DistrictReport, ReportPass
 from maskvote.cloud.state import Change, ClusterState, build_version_change
@@ -49,6 +50,7 @@ class Collection:
         self._attempt, self._on_stall, self._on_finish = attempt, on_stall, on_finish
         self._key, self._id = state.round_key, int.from_bytes(host.get_random_bytes(COLLECTION_ID_SIZE_BYTES))
         self.quorum_size = get_quorum_size(len(state.topology.list_enrolled_gateways()))
+        self.invited = get_invited_sensors(state, attempt)
         self.is_complete = False
         self._probes: Probes | None = None
         self._district_probes: list[Probes] = []
@@ -155,7 +157,12 @@ class Collection:
             validate_summary(settings, message.content, voter_count)
         if isinstance(message, TallyReport) and message.content is not None:
             validate_tally(settings, message.content, voter_count)
-        return DistrictReport(gateway, message.voters, voter_count, is_merged, message.content)
+        report = DistrictReport(gateway, message.voters, voter_count, is_merged, message.content)
+        if voter_count and isinstance(message, SummaryReport):
+            voters = self._get_voters({message.district: report})[message.district]
+            if not self.invited.is_invited[voters].all():
+                raise ValueError("the bitmap has a sensor without an invitation")
+        return report
 
     def _decode_report(self, district: int, report: DistrictReport[Any]) -> None:
         """Use the wait for the other reports. `decide_round` starts again if the voters have changed."""

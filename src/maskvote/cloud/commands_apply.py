@@ -15,7 +15,7 @@ from maskvote.model.clips import LabelledClips, decode_clips
 from maskvote.model.mask import LEVEL_COUNT
 from maskvote.protocol.entries import CommandRecord
 from maskvote.protocol.keys import TrustAnchor
-from maskvote.protocol.registry import Fleet
+from maskvote.protocol.registry import Fleet, Topology
 
 MAX_AUDITED_NAMES = 10_000
 MAX_TRUSTED_CLIPS = 400
@@ -54,6 +54,9 @@ def build_command_change(
     # After the last round of a schedule no version would follow to adopt a fleet change.
     if next_fleet is not None and (request.is_immediate or not state.version.is_training):
         learning = state.learning
+    # A partner may not hear of a revocation in time, and go on accepting the revoked gateway's votes.
+    if state.version.is_training and _revokes_gateway_key(state, parts.get("topology")):
+        learning = state.learning
     if isinstance(learning, LearningState):
         fleet = next_fleet if isinstance(next_fleet, Fleet) else None
         parts |= build_version_change(state, learning, now_s, fleet).parts
@@ -63,6 +66,13 @@ def build_command_change(
         operations.radio_budget,
     )
     return Change(parts, command=build_command_record(operator, request))
+
+
+def _revokes_gateway_key(state: ClusterState, topology: object) -> bool:
+    return isinstance(topology, Topology) and any(
+        old.is_enrolled and (not new.is_enrolled or new.generation != old.generation)
+        for old, new in zip(state.topology.gateways, topology.gateways, strict=False)
+    )
 
 
 def build_command_record(operator: Operator, request: commands.CommandRequest) -> CommandRecord:

@@ -8,15 +8,20 @@ from collections.abc import Callable, Mapping
 
 import msgspec
 
+from maskvote.cloud.cohort_parts import PLAN_PART, PROGRESS_PART, plan_cohort_parts
 from maskvote.cloud.release_state import Candidate, Releases
 from maskvote.consensus.part_view import RecordReader
 from maskvote.errors import InputError
 from maskvote.protocol.entries import decode_record
+from maskvote.protocol.registry import ClusterParameters, Fleet, Topology
+from maskvote.training.cohort import CohortProgress
 
 FORMATS_PART = "formats"
 # A new field with a default that describes the old data needs no new format. Any other change raises the
 # part's number here, and adds its conversion to _UPGRADES.
 PART_FORMATS = {
+    PLAN_PART: 1,
+    PROGRESS_PART: 1,
     "control": 1,
     "fleet": 1,
     "learning": 1,
@@ -51,8 +56,17 @@ def _find_releases(parts: Parts, read_records: RecordReader) -> Releases:
     return Releases(None if release is None else Candidate(release, release.publication))
 
 
+def _plan_cohort(parts: Parts, _: RecordReader) -> object:
+    parameters = msgspec.msgpack.decode(parts["parameters"], type=ClusterParameters)
+    fleet = msgspec.msgpack.decode(parts["fleet"], type=Fleet)
+    topology = msgspec.msgpack.decode(parts["topology"], type=Topology)
+    return plan_cohort_parts(parameters, fleet, topology, 0)[PLAN_PART]
+
+
 # By part name: returns the part in the current format, as bytes or as a value for MessagePack.
 _UPGRADES: dict[str, Callable[[Parts, RecordReader], object]] = {
+    PLAN_PART: _plan_cohort,
+    PROGRESS_PART: lambda *_: CohortProgress(),
     "release_jobs": lambda *_: [],
     "releases": _find_releases,
 }

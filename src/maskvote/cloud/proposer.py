@@ -10,6 +10,7 @@ import msgspec
 
 from maskvote.cloud.commands_training import build_recovery_change
 from maskvote.cloud.coordinator import Coordinator
+from maskvote.cloud.invitations import build_cohort_parts
 from maskvote.cloud.publisher import Publisher
 from maskvote.cloud.release_state import Releases
 from maskvote.cloud.state import Change, ClusterState, encode_parts
@@ -148,7 +149,9 @@ class Proposer:
             gate=change.gate,
             is_release_due=bool(change.parts.get("release_jobs")),
         )
-        index = self._state.log.propose(encode_record(record), encode_parts(change.parts))
+        index = self._state.log.propose(
+            encode_record(record), encode_parts({**change.parts, **build_cohort_parts(self._state, change)})
+        )
         self._in_flight = Proposal(index, on_done, uncounted)
         self._uncounted = {peer: votes for peer, votes in self._uncounted.items() if peer not in uncounted}
         if version is not None:

@@ -17,10 +17,12 @@ from maskvote.cloud.assignments import (
 from maskvote.cloud.certifier import Certifier
 from maskvote.cloud.counted_votes import get_counted_votes, split_counted_sensors
 from maskvote.cloud.fan_out import FanOut
+from maskvote.cloud.invitations import get_district_cohorts, get_invited_sensors
 from maskvote.cloud.learning_parts import LEARNING_PARTS
 from maskvote.cloud.state import ClusterState
 from maskvote.protocol.backhaul_messages import (
     GatewayState,
+    Resignation,
     RoundPreparation,
     RoundSchedule,
     RoundUpdate,
@@ -104,6 +106,7 @@ def encode_deltas(state: ClusterState, version: Version) -> dict[int, bytes]:
 def precompute_round(state: ClusterState) -> None:
     """Fill the caches of everything that closing the open round needs and its votes do not change."""
     get_round_plan(state)
+    get_invited_sensors(state, 0)
     get_recent_levels(state)
     get_district_gateways(state)
     get_layout(state.parameters.settings, state.version.number + 1)
@@ -233,6 +236,8 @@ class Publisher:
     def _forget_sent_state(self) -> None:
         self._published = None
         for session in self.sessions.values():
+            if session.sent_update is not None:
+                self._host.send(session.name, Resignation())
             session.sent_update = session.sent_preparation = session.update_sent_s = None
             session.is_confirming = session.is_confirmed = False
             session.assignment_digest = session.state.assignment_digest if session.state else None
@@ -251,9 +256,7 @@ class Publisher:
         if certified is None or self._published != state.get_part_hashes(UPDATE_PARTS):
             return
         deltas, schedule = self.get_deltas(state.version), self._get_schedule()
-        shared = RoundUpdate(
-            state.log.commit_index, None, certified, state.fleet.sensor_count, b"", None, {}, deltas, schedule
-        )
+        shared = RoundUpdate(state.log.commit_index, None, certified, {}, b"", None, {}, deltas, schedule)
         for gateway in gateways:
             session = self.sessions[gateway]
             if session.state is None:
@@ -283,9 +286,11 @@ class Publisher:
             assignment = build_assignment(state, gateway, session.generation, self._fleet_secret)
         release, nonce = self._certifier.certified_release, held.nonce
         known_round = held.version_number if nonce is None else 0
+        cohorts = get_district_cohorts(state)
         update = replace(
             shared,
             nonce=nonce,
+            cohorts={index: cohorts[index] for index in districts},
             assignment_digest=digest,
             assignment=assignment,
             counted_votes=get_counted_votes(state, gateway, known_round),

@@ -16,6 +16,7 @@ from maskvote.aggregation.rounds import (
     record_voters,
     resize_state,
 )
+from maskvote.cloud.cohort_parts import PLAN_PART, PROGRESS_PART, StoredPlan, plan_cohort_parts
 from maskvote.cloud.learning_parts import (
     LEARNING_PARTS,
     build_learning_parts,
@@ -27,6 +28,7 @@ from maskvote.cloud.release_state import ReleaseJob, Releases
 from maskvote.consensus.log import QuorumLog
 from maskvote.model.clips import LabelledClips, decode_clips, encode_clips
 from maskvote.protocol.backhaul_messages import RoundKey
+from maskvote.protocol.cohorts import create_planner
 from maskvote.protocol.entries import (
     CommandRecord,
     EntryRecord,
@@ -37,9 +39,9 @@ from maskvote.protocol.entries import (
 )
 from maskvote.protocol.registry import ClusterParameters, Fleet, Topology
 from maskvote.protocol.releases import Release
-from maskvote.protocol.sensor_messages import MAX_IDLE_SLEEP_PERIODS
 from maskvote.protocol.versions import Version, compute_version_hash
 from maskvote.release.computation import RELEASE_INTERVAL, is_release_due
+from maskvote.training.cohort import Cohort, CohortProgress
 
 T = TypeVar("T")
 # A release costs every sensor a download, so by default a schedule has at most one a day.
@@ -55,12 +57,16 @@ class Control(msgspec.Struct, frozen=True):
 
 
 class OpenRound(msgspec.Struct, frozen=True):
-    """`is_waking`: the round is the first of a new schedule, and lasts until idle sensors have woken."""
+    """`is_waking`: the round is the first of a new schedule, and lasts until idle sensors have woken.
+
+    `wait_s` is the time by which that, or the fleet's first contact, extends the round.
+    """
 
     is_waking: bool = False
+    wait_s: float = 0.0
 
     def get_duration_s(self, period_s: float) -> float:
-        return period_s * (MAX_IDLE_SLEEP_PERIODS + 1 if self.is_waking else 1)
+        return period_s + self.wait_s
 
 
 @dataclass(frozen=True)
@@ -160,6 +166,16 @@ class ClusterState:
     def sensor_districts(self) -> NDArray[np.int64]:
         """Each sensor's district in the open round, or -1 if it is revoked."""
         return self.compute_cached("sensor_districts", ["fleet"], lambda: self.fleet.get_active_districts())
+
+    @property
+    def sensor_cells(self) -> NDArray[np.int64]:
+        return self.compute_cached("sensor_cells", ["fleet"], lambda: self.fleet.get_cells())
+
+    @property
+    def cohort(self) -> Cohort:
+        return Cohort(
+            self.read_part(PLAN_PART, StoredPlan).plan, self.read_part(PROGRESS_PART, CohortProgress)
+        )
 
     @property
     def round_key(self) -> RoundKey:
@@ -269,7 +285,8 @@ def build_version_change(
         parts |= build_learning_parts(learning, encode_sensor_table(learning), VoterScores())
     # Idle sensors sleep for many periods and attackers do not, so a schedule's first round waits for them.
     is_fleet_asleep = not state.version.is_training or state.open_round.is_waking
-    open_round = OpenRound(is_waking=is_fleet_asleep and voter_scores is None and not learning.is_finished)
+    is_waking = is_fleet_asleep and voter_scores is None and not learning.is_finished
+    open_round = OpenRound(is_waking, is_waking * max(state.open_round.wait_s, state.cohort.plan.max_sleep_s))
     deadline_s = now_s + open_round.get_duration_s(state.parameters.round_period_s)
     version = _build_version(number, learning, fleet, deadline_s)
     if voter_scores is not None and _is_release_due(state, learning):
@@ -292,7 +309,9 @@ def build_genesis_content(
     learning = initial_state or initialize_state(
         parameters.settings, trusted, fleet.sensor_count, len(topology.districts)
     )
-    version = _build_version(0, learning, fleet, now_s + parameters.round_period_s)
+    planner = create_planner(parameters.settings, parameters.radio, fleet, topology.districts)
+    open_round = OpenRound(wait_s=math.floor(planner.first_contact_s))
+    version = _build_version(0, learning, fleet, now_s + open_round.get_duration_s(parameters.round_period_s))
     table = encode_sensor_table(learning)
     parts = {
         FORMATS_PART: PART_FORMATS,
@@ -304,7 +323,8 @@ def build_genesis_content(
         "sensor_names": list(sensor_names),
         "version": version,
         **build_learning_parts(learning, table, VoterScores()),
-        "open_round": OpenRound(),
+        "open_round": open_round,
+        **plan_cohort_parts(parameters, fleet, topology, 0),
         "control": Control(),
         "releases": Releases(),
         "release_jobs": [],

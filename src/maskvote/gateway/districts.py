@@ -1,15 +1,19 @@
-"""The rosters and keys of the districts that a gateway serves."""
+"""The rosters, keys and invitations of the districts that a gateway serves."""
 
 import itertools
 
 import numpy as np
 
+from maskvote.gateway.invitations import RoundInvitations, compute_wake_phases
 from maskvote.protocol.backhaul_messages import DistrictAssignment
 from maskvote.protocol.keys import PAIR_KEY_SIZE_BYTES, get_gateway_name
+from maskvote.training.cohort import Cohort, CohortPlan
 
 
 class ServedDistrict:
-    """A sensor's position is its row in the roster."""
+    """A sensor's position is its row in the roster. `invitations` exists after the first `set_cohort`."""
+
+    invitations: RoundInvitations
 
     def __init__(self, assignment: DistrictAssignment, gateway_index: int) -> None:
         self.index = assignment.index
@@ -17,7 +21,13 @@ class ServedDistrict:
         self.positions = {
             sensor_index: position for position, sensor_index in enumerate(self.roster.tolist())
         }
-        self.is_primary = assignment.district.primary == gateway_index
+        self.strata = np.frombuffer(assignment.strata.ljust(len(self.roster), b"\0"), np.uint8)
+        self.primary, self.is_primary = (
+            assignment.district.primary,
+            assignment.district.primary == gateway_index,
+        )
+        self._round_number = 0
+        self._wake_phases: tuple[CohortPlan, list[float]] | None = None
         self.partner_record = assignment.partner
         partners = [index for index in assignment.district.get_gateways() if index != gateway_index]
         self.partner = get_gateway_name(partners[0]) if partners else None
@@ -25,3 +35,17 @@ class ServedDistrict:
             sensor_index: assignment.pair_keys[start : start + PAIR_KEY_SIZE_BYTES]
             for sensor_index, start in zip(self.positions, itertools.count(0, PAIR_KEY_SIZE_BYTES))
         }
+
+    def set_cohort(self, round_number: int, cohort: Cohort) -> None:
+        """A round's cohort never changes, so a repeated update keeps the abstentions."""
+        if round_number != self._round_number:
+            self._round_number, self.invitations = (
+                round_number,
+                RoundInvitations(cohort, self.roster, self.strata),
+            )
+
+    def get_wake_phase(self, position: int) -> float:
+        plan = self.invitations.cohort.plan
+        if self._wake_phases is None or self._wake_phases[0] != plan:
+            self._wake_phases = plan, compute_wake_phases(plan, self.roster, self.strata)
+        return self._wake_phases[1][position]

@@ -1,38 +1,29 @@
 """The latest committed state that a gateway has learned, and recent versions to take deltas from."""
 
-import msgspec
-
+from maskvote.gateway import storage
+from maskvote.gateway.storage import ASSIGNMENT_TABLE, LEVELS_TABLE, RELEASE_TABLE, ROUND_TABLE, HeldRound
 from maskvote.protocol.backhaul_messages import Assignment, RoundKey, RoundUpdate
 from maskvote.protocol.keys import TrustAnchor
 from maskvote.protocol.releases import CertifiedRelease, is_release_certificate_valid
 from maskvote.protocol.versions import compute_version_hash, get_signed_content, is_certificate_valid
-from maskvote.runtime.store import Store
+from maskvote.runtime.host import Host
 
-UPDATE_TABLE, ASSIGNMENT_TABLE, LEVELS_TABLE = "round_update", "assignment", "levels"
-RELEASE_TABLE = "release"
 RETAINED_VERSION_COUNT = 32
 
 
 class HeldVersion:
-    """`update` and `assignment` are None only on an empty disk."""
+    """`round` and `assignment` are None only on an empty or damaged disk."""
 
-    def __init__(self, store: Store, anchor: TrustAnchor) -> None:
-        self._store, self._anchor = store, anchor
-        self.update: RoundUpdate | None = None
-        self.assignment: Assignment | None = None
-        self.key = RoundKey(0, b"", 0)
+    def __init__(self, host: Host, anchor: TrustAnchor) -> None:
+        self._host, self._anchor = host, anchor
+        self.assignment = storage.load_row(host, ASSIGNMENT_TABLE, Assignment)
+        self.release = storage.load_row(host, RELEASE_TABLE, CertifiedRelease)
         self.deltas: dict[int, bytes] = {}
-        self.release: CertifiedRelease | None = None
-        if (stored_release := store.get(RELEASE_TABLE)) is not None:
-            self.release = msgspec.msgpack.decode(stored_release, type=CertifiedRelease)
-        stored_update, stored_assignment = store.get(UPDATE_TABLE), store.get(ASSIGNMENT_TABLE)
-        if stored_update is not None and stored_assignment is not None:
-            self.assignment = msgspec.msgpack.decode(stored_assignment, type=Assignment)
-            self._set_update(msgspec.msgpack.decode(stored_update, type=RoundUpdate))
+        self._set_round(storage.load_row(host, ROUND_TABLE, HeldRound))
 
     @property
     def assignment_digest(self) -> bytes:
-        return b"" if self.update is None else self.update.assignment_digest
+        return b"" if self.round is None or self.assignment is None else self.round.assignment_digest
 
     def find_rejection_reason(self, update: RoundUpdate) -> str | None:
         """Return why `update` must not replace the held state, or None."""
@@ -42,12 +33,12 @@ class HeldVersion:
             return "invalid_certificate"
         if update.release and self.release and update.release.release.number < self.release.release.number:
             return "stale_version"
-        if self.update is None:
+        if self.round is None:
             return None
-        held, offered = self.update.certified.version, update.certified.version
-        if update.log_index < self.update.log_index or offered.number < held.number:
+        held, offered = self.round.certified.version, update.certified.version
+        if update.log_index < self.round.log_index or offered.number < held.number:
             return "stale_version"
-        if update.certified.key_set.generation < self.update.certified.key_set.generation:
+        if update.certified.key_set.generation < self.round.certified.key_set.generation:
             return "stale_key_set"
         cluster_id = self._anchor.cluster_id
         if offered.number == held.number and get_signed_content(cluster_id, offered) != get_signed_content(
@@ -59,29 +50,28 @@ class HeldVersion:
     def store_update(self, update: RoundUpdate) -> None:
         if update.assignment is not None:
             self.assignment = update.assignment
-            self._store.put(ASSIGNMENT_TABLE, 0, msgspec.msgpack.encode(update.assignment))
+            self.write_row(ASSIGNMENT_TABLE)
         if update.release is not None:
             self.release = update.release
-            self._store.put(RELEASE_TABLE, 0, msgspec.msgpack.encode(update.release))
-        self._set_update(
-            msgspec.structs.replace(update, assignment=None, counted_votes={}, deltas={}, release=None)
-        )
-        self.deltas = update.deltas
-        self._store.put(UPDATE_TABLE, 0, msgspec.msgpack.encode(self.update))
-        version = update.certified.version
-        self._store.put(LEVELS_TABLE, version.number, version.publication.levels)
-        self._store.delete(LEVELS_TABLE, 0, version.number - RETAINED_VERSION_COUNT)
+            self.write_row(RELEASE_TABLE)
+        self._set_round(HeldRound(update.log_index, update.certified, update.assignment_digest))
+        self.write_row(ROUND_TABLE)
+        self.deltas, version = update.deltas, update.certified.version
+        self._host.store.put(LEVELS_TABLE, version.number, version.publication.levels)
+        self._host.store.delete(LEVELS_TABLE, 0, version.number - RETAINED_VERSION_COUNT)
+
+    def write_row(self, table: str) -> None:
+        values = {ROUND_TABLE: self.round, ASSIGNMENT_TABLE: self.assignment, RELEASE_TABLE: self.release}
+        storage.save_row(self._host, table, values[table])
 
     def get_levels(self, version_number: int) -> bytes | None:
         if version_number == 0 and self.assignment is not None and self.assignment.genesis_levels:
             return self.assignment.genesis_levels
-        return (
-            self._store.get(LEVELS_TABLE, version_number)
-            if 0 <= version_number < self.key.round_number
-            else None
-        )
+        is_held = 0 <= version_number < self.key.round_number
+        return storage.read_row(self._host, LEVELS_TABLE, version_number) if is_held else None
 
-    def _set_update(self, update: RoundUpdate) -> None:
-        self.update = update
-        version = update.certified.version
-        self.key = RoundKey(version.number + 1, compute_version_hash(version), version.epoch)
+    def _set_round(self, held: HeldRound | None) -> None:
+        self.round, self.key = held, RoundKey(0, b"", 0)
+        if held is not None:
+            version = held.certified.version
+            self.key = RoundKey(version.number + 1, compute_version_hash(version), version.epoch)

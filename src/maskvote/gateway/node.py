@@ -5,6 +5,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from maskvote.consensus.witness import Witness
+from maskvote.gateway import storage
 from maskvote.gateway.held_version import HeldVersion
 from maskvote.gateway.reporter import Reporter, Request
 from maskvote.gateway.vote_intake import VoteIntake
@@ -14,6 +15,7 @@ from maskvote.protocol.keys import CLOUD_NODE_COUNT, Identity, TrustAnchor, get_
 from maskvote.protocol.log_messages import WitnessAccept
 from maskvote.protocol.registry import select_cloud_addresses
 from maskvote.runtime.host import Host
+from maskvote.runtime.scrubbing import start_scrubbing
 
 CLOUD_NAMES = tuple(get_cloud_name(index) for index in range(CLOUD_NODE_COUNT))
 NONCE_SIZE_BYTES = 16
@@ -21,10 +23,11 @@ NONCE_SIZE_BYTES = 16
 
 class GatewayNode:
     def __init__(self, host: Host, config: GatewayConfig, identity: Identity, anchor: TrustAnchor) -> None:
-        self.host, self._config = host, config
+        self.host, self._config, self._anchor = host, config, anchor
         self.index = parse_node_name(identity.name)[1]
+        storage.prepare_store(host, anchor)
         self._witness = Witness(host, anchor)
-        self._held = HeldVersion(host.store, anchor)
+        self._held = HeldVersion(host, anchor)
         self.intake = VoteIntake(host, config, identity, self._held)
         self._districts, self._vote_log = self.intake.districts, self.intake.vote_log
         self._nonce: bytes | None = host.get_random_bytes(NONCE_SIZE_BYTES)
@@ -39,6 +42,7 @@ class GatewayNode:
 
     def start(self) -> None:
         self._apply_assignment()
+        start_scrubbing(self.host, self._repair_row)
 
     def is_authorized(self, identity: Identity) -> bool:
         if identity.name in CLOUD_NAMES:
@@ -72,6 +76,9 @@ class GatewayNode:
             case messages.RoundSchedule():
                 self.intake.apply_schedule(message)
                 self._send_state(tuple(name for name in CLOUD_NAMES if name != peer))
+            case messages.Resignation():
+                if peer == self.intake.leader:
+                    self.intake.set_leader(None)
             case messages.RoundPreparation():
                 self._reporter.handle_preparation(message)
                 self._finish_update()
@@ -96,7 +103,10 @@ class GatewayNode:
 
     def _handle_partner_message(self, peer: str, message: messages.GatewayToGatewayMessage) -> None:
         district = self._districts.get_district(message.district)
-        if district is None or district.partner != peer:
+        identity, record = self._peers.get(peer), district and district.partner_record
+        # A revoked partner's session may still deliver messages while it closes.
+        is_revoked = identity and record and not record.accepts_generation(identity.generation)
+        if district is None or district.partner != peer or is_revoked:
             self.host.counters["rejected_foreign_district"] += 1
             return
         self._districts.replicators[district.index].handle_message(peer, message)
@@ -139,7 +149,7 @@ class GatewayNode:
         if update.assignment is None and update.assignment_digest != self._held.assignment_digest:
             self.host.transport.disconnect(peer)  # The next session starts with this gateway's true digest.
             return
-        previous_round, previous_digest = self._held.key.round_number, self._held.assignment_digest
+        previous_round, previous_digest = self._vote_log.round_number, self._held.assignment_digest
         self._held.store_update(update)
         if update.assignment_digest != previous_digest:
             self._apply_assignment()
@@ -178,13 +188,26 @@ class GatewayNode:
         if assignment is not None:
             addresses = select_cloud_addresses(addresses, assignment.clouds)
             self._districts.apply_assignment(assignment)
-            for peer in self._peers:
-                self._districts.start_exchanges(peer)
         cloud_targets = dict(zip(CLOUD_NAMES, addresses, strict=True))
         self.host.transport.set_dial_targets(cloud_targets | self._districts.list_dial_targets())
         for name, identity in self._peers.items():
-            if not self.is_authorized(identity):
+            if self.is_authorized(identity):
+                self._districts.start_exchanges(name)
+            else:
                 self.host.transport.disconnect(name)
+
+    def _repair_row(self, table: str, key: int) -> None:
+        """Memory has a copy of every row but old levels, which only shorten deltas."""
+        self.host.store.delete(table, key, key + 1)
+        match table:
+            case storage.CLUSTER_TABLE:
+                storage.save_row(self.host, table, self._anchor.cluster_id)
+            case storage.ROUND_TABLE | storage.ASSIGNMENT_TABLE | storage.RELEASE_TABLE:
+                self._held.write_row(table)
+            case storage.VOTE_TABLE:
+                self._vote_log.rewrite_votes()
+            case storage.RECENT_TABLE | storage.PENDING_TABLE:
+                self.intake.outcomes.rewrite_rows()
 
     def _handle_partner_timeout(self) -> None:
         self._has_partner_timeout_passed = True

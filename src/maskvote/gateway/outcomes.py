@@ -3,29 +3,37 @@
 import itertools
 from collections.abc import Iterable
 
-import msgspec
 import numpy as np
 
+from maskvote.gateway.storage import PENDING_TABLE as PENDING_TABLE
+from maskvote.gateway.storage import RECENT_TABLE, load_rows, save_row
 from maskvote.gateway.vote_log import get_vote_key
 from maskvote.protocol.backhaul_messages import MAX_UNCOUNTED_BATCH_SIZE, UncountedVotes
 from maskvote.protocol.sensor_messages import MAX_UNLOGGED_VOTE_COUNT
 from maskvote.protocol.votes import Outcome, UncountedVote
 from maskvote.runtime.host import Host
 
-RECENT_TABLE, PENDING_TABLE = "recent_uncounted", "pending_uncounted"
-
 
 class OutcomeLedger:
     def __init__(self, host: Host) -> None:
         self._host = host
-        decode = msgspec.msgpack.Decoder(UncountedVote).decode
-        decode_outcomes = msgspec.msgpack.Decoder(dict[int, Outcome]).decode
         # By sensor, the outcomes of its MAX_UNLOGGED_VOTE_COUNT latest uncounted rounds.
-        self._recent = {key: decode_outcomes(value) for key, value in host.store.scan(RECENT_TABLE)}
-        self._pending = {key: decode(value) for key, value in host.store.scan(PENDING_TABLE)}
+        self._recent = load_rows(host, RECENT_TABLE, dict[int, Outcome])[0]
+        self._pending, has_lost_rows = load_rows(host, PENDING_TABLE, UncountedVote)
         self._counted_rounds: dict[int, int] = {}  # by sensor, the latest that the cloud has listed
         self._leader: str | None = None
         self._is_awaiting_receipt = False
+        if has_lost_rows:  # Any recent outcome may be one that the log lacks.
+            for index, outcomes in self._recent.items():
+                for number, outcome in outcomes.items():
+                    self._add_pending_vote(UncountedVote(number, index, outcome))
+
+    def rewrite_rows(self) -> None:
+        """Store everything again, since damage may also have changed a row's key."""
+        for index, outcomes in self._recent.items():
+            save_row(self._host, RECENT_TABLE, outcomes, index)
+        for key, vote in self._pending.items():
+            save_row(self._host, PENDING_TABLE, vote, key)
 
     def record_counted_votes(self, counted_votes: dict[int, bytes]) -> None:
         """`counted_votes` has uint32[n] sensor indexes by round."""
@@ -68,23 +76,27 @@ class OutcomeLedger:
                 recent = self._recent.get(vote.sensor_index, {})
                 if vote.outcome is Outcome.COUNTED and vote.round_number in recent:
                     recent[vote.round_number] = vote.outcome
-                    self._host.store.put(RECENT_TABLE, vote.sensor_index, msgspec.msgpack.encode(recent))
+                    save_row(self._host, RECENT_TABLE, recent, vote.sensor_index)
         self._is_awaiting_receipt = False
         self._send_pending()
 
     def _record_votes(self, votes: list[UncountedVote]) -> None:
         for vote in votes:
-            key, encoded = get_vote_key(vote.round_number, vote.sensor_index), msgspec.msgpack.encode(vote)
             recent = self._recent.setdefault(vote.sensor_index, {})
-            self._pending[key], recent[vote.round_number] = vote, vote.outcome
+            recent[vote.round_number] = vote.outcome
             if len(recent) > MAX_UNLOGGED_VOTE_COUNT:
                 del recent[min(recent)]
-            self._host.store.put(RECENT_TABLE, vote.sensor_index, msgspec.msgpack.encode(recent))
-            self._host.store.put(PENDING_TABLE, key, encoded)
+            save_row(self._host, RECENT_TABLE, recent, vote.sensor_index)
+            self._add_pending_vote(vote)
         if votes:
             self._host.counters["votes_uncounted"] += len(votes)
             self._host.record_event("votes_uncounted", votes=votes)
             self._send_pending()
+
+    def _add_pending_vote(self, vote: UncountedVote) -> None:
+        key = get_vote_key(vote.round_number, vote.sensor_index)
+        self._pending[key] = vote
+        save_row(self._host, PENDING_TABLE, vote, key)
 
     def _send_pending(self) -> None:
         if self._pending and self._leader is not None and not self._is_awaiting_receipt:

@@ -2,13 +2,14 @@
 
 At each new session, and at each round's preparation or first vote, the two exchange inventories and send each
 other the missing votes. Then every new vote is copied as it arrives. Sessions are ordered and reliable, so
-nothing is retransmitted.
+nothing is retransmitted. A vote is saved only if both gateways hold the same payload, since a sensor may send
+each of them a different one.
 
 On a slow backhaul the copies form a backlog, whose checksums are announced ahead of them. A sensor
 resends an unsaved vote to the other gateway; that saves the vote, and cancels its copy.
 """
 
-import zlib
+import hashlib
 from collections import deque
 from collections.abc import Callable
 from functools import partial
@@ -32,6 +33,13 @@ StatusCallback = Callable[[VoteStatus], None]
 
 # Multiples of replication_timeout_s: the line time of the copies in flight, and the announcements' interval.
 MAX_DELAY_FACTOR, ANNOUNCEMENT_DELAY_FACTOR = 2.0, 0.5
+SALT_SIZE_BYTES, CHECKSUM_SIZE_BYTES = 8, 4
+
+
+def compute_vote_checksum(salt: bytes, payload: bytes) -> int:
+    """A sensor does not know `salt`, so it cannot make two votes with one checksum, as it could with a
+    CRC."""
+    return int.from_bytes(hashlib.blake2b(payload, digest_size=CHECKSUM_SIZE_BYTES, key=salt).digest())
 
 
 def _report_status(callbacks: list[StatusCallback], status: VoteStatus) -> None:
@@ -47,6 +55,7 @@ class Replicator:
         self._vote_size_bytes, self._timeout_s = vote_size_bytes, timeout_s
         self._partner: str | None = None
         self._partner_round_number = 0  # of its last inventory
+        self._salt, self._partner_salt = host.get_random_bytes(SALT_SIZE_BYTES), b""
         self._saved: set[int] = set()
         self._waiters: dict[int, list[StatusCallback]] = {}
         self._expiries: deque[tuple[float, int]] = deque()
@@ -141,7 +150,7 @@ class Replicator:
     def _reset_exchange(self) -> None:
         self._has_inventory = self._district.partner is None
         self._is_streaming = self._is_lagging = self._is_exchange_deferred = False
-        self._missing: dict[int, int | None] = {}  # held by the partner only, with the checksum if known
+        self._missing: dict[int, int] = {}  # the checksums of the votes that only the partner holds
         self._announced: set[int] = set()
         self._duplicates: set[int] = set()  # held by both, and not announced yet
         self._queue.reset([])
@@ -152,10 +161,13 @@ class Replicator:
     def _list_voters(self) -> list[int]:
         return sorted(self._vote_log.payloads.keys() & self._district.positions.keys())
 
+    def _compute_checksums(self, sensor_indexes: list[int]) -> dict[int, int]:
+        payloads = self._vote_log.payloads
+        return {index: compute_vote_checksum(self._salt, payloads[index]) for index in sensor_indexes}
+
     def _send_inventory(self, partner: str, is_reply: bool) -> None:
-        inventory = VoteInventory(
-            self._vote_log.round_number, self._district.index, self._list_voters(), is_reply
-        )
+        round_number, checksums = self._vote_log.round_number, self._compute_checksums(self._list_voters())
+        inventory = VoteInventory(round_number, self._district.index, self._salt, checksums, is_reply)
         self._host.send(partner, inventory)
 
     def _handle_inventory(self, partner: str, inventory: VoteInventory) -> None:
@@ -171,13 +183,10 @@ class Replicator:
             return
         if not inventory.is_reply:
             self._is_exchange_deferred = False
-        held = set(inventory.sensor_indexes)
-        self._queue.reset([index for index in self._list_voters() if index not in held])
-        self._saved.difference_update(self._queue.queued)
-        self._missing = dict.fromkeys(
-            (held & self._district.positions.keys()) - self._vote_log.payloads.keys()
-        )
-        self._mark_saved(inventory.sensor_indexes)
+        self._queue.reset([index for index in self._list_voters() if index not in inventory.checksums])
+        self._partner_salt = inventory.salt
+        self._saved.clear()
+        self._handle_announcement(inventory.checksums)
 
     def _handle_announcement(self, checksums: dict[int, int]) -> None:
         """A vote that differs from the partner's stays unsaved, and its copy reveals the conflict."""
@@ -188,7 +197,7 @@ class Replicator:
 
     def _matches_checksum(self, sensor_index: int, checksum: int | None) -> bool:
         payload = self._vote_log.payloads.get(sensor_index)
-        return payload is not None and zlib.crc32(payload) == checksum
+        return payload is not None and compute_vote_checksum(self._partner_salt, payload) == checksum
 
     def _handle_copies(self, partner: str, copies: VoteCopies) -> None:
         stored = []
@@ -238,8 +247,9 @@ class Replicator:
         self._announced.update(indexes)
         self._duplicates.clear()
         if indexes and self._partner is not None:
-            checksums = {index: zlib.crc32(self._vote_log.payloads[index]) for index in indexes}
-            held = HeldVotes(self._vote_log.round_number, self._district.index, checksums)
+            held = HeldVotes(
+                self._vote_log.round_number, self._district.index, self._compute_checksums(indexes)
+            )
             self._host.send(self._partner, held)
 
     def _mark_saved(self, sensor_indexes: list[int]) -> None:

@@ -28,9 +28,15 @@ MAX_WARM_UP_VOTE_COUNT = 8192
 PASS_MEMORY_BYTES, MEMORY_BYTES_PER_SENSOR = 2 * 2**20, 2000
 
 
-def _build_empty_report(request: Request, voters: bytes | None, is_merged: bool) -> Report:
-    report_type = SummaryReport if isinstance(request, SummaryRequest) else TallyReport
-    return report_type(request.key, request.collection_id, request.district, voters, is_merged, None)
+def _build_empty_report(
+    request: Request, voters: bytes | None, is_merged: bool, abstention_count: int = 0
+) -> Report:
+    fields = request.key, request.collection_id, request.district, voters, is_merged, None
+    return (
+        SummaryReport(*fields, abstention_count)
+        if isinstance(request, SummaryRequest)
+        else TallyReport(*fields)
+    )
 
 
 class Reporter:
@@ -60,30 +66,50 @@ class Reporter:
         ):
             return _build_empty_report(request, None, False)
         is_merged = intake.districts.replicators[district.index].is_merged
-        selection = self._select_votes(
-            district, request.voters if isinstance(request, TallyRequest) else None
-        )
+        selection = self._select_votes(district, request)
         if selection is None:
-            return _build_empty_report(request, b"", is_merged)
+            return _build_empty_report(request, b"", is_merged, self._count_abstentions(district, request))
         (voters, votes), history = selection, preparation.histories[district.index]
         settings, plan = intake.parameters.settings, preparation.plan
         if isinstance(request, SummaryRequest):
             summary = summarize_district(settings, plan, history, votes)
+            abstention_count = self._count_abstentions(district, request)
             return SummaryReport(
-                request.key, request.collection_id, district.index, voters, is_merged, summary
+                request.key,
+                request.collection_id,
+                district.index,
+                voters,
+                is_merged,
+                summary,
+                abstention_count,
             )
         tally = filter_district(settings, plan, history, request.probes, votes)
         return TallyReport(request.key, request.collection_id, district.index, voters, is_merged, tally)
 
-    def _select_votes(
-        self, district: ServedDistrict, allowed: bytes | None
-    ) -> tuple[bytes, DistrictVotes] | None:
-        """Return the district's stored votes and their bitmap; only those in the bitmap `allowed`, if set."""
+    def _count_abstentions(self, district: ServedDistrict, request: Request) -> int:
+        """A sensor that has abstained and then voted counts as a voter."""
+        is_invited, stored = (
+            district.invitations.mark_invited(request.attempt),
+            self._intake.vote_log.payloads,
+        )
+        return sum(
+            is_invited.item(position) and district.roster.item(position) not in stored
+            for position in district.invitations.abstainers
+        )
+
+    def _select_votes(self, district: ServedDistrict, request: Request) -> tuple[bytes, DistrictVotes] | None:
+        """Return the stored votes that `request` allows, and their bitmap.
+
+        A new leader's attempt can be lower than the one that admitted a vote, and a partner's copy is
+        unchecked.
+        """
+        allowed = request.voters if isinstance(request, TallyRequest) else None
         previous = self._selections.get(district.index)
         if previous is not None and previous[0] == allowed:
             return previous
         stored = self._intake.vote_log.payloads
         positions = _find_members(district.roster, stored)
+        positions = positions[district.invitations.mark_invited(request.attempt)[positions]]
         if allowed is not None:
             positions = positions[_mark_members(positions, decode_bitmap(allowed))]
         if len(positions) == 0:

@@ -2,7 +2,6 @@
 
 from functools import partial
 
-from maskvote.gateway.deadline import Deadline
 from maskvote.gateway.district_set import DistrictSet
 from maskvote.gateway.held_version import HeldVersion
 from maskvote.gateway.outcomes import OutcomeLedger
@@ -18,7 +17,6 @@ from maskvote.protocol.sensor_messages import Vote
 from maskvote.protocol.versions import CertifiedVersion
 from maskvote.protocol.votes import Outcome, VoteStatus
 from maskvote.runtime.host import Host
-from maskvote.training import cohort
 
 
 class VoteIntake:
@@ -31,7 +29,7 @@ class VoteIntake:
     def __init__(self, host: Host, config: GatewayConfig, identity: Identity, held: HeldVersion) -> None:
         self.host, self.generation, self._held = host, identity.generation, held
         self.is_serving = False
-        self.attempt = self._fleet_size = 0
+        self.attempt = 0
         self.schedule: RoundSchedule | None = None
         self.leader: str | None = None
         self.vote_log = VoteLog(host, held.key.round_number)
@@ -39,7 +37,7 @@ class VoteIntake:
         gateway_index = parse_node_name(identity.name)[1]
         self.districts = DistrictSet(host, gateway_index, self.vote_log, config.replication_timeout_s)
         self.radio_meter = RadioMeter(config.radio_bits_per_second)
-        self._deadline = Deadline(host.schedule_clock)
+        self._deadline_s = self._opened_s = host.duration_clock.get_time_s()
 
     # Updates from the cloud
 
@@ -47,14 +45,16 @@ class VoteIntake:
         """`update` is the held one, and `districts` already has its assignment."""
         assert self._held.assignment is not None
         self.parameters, self.certified = self._held.assignment.parameters, update.certified
-        self.vote_size_bytes, self._fleet_size = self.parameters.settings.vote_size_bytes, update.fleet_size
+        self.vote_size_bytes = self.parameters.settings.vote_size_bytes
+        for district in self.districts:
+            district.set_cohort(self._held.key.round_number, update.cohorts[district.index])
         self.outcomes.record_counted_votes(update.counted_votes)
         self.apply_schedule(update.schedule)
 
     def apply_schedule(self, schedule: RoundSchedule) -> None:
         if schedule.round_number == self._held.key.round_number:
             self.attempt, self.schedule = schedule.attempt, schedule
-            self._deadline.set_remaining_s(schedule.remaining_s)
+            self._deadline_s = self.host.duration_clock.get_time_s() + schedule.remaining_s
 
     def open_round(self) -> None:
         self.outcomes.record_late_votes(self.vote_log.round_number, self.vote_log.payloads)
@@ -63,7 +63,8 @@ class VoteIntake:
             self.vote_log.delete_ended_rounds()
         for replicator in self.districts.replicators.values():
             replicator.handle_new_round()
-        self.radio_meter.close_round(self.parameters.round_period_s * (1 + self.attempt))
+        opened_s, self._opened_s = self._opened_s, self.host.duration_clock.get_time_s()
+        self.radio_meter.close_round(max(self.parameters.round_period_s, self._opened_s - opened_s))
 
     def set_leader(self, leader: str | None) -> None:
         self.leader = leader
@@ -87,19 +88,21 @@ class VoteIntake:
         return self._held.deltas.get(base_number)
 
     def get_remaining_s(self) -> float:
-        return self._deadline.get_remaining_s()
+        return self._deadline_s - self.host.duration_clock.get_time_s()
 
     def get_pair_key(self, sensor_index: int) -> bytes | None:
         return self.districts.pair_keys.get(sensor_index)
 
     def is_invited(self, sensor_index: int) -> bool:
-        seed, share = self.parameters.cohort_seed, self._get_cohort_share(sensor_index)
-        round_number = self.vote_log.round_number
-        return cohort.is_invited_to_attempt(seed, share, round_number, self.attempt, sensor_index)
+        district = self.districts.sensor_districts[sensor_index]
+        position, is_training = district.positions[sensor_index], self.certified.version.is_training
+        return is_training and district.invitations.mark_invited(self.attempt).item(position)
 
     def count_skipped_rounds(self, sensor_index: int) -> int:
-        seed, share = self.parameters.cohort_seed, self._get_cohort_share(sensor_index)
-        return cohort.count_skipped_draws(seed, share, self.vote_log.round_number + 1, sensor_index)
+        district = self.districts.sensor_districts[sensor_index]
+        return min(
+            46, district.invitations.count_sleep_periods(district.positions[sensor_index], self.attempt, True)
+        )
 
     def get_vote_status(self, sensor_index: int) -> VoteStatus | None:
         if sensor_index not in self.vote_log.payloads:
@@ -137,7 +140,7 @@ class VoteIntake:
             status = VoteStatus.WRONG_ROUND
         elif len(vote.payload) != self.vote_size_bytes:
             status = VoteStatus.MALFORMED
-        elif is_new and self.parameters.cohort_size is not None and not self.is_invited(sensor_index):
+        elif is_new and not self.is_invited(sensor_index):
             status = VoteStatus.NOT_INVITED
         elif self.vote_log.add_vote(sensor_index, vote.payload, is_copy=False):
             self.districts.replicators[district.index].replicate_vote(sensor_index, is_new, on_status)
@@ -148,11 +151,5 @@ class VoteIntake:
         self.host.call_after_sync(partial(on_status, status))
 
     def record_radio_use(self, sensor_index: int, size_bytes: int) -> None:
-        """Count an authenticated sensor's datagrams, headers included, for the operator's view."""
-        self.radio_meter.sensor_bytes[sensor_index] += size_bytes
-
-    def _get_cohort_share(self, sensor_index: int) -> float:
-        district = self.districts.sensor_districts.get(sensor_index)
-        if district is None:
-            return 1.0
-        return cohort.get_cohort_share(self.parameters.cohort_size, self._fleet_size, len(district.roster))
+        """Count an authenticated sensor's datagrams, headers included."""
+        self.radio_meter.add_bytes(sensor_index, size_bytes)

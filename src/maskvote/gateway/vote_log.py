@@ -2,10 +2,11 @@
 
 import msgspec
 
+from maskvote.gateway.storage import VOTE_TABLE as VOTE_TABLE
+from maskvote.gateway.storage import load_rows, save_row
 from maskvote.runtime.host import Host
 from maskvote.runtime.store import Store
 
-VOTE_TABLE = "vote_batches"
 SENSOR_INDEX_BITS = 32
 
 Payloads = dict[int, bytes]  # by sensor index
@@ -29,11 +30,12 @@ class VoteLog:
     """
 
     def __init__(self, host: Host, round_number: int) -> None:
-        self._host = host
-        self.round_number = round_number
-        batches = read_batches(host.store, round_number)
-        self.payloads = {index: payload for batch in batches for index, payload in batch.items()}
-        self._batch_count = len(batches)
+        """`round_number` is 0 if the held version is lost. The round of the stored votes is then open."""
+        self._host, batches = host, load_rows(host, VOTE_TABLE, Payloads)[0]
+        self.round_number = round_number or max(batches, default=0) >> SENSOR_INDEX_BITS
+        keys = [key for key in batches if key >> SENSOR_INDEX_BITS == self.round_number]
+        self.payloads = {index: payload for key in keys for index, payload in batches[key].items()}
+        self._batch_count = max(keys) + 1 - get_vote_key(self.round_number, 0) if keys else 0
         self._unwritten: dict[bool, Payloads] = {}  # by is_copy
         self._conflicting_sensors: set[int] = set()
 
@@ -64,12 +66,21 @@ class VoteLog:
     def delete_ended_rounds(self) -> None:
         self._host.store.delete(VOTE_TABLE, 0, get_vote_key(self.round_number, 0))
 
+    def rewrite_votes(self) -> None:
+        """Store all of the round's votes again, after one of their rows was found damaged."""
+        self._write_batches()
+        if self.payloads:
+            save_row(
+                self._host, VOTE_TABLE, self.payloads, get_vote_key(self.round_number, self._batch_count)
+            )
+            self._batch_count += 1
+
     def _write_batches(self) -> None:
         for is_copy, payloads in self._unwritten.items():
             key = get_vote_key(self.round_number, self._batch_count)
             if not self._batch_count:
                 self.delete_ended_rounds()
-            self._host.store.put(VOTE_TABLE, key, msgspec.msgpack.encode(payloads))
+            save_row(self._host, VOTE_TABLE, payloads, key)
             self._batch_count += 1
             self._host.counters["votes_stored"] += len(payloads)
             self._host.record_event(

@@ -17,6 +17,7 @@ from maskvote.protocol.registry import ClusterParameters, District, NodeRecord
 from maskvote.protocol.releases import CertifiedRelease
 from maskvote.protocol.versions import CertifiedVersion
 from maskvote.protocol.votes import UncountedVote
+from maskvote.training.cohort import Cohort
 
 MAX_UNCOUNTED_BATCH_SIZE = 512  # A new leader decodes one batch from every gateway at once.
 MAX_CHANNEL_OCCUPANCY = 1e9
@@ -39,13 +40,17 @@ class RoundKey(Message, frozen=True):
 
 
 class DistrictAssignment(Message, frozen=True):
-    """`sensor_indexes` is the roster, ascending uint32[n]; `pair_keys` holds 16 bytes for each."""
+    """`sensor_indexes` is the roster, ascending uint32[n]; `pair_keys` holds 16 bytes for each.
+
+    `strata` is uint8[n] without its trailing zeros.
+    """
 
     index: int
     district: District
     partner: NodeRecord | None
     sensor_indexes: bytes
     pair_keys: bytes
+    strata: bytes = b""
 
 
 class Assignment(Message, frozen=True):
@@ -96,9 +101,14 @@ class RoundSchedule(Message, frozen=True, tag=51):
     is_release_pending: bool = False
 
 
+class Resignation(Message, frozen=True, tag=49):
+    """The sender is no longer the leader, so what it sent may be outdated."""
+
+
 class RoundUpdate(Message, frozen=True, tag=52):
     """The committed state at `log_index`. `assignment` is None if the gateway has `assignment_digest`.
 
+    `cohorts` has each district's part of the open round's cohort.
     `counted_votes` has, by round, the gateway's sensors that recent rounds counted, as uint32[n].
     `release` is None if the gateway holds the latest one, or if there is none.
     `deltas` has the version's levels encoded against recent versions, by their number.
@@ -107,7 +117,7 @@ class RoundUpdate(Message, frozen=True, tag=52):
     log_index: int
     nonce: bytes | None
     certified: CertifiedVersion
-    fleet_size: int
+    cohorts: dict[int, Cohort]
     assignment_digest: bytes
     assignment: Assignment | None
     counted_votes: dict[int, bytes]
@@ -135,6 +145,7 @@ class SummaryReport(Message, frozen=True, tag=55):
     """First pass. `voters` is a roster bitmap: empty without votes, None if the gateway cannot report.
 
     `is_merged` says that the gateway has all the votes that its partner held for this round.
+    `abstention_count` is the number of invited sensors that woke, but have too few labelled clips to vote.
     """
 
     key: RoundKey
@@ -143,6 +154,7 @@ class SummaryReport(Message, frozen=True, tag=55):
     voters: bytes | None
     is_merged: bool
     content: DistrictSummary | None
+    abstention_count: Count = 0
 
 
 class TallyRequest(Message, frozen=True, tag=56):
@@ -188,11 +200,13 @@ class VersionSignature(Message, frozen=True, tag=60):
 
 
 class VoteInventory(Message, frozen=True, tag=61):
-    """The sensors whose votes the sender holds. The receiver answers with the votes that it lacks."""
+    """The checksum of each vote that the sender holds, by sensor. The receiver sends the votes that it
+    lacks."""
 
     round_number: int
     district: int
-    sensor_indexes: list[int]
+    salt: Digest
+    checksums: dict[int, int]
     is_reply: bool
 
 
@@ -215,7 +229,7 @@ class VoteCopiesReceipt(Message, frozen=True, tag=63):
 class HeldVotes(Message, frozen=True, tag=67):
     """Extends the sender's inventory by votes whose copies are queued, or that the receiver already holds.
 
-    `checksums` has each payload's CRC-32, by sensor index.
+    `checksums` use the salt of that inventory.
     """
 
     round_number: int
@@ -255,6 +269,7 @@ CloudToCloudMessage = CloudLogMessage | VersionSignature | RelayRequests | Relay
 CloudToGatewayMessage = (
     WitnessRequest
     | RoundSchedule
+    | Resignation
     | RoundUpdate
     | RoundPreparation
     | SummaryRequest

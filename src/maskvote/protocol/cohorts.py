@@ -11,15 +11,15 @@ from maskvote.training.cohort import STRATUM_COUNT, Cohort
 from maskvote.training.plan import Planner, Schedule
 from maskvote.training.plan_radio import RadioSettings, estimate_airtimes
 
-_UNLIMITED_RADIO = RadioSettings(bits_per_second=1e15)
+UNLIMITED_RADIO = RadioSettings(bits_per_second=1e15)
 
 
 def create_planner(
     settings: TrainingSettings, radio: RadioSettings | None, fleet: Fleet, districts: Sequence[District]
 ) -> Planner:
-    radio, cells = radio or _UNLIMITED_RADIO, fleet.get_cells()
+    radio, cells = radio or UNLIMITED_RADIO, fleet.get_cells()
     cell_sizes = np.bincount(cells[cells >= 0], minlength=STRATUM_COUNT * len(districts))
-    airtimes = estimate_airtimes(radio, 8 * settings.vote_size_bytes, settings.weight_count)
+    airtimes = estimate_airtimes(radio, settings.vote_bit_count, settings.mask_bit_count)
     gateways = [district.get_gateways() for district in districts]
     return Planner(cell_sizes.reshape(-1, STRATUM_COUNT), gateways, radio, airtimes)
 

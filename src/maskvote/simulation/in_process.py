@@ -6,6 +6,7 @@ there skips a round for its radio budget.
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,7 +15,9 @@ from maskvote.aggregation.rounds import LearningState, RoundDiagnostics, initial
 from maskvote.model.clips import LabelledClips
 from maskvote.model.mask import Publication
 from maskvote.model.settings import TrainingSettings, select_shared_clips
-from maskvote.protocol.registry import ClusterParameters, get_quorum_size
+from maskvote.protocol.cohorts import plan_cohort
+from maskvote.protocol.registry import ClusterParameters, create_fleet, get_quorum_size
+from maskvote.provisioning.cluster import create_ring_districts
 from maskvote.runtime.allocator import retain_freed_memory
 from maskvote.simulation.attacks.crafting import craft_round_attack
 from maskvote.simulation.attacks.lying_gateway import GatewayForgery
@@ -24,7 +27,7 @@ from maskvote.simulation.fleet_data import FleetData
 from maskvote.simulation.round_runner import RoundVotes, run_round
 from maskvote.simulation.scenario import Scenario
 from maskvote.simulation.training_setup import create_scenario_settings
-from maskvote.training import cohort
+from maskvote.training.cohort import CohortIndex, advance_cohort
 from maskvote.training.local_training import compute_expected_votes
 from maskvote.training.vote import encode_votes
 
@@ -52,43 +55,10 @@ class TrainingRun:
     vote_counts: NDArray[np.int64]
 
 
-class CohortSchedule:
-    """Which sensors are awake and invited, one round period at a time.
-
-    A gateway tells a sensor to sleep for the rounds that will not invite it, as if none were delayed.
-    """
-
-    def __init__(self, parameters: ClusterParameters, sensor_districts: NDArray[np.int64]) -> None:
-        self._seed, self._period_index, sensor_count = parameters.cohort_seed, 0, len(sensor_districts)
-        sizes = np.bincount(sensor_districts)[sensor_districts].tolist()
-        self._shares = [cohort.get_cohort_share(parameters.cohort_size, sensor_count, size) for size in sizes]
-        self._wake_periods = np.zeros(sensor_count, np.int64)
-        # Every sensor makes its first contact before round 1, and the invited ones stay awake.
-        self._wake_periods[self._fetch_invitations(np.ones(sensor_count, np.bool_), 1, 0)] = 0
-
-    def run_period(self, is_online: NDArray[np.bool_], round_number: int, attempt: int) -> NDArray[np.bool_]:
-        """Return bool[N]: the sensors that wake in this period and are invited."""
-        is_awake = is_online & (self._wake_periods <= self._period_index)
-        is_invited = self._fetch_invitations(is_awake, round_number, attempt)
-        self._period_index += 1
-        return is_invited
-
-    def _fetch_invitations(
-        self, is_awake: NDArray[np.bool_], round_number: int, attempt: int
-    ) -> NDArray[np.bool_]:
-        is_invited = np.zeros_like(is_awake)
-        for index in np.flatnonzero(is_awake).tolist():
-            share = self._shares[index]
-            is_invited[index] = cohort.is_invited_to_attempt(self._seed, share, round_number, attempt, index)
-            skipped_count = cohort.count_skipped_draws(self._seed, share, round_number + 1, index)
-            self._wake_periods[index] = self._period_index + 1 + skipped_count
-        return is_invited
-
-
 def _collect_votes(
     parameters: ClusterParameters,
     availability: Availability,
-    schedule: CohortSchedule,
+    list_invited: Callable[[int], NDArray[np.int64]],
     fleet: FleetData,
     shared_clips: list[LabelledClips],
     state: LearningState,
@@ -102,7 +72,8 @@ def _collect_votes(
     quorum_size = get_quorum_size(len(availability.is_reporting))
     for attempt in range(MAX_ATTEMPT_COUNT):
         is_online = draw_online_sensors(availability, round_number, attempt)
-        indexes = np.flatnonzero(schedule.run_period(is_online, round_number, attempt) & ~has_voted)
+        invited = list_invited(attempt)
+        indexes = invited[is_online[invited] & ~has_voted[invited]]
         expected = compute_expected_votes(
             settings,
             state.publication,
@@ -142,15 +113,20 @@ def run_in_process(
     shared_clips = [select_shared_clips(fleet.trusted, index) for index in range(sensor_count)]
     state = initialize_state(settings, fleet.trusted, sensor_count, len(fleet.district_materials))
     publications, diagnostics, vote_counts = [state.publication], [], np.zeros(sensor_count, np.int64)
-    schedule = CohortSchedule(parameters, fleet.sensor_districts)
+    registry = create_fleet(fleet.sensor_districts)
+    cohort = plan_cohort(parameters, registry, create_ring_districts(fleet.district_materials), 0)
+    cells = registry.get_cells()
+    cohort_index = CohortIndex(cohort.plan.key, cells)
     while not state.is_finished:
+        list_invited = partial(cohort_index.list_invited, cohort)
         votes = _collect_votes(
-            parameters, availability, schedule, fleet, shared_clips, state, len(publications)
+            parameters, availability, list_invited, fleet, shared_clips, state, len(publications)
         )
         state, round_diagnostics = round_function(
             settings, state, fleet.trusted, fleet.sensor_districts, votes
         )
         publications.append(state.publication)
         diagnostics.append(round_diagnostics)
+        cohort = advance_cohort(cohort, cells, votes.sensor_indexes)
         vote_counts[votes.sensor_indexes] += 1
     return TrainingRun(settings, adversary, state, publications, diagnostics, vote_counts)

@@ -21,6 +21,7 @@ RING_BITS = 31
 RING_SIZE = 2**RING_BITS
 EXPECTED_TURNOUT = 0.6
 MAX_VOTES_PER_INVITATION = 3
+MAX_SLEEP_FACTOR = 12 / 11
 
 CELL_DTYPE = np.dtype(
     [
@@ -42,6 +43,11 @@ class CohortPlan(msgspec.Struct, frozen=True):
     key: int
     cells: bytes
     poll_interval_s: float
+
+    @property
+    def max_sleep_s(self) -> float:
+        """A poll is skipped if it would follow another wake too closely."""
+        return self.poll_interval_s * MAX_SLEEP_FACTOR
 
     def get_cells(self) -> NDArray[np.void]:
         return np.frombuffer(self.cells, CELL_DTYPE)
@@ -78,12 +84,13 @@ class Invitations(NamedTuple):
     def mark_invited(self, attempt: int) -> NDArray[np.bool_]:
         return (self.remaining_votes > 0) | (self.wait_rounds <= count_extension_rounds(attempt))
 
-    def count_sleep_periods(self, attempt: int) -> Indexes:
+    def count_sleep_periods(self, attempt: int, is_voting: bool = True) -> Indexes:
         """Return the whole periods after the current deadline in which a sensor cannot be invited.
 
-        A sensor that is invited now is assumed to vote now. The result holds for any pattern of later delays.
+        `is_voting`: the sensors that are invited now also vote now. The result holds for any pattern of later
+        delays.
         """
-        is_invited_again = (self.remaining_votes > 1) & (self.remaining_rounds > 1)
+        is_invited_again = (self.remaining_votes > is_voting) & (self.remaining_rounds > 1)
         extension_periods = 2 ** np.minimum(self.wait_rounds, RING_BITS) - attempt
         periods = np.minimum(self.wait_rounds, np.where(extension_periods > 0, extension_periods, RING_SIZE))
         return np.where(is_invited_again, 0, periods - 1)

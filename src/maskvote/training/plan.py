@@ -25,7 +25,7 @@ DEFAULT_PERIOD_S, TRAINING_DURATION_S = 600.0, 5 * 3600.0
 MAX_DEFAULT_PERIOD_S = 3600.0
 # Unless the rollout needs more, a sensor polls once in the shorter of these times.
 POLL_INTERVAL_PERIODS, POLL_INTERVAL_S = 44, 6 * 3600.0
-MAX_POLL_INTERVAL_S = 12 * 3600.0
+MAX_POLL_INTERVAL_S = 11 * 3600.0  # Sensors accept a sleep of at most 12 h.
 # First contacts are not scheduled by the gateway, and unslotted random access collapses above 18%.
 FIRST_CONTACT_OCCUPANCY = 0.15
 # A sensor of a preferred stratum or a tiny district is invited for at most this much airtime per schedule,

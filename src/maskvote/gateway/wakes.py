@@ -1,0 +1,113 @@
+"""Decides what a sensor does in a wake, and when it wakes next (docs/cohorts.md)."""
+
+import math
+from typing import NamedTuple
+
+from maskvote.gateway.districts import ServedDistrict
+from maskvote.gateway.rollout import AdmissionControl, RolloutSlots
+from maskvote.gateway.vote_intake import VoteIntake
+from maskvote.protocol.cohorts import UNLIMITED_RADIO
+from maskvote.protocol.registry import ClusterParameters
+from maskvote.protocol.sensor_messages import Participation
+from maskvote.protocol.votes import VoteStatus
+from maskvote.training.plan_radio import estimate_airtimes
+
+# In round periods. Wake times start after the commit is expected, and leave time for retries and failover.
+WAKE_WINDOW_START, WAKE_WINDOW_LENGTH = 0.1, 0.6
+MIN_OVERDUE_SLEEP = 0.125
+# A sensor that waits for a pause or a delay to end sleeps at least this fraction of its duration so far.
+BACKOFF_FACTOR = 0.125
+
+_PARTICIPATIONS = {VoteStatus.RECEIVED: Participation.RECEIVED, VoteStatus.SAVED: Participation.SAVED}
+
+
+class WakePlan(NamedTuple):
+    participation: Participation
+    sleep_s: float
+    includes_release: bool
+
+
+class WakePlanner:
+    _slots: RolloutSlots
+
+    def __init__(self, intake: VoteIntake) -> None:
+        self._intake, self._admission = intake, AdmissionControl()
+        self._parameters: ClusterParameters | None = None
+        self._download_s = self._seconds_per_byte = 0.0
+
+    def plan_wake(self, sensor_index: int, is_abstaining: bool, lacks_release: bool) -> WakePlan:
+        """Answer a fetch, and record an invited sensor's abstention."""
+        intake = self._intake
+        if intake.parameters is not self._parameters:  # Each assignment has its own object.
+            self._apply_assignment()
+        district = intake.districts.sensor_districts[sensor_index]
+        position, status = district.positions[sensor_index], intake.get_vote_status(sensor_index)
+        participation = Participation.NOT_INVITED if status is None else _PARTICIPATIONS[status]
+        if status is None and intake.is_invited(sensor_index):
+            if is_abstaining:
+                district.invitations.abstainers.add(position)
+            else:
+                participation = Participation.VOTE_NEEDED
+        now_s, period_s = intake.host.duration_clock.get_time_s(), intake.parameters.round_period_s
+        remaining_s, busy_s = (
+            intake.get_remaining_s(),
+            intake.radio_meter.total_bytes * self._seconds_per_byte,
+        )
+        is_voting = participation is not Participation.NOT_INVITED
+        sleep_s = self._compute_sleep_s(district, position, is_voting, remaining_s)
+        self._admission.observe_channel(now_s, now_s + period_s - -remaining_s % period_s, busy_s)
+        if lacks_release:
+            retry_s = self._admission.reserve_download(busy_s, self._download_s, period_s)
+            if retry_s is not None:
+                intake.host.counters["releases_deferred"] += 1
+                return WakePlan(participation, min(sleep_s, retry_s - now_s), False)
+        return WakePlan(participation, sleep_s, lacks_release)
+
+    def _apply_assignment(self) -> None:
+        parameters = self._parameters = self._intake.parameters
+        radio, settings = parameters.radio or UNLIMITED_RADIO, parameters.settings
+        airtimes = estimate_airtimes(radio, settings.vote_bit_count, settings.mask_bit_count)
+        self._download_s = airtimes.release_s / radio.channel_count
+        self._seconds_per_byte = 8 / radio.bits_per_second / radio.channel_count
+        min_duration_s = WAKE_WINDOW_LENGTH * parameters.round_period_s
+        self._slots = RolloutSlots(self._intake.districts, self._download_s, min_duration_s)
+
+    def _compute_sleep_s(
+        self, district: ServedDistrict, position: int, is_voting: bool, remaining_s: float
+    ) -> float:
+        """Return the time until the sensor's next invitation or poll, at most CohortPlan.max_sleep_s."""
+        intake, plan = self._intake, district.invitations.cohort.plan
+        version, schedule, period_s = (
+            intake.certified.version,
+            intake.schedule,
+            intake.parameters.round_period_s,
+        )
+        assert schedule is not None
+        phase, later_round_count = district.get_wake_phase(position), -1
+        if version.is_training:
+            later_round_count = max(0, intake.parameters.settings.round_count - version.publication.step - 1)
+            periods = district.invitations.count_sleep_periods(position, schedule.attempt, is_voting)
+            sleep_s = period_s * compute_vote_sleep(periods, remaining_s / period_s, phase)
+            if periods <= later_round_count and sleep_s <= plan.max_sleep_s:
+                return sleep_s
+        # Polls recur around the sensor's rollout slot. After a schedule, the deadline is a period past its
+        # end.
+        slot_s = remaining_s + (later_round_count + WAKE_WINDOW_START) * period_s
+        slot_s += self._slots.get_delay_s(district, position)
+        min_sleep_s = plan.max_sleep_s - plan.poll_interval_s
+        if version.is_training or schedule.is_release_pending:  # The slot itself must not be skipped.
+            waited_s = max(0.0, (schedule.attempt + 1) * period_s - remaining_s)
+            backoff_s = max(BACKOFF_FACTOR * waited_s, period_s * WAKE_WINDOW_LENGTH / 2) * (1 + phase)
+            if max(slot_s, backoff_s) <= plan.max_sleep_s and (slot_s > 0 or not schedule.is_paused):
+                return max(slot_s, backoff_s)
+        return (slot_s - min_sleep_s) % plan.poll_interval_s + min_sleep_s
+
+
+def compute_vote_sleep(skipped_periods: int, remaining: float, phase: float) -> float:
+    """Return the time to the wake for a vote. It and `remaining`, the time to the deadline, are in
+    periods."""
+    if remaining > 0 or skipped_periods:
+        sleep = max(0.0, remaining) + skipped_periods + WAKE_WINDOW_START + WAKE_WINDOW_LENGTH * phase
+    else:  # The commit is overdue or training is paused. Sleeping that long again doubles the interval.
+        sleep = min(1.0, max(-remaining, MIN_OVERDUE_SLEEP * (1 + phase)))
+    return max(sleep, math.floor(-remaining * BACKOFF_FACTOR))
