@@ -41,7 +41,7 @@ ANCHOR = keys.TrustAnchor(b"c" * 16, ROOT_KEY.public_key().public_bytes_raw())
 FLEET_SECRET = b"f" * 32
 FEATURES = np.random.default_rng(0).standard_normal((16, FEATURE_COUNT), np.float32)
 SETTINGS = create_settings(
-    LabelledClips(FEATURES, np.arange(16) < 8), seed=1, mask_bits_per_weight=3, voted_layers=(0, 1, 5)
+    LabelledClips(FEATURES, np.arange(16) < 8), seed=1, mask_bits_per_weight=3, width=10
 )
 LATENCY_S = 0.01
 CLOUD = "cloud-0"
@@ -185,7 +185,7 @@ class RadioNetwork:
             max_datagram_bytes,
         )
         self.parameters = ClusterParameters(settings, period_s, **cohort)
-        self.cohort_progress = CohortProgress()
+        self.cohort_progress, self.release = CohortProgress(), None
         self.key_generation = 0  # of every sensor
         self.logged_votes, self.commit_delay_s = [], 0.0  # of uncounted votes
         self.deltas = {}  # as the leader would encode them
@@ -286,6 +286,7 @@ class RadioNetwork:
                 counted,
                 self.deltas,
                 schedule,
+                self.release,
             )
             gateway.node.handle_message(CLOUD, update)
         self.clock.advance_time()

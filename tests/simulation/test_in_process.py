@@ -86,7 +86,7 @@ SCENARIOS = {
 @pytest.mark.parametrize("name", SCENARIOS)
 def test_runner_commits_the_same_masks_as_the_cluster(tmp_path, name):
     scenario_file, output_directory = tmp_path / "scenario.toml", tmp_path / "run"
-    scenario_file.write_text(SCENARIOS[name])
+    scenario_file.write_text(SCENARIOS[name] + "[model]\nwidth = 4")
     command = [
         sys.executable,
         "-m",

@@ -30,7 +30,7 @@ from maskvote.protocol.backhaul_messages import (
     TallyRequest,
     get_release_key,
 )
-from maskvote.protocol.mask_codec import encode_levels
+from maskvote.protocol.model_codec import encode_version_levels
 from maskvote.protocol.versions import Version
 from maskvote.runtime.allocator import reserve_memory
 from maskvote.runtime.host import Host, Timer
@@ -97,7 +97,7 @@ def get_recent_levels(state: ClusterState) -> dict[int, bytes]:
 def encode_deltas(state: ClusterState, version: Version) -> dict[int, bytes]:
     """Encode `version` against its predecessors, which every gateway would otherwise do for itself."""
     return {
-        number: encode_levels(version.publication.levels, levels)
+        number: encode_version_levels(state.parameters.settings, version.publication.levels, levels)
         for number, levels in get_recent_levels(state).items()
         if version.number - SHARED_DELTA_COUNT <= number < version.number
     }

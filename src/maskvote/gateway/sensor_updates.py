@@ -8,7 +8,7 @@ from functools import cached_property
 from msgspec.structs import replace
 
 from maskvote.gateway.vote_intake import VoteIntake
-from maskvote.gateway.wake_plan import plan_wake
+from maskvote.gateway.wakes import WakePlanner
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol import updates
 from maskvote.protocol.sensor_messages import FetchReply, FetchRequest, Participation, Section
@@ -36,7 +36,7 @@ class UpdateCache:
     """Encodes the current version once per base, and keeps older updates for downloads that resume."""
 
     def __init__(self, intake: VoteIntake) -> None:
-        self._intake = intake
+        self._intake, self._planner = intake, WakePlanner(intake)
         self._clock_id = intake.host.get_random_bytes(messages.CLOCK_ID_SIZE_BYTES)
         self._certified: CertifiedVersion | None = None
         self._versions: dict[int, bytes] = {}
@@ -45,10 +45,11 @@ class UpdateCache:
     def build_fetch_reply(self, sensor_index: int, request: FetchRequest) -> tuple[bytes, Update]:
         """Return the encoded reply and the update in it."""
         intake = self._intake
-        plan = plan_wake(intake, sensor_index, request)
+        lacks_release = intake.release is not None and intake.release.release.number > request.held_release
+        plan = self._planner.plan_wake(sensor_index, request.is_abstaining, lacks_release)
         is_invited = plan.participation is not Participation.NOT_INVITED
         is_invited |= not intake.certified.version.is_training  # The simulator waits for the last version.
-        sections = self.build_model_sections(request, is_invited, plan.can_send_release)
+        sections = self.build_model_sections(request, is_invited, plan.includes_release)
         if request.needs_clock:
             reading = messages.ClockReading(
                 self._clock_id, int(intake.host.duration_clock.get_time_s()) % 2**32
@@ -117,7 +118,7 @@ class UpdateCache:
             self._certified, self._versions = intake.certified, {}
         if (data := self._versions.get(base_number)) is not None:
             return data
-        base_levels, delta = intake.get_levels(base_number), None
+        base_levels, delta = intake.get_levels(base_number), intake.get_encoded_delta(base_number)
         if base_number and base_levels is None and delta is None:
             return self._encode_version(0)  # so that the retained versions bound this cache
         bases = intake.get_levels(0), base_levels

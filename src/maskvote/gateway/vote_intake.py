@@ -98,12 +98,6 @@ class VoteIntake:
         position, is_training = district.positions[sensor_index], self.certified.version.is_training
         return is_training and district.invitations.mark_invited(self.attempt).item(position)
 
-    def count_skipped_rounds(self, sensor_index: int) -> int:
-        district = self.districts.sensor_districts[sensor_index]
-        return min(
-            46, district.invitations.count_sleep_periods(district.positions[sensor_index], self.attempt, True)
-        )
-
     def get_vote_status(self, sensor_index: int) -> VoteStatus | None:
         if sensor_index not in self.vote_log.payloads:
             return None

@@ -17,13 +17,18 @@ WAKE_WINDOW_START, WAKE_WINDOW_LENGTH = 0.1, 0.6
 MIN_OVERDUE_SLEEP = 0.125
 # A sensor that waits for a pause or a delay to end sleeps at least this fraction of its duration so far.
 BACKOFF_FACTOR = 0.125
+# A failed poll is repeated at most this often during a rollout, so that a whole district's retries fit.
+POLL_RETRY_COUNT, MAX_RETRY_PERIODS = 4, 255
 
 _PARTICIPATIONS = {VoteStatus.RECEIVED: Participation.RECEIVED, VoteStatus.SAVED: Participation.SAVED}
 
 
 class WakePlan(NamedTuple):
+    """`retry_periods` is the time between attempts if the next wake reaches no gateway."""
+
     participation: Participation
     sleep_s: float
+    retry_periods: int
     includes_release: bool
 
 
@@ -54,14 +59,18 @@ class WakePlanner:
             intake.radio_meter.total_bytes * self._seconds_per_byte,
         )
         is_voting = participation is not Participation.NOT_INVITED
-        sleep_s = self._compute_sleep_s(district, position, is_voting, remaining_s)
+        sleep_s, retry_periods = self._find_vote_sleep_s(district, position, is_voting, remaining_s), 1
+        if sleep_s is None:
+            sleep_s = self._compute_poll_sleep_s(district, position, remaining_s)
+            retry_s = self._slots.get_delay_s(district, len(district.roster)) / POLL_RETRY_COUNT
+            retry_periods = min(math.ceil(retry_s / period_s), MAX_RETRY_PERIODS)
         self._admission.observe_channel(now_s, now_s + period_s - -remaining_s % period_s, busy_s)
         if lacks_release:
-            retry_s = self._admission.reserve_download(busy_s, self._download_s, period_s)
-            if retry_s is not None:
+            deferred_s = self._admission.reserve_download(busy_s, self._download_s, period_s)
+            if deferred_s is not None:
                 intake.host.counters["releases_deferred"] += 1
-                return WakePlan(participation, min(sleep_s, retry_s - now_s), False)
-        return WakePlan(participation, sleep_s, lacks_release)
+                return WakePlan(participation, min(sleep_s, deferred_s - now_s), retry_periods, False)
+        return WakePlan(participation, sleep_s, retry_periods, lacks_release)
 
     def _apply_assignment(self) -> None:
         parameters = self._parameters = self._intake.parameters
@@ -72,10 +81,25 @@ class WakePlanner:
         min_duration_s = WAKE_WINDOW_LENGTH * parameters.round_period_s
         self._slots = RolloutSlots(self._intake.districts, self._download_s, min_duration_s)
 
-    def _compute_sleep_s(
+    def _count_later_rounds(self) -> int:
+        """Return how many rounds follow the open one, or -1 after the schedule."""
+        version, round_count = self._intake.certified.version, self._intake.parameters.settings.round_count
+        return max(0, round_count - version.publication.step - 1) if version.is_training else -1
+
+    def _find_vote_sleep_s(
         self, district: ServedDistrict, position: int, is_voting: bool, remaining_s: float
-    ) -> float:
-        """Return the time until the sensor's next invitation or poll, at most CohortPlan.max_sleep_s."""
+    ) -> float | None:
+        """Return the time until the sensor's next invitation, or None if it must poll first."""
+        period_s, invitations = self._intake.parameters.round_period_s, district.invitations
+        periods = invitations.count_sleep_periods(position, self._intake.attempt, is_voting)
+        sleep_s = period_s * compute_vote_sleep(
+            periods, remaining_s / period_s, district.get_wake_phase(position)
+        )
+        is_due = periods <= self._count_later_rounds() and sleep_s <= invitations.cohort.plan.max_sleep_s
+        return sleep_s if is_due else None
+
+    def _compute_poll_sleep_s(self, district: ServedDistrict, position: int, remaining_s: float) -> float:
+        """Return the time until the sensor's next poll, at most CohortPlan.max_sleep_s."""
         intake, plan = self._intake, district.invitations.cohort.plan
         version, schedule, period_s = (
             intake.certified.version,
@@ -83,13 +107,7 @@ class WakePlanner:
             intake.parameters.round_period_s,
         )
         assert schedule is not None
-        phase, later_round_count = district.get_wake_phase(position), -1
-        if version.is_training:
-            later_round_count = max(0, intake.parameters.settings.round_count - version.publication.step - 1)
-            periods = district.invitations.count_sleep_periods(position, schedule.attempt, is_voting)
-            sleep_s = period_s * compute_vote_sleep(periods, remaining_s / period_s, phase)
-            if periods <= later_round_count and sleep_s <= plan.max_sleep_s:
-                return sleep_s
+        phase, later_round_count = district.get_wake_phase(position), self._count_later_rounds()
         # Polls recur around the sensor's rollout slot. After a schedule, the deadline is a period past its
         # end.
         slot_s = remaining_s + (later_round_count + WAKE_WINDOW_START) * period_s
