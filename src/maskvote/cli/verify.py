@@ -38,6 +38,12 @@ def run_verify_command(
     if verdict.uncompared_rounds:
         numbers = ", ".join(map(str, verdict.uncompared_rounds))
         print(f"No checkpoint follows rounds {numbers}: their versions were compared, but not their state.")
+    if verdict.other_arithmetics:
+        print(
+            f"The run's nodes round differently from this machine ({'; '.join(verdict.other_arithmetics)}). "
+            "Only the round after each checkpoint was recomputed, with a tolerance that a single miscounted "
+            "vote can pass. For the exact comparison, verify on a machine like theirs."
+        )
     print("P5 and P7 compare the accuracy of two runs, so one history cannot decide them.")
     if verdict.violations:
         raise typer.Exit(VIOLATION_EXIT_STATUS)

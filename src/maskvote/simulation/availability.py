@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from maskvote.model.settings import TrainingSettings
 from maskvote.simulation.attacks.placement import Adversary, compute_miss_rates
 from maskvote.simulation.fleet_data import FleetData
 from maskvote.simulation.scenario import Scenario
@@ -72,3 +73,10 @@ def draw_late_sensors(scenario: Scenario, sensor_count: int, period_index: int) 
     """Return bool[N]: the sensors whose vote, if any, is sent while the deadline passes."""
     rng = np.random.default_rng([scenario.seed, _LATE_STREAM, period_index])
     return rng.random(sensor_count) < scenario.availability.late_share
+
+
+def find_abstaining_sensors(
+    settings: TrainingSettings, fleet: FleetData, adversary: Adversary
+) -> NDArray[np.bool_]:
+    """Return bool[N]: the honest sensors with too few labelled clips to vote."""
+    return np.asarray((fleet.label_counts.sum(1) < settings.min_vote_clip_count) & ~adversary.is_attacker)

@@ -30,6 +30,7 @@ from maskvote.simulation.cluster.faults import FaultInjector
 from maskvote.simulation.cluster.fork_server import ForkServer
 from maskvote.simulation.cluster.local_cluster import LocalCluster
 from maskvote.simulation.cluster.shared_state import SharedState, create_shared_state
+from maskvote.simulation.history.arithmetic import compute_arithmetic_fingerprint
 from maskvote.simulation.history.checker import check_history
 from maskvote.simulation.history.files import CONTROLLER_NAME, HistoryWriter, measure_file_sizes
 from maskvote.simulation.history.records import HistoryClosed, RunFinished, RunStarted
@@ -64,6 +65,7 @@ def run_plan_on_cluster(
     sizes, shared_state = scenario.get_district_sizes(), create_shared_state()
     worker_count = len(assign_districts(scenario))
     process_count = CLOUD_NODE_COUNT + len(sizes) + worker_count + (not is_load_test)  # with the evaluator
+    compute_arithmetic_fingerprint()  # The nodes inherit the result.
     with closing(ForkServer(process_count)) as fork_server:
         plan = get_plan()
         for note in plan.notes:
@@ -152,7 +154,7 @@ async def _run_cluster(
     faults = FaultInjector(
         scenario.faults, cluster, directory.cluster / "old-disks", history, display.print_message
     )
-    sensor_driver = SensorDriver(plan, cluster, sensors)
+    sensor_driver = SensorDriver(plan, cluster, sensors, history)
     driver = RoundDriver(plan, cluster, sensor_driver, faults)
     try:
         await cluster.start()

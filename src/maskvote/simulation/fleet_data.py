@@ -76,6 +76,13 @@ class FleetData:
             return self.train.labels
         return [clips.labels for clips in self.train]
 
+    @cached_property
+    def label_counts(self) -> NDArray[np.int64]:
+        """int[sensor count, 2]: each sensor's training clips without and with a leak."""
+        counts = np.array([(len(labels), np.count_nonzero(labels)) for labels in self.list_train_labels()])
+        counts[:, 0] -= counts[:, 1]
+        return counts
+
 
 @dataclass(frozen=True)
 class OnDemandClips(Sequence[LabelledClips]):

@@ -1,6 +1,7 @@
 """Runs the sensors through periods of simulated time, with the scenario's misses and attacks."""
 
 import math
+import time
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
@@ -9,17 +10,25 @@ from numpy.typing import NDArray
 
 from maskvote.aggregation.rounds import LearningState
 from maskvote.simulation.attacks.crafting import craft_round_attack
-from maskvote.simulation.availability import draw_late_sensors, draw_online_sensors, draw_polling_sensors
+from maskvote.simulation.availability import (
+    draw_late_sensors,
+    draw_online_sensors,
+    draw_polling_sensors,
+    find_abstaining_sensors,
+)
 from maskvote.simulation.cluster.local_cluster import START_TIME_S, LocalCluster
 from maskvote.simulation.cluster.messages import SetForgery
+from maskvote.simulation.history.files import HistoryWriter
+from maskvote.simulation.history.records import RolloutEnded
+from maskvote.simulation.history.release_checks import MAX_RELEASE_DELAY_S
 from maskvote.simulation.run_plan import RunPlan
 from maskvote.simulation.sensors import messages
 from maskvote.simulation.sensors.pool import SensorPool, Worker
 from maskvote.training.vote import encode_votes
 
 ROLLOUT_SHARE = 0.99
-# The rollout is abandoned once no further sensor has got the release for this long: twice the longest sleep.
-MAX_ROLLOUT_GAP_S, MAX_ROLLOUT_GAP_PERIODS = 24 * 3600.0, 3000
+# The rollout is abandoned once no further sensor has got the release for this long.
+MAX_ROLLOUT_GAP_S, MAX_ROLLOUT_GAP_PERIODS = 1.5 * MAX_RELEASE_DELAY_S, 3000
 
 
 class Period(NamedTuple):
@@ -31,9 +40,13 @@ class Period(NamedTuple):
 
 
 class SensorDriver:
-    def __init__(self, plan: RunPlan, cluster: LocalCluster, sensors: SensorPool) -> None:
+    def __init__(
+        self, plan: RunPlan, cluster: LocalCluster, sensors: SensorPool, history: HistoryWriter
+    ) -> None:
         self._plan, self._cluster, self._sensors = plan, cluster, sensors
         self._observed, self._adversary = cluster.observed, plan.availability.adversary
+        self._history = history
+        self._is_abstaining = find_abstaining_sensors(plan.parameters.settings, plan.fleet, self._adversary)
         self._forgeries: set[tuple[int, int]] = set()  # (round number, district)
         self._finish_times_s: list[float] = []
         self.periods: list[Period] = []
@@ -49,7 +62,7 @@ class SensorDriver:
         """Run the sensors up to `deadline_s`, then call `pass_deadline` while the late votes are sent."""
         availability, start_s = self._plan.availability, self._cluster.time_s
         is_online = draw_online_sensors(availability, round_number, attempt)
-        flags = is_online * (messages.CAN_WAKE | messages.CAN_VOTE)
+        flags = is_online * messages.CAN_WAKE | self._is_abstaining * messages.IS_ABSTAINING
         flags |= self._find_tampered_sensors(round_number) * messages.IS_TAMPERED
         # A round that wakes the fleet lasts many periods. A sensor that misses it can still poll in them.
         period_count = max(1, int((deadline_s - start_s) / self._plan.parameters.round_period_s))
@@ -68,9 +81,10 @@ class SensorDriver:
     async def roll_out_release(self, can_advance_time: bool) -> None:
         """Run periods until every sensor with a live gateway has the release and its last vote's outcome."""
         cluster, version_number = self._cluster, self._observed.version.number
-        period_s, target = self._plan.parameters.round_period_s, messages.RolloutTarget(version_number)
+        period_s, release = self._plan.parameters.round_period_s, self._observed.release
+        target = messages.RolloutTarget(release.number if release else 0)
         max_gap_s = min(max(MAX_ROLLOUT_GAP_S, 30 * period_s), MAX_ROLLOUT_GAP_PERIODS * period_s)
-        progress_s = cluster.time_s
+        start_s = progress_s = cluster.time_s
         while cluster.time_s < progress_s + max_gap_s:
             is_polling = draw_polling_sensors(self._plan.availability, len(self.periods))
             # Misses would prolong the last sensors' wait, and add the others' idle polls to the job's cost.
@@ -82,9 +96,10 @@ class SensorDriver:
                 version_number + 1, end_s, is_polling * messages.CAN_WAKE, target
             )
             if not can_advance_time or not any(result.unfinished_count for result in results):
-                return
+                break
             progress_s = max([progress_s, *self._finish_times_s[-1:]])
-            self._cluster.advance_time(end_s)
+            cluster.advance_time(end_s)
+        self._history.append_record(RolloutEnded(time.time(), target.release_number, start_s, cluster.time_s))
 
     def _find_tampered_sensors(self, round_number: int) -> NDArray[np.bool_]:
         """Return bool[N]: the sensors whose vote an attack replaces."""

@@ -138,7 +138,7 @@ def _summarize_latency(measurements: Measurements) -> dict[str, Any]:
 def _list_rounds(
     plan: RunPlan, verdict: Verdict, measurements: Measurements, radio: RadioUse
 ) -> list[dict[str, Any]]:
-    rows = []
+    rows, released = [], {entry.release.number for entry in verdict.history.entries.values() if entry.release}
     for entry in verdict.rounds:
         version, record = entry.version, entry.record
         latencies = _list_commit_latencies(measurements, version.number)
@@ -153,7 +153,7 @@ def _list_rounds(
             "votes_counted": len(decode_bitmap(record.counted)),
             "channel_occupancy": float(radio.occupancies[version.number]),
             "is_delayed": record.was_delayed or measurements.timings[version.number].is_delayed,
-            "is_released": version.is_released,
+            "is_released": version.number in released,
             "commit_latency_s": round(max(latencies), 6) if latencies else None,
         }
         if plan.is_load_test:
@@ -170,6 +170,11 @@ def _summarize_processes(exits: Sequence[ProcessExit]) -> dict[str, float]:
         "peak_memory_mb_median": round(float(np.median(memory_mb)), 1),
         "peak_memory_mb_max": round(max(memory_mb), 1),
     }
+
+
+def _count_release_holders(verdict: Verdict, observed: ObservedState) -> int:
+    numbers = verdict.history.tables["releases"]["version"]
+    return int(np.count_nonzero(numbers == observed.release.number)) if observed.release else 0
 
 
 def build_summary(plan: RunPlan, verdict: Verdict, measurements: Measurements) -> dict[str, Any]:
@@ -206,11 +211,7 @@ def build_summary(plan: RunPlan, verdict: Verdict, measurements: Measurements) -
         "rollout_seconds_mean": radio.rollout_s,
         "rollout_channel_occupancy": float(radio.occupancies[-1]),
         "training_duration_s": measurements.training_duration_s,
-        "sensors_with_final_version": int(
-            np.count_nonzero(
-                verdict.history.tables["versions"]["version"] == measurements.observed.version.number
-            )
-        ),
+        "sensors_with_final_version": _count_release_holders(verdict, measurements.observed),
         "votes_acknowledged": votes.acknowledged,
         "votes_saved": votes.saved,
         "votes_counted": votes.counted,

@@ -146,7 +146,26 @@ def replay_old_version(history):
     alter_records(history, records.VersionHeld, append_first, "gateway-1")
 
 
+def withhold_release(history, start_offset_s, end_offset_s):
+    alter_table(history, "releases", 4, lambda rows: rows[rows["sensor"] != 7])
+    alter_records(
+        history,
+        records.RolloutEnded,
+        lambda ended: replace(
+            ended, start_s=ended.start_s + start_offset_s, end_s=ended.end_s + end_offset_s
+        ),
+    )
+
+
 TAMPERINGS = {
+    "accepted a release 3 that was not committed": lambda history: alter_table(
+        history, "releases", 4, set_column("hash_prefix", 1)
+    ),
+    "P2: gateway-0 had a release 3 that was not committed": lambda history: alter_records(
+        history, records.ReleaseHeld, lambda record: replace(record, time_s=record.time_s - 60)
+    ),
+    "P10: sensor 7 reached its gateway after 24 h": lambda history: withhold_release(history, -9e4, 0),
+    "P10: sensor 7 did not wake": lambda history: withhold_release(history, 1e6, 2e6),
     "P1: the log forked": lambda history: alter_entry(
         history, 2, lambda entry: replace(entry, time_s=0.0), "cloud-1"
     ),
@@ -159,7 +178,7 @@ TAMPERINGS = {
     ],
     "P1: the entries between index 1 and index 3 are lost": drop_entry,
     "P1: the run reached version 3": lambda history: alter_records(
-        history, records.EntryCommitted, lambda record: None if record.index == 3 else record
+        history, records.EntryCommitted, lambda record: None if record.index >= 3 else record
     ),
     "P2: gateway-1 went from version 2 to 1": replay_old_version,
     "P2: gateway-0 had a version 0 that was not committed": lambda history: alter_records(
@@ -212,7 +231,7 @@ TAMPERINGS = {
         records.SensorBatch,
         lambda batch: replace(batch, tables=batch.tables | {"second_replies": bytes(6)}),
     ),
-    "P1: cloud-0 had synced position 3, but restarted at 2": lambda history: restart_node(
+    "P1: cloud-0 had synced position 4, but restarted at 2": lambda history: restart_node(
         history, "cloud-0", 2, []
     ),
     "P3: gateway-0 restarted without a vote that it had synced: sensor 3 in round 3": lambda history: (
@@ -289,6 +308,15 @@ def test_verify_lists_the_rounds_of_an_unfinished_run_that_no_checkpoint_follows
     assert process.returncode == 0 and "No checkpoint follows rounds 1, 2, 3:" in process.stdout
 
 
+def test_other_rounding_is_no_violation_but_wrong_votes_still_are(history, monkeypatch):
+    alter_records(history, records.DiskContents, lambda record: replace(record, arithmetic="another"))
+    monkeypatch.setenv("OPENBLAS_CORETYPE", "Nehalem")
+    process = run_command("verify", history)
+    assert process.returncode == 0 and "round differently" in process.stdout
+    alter_records(history, records.VotePayloads, lambda votes: replace(votes, payloads=votes.payloads[::-1]))
+    assert "do not give version 1" in str(list_violations(history))
+
+
 def test_clock_skew_is_tolerated_only_up_to_the_stated_bound(history):
     alter_records(
         history, records.Record, lambda record: replace(record, time_s=record.time_s - 60), "gateway"
@@ -345,7 +373,13 @@ def test_damaged_file_never_yields_an_altered_record(true_history, tmp_path_fact
 )
 def test_worst_hour_matches_a_naive_scan(datagrams):
     history = History(
-        None, tables={"datagrams": np.array([(*row, 0) for row in datagrams], records.DATAGRAM_ROW)}
+        None,
+        tables={
+            "datagrams": np.array([(*row, 0) for row in datagrams[::2]], records.DATAGRAM_ROW),
+            "listening": np.array(
+                [(*row[:2], row[2] + 48) for row in datagrams[1::2]], records.LISTENING_ROW
+            ),
+        },
     )
     expected = [
         max(

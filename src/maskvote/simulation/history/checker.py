@@ -6,13 +6,15 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from maskvote.errors import InputError
+from maskvote.simulation.history.arithmetic import compute_arithmetic_fingerprint
 from maskvote.simulation.history.durability_checks import check_durability
 from maskvote.simulation.history.files import measure_file_sizes
 from maskvote.simulation.history.loading import History, Violation, load_history
 from maskvote.simulation.history.log_checks import check_log, check_versions
 from maskvote.simulation.history.radio_checks import Airtime, check_budget, check_nonces, measure_airtime
 from maskvote.simulation.history.recomputation import recompute_rounds
-from maskvote.simulation.history.records import HistoryClosed, RunStarted
+from maskvote.simulation.history.records import DiskContents, HistoryClosed, RunStarted
+from maskvote.simulation.history.release_checks import check_releases
 from maskvote.simulation.history.round_checks import (
     CommittedRound,
     check_quorums,
@@ -23,10 +25,11 @@ from maskvote.simulation.history.vote_checks import VoteAccount, check_votes
 MAX_VIOLATIONS_PER_PROMISE = 20
 PROMISES = {
     "P1": "a committed round is on 2 of 3 cloud nodes and is never lost",
-    "P2": "sensors and gateways see only committed, increasing versions",
+    "P2": "sensors and gateways see only committed, increasing versions and releases",
     "P3": "a vote counts at most once, and none is dropped silently",
     "P4": "no round commits with fewer than 60% of the gateways",
     "P6": "no sensor exceeds its radio budget in any hour",
+    "P10": "every reachable sensor gets the last release within 24 hours",
     "nonce": "no sensor or gateway repeats a nonce",
     "files": "no history file is missing or truncated",
 }
@@ -34,7 +37,10 @@ PROMISES = {
 
 @dataclass(frozen=True)
 class Verdict:
-    """`uncompared_rounds` lack a later checkpoint, so their versions were recomputed but not their state."""
+    """`uncompared_rounds` lack a later checkpoint, so their versions were recomputed but not their state.
+
+    With `other_arithmetics`, of nodes that round unlike this process, rounds were compared approximately.
+    """
 
     history: History
     rounds: list[CommittedRound]
@@ -42,6 +48,7 @@ class Verdict:
     airtime: Airtime
     violations: list[Violation]
     uncompared_rounds: list[int]
+    other_arithmetics: list[str]
 
 
 def _check_files(history: History) -> Iterator[Violation]:
@@ -62,11 +69,16 @@ def check_history(directory: Path, clock_skew_s: float = 0.0) -> Verdict:
     rounds = list_committed_rounds(history)
     votes, vote_violations = check_votes(history, rounds)
     airtime = measure_airtime(history, run.bits_per_second, run.sensor_count)
-    uncompared_rounds, round_violations = recompute_rounds(history, rounds)
+    arithmetics = {
+        record.arithmetic for _, record in history.iterate_records(DiskContents) if record.arithmetic
+    }
+    other_arithmetics = sorted(arithmetics - {compute_arithmetic_fingerprint()})
+    uncompared_rounds, round_violations = recompute_rounds(history, rounds, not other_arithmetics)
     violations = [
         *_check_files(history),
         *check_log(history, clock_skew_s),
         *check_versions(history, clock_skew_s),
+        *check_releases(history, clock_skew_s),
         *check_durability(history, clock_skew_s),
         *vote_violations,
         *round_violations,
@@ -80,4 +92,4 @@ def check_history(directory: Path, clock_skew_s: float = 0.0) -> Verdict:
         counts[violation.promise] += 1
         if counts[violation.promise] <= MAX_VIOLATIONS_PER_PROMISE:
             listed.append(violation)
-    return Verdict(history, rounds, votes, airtime, listed, uncompared_rounds)
+    return Verdict(history, rounds, votes, airtime, listed, uncompared_rounds, other_arithmetics)

@@ -21,7 +21,7 @@ from maskvote.simulation.history.records import STORED_ROW, AnyRecord
 
 HISTORY_DIRECTORY_NAME = "history"
 CONTROLLER_NAME = "controller"
-FILE_MAGIC = b"maskvote history 1\n"
+FILE_MAGIC = b"maskvote history 2\n"
 FRAME_HEADER = struct.Struct("<II")
 _STORED_ROW = struct.Struct("<III")
 _DECODER = msgspec.msgpack.Decoder(AnyRecord)
@@ -110,7 +110,10 @@ def _open_file(path: Path) -> BinaryIO:
     magic = file.read(len(FILE_MAGIC))
     if not FILE_MAGIC.startswith(magic):  # A process can be killed before it has written the magic.
         file.close()
-        raise InputError(f"{path}: the file starts with {magic!r}, expected {FILE_MAGIC!r}")
+        advice = (
+            "; verify it with the release of maskvote that wrote it" if magic[:-2] == FILE_MAGIC[:-2] else ""
+        )
+        raise InputError(f"{path}: the file starts with {magic!r}, expected {FILE_MAGIC!r}{advice}")
     return file
 
 

@@ -9,12 +9,12 @@ import numpy as np
 
 from maskvote.protocol.versions import compute_version_hash
 from maskvote.simulation.history import records
-from maskvote.simulation.history.loading import History, Source, Violation
+from maskvote.simulation.history.loading import History, Rows, Source, Violation
 
 REQUIRED_COPY_COUNT = 2
 
 
-def _find_commit_times(history: History) -> dict[int, float]:
+def find_commit_times(history: History) -> dict[int, float]:
     """Return, by index, when a node first treated the entry as committed."""
     times_s: dict[int, float] = {}
     commits: list[tuple[Source, records.LogCommitted | records.EntryCommitted]] = [
@@ -37,7 +37,7 @@ def check_log(history: History, clock_skew_s: float) -> Iterator[Violation]:
     accepts = defaultdict(list)
     for source, accept in history.iterate_records(records.EntryAccepted):
         accepts[accept.index].append((source.name, accept))
-    for index, time_s in sorted(_find_commit_times(history).items()):
+    for index, time_s in sorted(find_commit_times(history).items()):
         variants = max(hashes[index], contents[index], key=len)
         if len(variants) > 1:
             nodes = " and ".join(variants.values())
@@ -70,7 +70,7 @@ def check_log(history: History, clock_skew_s: float) -> Iterator[Violation]:
 
 def check_versions(history: History, clock_skew_s: float) -> Iterator[Violation]:
     """P2: every version that left the cloud was committed, and no device ever went back to an older one."""
-    commit_times_s = _find_commit_times(history)
+    commit_times_s = find_commit_times(history)
     committed = {
         entry.version.number: (
             compute_version_hash(entry.version),
@@ -96,11 +96,13 @@ def check_versions(history: History, clock_skew_s: float) -> Iterator[Violation]
                     "P2", f"{source.name} went from version {previous_number} to {seen.version_number}"
                 )
             latest[source.name] = source, seen.version_number
-    yield from _check_sensor_versions(history, {number: value[0] for number, value in committed.items()})
+    yield from check_accepted_models(
+        history.tables["versions"], {number: value[0] for number, value in committed.items()}, "version"
+    )
 
 
-def _check_sensor_versions(history: History, hashes: dict[int, bytes]) -> Iterator[Violation]:
-    rows = history.tables["versions"]
+def check_accepted_models(rows: Rows, hashes: dict[int, bytes], kind: str) -> Iterator[Violation]:
+    """`rows` are the VERSION_ROWs of one `kind`, and `hashes` the committed ones by number."""
     order = np.argsort(rows["sensor"], kind="stable")
     sensors, versions, prefixes = (rows[name][order] for name in ("sensor", "version", "hash_prefix"))
     numbers, inverse = np.unique(versions, return_inverse=True)
@@ -109,9 +111,9 @@ def _check_sensor_versions(history: History, hashes: dict[int, bytes]) -> Iterat
     )
     for row in np.flatnonzero(prefixes != expected[inverse])[:1]:
         yield Violation(
-            "P2", f"sensor {sensors[row]} accepted a version {versions[row]} that was not committed"
+            "P2", f"sensor {sensors[row]} accepted a {kind} {versions[row]} that was not committed"
         )
     for row in np.flatnonzero((sensors[1:] == sensors[:-1]) & (versions[1:] <= versions[:-1]))[:1]:
         yield Violation(
-            "P2", f"sensor {sensors[row]} went from version {versions[row]} to {versions[row + 1]}"
+            "P2", f"sensor {sensors[row]} went from {kind} {versions[row]} to {versions[row + 1]}"
         )

@@ -13,6 +13,7 @@ from maskvote.gateway.node import GatewayNode
 from maskvote.gateway.outcomes import PENDING_TABLE
 from maskvote.protocol.votes import UncountedVote
 from maskvote.runtime.logs import log_event
+from maskvote.simulation.history.arithmetic import compute_arithmetic_fingerprint
 from maskvote.simulation.history.files import HistoryWriter
 from maskvote.simulation.history.records import (
     DiskContents,
@@ -44,14 +45,19 @@ class NodeRecorder:
             vote_log = node.intake.vote_log
             self.writer.append_stored_votes(vote_log.round_number, vote_log.payloads)
             self.writer.append_record(
-                DiskContents(time.time(), vote_log.round_number - 1, list(vote_log.payloads))
+                DiskContents(
+                    time.time(),
+                    vote_log.round_number - 1,
+                    list(vote_log.payloads),
+                    compute_arithmetic_fingerprint(),
+                )
             )
             if rows := node.host.store.scan(PENDING_TABLE):
                 votes = [msgspec.msgpack.decode(row, type=UncountedVote) for _, row in rows]
                 self.writer.append_record(VotesUncounted(time.time(), votes))
             return
         self._cloud, index = node, node.log.commit_index
-        self.writer.append_record(DiskContents(time.time(), index, []))
+        self.writer.append_record(DiskContents(time.time(), index, [], compute_arithmetic_fingerprint()))
         node.host.record_event("entry_committed", index=index, record=node.log.get_record(index))
 
     def record_event(self, kind: str, fields: dict[str, Any]) -> None:

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from functools import partial
 from typing import TypeVar
 
 import msgspec
@@ -25,6 +26,9 @@ from maskvote.simulation.history.round_checks import CommittedRound
 from maskvote.simulation.process_pool import map_in_processes
 
 MAX_WORKER_COUNT = 16
+# With other rounding, a version counts as wrong only if more than this share of the levels that its round
+# changed, plus this share of all voted levels, differ.
+MAX_CHANGED_LEVEL_SHARE, MAX_VOTED_LEVEL_SHARE = 0.5, 0.02
 
 ContentT = TypeVar("ContentT")
 Forgeries = dict[tuple[int, int], bytes]  # by (district, pass number)
@@ -40,11 +44,11 @@ class Segment:
 
 
 def recompute_rounds(
-    history: History, committed_rounds: list[CommittedRound]
+    history: History, committed_rounds: list[CommittedRound], is_exact: bool
 ) -> tuple[list[int], list[Violation]]:
     """Return the numbers of the rounds whose state no later checkpoint verifies, and the violations."""
     segments = _split_segments(history, committed_rounds)
-    results = map_in_processes(_check_segment, segments, MAX_WORKER_COUNT)
+    results = map_in_processes(partial(_check_segment, is_exact), segments, MAX_WORKER_COUNT)
     uncompared = [committed for segment in segments if segment.end is None for committed, *_ in segment.steps]
     violations = [*filter(None, results), *_check_checkpoints(history, uncompared)]
     return [committed.version.number for committed in uncompared], violations
@@ -98,9 +102,20 @@ def _split_segments(history: History, committed_rounds: list[CommittedRound]) ->
     return [segment for segment in segments if segment.steps]
 
 
-def _check_segment(segment: Segment) -> Violation | None:
+def _is_within_rounding(before: bytes, recomputed: bytes, committed: bytes, voted_count: int) -> bool:
+    """Compare the levels of a version's predecessor, its recomputation and the version itself."""
+    levels = np.frombuffer(committed, np.uint8)
+    if len(levels) != len(before):
+        return False
+    changed_count, wrong_count = (
+        np.count_nonzero(np.frombuffer(other, np.uint8) != levels) for other in (before, recomputed)
+    )
+    return bool(wrong_count <= MAX_CHANGED_LEVEL_SHARE * changed_count + MAX_VOTED_LEVEL_SHARE * voted_count)
+
+
+def _check_segment(is_exact: bool, segment: Segment) -> Violation | None:
     learning, number = segment.start, 0
-    for committed, locations, forgeries in segment.steps:
+    for position, (committed, locations, forgeries) in enumerate(segment.steps):
         version, record, registry = committed.version, committed.record, committed.registry
         number = version.number
         senders, payloads = read_payloads(locations, registry.parameters.settings.vote_size_bytes)
@@ -108,14 +123,20 @@ def _check_segment(segment: Segment) -> Violation | None:
         if len(unsent := used[~np.isin(used, senders)]):
             votes = describe_votes(get_vote_keys(number, unsent))
             return Violation("P3", f"a vote was counted that was never sent: {votes}")
+        if position and not is_exact:  # The rule's random samples depend on every bit of the state.
+            continue
+        before = learning.publication.levels
         learning = recompute_round(committed, learning, senders, payloads, forgeries)
-        if learning.publication != version.publication or learning.is_released != version.is_released:
+        levels = before, learning.publication.levels, version.publication.levels
+        if not is_exact and _is_within_rounding(*levels, registry.parameters.settings.vote_bit_count):
+            continue
+        if learning.publication != version.publication:
             votes = f"the votes that round {number} counted, each taken once,"
             return Violation("P3", f"{votes} do not give version {number}")
         if (fleet := registry.next_fleet) != registry.fleet:
             district_count = max(len(registry.topology.districts), int(fleet.get_districts().max()) + 1)
             learning = rounds.resize_state(learning, fleet.sensor_count, district_count)
-    if segment.end is not None and learning != segment.end:
+    if is_exact and segment.end is not None and learning != segment.end:
         return Violation("P3", f"the counted votes do not give the learning state of version {number}")
     return None
 

@@ -18,6 +18,8 @@ HASH_PREFIX_TYPE = "<u8"  # The first 8 bytes of a version's hash.
 DATAGRAM_ROW = np.dtype([("sensor", "<u4"), ("time_s", "<f8"), ("size_bytes", "<u2"), ("gateway", "<u2")])
 LISTENING_ROW = np.dtype([("sensor", "<u4"), ("time_s", "<f8"), ("duration_s", "<f4")])
 VERSION_ROW = np.dtype([("sensor", "<u4"), ("version", "<u4"), ("hash_prefix", HASH_PREFIX_TYPE)])
+# A wake that reached a gateway while `version` was the latest.
+CONTACT_ROW = np.dtype([("sensor", "<u4"), ("time_s", "<f8"), ("version", "<u4")])
 SENT_ROW = np.dtype([("sensor", "<u4"), ("round", "<u4"), ("payload_crc", "<u4")])
 ACKNOWLEDGMENT_ROW = np.dtype([("sensor", "<u4"), ("round", "<u4"), ("payload_crc", "<u4"), ("status", "u1")])
 OUTCOME_ROW = np.dtype([("sensor", "<u4"), ("round", "<u4"), ("outcome", "u1")])
@@ -29,6 +31,8 @@ SENSOR_ROW_TYPES = {
     "datagrams": DATAGRAM_ROW,
     "listening": LISTENING_ROW,
     "versions": VERSION_ROW,
+    "releases": VERSION_ROW,
+    "contacts": CONTACT_ROW,
     "sent": SENT_ROW,
     "acknowledgments": ACKNOWLEDGMENT_ROW,
     "outcomes": OUTCOME_ROW,
@@ -63,6 +67,14 @@ class RunFinished(Record, frozen=True, tag="run_finished"):
     version_number: int
 
 
+class RolloutEnded(Record, frozen=True, tag="rollout_ended"):
+    """The gateways served the release (0: none) from `start_s` to `end_s` of simulated time."""
+
+    release_number: int
+    start_s: float
+    end_s: float
+
+
 class HistoryClosed(Record, frozen=True, tag="history_closed"):
     """Every other process has ended. `file_sizes_bytes` has the size of each history file, by name."""
 
@@ -77,6 +89,7 @@ class DiskContents(Record, frozen=True, tag="disk_contents"):
 
     position: int
     voters: list[int]
+    arithmetic: str | None = None  # the node's compute_arithmetic_fingerprint
 
 
 # Cloud nodes. The tags are the kinds of the nodes' own events.
@@ -135,6 +148,10 @@ class VersionHeld(Record, frozen=True, tag="version_held"):
     version_hash: bytes
 
 
+class ReleaseHeld(Record, frozen=True, tag="release_held"):
+    release_number: int
+
+
 class ReportRequested(Record, frozen=True, tag="report_requested"):
     round_number: int
     pass_number: int
@@ -180,6 +197,7 @@ NodeEvent = (
     | EntryCommitted
     | VersionCertified
     | VersionHeld
+    | ReleaseHeld
     | ReportRequested
     | VotesUncounted
 )
@@ -188,6 +206,7 @@ AnyRecord = (
     | RunStarted
     | FaultChanged
     | RunFinished
+    | RolloutEnded
     | HistoryClosed
     | DiskContents
     | StateCheckpoint

@@ -88,9 +88,9 @@ def _find_unreported_districts(keys: Keys, committed_rounds: list[CommittedRound
 
 
 def _find_next_versions(keys: Keys, history: History) -> NDArray[np.int64]:
-    """Return the first version that each vote's sensor accepted after the vote's round, or _NO_VERSION."""
-    rows, sensors = history.tables["versions"], keys.astype(np.uint32)
-    accepted = np.sort(get_vote_keys(rows["sensor"], rows["version"]))  # by sensor, then version
+    """Return the version at each vote's sensor's first contact after the vote's round, or _NO_VERSION."""
+    tables, sensors = (history.tables[name] for name in ("versions", "contacts")), keys.astype(np.uint32)
+    accepted = np.sort(np.concatenate([get_vote_keys(rows["sensor"], rows["version"]) for rows in tables]))
     accepted = np.append(accepted, np.uint64(2**64 - 1))
     found = accepted[np.searchsorted(accepted, get_vote_keys(sensors, keys >> np.uint64(32)))]
     return np.where(found >> np.uint64(32) == sensors, found.astype(np.uint32).astype(np.int64), _NO_VERSION)

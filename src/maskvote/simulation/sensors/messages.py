@@ -15,7 +15,7 @@ from maskvote.simulation.scenario import Scenario
 Indexes = NDArray[np.int64]
 
 # A sensor's flags in one period. The vote of a tampered or late sensor waits for SubmitVotes.
-CAN_WAKE, CAN_VOTE, IS_TAMPERED, IS_LATE = 1, 2, 4, 8
+CAN_WAKE, IS_ABSTAINING, IS_TAMPERED, IS_LATE = 1, 2, 4, 8
 
 
 @dataclass(frozen=True)
@@ -47,7 +47,7 @@ class WorkerLaunch:
 
 @dataclass(frozen=True)
 class RolloutTarget:
-    """A sensor has finished once it has reached a gateway and holds this release."""
+    """A sensor has finished once it has reached a gateway and holds this release (0: none)."""
 
     release_number: int
 

@@ -35,6 +35,9 @@ class SensorRecorder:
         elif kind == "version_accepted":
             hash_prefix = int.from_bytes(fields["version_hash"][:8], "little")
             self.rows["versions"].append((sensor, fields["version_number"], hash_prefix))
+        elif kind == "release_accepted":
+            hash_prefix = int.from_bytes(fields["release_hash"][:8], "little")
+            self.rows["releases"].append((sensor, fields["release_number"], hash_prefix))
         elif kind == "vote_sent":
             self.rows["sent"].append((sensor, fields["round_number"], zlib.crc32(fields["payload"])))
             self._payloads[fields["round_number"]][sensor] = fields["payload"]

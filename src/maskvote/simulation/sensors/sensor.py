@@ -77,7 +77,7 @@ class SimulatedSensor:
 
     def start_fetch(self, on_done: DoneCallback) -> None:
         """A sensor that misses a wake sends nothing, and wakes one period later."""
-        self.agent.is_abstaining = not self.has_flag(messages.CAN_VOTE)
+        self.agent.is_abstaining = self.has_flag(messages.IS_ABSTAINING)
         if not self.has_flag(messages.CAN_WAKE):
             self.clock.call_later(self._context.period.round_period_s, partial(self.start_fetch, on_done))
         elif self._context.reboot_rate:
@@ -124,9 +124,9 @@ class SimulatedSensor:
             on_done(result)
 
     def _compute_vote(self, version: Version) -> bytes | None:
-        if not self.has_flag(messages.CAN_VOTE):
+        if self.has_flag(messages.IS_ABSTAINING):
             return None
-        return self._context.trainer.compute_vote(self.position, version, self.has_flag(messages.IS_TAMPERED))
+        return self._context.trainer.compute_vote(self.position, version)
 
     def _handle_wake_end(self, result: WakeResult) -> None:
         if result not in (WakeResult.UNREACHABLE, WakeResult.OVER_BUDGET):

@@ -7,7 +7,7 @@ from maskvote.model.clips import decode_clips
 from maskvote.model.settings import select_substitute_clips
 from maskvote.protocol.versions import Version
 from maskvote.simulation.sensors import messages
-from maskvote.training.local_training import can_vote, compute_expected_vote
+from maskvote.training.local_training import compute_expected_vote
 from maskvote.training.vote import encode_votes
 
 
@@ -20,19 +20,18 @@ class VoteTrainer:
         self._expected: dict[tuple[int, int], NDArray[np.float32]] = {}  # by (round number, clip index)
         self._voters: dict[tuple[int, int], int] = {}  # clip index by (round number, sensor index)
 
-    def compute_vote(self, position: int, version: Version, is_tampered: bool) -> bytes | None:
-        """Return the payload of the sensor at `position` in the process, or None if it abstains."""
+    def compute_vote(self, position: int, version: Version) -> bytes:
+        """Return the payload of the sensor at `position` in the process."""
         launch, round_number = self._launch, version.number + 1
         indexes, clip_index = (
             launch.sensor_indexes[position : position + 1],
             int(launch.clip_indexes[position]),
         )
-        clips = launch.clips[clip_index]
-        if not (is_tampered or can_vote(self._settings, clips)):
-            return None
         if (expected := self._expected.get((round_number, clip_index))) is None:
             substitutes = select_substitute_clips(self._enrollment_clips, clip_index)
-            expected = compute_expected_vote(self._settings, version.publication, clips, substitutes)
+            expected = compute_expected_vote(
+                self._settings, version.publication, launch.clips[clip_index], substitutes
+            )
             self._expected[round_number, clip_index] = expected
         self._voters[round_number, int(indexes[0])] = clip_index
         return bytes(encode_votes(self._settings, round_number, indexes, expected[None])[0])

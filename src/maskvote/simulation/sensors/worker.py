@@ -143,8 +143,11 @@ class SensorWorker:
                 sensor.clock.resume()
 
     def _handle_contact(self, sensor: SimulatedSensor) -> None:
-        target = self._context.period.target
-        if target is not None and sensor.agent.version.number >= target.release_number:
+        period, release = self._context.period, sensor.agent.release
+        self._recorder.rows["contacts"].append(
+            (sensor.index, sensor.clock.get_time_s(), period.round_number - 1)
+        )
+        if period.target is not None and (release.number if release else 0) >= period.target.release_number:
             unfinished = self._unfinished[int(self._launch.sensor_districts[sensor.position])]
             if sensor.position in unfinished:
                 unfinished.remove(sensor.position)
