@@ -105,7 +105,17 @@ def main() -> None:
         init_s = measure_s(lambda: run_maskvote("init", fleet, trusted, "-o", directory / "unused"))
 
         voters = write_fleet(directory / "voters.csv", "voter", [1] * options.districts)
-        run_maskvote("init", voters, trusted, "-o", cluster, "--round-period-s", ROUND_PERIOD_S)
+        run_maskvote(
+            "init",
+            voters,
+            trusted,
+            "-o",
+            cluster,
+            "--round-period-s",
+            ROUND_PERIOD_S,
+            "--radio-bits-per-second",
+            1e9,
+        )
         for index in range(options.districts):
             (directory / f"recordings/voter{index}").mkdir(parents=True)
         with subprocess.Popen(

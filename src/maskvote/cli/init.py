@@ -1,16 +1,12 @@
 """`maskvote init` and `maskvote example`."""
 
 import math
-import secrets
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from maskvote.errors import InputError
-
-# A fetch and a vote with their headers, and the duplicates that a sensor's budget allows for.
-MIN_ROUND_BUDGET_BYTES = 2500
 
 
 def run_init_command(
@@ -22,39 +18,57 @@ def run_init_command(
     nodes: Annotated[
         Path | None, typer.Option(help="CSV: node, address, client_address. Default: all on 127.0.0.1.")
     ] = None,
-    round_period_s: Annotated[float, typer.Option(min=1, max=86400, help="Time between deadlines.")] = 600.0,
-    rounds: Annotated[
-        int | None, typer.Option(min=1, max=10_000, help="Per schedule, at most. Default: 20.")
+    round_period_s: Annotated[
+        float | None, typer.Option(min=1, max=86400, help="Time between deadlines. Default: fit the fleet.")
     ] = None,
-    cohort_size: Annotated[int | None, typer.Option(min=1, help="Sensors per round. Default: all.")] = None,
+    rounds: Annotated[
+        int | None, typer.Option(min=1, max=10_000, help="Per schedule, at most. Default: fit the fleet.")
+    ] = None,
+    cohort_size: Annotated[
+        int | None, typer.Option(min=1, max=10**9, help="Sensors invited per round. Default: fit the fleet.")
+    ] = None,
+    mask_bits_per_weight: Annotated[
+        int, typer.Option(help="1, or 3 for a smaller network and less radio.")
+    ] = 1,
+    width: Annotated[
+        int | None, typer.Option(help="Channels per layer. Default: 32, or 16 with 3 bits.")
+    ] = None,
+    min_vote_clips: Annotated[
+        int | None,
+        typer.Option(min=1, max=10**6, help="A sensor with fewer labelled clips abstains. Default: 4."),
+    ] = None,
     radio_bits_per_second: Annotated[float, typer.Option(min=1, max=1e12)] = 20000.0,
     radio_seconds_per_hour: Annotated[float, typer.Option(min=0.1, max=3600, help="Per sensor.")] = 30.0,
+    radio_channel_count: Annotated[int, typer.Option(min=1, max=10**6, help="Per gateway.")] = 1,
     seed: Annotated[int, typer.Option(min=0, help="Of the frozen network. No key depends on it.")] = 1,
 ) -> None:
     """Create a cluster: keys, certificates, the genesis entry, and a bundle for each node and sensor."""
     from maskvote.cloud.operators import RadioBudget
-    from maskvote.model.settings import DEFAULT_ROUND_COUNT
-    from maskvote.protocol.registry import ClusterParameters
     from maskvote.provisioning.deployment import build_cluster_plan, provision_deployment
     from maskvote.provisioning.fleet_files import read_fleet_file
+    from maskvote.provisioning.planning import plan_parameters
     from maskvote.recordings.manifests import load_trusted_clips
-    from maskvote.training.pretraining import create_pretrained_settings
+    from maskvote.training.plan_radio import RadioSettings
 
-    if math.isnan(round_period_s + radio_bits_per_second + radio_seconds_per_hour):
+    if math.isnan((round_period_s or 0) + radio_bits_per_second + radio_seconds_per_hour):
         raise InputError("--round-period-s and the --radio options must be numbers, not nan")
     fleet_file = read_fleet_file(fleet)
     clips, notes = load_trusted_clips(trusted, seed)
-    settings = create_pretrained_settings(clips, seed, rounds or DEFAULT_ROUND_COUNT)
-    parameters = ClusterParameters(settings, round_period_s, cohort_size, secrets.randbits(63))
+    parameters, description = plan_parameters(
+        fleet_file,
+        clips,
+        RadioSettings(radio_bits_per_second, radio_seconds_per_hour, radio_channel_count),
+        seed,
+        rounds,
+        round_period_s,
+        cohort_size,
+        mask_bits_per_weight=mask_bits_per_weight,
+        width=width,
+        min_vote_clip_count=min_vote_clips,
+    )
     budget = RadioBudget(radio_bits_per_second, radio_seconds_per_hour)
     plan = build_cluster_plan(fleet_file, nodes, parameters, clips, budget)
     provision_deployment(plan, output_directory)
-    round_budget_bytes = radio_seconds_per_hour * radio_bits_per_second / 8 * round_period_s / 3600
-    if round_budget_bytes < MIN_ROUND_BUDGET_BYTES:
-        notes.append(
-            f"Warning: the radio budget allows a sensor {round_budget_bytes:,.0f} bytes per round, and a "
-            f"round can take {MIN_ROUND_BUDGET_BYTES:,}, so sensors may skip rounds. Raise --round-period-s."
-        )
     for note in notes:
         print(note)
     print(
@@ -65,6 +79,7 @@ def run_init_command(
         "  sensors/          one file per sensor (zipped if over 10,000), and enrollment.bin for all\n"
         "  operators/admin/  the first administrator's credential"
     )
+    print(description)
     if nodes is None:
         print(f"Run it on this machine with: maskvote start {output_directory}")
 

@@ -48,7 +48,6 @@ class UpdateCache:
         lacks_release = intake.release is not None and intake.release.release.number > request.held_release
         plan = self._planner.plan_wake(sensor_index, request.is_abstaining, lacks_release)
         is_invited = plan.participation is not Participation.NOT_INVITED
-        is_invited |= not intake.certified.version.is_training  # The simulator waits for the last version.
         sections = self.build_model_sections(request, is_invited, plan.includes_release)
         if request.needs_clock:
             reading = messages.ClockReading(

@@ -64,7 +64,10 @@ class VoteIntake:
         for replicator in self.districts.replicators.values():
             replicator.handle_new_round()
         opened_s, self._opened_s = self._opened_s, self.host.duration_clock.get_time_s()
-        self.radio_meter.close_round(max(self.parameters.round_period_s, self._opened_s - opened_s))
+        channel_count = self.parameters.radio.channel_count if self.parameters.radio else 1
+        self.radio_meter.close_round(
+            channel_count * max(self.parameters.round_period_s, self._opened_s - opened_s)
+        )
 
     def set_leader(self, leader: str | None) -> None:
         self.leader = leader

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
@@ -20,6 +20,10 @@ from maskvote.training.plan_radio import (
 
 # (sensors, rounds, cohort size) at which accuracy was measured. Other fleets are interpolated on log scales.
 MEASURED_SCHEDULES = ((1000, 30, 210), (200_000, 200, 700))
+# From this fleet size on, a sensor votes so rarely that it can afford votes on more weights.
+LARGE_FLEET_SIZE, LARGE_FLEET_VOTED_LAYERS = 20_000, (0, 1, 5)
+# A period that leaves less than this share of the default cohort is refused.
+MIN_COHORT_SHARE = 0.5
 # Unless the channels need more, the period is the longest up to the default that trains within this time.
 DEFAULT_PERIOD_S, TRAINING_DURATION_S = 600.0, 5 * 3600.0
 MAX_DEFAULT_PERIOD_S = 3600.0
@@ -78,6 +82,13 @@ def choose_cohort_size(sensor_count: int) -> int:
     return _interpolate_schedule(sensor_count, 2)
 
 
+def choose_voted_layers(sensor_count: int, mask_bits_per_weight: int) -> tuple[int, ...] | None:
+    """Return None for the default of create_settings."""
+    return (
+        LARGE_FLEET_VOTED_LAYERS if mask_bits_per_weight == 1 and sensor_count >= LARGE_FLEET_SIZE else None
+    )
+
+
 @dataclass(frozen=True)
 class Planner:
     """`cell_sizes` int[D, STRATUM_COUNT] counts the active sensors. A district lists its primary first."""
@@ -112,12 +123,26 @@ class Planner:
         if round_period_s is None:
             needed_s = math.ceil(full_period_s * min(1.0, size / self.sensor_count) / 10) * 10.0
             needed_s = needed_s if cohort_size else min(needed_s, MAX_DEFAULT_PERIOD_S)
-            round_period_s = max(needed_s, min(DEFAULT_PERIOD_S, TRAINING_DURATION_S // round_count))
+            preferred_s = min(DEFAULT_PERIOD_S, TRAINING_DURATION_S // choose_round_count(self.sensor_count))
+            round_period_s = max(needed_s, preferred_s)
         if cohort_size is None and round_period_s < full_period_s:
             limits = np.minimum(self._compute_district_limits(round_period_s), self.cell_sizes.sum(1))
             affordable_count = self._compute_affordable_share(round_period_s) * self.sensor_count
             size = max(1, int(min(size, limits.sum(), affordable_count)))
         return Schedule(round_count, round_period_s, size)
+
+    def choose_valid_schedule(
+        self, round_count: int | None, round_period_s: float | None, cohort_size: int | None
+    ) -> Schedule:
+        """As `choose_schedule`, but raise InputError if the given settings cannot fit."""
+        schedule = self.choose_schedule(round_count, round_period_s, cohort_size)
+        default_size = min(
+            self.choose_schedule(round_count, None, cohort_size).cohort_size, self.sensor_count
+        )
+        if schedule.cohort_size < MIN_COHORT_SHARE * default_size:
+            self.validate_schedule(replace(schedule, cohort_size=default_size))
+        self.validate_schedule(schedule)
+        return schedule
 
     def compute_poll_interval_s(self, round_period_s: float) -> float:
         """Return the longest sleep, which is also the time in which a release reaches the fleet."""

@@ -1,0 +1,95 @@
+import numpy as np
+import pytest
+
+from maskvote.errors import InputError
+from maskvote.simulation.scenario import draw_district_sizes
+from maskvote.training.plan import Planner, describe_plan
+from maskvote.training.plan_radio import MAX_OCCUPANCY, RadioSettings, estimate_airtimes
+
+FULL_SIZE = draw_district_sizes(1, 200_000, 400, 1.8, 7000)
+
+
+def create_planner(district_sizes, **radio_fields):
+    radio, count = RadioSettings(**radio_fields), len(district_sizes)
+    gateways = [(index, (index + 1) % count)[:count] for index in range(count)]
+    cell_sizes = np.array([[size, 0, 0] for size in district_sizes])
+    return Planner(cell_sizes, gateways, radio, estimate_airtimes(radio, 7700, 15_000))
+
+
+def test_the_default_plan_for_the_target_fleet_is_within_its_limits():
+    planner = create_planner(FULL_SIZE)
+    estimate = planner.estimate_cost(planner.choose_valid_schedule(None, None, None))
+    assert estimate.duration_s < 20 * 3600
+    assert estimate.radio_seconds_mean < 2.2 and estimate.radio_seconds_max < 20
+    assert max(estimate.vote_occupancy, estimate.rollout_occupancy) < 0.4
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_omitted_settings_fit_any_fleet(seed):
+    rng = np.random.default_rng(seed)
+    sizes = np.ceil(10 ** rng.uniform(0, rng.uniform(0, 4.3), rng.choice([1, 2, 20, 300]))).astype(int)
+    planner = create_planner(
+        sizes,
+        bits_per_second=float(rng.choice([5000, 20_000, 1e6])),
+        channel_count=int(rng.choice([1, 8])),
+        max_datagram_bytes=int(rng.choice([64, 222, 1024])),
+    )
+    cohort_size = [None, 10, 1000][seed % 3]
+    schedule = planner.choose_valid_schedule([None, 5, 1000][seed // 3 % 3], None, cohort_size)
+    assert planner.estimate_cost(schedule).vote_occupancy <= MAX_OCCUPANCY
+    assert planner.build_cohort(schedule, 1).plan.max_sleep_s <= 12 * 3600
+    assert cohort_size in (None, schedule.cohort_size)
+
+
+def test_a_small_fleet_invites_everyone_at_the_default_period():
+    schedule = create_planner([30] * 5).choose_valid_schedule(None, None, None)
+    assert schedule.round_period_s == 600 and schedule.cohort_size >= 150
+
+
+def test_the_period_allows_for_a_partners_sensors():
+    periods_s = [
+        create_planner(sizes).choose_schedule(1000, None, 700).round_period_s
+        for sizes in ([7000, 1, 7000, 1], [7000, 7000, 1, 1])
+    ]
+    assert periods_s[1] == pytest.approx(2 * periods_s[0], rel=0.01)
+
+
+def test_a_slightly_short_period_shrinks_the_cohort():
+    planner = create_planner([7000] * 20)
+    default = planner.choose_valid_schedule(None, None, None)
+    shortened = planner.choose_valid_schedule(None, 0.7 * default.round_period_s, None)
+    assert shortened.cohort_size == pytest.approx(0.7 * default.cohort_size, rel=0.05)
+
+
+@pytest.mark.parametrize(
+    ("sizes", "period_s", "cohort_size", "message"),
+    [
+        (
+            FULL_SIZE,
+            600,
+            200_000,
+            r"200,000 sensors in each round of 600 s need \d{3,4}% of the busiest channel",
+        ),
+        (FULL_SIZE, 60, 20_000, "overload the channels, which carry"),
+        ([7000] * 20, 20, None, "overload the channels, which carry"),
+        ([2, 2], 20, 4, "of a sensor's 30 s per hour"),
+    ],
+)
+def test_settings_that_cannot_fit_are_refused_with_a_period_that_fits(sizes, period_s, cohort_size, message):
+    planner = create_planner(sizes)
+    with pytest.raises(InputError, match=message) as refusal:
+        planner.choose_valid_schedule(None, period_s, cohort_size)
+    suggested_s = float(str(refusal.value).partition("period (")[2].partition(" s fits")[0])
+    assert planner.choose_valid_schedule(None, suggested_s, cohort_size).round_period_s > period_s
+
+
+def test_a_radio_that_cannot_carry_one_vote_per_hour_is_refused():
+    with pytest.raises(InputError, match="more than the budget of 30 s per hour"):
+        create_planner([10], bits_per_second=300).choose_valid_schedule(None, None, None)
+
+
+def test_the_description_has_the_duration_the_radio_and_the_channel():
+    planner = create_planner([50] * 20)
+    lines = describe_plan(planner, planner.choose_valid_schedule(12, 600, 100)).splitlines()
+    assert lines[0].startswith("Plan: 12 rounds of 600 s, each inviting 100 of 1,000 sensors")
+    assert "training 2.0 h" in lines[1] and "s on average" in lines[2] and "% in the rollout" in lines[3]
