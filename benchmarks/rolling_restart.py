@@ -35,14 +35,7 @@ def main() -> None:
         example, cluster = Path(name) / "example", Path(name) / "cluster"
         write_example(example, 1, options.sensors, options.districts)
         files = [example / "fleet.csv", example / "trusted/labels.csv"]
-        settings = [
-            "--round-period-s",
-            str(options.round_period_s),
-            "--rounds",
-            "1000",
-            "--radio-bits-per-second",
-            "1e9",
-        ]
+        settings = ["--round-period-s", str(options.round_period_s), "--rounds", "1000"]
         # The budget is scaled with the period; otherwise sensors would skip rounds to save airtime.
         settings += ["--radio-bits-per-second", str(20_000 * 600 / options.round_period_s)]
         subprocess.run(

@@ -26,7 +26,7 @@ class HeldRound(msgspec.Struct, frozen=True):
     assignment_digest: bytes
 
 
-class _FirstRoundRow(msgspec.Struct, array_like=True):
+class _FirstRoundRow(msgspec.Struct, array_like=True, tag=52):
     """The leading fields of format 1, which was a whole backhaul message."""
 
     log_index: int
