@@ -1,6 +1,6 @@
 /*
- * The witnessed quorum log: three cloud nodes, four gateways, several slots, a change of witnesses, and disks
- * that roll back. spec/check verifies it, and shows that removing any one rule gives a counterexample.
+ * The witnessed quorum log: three cloud nodes, four gateways, several slots, changes of witnesses, overrides,
+ * and disks that roll back. spec/check verifies it, and shows that removing any one rule gives a counterexample.
  *
  * A step delivers one request and its reply. Steps are optional and interleave freely, which covers lost and
  * delayed messages, pauses and partitions. Two reductions keep the search exhaustive: phase 1 reaches its
@@ -27,12 +27,19 @@
 #define OLD_WITNESSES 7   /* bit masks over the gateways: {0, 1, 2} changes to {1, 2, 3} */
 #define NEW_WITNESSES 14
 #endif
+#ifndef OTHER_WITNESSES
+#define OTHER_WITNESSES OLD_WITNESSES  /* those after entry 2 */
+#endif
+#ifndef OVERRIDES
+#define OVERRIDES 0       /* 1: any ballot may be an override, although the omitted gateways are alive */
+#endif
 
 /* An entry is a node of a binary tree, so its number is its whole hash chain. Entry 3 changes the witnesses. */
 #define GENESIS 1
 #define INDEX(e) ((e) > 7 -> 3 : ((e) > 3 -> 2 : ((e) > 1 -> 1 : 0)))
 #define IS_PREFIX(a, b) (INDEX(a) <= INDEX(b) && (b) >> (INDEX(b) - INDEX(a)) == (a))
-#define WITNESSES_AFTER(e) (IS_PREFIX(3, e) -> NEW_WITNESSES : OLD_WITNESSES)
+#define WITNESSES_AFTER(e) (IS_PREFIX(3, e) || (OVERRIDES && IS_PREFIX(5, e)) -> NEW_WITNESSES : \
+    (IS_PREFIX(2, e) -> OTHER_WITNESSES : OLD_WITNESSES))
 
 /* Headers compare as (index, ballot, entry). */
 #define HEADER(b, e) (INDEX(e) << 6 | (b) << 4 | (e))
@@ -45,6 +52,22 @@
 #define IS_QUORUM(mask, members) true
 #else
 #define IS_QUORUM(mask, members) (COUNT((mask) & (members)) * 100 >= 60 * COUNT(members))
+#endif
+
+#if defined(WITHOUT_THIRD_CLOUD_NODE)
+#define IS_HALF(mask, members) true
+#elif defined(WITHOUT_TIE_BREAK)
+#define IS_HALF(mask, members) (2 * COUNT(mask) >= COUNT(members))
+#else
+#define IS_HALF(mask, members) (2 * COUNT(mask) + (((mask) & (members) & -(members)) > 0) > COUNT(members))
+#endif
+#define NEEDS_ALL_CLOUDS(mask) (survivors[self] && !IS_HALF(mask, WITNESSES_AFTER(committed[self])))
+#define COUNTED(members) (survivors[self] -> survivors[self] : (members))
+
+#ifdef WITHOUT_SINGLE_PURPOSE
+#define IS_SERVING (phase[self] == READY)
+#else
+#define IS_SERVING (phase[self] == READY && !survivors[self])
 #endif
 
 #ifdef WITHOUT_WITNESS_PROMISE
@@ -75,7 +98,7 @@
 #ifdef WITHOUT_WITNESSED_READS
 #define IS_CONFIRMED true
 #else
-#define IS_CONFIRMED IS_QUORUM(ADMITTING(promised[self]), WITNESSES_AFTER(committed[self]))
+#define IS_CONFIRMED IS_QUORUM(ADMITTING(promised[self]), COUNTED(WITNESSES_AFTER(committed[self])))
 #endif
 
 mtype = { IDLE, RECOVERING, READY, REPLICATING, WITNESSING };
@@ -88,6 +111,9 @@ byte snapshot_node, snapshot_promised, snapshot_accepted, snapshot_committed;
 /* A proposer's memory. Its ballot is promised[node]. */
 mtype phase[3] = IDLE;
 byte named[3], acknowledged[3];
+/* Of an override only: the gateways that it keeps, and the peers that hold its entry. */
+byte survivors[3], holders[3];
+bool needs_all_clouds[3];
 
 /* History, for the bounds and the assertions. */
 byte owner[4], rollback_count, wipe_count, chosen = GENESIS;
@@ -95,7 +121,8 @@ byte owner[4], rollback_count, wipe_count, chosen = GENESIS;
 hidden byte highest, entry, w;
 
 inline stop_proposer(node) {
-    phase[node] = IDLE; named[node] = 0; acknowledged[node] = 0
+    phase[node] = IDLE; named[node] = 0; acknowledged[node] = 0;
+    survivors[node] = 0; holders[node] = 0; needs_all_clouds[node] = false
 }
 
 inline promise(node, ballot) {
@@ -148,6 +175,8 @@ inline prepare() {
     promise(self, ballot);
     owner[ballot] = self + 1;
     phase[self] = RECOVERING;
+    survivors[self] = kept;
+    needs_all_clouds[self] = NEEDS_ALL_CLOUDS(quorum);
     for (w : 0 .. 3) {
         if
         :: HAS(quorum, w) ->
@@ -159,11 +188,14 @@ inline prepare() {
     named[self] = (INDEX(ENTRY(named[self])) > INDEX(committed[self]) -> named[self] : 0)
 }
 
-/* Phase 1 at a second cloud node, then the choice of what to propose. */
-inline recover(peer) {
+/* Phase 1 at `peer` and `other`, which are usually the same node, then the choice of what to propose. */
+inline recover(peer, other) {
     promise(peer, promised[self]);
+    promise(other, promised[self]);
     catch_up(self, peer);
+    catch_up(self, other);
     highest = MAX(accepted[self], accepted[peer]);
+    highest = MAX(highest, accepted[other]);
     entry = ENTRY(MAX(highest, named[self]));
     if
     :: phase[self] != RECOVERING
@@ -172,7 +204,8 @@ inline recover(peer) {
         :: INDEX(entry) <= INDEX(committed[self]) -> phase[self] = READY; named[self] = 0
         :: else ->
             if
-            :: entry == ENTRY(accepted[self]) || entry == ENTRY(accepted[peer]) -> propose(entry)
+            :: entry == ENTRY(accepted[self]) || entry == ENTRY(accepted[peer]) || entry == ENTRY(accepted[other]) ->
+                propose(entry)
             :: else ->
                 assert(rollback_count > 0);  /* Availability: only a lost disk can make the log wait. */
 #ifdef WITHOUT_WAITING
@@ -187,6 +220,7 @@ inline replicate(peer) {
     promise(peer, promised[self]);
     catch_up(peer, self);
     accepted[peer] = accepted[self];
+    holders[self] = (survivors[self] -> holders[self] | 1 << peer : 0);
     phase[self] = WITNESSING
 }
 
@@ -200,7 +234,7 @@ inline commit() {
     assert(IS_PREFIX(entry, chosen) || IS_PREFIX(chosen, entry));  /* Agreement: the log never forks. */
     chosen = MAX(chosen, entry);
     phase[self] = RECOVERING;
-    acknowledged[self] = 0;
+    acknowledged[self] = 0; holders[self] = 0;
     named[self] = (INDEX(ENTRY(named[self])) > INDEX(entry) -> named[self] : 0);
     set_committed(self, entry)
 }
@@ -212,25 +246,27 @@ inline restore_disk(old_promised, old_accepted, old_committed) {
 }
 
 #define CAN_START(b) (b <= BALLOTS && b > promised[self] && IS_AVAILABLE(b) && \
-    IS_QUORUM(ADMITTING(b), WITNESSES_AFTER(committed[self])))
+    (OVERRIDES || IS_QUORUM(ADMITTING(b), WITNESSES_AFTER(committed[self]))))
 #define CAN_ASK(mask) (((mask) & ADMITTING(ballot) & WITNESSES_AFTER(committed[self])) == (mask) && \
-    IS_QUORUM(mask, WITNESSES_AFTER(committed[self])))
+    IS_QUORUM(mask, (kept -> kept : WITNESSES_AFTER(committed[self]))))
+#define KEEP(mask) OVERRIDES && WITNESSES_AFTER(committed[self]) == OLD_WITNESSES && mask != OLD_WITNESSES -> kept = mask
 #define ASK(mask) CAN_ASK(mask) -> quorum = mask
 
 /* Sibling entries are interchangeable unless one changes the witnesses, so ballots 1 and 2 take one each. */
 #ifdef WITHOUT_BOOT_ID
 #define IS_CANONICAL(bit) true
 #else
-#define IS_CANONICAL(bit) (promised[self] != 2 - (bit) || \
+#define IS_CANONICAL(bit) (OVERRIDES || promised[self] != 2 - (bit) || \
     (committed[self] == GENESIS && OLD_WITNESSES != NEW_WITNESSES))
 #endif
-#define CAN_PROPOSE(bit) (phase[self] == READY && INDEX(committed[self]) < SLOTS && IS_CANONICAL(bit))
+#define CAN_PROPOSE(bit) (phase[self] == READY && INDEX(committed[self]) < SLOTS && IS_CANONICAL(bit) && \
+    (IS_SERVING || WITNESSES_AFTER(2 * committed[self] + (bit)) == survivors[self]))
 #define ACCEPTS(peer) (promised[peer] <= promised[self])
 #define LEFT ((self + 1) % 3)
 #define RIGHT ((self + 2) % 3)
 #define PEER_STEPS(peer) \
-    :: d_step { phase[self] == RECOVERING && ACCEPTS(peer) -> recover(peer) } \
-    :: d_step { phase[self] == REPLICATING && ACCEPTS(peer) && \
+    :: d_step { phase[self] == RECOVERING && !needs_all_clouds[self] && ACCEPTS(peer) -> recover(peer, peer) } \
+    :: d_step { (phase[self] == REPLICATING || (holders[self] && !HAS(holders[self], peer))) && ACCEPTS(peer) && \
                 INDEX(committed[peer]) <= INDEX(committed[self]) -> replicate(peer) } \
     :: d_step { phase[self] == IDLE && INDEX(committed[peer]) > INDEX(committed[self]) -> catch_up(self, peer) }
 #define WITNESS_STEP(g) \
@@ -238,7 +274,7 @@ inline restore_disk(old_promised, old_accepted, old_committed) {
                 request_witness(g) }
 
 active [3] proctype cloud_node() {
-    byte self = _pid, ballot, quorum;
+    byte self = _pid, ballot, quorum, kept;
     do
     /* The nodes are interchangeable until one of them has started a ballot. */
     :: atomic {
@@ -249,10 +285,20 @@ active [3] proctype cloud_node() {
         :: CAN_START(3) -> ballot = 3
         fi;
         if
-        :: ASK(0) :: ASK(3) :: ASK(5) :: ASK(6) :: ASK(7) :: ASK(10)
-        :: ASK(11) :: ASK(12) :: ASK(13) :: ASK(14) :: ASK(15)
+        :: skip :: KEEP(NEW_WITNESSES) :: KEEP(OTHER_WITNESSES)
         fi;
-        d_step { prepare(); ballot = 0; quorum = 0 }
+        if
+        :: if
+           :: ASK(0) :: ASK(1) :: ASK(2) :: ASK(3) :: ASK(4) :: ASK(5) :: ASK(6) :: ASK(7)
+           :: ASK(8) :: ASK(9) :: ASK(10) :: ASK(11) :: ASK(12) :: ASK(13) :: ASK(14) :: ASK(15)
+           fi;
+           d_step { prepare() }
+        :: else
+        fi;
+        ballot = 0; quorum = 0; kept = 0
+    }
+    :: d_step {
+        phase[self] == RECOVERING && needs_all_clouds[self] && ACCEPTS(LEFT) && ACCEPTS(RIGHT) -> recover(LEFT, RIGHT)
     }
     PEER_STEPS(LEFT)
     PEER_STEPS(RIGHT)
@@ -262,9 +308,12 @@ active [3] proctype cloud_node() {
     WITNESS_STEP(1)
     WITNESS_STEP(2)
     WITNESS_STEP(3)
-    :: d_step { phase[self] == WITNESSING && IS_QUORUM(acknowledged[self], SLOT_WITNESSES) -> commit() }
     :: d_step {
-        phase[self] == READY && (ACCEPTS(LEFT) || ACCEPTS(RIGHT)) && IS_CONFIRMED ->
+        phase[self] == WITNESSING && IS_QUORUM(acknowledged[self], COUNTED(SLOT_WITNESSES)) &&
+        (!NEEDS_ALL_CLOUDS(acknowledged[self]) || COUNT(holders[self]) == 2) -> commit()
+    }
+    :: d_step {
+        IS_SERVING && (ACCEPTS(LEFT) || ACCEPTS(RIGHT)) && IS_CONFIRMED ->
 #ifndef AGREEMENT_ONLY
         assert(committed[self] == chosen)  /* Freshness: a confirmed leader holds every committed entry. */
 #else

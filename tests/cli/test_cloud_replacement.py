@@ -67,7 +67,7 @@ def test_backup_from_before_a_replacement_restores_training(cluster, tmp_path):
     cluster.wait_for_round(counted_votes=6)
 
 
-def test_status_is_stalled_while_gateways_refuse_the_restored_key_set(cluster, tmp_path):
+def test_restore_learns_newer_cloud_keys_from_the_gateways(cluster, tmp_path):
     cluster.run("backup", tmp_path / "backup")
     cluster.run("nodes", "replace", "cloud-1")
     cluster.stop_nodes("cloud-1")
@@ -77,10 +77,7 @@ def test_status_is_stalled_while_gateways_refuse_the_restored_key_set(cluster, t
     lose_cloud_disks(cluster)
     (cluster.directory / "operators/admin/known-clouds.json").unlink()
     wait_until(lambda: cluster.run("restore", tmp_path / "backup", "--after-disk-loss"), "a restore")
-    cluster.run("pause")
-    status = cluster.wait_for_status(lambda status: "0 of 3 gateways serve version" in status.reason)
-    assert status.health == "stalled" and {row.state for row in status.gateways} == {"catching_up"}
-
-    cluster.run("nodes", "replace", "cloud-1")  # It enrolls the bundle that the first command wrote.
-    cluster.run("resume")
+    cluster.wait_for_nodes()
+    assert [row["generation"] for row in cluster.run_json("nodes", "list")[:3]] == [0, 1, 0]
+    cluster.kill_nodes("cloud-0")  # From here on, every certificate needs the new key.
     cluster.wait_for_round(counted_votes=6)

@@ -1,8 +1,8 @@
 import pytest
 
 from maskvote.cloud import commands, proposer
-from maskvote.cloud.state import Change, ClusterState
-from maskvote.consensus import log
+from maskvote.cloud.state import Change
+from maskvote.consensus import reader
 from maskvote.errors import InputError
 from maskvote.protocol.backhaul_messages import UncountedVotes
 from maskvote.protocol.votes import Outcome, UncountedVote
@@ -27,7 +27,7 @@ from tests.simulation.deterministic.scenarios import (
 def test_failed_change_is_answered_and_the_next_one_commits(
     monkeypatch, build_change, error_type, is_relayed
 ):
-    monkeypatch.setattr(log, "MAX_ENTRY_SIZE_BYTES", 2**20)
+    monkeypatch.setattr(reader, "MAX_ENTRY_SIZE_BYTES", 2**20)
     cluster, results = start_cluster(is_relayed=is_relayed), []
     for build in (lambda state: Change(), build_change, lambda state: Change()):
         cluster.find_leader().node.submit_change(build, results.append)
@@ -66,13 +66,13 @@ def test_uncounted_votes_beyond_the_entry_limit_follow_in_the_next_entry(
 
 
 def test_round_is_looked_up_once_for_the_uncounted_votes_of_all_gateways(monkeypatch):
-    cluster, lookups, find_version_record = start_cluster(), [], ClusterState.find_version_record
+    cluster, lookups, read_version_entry = start_cluster(), [], proposer.read_version_entry
     report_late_votes(cluster)
 
-    def record_lookup(state, version_number):
+    def record_lookup(log, version_number):
         lookups.append(version_number)
-        return find_version_record(state, version_number)
+        return read_version_entry(log, version_number)
 
-    monkeypatch.setattr(ClusterState, "find_version_record", record_lookup)
+    monkeypatch.setattr(proposer, "read_version_entry", record_lookup)
     cluster.scheduler.run_for(5)
     assert len(lookups) == 1

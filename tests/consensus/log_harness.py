@@ -4,12 +4,16 @@ from functools import partial
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
+from maskvote.consensus.backup import decode_snapshot
 from maskvote.consensus.genesis import create_genesis
 from maskvote.consensus.log import QuorumLog
+from maskvote.consensus.recovery import Recovery
 from maskvote.consensus.witness import Witness
 from maskvote.protocol.keys import TrustAnchor, get_cloud_name, get_gateway_name, sign_key_set
 from maskvote.protocol.registry import NodeRecord, Topology
+from maskvote.runtime.scrubbing import start_scrubbing
 from maskvote.simulation.deterministic.backhaul import Backhaul
 from maskvote.simulation.deterministic.machine import Machine
 from maskvote.simulation.deterministic.scheduler import Scheduler
@@ -19,6 +23,7 @@ ROOT_KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
 ANCHOR = TrustAnchor(CLUSTER_ID, ROOT_KEY.public_key().public_bytes_raw())
 CLOUD_NAMES = [get_cloud_name(index) for index in range(3)]
 ELECTION_TIMEOUT_S, LINK_TIMEOUT_S = 0.75, 10.0
+SCRUB_INTERVAL_S = 20.0
 
 
 def get_cloud_key(index, generation=0):
@@ -65,7 +70,8 @@ class LogCluster:
 
     log_type, witness_type = LogNode, WitnessNode
 
-    def __init__(self, gateway_count=5, enrolled=None, seed=0, delay_s=(0.001, 0.003)):
+    def __init__(self, gateway_count=5, enrolled=None, seed=0, delay_s=(0.001, 0.003), retained_count=2048):
+        self.retained_count = retained_count
         self.scheduler = Scheduler(seed)
         self.backhaul = Backhaul(self.scheduler, LINK_TIMEOUT_S, *delay_s)
         self.genesis = create_test_genesis(enrolled or range(gateway_count), gateway_count)
@@ -84,7 +90,18 @@ class LogCluster:
 
     def _create_log(self, index, host):
         key = get_cloud_key(index, self.clouds[index].generation)
-        log = self.log_type(host, index, ANCHOR, key, self.genesis, ELECTION_TIMEOUT_S, lambda: None)
+        log = self.log_type(
+            host,
+            index,
+            ANCHOR,
+            key,
+            self.genesis,
+            ELECTION_TIMEOUT_S,
+            lambda: None,
+            is_permanent=lambda record: b"permanent" in record,
+        )
+        log.retained_entry_count = self.retained_count
+        start_scrubbing(host, log.repair_row, SCRUB_INTERVAL_S)
         log.start()
         host.transport.set_dial_targets(dict.fromkeys(CLOUD_NAMES[index + 1 :], ""))
         return log
@@ -143,6 +160,45 @@ class LogCluster:
         links += [] if is_one_way else [link[::-1] for link in links]
         self.backhaul.block_links(links)
         return partial(self.backhaul.unblock_links, links)
+
+    def create_backup(self):
+        return b"".join(self.wait_for_leader().node.export_snapshot())
+
+    def start_recovery(self, cloud, record, lost=(), backup=None, timeout_s=5.0):
+        """Return a list that receives the result. The entry revokes the `lost` gateways."""
+        log, results = cloud.node, []
+
+        def build_entry(key_set, is_restore):
+            topology = msgspec.msgpack.decode(log.get_part("topology"), type=Topology)
+            gateways = tuple(
+                replace(gateway, is_enrolled=gateway.is_enrolled and index not in lost)
+                for index, gateway in enumerate(topology.gateways)
+            )
+            part = msgspec.msgpack.encode(replace(topology, gateways=gateways, key_set=key_set))
+            return record, {"value": record, "base": log.get_part("value"), "topology": part}
+
+        names = frozenset(map(get_gateway_name, lost))
+        log.start_recovery(
+            Recovery(build_entry, names, backup and decode_snapshot(backup)), timeout_s, results.append
+        )
+        return results
+
+    def run_recovery(self, *arguments, **options):
+        results = self.start_recovery(*arguments, **options)
+        self.wait_until(lambda: results)
+        return results[0]
+
+    def wipe_clouds(self):
+        for cloud in self.clouds:
+            cloud.restore_disk({})
+        for cloud in self.clouds:
+            cloud.boot()
+        self.run_for(3)
+
+    def run_only_gateways(self, indexes):
+        for index, gateway in enumerate(self.gateways):
+            gateway.boot() if index in indexes else gateway.kill()
+        self.run_for(1.5)
 
     def count_ballots(self):
         return sum(kind == "ballot_started" for _, kind, _ in self.events)

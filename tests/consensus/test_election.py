@@ -1,5 +1,7 @@
 """All durations are simulated seconds."""
 
+import itertools
+
 import pytest
 
 from tests.consensus.log_harness import ELECTION_TIMEOUT_S, LINK_TIMEOUT_S, LogCluster
@@ -65,6 +67,59 @@ def test_leader_that_is_cut_off_gives_way(target, direction):
     cluster.wait_until(lambda: cluster.find_leader() not in (None, cluster.clouds[0]), limit_s)
     cluster.wait_until(lambda: not cluster.clouds[0].node.is_leader, limit_s)
     assert cluster.commit(b"second") == 2
+
+
+def has_connected_quorum(cuts):
+    """Groups 0 to 2 are the cloud nodes, and group 3 is all gateways."""
+    pairs = set(map(frozenset, cuts))
+    return any(
+        {node, 3} not in pairs and {node, peer} not in pairs
+        for node, peer in itertools.permutations(range(3), 2)
+    )
+
+
+PARTITIONS = [
+    cuts
+    for cut_count in range(1, 5)
+    for cuts in itertools.combinations(itertools.combinations(range(4), 2), cut_count)
+    if has_connected_quorum(cuts)
+]
+
+
+@pytest.mark.parametrize("is_one_way", [False, True])
+@pytest.mark.parametrize("cuts", PARTITIONS, ids=str)
+def test_commits_resume_in_every_partition_that_leaves_a_connected_quorum(cuts, is_one_way):
+    cluster = start_cluster(seed=PARTITIONS.index(cuts))
+    groups = [*([cloud] for cloud in cluster.clouds), cluster.gateways]
+    for pair in cuts:
+        sender, receiver = cluster.scheduler.random.sample(pair, 2)
+        cluster.partition(groups[sender], groups[receiver], is_one_way)
+    cluster.run_for(2 * LINK_TIMEOUT_S + 4)
+    ballot_count = cluster.count_ballots()
+    cluster.run_for(15)
+    assert cluster.commit(b"second") == 2
+    assert cluster.count_ballots() == ballot_count
+
+
+@pytest.mark.parametrize("cut_cloud_count", [1, 2])
+def test_leadership_moves_to_the_node_that_reaches_more_gateways(cut_cloud_count):
+    cluster = start_cluster()
+    cluster.partition(cluster.clouds[:cut_cloud_count], cluster.gateways[3:])
+    cluster.run_for(LINK_TIMEOUT_S + 7)
+    assert cluster.find_leader() in cluster.clouds[cut_cloud_count:]
+    ballot_count = cluster.count_ballots()
+    cluster.run_for(60)
+    assert cluster.count_ballots() == ballot_count
+    cluster.find_leader().kill()
+    assert cluster.wait_until(cluster.find_leader) < 2 * ELECTION_TIMEOUT_S
+
+
+def test_gateways_that_fail_for_all_nodes_cause_no_election():
+    cluster = start_cluster()
+    cluster.gateways[0].cut_power()
+    cluster.gateways[1].kill()
+    cluster.run_for(60)
+    assert cluster.count_ballots() == 1
 
 
 def test_witnesses_that_answer_after_many_timeouts_need_one_ballot():

@@ -1,6 +1,8 @@
+import msgspec
 import pytest
 
 from maskvote.consensus import transfer
+from maskvote.consensus.snapshot import Manifest
 from maskvote.consensus.storage import PART_TABLE
 from maskvote.errors import InputError
 from maskvote.protocol.log_messages import Accept, PartChunk, WitnessAccept, WitnessConfirm
@@ -14,7 +16,7 @@ def test_commit_reaches_all_nodes_and_keeps_only_the_latest_parts():
     assert [cluster.commit(record) for record in records] == list(range(1, 21))
     assert cluster.wait_for_agreement() == records
     cluster.run_for(1)
-    assert [len(cloud.disk.durable[PART_TABLE]) for cloud in cluster.clouds] == [2, 2, 2]
+    assert [len(cloud.disk.durable[PART_TABLE]) for cloud in cluster.clouds] == [3, 3, 3]  # with the manifest
     assert cluster.clouds[1].node.get_record(21) is None
 
 
@@ -67,7 +69,7 @@ def test_empty_disk_catches_up_in_chunks(monkeypatch):
     assert cluster.wait_for_agreement() == records
     assert cluster.clouds[2].node.get_part("large") == records[-1] * 30
     sizes = [len(message.data) for message in sent if isinstance(message, PartChunk)]
-    assert max(sizes) == 2000 and sum(sizes) == 9300
+    assert max(sizes) == 2000 and sum(sizes) == 9300 + len(msgspec.msgpack.encode(Manifest()))
 
 
 @pytest.mark.parametrize("delay_ms", range(0, 30, 2))
@@ -186,23 +188,6 @@ def test_new_witnesses_replace_the_old_ones_from_the_next_slot():
     assert cluster.wait_for_agreement() == [b"change", b"after"]
 
 
-def test_override_lasts_until_the_lost_gateways_are_unenrolled():
-    cluster = LogCluster(5)
-    cluster.wait_for_leader().node.propose(b"first", {"value": b"first"})
-    for gateway in cluster.gateways[2:]:
-        gateway.kill()
-    cluster.run_for(5)
-    assert cluster.committed == {}
-    with pytest.raises(InputError, match="at least one enrolled gateway must remain"):
-        cluster.clouds[1].node.override_witnesses(frozenset(range(5)))
-    cluster.clouds[1].node.override_witnesses(frozenset({2, 3, 4}))
-    cluster.commit(b"unenroll", topology=encode_topology({0, 1}, 5))
-    cluster.commit(b"enroll", topology=encode_topology(range(5), 5))
-    cluster.run_for(5)
-    assert cluster.find_leader() is None
-    assert cluster.clouds[1].node.get_wait_reason() == "2 of 5 gateways answered; 3 are required"
-
-
 def test_leader_whose_key_is_rotated_out_resigns_and_its_replacement_can_lead():
     cluster = LogCluster()
     cluster.commit(b"rotate", topology=encode_topology(range(5), 5, cloud_generations=(1, 0, 0)))
@@ -219,8 +204,10 @@ def test_leader_whose_key_is_rotated_out_resigns_and_its_replacement_can_lead():
 
 
 def test_oversized_entry_is_refused(monkeypatch):
-    monkeypatch.setattr("maskvote.consensus.log.MAX_ENTRY_SIZE_BYTES", 100)
-    log = LogCluster().wait_for_leader().node
+    monkeypatch.setattr("maskvote.consensus.reader.MAX_ENTRY_SIZE_BYTES", 100)
+    cluster = LogCluster()
+    cluster.commit(b"first")
+    log = cluster.wait_for_leader().node
     with pytest.raises(InputError, match="101 bytes; the limit is 100"):
         log.propose(b"x", {"value": bytes(100)})
     assert log.can_propose

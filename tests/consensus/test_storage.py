@@ -3,8 +3,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from maskvote.consensus.genesis import read_genesis
-from maskvote.consensus.storage import ENTRY_TABLE, PART_TABLE, STATE_TABLE
-from maskvote.errors import InputError, StorageError
+from maskvote.errors import InputError
 from maskvote.protocol.keys import TrustAnchor
 from tests.consensus.log_harness import ANCHOR, LogCluster, create_test_genesis
 
@@ -35,13 +34,4 @@ def test_state_directory_of_another_genesis_is_refused():
     cluster, cloud = stop_after_commit()
     cluster.genesis = create_test_genesis(range(4), 4)
     with pytest.raises(InputError, match="does not start with the entry in genesis_file"):
-        cloud.boot()
-
-
-@pytest.mark.parametrize("table", [PART_TABLE, ENTRY_TABLE, STATE_TABLE])
-def test_damaged_row_stops_the_node_with_advice(table):
-    _, cloud = stop_after_commit()
-    rows = cloud.disk.durable[table]
-    rows[max(rows)] = rows[max(rows)][:-1] + b"\xc1"
-    with pytest.raises(StorageError, match=r"damaged.*copies the log from its peers"):
         cloud.boot()

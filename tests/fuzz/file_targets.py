@@ -15,6 +15,7 @@ import numpy as np
 import soundfile
 
 from maskvote.cloud.api.backup import BACKUP_FORMAT, Backup
+from maskvote.consensus.backup import decode_snapshot
 from maskvote.consensus.genesis import read_genesis
 from maskvote.errors import InputError
 from maskvote.model.assessment import assess_clips
@@ -160,7 +161,7 @@ def export_log():
     cluster = create_unchecked_cluster()
     cluster.boot_machines()
     cluster.scheduler.run_for(5.0)
-    return cluster.find_leader().node.log.export_backup()
+    return b"".join(cluster.find_leader().node.log.export_snapshot())
 
 
 def check_backup(data):
@@ -168,11 +169,11 @@ def check_backup(data):
     for content in list_mutated_files(BACKUP_FORMAT, backup, data):
         with suppress(InputError):
             BACKUP_FORMAT.decode_body(content, "backup")
-    cloud = create_unchecked_cluster().clouds[0]
-    cloud.boot()
     with suppress(InputError):
-        cloud.node.log.import_backup(mutate_msgpack(export_log(), data))
-        cloud.scheduler.run_for(0.1)
+        assert (
+            decode_snapshot(mutate_msgpack(export_log(), data)).snapshot.head
+            in decode_snapshot(export_log()).entries
+        )
 
 
 def check_history(data):

@@ -1,9 +1,12 @@
 """`maskvote backup` and `maskvote restore`."""
 
 import json
+import sys
+import uuid
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
+import msgspec
 import typer
 
 from maskvote.cli.operator_options import ChangeSession, Session
@@ -11,7 +14,7 @@ from maskvote.cli.output import format_time, print_json
 from maskvote.errors import InputError, StalledError
 
 if TYPE_CHECKING:
-    from maskvote.cloud.api.client import ApiClient
+    from maskvote.cloud.api.recovery_client import RecoveryOptions
 
 
 def run_backup_command(
@@ -20,11 +23,18 @@ def run_backup_command(
     """Save the log and the committed state. The file holds no key."""
     from maskvote.cloud.api.backup import BACKUP_FORMAT
     from maskvote.cloud.api.client import Request
+    from maskvote.consensus.backup import decode_snapshot
     from maskvote.provisioning.files import write_private_file
 
     session.client.select_node()
     data = session.client.send_request(Request("GET", "/v1/backup"))
     backup = BACKUP_FORMAT.decode_body(data, "the cloud node's reply")
+    verified = decode_snapshot(backup.log)
+    if lost := sorted(verified.snapshot.hashes.keys() - {entry.index for entry in verified.entries}):
+        print(
+            f"Warning: the backup lacks the old log entries {lost}, which are damaged on every cloud node.",
+            file=sys.stderr,
+        )
     write_private_file(output, data, is_synced=True)
     if session.is_json:
         print_json({"version": backup.version, "path": str(output), "size_bytes": len(data)})
@@ -44,16 +54,13 @@ def run_restore_command(
 ) -> None:
     """Publish a backup's training state as a new version. No version number is used twice."""
     from maskvote.cloud.api.backup import BACKUP_FORMAT
-    from maskvote.cloud.commands import RecordRecovery, Restore
+    from maskvote.cloud.commands import Restore
 
     data = BACKUP_FORMAT.read_file(file)
     backup = BACKUP_FORMAT.decode_body(data, file)
     origin = f"It continues from version {backup.version}, saved at {format_time(backup.time_s)}."
     if after_disk_loss:
-        _import_backup(session.client, data)
-        advice = "Repeat the commands given since then, above all revocations."
-        recovery = RecordRecovery(backup.version, session.client.known_clouds.registry)
-        session.commit_command(recovery, f"{origin} {advice}")
+        _restore_log(session, data)
         return
     status = session.client.get_status()
     if not status.is_caught_up:
@@ -63,24 +70,39 @@ def run_restore_command(
     session.commit_command(Restore(backup.version, backup.learning, backup.trusted), origin)
 
 
-def _import_backup(client: "ApiClient", data: bytes) -> None:
-    """Require all three nodes, connected: one that is only down may hold rounds that the backup lacks."""
-    from maskvote.cloud.api.client import Request
+def _restore_log(session: ChangeSession, data: bytes) -> None:
+    from maskvote.cloud.api.recovery_client import RestoreOptions
 
-    statuses = {address: client.get_node_status(address) for address in client.addresses}
-    for address, status in statuses.items():
-        if status is not None and status.is_caught_up:
-            raise InputError(
-                f"--after-disk-loss: {status.node} at {address} holds the log and has lost nothing"
-            )
-    answers = [status for status in statuses.values() if status is not None]
-    if not answers or any(row.state == "down" for status in answers for row in status.clouds):
-        message = (
-            "--after-disk-loss requires all three cloud nodes to be running and connected, since one that "
-            "is only down may hold rounds that the backup lacks"
+    registry = session.client.known_clouds.registry
+    try:
+        commit_recovery(session, RestoreOptions(clouds=registry), "The log is restored.", data)
+    except StalledError as error:
+        advice = (
+            "A restore requires all three cloud nodes to be running and connected, and 60% of the gateways. "
+            "If more gateways are lost for good, `maskvote nodes override-quorum` within an hour also "
+            "restores this backup."
         )
-        if (registry := client.known_clouds.registry) is not None:
+        if registry is not None:
             addresses = json.dumps([node.address for node in registry.nodes])
-            message += f"\nA node was replaced, so each cloud node.toml needs: cloud_addresses = {addresses}"
-        raise StalledError(message)
-    client.send_request(Request("POST", "/v1/recovery", body=data))
+            advice += f"\nA node was replaced, so each cloud node.toml needs: cloud_addresses = {addresses}"
+        raise StalledError(f"{error}\n{advice}") from error
+
+
+def commit_recovery(
+    session: ChangeSession, options: "RecoveryOptions", message: str, backup: bytes | None = None
+) -> None:
+    """Run a recovery ballot and print the result, with `message` unless the output is JSON."""
+    from maskvote.cloud.api.recovery_client import run_recovery
+
+    command_id = session.command_id or uuid.uuid4().hex
+    options = msgspec.structs.replace(options, command_id=command_id, reason=session.reason)
+    result = run_recovery(session.client, options, backup)
+    if session.is_json:
+        print_json(result)
+        return
+    print(f"Committed as entry {result.entry_index}; the version is {result.version}. {message}")
+    if result.restored_version is not None:
+        print(
+            f"It continues from version {result.restored_version}. "
+            "Repeat the commands given since then, above all revocations."
+        )

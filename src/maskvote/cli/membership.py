@@ -5,9 +5,9 @@ import sys
 from pathlib import Path
 from typing import Annotated
 
-import msgspec
 import typer
 
+from maskvote.cli.backup import commit_recovery
 from maskvote.cli.operator_options import AuthorityOption, ChangeSession, CsvOption, Session
 from maskvote.cli.output import format_cell, print_structs
 from maskvote.errors import InputError, StalledError
@@ -79,26 +79,15 @@ def run_override_command(
     confirm: Annotated[bool, typer.Option("--confirm", help="The gateways are lost for good.")] = False,
 ) -> None:
     """Revoke lost gateways when too few remain for a quorum."""
-    from maskvote.cloud.api.client import STATUS_TIMEOUT_S, Request, UnavailableError
-    from maskvote.cloud.commands import OverrideRequest, RevokeGateways
+    from maskvote.cloud.api.recovery_client import OverrideRequest
 
-    indexes, client = _parse_gateways(gateways), session.client
+    indexes = _parse_gateways(gateways)
     if not confirm:
         raise InputError(
-            "an override is safe only if these gateways are lost for good, not cut off, and no cloud disk "
-            "has been restored from an old copy; if so, add --confirm"
+            "an override revokes these gateways without their quorum; while it runs, the log survives only "
+            "one old or empty cloud disk. If they are lost for good, add --confirm"
         )
-    request = Request("POST", "/v1/override", body=msgspec.json.encode(OverrideRequest(indexes)))
-    addresses = [row.client_address for row in client.get_status().clouds]
-    reachable = [address for address in addresses if client.get_node_status(address) is not None]
-    if len(reachable) < 2:
-        raise StalledError(f"{len(reachable)} of 3 cloud nodes answered; an override requires 2")
-    for address in reachable:
-        try:
-            client.send_to_node(address, request, STATUS_TIMEOUT_S)
-        except UnavailableError as error:
-            raise StalledError(f"{address}: {error}; repeat the command") from error
-    session.commit_command(RevokeGateways(indexes, is_override=True), f"Gateways revoked: {len(indexes)}.")
+    commit_recovery(session, OverrideRequest(gateways=indexes), f"Gateways revoked: {len(indexes)}.")
     _report_health(session)
 
 

@@ -21,6 +21,8 @@ _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 Name = Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_NAME_LENGTH)]
 SensorNames = Annotated[list[Name], msgspec.Meta(min_length=1, max_length=MAX_SENSOR_COUNT)]
 GatewayIndex = Annotated[int, msgspec.Meta(ge=0, lt=MAX_GATEWAY_COUNT)]
+CommandId = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9_-]{8,64}\Z")]
+Reason = Annotated[str, msgspec.Meta(max_length=500)]
 Generation = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
 
 
@@ -157,9 +159,9 @@ class CommandRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     With `is_immediate`, a change to the sensors ends the open round instead of waiting for its commit.
     """
 
-    command_id: Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9_-]{8,64}\Z")]
+    command_id: CommandId
     command: Command
-    reason: Annotated[str, msgspec.Meta(max_length=500)] = ""
+    reason: Reason = ""
     is_immediate: bool = False
 
 
@@ -167,12 +169,6 @@ class CommandResult(msgspec.Struct, frozen=True):
     command_id: str
     entry_index: int
     version: int
-
-
-class OverrideRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Sent to each cloud node, not through the log: count quorums without these lost gateways."""
-
-    gateways: Annotated[tuple[GatewayIndex, ...], msgspec.Meta(min_length=1)]
 
 
 def validate_names(names: Sequence[str]) -> None:

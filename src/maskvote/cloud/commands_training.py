@@ -5,9 +5,11 @@ import msgspec
 from maskvote.aggregation.rounds import restart_schedule, roll_back_state
 from maskvote.cloud.release_state import Candidate, ReleaseJob
 from maskvote.cloud.state import Change, ClusterState, build_version_change
+from maskvote.cloud.version_lookup import read_version_entry
 from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips
 from maskvote.model.mask import Publication
+from maskvote.protocol.entries import decode_record
 from maskvote.protocol.releases import Release
 from maskvote.protocol.versions import Version
 
@@ -15,7 +17,8 @@ Parts = dict[str, object]
 
 
 def find_version(state: ClusterState, number: int) -> Version:
-    record = state.find_version_record(number)
+    data = read_version_entry(state.log, number)
+    record = None if data is None else decode_record(data)
     if record is None or record.version is None:
         raise InputError(f"version {number} is not in the log; the latest is {state.version.number}")
     return record.version
@@ -44,7 +47,9 @@ def release_again(state: ClusterState, release: Release, source: Publication, ve
 def build_recovery_change(state: ClusterState, now_s: float) -> Change:
     """Publish a restored state above the lost entries, whose versions and releases the fleet may hold."""
     parts = dict(build_version_change(state, state.learning, now_s).parts)
-    number, job, deployed = state.log.next_index, state.release_job, state.releases.deployed
+    version = parts["version"]
+    assert isinstance(version, Version)
+    number, job, deployed = version.number, state.release_job, state.releases.deployed
     if job is not None and (job.is_forced or deployed is None):
         parts["release_jobs"] = [msgspec.structs.replace(job, version_number=number)]
     elif deployed is not None:

@@ -1,7 +1,9 @@
 """The cloud node's state machine: it joins the quorum log, the coordinator and the gateways' sessions."""
 
+import bisect
 import logging
 import math
+from collections import ChainMap
 from typing import Any
 
 import msgspec
@@ -13,10 +15,12 @@ from maskvote.cloud.gateway_watchdog import GatewayWatchdog
 from maskvote.cloud.migration import upgrade_parts
 from maskvote.cloud.proposer import ChangeBuilder, DoneCallback, NotLeaderError, Proposer
 from maskvote.cloud.publisher import GatewaySession, Publisher, precompute_round
+from maskvote.cloud.recovery import Recoverer
 from maskvote.cloud.relay import Relay
 from maskvote.cloud.releaser import Releaser
 from maskvote.cloud.state import ClusterState
 from maskvote.consensus.log import QuorumLog
+from maskvote.consensus.storage import LOG_TABLES
 from maskvote.errors import StorageError
 from maskvote.model.specification import compute_specification_hash
 from maskvote.protocol import backhaul_messages as messages
@@ -27,6 +31,7 @@ from maskvote.protocol.log_messages import StagePart, WitnessAccepted
 from maskvote.protocol.registry import select_cloud_addresses
 from maskvote.runtime.credentials import Credentials
 from maskvote.runtime.host import Host
+from maskvote.runtime.scrubbing import start_scrubbing
 
 __all__ = ["CloudNode", "NotLeaderError", "RoundStatus"]
 
@@ -90,6 +95,8 @@ class CloudNode:
         self._watchdog = GatewayWatchdog(
             host, config.election_timeout_s, self.state, self._publisher, self._coordinator
         )
+        identities = ChainMap(self._peers, {credentials.identity.name: credentials.identity})
+        self.recoverer = Recoverer(host, config, self.anchor, self.state, identities, self._apply_topology)
         self._topology_hash = b""
         self._announced_index = self.log.commit_index
         self._was_leader = self._has_log_changed = False
@@ -97,10 +104,17 @@ class CloudNode:
     def start(self) -> None:
         self.log.start()
         self._watchdog.start()
+        start_scrubbing(self.host, self._repair_row)
         self._handle_log_change()
         self._apply_log_change()
 
+    def _repair_row(self, table: str, key: int) -> None:
+        if table in LOG_TABLES:
+            self.log.repair_row(table, key)
+
     def is_authorized(self, identity: Identity) -> bool:
+        if self.log.is_restoring and identity.name.startswith("gateway-"):
+            return True
         return identity.name != get_cloud_name(self.index) and self.state.topology.is_authorized(identity)
 
     def handle_connect(self, identity: Identity) -> None:
@@ -239,10 +253,11 @@ class CloudNode:
         if not self._has_log_changed:
             return
         self._has_log_changed = False
-        while self._announced_index < self.log.commit_index:
-            self._announced_index += 1
-            if (record := self.log.get_record(self._announced_index)) is not None:
-                self._announce_entry(self._announced_index, record)
+        indexes = self.log.list_indexes()
+        for index in indexes[bisect.bisect(indexes, self._announced_index) :]:
+            if (record := self.log.get_intact_record(index)) is not None:
+                self._announce_entry(index, record)
+        self._announced_index = self.log.commit_index
         if self.log.is_leader and not self._was_leader:
             self.host.record_event("leader_ready", index=self.index)
         self._was_leader = self.log.is_leader

@@ -8,16 +8,16 @@ from itertools import accumulate
 
 import msgspec
 
-from maskvote.cloud.commands_training import build_recovery_change
 from maskvote.cloud.coordinator import Coordinator
-from maskvote.cloud.invitations import build_cohort_parts
 from maskvote.cloud.publisher import Publisher
-from maskvote.cloud.release_state import Releases
-from maskvote.cloud.state import Change, ClusterState, encode_parts
+from maskvote.cloud.records import encode_change
+from maskvote.cloud.state import Change, ClusterState
+from maskvote.cloud.version_lookup import CompactedVersionError, read_version_entry
+from maskvote.consensus.storage import DamagedEntryError
 from maskvote.errors import InputError, StorageError
 from maskvote.protocol.backhaul_messages import UncountedVotesReceipt
 from maskvote.protocol.bitmaps import is_bit_set
-from maskvote.protocol.entries import EntryRecord, encode_record
+from maskvote.protocol.entries import decode_record
 from maskvote.protocol.versions import Version
 from maskvote.protocol.votes import Outcome, UncountedVote
 from maskvote.runtime.host import Host, Timer
@@ -84,10 +84,7 @@ class Proposer:
         log = self._state.log
         if self._in_flight is not None or not log.can_propose:
             return
-        if log.needs_new_version:
-            now_s = self._host.schedule_clock.get_time_s()
-            self._propose_change(build_recovery_change(self._state, now_s), None)
-        elif (change := self._coordinator.take_change()) is not None:
+        if (change := self._coordinator.take_change()) is not None:
             self._propose_change(change, None)
         while self._in_flight is None and self._commands:
             build, on_done = self._commands.popleft()
@@ -124,7 +121,7 @@ class Proposer:
     def _propose_uncounted_entry(self) -> None:
         self._uncounted_timer = None
         log = self._state.log
-        is_idle = log.can_propose and self._in_flight is None and not log.needs_new_version
+        is_idle = log.can_propose and self._in_flight is None
         if self._uncounted and is_idle and self._coordinator.get_phase() not in ("report", "commit"):
             self._propose_change(Change(), None)
             max_delay_s = MAX_UNCOUNTED_DELAY_PERIODS * self._state.parameters.round_period_s
@@ -135,22 +132,10 @@ class Proposer:
     def _propose_change(self, change: Change, on_done: DoneCallback | None) -> None:
         part = change.parts.get("version")
         version = part if isinstance(part, Version) else None
-        releases = change.parts.get("releases")
-        release = releases.deployed.release if isinstance(releases, Releases) and releases.deployed else None
         uncounted = self._mark_counted_votes(self._select_uncounted_batches())
-        record = EntryRecord(
-            self._host.schedule_clock.get_time_s(),
-            (version or self._state.version).number,
-            version,
-            change.round,
-            change.command,
-            self._select_uncounted_votes([vote for votes in uncounted.values() for vote in votes]),
-            release=None if release == self._state.release else release,
-            gate=change.gate,
-            is_release_due=bool(change.parts.get("release_jobs")),
-        )
+        recorded = self._select_uncounted_votes([vote for votes in uncounted.values() for vote in votes])
         index = self._state.log.propose(
-            encode_record(record), encode_parts({**change.parts, **build_cohort_parts(self._state, change)})
+            *encode_change(self._state, change, self._host.schedule_clock.get_time_s(), recorded)
         )
         self._in_flight = Proposal(index, on_done, uncounted)
         self._uncounted = {peer: votes for peer, votes in self._uncounted.items() if peer not in uncounted}
@@ -180,22 +165,35 @@ class Proposer:
     def _mark_counted_votes(self, batches: dict[str, list[UncountedVote]]) -> dict[str, list[UncountedVote]]:
         """Mark the votes that a bitmap has: a gateway knows only each sensor's latest counted round.
 
-        Each round is looked up once for all `batches`, since an entry can take 0.1 s to decode.
+        Each round is looked up once for all `batches`, since an entry can take 0.1 s to decode. A batch waits
+        while the entry of one of its rounds is repaired. If that entry is gone, the outcome is unknown.
         """
-        state, bitmaps = self._state, {}
+        log, damaged_rounds = self._state.log, set()
+        bitmaps: dict[int, bytes] = {}
         for round_number in {vote.round_number for votes in batches.values() for vote in votes}:
-            record = (
-                state.find_version_record(round_number) if 1 <= round_number <= state.version.number else None
-            )
-            bitmaps[round_number] = record.round.counted if record and record.round else b""
+            try:
+                data = (
+                    read_version_entry(log, round_number)
+                    if 1 <= round_number <= self._state.version.number
+                    else None
+                )
+            except (CompactedVersionError, DamagedEntryError) as error:
+                if isinstance(error, DamagedEntryError) and not log.is_entry_lost(error.index):
+                    damaged_rounds.add(round_number)
+                continue
+            record = None if data is None else decode_record(data).round
+            bitmaps[round_number] = record.counted if record else b""
+
+        def resolve_vote(vote: UncountedVote) -> UncountedVote:
+            if vote.round_number not in bitmaps:
+                return msgspec.structs.replace(vote, outcome=Outcome.UNKNOWN)
+            is_counted = is_bit_set(bitmaps[vote.round_number], vote.sensor_index)
+            return msgspec.structs.replace(vote, outcome=Outcome.COUNTED) if is_counted else vote
+
         return {
-            peer: [
-                msgspec.structs.replace(vote, outcome=Outcome.COUNTED)
-                if is_bit_set(bitmaps[vote.round_number], vote.sensor_index)
-                else vote
-                for vote in votes
-            ]
+            peer: list(map(resolve_vote, votes))
             for peer, votes in batches.items()
+            if damaged_rounds.isdisjoint(vote.round_number for vote in votes)
         }
 
     def _select_uncounted_votes(self, votes: list[UncountedVote]) -> tuple[UncountedVote, ...]:

@@ -2,7 +2,6 @@
 
 from collections.abc import Mapping
 
-from maskvote.consensus.chain import is_successor
 from maskvote.consensus.storage import LogStorage
 from maskvote.consensus.transfer import Fetcher
 from maskvote.protocol.log_messages import Accept, Status
@@ -42,7 +41,7 @@ class Acceptor:
         peer = max(live, key=lambda index: (index == leader, live[index].commit_index))
         if live[peer].commit_index <= self._storage.committed.index:
             return False
-        entry = self._fetcher.fetch_committed(peer, live[peer].commit_index)
+        entry = self._fetcher.fetch_committed(peer, live[peer].commit_index, live[peer].commit_hash)
         if entry is not None:
             self._storage.commit(entry)
         return entry is not None
@@ -53,7 +52,12 @@ class Acceptor:
             return False
         storage, ballot, entry = self._storage, self._offered.ballot, self._offered.entry
         if ballot == storage.promised and entry.index > storage.committed.index:
-            if not (is_successor(entry, storage.committed) and self._fetcher.fetch_parts(ballot.node, entry)):
+            if self._offered.is_restore:
+                is_complete = self._fetcher.fetch_snapshot(ballot.node, entry)
+            else:
+                is_next = entry.parent_hash == storage.committed.hash
+                is_complete = is_next and self._fetcher.fetch_parts(ballot.node, entry)
+            if not is_complete:
                 return False
             storage.accept(ballot, entry)
         self._offered = None

@@ -47,11 +47,4 @@ def create_entry(
 
 
 def is_entry_intact(entry: Entry) -> bool:
-    return entry.hash == _compute_entry_hash(entry)
-
-
-def is_successor(entry: Entry, previous: Entry) -> bool:
-    """An entry that follows a disaster restore also succeeds any entry that survived inside its gap."""
-    return previous.index < entry.index and (
-        entry.parent_hash == previous.hash or entry.parent_index < previous.index
-    )
+    return entry.parent_index < entry.index and entry.hash == _compute_entry_hash(entry)

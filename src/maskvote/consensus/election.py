@@ -4,6 +4,9 @@ from maskvote.protocol.log_messages import Ballot, Status
 
 TICKS_PER_TIMEOUT = 5
 MAX_BACKOFF_EXPONENT = 4
+# A node gives way to one with more witness sessions after this many ticks, divided by the share of the
+# witnesses that it lacks: by default 5.6 s for 2 of 5, and 15 minutes for 1 of 400.
+MAX_DEFICIT_TICKS = 3 * TICKS_PER_TIMEOUT
 
 
 class Election:
@@ -19,12 +22,21 @@ class Election:
         self._has_seen_ballot = False
         self._leaderless_ticks = 0
         self._isolated_ticks = 0
+        self._deficit_ticks = 0.0
         self.live: dict[int, Status] = {}
 
     @property
     def timeout_ticks(self) -> int:
         """Doubles with each further ballot that commits nothing, so that an overloaded cluster settles."""
         return TICKS_PER_TIMEOUT << min(max(self._ballots_since_commit - 1, 0), MAX_BACKOFF_EXPONENT)
+
+    @property
+    def is_outranked(self) -> bool:
+        """Another node that can campaign has had sessions to more witnesses for long enough."""
+        return self._deficit_ticks > MAX_DEFICIT_TICKS
+
+    def get_peer_witness_count(self) -> int:
+        return max((status.witness_count for status in self.live.values() if status.can_campaign), default=0)
 
     def list_heard_peers(self) -> tuple[int, ...]:
         return tuple(sorted(self._silent_ticks))
@@ -51,7 +63,7 @@ class Election:
     def record_commit(self) -> None:
         self._ballots_since_commit = 0
 
-    def handle_tick(self, own: Status, is_witness_quorum_connected: bool) -> None:
+    def handle_tick(self, own: Status, is_witness_quorum_connected: bool, member_count: int) -> None:
         for peer in list(self._silent_ticks):
             self._silent_ticks[peer] += 1
             if self._silent_ticks[peer] > self.timeout_ticks:
@@ -59,10 +71,13 @@ class Election:
         self._has_seen_ballot |= own.proposer is not None
         is_leaderless = own.proposer is None and own.can_campaign and self._has_leaderless_peer()
         self._leaderless_ticks = self._leaderless_ticks + 1 if is_leaderless else 0
-        is_isolated = not is_witness_quorum_connected and any(
-            peer.can_campaign for peer in self.live.values()
-        )
+        # The better node may be reachable only through the third one.
+        indirect_counts = [status.peer_witness_count for status in self.live.values()]
+        best_count = max([self.get_peer_witness_count(), *indirect_counts])
+        is_isolated = not is_witness_quorum_connected and best_count > 0
         self._isolated_ticks = self._isolated_ticks + 1 if is_isolated else 0
+        deficit = (best_count - own.witness_count) / member_count
+        self._deficit_ticks = self._deficit_ticks + deficit if deficit > 0 else 0.0
 
     def find_proposer(self, promised: Ballot) -> Status | None:
         """Return the status of the live peer that runs ballot `promised`."""
@@ -82,8 +97,8 @@ class Election:
         return self._has_seen_ballot or self._leaderless_ticks >= self._node_index * TICKS_PER_TIMEOUT
 
     def should_resign(self) -> bool:
-        """For a proposer: it has no peer, or for a whole timeout only a peer has reached the witnesses."""
-        return not self.live or self._isolated_ticks > self.timeout_ticks
+        """For a proposer: it has no peer, or another node has reached the witnesses better."""
+        return not self.live or self._isolated_ticks > self.timeout_ticks or self.is_outranked
 
     def _has_leaderless_peer(self) -> bool:
         return any(status.proposer is None for status in self.live.values())

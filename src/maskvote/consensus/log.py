@@ -1,39 +1,38 @@
 """A cloud node's replica of the quorum log: acceptor, learner and, while elected, proposer."""
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator
 from functools import partial
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from maskvote.consensus.acceptor import Acceptor
-from maskvote.consensus.backup import adopt_backup, encode_backup
+from maskvote.consensus.backup import encode_snapshot
 from maskvote.consensus.chain import is_entry_intact
 from maskvote.consensus.election import TICKS_PER_TIMEOUT, Election
 from maskvote.consensus.genesis import read_genesis
-from maskvote.consensus.part_view import PartUpgrade, PartView, keep_parts
+from maskvote.consensus.part_view import PartUpgrade, keep_parts
 from maskvote.consensus.proposer import HeaderSender, Proposer, ProposerContext
 from maskvote.consensus.read_barrier import BarrierCallback, ReadBarrier
+from maskvote.consensus.reader import LogReader, PartChanges
+from maskvote.consensus.recovery import EntryContent, Recovery, RecoveryProposer
+from maskvote.consensus.recovery_attempt import RecoveryAttempt, RecoveryCallback
+from maskvote.consensus.repair import Repairer
+from maskvote.consensus.snapshot import Snapshot
 from maskvote.consensus.storage import LogStorage
 from maskvote.consensus.transfer import Fetcher, build_fetch_reply
 from maskvote.consensus.wait_reason import find_wait_reason
-from maskvote.consensus.witness_set import WitnessSet
-from maskvote.errors import InputError
+from maskvote.consensus.witness_set import WitnessSet, read_membership
 from maskvote.protocol import log_messages as messages
-from maskvote.protocol.keys import CLOUD_NODE_COUNT, TrustAnchor, get_cloud_name
+from maskvote.protocol.keys import CLOUD_NODE_COUNT, KeySet, TrustAnchor, get_cloud_name
 from maskvote.protocol.log_messages import Ballot, CloudLogMessage, Status, WitnessReply
 from maskvote.runtime.host import Callback, Host
 
-TOPOLOGY_PART = "topology"
-MAX_ENTRY_SIZE_BYTES = 255 * 2**20
 
-
-class QuorumLog:
+class QuorumLog(LogReader):
     """The committed state is readable from construction, but may be stale until `is_caught_up`.
 
     `on_change` follows a change of `commit_index`, `leader_index`, `is_leader`, `is_caught_up` or
     `can_propose`. `send_header` may take another path to the witnesses than `host.broadcast`.
-    `upgrade_parts` converts the parts of an earlier release. Compaction keeps an old entry only if
-    `is_permanent` accepts its record.
     """
 
     def __init__(
@@ -59,10 +58,8 @@ class QuorumLog:
         self._peers = {
             get_cloud_name(index): index for index in range(CLOUD_NODE_COUNT) if index != node_index
         }
-        self._storage = LogStorage(host, *read_genesis(anchor, genesis))
-        self._upgrade_parts, self._is_permanent = upgrade_parts, is_permanent
-        self._part_view = self._create_part_view()
-        self._witnesses = WitnessSet(self.get_part(TOPOLOGY_PART))
+        super().__init__(LogStorage(host, *read_genesis(anchor, genesis)), upgrade_parts, is_permanent)
+        self._witnesses = WitnessSet(*read_membership(self._storage.committed, self._storage.parts))
         self._election = Election(node_index)
         self._fetcher = Fetcher(host, self._storage)
         resources = (tuple(self._peers), self._storage, self._witnesses, self._fetcher)
@@ -72,17 +69,14 @@ class QuorumLog:
         self._proposer: Proposer | None = None
         self._acceptor = Acceptor(self._storage, self._fetcher)
         self._reads = ReadBarrier(host)
-        self._allows_restore = False
+        self._repairer = Repairer(self._storage, self._fetcher, self._election.live)
+        self._attempt: RecoveryAttempt | None = None
         self._ping_count = 0
         self._applied = self._storage.committed
         self._is_advancing = False
         self.is_caught_up = False
         self._sent_status = self._build_status()
         self._notified_view = self._get_view()
-
-    @property
-    def commit_index(self) -> int:
-        return self._storage.committed.index
 
     @property
     def is_leader(self) -> bool:
@@ -108,45 +102,29 @@ class QuorumLog:
         )
 
     @property
-    def needs_new_version(self) -> bool:
-        """The next entry follows a disaster restore, and gets `next_index`, above every witnessed index."""
-        return self._proposer is not None and self._proposer.restore_index is not None
-
-    @property
-    def next_index(self) -> int:
-        return (self._proposer and self._proposer.restore_index) or self.commit_index + 1
+    def is_restoring(self) -> bool:
+        """This node runs a restore, which must hear every gateway that the root key has certified."""
+        return self._attempt is not None and self._attempt.recovery.backup is not None
 
     def is_peer_live(self, peer: str) -> bool:
         return self._peers[peer] in self._election.live
 
-    def get_record(self, index: int) -> bytes | None:
-        """Return a committed record, or None in the gap that a disaster restore leaves."""
-        entry = self._storage.read_entry(index) if 0 <= index <= self.commit_index else None
-        return None if entry is None else entry.record
+    def is_commit_replicated(self, index: int) -> bool:
+        """Return whether a live peer also knows that entry `index` is committed."""
+        return any(status.commit_index >= index for status in self._election.live.values())
 
-    def get_part(self, name: str) -> bytes:
-        return self._get_part_view().parts[name]
+    def list_damaged_entries(self) -> dict[int, tuple[int, ...]]:
+        """Return, by cloud node, the first indexes of the entries that await repair there."""
+        statuses = sorted({**self._election.live, self._node_index: self._build_status()}.items())
+        return {node: status.damaged_indexes for node, status in statuses if status.damaged_indexes}
 
-    def has_part(self, name: str) -> bool:
-        return name in self._get_part_view().parts
+    def is_entry_lost(self, index: int) -> bool:
+        """Return whether a damaged entry is damaged on every live peer too."""
+        return self._repairer.is_lost(index)
 
-    def list_indexes(self) -> Sequence[int]:
-        """Return the ascending indexes of the committed entries that the log retains."""
-        return range(self.commit_index + 1)
-
-    def get_part_hash(self, name: str) -> bytes:
-        return self._get_part_view().hashes[name]
-
-    def _get_part_view(self) -> PartView:
-        if self._part_view.entry is not self._storage.committed:
-            self._part_view = self._create_part_view()
-        return self._part_view
-
-    def _create_part_view(self) -> PartView:
-        def read_records() -> Iterator[bytes]:
-            return filter(None, map(self.get_record, reversed(self.list_indexes())))
-
-        return PartView(self._storage.committed, self._storage.parts, self._upgrade_parts, read_records)
+    def repair_row(self, table: str, key: int) -> None:
+        """Handle a damaged row of LOG_TABLES."""
+        self._storage.repair_row(table, key)
 
     def request_read_barrier(self, timeout_s: float, on_done: BarrierCallback) -> None:
         """Call `on_done(True)` once this node has every entry that was committed before this call.
@@ -161,15 +139,11 @@ class QuorumLog:
         """Return why nothing can commit, or None."""
         return find_wait_reason(self._election, self._storage.promised, self._witnesses, self._proposer)
 
-    def propose(self, record: bytes, parts: Mapping[str, bytes | None]) -> int:
+    def propose(self, record: bytes, parts: PartChanges) -> int:
         """Return the entry's index. It is committed if `commit_index` reaches it while `is_leader` holds."""
         if self._proposer is None or not self.can_propose:
             raise RuntimeError("propose requires can_propose")
-        parts = {**self._get_part_view().unstored, **parts}
-        size_bytes = len(record) + sum(len(data or b"") for data in parts.values())
-        if size_bytes > MAX_ENTRY_SIZE_BYTES:
-            raise InputError(f"the log entry has {size_bytes} bytes; the limit is {MAX_ENTRY_SIZE_BYTES}")
-        index = self._proposer.propose(record, parts)
+        index = self._proposer.propose(record, self._complete_changes(record, parts))
         self._host.call_after_sync(self._advance)
         return index
 
@@ -191,23 +165,30 @@ class QuorumLog:
             if not self._is_advancing:
                 self._host.call_after_sync(self._advance)
 
-    def override_witnesses(self, lost: frozenset[int]) -> None:
-        """Count quorums without the `lost` gateways, until a committed topology removes or replaces them."""
-        self._witnesses.override(lost)
+    def export_snapshot(self) -> Iterator[bytes]:
+        """Return the pieces of a backup of the committed state. Commits may go on while they are read."""
+        return encode_snapshot(self._storage, self._repairer.is_lost)
+
+    def start_recovery(self, recovery: Recovery, timeout_s: float, on_done: RecoveryCallback) -> None:
+        """Run a recovery ballot. `on_done` gets the entry's index, an InputError, or a StalledError."""
+        if self._attempt is not None:
+            self._attempt.expire("another recovery command took over")
+            self._advance()
+        build_content = partial(self._build_recovery_content, recovery)
+        self._attempt = attempt = RecoveryAttempt(self._context, recovery, build_content, on_done)
+        self._host.clock.call_later(timeout_s, partial(self._expire_attempt, attempt))
         self._advance()
 
-    def export_backup(self) -> bytes:
-        return encode_backup(self._storage)
-
-    def import_backup(self, data: bytes) -> None:
-        """Adopt a backup, and let the next leader skip the witnessed entries that no reachable node holds."""
-        if self._is_leader_serving():
-            raise InputError(
-                "the cluster has a leader that holds every committed entry; no restore is needed"
-            )
-        adopt_backup(self._storage, data)
-        self._allows_restore = True
+    def _expire_attempt(self, attempt: RecoveryAttempt) -> None:
+        attempt.expire(self.get_wait_reason() or "the recovery ballot did not finish")
         self._advance()
+
+    def _build_recovery_content(
+        self, recovery: Recovery, base: Snapshot, index: int, key_set: KeySet, is_restore: bool
+    ) -> EntryContent:
+        with self._substitute_snapshot(base, index):
+            record, parts = recovery.build_entry(key_set, is_restore)
+            return record, self._complete_changes(record, parts)
 
     def start(self) -> None:
         if (accepted := self._storage.accepted) is not None:  # A crash may have preceded its first event.
@@ -222,7 +203,7 @@ class QuorumLog:
                 self._proposer.handle_peer_connect(peer)
             return
         self._witnesses.add_session(peer)
-        if self._proposer is not None and peer in self._proposer.members:
+        if self._proposer is not None and self._proposer.is_witness(peer):
             self._proposer.handle_witness_connect(peer)
         if self._witnesses.count_reachable() == self._witnesses.quorum_size:
             self._advance()
@@ -236,8 +217,7 @@ class QuorumLog:
 
     def _forget_peer(self, peer: int) -> None:
         self._election.remove_peer(peer)
-        if self._fetcher.source == peer:
-            self._fetcher.source = None
+        self._fetcher.forget_peer(peer)
         if self._proposer is not None:
             self._proposer.read_sequences.clear()
 
@@ -304,7 +284,9 @@ class QuorumLog:
 
     def _handle_tick(self) -> None:
         self._host.clock.call_later(self._tick_interval_s, self._handle_tick)
-        self._election.handle_tick(self._sent_status, self._witnesses.is_quorum_reachable())
+        self._election.handle_tick(
+            self._sent_status, self._witnesses.is_quorum_reachable(), len(self._witnesses.members)
+        )
         self._fetcher.handle_tick()
         if self._proposer is not None:
             self._proposer.handle_tick()
@@ -312,6 +294,9 @@ class QuorumLog:
         self._acceptor.delete_unused_parts()
         previous = self._sent_status
         self._advance()
+        if self._repairer.list_damaged_indexes():
+            self._repairer.handle_tick()
+            self._advance()
         if self._sent_status is previous:
             self._host.broadcast(self._context.peer_names, previous)
 
@@ -341,7 +326,7 @@ class QuorumLog:
     def _apply_commit(self) -> None:
         if self._applied is not self._storage.committed:
             self._applied = self._storage.committed
-            self._witnesses.set_topology(self.get_part(TOPOLOGY_PART))
+            self._witnesses.set_membership(*read_membership(self._applied, self._storage.parts))
             self._election.record_commit()
             if self._proposer is not None and self._proposer.is_overtaken():
                 self._proposer = None
@@ -349,7 +334,6 @@ class QuorumLog:
     def _notify_change(self) -> bool:
         self._reads.release_reads(self.commit_index)
         self.is_caught_up |= self._reads.is_caught_up or self.is_leader
-        self._allows_restore = self._allows_restore and not self._is_leader_serving()
         view = self._get_view()
         if view == self._notified_view:
             return False
@@ -364,6 +348,8 @@ class QuorumLog:
 
     def _step_proposer(self) -> bool:
         proposer, election = self._proposer, self._election
+        if self._attempt is not None:
+            return self._step_recovery(self._attempt)
         if proposer is None:
             if self.leader_index is not None or not self._can_campaign() or not election.should_campaign():
                 return False
@@ -383,15 +369,26 @@ class QuorumLog:
             if sequence > proposer.read_sequences.get(boot_id, 0):
                 proposer.read_sequences[boot_id] = sequence
                 proposer.request_confirmation(partial(self._send_read_index, node, boot_id, sequence))
-        allows_restore = self._allows_restore or any(
-            status.allows_restore for status in election.live.values()
-        )
-        return proposer.advance(election.live, allows_restore)
+        return proposer.advance(election.live)
 
-    def _start_ballot(self) -> None:
+    def _step_recovery(self, attempt: RecoveryAttempt) -> bool:
+        proposer = self._proposer if isinstance(self._proposer, RecoveryProposer) else None
+        leader = self._election.find_proposer(self._storage.promised)
+        has_stepped = attempt.advance(
+            proposer, self._build_status(), self._election.live, leader, self._start_ballot
+        )
+        if attempt.is_finished:
+            self._attempt = None
+            if isinstance(self._proposer, RecoveryProposer):
+                self._proposer = None
+        return has_stepped or attempt.is_finished
+
+    def _start_ballot(
+        self, create_proposer: Callable[[ProposerContext, Ballot], Proposer] = Proposer
+    ) -> None:
         ballot = Ballot(self._storage.promised.counter + 1, self._node_index, self._boot_id)
         self._observe_ballot(ballot)
-        self._proposer = Proposer(self._context, ballot)
+        self._proposer = create_proposer(self._context, ballot)
         self._host.record_event("ballot_started", counter=ballot.counter)
 
     def _send_read_index(self, node: int, boot_id: bytes, sequence: int) -> None:
@@ -403,16 +400,13 @@ class QuorumLog:
     def _is_key_enrolled(self) -> bool:
         return self._witnesses.key_set.public_keys[self._node_index] == self._public_key
 
-    def _is_leader_serving(self) -> bool:
-        leader = self._election.find_proposer(self._storage.promised)
-        return leader.is_serving if leader is not None else self.is_leader and not self.needs_new_version
-
     def _can_campaign(self) -> bool:
         live = self._election.live
         return (
             bool(live)
             and self._witnesses.is_quorum_reachable()
             and self._is_key_enrolled()
+            and not self._election.is_outranked
             and all(status.commit_index <= self.commit_index for status in live.values())
         )
 
@@ -428,10 +422,13 @@ class QuorumLog:
             confirm_sequence=0 if proposer is None else proposer.confirm_sequence,
             heard_peers=self._election.list_heard_peers(),
             proposer=None if proposer is None else storage.promised.node,
-            is_serving=self.is_leader and not self.needs_new_version,
+            is_serving=self.is_leader,
             can_campaign=self._can_campaign(),
             read_sequence=self._reads.get_open_sequence(),
-            allows_restore=self._allows_restore,
+            is_recovering=isinstance(self._proposer, RecoveryProposer),
             wait_reason=None if self._proposer is None else self.get_wait_reason(),
             ping_count=self._ping_count,
+            connected_witnesses=self._witnesses.get_connected_bitmap(),
+            peer_witness_count=self._election.get_peer_witness_count(),
+            damaged_indexes=tuple(self._repairer.list_damaged_indexes()[: messages.MAX_REPORTED_INDEX_COUNT]),
         )

@@ -8,6 +8,7 @@ result.
 from collections.abc import Callable, Iterator, Mapping
 
 from maskvote.consensus.chain import compute_hash
+from maskvote.consensus.snapshot import MANIFEST_PART
 from maskvote.protocol.log_messages import Entry
 
 # Yields the committed records, newest first.
@@ -31,6 +32,7 @@ class PartView:
         read_records: RecordReader,
     ) -> None:
         stored = {name: parts_by_hash[part_hash] for name, part_hash in entry.part_hashes.items()}
+        stored.pop(MANIFEST_PART, None)
         self.entry = entry
         self.parts = upgrade(stored, read_records)
         self.hashes = entry.part_hashes

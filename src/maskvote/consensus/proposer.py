@@ -5,11 +5,11 @@ from dataclasses import dataclass
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from maskvote.consensus.chain import compute_hash, create_entry, is_successor
+from maskvote.consensus.chain import compute_hash, create_entry
 from maskvote.consensus.storage import LogStorage
 from maskvote.consensus.transfer import Fetcher
-from maskvote.consensus.witness_set import WitnessSet
-from maskvote.protocol.keys import TrustAnchor
+from maskvote.consensus.witness_set import WitnessSet, encode_members, read_membership
+from maskvote.protocol.keys import KeySet, TrustAnchor
 from maskvote.protocol.log_messages import (
     Accept,
     Ballot,
@@ -59,8 +59,7 @@ class Proposer:
         self.members = self._witnesses.members
         self.is_ready = False
         self.in_flight: Accept | None = None
-        self.restore_index: int | None = None
-        self.confirm_sequence = 0
+        self.confirm_sequence = self.age_ticks = 0
         self.read_sequences: dict[bytes, int] = {}  # The latest read of each boot ID that has a check.
         self._base = self._storage.committed
         self._staged: StagePart | None = None
@@ -70,17 +69,35 @@ class Proposer:
         self._waiting_callbacks: list[Callback] = []
         self._confirming_callbacks: list[Callback] = []
         self._confirmers: set[str] = set()
+        self._holders: set[int] = set()
         self._request_witnesses(self._storage.committed)
 
+    def is_witness(self, name: str) -> bool:
+        return name in self.members
+
+    def _get_key_set(self) -> KeySet:
+        return read_membership(self._storage.committed, self._storage.parts)[1]
+
+    def _get_slot_witnesses(self) -> tuple[bytes, ...]:
+        return (encode_members(self.members),)
+
+    def _build_header(self, entry: Entry) -> Header:
+        storage = self._storage
+        witnesses = () if entry is storage.committed else self._get_slot_witnesses()
+        next_witnesses = encode_members(read_membership(entry, storage.parts)[0])
+        return Header(
+            entry.index, self.ballot, entry.hash, storage.get_incarnation(entry), witnesses, next_witnesses
+        )
+
     def _request_witnesses(self, entry: Entry) -> None:
-        header = Header(entry.index, self.ballot, entry.hash)
+        header = self._build_header(entry)
         signature = self._context.signing_key.sign(
             get_header_content(self._context.anchor.cluster_id, header)
         )
-        self._request = WitnessAccept(SignedHeader(header, self._witnesses.key_set, signature))
+        self._request = WitnessAccept(SignedHeader(header, self._get_key_set(), signature))
         self._acceptors: set[str] = set()
         self._waiting_ticks = 0
-        self._context.send_header(tuple(self._witnesses.connected), self._request)
+        self._context.send_header(tuple(filter(self.is_witness, self._witnesses.sessions)), self._request)
 
     def handle_peer_connect(self, name: str) -> None:
         for message in (self._staged, self.in_flight):
@@ -95,7 +112,7 @@ class Proposer:
 
     def handle_witness_reply(self, name: str, reply: WitnessAccepted | WitnessConfirmed) -> bool:
         """Return True if the reply may let the ballot advance."""
-        if reply.ballot != self.ballot or name not in self.members:
+        if reply.ballot != self.ballot or not self.is_witness(name):
             return False
         if isinstance(reply, WitnessConfirmed):
             if reply.sequence == self.confirm_sequence:
@@ -107,13 +124,16 @@ class Proposer:
             self._host.counters["rejected_witness_header"] += 1
             return False
         self._acceptors.add(name)
+        return self._is_reply_decisive()
+
+    def _is_reply_decisive(self) -> bool:
         return len(self._acceptors) == self._witnesses.quorum_size
 
     def _record_header(self, signed: SignedHeader) -> bool:
         """Keep the highest header. Only a new maximum costs a signature check."""
         header = signed.header
-        if header.index <= self._storage.committed.index or (
-            self._named is not None and header <= self._named
+        if header.position <= self._storage.snapshot.position or (
+            self._named is not None and header.get_rank() <= self._named.get_rank()
         ):
             return True
         # The proposer of a later slot knew this node's key set, so an older one means a rotated-out key.
@@ -125,6 +145,7 @@ class Proposer:
 
     def handle_tick(self) -> None:
         self._waiting_ticks += 1
+        self.age_ticks += 1
 
     def is_overtaken(self) -> bool:
         """Return True if the node learned of a commit that this ballot's own proposals do not explain."""
@@ -133,31 +154,37 @@ class Proposer:
             return self.is_ready and committed is not self._base
         return committed is not self._base and committed.hash != self.in_flight.entry.hash
 
-    def advance(self, live: Mapping[int, Status], allows_restore: bool) -> bool:
+    def advance(self, live: Mapping[int, Status]) -> bool:
         """Take the next step that the replies allow. Return True if one was taken."""
         acceptors = {peer: status for peer, status in live.items() if status.promised == self.ballot}
         if self.in_flight is not None:
             has_advanced = self._advance_slot(self.in_flight.entry, acceptors)
         else:
-            has_advanced = not self.is_ready and self._recover(acceptors, allows_restore)
+            has_advanced = not self.is_ready and self._recover(acceptors)
         return has_advanced or self._advance_confirmation(acceptors)
 
-    def _has_witness_quorum(self) -> bool:
-        return len(self._acceptors) >= self._witnesses.quorum_size
+    def _has_quorum(self, cloud_count: int) -> bool:
+        """`cloud_count` nodes, this one included, and the witnesses in `_acceptors` have answered."""
+        return cloud_count >= 2 and len(self._acceptors) >= self._witnesses.quorum_size
 
-    def _recover(self, acceptors: Mapping[int, Status], allows_restore: bool) -> bool:
+    def _finish_phase_1(self, acceptors: Mapping[int, Status]) -> bool:
+        self._is_prepared |= self._has_quorum(1 + len(acceptors))
+        return self._is_prepared
+
+    def _recover(self, acceptors: Mapping[int, Status]) -> bool:
         """Finish phase 1: propose the highest entry that the quorum names, or else become ready."""
         storage = self._storage
         self._missing = None
-        self._is_prepared |= self._has_witness_quorum()
-        if not self._is_prepared or not acceptors:
+        if not self._finish_phase_1(acceptors) or not acceptors:
             return False
         if any(status.commit_index > storage.committed.index for status in acceptors.values()):
             return False
         headers = (self._named, storage.accepted_header, *(status.accepted for status in acceptors.values()))
-        highest = max((header for header in headers if header is not None), default=None)
-        if highest is None or highest.index <= storage.committed.index:
+        highest = max(filter(None, headers), key=Header.get_rank, default=None)
+        if highest is None or highest.position <= storage.snapshot.position:
             return self._become_ready()
+        if highest.is_restore:  # Only its own ballot knows the quorums that such an entry needs.
+            return self._handle_missing_entry(highest)
         entry = storage.accepted
         if entry is None or entry.hash != highest.entry_hash:
             holders = [
@@ -166,19 +193,19 @@ class Proposer:
                 if status.accepted is not None and status.accepted.entry_hash == highest.entry_hash
             ]
             if not holders:
-                return self._handle_missing_entry(highest, allows_restore)
+                return self._handle_missing_entry(highest)
             entry = self._context.fetcher.fetch_accepted(holders[0], highest.entry_hash)
-        if entry is None or not is_successor(entry, storage.committed):
+        if entry is None or entry.parent_hash != storage.committed.hash:
             return False
-        self._start_slot(entry, storage.parts)
+        self._recover_slot(entry)
         return True
 
-    def _handle_missing_entry(self, header: Header, allows_restore: bool) -> bool:
-        if not allows_restore:
-            self._missing = header
-            return False
-        self.restore_index = header.index + 1
-        return self._become_ready()
+    def _recover_slot(self, entry: Entry) -> None:
+        self._start_slot(entry, self._storage.parts)
+
+    def _handle_missing_entry(self, header: Header) -> bool:
+        self._missing = header
+        return False
 
     def _become_ready(self) -> bool:
         self.is_ready = True
@@ -196,18 +223,21 @@ class Proposer:
 
     def propose(self, record: bytes, parts: Mapping[str, bytes | None]) -> int:
         committed = self._storage.committed
-        index = self.restore_index or committed.index + 1
-        entry, new_parts = create_entry(committed, index, record, parts, self._staged)
+        entry, new_parts = create_entry(committed, committed.index + 1, record, parts, self._staged)
         self._start_slot(entry, new_parts)
         return entry.index
 
     def _start_slot(self, entry: Entry, parts: Mapping[bytes, bytes]) -> None:
-        self._base = self._storage.committed
-        unchanged = set(self._base.part_hashes.values())
+        unchanged = set(self._storage.committed.part_hashes.values())
         changed = {digest: parts[digest] for digest in entry.part_hashes.values() if digest not in unchanged}
+        self._send_accept(entry, changed)
+
+    def _send_accept(self, entry: Entry, changed: Mapping[bytes, bytes], is_restore: bool = False) -> None:
+        self._base = self._storage.committed
         staged_hash = None if self._staged is None else self._staged.part_hash
         carried = {digest: data for digest, data in changed.items() if digest != staged_hash}
-        self.in_flight = Accept(self.ballot, entry, carried)
+        self._holders.clear()
+        self.in_flight = Accept(self.ballot, entry, carried, is_restore)
         self._waiting_ticks = 0
         # An Accept promises nothing, so it bypasses the sync and the peers write while this node does.
         self._host.transport.send(self._context.peer_names, self.in_flight)
@@ -217,18 +247,24 @@ class Proposer:
     def _advance_slot(self, entry: Entry, acceptors: Mapping[int, Status]) -> bool:
         if self._storage.committed.hash != entry.hash:
             if self._request.signed.header.index != entry.index:
-                if self._is_replicated(acceptors):
+                if self._count_copies(acceptors) >= 2:
                     self._request_witnesses(entry)
                 return False
-            if not self._has_witness_quorum():
+            if not self._has_quorum(self._count_copies(acceptors)):
                 return False
             self._storage.commit(entry)
+            if self._get_key_set() != self._request.signed.key_set:  # A restore asks the witnesses for it.
+                self._request_witnesses(entry)
         self._base = self._storage.committed
-        self.in_flight = self.restore_index = None
+        self.in_flight = None
         return True
 
-    def _is_replicated(self, acceptors: Mapping[int, Status]) -> bool:
-        return any(status.accepted == self._storage.accepted_header for status in acceptors.values())
+    def _count_copies(self, acceptors: Mapping[int, Status]) -> int:
+        """Return how many cloud nodes have synced the entry in flight. A node that has since failed
+        counts."""
+        header = self._storage.accepted_header
+        self._holders.update(peer for peer, status in acceptors.items() if status.accepted == header)
+        return 1 + len(self._holders)
 
     def request_confirmation(self, callback: Callback) -> None:
         self._waiting_callbacks.append(callback)
@@ -243,8 +279,7 @@ class Proposer:
             for callback in callbacks:
                 callback()
             return True
-        # Until the restore entry commits, the committed state is older than what the cluster has published.
-        if not self._waiting_callbacks or not self.is_ready or self.restore_index is not None:
+        if not self._waiting_callbacks or not self.is_ready:
             return False
         if self._is_confirmation_paced:
             return False
@@ -265,6 +300,11 @@ class Proposer:
         self._context.advance_log()
 
     def get_wait_reason(self, timeout_ticks: int) -> str | None:
+        if self._missing is not None and self._missing.is_restore:
+            return (
+                f"a restore proposed entry {self._missing.index}, which no reachable cloud node has"
+                " committed; start the cloud node that has it, or repeat the restore"
+            )
         if self._missing is not None:
             return (
                 f"the witnesses name entry {self._missing.index}, which no reachable cloud node holds"
@@ -275,6 +315,6 @@ class Proposer:
             return None
         if self.in_flight is not None and self._request.signed.header.index != self.in_flight.entry.index:
             return f"no second cloud node has stored entry {self.in_flight.entry.index}"
-        if not self._has_witness_quorum():
+        if len(self._acceptors) < self._witnesses.quorum_size:
             return self._witnesses.describe_shortfall(len(self._acceptors))
         return "the new leader is recovering the last entries from another cloud node"

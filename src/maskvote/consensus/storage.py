@@ -1,19 +1,29 @@
-"""A cloud node's durable Paxos state: the promise, the accepted entry, the chain and the current parts."""
+"""A cloud node's durable Paxos state: the promise, the accepted entry and the committed snapshot.
 
-from collections.abc import Iterable, Iterator, Mapping
+Every row is verified when it is read. A damaged row counts as absent, which the protocol tolerates like an
+old disk, and the node then copies it from a peer.
+"""
+
+from collections.abc import Iterable, Mapping
+from typing import Any
 
 import msgspec
 
-from maskvote.consensus.chain import compute_hash, is_entry_intact, is_successor
-from maskvote.errors import InputError, StorageError
-from maskvote.protocol.log_messages import NULL_BALLOT, Ballot, Entry, Header
+from maskvote.consensus.chain import compute_hash, is_entry_intact
+from maskvote.consensus.snapshot import MANIFEST_PART, Link, Snapshot, get_link, read_manifest, trace_snapshot
+from maskvote.errors import DamagedRowError, InputError
+from maskvote.protocol.log_messages import NULL_BALLOT, Ballot, Entry, Header, Natural
 from maskvote.runtime.host import Host
+from maskvote.runtime.migrations import migrate_table
+from maskvote.runtime.store import Store, scan_intact_rows
 
 STATE_TABLE = "log_state"
 ENTRY_TABLE = "log_entries"
 PART_TABLE = "log_parts"
+LOG_TABLES = (STATE_TABLE, ENTRY_TABLE, PART_TABLE)
 PROMISED_KEY, ACCEPTED_KEY, COMMIT_KEY = range(3)
-SCAN_ROW_COUNT = 16
+
+_encode = msgspec.msgpack.encode
 
 
 class DamagedEntryError(Exception):
@@ -24,14 +34,23 @@ class DamagedEntryError(Exception):
         self.index = index
 
 
-_encode = msgspec.msgpack.encode
-
-
-def _decode_entry(row: bytes) -> Entry:
+def _decode_row(row: bytes | None, row_type: Any) -> Any:
     try:
-        return msgspec.msgpack.decode(row, type=Entry)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise _create_damage_error(str(error)) from error
+        return None if row is None else msgspec.msgpack.decode(row, type=row_type)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return None
+
+
+def read_row(store: Store, table: str, key: int, row_type: Any) -> Any:
+    """Return the decoded row, or None if it is absent or damaged."""
+    try:
+        return _decode_row(store.get(table, key), row_type)
+    except DamagedRowError:
+        return None
+
+
+def _verify_entry(entry: Entry | None, index: int) -> Entry | None:
+    return entry if entry is not None and entry.index == index and is_entry_intact(entry) else None
 
 
 def _get_part_key(part_hash: bytes) -> int:
@@ -41,58 +60,133 @@ def _get_part_key(part_hash: bytes) -> int:
 class LogStorage:
     """Parts are addressed by content, so each is written once, when it is accepted.
 
-    The node holds every part of `committed` and of `accepted`. `tail` is the last entry of the stored chain:
-    it is above `committed` only during catch-up, while its parts are missing.
+    `parts` has every part of `committed` and of `accepted`. `links` are the intact entries on the disk, and
+    `damaged_indexes` those of `snapshot` that it lacks. If the last committed entry or one of its parts was
+    damaged at the start, the node runs from the genesis, and `incomplete_index` is that entry's index.
     """
 
     def __init__(self, host: Host, genesis: Entry, genesis_parts: Mapping[bytes, bytes]) -> None:
-        self._host = host
-        self._store = host.store
-        self.parts: dict[bytes, bytes] = {}
+        self._host, self._store, self._genesis = host, host.store, genesis
+        for table in LOG_TABLES:
+            migrate_table(self._store, table)
         self._staged_hash: bytes | None = None
-        self.promised = NULL_BALLOT
+        self.parts = {compute_hash(data): data for _, data in scan_intact_rows(self._store, PART_TABLE)[0]}
+        self.links: dict[int, Link] = {}
+        for index, row in scan_intact_rows(self._store, ENTRY_TABLE)[0]:
+            if (entry := _verify_entry(_decode_row(row, Entry), index)) is not None:
+                self.links[index] = get_link(entry)
+        if 0 not in self.links:
+            self._write_entry(genesis)
+        elif self.links[0].hash != genesis.hash:
+            raise InputError("state_directory holds a log that does not start with the entry in genesis_file")
+        self.promised: Ballot = read_row(self._store, STATE_TABLE, PROMISED_KEY, Ballot) or NULL_BALLOT
         self.accepted: Entry | None = None
         self.accepted_header: Header | None = None
-        self.committed = self.tail = genesis
-        commit_row = self._store.get(STATE_TABLE, COMMIT_KEY)
-        if commit_row is None:
+        self._load_accepted()
+        self.snapshot = trace_snapshot(genesis, genesis_parts, self.links)
+        self.committed = genesis
+        self.damaged_indexes: set[int] = set()
+        self.incomplete_index: int | None = None
+        self._load_committed()
+        if self.committed.index == 0:
             self.add_parts(genesis_parts)
-            self._store.put(ENTRY_TABLE, 0, _encode(genesis))
-            self._store.put(STATE_TABLE, COMMIT_KEY, _encode(0))
-            return
-        try:
-            self._load(msgspec.msgpack.decode(commit_row, type=int), genesis)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise _create_damage_error(str(error)) from error
 
-    def _load(self, commit_index: int, genesis: Entry) -> None:
-        stored_genesis, committed = self.read_entry(0), self.read_entry(commit_index)
-        if stored_genesis is None or committed is None:
-            raise _create_damage_error(f"entry 0 or entry {commit_index} is missing")
-        if stored_genesis.hash != genesis.hash:
-            raise InputError("state_directory holds a log that does not start with the entry in genesis_file")
-        self.committed = self.tail = committed
-        self._store.delete(ENTRY_TABLE, commit_index + 1)
-        self.parts = {compute_hash(data): data for _, data in self._store.scan(PART_TABLE)}
-        if (row := self._store.get(STATE_TABLE, PROMISED_KEY)) is not None:
-            self.promised = msgspec.msgpack.decode(row, type=Ballot)
-        if (row := self._store.get(STATE_TABLE, ACCEPTED_KEY)) is not None:
-            self.accepted_header, self.accepted = msgspec.msgpack.decode(row, type=tuple[Header, Entry])
-        for entry in (committed, self.accepted):
-            if entry is not None and (not is_entry_intact(entry) or self.find_missing_part(entry)):
-                raise _create_damage_error(f"entry {entry.index} or one of its parts does not match its hash")
+    def _load_accepted(self) -> None:
+        if (row := read_row(self._store, STATE_TABLE, ACCEPTED_KEY, tuple[Header, Entry])) is not None:
+            header, entry = row
+            self.promised = max(self.promised, header.ballot)
+            if is_entry_intact(entry) and self.find_missing_part(entry) is None:
+                self.accepted_header, self.accepted = header, entry
+
+    def _load_committed(self) -> None:
+        index = read_row(self._store, STATE_TABLE, COMMIT_KEY, Natural)
+        if index is None:  # ENTRY_TABLE has only committed entries.
+            index = max(self.links)
+            self._store.put(STATE_TABLE, COMMIT_KEY, _encode(index))
+        head = self.read_entry(index)
+        if head is not None and self.find_missing_part(head) is None:
+            snapshot = self.trace_snapshot(head)
+            # The upgrade of an earlier release's parts reads the records, so these are repaired first.
+            if MANIFEST_PART in head.part_hashes or not snapshot.list_missing_indexes(self.links):
+                self._set_snapshot(snapshot)
+        if index > self.committed.index:
+            self.incomplete_index = index
+
+    def trace_snapshot(self, head: Entry) -> Snapshot:
+        """Return the snapshot of an entry whose parts are held."""
+        return trace_snapshot(head, self.parts, self.links)
+
+    def _set_snapshot(self, snapshot: Snapshot) -> None:
+        self.snapshot, self.committed = snapshot, snapshot.head
+        self.damaged_indexes = set(snapshot.list_missing_indexes(self.links))
+
+    def _has_same_manifest(self, entry: Entry) -> bool:
+        return entry.part_hashes.get(MANIFEST_PART) == self.committed.part_hashes.get(MANIFEST_PART)
+
+    def get_incarnation(self, entry: Entry) -> Ballot:
+        is_known = self._has_same_manifest(entry)
+        return (self.snapshot.manifest if is_known else read_manifest(entry, self.parts)).incarnation
 
     def read_entry(self, index: int) -> Entry | None:
-        if index == self.committed.index and index > 0:
-            return self.committed
-        row = self._store.get(ENTRY_TABLE, index)
-        return None if row is None else _decode_entry(row)
+        """Return a stored entry, or None if it is absent or damaged."""
+        if index in (0, self.committed.index):
+            return self.committed if index else self._genesis
+        if index not in self.links or index in self.damaged_indexes:
+            return None
+        entry = _verify_entry(read_row(self._store, ENTRY_TABLE, index, Entry), index)
+        if entry is None or entry.hash != self.links[index].hash:
+            self.repair_row(ENTRY_TABLE, index)
+            return None
+        return entry
 
-    def iterate_committed(self, start_index: int) -> Iterator[Entry]:
-        stop_index = self.committed.index + 1
-        for start in range(start_index, stop_index, SCAN_ROW_COUNT):
-            for _, row in self._store.scan(ENTRY_TABLE, start, min(start + SCAN_ROW_COUNT, stop_index)):
-                yield _decode_entry(row)
+    def add_entries(self, entries: Iterable[Entry]) -> bool:
+        """Store entries that are known to be committed. Return False if one contradicts this node's own."""
+        is_consistent, has_repaired = True, False
+        for entry in entries:
+            index, is_damaged = entry.index, entry.index in self.damaged_indexes
+            if not is_entry_intact(entry) or (self.snapshot.hashes.get(index) or entry.hash) != entry.hash:
+                is_consistent = False
+                break
+            if self.links.get(index) != get_link(entry):
+                self._write_entry(entry)
+            if is_damaged:
+                has_repaired = True
+                self._host.counters["repaired_log_entries"] += 1
+                self._host.record_event("entry_repaired", index=index)
+        if has_repaired:
+            self._set_snapshot(self.trace_snapshot(self.committed))
+        self._schedule_sync()
+        return is_consistent
+
+    def _write_entry(self, entry: Entry) -> None:
+        self._store.put(ENTRY_TABLE, entry.index, _encode(entry))
+        self.links[entry.index] = get_link(entry)
+
+    def repair_row(self, table: str, key: int) -> None:
+        """Rewrite a damaged row from memory. An older entry is deleted instead, and awaits a peer's copy."""
+        row: bytes | None = None
+        if table == PART_TABLE:
+            row = next((data for digest, data in self.parts.items() if _get_part_key(digest) == key), None)
+        elif table == STATE_TABLE:
+            value = {
+                PROMISED_KEY: self.promised,
+                ACCEPTED_KEY: self.accepted and (self.accepted_header, self.accepted),
+                COMMIT_KEY: self.incomplete_index or self.committed.index,
+            }.get(key)
+            row = None if value is None else _encode(value)
+        elif key in (0, self.committed.index):
+            row = _encode(self.read_entry(key))
+        elif self.links.pop(key, None) is not None and key in self.snapshot.hashes:
+            self.damaged_indexes.add(key)
+            self._host.record_event("entry_damaged", index=key)
+        if row is None:
+            self._store.delete(table, key, key + 1)
+        else:
+            self._store.put(table, key, row)
+        self._schedule_sync()
+
+    def _schedule_sync(self) -> None:
+        self._host.call_after_sync(lambda: None)
 
     def find_missing_part(self, entry: Entry) -> bytes | None:
         return next((digest for digest in entry.part_hashes.values() if digest not in self.parts), None)
@@ -107,41 +201,42 @@ class LogStorage:
         """Keep a part that no entry names yet, until the next one is staged."""
         self._staged_hash = part_hash
         self.add_parts({part_hash: data})
-        self._host.call_after_sync(lambda: None)  # Otherwise the entry's own sync would have to write it.
+        self._schedule_sync()  # Otherwise the entry's own sync would have to write it.
 
     def promise(self, ballot: Ballot) -> None:
         self.promised = ballot
         self._store.put(STATE_TABLE, PROMISED_KEY, _encode(ballot))
 
     def accept(self, ballot: Ballot, entry: Entry) -> None:
-        self.accepted, self.accepted_header = entry, Header(entry.index, ballot, entry.hash)
+        self.accepted = entry
+        self.accepted_header = Header(entry.index, ballot, entry.hash, self.get_incarnation(entry))
         self._store.put(STATE_TABLE, ACCEPTED_KEY, _encode((self.accepted_header, entry)))
         self._host.record_event("entry_accepted", index=entry.index, hash=entry.hash)
 
-    def extend_chain(self, entries: Iterable[Entry]) -> bool:
-        """Append entries that are known to be committed. Return False at the first that breaks the chain."""
-        for entry in entries:
-            if entry.index > self.tail.index:
-                if not (is_successor(entry, self.tail) and is_entry_intact(entry)):
-                    return False
-                self._store.put(ENTRY_TABLE, entry.index, _encode(entry))
-                self.tail = entry
-        return True
-
     def commit(self, entry: Entry) -> None:
-        """Make `entry` the committed state. It is in the stored chain or follows it; its parts are held."""
-        if entry.index > self.tail.index:
-            self._store.put(ENTRY_TABLE, entry.index, _encode(entry))
-            self.tail = entry
-        self.committed = entry
+        """Make `entry`, whose parts are held, the committed state, and delete the entries that it drops."""
+        self._write_entry(entry)
         self._store.put(STATE_TABLE, COMMIT_KEY, _encode(entry.index))
-        if self.accepted is not None and self.accepted.index <= entry.index:
+        if entry.parent_hash == self.committed.hash and self._has_same_manifest(entry):
+            hashes = self.snapshot.hashes | {entry.index: entry.hash}
+            self.snapshot, self.committed = Snapshot(entry, self.snapshot.manifest, hashes), entry
+        else:
+            self._set_snapshot(self.trace_snapshot(entry))
+            for index in self.links.keys() - self.snapshot.hashes.keys():
+                if index < entry.index:
+                    del self.links[index]
+                    self._store.delete(ENTRY_TABLE, index, index + 1)
+        if self.accepted_header is not None and self.accepted_header.position <= self.snapshot.position:
             self.accepted = self.accepted_header = None
             self._store.delete(STATE_TABLE, ACCEPTED_KEY, ACCEPTED_KEY + 1)
+        if self.incomplete_index is not None and self.incomplete_index <= entry.index:
+            self.incomplete_index = None
         self._host.record_event("log_committed", index=entry.index, hash=entry.hash)
 
     def delete_unused_parts(self, pending_entries: Iterable[Entry | None]) -> None:
-        if len(self.parts) == len(set(self.committed.part_hashes.values())):
+        if self.incomplete_index is not None or len(self.parts) == len(
+            set(self.committed.part_hashes.values())
+        ):
             return
         unused = {part_hash: None for part_hash in self.parts if part_hash != self._staged_hash}
         for entry in (self.committed, self.accepted, *pending_entries):
@@ -150,10 +245,3 @@ class LogStorage:
         for part_hash in unused:
             del self.parts[part_hash]
             self._store.delete(PART_TABLE, _get_part_key(part_hash), _get_part_key(part_hash) + 1)
-
-
-def _create_damage_error(reason: str) -> StorageError:
-    return StorageError(
-        f"the log in state_directory is damaged ({reason}); move the directory away and restart the node, "
-        "which then copies the log from its peers"
-    )

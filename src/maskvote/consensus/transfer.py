@@ -1,9 +1,19 @@
-"""Chunked transfer of entries and parts between cloud nodes, one request at a time."""
+"""Chunked transfer of a snapshot between cloud nodes, one request at a time."""
+
+from collections import defaultdict
+from collections.abc import Collection
 
 from maskvote.consensus.chain import compute_hash, is_entry_intact
 from maskvote.consensus.storage import LogStorage
 from maskvote.protocol.keys import get_cloud_name
-from maskvote.protocol.log_messages import Entries, Entry, FetchEntries, FetchPart, PartChunk
+from maskvote.protocol.log_messages import (
+    MAX_FETCHED_ENTRY_COUNT,
+    Entries,
+    Entry,
+    FetchEntries,
+    FetchPart,
+    PartChunk,
+)
 from maskvote.runtime.host import Host
 
 CHUNK_SIZE_BYTES = 4 * 2**20
@@ -17,18 +27,23 @@ def build_fetch_reply(storage: LogStorage, request: FetchEntries | FetchPart) ->
         if data is None:
             return PartChunk(request.part_hash, request.offset, None, True)
         return PartChunk(request.part_hash, request.offset, data[request.offset : stop], stop >= len(data))
-    entries: list[Entry] = []
-    size_bytes = 0
-    for entry in storage.iterate_committed(request.start_index):
+    entries, absent_indexes, size_bytes = [], [], 0
+    for index in request.indexes:
+        if (entry := storage.read_entry(index)) is None:
+            absent_indexes.append(index)
+            continue
         entries.append(entry)
         size_bytes += len(entry.record) + ENTRY_OVERHEAD_BYTES
         if size_bytes >= CHUNK_SIZE_BYTES:
-            return Entries(entries, None)
-    return Entries(entries, storage.accepted)
+            break
+    return Entries(entries, absent_indexes, storage.accepted)
 
 
 class Fetcher:
-    """Each `fetch_*` method returns its result if this node has it, and otherwise requests the next chunk."""
+    """Each `fetch_*` method returns its result if this node has it, and otherwise requests the next chunk.
+
+    `absent_indexes` has, by peer, the entries that it did not have when it was last asked for them.
+    """
 
     def __init__(self, host: Host, storage: LogStorage) -> None:
         self._host = host
@@ -37,21 +52,33 @@ class Fetcher:
         self._part_hash = b""
         self._part_data = bytearray()
         self._peer_accepted: Entry | None = None
+        self.absent_indexes: defaultdict[int, set[int]] = defaultdict(set)
         self.source: int | None = None
         self.target: Entry | None = None
 
-    def fetch_committed(self, peer: int, index: int) -> Entry | None:
-        """Store the chain up to the committed entry `index`, and that entry's parts."""
-        if self._storage.tail.index < index:
-            self._send_request(peer, FetchEntries(self._storage.tail.index + 1))
+    def fetch_committed(self, peer: int, index: int, entry_hash: bytes | None) -> Entry | None:
+        """Store the snapshot of the committed entry `index`, whose hash may be unknown."""
+        head = self._storage.read_entry(index)
+        if head is None or entry_hash not in (None, head.hash):
+            self.request_entries(peer, [index])
             return None
-        entry = self._storage.read_entry(index)
-        return entry if entry is not None and self.fetch_parts(peer, entry) else None
+        return head if self.fetch_snapshot(peer, head) else None
+
+    def fetch_snapshot(self, peer: int, head: Entry) -> bool:
+        """An old entry that is damaged at `peer` does not hold up the copy. It is repaired later."""
+        if not self.fetch_parts(peer, head):
+            return False
+        missing = self._storage.trace_snapshot(head).list_missing_indexes(self._storage.links)
+        indexes = set(missing) - self.absent_indexes[peer] - {head.index}
+        if indexes:
+            self.target = head
+            self.request_entries(peer, indexes)
+        return not indexes
 
     def fetch_accepted(self, peer: int, entry_hash: bytes) -> Entry | None:
         entry = self._peer_accepted
         if entry is None or entry.hash != entry_hash:
-            self._send_request(peer, FetchEntries(self._storage.tail.index + 1))
+            self.request_entries(peer, [])
             return None
         return entry if self.fetch_parts(peer, entry) else None
 
@@ -64,13 +91,19 @@ class Fetcher:
             self._send_request(peer, FetchPart(part_hash, len(self._part_data)))
         return part_hash is None
 
+    def request_entries(self, peer: int, indexes: Collection[int]) -> None:
+        """The newest come first, since each entry has the hash of its predecessor."""
+        self._send_request(peer, FetchEntries(sorted(indexes, reverse=True)[:MAX_FETCHED_ENTRY_COUNT]))
+
     def _send_request(self, peer: int, request: FetchEntries | FetchPart) -> None:
         if self.source is None and not self._is_backing_off:
             self.source = peer
             self._host.send(get_cloud_name(peer), request)
 
     def handle_reply(self, peer: int, reply: Entries | PartChunk) -> None:
-        has_progressed = self._add_entries(reply) if isinstance(reply, Entries) else self._add_chunk(reply)
+        has_progressed = (
+            self._add_entries(peer, reply) if isinstance(reply, Entries) else self._add_chunk(reply)
+        )
         if peer == self.source:
             self.source = None
             self._is_backing_off = not has_progressed
@@ -78,13 +111,28 @@ class Fetcher:
     def handle_tick(self) -> None:
         self._is_backing_off = False
 
-    def _add_entries(self, reply: Entries) -> bool:
-        previous = (self._storage.tail, self._peer_accepted)
-        if not self._storage.extend_chain(reply.committed):
+    def forget_peer(self, peer: int) -> None:
+        self.absent_indexes.pop(peer, None)
+        if self.source == peer:
+            self.source = None
+
+    def _add_entries(self, peer: int, reply: Entries) -> bool:
+        absent, links = self.absent_indexes[peer], self._storage.links
+        has_news = not absent.issuperset(reply.absent_indexes) or any(
+            entry.index not in links or links[entry.index].hash != entry.hash for entry in reply.committed
+        )
+        absent.update(reply.absent_indexes)
+        absent.difference_update(entry.index for entry in reply.committed)
+        if not self._storage.add_entries(reply.committed):
             self._host.counters["rejected_broken_chain"] += 1
-        elif reply.accepted is not None and is_entry_intact(reply.accepted):
-            self._peer_accepted = reply.accepted
-        return previous != (self._storage.tail, self._peer_accepted)
+            return False
+        if (
+            reply.accepted is not None
+            and reply.accepted != self._peer_accepted
+            and is_entry_intact(reply.accepted)
+        ):
+            self._peer_accepted, has_news = reply.accepted, True
+        return has_news
 
     def _add_chunk(self, chunk: PartChunk) -> bool:
         if chunk.part_hash != self._part_hash:

@@ -2,6 +2,7 @@
 
 from maskvote.consensus.election import Election
 from maskvote.consensus.proposer import Proposer
+from maskvote.consensus.recovery import RecoveryProposer
 from maskvote.consensus.witness_set import WitnessSet
 from maskvote.protocol.keys import CLOUD_NODE_COUNT
 from maskvote.protocol.log_messages import Ballot
@@ -14,7 +15,7 @@ def find_wait_reason(
         return f"1 of {CLOUD_NODE_COUNT} cloud nodes answered; 2 are required"
     if (leader := election.find_proposer(promised)) is not None:
         return leader.wait_reason
-    if not witnesses.is_quorum_reachable():
+    if not witnesses.is_quorum_reachable() and not isinstance(proposer, RecoveryProposer):
         return witnesses.describe_shortfall(witnesses.count_reachable())
     if proposer is not None:
         return proposer.get_wait_reason(election.timeout_ticks)

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from maskvote.consensus.storage import read_row
 from maskvote.protocol.keys import KeySet, TrustAnchor, get_cloud_name, is_key_set_valid
 from maskvote.protocol.log_messages import (
     Ballot,
@@ -15,12 +16,13 @@ from maskvote.protocol.log_messages import (
     is_header_valid,
 )
 from maskvote.runtime.host import Host
+from maskvote.runtime.migrations import migrate_table
 
 WITNESS_TABLE = "witness"
 
 
 class WitnessState(msgspec.Struct, frozen=True, array_like=True):
-    """`promised` has the highest ballot and the newest key set; `highest` has the highest (index, ballot)."""
+    """`promised` has the highest ballot and the newest key set; `highest` has the highest rank."""
 
     promised: SignedHeader
     highest: SignedHeader
@@ -30,8 +32,15 @@ class Witness:
     def __init__(self, host: Host, anchor: TrustAnchor) -> None:
         self._host = host
         self._anchor = anchor
-        stored = host.store.get(WITNESS_TABLE)
-        self._state = None if stored is None else msgspec.msgpack.decode(stored, type=WitnessState)
+        migrate_table(host.store, WITNESS_TABLE)
+        # A damaged row counts as an empty disk, until the leader sends its header.
+        self._state: WitnessState | None = read_row(host.store, WITNESS_TABLE, 0, WitnessState)
+
+    def repair_row(self) -> None:
+        """Rewrite the stored state from memory."""
+        self._host.store.delete(WITNESS_TABLE)
+        if self._state is not None:
+            self._host.store.put(WITNESS_TABLE, 0, msgspec.msgpack.encode(self._state))
 
     def handle_message(self, peer: str, message: WitnessRequest, leader: str | None = None) -> None:
         """`leader` is set if `peer` relays that node's request."""
@@ -58,13 +67,13 @@ class Witness:
             return
         header = signed.header
         highest = signed
-        if self._state is not None and self._state.highest.header > header:
+        if self._state is not None and self._state.highest.header.get_rank() > header.get_rank():
             highest = self._state.highest
         state = WitnessState(signed, highest)
         if state != self._state:
             self._state = state
             self._host.store.put(WITNESS_TABLE, 0, msgspec.msgpack.encode(state))
-        later = highest if highest.header.index > header.index else None
+        later = highest if highest.header.position > header.position else None
         self._host.send(peer, WitnessAccepted(header.ballot, header.index, later))
 
     def _select_key_set(self, offered: KeySet) -> KeySet:

@@ -1,68 +1,91 @@
 """The gateways that witness the next slot, and which of them have a session."""
 
+from collections.abc import Iterable, Mapping
+from functools import lru_cache
+
 import msgspec
 
-from maskvote.errors import InputError
-from maskvote.protocol.keys import get_gateway_name
-from maskvote.protocol.registry import Topology, get_quorum_size
+from maskvote.protocol.keys import KeySet, get_gateway_name, parse_node_name
+from maskvote.protocol.log_messages import Entry
+from maskvote.protocol.registry import get_quorum_size
+
+TOPOLOGY_PART = "topology"
+
+
+class _Gateway(msgspec.Struct):
+    is_enrolled: bool = True
+
+
+class _Membership(msgspec.Struct):
+    """The fields of the topology that the log reads. They are the same in every format of that part."""
+
+    gateways: list[_Gateway]
+    key_set: KeySet
+
+
+def read_membership(entry: Entry, parts: Mapping[bytes, bytes]) -> tuple[frozenset[str], KeySet]:
+    """Return the witnesses and the cloud keys of the slot after `entry`. `parts` are by hash."""
+    return _decode_membership(parts[entry.part_hashes[TOPOLOGY_PART]])
+
+
+@lru_cache(maxsize=4)
+def _decode_membership(topology_part: bytes) -> tuple[frozenset[str], KeySet]:
+    membership = msgspec.msgpack.decode(topology_part, type=_Membership)
+    indexes = (index for index, gateway in enumerate(membership.gateways) if gateway.is_enrolled)
+    return frozenset(map(get_gateway_name, indexes)), membership.key_set
+
+
+def _encode_names(names: Iterable[str]) -> bytes:
+    bits = sum(1 << parse_node_name(name)[1] for name in names)
+    return bits.to_bytes((bits.bit_length() + 7) // 8, "little")
+
+
+@lru_cache(maxsize=4)
+def encode_members(members: frozenset[str]) -> bytes:
+    return _encode_names(members)
+
+
+@lru_cache(maxsize=8)
+def decode_members(bitmap: bytes) -> frozenset[str]:
+    bits = int.from_bytes(bitmap, "little")
+    return frozenset(get_gateway_name(index) for index in range(bits.bit_length()) if bits >> index & 1)
 
 
 class WitnessSet:
-    """`members` and `key_set` come from the committed topology; `members` omits overridden gateways."""
+    """`members` and `key_set` come from the committed topology. `sessions` also has other gateways."""
 
-    def __init__(self, topology_part: bytes) -> None:
-        self._lost_generations: dict[int, int] = {}
-        self._sessions: dict[str, None] = {}
+    def __init__(self, members: frozenset[str], key_set: KeySet) -> None:
+        self.sessions: dict[str, None] = {}
         self._pinged: set[str] = set()
-        self._topology_part = b""
+        self._connected_bitmap: bytes | None = None
         self.members: frozenset[str] = frozenset()
         self.connected: dict[str, None] = {}
         self.quorum_size = 0
-        self.set_topology(topology_part)
+        self.set_membership(members, key_set)
 
-    def set_topology(self, topology_part: bytes) -> None:
-        if topology_part is self._topology_part:
-            return
-        self._topology_part = topology_part
-        self._topology = msgspec.msgpack.decode(topology_part, type=Topology)
-        self.key_set = self._topology.key_set
-        gateways = self._topology.gateways
-        self._lost_generations = {
-            index: generation
-            for index, generation in self._lost_generations.items()
-            if gateways[index].is_enrolled and gateways[index].generation == generation
-        }
-        self._update_members()
-
-    def override(self, lost: frozenset[int]) -> None:
-        """Omit the `lost` gateways until a committed topology removes or replaces them."""
-        enrolled = set(self._topology.list_enrolled_gateways())
-        if enrolled <= lost:
-            raise InputError(f"lost gateways {sorted(lost)}: at least one enrolled gateway must remain")
-        self._lost_generations = {
-            index: self._topology.gateways[index].generation for index in lost & enrolled
-        }
-        self._update_members()
-
-    def _update_members(self) -> None:
-        enrolled = self._topology.list_enrolled_gateways()
-        members = frozenset(
-            get_gateway_name(index) for index in enrolled if index not in self._lost_generations
-        )
+    def set_membership(self, members: frozenset[str], key_set: KeySet) -> None:
+        self.key_set = key_set
         # An unchanged set keeps its identity, so the log detects a change in constant time.
         if members != self.members:
             self.members = members
             self.quorum_size = get_quorum_size(len(members))
-            self.connected = {name: None for name in self._sessions if name in members}
+            self.connected = {name: None for name in self.sessions if name in members}
             self._pinged &= members
+            self._connected_bitmap = None
+
+    def get_connected_bitmap(self) -> bytes:
+        if self._connected_bitmap is None:
+            self._connected_bitmap = _encode_names(self.connected)
+        return self._connected_bitmap
 
     def add_session(self, name: str) -> None:
-        self._sessions[name] = None
+        self.sessions[name] = self._connected_bitmap = None
         if name in self.members:
             self.connected[name] = None
 
     def remove_session(self, name: str) -> None:
-        self._sessions.pop(name, None)
+        self._connected_bitmap = None
+        self.sessions.pop(name, None)
         self.connected.pop(name, None)
         self._pinged.discard(name)
 

@@ -74,7 +74,7 @@ class OutcomeLedger:
             if self._pending.pop(key, None) is not None:
                 self._host.store.delete(PENDING_TABLE, key, key + 1)
                 recent = self._recent.get(vote.sensor_index, {})
-                if vote.outcome is Outcome.COUNTED and vote.round_number in recent:
+                if vote.outcome in (Outcome.COUNTED, Outcome.UNKNOWN) and vote.round_number in recent:
                     recent[vote.round_number] = vote.outcome
                     save_row(self._host, RECENT_TABLE, recent, vote.sensor_index)
         self._is_awaiting_receipt = False

@@ -8,11 +8,15 @@ import msgspec
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, KeySet, TrustAnchor, is_key_set_valid, is_signature_valid
 
 BOOT_ID_SIZE_BYTES = 8
+MAX_FETCHED_ENTRY_COUNT = 4096
+MAX_REPORTED_INDEX_COUNT = 10
 
 Natural = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 CloudIndex = Annotated[int, msgspec.Meta(ge=0, lt=CLOUD_NODE_COUNT)]
 Digest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 BootId = Annotated[bytes, msgspec.Meta(min_length=BOOT_ID_SIZE_BYTES, max_length=BOOT_ID_SIZE_BYTES)]
+# Bit i of the little-endian integer stands for gateway i.
+GatewayBitmap = Annotated[bytes, msgspec.Meta(max_length=2**14)]
 
 
 class Ballot(msgspec.Struct, frozen=True, array_like=True, order=True):
@@ -26,12 +30,31 @@ class Ballot(msgspec.Struct, frozen=True, array_like=True, order=True):
 NULL_BALLOT = Ballot(0, 0, bytes(BOOT_ID_SIZE_BYTES))
 
 
-class Header(msgspec.Struct, frozen=True, array_like=True, order=True):
-    """Names the entry that `ballot` proposes for slot `index`. Phase 1 must adopt the highest header."""
+class Header(msgspec.Struct, frozen=True, array_like=True):
+    """Names the entry that `ballot` proposes for slot `index`. Phase 1 must adopt the highest rank.
+
+    `incarnation` is the ballot of the last restore. `witnesses` are the sets whose quorums decide the slot,
+    or none if the entry is committed, and `next_witnesses` decide the next slot. A header that release 0.1
+    stored has the defaults.
+    """
 
     index: Natural
     ballot: Ballot
     entry_hash: Digest
+    incarnation: Ballot = NULL_BALLOT
+    witnesses: tuple[GatewayBitmap, ...] = ()
+    next_witnesses: GatewayBitmap = b""
+
+    @property
+    def position(self) -> tuple[Ballot, int]:
+        return self.incarnation, self.index
+
+    @property
+    def is_restore(self) -> bool:
+        return self.incarnation == self.ballot
+
+    def get_rank(self) -> tuple[tuple[Ballot, int], Ballot]:
+        return self.position, self.ballot
 
 
 class SignedHeader(msgspec.Struct, frozen=True, array_like=True):
@@ -45,7 +68,11 @@ class SignedHeader(msgspec.Struct, frozen=True, array_like=True):
 def get_header_content(cluster_id: bytes, header: Header) -> bytes:
     ballot = header.ballot
     fields = struct.pack(">QQB", header.index, ballot.counter, ballot.node)
-    return b"maskvote header 1" + cluster_id + fields + ballot.boot_id + header.entry_hash
+    content = cluster_id + fields + ballot.boot_id + header.entry_hash
+    if header == Header(header.index, ballot, header.entry_hash):
+        return b"maskvote header 1" + content
+    extension = msgspec.msgpack.encode((header.incarnation, header.witnesses, header.next_witnesses))
+    return b"maskvote header 2" + content + extension
 
 
 def is_header_valid(anchor: TrustAnchor, signed: SignedHeader) -> bool:
@@ -58,7 +85,7 @@ def is_header_valid(anchor: TrustAnchor, signed: SignedHeader) -> bool:
 class Entry(msgspec.Struct, frozen=True, array_like=True):
     """One link of the hash chain. `part_hashes` covers every part of the state, changed or not.
 
-    `parent_index` is `index - 1`, except in the first entry after a disaster restore.
+    `parent_index` is `index - 1`, except in a restore entry.
     """
 
     index: Natural
@@ -76,6 +103,7 @@ class Status(msgspec.Struct, frozen=True, array_like=True, tag=1):
     `confirm_sequence` is the proposer's latest leadership check, which its acceptors echo.
     `read_sequence` is the sender's latest read that awaits a ReadIndex, or 0.
     A proposer raises `ping_count` to make its peers ping the witnesses.
+    `peer_witness_count` is the most witness sessions of any live peer of the sender that can campaign.
     """
 
     boot_id: BootId
@@ -89,17 +117,28 @@ class Status(msgspec.Struct, frozen=True, array_like=True, tag=1):
     is_serving: bool
     can_campaign: bool
     read_sequence: Natural
-    allows_restore: bool
+    is_recovering: bool
     wait_reason: str | None
     ping_count: Natural = 0
+    connected_witnesses: GatewayBitmap = b""
+    peer_witness_count: Natural = 0
+    damaged_indexes: Annotated[tuple[Natural, ...], msgspec.Meta(max_length=MAX_REPORTED_INDEX_COUNT)] = ()
+
+    @property
+    def witness_count(self) -> int:
+        return int.from_bytes(self.connected_witnesses).bit_count()
 
 
 class Accept(msgspec.Struct, frozen=True, array_like=True, tag=2):
-    """Phase 2 between cloud nodes. `parts` holds, by hash, the changed parts that were not staged."""
+    """Phase 2 between cloud nodes. `parts` holds, by hash, the changed parts that were not staged.
+
+    With `is_restore`, the entry follows a backup instead of the committed entry.
+    """
 
     ballot: Ballot
     entry: Entry
     parts: dict[Digest, bytes]
+    is_restore: bool = False
 
 
 class ReadIndex(msgspec.Struct, frozen=True, array_like=True, tag=3):
@@ -111,11 +150,14 @@ class ReadIndex(msgspec.Struct, frozen=True, array_like=True, tag=3):
 
 
 class FetchEntries(msgspec.Struct, frozen=True, array_like=True, tag=4):
-    start_index: Natural
+    indexes: Annotated[list[Natural], msgspec.Meta(max_length=MAX_FETCHED_ENTRY_COUNT)]
 
 
 class Entries(msgspec.Struct, frozen=True, array_like=True, tag=5):
+    """Answers a prefix of the requested indexes."""
+
     committed: list[Entry]
+    absent_indexes: list[Natural]
     accepted: Entry | None
 
 
@@ -152,7 +194,7 @@ class WitnessConfirm(msgspec.Struct, frozen=True, array_like=True, tag=11):
 
 
 class WitnessAccepted(msgspec.Struct, frozen=True, array_like=True, tag=12):
-    """`later` is the witness's highest header, if its index is above `index`."""
+    """`later` is the witness's highest header, if its position is above that of the request."""
 
     ballot: Ballot
     index: Natural

@@ -7,10 +7,12 @@ from types import SimpleNamespace
 from maskvote.cloud import collection
 from maskvote.consensus import log, witness_set
 from maskvote.consensus.proposer import Proposer
+from maskvote.consensus.recovery import RecoveryProposer
+from maskvote.consensus.snapshot import Snapshot
 from maskvote.consensus.witness import Witness
 from maskvote.gateway import held_version
 from maskvote.gateway.vote_log import VoteLog
-from maskvote.protocol.log_messages import Ballot
+from maskvote.protocol.log_messages import Ballot, Header
 from maskvote.runtime.host import Host
 from maskvote.sensor import agent
 from maskvote.sensor.budget import AirtimeBudget
@@ -88,11 +90,23 @@ def remove_witness_quorum(monkeypatch):
 
 
 def remove_second_copy(monkeypatch):
-    monkeypatch.setattr(Proposer, "_is_replicated", lambda proposer, acceptors: True)
+    monkeypatch.setattr(Proposer, "_count_copies", lambda proposer, acceptors: 2)
 
 
 def remove_leadership_confirmation(monkeypatch):
     monkeypatch.setattr(log.QuorumLog, "confirm_leadership", lambda quorum_log, callback: callback())
+
+
+def remove_header_witnesses(monkeypatch):
+    """A restore waits only for the gateways that its backup lists."""
+    monkeypatch.setattr(
+        RecoveryProposer, "_list_witness_sets", lambda proposer, _: (proposer._backup_header.next_witnesses,)
+    )
+
+
+def remove_incarnation(monkeypatch):
+    monkeypatch.setattr(Header, "position", property(lambda header: header.index))
+    monkeypatch.setattr(Snapshot, "position", property(lambda snapshot: snapshot.head.index))
 
 
 def remove_airtime_ledger(monkeypatch):

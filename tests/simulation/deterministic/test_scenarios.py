@@ -1,6 +1,7 @@
 import pytest
 
 from maskvote.cloud import commands
+from maskvote.consensus.backup import decode_snapshot
 from maskvote.protocol.votes import Outcome
 from maskvote.simulation.deterministic.operator_client import OperatorClient
 from tests.simulation.deterministic.scenarios import (
@@ -106,7 +107,7 @@ def test_wiped_leader_does_not_reuse_its_ballot(seed, is_relayed):
 
 def test_backup_restores_a_cluster_that_lost_every_cloud_disk_without_reusing_a_version(is_relayed):
     cluster = start_cluster(is_relayed=is_relayed)
-    backup = cluster.find_leader().node.log.export_backup()
+    backup = decode_snapshot(b"".join(cluster.find_leader().node.log.export_snapshot()))
     commit_rounds(cluster, 3)
     lost_version = cluster.log.version_number
     for cloud in cluster.clouds:
@@ -114,7 +115,7 @@ def test_backup_restores_a_cluster_that_lost_every_cloud_disk_without_reusing_a_
     cluster.boot_machines()
     cluster.scheduler.run_for(5)
     assert cluster.log.version_number == lost_version
-    cluster.clouds[1].node.log.import_backup(backup)
+    OperatorClient(cluster).submit_command(commands.RecordRecovery(2), backup=backup)
     commit_rounds(cluster, 2)
     wait_until(
         cluster,
@@ -127,12 +128,8 @@ def test_override_lets_the_operator_revoke_a_lost_majority_of_gateways(is_relaye
     cluster = start_cluster(5, is_relayed=is_relayed)
     for gateway in cluster.gateways[2:]:
         gateway.kill()
-    operator = OperatorClient(cluster)
-    operator.submit_command(commands.RevokeGateways((2, 3, 4), is_override=True))
     cluster.scheduler.run_for(5)
-    assert operator.pending
-    for cloud in cluster.clouds:
-        cloud.node.log.override_witnesses(frozenset({2, 3, 4}))
+    OperatorClient(cluster).submit_command(commands.RevokeGateways((2, 3, 4), is_override=True))
     commit_rounds(cluster, 2)
     assert cluster.log.topology.list_enrolled_gateways() == [0, 1]
 

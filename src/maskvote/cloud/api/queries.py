@@ -12,6 +12,7 @@ from maskvote.cloud.api import views
 from maskvote.cloud.commands_apply import get_operations
 from maskvote.cloud.commands_fleet import find_sensors
 from maskvote.cloud.state import ClusterState
+from maskvote.consensus.storage import DamagedEntryError
 from maskvote.model.mask import compute_mask_hash
 from maskvote.protocol.bitmaps import decode_bitmap, is_bit_set
 from maskvote.protocol.entries import EntryRecord, GateRecord
@@ -23,16 +24,32 @@ from maskvote.protocol.versions import Version
 SCAN_SLICE_S = 0.005
 # Commands may follow the last round; the district figures of an older round would mislead.
 MAX_VERSIONS_SINCE_ROUND = 100
+REPAIR_TIMEOUT_S, REPAIR_POLL_INTERVAL_S = 2.0, 0.05
+
+
+async def read_record(state: ClusterState, index: int) -> EntryRecord | None:
+    """Wait for the repair of a damaged entry. One that is damaged everywhere gives None; the status names
+    it."""
+    deadline_s = time.monotonic() + REPAIR_TIMEOUT_S
+    while True:
+        try:
+            return state.get_record(index)
+        except DamagedEntryError:
+            if state.log.is_entry_lost(index):
+                return None
+            if time.monotonic() >= deadline_s:
+                raise
+        await asyncio.sleep(REPAIR_POLL_INTERVAL_S)
 
 
 async def scan_records(state: ClusterState) -> AsyncIterator[EntryRecord]:
     """Yield the committed records, newest first."""
     slice_end_s = time.monotonic() + SCAN_SLICE_S
-    for index in range(state.log.commit_index, -1, -1):
+    for index in reversed(state.log.list_indexes()):
         if time.monotonic() >= slice_end_s:
             await asyncio.sleep(0)
             slice_end_s = time.monotonic() + SCAN_SLICE_S
-        if (record := state.get_record(index)) is not None:
+        if (record := await read_record(state, index)) is not None:
             yield record
 
 
@@ -178,7 +195,7 @@ async def list_commands(state: ClusterState, limit: int) -> list[views.AuditRow]
     """Return the latest `limit` lines of the audit trail, oldest first."""
     rows = []
     for index in list(get_operations(state).command_indexes.values())[-limit:]:
-        record = state.get_record(index)
+        record = await read_record(state, index)
         if record is not None and (command := record.command) is not None:
             fields = (command.operator, command.action, command.arguments, command.command_id)
             rows.append(views.AuditRow(index, record.time_s, record.version_number, *fields))

@@ -9,7 +9,6 @@ import msgspec
 from aiohttp import web
 
 from maskvote.cloud.api import queries, views
-from maskvote.cloud.api.backup import BACKUP_FORMAT, Backup
 from maskvote.cloud.api.barrier import pass_read_barrier
 from maskvote.cloud.api.configuration import describe_configuration
 from maskvote.cloud.api.registry_view import Registry
@@ -158,18 +157,6 @@ class Reader:
         if (release := find_release(state, number)) is not None:
             return Model(state.parameters.settings, release.publication, number, release.novelty)
         return Model(state.parameters.settings, find_version(state, number).publication, number)
-
-    async def get_backup(self, _: web.Request) -> bytes:
-        node, log = self._node, self._node.log
-        backup = Backup(
-            node.anchor.cluster_id,
-            node.host.schedule_clock.get_time_s(),
-            self._state.version.number,
-            msgspec.msgpack.encode(self._state.learning),
-            log.get_part("trusted"),
-            log.export_backup(),
-        )
-        return await asyncio.to_thread(BACKUP_FORMAT.encode_body, backup)
 
     def get_gauges(self) -> dict[str, float]:
         """The last round's figures may be one scrape old, so that no scrape waits for them."""

@@ -11,7 +11,7 @@ import msgspec
 from aiohttp import web
 from cryptography import x509
 
-from maskvote.cloud.api import writes
+from maskvote.cloud.api import recovery, writes
 from maskvote.cloud.api.barrier import pass_read_barrier
 from maskvote.cloud.api.reads import Reader
 from maskvote.cloud.api.status import build_status
@@ -20,7 +20,8 @@ from maskvote.cloud.commands_apply import get_operations
 from maskvote.cloud.dashboard.page import compile_dashboard_templates
 from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.cloud.operators import Operator, parse_operator
-from maskvote.errors import InputError, StorageError
+from maskvote.consensus.storage import DamagedEntryError
+from maskvote.errors import InputError, StalledError, StorageError
 from maskvote.protocol.config import CloudConfig
 from maskvote.protocol.keys import read_identity
 from maskvote.runtime.credentials import create_tls_context
@@ -70,10 +71,10 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
         read("/v1/configuration", reader.get_configuration),
         read("/v1/shared-clips", reader.get_shared_clips),
         read("/v1/model", reader.get_model),
-        read("/v1/backup", reader.get_backup, access="administrator"),
+        read("/v1/backup", partial(recovery.get_backup, node), access="administrator"),
         Route("POST", "/v1/commands", partial(writes.run_command, node), "administrator"),
-        Route("POST", "/v1/override", partial(writes.override_witnesses, node), "administrator", False),
-        Route("POST", "/v1/recovery", partial(writes.import_backup, node), "administrator", False),
+        Route("POST", "/v1/override", partial(recovery.override_quorum, node), "administrator", False),
+        Route("POST", "/v1/recovery", partial(recovery.restore_log, node), "administrator", False),
     ]
 
 
@@ -116,6 +117,8 @@ async def handle_request(node: CloudNode, reader: Reader, route: Route, request:
     except NotLeaderError as error:
         reply = ErrorReply(node.log.get_wait_reason() or str(error), reader.get_leader_address())
         return _create_json_response(reply, HTTPStatus.SERVICE_UNAVAILABLE)
+    except (StalledError, DamagedEntryError) as error:
+        return _create_json_response(ErrorReply(str(error)), HTTPStatus.SERVICE_UNAVAILABLE)
     except StorageError as error:
         # aiohttp would answer 500 and go on; a node whose disk fails must stop.
         asyncio.get_running_loop().call_exception_handler({"message": route.path, "exception": error})

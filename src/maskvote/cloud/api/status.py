@@ -24,7 +24,7 @@ PHASE_REASONS = {
 def build_status(node: CloudNode) -> Status:
     round_status, log = node.get_status(), node.log
     clouds, gateways = _list_clouds(node, round_status), _list_gateways(node, round_status)
-    absence = _describe_absence(node.state.topology, [*clouds, *gateways])
+    absence = _describe_absence(node.state.topology, [*clouds, *gateways]) + _describe_damage(node)
     health, reason = _assess_health(node, round_status, gateways, absence)
     return Status(
         node=get_cloud_name(node.index),
@@ -84,6 +84,13 @@ def _describe_absence(topology: Topology, rows: list[NodeRow]) -> str:
     enrolled = set(topology.list_enrolled_gateways())
     unserved = [entry.name for entry in topology.districts if enrolled.isdisjoint(entry.get_gateways())]
     return _format_names("unavailable", absent) + _format_names("districts without a gateway", unserved)
+
+
+def _describe_damage(node: CloudNode) -> str:
+    return "".join(
+        _format_names(f"damaged log entries on {get_cloud_name(index)}", list(map(str, entry_indexes)))
+        for index, entry_indexes in node.log.list_damaged_entries().items()
+    )
 
 
 def _assess_health(

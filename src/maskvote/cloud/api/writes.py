@@ -1,4 +1,4 @@
-"""The API's POST handlers: commands, and the two recovery actions that cannot go through the log."""
+"""The API's handler for commands."""
 
 import asyncio
 from typing import TypeVar
@@ -6,19 +6,15 @@ from typing import TypeVar
 import msgspec
 from aiohttp import web
 
-from maskvote.cloud.api.backup import BACKUP_FORMAT
-from maskvote.cloud.commands import CommandRequest, CommandResult, OverrideRequest
+from maskvote.cloud.commands import CommandRequest, CommandResult
 from maskvote.cloud.commands_apply import RepeatedCommandError, build_command_change, build_command_record
-from maskvote.cloud.commands_nodes import revoke_gateways
 from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.cloud.operators import Operator
 from maskvote.cloud.state import Change, ClusterState
 from maskvote.errors import InputError
 from maskvote.protocol.entries import CommandRecord
-from maskvote.protocol.registry import get_quorum_size
 
 MAX_COMMAND_SIZE_BYTES = 128 * 2**20
-MAX_OVERRIDE_SIZE_BYTES = 2**20
 COMMIT_TIMEOUT_S = 8.0
 
 BodyT = TypeVar("BodyT")
@@ -71,38 +67,3 @@ def _is_same_command(first: CommandRecord, second: CommandRecord) -> bool:
         return first.digest == second.digest
     no_reason = {"reason": ""}
     return first.action == second.action and first.arguments | no_reason == second.arguments | no_reason
-
-
-async def override_witnesses(node: CloudNode, request: web.Request, operator: Operator) -> None:
-    """Allowed only while the quorum is lost, and only for gateways that this node cannot reach."""
-    lost = (await decode_body(request, OverrideRequest, MAX_OVERRIDE_SIZE_BYTES)).gateways
-    remaining = revoke_gateways(node.state.topology, lost).list_enrolled_gateways()
-    connected, enrolled = (
-        set(node.get_status().connected_gateways),
-        node.state.topology.list_enrolled_gateways(),
-    )
-    if reachable := sorted(connected.intersection(lost)):
-        raise InputError(f"gateways {reachable} are connected; an override is only for lost gateways")
-    if len(connected) >= get_quorum_size(len(enrolled)):
-        raise InputError(
-            f"{len(connected)} of {len(enrolled)} gateways are connected, which is a quorum; "
-            "use `maskvote nodes revoke`"
-        )
-    if len(connected) < (quorum_size := get_quorum_size(len(remaining))):
-        raise InputError(
-            f"without gateways {sorted(lost)}, {quorum_size} of {len(remaining)} are required, "
-            f"but only {len(connected)} are connected"
-        )
-    node.log.override_witnesses(frozenset(lost))
-    node.host.record_event("quorum_overridden", operator=operator.name, gateways=sorted(lost))
-
-
-async def import_backup(node: CloudNode, request: web.Request, operator: Operator) -> None:
-    body = await read_body(request, BACKUP_FORMAT.max_size_bytes)
-    backup = BACKUP_FORMAT.decode_body(body, "the request body")
-    if backup.cluster_id != node.anchor.cluster_id:
-        raise InputError(
-            f"the backup is of cluster {backup.cluster_id.hex()}, not {node.anchor.cluster_id.hex()}"
-        )
-    node.log.import_backup(backup.log)
-    node.host.record_event("backup_imported", operator=operator.name, version_number=backup.version)

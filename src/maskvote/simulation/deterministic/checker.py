@@ -50,6 +50,7 @@ class Checker:
         self._stored_votes: dict[tuple[str, int, VoteKey], bytes] = {}
         self._sent_votes: dict[VoteKey, set[bytes]] = {}
         self._tally_voters: dict[tuple[str, int, int], list[bytes]] = defaultdict(list)
+        self.refused_command_ids: set[str] = set()
         self._command_ids: set[str] = set()
         self._nonces: set[tuple[int, int, bytes, int]] = set()
 
@@ -200,7 +201,11 @@ class Checker:
         if record.command is not None:
             command_id = record.command.command_id
             require(
-                command_id not in self._command_ids, lambda: f"P1: command {command_id} was applied twice"
+                command_id not in self._command_ids, lambda: f"P8: command {command_id} was applied twice"
+            )
+            require(
+                command_id not in self.refused_command_ids,
+                lambda: f"P8: {command_id} was refused, and then applied",
             )
             self._command_ids.add(command_id)
         if record.round is not None:

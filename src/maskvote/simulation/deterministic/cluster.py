@@ -1,5 +1,6 @@
 """A whole deployment of production cloud nodes, gateways and sensors in one deterministic process."""
 
+import itertools
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -46,6 +47,7 @@ class SimulatedCluster:
         self.random = self.scheduler.random
         self.checker = Checker(deployment.genesis)
         self.log = self.checker.log
+        self.command_numbers = itertools.count(1)
         self.event_sinks: list[EventSink] = []
         self.backhaul = Backhaul(self.scheduler, defaults.LINK_TIMEOUT_S, max_delay_s / 10, max_delay_s)
         self.backhaul.on_send = self.checker.observe_message

@@ -51,7 +51,11 @@ def has_other_log_copy(cloud: Machine[Any], clouds: Sequence[Machine[Any]]) -> b
     others = [_read_log_position(other.disk.durable) for other in clouds if other is not cloud]
     return any(
         other_index >= commit_index
-        and (accepted is None or other_index >= accepted.index or (other is not None and other >= accepted))
+        and (
+            accepted is None
+            or other_index >= accepted.index
+            or (other is not None and other.get_rank() >= accepted.get_rank())
+        )
         for other_index, other in others
     )
 

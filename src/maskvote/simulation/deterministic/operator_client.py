@@ -1,9 +1,14 @@
-"""A simulated operator, who retries each command on any node that claims to lead until one answers."""
+"""A simulated operator, who retries each command until it has an answer, and checks every answer."""
 
+import math
+from collections import Counter
+from dataclasses import dataclass
 from functools import partial
 
-from maskvote.cloud.commands import Command, CommandRequest
+from maskvote.cloud.commands import Command, CommandRequest, RevokeGateways
 from maskvote.cloud.commands_apply import RepeatedCommandError, build_command_change
+from maskvote.cloud.node import CloudNode
+from maskvote.consensus.backup import VerifiedBackup
 from maskvote.errors import InputError
 from maskvote.provisioning.cluster import FIRST_OPERATOR
 from maskvote.simulation.deterministic.checker import require
@@ -11,50 +16,105 @@ from maskvote.simulation.deterministic.cluster import SimulatedCluster
 from maskvote.simulation.deterministic.deployment import ANCHOR
 
 RETRY_INTERVAL_S = 0.4
+RECOVERY_TIMEOUT_S = 4.0
+
+
+@dataclass(eq=False)
+class PendingCommand:
+    """The operator gives up after `max_attempt_count`, as after a timeout or an interrupt."""
+
+    request: CommandRequest
+    backup: VerifiedBackup | None
+    max_attempt_count: float
+    attempt_count: int = 0
+
+    @property
+    def is_recovery(self) -> bool:
+        command = self.request.command
+        return self.backup is not None or (isinstance(command, RevokeGateways) and command.is_override)
 
 
 class OperatorClient:
-    """Commands are sent in order. `pending` holds those without an answer."""
+    """Commands are sent in order. `pending` holds those without an answer, and `history` all."""
 
     def __init__(self, cluster: SimulatedCluster) -> None:
         self._cluster = cluster
-        self.pending: list[CommandRequest] = []
-        self._command_count = 0
+        self.pending: list[PendingCommand] = []
+        self.history: list[PendingCommand] = []
+        self.counts: Counter[str] = Counter()
 
-    def submit_command(self, command: Command, is_immediate: bool = False) -> None:
-        self._command_count += 1
-        self.pending.append(CommandRequest(f"command-{self._command_count}", command, "", is_immediate))
+    def submit_command(
+        self,
+        command: Command,
+        is_immediate: bool = False,
+        backup: VerifiedBackup | None = None,
+        max_attempt_count: float = math.inf,
+    ) -> None:
+        request = CommandRequest(f"command-{next(self._cluster.command_numbers)}", command, "", is_immediate)
+        self.history.append(PendingCommand(request, backup, max_attempt_count))
+        self._enqueue_command(self.history[-1])
+
+    def repeat_command(self, earlier: PendingCommand) -> None:
+        self.counts["commands_repeated"] += 1
+        self._enqueue_command(PendingCommand(earlier.request, earlier.backup, math.inf, attempt_count=1))
+
+    def _enqueue_command(self, command: PendingCommand) -> None:
+        self.pending.append(command)
         if len(self.pending) == 1:
-            self._send_request(self.pending[0])
+            self._send_command(command)
 
-    def _send_request(self, request: CommandRequest) -> None:
-        if request not in self.pending:
+    def _send_command(self, command: PendingCommand) -> None:
+        if command not in self.pending:
+            return
+        if command.attempt_count >= command.max_attempt_count:
+            self.counts["commands_abandoned"] += 1
+            self._finish_command(command)
             return
         cluster = self._cluster
-        cluster.scheduler.call_later(RETRY_INTERVAL_S, partial(self._send_request, request))
-        leaders = [cloud for cloud in cluster.clouds if cloud.node is not None and cloud.node.log.is_leader]
-        if leaders:
-            cloud = cluster.random.choice(leaders)
-            node, now_s = cloud.node, cloud.host.schedule_clock.get_time_s()
-            assert node is not None
-            build = partial(
-                build_command_change, anchor=ANCHOR, operator=FIRST_OPERATOR, request=request, now_s=now_s
-            )
-            submit = partial(node.submit_change, build, partial(self._handle_result, request))
-            cluster.scheduler.call_later(0, submit, cloud.process)
+        command.attempt_count += 1
+        cluster.checker.refused_command_ids.discard(command.request.command_id)
+        interval_s = RETRY_INTERVAL_S + RECOVERY_TIMEOUT_S * command.is_recovery
+        cluster.scheduler.call_later(interval_s, partial(self._send_command, command))
+        targets = [
+            (cloud.node, cloud.process)
+            for cloud in cluster.clouds
+            if cloud.node is not None and (command.is_recovery or cloud.node.log.is_leader)
+        ]
+        if targets:
+            node, process = cluster.random.choice(targets)
+            cluster.scheduler.call_later(0, partial(self._deliver_command, node, command), process)
 
-    def _handle_result(self, request: CommandRequest, result: int | Exception) -> None:
+    def _deliver_command(self, node: CloudNode, command: PendingCommand) -> None:
+        request, on_done = command.request, partial(self._handle_result, command)
+        if command.is_recovery:
+            node.recoverer.submit_request(
+                FIRST_OPERATOR, request, command.backup, RECOVERY_TIMEOUT_S, on_done
+            )
+            return
+        now_s = node.host.schedule_clock.get_time_s()
+        node.submit_change(
+            partial(
+                build_command_change, anchor=ANCHOR, operator=FIRST_OPERATOR, request=request, now_s=now_s
+            ),
+            on_done,
+        )
+
+    def _handle_result(self, command: PendingCommand, result: int | Exception) -> None:
+        command_id, checker = command.request.command_id, self._cluster.checker
         if isinstance(result, RepeatedCommandError):
             result = result.entry_index
         if isinstance(result, int):
             record = self._cluster.log.records.get(result)
             require(
-                record is not None and record.command and record.command.command_id == request.command_id,
-                lambda: (
-                    f"P1: {request.command_id} was acknowledged as entry {result}, which does not hold it"
-                ),
+                record is not None and record.command and record.command.command_id == command_id,
+                lambda: f"P8: {command_id} was acknowledged as entry {result}, which does not hold it",
             )
-        if isinstance(result, int | InputError) and request in self.pending:
-            self.pending.remove(request)
-            if self.pending:
-                self._send_request(self.pending[0])
+        elif isinstance(result, InputError) and command.attempt_count == 1 and command in self.pending:
+            checker.refused_command_ids.add(command_id)
+        if isinstance(result, int | InputError) and command in self.pending:
+            self._finish_command(command)
+
+    def _finish_command(self, command: PendingCommand) -> None:
+        self.pending.remove(command)
+        if self.pending:
+            self._send_command(self.pending[0])

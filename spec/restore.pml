@@ -1,0 +1,122 @@
+/*
+ * Restores after the loss of every cloud disk, between changes of witnesses. Gateway disks are intact.
+ *
+ * Ballots are sequential here, because a restore needs the promises of all three cloud nodes, and
+ * quorum_log.pml covers concurrent ones. Header h is the h-th that was signed, so h is also its ballot. Each
+ * header reaches any subset of its witnesses, and the cloud disks may be lost after any of them.
+ */
+
+#ifndef HEADERS
+#define HEADERS 5
+#endif
+
+/* A witness set is one bit, and a list of sets is a mask. The quorums {0, 1} and {3, 4} are disjoint. */
+#define FIRST_SET 1   /* gateways 0, 1, 2 */
+#define SECOND_SET 2  /* gateways 2, 3, 4 */
+#define HAS(mask, bit) ((mask) >> (bit) & 1)
+#define MEMBERS(sets) (HAS(sets, 0) * 7 | HAS(sets, 1) * 28)
+#define HAS_TWO(mask, first) (HAS(mask, first) + HAS(mask, first + 1) + HAS(mask, first + 2) >= 2)
+#define ARE_QUORUMS(mask, sets) ((!HAS(sets, 0) || HAS_TWO(mask, 0)) && (!HAS(sets, 1) || HAS_TWO(mask, 2)))
+
+#ifdef WITHOUT_INCARNATION
+#define RANK(h) (entry_index[h] << 4 | (h))
+#else
+#define RANK(h) (incarnation[h] << 8 | entry_index[h] << 4 | (h))
+#endif
+
+#if defined(WITHOUT_HEADER_WITNESSES)
+#define REQUIRED_SETS next_witnesses[backup]
+#elif defined(WITHOUT_NEXT_WITNESSES)
+#define REQUIRED_SETS (witnesses[highest] -> witnesses[highest] : next_witnesses[highest])
+#elif defined(WITHOUT_SLOT_WITNESSES)
+#define REQUIRED_SETS next_witnesses[highest]
+#else
+#define REQUIRED_SETS (witnesses[highest] | next_witnesses[highest])
+#endif
+
+byte incarnation[HEADERS + 1], entry_index[HEADERS + 1], witnesses[HEADERS + 1];
+byte next_witnesses[HEADERS + 1] = FIRST_SET;
+byte stored[5];
+
+/* `last` is the latest committed header, and bit h of `committed` is set if a backup may end with h. */
+byte count, last, committed = 1, backup, highest, answered, gateway;
+bool is_running = true;
+
+inline sign_header(new_incarnation, new_index, slot_sets, next_set) {
+    count++;
+    incarnation[count] = new_incarnation; entry_index[count] = new_index;
+    witnesses[count] = slot_sets; next_witnesses[count] = next_set
+}
+
+inline send_header(sets) {
+    answered = 0;
+    for (gateway : 0 .. 4) {
+        if
+        :: HAS(MEMBERS(sets), gateway) ->
+            answered = answered | 1 << gateway;
+            stored[gateway] = (RANK(count) > RANK(stored[gateway]) -> count : stored[gateway])
+        :: skip
+        fi
+    }
+}
+
+inline run_phase_2() {
+    send_header(witnesses[count]);
+    is_running = ARE_QUORUMS(answered, witnesses[count]);
+    if
+    :: is_running ->
+        assert(entry_index[count] > entry_index[last]);  /* Agreement: no index is committed twice. */
+        last = count; committed = committed | 1 << count;
+#ifndef AGREEMENT_ONLY
+        for (gateway : 0 .. 4) {
+            highest = RANK(stored[gateway]) > RANK(last);
+            assert(highest == 0)  /* Availability: no abandoned header makes the next leader wait. */
+        }
+#endif
+    :: else
+    fi;
+    answered = 0
+}
+
+active proctype cloud() {
+    do
+    :: atomic {
+        count < HEADERS && is_running ->
+        if
+        :: sign_header(incarnation[last], entry_index[last] + 1, next_witnesses[last], FIRST_SET)
+        :: sign_header(incarnation[last], entry_index[last] + 1, next_witnesses[last], SECOND_SET)
+        fi;
+        run_phase_2()
+    }
+    /* Phase 1 of a new leader sends the header of the committed entry. */
+    :: atomic {
+        count < HEADERS && is_running ->
+        sign_header(incarnation[last], entry_index[last], 0, next_witnesses[last]);
+        send_header(next_witnesses[last]);
+        answered = 0
+    }
+    :: atomic {
+        count < HEADERS ->
+        is_running = false;
+        select(backup : 0 .. last);
+        highest = backup;
+        for (gateway : 0 .. 4) {
+            if
+            :: answered = answered | 1 << gateway;
+               highest = (RANK(stored[gateway]) > RANK(highest) -> stored[gateway] : highest)
+            :: skip
+            fi
+        }
+        if
+        :: HAS(committed, backup) && ARE_QUORUMS(answered, REQUIRED_SETS) ->
+            sign_header(count, entry_index[highest] + 1, REQUIRED_SETS, next_witnesses[backup]);
+#ifdef WITHOUT_INHERITED_SETS
+            witnesses[count] = (witnesses[highest] -> witnesses[highest] : next_witnesses[highest]);
+#endif
+            backup = 0; highest = 0;
+            run_phase_2()
+        :: else -> backup = 0; highest = 0; answered = 0
+        fi
+    }
+    od
+}

@@ -1,0 +1,104 @@
+"""The API's handlers for a backup, an override, and a restore after disk loss."""
+
+import asyncio
+import time
+import uuid
+from collections.abc import AsyncIterator, Iterable
+from typing import TypeVar
+
+import msgspec
+from aiohttp import web
+
+from maskvote.cloud import commands
+from maskvote.cloud.api.backup import BACKUP_FORMAT, Backup, encode_backup
+from maskvote.cloud.api.queries import SCAN_SLICE_S
+from maskvote.cloud.api.recovery_client import (
+    OverrideRequest,
+    RecoveryOptions,
+    RecoveryResult,
+    RestoreOptions,
+)
+from maskvote.cloud.api.writes import decode_body, read_body
+from maskvote.cloud.commands_apply import build_command_record
+from maskvote.cloud.node import CloudNode
+from maskvote.cloud.operators import Operator
+from maskvote.cloud.recovery import RESTORED_VERSION_ARGUMENT
+from maskvote.consensus.backup import VerifiedBackup, decode_snapshot
+from maskvote.consensus.recovery import LogIntactError
+from maskvote.errors import InputError
+
+MAX_OVERRIDE_SIZE_BYTES = 2**20
+
+ItemT = TypeVar("ItemT")
+
+
+async def _iterate_in_slices(items: Iterable[ItemT]) -> AsyncIterator[ItemT]:
+    slice_end_s = time.monotonic() + SCAN_SLICE_S
+    for item in items:
+        yield item
+        if time.monotonic() >= slice_end_s:
+            await asyncio.sleep(0)
+            slice_end_s = time.monotonic() + SCAN_SLICE_S
+
+
+async def get_backup(node: CloudNode, _: web.Request) -> web.Response:
+    state, time_s = node.state, node.host.schedule_clock.get_time_s()
+    learning, trusted = msgspec.msgpack.encode(state.learning), node.log.get_part("trusted")
+    backup = Backup(node.anchor.cluster_id, time_s, state.version.number, learning, trusted, b"")
+    size_bytes, pieces = encode_backup(
+        backup, [piece async for piece in _iterate_in_slices(node.log.export_snapshot())]
+    )
+    headers = {"Content-Length": str(size_bytes), "Content-Type": "application/octet-stream"}
+    return web.Response(body=_iterate_in_slices(pieces), headers=headers)
+
+
+async def override_quorum(node: CloudNode, request: web.Request, operator: Operator) -> RecoveryResult:
+    body = await decode_body(request, OverrideRequest, MAX_OVERRIDE_SIZE_BYTES)
+    command = commands.RevokeGateways(tuple(sorted(set(body.gateways))), is_override=True)
+    return await _commit_command(node, operator, command, body, None)
+
+
+async def restore_log(node: CloudNode, request: web.Request, operator: Operator) -> RecoveryResult:
+    try:
+        options = msgspec.json.decode(request.query.get("options", "{}"), type=RestoreOptions)
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
+        raise InputError(f"invalid options: {error}") from error
+    is_repeated = node.recoverer.find_entry_index(options.command_id or "") is not None
+    if not is_repeated and node.log.get_wait_reason() is None:
+        await request.release()  # Decoding a large backup would delay a working node's heartbeats.
+        raise LogIntactError(node.log.commit_index)
+    body = await read_body(request, BACKUP_FORMAT.max_size_bytes)
+    backup = await asyncio.to_thread(BACKUP_FORMAT.decode_body, body, "the request body")
+    if backup.cluster_id != node.anchor.cluster_id:
+        raise InputError(
+            f"the backup is of cluster {backup.cluster_id.hex()}, not {node.anchor.cluster_id.hex()}"
+        )
+    snapshot = await asyncio.to_thread(decode_snapshot, backup.log)
+    command = commands.RecordRecovery(backup.version, options.clouds)
+    return await _commit_command(node, operator, command, options, snapshot)
+
+
+async def _commit_command(
+    node: CloudNode,
+    operator: Operator,
+    command: commands.Command,
+    options: RecoveryOptions,
+    backup: VerifiedBackup | None,
+) -> RecoveryResult:
+    request = commands.CommandRequest(options.command_id or uuid.uuid4().hex, command, options.reason)
+    outcome: asyncio.Future[int | Exception] = asyncio.get_running_loop().create_future()
+    node.recoverer.submit_request(operator, request, backup, options.timeout_s, outcome.set_result)
+    if isinstance(index := await asyncio.shield(outcome), Exception):
+        raise index
+    record, expected = node.state.get_record(index), build_command_record(operator, request)
+    assert record is not None and record.command is not None  # Compaction keeps every command.
+    arguments = record.command.arguments
+    # A retry may carry newer cloud keys, which the client has learned from the restored cluster.
+    if record.command.action != expected.action or any(
+        arguments.get(name) != expected.arguments.get(name) for name in ("gateways", "version")
+    ):
+        raise InputError(f"command_id {request.command_id!r} belongs to another command, in entry {index}")
+    restored = arguments.get(RESTORED_VERSION_ARGUMENT)
+    return RecoveryResult(
+        request.command_id, index, record.version_number, restored if isinstance(restored, int) else None
+    )

@@ -1,0 +1,72 @@
+"""The requests for an override and for a restore after disk loss, and the client's side of both."""
+
+import itertools
+import time
+from typing import Annotated
+
+import msgspec
+
+from maskvote.cloud.api.client import RETRY_DELAY_S, ApiClient, Request, UnavailableError
+from maskvote.cloud.commands import CommandId, CommandResult, GatewayIndex, Reason
+from maskvote.cloud.operators import CloudRegistry
+from maskvote.errors import InputError, StalledError
+
+MIN_BALLOT_TIMEOUT_S = 3.0
+# For the node to decode the request before its ballot, and to answer after it.
+REPLY_MARGIN_S, DECODED_BYTES_PER_SECOND = 3.0, 20e6
+
+
+class RecoveryOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """The node abandons its ballot after `timeout_s`."""
+
+    command_id: CommandId | None = None
+    reason: Reason = ""
+    timeout_s: Annotated[float, msgspec.Meta(gt=0, le=86400)] = 8.0
+
+
+class OverrideRequest(RecoveryOptions, frozen=True):
+    gateways: Annotated[tuple[GatewayIndex, ...], msgspec.Meta(min_length=1)]
+
+
+class RestoreOptions(RecoveryOptions, frozen=True):
+    clouds: CloudRegistry | None = None
+
+
+class RecoveryResult(CommandResult, frozen=True):
+    """`restored_version` is the version that the log continues from, if it was restored."""
+
+    restored_version: int | None = None
+
+
+def run_recovery(client: ApiClient, options: RecoveryOptions, backup: bytes | None = None) -> RecoveryResult:
+    """Ask the cloud nodes in turn, since only some may reach the others. The order is the same in every
+    call."""
+    client.select_node()
+    deadline_s, addresses = time.monotonic() + client.timeout_s, sorted(client.addresses)
+    reasons: dict[str, str] = {}
+    for address in itertools.cycle(addresses):
+        remaining_s = deadline_s - time.monotonic()
+        if reasons and remaining_s <= 0:
+            break
+        timeout_s = max(MIN_BALLOT_TIMEOUT_S, min(remaining_s, client.timeout_s / len(addresses)))
+        encoded = msgspec.json.encode(msgspec.structs.replace(options, timeout_s=timeout_s))
+        request = Request("POST", "/v1/override", body=encoded)
+        if backup is not None:
+            request = Request("POST", "/v1/recovery", {"options": encoded.decode()}, backup)
+        margin_s = REPLY_MARGIN_S + len(backup or b"") / DECODED_BYTES_PER_SECOND
+        try:
+            return msgspec.json.decode(
+                client.send_to_node(address, request, timeout_s + margin_s), type=RecoveryResult
+            )
+        except UnavailableError as error:
+            reasons[address] = str(error)
+        except InputError as error:
+            if reasons:
+                raise InputError(
+                    f"{error}\nAn earlier attempt got no result; `maskvote audit` shows whether it committed."
+                ) from error
+            raise
+        time.sleep(RETRY_DELAY_S)
+    lines = [f"no cloud node could commit the command within {client.timeout_s:g} s:"]
+    lines += [f"  {address}: {reason}" for address, reason in reasons.items()]
+    raise StalledError("\n".join([*lines, f"Repeat it with --command-id {options.command_id}."]))

@@ -1,0 +1,141 @@
+"""Commits the two commands that need a recovery ballot: an override, and a restore after disk loss."""
+
+from collections.abc import Mapping
+from dataclasses import replace
+from functools import partial
+
+import msgspec
+
+from maskvote.cloud import commands
+from maskvote.cloud.commands_apply import build_command_change, get_operations
+from maskvote.cloud.commands_training import build_recovery_change
+from maskvote.cloud.operators import Operator
+from maskvote.cloud.proposer import DoneCallback
+from maskvote.cloud.records import encode_change
+from maskvote.cloud.state import ClusterState
+from maskvote.consensus.backup import VerifiedBackup
+from maskvote.consensus.recovery import EntryContent, Recovery
+from maskvote.errors import StalledError
+from maskvote.protocol.config import CloudConfig
+from maskvote.protocol.keys import Identity, KeySet, TrustAnchor, get_cloud_name, get_gateway_name
+from maskvote.protocol.registry import Topology
+from maskvote.runtime.host import Callback, Host, Timer
+
+# A restore that lacks gateways leaves its backup in memory for this long, for an override of those gateways.
+BACKUP_RETENTION_S = 3600.0
+POLL_INTERVAL_S = 0.02
+RESTORED_VERSION_ARGUMENT = "restored_version"
+
+
+class Recoverer:
+    """`peers` has the identities of this node and of its sessions. `on_finish` follows each ballot."""
+
+    def __init__(
+        self,
+        host: Host,
+        config: CloudConfig,
+        anchor: TrustAnchor,
+        state: ClusterState,
+        peers: Mapping[str, Identity],
+        on_finish: Callback,
+    ) -> None:
+        self._host, self._config, self._anchor, self._state = host, config, anchor, state
+        self._log, self._peers, self._on_finish = state.log, peers, on_finish
+        self._unused_backup: VerifiedBackup | None = None
+        self._retention_timer: Timer | None = None
+
+    def submit_request(
+        self,
+        operator: Operator,
+        request: commands.CommandRequest,
+        backup: VerifiedBackup | None,
+        timeout_s: float,
+        on_done: DoneCallback,
+    ) -> None:
+        """Commit a RevokeGateways, or a RecordRecovery with its `backup`.
+
+        `on_done` gets the index of the entry with the request's ID, an InputError or a StalledError.
+        """
+        deadline_s = self._host.clock.get_time_s() + timeout_s
+
+        def finish_request(result: int | Exception) -> None:
+            index = self.find_entry_index(request.command_id)
+            if index is not None:
+                self._retain_backup(None)
+                self._await_second_node(index, deadline_s, on_done)
+            else:
+                if backup is not None and isinstance(result, StalledError):
+                    self._retain_backup(backup)
+                on_done(result)
+            self._on_finish()
+
+        if (index := self.find_entry_index(request.command_id)) is not None:
+            finish_request(index)
+            return
+        command = request.command
+        lost = command.gateways if isinstance(command, commands.RevokeGateways) else ()
+        clouds = command.clouds if isinstance(command, commands.RecordRecovery) else None
+        recovery = Recovery(
+            partial(self._build_entry, operator, request),
+            frozenset(map(get_gateway_name, lost)),
+            backup or (None if self._log.is_caught_up else self._unused_backup),
+            None if clouds is None else clouds.key_set,
+        )
+        self._log.start_recovery(recovery, timeout_s, finish_request)
+
+    def find_entry_index(self, command_id: str) -> int | None:
+        return get_operations(self._state).command_indexes.get(command_id)
+
+    def _await_second_node(self, index: int, deadline_s: float, on_done: DoneCallback) -> None:
+        """No ordinary ballot could recover the entry, so a second node must know that it is committed."""
+        if self._log.is_commit_replicated(index):
+            self._host.call_after_sync(partial(on_done, index))
+        elif self._host.clock.get_time_s() >= deadline_s:
+            on_done(StalledError(f"entry {index} is committed, but no second cloud node has confirmed it"))
+        else:
+            self._host.clock.call_later(
+                POLL_INTERVAL_S, partial(self._await_second_node, index, deadline_s, on_done)
+            )
+
+    def _retain_backup(self, backup: VerifiedBackup | None) -> None:
+        self._unused_backup = backup
+        if self._retention_timer is not None:
+            self._retention_timer.cancel()
+        if backup is not None:
+            self._retention_timer = self._host.clock.call_later(
+                BACKUP_RETENTION_S, partial(self._retain_backup, None)
+            )
+
+    def _build_entry(
+        self, operator: Operator, request: commands.CommandRequest, key_set: KeySet, is_restore: bool
+    ) -> EntryContent:
+        state, now_s = ClusterState(self._log), self._host.schedule_clock.get_time_s()
+        change = build_command_change(state, self._anchor, operator, request, now_s)
+        if is_restore:
+            topology, record = change.parts["topology"], change.command
+            assert isinstance(topology, Topology) and record is not None
+            parts = {
+                **change.parts,
+                **build_recovery_change(state, now_s).parts,
+                "topology": self._adopt_key_set(topology, key_set),
+            }
+            arguments = record.arguments | {RESTORED_VERSION_ARGUMENT: state.version.number}
+            change = replace(
+                change, parts=parts, command=msgspec.structs.replace(record, arguments=arguments)
+            )
+        return encode_change(state, change, now_s)
+
+    def _adopt_key_set(self, topology: Topology, key_set: KeySet) -> Topology:
+        """Enroll the running cloud nodes whose keys are newer than both the backup and the operator's
+        record."""
+        if key_set.generation <= topology.key_set.generation:
+            return topology
+        records = list(topology.clouds)
+        for index, record in enumerate(records):
+            if key_set.public_keys[index] != topology.key_set.public_keys[index]:
+                generation, address = (
+                    max(self._peers[get_cloud_name(index)].generation, record.generation + 1),
+                    self._config.cloud_addresses[index],
+                )
+                records[index] = msgspec.structs.replace(record, generation=generation, address=address)
+        return msgspec.structs.replace(topology, clouds=tuple(records), key_set=key_set)

@@ -1,0 +1,111 @@
+"""The application's view of the committed snapshot, and the content of the entry that follows it."""
+
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+
+import msgspec
+
+from maskvote.consensus.part_view import PartUpgrade, PartView
+from maskvote.consensus.snapshot import MANIFEST_PART, RETAINED_ENTRY_COUNT, Snapshot, compact_manifest
+from maskvote.consensus.storage import DamagedEntryError, LogStorage
+from maskvote.errors import InputError
+
+MAX_ENTRY_SIZE_BYTES = 255 * 2**20
+
+PartChanges = Mapping[str, bytes | None]  # None removes the part.
+
+
+class LogReader:
+    """`upgrade_parts` converts the parts of an earlier release.
+
+    Compaction keeps the latest `retained_entry_count` entries, and those whose record `is_permanent` accepts.
+    """
+
+    def __init__(
+        self, storage: LogStorage, upgrade_parts: PartUpgrade, is_permanent: Callable[[bytes], bool]
+    ) -> None:
+        self._storage, self._upgrade_parts, self._is_permanent = storage, upgrade_parts, is_permanent
+        self.retained_entry_count = RETAINED_ENTRY_COUNT
+        self._recovery_base: tuple[Snapshot, int] | None = None
+        self._part_view: PartView | None = None
+
+    @property
+    def _snapshot(self) -> Snapshot:
+        return self._storage.snapshot if self._recovery_base is None else self._recovery_base[0]
+
+    @property
+    def commit_index(self) -> int:
+        return self._snapshot.head.index
+
+    @property
+    def next_index(self) -> int:
+        return self.commit_index + 1 if self._recovery_base is None else self._recovery_base[1]
+
+    @property
+    def needs_new_version(self) -> bool:
+        """The next entry is a restore that skips lost entries. Every lost version is below `next_index`."""
+        return self.next_index > self.commit_index + 1
+
+    @property
+    def compaction_index(self) -> int:
+        """Compaction has dropped no entry from this index on."""
+        return self._snapshot.manifest.examined_index
+
+    def list_indexes(self) -> Sequence[int]:
+        """Return the ascending indexes of the committed entries that the log retains."""
+        return list(self._snapshot.hashes)
+
+    def get_record(self, index: int) -> bytes | None:
+        """Return a committed record, or None if compaction or a restore dropped it. May raise
+        DamagedEntryError."""
+        record = self.get_intact_record(index)
+        if record is None and index in self._snapshot.hashes:
+            raise DamagedEntryError(index)
+        return record
+
+    def get_intact_record(self, index: int) -> bytes | None:
+        """Like `get_record`, but a damaged entry also gives None."""
+        entry = self._storage.read_entry(index) if index in self._snapshot.hashes else None
+        return None if entry is None else entry.record
+
+    def has_part(self, name: str) -> bool:
+        return name in self._get_part_view().parts
+
+    def get_part(self, name: str) -> bytes:
+        return self._get_part_view().parts[name]
+
+    def get_part_hash(self, name: str) -> bytes:
+        return self._get_part_view().hashes[name]
+
+    def _get_part_view(self) -> PartView:
+        head = self._snapshot.head
+        if self._part_view is None or self._part_view.entry is not head:
+            self._part_view = PartView(head, self._storage.parts, self._upgrade_parts, self._iterate_records)
+        return self._part_view
+
+    def _iterate_records(self) -> Iterator[bytes]:
+        return filter(None, map(self.get_intact_record, reversed(self.list_indexes())))
+
+    @contextmanager
+    def _substitute_snapshot(self, snapshot: Snapshot, next_index: int) -> Iterator[None]:
+        """Show a backup in place of the committed state, while the application builds the entry after it."""
+        self._recovery_base = snapshot, next_index
+        try:
+            yield
+        finally:
+            self._recovery_base = None
+
+    def _complete_changes(self, record: bytes, parts: PartChanges) -> PartChanges:
+        """Add the upgraded parts and the compaction to the application's changes."""
+        snapshot, changes = self._snapshot, {**self._get_part_view().unstored, **parts}
+        manifest = compact_manifest(snapshot, self.retained_entry_count, self._must_keep_entry)
+        if manifest is not snapshot.manifest or MANIFEST_PART not in snapshot.head.part_hashes:
+            changes[MANIFEST_PART] = msgspec.msgpack.encode(manifest)
+        size_bytes = len(record) + sum(len(data or b"") for data in changes.values())
+        if size_bytes > MAX_ENTRY_SIZE_BYTES:
+            raise InputError(f"the log entry has {size_bytes} bytes; the limit is {MAX_ENTRY_SIZE_BYTES}")
+        return changes
+
+    def _must_keep_entry(self, index: int) -> bool:
+        record = self.get_intact_record(index)
+        return record is None or self._is_permanent(record)

@@ -1,0 +1,237 @@
+"""The recovery ballot, for an override of lost gateways and for a restore after the loss of the log.
+
+It commits one entry under its own quorum rule and serves nothing else. It exists only in the memory of one
+node, until its timeout, so a refused or interrupted recovery leaves the ordinary quorums in force
+(journal/recovery-ballot.md).
+"""
+
+from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass
+
+import msgspec
+
+from maskvote.consensus.backup import VerifiedBackup
+from maskvote.consensus.chain import create_entry
+from maskvote.consensus.proposer import Proposer, ProposerContext
+from maskvote.consensus.reader import PartChanges
+from maskvote.consensus.snapshot import MANIFEST_PART, Manifest, Snapshot
+from maskvote.consensus.witness_set import decode_members, encode_members, read_membership
+from maskvote.errors import InputError
+from maskvote.protocol.keys import CLOUD_NODE_COUNT, KeySet, is_key_set_valid, parse_node_name
+from maskvote.protocol.log_messages import NULL_BALLOT, Ballot, Entry, Header, SignedHeader, Status
+from maskvote.protocol.registry import get_quorum_size
+
+# A gateway that the genesis does not list is admitted only during a restore, and needs this long to redial.
+REDIAL_TICK_COUNT = 10
+# About 4 MiB of full-size rounds, after which the event loop runs again.
+STORED_ENTRIES_PER_STEP = 128
+
+EntryContent = tuple[bytes, PartChanges]
+# Gets the snapshot that the entry follows, its index, and the arguments of Recovery.build_entry.
+ContentBuilder = Callable[[Snapshot, int, KeySet, bool], EntryContent]
+
+
+@dataclass(frozen=True)
+class Recovery:
+    """An override has `lost_gateways`, and a restore has `backup`. With both, the backup is used if needed.
+
+    `build_entry(key_set, is_restore)` gets the newest keys, and may raise InputError. While it runs, the
+    log's readers show the state that the entry follows. `key_set` is the newest that the operator knows.
+    """
+
+    build_entry: Callable[[KeySet, bool], EntryContent]
+    lost_gateways: frozenset[str] = frozenset()
+    backup: VerifiedBackup | None = None
+    key_set: KeySet | None = None
+
+
+def has_quorum(answered: Collection[str], members: frozenset[str]) -> bool:
+    return len(members.intersection(answered)) >= get_quorum_size(len(members))
+
+
+def has_half(answered: Collection[str], members: frozenset[str]) -> bool:
+    """Any two such sets intersect, since the lowest index breaks a tie, and each intersects any quorum."""
+    surplus = 2 * len(members.intersection(answered)) - len(members)
+    return surplus > 0 or (surplus == 0 and min(members, key=parse_node_name) in answered)
+
+
+def require_disconnected(lost: frozenset[str], statuses: Collection[Status]) -> None:
+    if connected := {
+        name for status in statuses for name in decode_members(status.connected_witnesses) & lost
+    }:
+        raise InputError(
+            f"gateways {_list_indexes(connected)} are connected; an override is only for lost gateways"
+        )
+
+
+def validate_override(lost: frozenset[str], members: frozenset[str], statuses: Collection[Status]) -> None:
+    """Raise InputError if the sessions of any cloud node show that the override is needless or futile."""
+    survivors, connected_count = members - lost, max(status.witness_count for status in statuses)
+    if unknown := lost - members:
+        raise InputError(f"{min(unknown, key=parse_node_name)} is not enrolled")
+    if not survivors:
+        raise InputError(f"lost gateways {_list_indexes(lost)}: at least one enrolled gateway must remain")
+    require_disconnected(lost, statuses)
+    if connected_count >= get_quorum_size(len(members)):
+        raise InputError(
+            f"{connected_count} of {len(members)} gateways are connected, which is a quorum; "
+            "use `maskvote nodes revoke`"
+        )
+    if connected_count < (quorum_size := get_quorum_size(len(survivors))):
+        raise InputError(
+            f"without gateways {_list_indexes(lost)}, {quorum_size} of {len(survivors)} are required, "
+            f"but only {connected_count} are connected"
+        )
+
+
+def _list_indexes(names: Collection[str]) -> list[int]:
+    return sorted(parse_node_name(name)[1] for name in names)
+
+
+class RecoveryProposer(Proposer):
+    """`advance` raises InputError to refuse the recovery. `entry` is set once it is proposed."""
+
+    def __init__(
+        self,
+        context: ProposerContext,
+        ballot: Ballot,
+        recovery: Recovery,
+        build_content: ContentBuilder,
+    ) -> None:
+        self._lost, self._backup, self._build_content = recovery.lost_gateways, recovery.backup, build_content
+        self._context = context
+        self._key_set = context.witnesses.key_set
+        self._stored_entry_count = self._cloud_count = 0
+        self.entry: Entry | None = None
+        self._backup_header: Header | None = None
+        if self._backup is not None:
+            head, incarnation = self._backup.snapshot.head, self._backup.snapshot.manifest.incarnation
+            members, key_set = read_membership(head, self._backup.parts)
+            self._backup_header = Header(
+                head.index, NULL_BALLOT, head.hash, incarnation, (), encode_members(members)
+            )
+            self._learn_key_set(key_set)
+            self._learn_key_set(recovery.key_set or key_set)
+        self._required_sets: tuple[frozenset[str], ...] = (context.witnesses.members,)
+        super().__init__(context, ballot)
+
+    def _get_key_set(self) -> KeySet:
+        return self._key_set
+
+    def _learn_key_set(self, key_set: KeySet) -> None:
+        if key_set.generation > self._key_set.generation and is_key_set_valid(self._context.anchor, key_set):
+            self._key_set = key_set
+
+    def is_witness(self, name: str) -> bool:
+        """A restore asks every gateway, because the lost entries may have enrolled any of them."""
+        return self._backup is not None or super().is_witness(name)
+
+    def _is_reply_decisive(self) -> bool:
+        return True
+
+    def _record_header(self, signed: SignedHeader) -> bool:
+        self._learn_key_set(signed.key_set)
+        return super()._record_header(signed)
+
+    def _has_quorum(self, cloud_count: int) -> bool:
+        self._cloud_count = cloud_count
+        has_all_clouds = cloud_count == CLOUD_NODE_COUNT
+        return (has_all_clouds or self._backup is None) and all(
+            has_quorum(self._acceptors, members - self._lost)
+            and (has_all_clouds or has_half(self._acceptors, members))
+            for members in self._required_sets
+        )
+
+    def _finish_phase_1(self, acceptors: Mapping[int, Status]) -> bool:
+        """The result is not kept: with three cloud nodes in the quorum, each decision needs all their
+        states."""
+        if self._backup_header is not None:
+            self._required_sets = tuple(map(decode_members, self._list_witness_sets(self._get_last_header())))
+        is_listening = self._backup is not None and self.age_ticks < REDIAL_TICK_COUNT
+        return self._has_quorum(1 + len(acceptors)) and not is_listening
+
+    def _get_last_header(self) -> Header:
+        """Return the header of the latest entry that the backup, this node or any gateway knows."""
+        headers = (self._backup_header, self._build_header(self._storage.committed), self._named)
+        return max(filter(None, headers), key=Header.get_rank)
+
+    def _list_witness_sets(self, header: Header) -> tuple[bytes, ...]:
+        """A quorum of one of these sets has a higher header than `header`, if a later entry was committed."""
+        assert self._backup_header is not None
+        # A header that release 0.1 signed names no witnesses.
+        return tuple(
+            dict.fromkeys((*header.witnesses, header.next_witnesses or self._backup_header.next_witnesses))
+        )
+
+    def _get_slot_witnesses(self) -> tuple[bytes, ...]:
+        return tuple(map(encode_members, self._required_sets))
+
+    def _become_ready(self) -> bool:
+        committed = self._storage.snapshot
+        if self._backup_header is not None and self._backup_header.position > committed.position:
+            return self._handle_missing_entry(self._backup_header)
+        self._require_override(committed.head.index)
+        self.propose(*self._build_content(committed, committed.head.index + 1, self._key_set, False))
+        self.entry = self._storage.accepted
+        return True
+
+    def _recover_slot(self, entry: Entry) -> None:
+        self._require_override(entry.index)
+        super()._recover_slot(entry)
+
+    def _require_override(self, held_index: int) -> None:
+        if self._backup is not None:
+            raise LogIntactError(held_index)
+
+    def _handle_missing_entry(self, header: Header) -> bool:
+        if self._backup is None:
+            return super()._handle_missing_entry(header)
+        base = self._storage.snapshot
+        if self._backup.snapshot.position > base.position:
+            if not self._store_backup(self._backup):
+                return False
+            base = self._backup.snapshot
+        index = max(header.index, base.head.index) + 1
+        record, parts = self._build_content(base, index, self._key_set, True)
+        manifest = Manifest(self.ballot, index, base.manifest.examined_index, base.hashes)
+        changes = {**parts, MANIFEST_PART: msgspec.msgpack.encode(manifest)}
+        self.entry, new_parts = create_entry(base.head, index, record, changes)
+        self._storage.add_parts(new_parts)
+        self._send_accept(self.entry, {}, is_restore=True)
+        return True
+
+    def _store_backup(self, backup: VerifiedBackup) -> bool:
+        """Return True once all is stored. No reader sees these rows unless the restore entry commits."""
+        start, self._stored_entry_count = (
+            self._stored_entry_count,
+            self._stored_entry_count + STORED_ENTRIES_PER_STEP,
+        )
+        if not self._storage.add_entries(backup.entries[start : self._stored_entry_count]):
+            raise InputError("the backup's entries contradict those that the cloud nodes hold")
+        if self._stored_entry_count < len(backup.entries):
+            self._host.call_after_sync(self._context.advance_log)
+            return False
+        self._storage.add_parts(backup.parts)
+        return True
+
+    def get_wait_reason(self, timeout_ticks: int) -> str | None:
+        for members in self._required_sets:
+            survivors = members - self._lost
+            if not has_quorum(self._acceptors, survivors):
+                answer_count, quorum_size = len(survivors & self._acceptors), get_quorum_size(len(survivors))
+                return f"{answer_count} of {len(survivors)} gateways answered; {quorum_size} are required"
+        if self._has_quorum(self._cloud_count):
+            return super().get_wait_reason(timeout_ticks)
+        cause = (
+            "an override of half of the gateways or more"
+            if self._backup is None
+            else "a node that is only down may hold rounds that the backup lacks, so a restore"
+        )
+        return f"{self._cloud_count} of 3 cloud nodes answered; {cause} requires all three cloud nodes"
+
+
+class LogIntactError(InputError):
+    def __init__(self, index: int) -> None:
+        super().__init__(
+            f"a cloud node holds entry {index}, so the log has lost nothing; no restore is needed"
+        )

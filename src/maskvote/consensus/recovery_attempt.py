@@ -1,0 +1,99 @@
+"""One request for a recovery, from its validation to its result. It may take several ballots."""
+
+from collections.abc import Callable, Mapping
+from dataclasses import replace
+
+from maskvote.consensus.proposer import Proposer, ProposerContext
+from maskvote.consensus.recovery import (
+    ContentBuilder,
+    LogIntactError,
+    Recovery,
+    RecoveryProposer,
+    require_disconnected,
+    validate_override,
+)
+from maskvote.consensus.witness_set import TOPOLOGY_PART
+from maskvote.errors import InputError, StalledError
+from maskvote.protocol.log_messages import Ballot, Status
+
+RecoveryCallback = Callable[[int | Exception], None]
+BallotStarter = Callable[[Callable[[ProposerContext, Ballot], Proposer]], None]
+
+
+class RecoveryAttempt:
+    def __init__(
+        self,
+        context: ProposerContext,
+        recovery: Recovery,
+        build_content: ContentBuilder,
+        on_done: RecoveryCallback,
+    ) -> None:
+        self._context, self._storage = context, context.storage
+        self.recovery, self._build_content, self._on_done = recovery, build_content, on_done
+        self._last_proposer: RecoveryProposer | None = None
+        self._topology_hash = b""
+        self.is_finished = False
+
+    def expire(self, reason: str) -> None:
+        self._finish(StalledError(reason))
+
+    def advance(
+        self,
+        proposer: RecoveryProposer | None,
+        own: Status,
+        live: Mapping[int, Status],
+        leader: Status | None,
+        start_ballot: BallotStarter,
+    ) -> bool:
+        """Take the next step, and return True if there was one. `leader` is the peer that runs a ballot."""
+        if self.is_finished:
+            return False
+        entry = None if self._last_proposer is None else self._last_proposer.entry
+        if entry is not None and self._storage.snapshot.hashes.get(entry.index) == entry.hash:
+            self._finish(entry.index)
+            return True
+        try:
+            is_topology_new = self._topology_hash != self._storage.committed.part_hashes[TOPOLOGY_PART]
+            if self._last_proposer is not None and is_topology_new and self.recovery.backup is None:
+                raise InputError("an earlier command has just changed the nodes; see `maskvote nodes list`")
+            if proposer is not None and not is_topology_new:
+                return proposer.advance(live)
+            return self._start_ballot(own, live, leader, start_ballot)
+        except InputError as error:
+            if isinstance(error, LogIntactError) and self.recovery.lost_gateways:
+                self.recovery = replace(self.recovery, backup=None)
+                self._last_proposer, self._topology_hash = None, b""
+            else:
+                self._finish(error)
+        return True
+
+    def _start_ballot(
+        self, own: Status, live: Mapping[int, Status], leader: Status | None, start_ballot: BallotStarter
+    ) -> bool:
+        """Refuse before the ballot where possible, so that a working leader is not deposed."""
+        is_behind = any(status.commit_index > own.commit_index for status in live.values())
+        if not live:
+            self.expire("1 of 3 cloud nodes answered; 2 are required")
+        if not live or is_behind or (leader is not None and leader.is_recovering):
+            return False
+        statuses, backup = [own, *live.values()], self.recovery.backup
+        if backup is None:
+            validate_override(self.recovery.lost_gateways, self._context.witnesses.members, statuses)
+        elif backup.entries[0].hash != self._storage.links[0].hash:
+            raise InputError("the backup does not start with this cluster's genesis entry")
+        elif any(status.is_serving for status in statuses):
+            raise LogIntactError(own.commit_index)
+        else:
+            require_disconnected(self.recovery.lost_gateways, statuses)
+        self._topology_hash = self._storage.committed.part_hashes[TOPOLOGY_PART]
+        start_ballot(self._create_proposer)
+        return True
+
+    def _create_proposer(self, context: ProposerContext, ballot: Ballot) -> RecoveryProposer:
+        self._last_proposer = RecoveryProposer(context, ballot, self.recovery, self._build_content)
+        return self._last_proposer
+
+    def _finish(self, result: int | Exception) -> None:
+        if not self.is_finished:
+            self.is_finished = True
+            self._context.host.call_after_sync(lambda: self._on_done(result))

@@ -1,0 +1,101 @@
+"""A snapshot is an entry, its parts, and the earlier entries that it retains.
+
+A node's disk, a catch-up, a backup and a restore all hold one snapshot. Repair fetches what a snapshot names
+and the disk lacks, and compaction is an entry that names less (journal/snapshot.md).
+"""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import msgspec
+
+from maskvote.protocol.log_messages import NULL_BALLOT, Ballot, Entry, Natural
+
+MANIFEST_PART = "manifest"
+# The hash of an entry is in its successor, so it is unknown while the successor is missing.
+UNKNOWN_HASH = b""
+# Ten default schedules. A compaction examines 1/64 of this many entries, so it adds about 1 ms to one commit.
+RETAINED_ENTRY_COUNT, COMPACTION_BATCH_DIVISOR = 2048, 64
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    """The log's own part. An entry without it, such as the genesis, has the default values.
+
+    The snapshot has the hash chain from `chain_index` on, and before it `listed`, the hashes by index.
+    Compaction has examined the entries below `examined_index`. `incarnation` is the last restore's ballot.
+    """
+
+    incarnation: Ballot = NULL_BALLOT
+    chain_index: Natural = 0
+    examined_index: Natural = 1
+    listed: dict[Natural, bytes] = {}
+
+
+class Link(NamedTuple):
+    """An entry without its content."""
+
+    hash: bytes
+    parent_index: int
+    parent_hash: bytes
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """`hashes` has each retained entry's hash by ascending index; the last is `head`."""
+
+    head: Entry
+    manifest: Manifest
+    hashes: dict[int, bytes]
+
+    @property
+    def position(self) -> tuple[Ballot, int]:
+        return self.manifest.incarnation, self.head.index
+
+    def list_missing_indexes(self, links: Mapping[int, Link]) -> list[int]:
+        return [index for index, expected in self.hashes.items() if not _is_match(links.get(index), expected)]
+
+
+def get_link(entry: Entry) -> Link:
+    return Link(entry.hash, entry.parent_index, entry.parent_hash)
+
+
+def _is_match(link: Link | None, expected_hash: bytes) -> bool:
+    return link is not None and expected_hash in (link.hash, UNKNOWN_HASH)
+
+
+def read_manifest(entry: Entry, parts: Mapping[bytes, bytes]) -> Manifest:
+    part_hash = entry.part_hashes.get(MANIFEST_PART)
+    return Manifest() if part_hash is None else msgspec.msgpack.decode(parts[part_hash], type=Manifest)
+
+
+def trace_snapshot(head: Entry, parts: Mapping[bytes, bytes], links: Mapping[int, Link]) -> Snapshot:
+    """Follow the hash chain back from `head`. `parts` are by hash, and `links` are the entries at hand."""
+    manifest = read_manifest(head, parts)
+    hashes = manifest.listed | {head.index: head.hash}
+    index, expected_hash = head.parent_index, head.parent_hash
+    while index >= manifest.chain_index:
+        hashes[index] = expected_hash
+        if _is_match(links.get(index), expected_hash):
+            _, index, expected_hash = links[index]
+        else:
+            index, expected_hash = index - 1, UNKNOWN_HASH
+    return Snapshot(head, manifest, dict(sorted(hashes.items())))
+
+
+def compact_manifest(
+    snapshot: Snapshot, retained_count: int, is_permanent: Callable[[int], bool]
+) -> Manifest:
+    """Return the next entry's manifest: the latest `retained_count` entries and the permanent ones stay."""
+    manifest, batch_size = snapshot.manifest, -(-retained_count // COMPACTION_BATCH_DIVISOR)
+    unexamined = [index for index in snapshot.hashes if index >= manifest.examined_index]
+    if len(unexamined) < retained_count + batch_size:
+        return manifest
+    dropped = {index for index in unexamined[:batch_size] if not is_permanent(index)}
+    chain_index = max(manifest.chain_index, unexamined[batch_size])
+    listed = {
+        index: value
+        for index, value in snapshot.hashes.items()
+        if index < chain_index and index not in dropped
+    }
+    return Manifest(manifest.incarnation, chain_index, unexamined[batch_size], listed)

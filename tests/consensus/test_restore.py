@@ -1,0 +1,184 @@
+import pytest
+
+from maskvote.consensus import recovery, transfer
+from maskvote.errors import StalledError
+from maskvote.protocol.log_messages import WitnessAccept
+from tests.consensus.log_harness import LogCluster, encode_topology
+from tests.simulation.deterministic import mutants
+
+
+def create_cluster_with_backup(**options):
+    cluster = LogCluster(**options)
+    cluster.commit(b"first")
+    backup = cluster.create_backup()
+    cluster.commit(b"second")
+    cluster.commit(b"third")
+    cluster.wait_for_agreement()
+    cluster.run_for(1)
+    return cluster, backup
+
+
+@pytest.mark.parametrize("node_index", range(3))
+def test_restore_continues_above_every_witnessed_index(node_index, monkeypatch):
+    monkeypatch.setattr(recovery, "STORED_ENTRIES_PER_STEP", 1)
+    monkeypatch.setattr(transfer, "CHUNK_SIZE_BYTES", 100)
+    cluster, backup = create_cluster_with_backup()
+    cluster.wipe_clouds()
+    assert cluster.find_leader() is None
+    assert cluster.run_recovery(cluster.clouds[node_index], b"restored", backup=backup) == 4
+    assert cluster.wait_for_agreement() == [b"first", None, None, b"restored"]
+    assert cluster.clouds[0].node.get_part("base") == b"first"
+
+
+def test_restore_continues_from_an_old_disk_that_is_newer_than_the_backup():
+    cluster, backup = create_cluster_with_backup()
+    old_disk = cluster.clouds[2].disk.take_snapshot()
+    cluster.commit(b"fourth")
+    cluster.wipe_clouds()
+    cluster.clouds[2].restore_disk(old_disk)
+    cluster.clouds[2].boot()
+    assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) == 5
+    assert cluster.wait_for_agreement() == [b"first", b"second", b"third", None, b"restored"]
+
+
+def test_disk_from_before_a_restore_drops_the_lost_entries():
+    cluster, backup = create_cluster_with_backup()
+    old_disk = cluster.clouds[0].disk.take_snapshot()
+    cluster.wipe_clouds()
+    cluster.run_recovery(cluster.clouds[1], b"restored", backup=backup)
+    cluster.clouds[0].restore_disk(old_disk)
+    cluster.clouds[0].boot()
+    assert cluster.wait_for_agreement() == [b"first", None, None, b"restored"]
+
+
+def test_restore_that_timed_out_does_not_complete_later():
+    cluster, backup = create_cluster_with_backup()
+    cluster.wipe_clouds()
+    cluster.run_only_gateways({0, 1})
+    result = cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup)
+    assert isinstance(result, StalledError) and str(result) == "2 of 5 gateways answered; 3 are required"
+    cluster.run_only_gateways(range(5))
+    cluster.run_for(20)
+    assert [cloud.node.commit_index for cloud in cluster.clouds] == [0, 0, 0]
+    assert cluster.run_recovery(cluster.clouds[1], b"restored", backup=backup) == 4
+
+
+def test_restore_waits_for_the_third_cloud_node_and_is_refused_if_that_has_the_log():
+    cluster, backup = create_cluster_with_backup()
+    disk = cluster.clouds[0].disk.take_snapshot()
+    cluster.wipe_clouds()
+    cluster.clouds[0].restore_disk(disk)
+    results = cluster.start_recovery(cluster.clouds[1], b"restored", backup=backup, timeout_s=30)
+    cluster.run_for(10)
+    assert "requires all three cloud nodes" in cluster.clouds[2].node.get_wait_reason()
+    cluster.clouds[0].boot()
+    assert cluster.wait_for_agreement() == [b"first", b"second", b"third"]
+    assert "no restore is needed" in str(results[0])
+
+
+def test_healthy_cluster_refuses_a_restore_without_an_election():
+    cluster, backup = create_cluster_with_backup()
+    for cloud in cluster.clouds:
+        assert "no restore is needed" in str(cluster.run_recovery(cloud, b"restored", backup=backup))
+    assert cluster.count_ballots() == 1
+
+
+def test_backup_of_another_cluster_is_refused():
+    cluster, _ = create_cluster_with_backup()
+    cluster.wipe_clouds()
+    backup = LogCluster(4).create_backup()
+    assert "this cluster's genesis" in str(
+        cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup)
+    )
+
+
+@pytest.mark.parametrize("node_index", range(3))
+def test_restore_learns_the_newest_cloud_keys_from_the_witnesses(node_index):
+    cluster, backup = create_cluster_with_backup()
+    rotated = encode_topology(range(5), 5, cloud_generations=(0, 1, 0))
+    cluster.commit(b"rotate", topology=rotated)
+    cluster.run_for(1)
+    cluster.clouds[1].generation = 1
+    cluster.wipe_clouds()
+    assert cluster.run_recovery(cluster.clouds[node_index], b"restored", backup=backup) == 5
+    cluster.wait_for_agreement()
+    cluster.clouds[0].kill()
+    cluster.partition(cluster.clouds[2:], cluster.gateways)
+    cluster.wait_until(lambda: cluster.clouds[1].node.can_propose)
+
+
+def test_restore_and_override_commit_as_one_entry():
+    cluster, backup = create_cluster_with_backup()
+    cluster.wipe_clouds()
+    cluster.run_only_gateways({0, 1})
+    assert cluster.run_recovery(cluster.clouds[0], b"both", lost={2, 3, 4}, backup=backup) == 4
+    assert cluster.commit(b"after") == 5
+
+
+def run_restore_after_growth():
+    """The backup's quorum, gateways 0 to 2, has seen the growth to 8 gateways but not the last entry."""
+    cluster, backup = create_cluster_with_backup(gateway_count=8, enrolled=range(5))
+    cluster.commit(b"growth", topology=encode_topology(range(8), 8))
+    cluster.run_only_gateways(range(3, 8))
+    assert cluster.commit(b"last") == 5
+    cluster.run_for(0.1)
+    cluster.run_only_gateways(())
+    cluster.wipe_clouds()
+    cluster.run_only_gateways(range(3))
+    results = cluster.start_recovery(cluster.clouds[0], b"restored", backup=backup, timeout_s=30)
+    cluster.run_for(10)
+    cluster.run_only_gateways({0, 1, 2, 5, 6})
+    assert results == [6]
+
+
+def test_restore_follows_the_witnesses_in_the_headers_and_would_reuse_an_index_otherwise(monkeypatch):
+    run_restore_after_growth()
+    mutants.remove_header_witnesses(monkeypatch)
+    with pytest.raises(AssertionError, match="fork at entry 5"):
+        run_restore_after_growth()
+
+
+def interrupt_restore(cluster, backup):
+    """Let the header of a restore entry reach gateway 0 alone."""
+
+    def stop_gateways(sender, message):
+        if isinstance(message, WitnessAccept) and message.signed.header.is_restore:
+            for gateway in cluster.gateways[1:]:
+                gateway.kill()
+
+    cluster.run_only_gateways(range(5))
+    cluster.backhaul.on_send = stop_gateways
+    assert isinstance(cluster.run_recovery(cluster.clouds[0], b"interrupted", backup=backup), StalledError)
+    cluster.backhaul.on_send = lambda sender, message: None
+
+
+def test_ordinary_ballot_does_not_finish_an_interrupted_restore():
+    cluster, backup = create_cluster_with_backup()
+    cluster.wipe_clouds()
+    interrupt_restore(cluster, backup)
+    cluster.run_only_gateways(range(5))
+    cluster.run_for(10)
+    assert max(cluster.committed) == 3 and "repeat the restore" in cluster.clouds[1].node.get_wait_reason()
+    assert cluster.run_recovery(cluster.clouds[1], b"restored", backup=backup) == 5
+
+
+def run_interrupted_restores():
+    """Gateway 0 is left with a header for entry 5, and the restore that commits does not hear of it."""
+    cluster, backup = create_cluster_with_backup()
+    for _ in range(2):
+        cluster.wipe_clouds()
+        interrupt_restore(cluster, backup)
+    cluster.wipe_clouds()
+    cluster.run_only_gateways(range(1, 5))
+    assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) == 4
+    cluster.wait_for_agreement()
+    cluster.run_only_gateways(range(3))
+    cluster.find_leader().kill()
+    assert cluster.commit(b"after") == 5
+
+
+def test_incarnation_outranks_the_headers_of_interrupted_restores(monkeypatch):
+    run_interrupted_restores()
+    mutants.remove_incarnation(monkeypatch)
+    with pytest.raises(AssertionError, match="a restore proposed entry 5"):
+        run_interrupted_restores()
