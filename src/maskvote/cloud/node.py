@@ -27,7 +27,7 @@ from maskvote.protocol import backhaul_messages as messages
 from maskvote.protocol.config import CloudConfig
 from maskvote.protocol.entries import decode_record
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Identity, get_cloud_name, parse_node_name
-from maskvote.protocol.log_messages import StagePart, WitnessAccepted
+from maskvote.protocol.log_messages import Accept, StagePart, WitnessAccepted
 from maskvote.protocol.registry import select_cloud_addresses
 from maskvote.runtime.credentials import Credentials
 from maskvote.runtime.host import Host
@@ -156,6 +156,9 @@ class CloudNode:
             case messages.VersionSignature():
                 self._certifier.add_signature(index, message)
                 self._publisher.publish_state()
+            case Accept():
+                self.log.handle_message(peer, message)
+                self._certifier.sign_proposal(peer, message.entry)
             case StagePart():
                 self.log.handle_message(peer, message)
                 self.host.call_after_sync(self._prepare_failover)
