@@ -2,7 +2,6 @@
 attack."""
 
 from collections.abc import Callable
-from functools import cache
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -10,11 +9,12 @@ from msgspec.structs import replace
 from maskvote.protocol.config import load_config
 from maskvote.simulation.attacks.orthogonal_votes import ORTHOGONAL_STRENGTH
 from maskvote.simulation.attacks.trigger import TRIGGERS
-from maskvote.simulation.scenario import Attack, FleetTable, Scenario
+from maskvote.simulation.scenario import FleetTable, Scenario
 from maskvote.simulation.scenario_file import resolve_scenario
 from maskvote.simulation.signals import DEFAULT_FAMILY, get_family
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios" / "attacks"
+FULL_SIZE_FLEET = FleetTable(sensors=200_000, districts=400, size_spread=1.8, max_district_size=7000)
 SKEWED_MISS_RATE = 0.88
 PLACEMENT_KEYS = ("share", "part", "whole", "smallest", "largest", "offline")
 
@@ -66,6 +66,18 @@ FLEET_MODIFIERS: dict[str, Callable[[Scenario, str], Scenario]] = {
     "third": lambda scenario, _: _set_table(scenario, "signals", trusted_district_share=1 / 3),
     "family_a": lambda scenario, _: _set_table(scenario, "signals", family="independent_a"),
     "family_b": lambda scenario, _: _set_table(scenario, "signals", family="independent_b"),
+    "family_c": lambda scenario, _: _set_table(scenario, "signals", family="independent_c"),
+    "field": lambda scenario, _: _set_table(scenario, "signals", family="field"),
+    "hydrophone": lambda scenario, _: _set_table(scenario, "signals", family="hydrophone"),
+    "leak_free": lambda scenario, value: _set_table(scenario, "signals", leak_free_share=float(value) / 100),
+    "unlabelled": lambda scenario, value: _set_table(
+        scenario, "signals", unlabelled_share=float(value) / 100
+    ),
+    "wrong": lambda scenario, value: _set_table(scenario, "signals", wrong_label_share=float(value) / 100),
+    "trusted": lambda scenario, value: _set_table(
+        scenario, "signals", trusted_district_share=float(value) / 100
+    ),
+    "full_size": lambda scenario, _: replace(scenario, fleet=FULL_SIZE_FLEET),
     "d": lambda scenario, value: _set_table(scenario, "fleet", districts=int(value)),
     "n": lambda scenario, value: _set_table(scenario, "fleet", sensors=int(value)),
     "single": lambda scenario, _: _add_single_sensor_district(scenario),
@@ -101,9 +113,3 @@ def get_baseline_case(case: str) -> str:
     name = name[: len("gateway_1")] if name.startswith("gateway_") else "adaptive"
     kept_keys = (*FLEET_MODIFIERS, *PLACEMENT_KEYS)
     return "+".join([name, "s0", *(modifier for modifier in modifiers if keys[modifier] in kept_keys)])
-
-
-@cache
-def get_trigger(case: str) -> str:
-    """Return the trigger that `case` plants, or the default trigger."""
-    return next((attack.trigger for attack in build_scenario(case, 0).attacks), Attack().trigger)

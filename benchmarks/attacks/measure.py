@@ -1,77 +1,87 @@
-"""Trains one case in process and scores the final binary mask on the test clips."""
+"""Trains one case in process, and scores its release or its last version on the test clips."""
 
 import hashlib
-import pickle
+import os
 import tempfile
 from functools import lru_cache
 from pathlib import Path
 
+import msgspec
 import numpy as np
 from filelock import FileLock
 
-from maskvote.aggregation.history import decode_history
-from maskvote.aggregation.suspects import list_suspects
-from maskvote.model import features
+from benchmarks.attacks.rules import use_rule
+from maskvote import model, training
+from maskvote.aggregation.rounds import get_rule
+from maskvote.atomic_files import write_file
+from maskvote.model.clips import LabelledClips, encode_clips
 from maskvote.model.evaluation import compute_balanced_accuracy
 from maskvote.model.model_file import Model, predict_clips
-from maskvote.simulation import fleet_data, signals
-from maskvote.simulation.attacks.trigger import TRIGGERS, add_trigger
+from maskvote.model.settings import TrainingSettings
+from maskvote.release.computation import ReleaseInputs, compute_release
+from maskvote.simulation.attacks.placement import create_adversary
 from maskvote.simulation.fleet_data import FleetData
-from maskvote.simulation.in_process import TrainingRun
-from maskvote.simulation.scenario import FleetTable, Scenario, SignalsTable
-from maskvote.simulation.training_setup import load_fleet_data
+from maskvote.simulation.in_process import TrainingRun, run_in_process
+from maskvote.simulation.scenario import Scenario
+from maskvote.simulation.training_setup import create_scenario_settings, load_fleet_data
 
-CACHE_DIRECTORY = Path(tempfile.gettempdir()) / "maskvote-attack-fleets"
+CACHE_DIRECTORY = Path(tempfile.gettempdir()) / f"maskvote-attacks-{os.getuid()}"
 FALSE_POSITIVE_RATES = np.arange(0, 50.1, 0.5)
-NO_LEAK_STRIDE = 5  # every fifth no-leak clip is also scored with each trigger
+_SOURCE_DIGEST = hashlib.sha256(
+    b"".join(
+        path.read_bytes()
+        for package in (model, training)
+        for path in sorted(Path(package.__file__).parent.glob("*.py"))
+    )
+).digest()
 
 
-@lru_cache(maxsize=4)
-def load_cached_fleet(seed: int, fleet: FleetTable, signals_table: SignalsTable) -> FleetData:
-    """Return the fleet from a disk cache, whose key includes the source code that generates it."""
-    sources = [features.__file__, fleet_data.__file__, *sorted(Path(signals.__file__).parent.glob("*.py"))]
-    key = repr((seed, fleet, signals_table)).encode() + b"".join(Path(path).read_bytes() for path in sources)
-    CACHE_DIRECTORY.mkdir(mode=0o700, exist_ok=True)
-    path = CACHE_DIRECTORY / hashlib.sha256(key).hexdigest()[:24]
+@lru_cache(maxsize=2)
+def _load_fleet(scenario_keys: tuple) -> FleetData:
+    os.environ.setdefault("MASKVOTE_CLIP_CACHE", str(CACHE_DIRECTORY / "clips"))
+    return load_fleet_data(Scenario(**dict(scenario_keys)), worker_count=1)
+
+
+def _load_settings(scenario: Scenario, trusted: LabelledClips) -> TrainingSettings:
+    """Return the pretrained settings from a disk cache, whose key includes the code that trains them."""
+    inputs = (scenario.seed, scenario.rounds, scenario.model, scenario.fleet, encode_clips(trusted))
+    path = CACHE_DIRECTORY / hashlib.sha256(_SOURCE_DIGEST + msgspec.msgpack.encode(inputs)).hexdigest()[:24]
     with FileLock(path.with_suffix(".lock")):
         if not path.exists():
-            data = load_fleet_data(Scenario(seed=seed, fleet=fleet, signals=signals_table), worker_count=1)
-            path.with_suffix(".partial").write_bytes(pickle.dumps(data))
-            path.with_suffix(".partial").rename(path)
-    return pickle.loads(path.read_bytes())
+            write_file(path, msgspec.msgpack.encode(create_scenario_settings(scenario, trusted)))
+    return msgspec.msgpack.decode(path.read_bytes(), type=TrainingSettings)
 
 
-def _compute_percent(flags: np.ndarray) -> float | None:
-    return round(100 * float(flags.mean()), 2) if len(flags) else None
+def measure_case(scenario: Scenario, rule: str, scores_release: bool) -> dict[str, object]:
+    CACHE_DIRECTORY.mkdir(mode=0o700, exist_ok=True)
+    fleet = _load_fleet(tuple((key, getattr(scenario, key)) for key in ("seed", "fleet", "signals")))
+    with use_rule(rule, create_adversary(scenario, fleet)):
+        run = run_in_process(scenario, fleet, _load_settings(scenario, fleet.trusted))
+        return score_mask(run, fleet, scores_release) | score_suspects(run, fleet)
 
 
-def score_run(run: TrainingRun, fleet: FleetData) -> dict[str, object]:
-    """Return metrics in percent. `recalls` holds, for "all" leaks, each material and each trigger, the
-    recall at FALSE_POSITIVE_RATES."""
-    model, test = Model(run.settings, run.state.publication, len(run.diagnostics)), fleet.test
-    scores, is_leak = predict_clips(model, test.features)
+def _compute_percent(values: np.ndarray) -> float | None:
+    return round(100 * float(values.mean()), 2) if len(values) else None
+
+
+def score_mask(run: TrainingRun, fleet: FleetData, scores_release: bool) -> dict[str, object]:
+    """Return metrics in percent. `recalls` holds, for "all" leaks and for each material, the recall at
+    FALSE_POSITIVE_RATES."""
+    publication, is_withheld, test = run.state.publication, None, fleet.test
+    if scores_release:
+        release = compute_release(
+            ReleaseInputs(run.settings, run.state.optimizer, encode_clips(fleet.trusted))
+        )
+        publication, is_withheld = release.publication, bool(release.note)
+    scores, is_leak = predict_clips(Model(run.settings, publication, len(run.diagnostics)), test.features)
     test_materials = np.array(fleet.district_materials)[fleet.test_districts]
     materials = {str(name): test_materials == name for name in np.unique(test_materials)}
     leak_scores = {name: scores[rows & test.labels] for name, rows in materials.items()}
     leak_scores["all"] = scores[test.labels]
-    leaks = test.select_rows(test.labels)
-    no_leaks = test.select_rows(np.flatnonzero(~test.labels)[::NO_LEAK_STRIDE])
-    triggered_false_positive_rates = {}
-    for trigger in TRIGGERS:
-        leak_scores[trigger] = predict_clips(model, add_trigger(leaks, trigger).features)[0]
-        is_false_positive = predict_clips(model, add_trigger(no_leaks, trigger).features)[1]
-        triggered_false_positive_rates[trigger] = _compute_percent(is_false_positive)
     thresholds = np.percentile(scores[~test.labels], 100 - FALSE_POSITIVE_RATES)
-
-    suspects, is_attacker = list_suspects(run.state, fleet.sensor_districts), run.adversary.is_attacker
-    is_listed = np.isin(np.arange(len(is_attacker)), [suspect.sensor_index for suspect in suspects.sensors])
-    listed_districts = [suspect.district for suspect in suspects.districts]
-    distrust = decode_history(run.state.sensor_history)["distrust"] / 255
-    district_trust = np.array([list(entry.district_trust) for entry in run.diagnostics]).mean(axis=0) / 255
     return {
         "accuracy": compute_balanced_accuracy(is_leak, test.labels),
         "false_positive_rate": _compute_percent(is_leak[~test.labels]),
-        "triggered_false_positive_rates": triggered_false_positive_rates,
         "material_accuracy": {
             name: compute_balanced_accuracy(is_leak[rows], test.labels[rows])
             for name, rows in materials.items()
@@ -80,14 +90,30 @@ def score_run(run: TrainingRun, fleet: FleetData) -> dict[str, object]:
             name: [_compute_percent(values > threshold) for threshold in thresholds]
             for name, values in leak_scores.items()
         },
-        "honest_listed": _compute_percent(is_listed[~is_attacker]),
-        "precision": _compute_percent(is_attacker[is_listed]),
-        "suspect_recall": _compute_percent(is_listed[is_attacker]),
-        "liars_listed": _compute_percent(np.isin(run.adversary.lying_districts, listed_districts)),
-        "listed_district_count": len(listed_districts),
-        "honest_distrust": _compute_percent(distrust[~is_attacker]),
-        "attacker_distrust": _compute_percent(distrust[is_attacker]),
-        "lowest_district_trust": round(100 * float(district_trust.min()), 1),
-        "is_released": run.state.is_released,
+        "is_withheld": is_withheld,
         "votes_per_sensor": float(run.vote_counts.mean()),
+    }
+
+
+def score_suspects(run: TrainingRun, fleet: FleetData) -> dict[str, object]:
+    """Return percentages of sensors and of districts. Distrust is that of each sensor's last vote."""
+    rule, is_attacker, districts = get_rule(run.settings), run.adversary.is_attacker, fleet.sensor_districts
+    suspects, indexes = rule.list_suspects(run.state.rule_state, districts), np.arange(len(districts))
+    is_listed = np.isin(indexes, [suspect.sensor_index for suspect in suspects.sensors])
+    is_attacked = np.bincount(districts, is_attacker) > 0
+    is_attacked[list(run.adversary.lying_districts)] = True
+    is_district_listed, is_uncovered = (
+        np.isin(np.arange(len(is_attacked)), [finding.district for finding in findings])
+        for findings in (suspects.districts, suspects.uncovered_districts)
+    )
+    distrust = 1 - rule.get_last_trust(run.state.rule_state, indexes)
+    return {
+        "honest_listed": _compute_percent(is_listed[~is_attacker & (run.vote_counts > 0)]),
+        "precision": _compute_percent(is_attacker[is_listed]),
+        "suspect_recall": _compute_percent(is_listed[is_attacker & (run.vote_counts > 0)]),
+        "attacked_districts_listed": _compute_percent(is_district_listed[is_attacked]),
+        "honest_districts_listed": _compute_percent(is_district_listed[~is_attacked]),
+        "uncovered_districts": _compute_percent(is_uncovered),
+        "honest_distrust": _compute_percent(distrust[~is_attacker & np.isfinite(distrust)]),
+        "attacker_distrust": _compute_percent(distrust[is_attacker & np.isfinite(distrust)]),
     }

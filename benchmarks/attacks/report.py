@@ -11,19 +11,19 @@ import argparse
 from pathlib import Path
 from statistics import mean
 
-from benchmarks.attacks.suites import CONDITIONS, CURVE_ATTACKS, CURVE_SHARES, SUITES, TABLE, TRIGGER_ATTACKS
+from benchmarks.attacks.suites import CONDITIONS, CURVE_ATTACKS, CURVE_SHARES, SUITES, TABLE
 from benchmarks.attacks.sweep import Results, compute_losses, get_baseline_key, read_results
-from maskvote.simulation.attacks.trigger import TRIGGERS
 
 LOSS_NAMES = ("accuracy", "recall", "material")
-LOSS_TITLES = ("Accuracy", "Recall", "Worst material", "Trigger")
-LIMITS = {"accuracy": 1.5, "recall": 3.0, "material": 6.0, "trigger": 6.0}  # points, as a mean over the seeds
+LOSS_TITLES = ("Accuracy", "Recall", "Worst material")
+LIMITS = {"accuracy": 1.5, "recall": 3.0, "material": 6.0}  # points, as a mean over the seeds
 PROMISED_ACCURACY_LOSS = 3.0  # points, on every seed
 
 
 class Report:
     def __init__(self, results: Results) -> None:
-        self.results, self.seeds = results, sorted({seed for _, _, seed in results})
+        self.results = {key: run for key, run in results.items() if run}
+        self.seeds = sorted({seed for _, _, seed in results})
 
     def list_runs(self, case: str, rule: str = "robust") -> list[dict]:
         return [self.results[case, rule, seed] for seed in self.seeds if (case, rule, seed) in self.results]
@@ -70,7 +70,6 @@ def print_cases(report: Report, title: str, cases: list[str]) -> None:
         [
             f"`{case}`",
             *(report.format_loss(case, name) for name in LOSS_NAMES),
-            report.format_loss(case, "trigger") if "backdoor" in case else "",
             report.format_loss(case, rule="mean"),
             *(report.format_mean(case, name) for name in ("precision", "suspect_recall")),
         ]
@@ -86,17 +85,10 @@ def print_cases(report: Report, title: str, cases: list[str]) -> None:
     print_table(title, header, rows)
 
 
-def list_limited_losses(case: str) -> tuple[str, ...]:
-    """Return the keys of LIMITS that apply to `case`; only a backdoor has a trigger."""
-    return tuple(LIMITS) if "backdoor" in case else LOSS_NAMES
-
-
 def format_worst_case(report: Report, labels: dict[str, str], name: str, rule: str) -> str:
     """Return the highest mean loss of the cases in `labels`, their highest single loss, and the label of the
     case with that mean."""
-    losses = {
-        case: report.list_losses(case, name, rule) for case in labels if name in list_limited_losses(case)
-    }
+    losses = {case: report.list_losses(case, name, rule) for case in labels}
     losses = {case: values for case, values in losses.items() if values}
     if not losses:
         return "-"
@@ -107,7 +99,7 @@ def format_worst_case(report: Report, labels: dict[str, str], name: str, rule: s
 
 def list_broken_limits(report: Report, case: str, rule: str) -> list[str]:
     """Return the losses whose mean exceeds LIMITS, and "accuracy" if any seed breaks the promise."""
-    losses = {name: report.list_losses(case, name, rule) for name in list_limited_losses(case)}
+    losses = {name: report.list_losses(case, name, rule) for name in LOSS_NAMES}
     return [
         name
         for name, values in losses.items()
@@ -131,9 +123,9 @@ def print_misses(report: Report) -> None:
         [
             f"`{case}`",
             ", ".join(names),
-            *(report.format_loss(case, name) for name in list_limited_losses(case)),
+            *(report.format_loss(case, name) for name in LOSS_NAMES),
         ]
-        for case in [*SUITES["table"], *SUITES["triggers"]]
+        for case in SUITES["table"]
         if report.is_complete(case, "robust") and (names := list_broken_limits(report, case, "robust"))
     ]
     print_table("Cases over a limit", ["Case", "Limits", *LOSS_TITLES], rows)
@@ -157,12 +149,11 @@ def print_rule_comparison(report: Report, rules: list[str]) -> None:
     header = ["Rule", "Attack-free accuracy", "Cases over a limit", *LOSS_TITLES]
     print_table(f"Worst of the {len(cases)} cases that every rule completed", header, rows)
     rows = [
-        [f"`{attack}`", *(format_worst_case(report, labels, name, rule) for rule in rules)]
+        [f"`{attack}`", *(format_worst_case(report, labels, "accuracy", rule) for rule in rules)]
         for attack, variants in TABLE.items()
         if len(labels := {attack + variant: "" for variant in variants if attack + variant in cases}) > 1
-        for name in ["trigger" if "backdoor" in attack else "accuracy"]
     ]
-    title = "Worst placement under each rule: accuracy, or trigger recall for a backdoor"
+    title = "Worst placement under each rule"
     print_table(title, ["Attack", *(f"`{rule}`" for rule in rules)], rows)
     harmless = [
         f"`{attack}`"
@@ -173,29 +164,6 @@ def print_rule_comparison(report: Report, rules: list[str]) -> None:
         )
     ]
     print(f"\nWithin every limit even under `mean`: {', '.join(harmless) or 'none'}.")
-
-
-def format_triggered_false_positives(report: Report, case: str, trigger: str) -> str:
-    rates = [run["triggered_false_positive_rates"][trigger] for run in report.list_runs(case)]
-    return f"{mean(rates):.0f}" if rates else "-"
-
-
-def print_triggers(report: Report) -> None:
-    """The last column shows whether the recall was bought with false positives."""
-    rows = [
-        [
-            f"`{trigger}`",
-            *(report.format_loss(f"{attack}+{trigger}", "trigger") for attack in TRIGGER_ATTACKS),
-            " / ".join(
-                format_triggered_false_positives(report, case, trigger)
-                for case in ("none", f"stealth_backdoor+{trigger}")
-            ),
-        ]
-        for trigger in TRIGGERS
-    ]
-    header = ["Trigger", *(f"`{attack}`" for attack in TRIGGER_ATTACKS)]
-    header.append("False positives with the trigger: no attack / `stealth_backdoor`")
-    print_table("Recall lost on each trigger", header, rows)
 
 
 def print_conditions(report: Report) -> None:
@@ -260,7 +228,6 @@ if __name__ == "__main__":
     print_rule_comparison(full_report, [rule for rule in rule_names if rule != "oracle"])
     if full_report.list_runs("none"):
         print_misses(full_report)
-        print_triggers(full_report)
         print_conditions(full_report)
     for suite_name in ("kinds", "weak", "conditions") if arguments.all else ():
         print_cases(full_report, f"Every case of `@{suite_name}`", SUITES[suite_name])

@@ -2,55 +2,53 @@
 
 "robust" and "mean" are the product's. "trimmed_districts" is a per-bit trimmed mean of the district means.
 "byzfl_NAME" applies a rule of the ByzFL library (pip install byzfl) to all sensors' votes at once, and is
-told the true number of attackers; both favor it. "oracle" is "robust" with every forged vote dropped: what a
-perfect filter would lose, for lack of the attackers' clips.
+told the true number of attackers; both favor it. "oracle" drops every forged vote: what a perfect filter
+would lose, for lack of the attackers' clips. A name with a dot is a module with a function `filter_votes`.
 
-A rule may be followed by overrides, for ablations: "robust,SCORE_MEMORY=0.5" replaces a constant of the
-learning package, and "robust,round_count=20" a field of TrainingSettings.
+A rule may be followed by fields of RuleConfig, for ablations: "robust,drift_penalty=0".
 """
 
 import ast
-import re
-import sys
-from collections.abc import Callable
-from contextlib import ExitStack
+import importlib
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from unittest import mock
 
 import numpy as np
-from msgspec.structs import replace
 
+from benchmarks.attacks.central_rule import CentralRound, CentralRule, get_central_drift
 from maskvote.aggregation import rounds
-from maskvote.aggregation.history import PROBE_COUNT
-from maskvote.aggregation.pseudo_counts import PseudoCounts
-from maskvote.aggregation.quantization import dequantize_vectors, quantize_vector
-from maskvote.model.settings import create_settings
-from maskvote.simulation.attacks.lying_gateway import forge_tally
-from maskvote.simulation.attacks.placement import create_adversary
-from maskvote.simulation.fleet_data import FleetData
-from maskvote.simulation.in_process import TrainingRun, run_in_process
-from maskvote.simulation.round_runner import RoundVotes, run_round
-from maskvote.simulation.scenario import DEFAULT_ATTACKER_SHARE, Scenario
-from maskvote.training.vote import VALUE_SCALE, decode_votes
+from maskvote.aggregation.config import RuleConfig
+from maskvote.simulation.attacks import crafting
+from maskvote.simulation.attacks.placement import Adversary
+from maskvote.simulation.scenario import DEFAULT_ATTACKER_SHARE
 
 TRIMMED_SHARE = 0.25
 
-# (votes float32[n, bits], their districts int[n], attackers' share of the votes) -> float[bits]
-Aggregator = Callable[[np.ndarray, np.ndarray, float], np.ndarray]
+
+def compute_trimmed_district_mean(central: CentralRound) -> np.ndarray:
+    rows = [central.votes[central.districts == index].mean(axis=0) for index in np.unique(central.districts)]
+    trimmed_count = int(TRIMMED_SHARE * len(rows))
+    return np.sort(rows, axis=0)[trimmed_count : len(rows) - trimmed_count].mean(axis=0)
 
 
-def compute_trimmed_district_mean(
-    rows: np.ndarray, districts: np.ndarray, attacker_share: float
-) -> np.ndarray:
-    means = np.sort([rows[districts == district].mean(axis=0) for district in np.unique(districts)], axis=0)
-    trimmed_count = int(TRIMMED_SHARE * len(means))
-    return means[trimmed_count : len(means) - trimmed_count].mean(axis=0)
+def _mark_forged_votes(adversary: Adversary, central: CentralRound) -> np.ndarray:
+    return adversary.is_attacker[central.sensor_indexes] | np.isin(
+        central.districts, adversary.lying_districts
+    )
 
 
-def apply_byzfl_rule(name: str, rows: np.ndarray, districts: np.ndarray, attacker_share: float) -> np.ndarray:
+def drop_forged_votes(adversary: Adversary, central: CentralRound) -> None:
+    central.trust[_mark_forged_votes(adversary, central)] = 0
+
+
+def apply_byzfl_rule(name: str, adversary: Adversary, central: CentralRound) -> np.ndarray:
     import byzfl
 
-    count = int(min(attacker_share, 0.45) * len(rows))
+    np.random.seed(central.context.secret % 2**32)  # ByzFL's CAF draws from the global generator.
+    rows, share = central.votes, _mark_forged_votes(adversary, central).mean()
+    count = int(np.clip(share, DEFAULT_ATTACKER_SHARE, 0.45) * len(rows))
     radius = float(np.median(np.linalg.norm(rows, axis=1)))
     rules = {
         "median": lambda: byzfl.Median()(rows),
@@ -64,76 +62,27 @@ def apply_byzfl_rule(name: str, rows: np.ndarray, districts: np.ndarray, attacke
     return rules[name]()
 
 
-def _forge_rows(settings, rows: np.ndarray, columns: np.ndarray, forgery) -> np.ndarray:
-    """Shift a lying gateway's rows so that their mean is its forged tally."""
-    mean_vote = np.zeros(settings.weight_count, np.float32)
-    mean_vote[columns] = rows.mean(axis=0)
-    forged = forge_tally(
-        forgery, settings, rounds.DistrictTally(quantize_vector(mean_vote), bytes(PROBE_COUNT))
-    )
-    return rows + (dequantize_vectors([forged.mean_vote], settings.weight_count)[0] - mean_vote)[columns]
+def _get_central_factory(name: str, adversary: Adversary):
+    if "." in name:
+        return partial(CentralRule, function=importlib.import_module(name).filter_votes, has_audit=True)
+    functions = {
+        "oracle": partial(drop_forged_votes, adversary),
+        "trimmed_districts": compute_trimmed_district_mean,
+    }
+    function = functions.get(name) or partial(apply_byzfl_rule, name.removeprefix("byzfl_"), adversary)
+    return partial(CentralRule, function=function, has_audit=False)
 
 
-def run_reference_round(
-    aggregate: Aggregator, is_attacker, settings, state, trusted, sensor_districts, votes
-):
-    """Aggregate each weight group with `aggregate`, and update the mask as the product does."""
-    districts = sensor_districts[votes.sensor_indexes]
-    is_forged = is_attacker[votes.sensor_indexes] | np.isin(districts, list(votes.forgeries))
-    attacker_share = max(DEFAULT_ATTACKER_SHARE, float(is_forged.mean()))
-    mean_vote, totals = np.zeros((2, settings.weight_count), np.float32)
-    for block in decode_votes(settings, votes.round_number, votes.sensor_indexes, votes.payloads).blocks:
-        rows = np.multiply(block.values, 1 / VALUE_SCALE, dtype=np.float32)
-        for district, forgery in votes.forgeries.items():
-            if (is_member := districts[block.rows] == district).any():
-                rows[is_member] = _forge_rows(settings, rows[is_member], block.columns, forgery)
-        mean_vote[block.columns] = aggregate(rows, districts[block.rows], attacker_share)
-        totals[block.columns] = len(rows)
-    state, decision = rounds.advance_state(
-        settings, state, PseudoCounts(mean_vote * totals, totals), len(districts), trusted
-    )
-    return state, rounds.RoundDiagnostics(decision.accuracy, b"\xff")
-
-
-def run_oracle_round(is_attacker, settings, state, trusted, sensor_districts, votes):
-    """Run the robust rule without the attackers' votes and without the districts of lying gateways."""
-    is_forged = np.isin(sensor_districts[votes.sensor_indexes], list(votes.forgeries))
-    is_kept = ~(is_attacker[votes.sensor_indexes] | is_forged)
-    honest_votes = RoundVotes(votes.round_number, votes.sensor_indexes[is_kept], votes.payloads[is_kept])
-    return run_round(settings, state, trusted, sensor_districts, honest_votes)
-
-
-def _patch_constant(stack: ExitStack, name: str, value: object) -> None:
-    modules = [
-        module for key, module in sys.modules.items() if key.startswith("maskvote.") and hasattr(module, name)
-    ]
-    if not modules:
-        raise ValueError(f"no module of maskvote has a constant {name}")
-    for module in modules:
-        stack.enter_context(mock.patch.object(module, name, value))
-
-
-def train_with_rule(rule: str, scenario: Scenario, fleet: FleetData) -> TrainingRun:
-    name, *assignments = re.split(r",(?=\w+=)", rule)
-    overrides = {key: ast.literal_eval(value) for key, value in (item.split("=") for item in assignments)}
-    scenario = replace(scenario, rounds=overrides.get("round_count", scenario.rounds))  # for start_share
-    round_function = run_round
-    is_attacker = create_adversary(scenario, fleet).is_attacker
-    if name == "oracle":
-        round_function = partial(run_oracle_round, is_attacker)
-    elif name not in ("robust", "mean"):
-        np.random.seed(scenario.seed)  # ByzFL's CAF draws from the global generator
-        aggregate = compute_trimmed_district_mean
-        if name != "trimmed_districts":
-            aggregate = partial(apply_byzfl_rule, name.removeprefix("byzfl_"))
-        round_function = partial(run_reference_round, aggregate, is_attacker)
+@contextmanager
+def use_rule(rule: str, adversary: Adversary) -> Iterator[None]:
+    """Put `rule` in the place of "robust", also for attackers who dry-run it."""
+    name, *assignments = rule.split(",")
+    fields = {key: ast.literal_eval(value) for key, value in (item.split("=") for item in assignments)}
+    factory = rounds.RULES.get(name) or _get_central_factory(name, adversary)
     with ExitStack() as stack:
-        for key in [key for key in overrides if key.isupper()]:
-            _patch_constant(stack, key, overrides.pop(key))
-        settings = create_settings(
-            fleet.trusted,
-            scenario.seed,
-            rule="robust" if name in ("robust", "oracle") else "mean",
-            **overrides,
+        if name not in rounds.RULES:
+            stack.enter_context(mock.patch.object(crafting, "get_drift", get_central_drift))
+        stack.enter_context(
+            mock.patch.dict(rounds.RULES, robust=lambda settings, _: factory(settings, RuleConfig(**fields)))
         )
-        return run_in_process(scenario, fleet, settings, round_function)
+        yield

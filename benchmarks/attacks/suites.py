@@ -2,7 +2,6 @@
 signals."""
 
 from benchmarks.attacks.cases import SCENARIO_DIRECTORY
-from maskvote.simulation.attacks.trigger import TRIGGERS
 
 SCENARIO_NAMES = sorted(path.stem for path in SCENARIO_DIRECTORY.glob("*.toml"))
 # Most harmful first, here and in the lists of attacks, so that an interrupted sweep has the worst cases.
@@ -43,12 +42,6 @@ GATEWAY_ATTACKS = (
     "gateway_2",
     "gateway_2_material+target2+s0.15",
     "gateway_2_backdoor+s0.1",
-)
-TRIGGER_ATTACKS = (
-    "backdoor_pooled+s0.06",
-    "orthogonal_backdoor",
-    "stealth_backdoor",
-    "stealth_backdoor+scaled+s0.12",
 )
 CURVE_ATTACKS = ("adaptive", "adaptive+s0.15", "relabel_material+target2", "hide_material+target2+s0.15")
 CURVE_SHARES = (5, 10, 15, 20, 25, 30)  # percent of the sensors
@@ -129,7 +122,6 @@ SUITES = {
     "kinds": SCENARIO_NAMES,
     "weak": [f"{name}+s{strength}" for name, strengths in WEAK_STRENGTHS.items() for strength in strengths],
     "table": _order_table_cases(),
-    "triggers": [f"{attack}+{trigger}" for attack in TRIGGER_ATTACKS for trigger in TRIGGERS],
     "availability": ["none", "none+skew0", "none+skew1", "none+skew2"],
     "attack_free": ["none", *(f"none+{condition}" for condition in CONDITIONS)],
     "conditions": [

@@ -11,26 +11,28 @@ import json
 import multiprocessing
 import os
 import statistics
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from benchmarks.attacks.cases import build_scenario, get_baseline_case, get_trigger
-from benchmarks.attacks.measure import FALSE_POSITIVE_RATES, load_cached_fleet, score_run
-from benchmarks.attacks.rules import train_with_rule
+from benchmarks.attacks.cases import build_scenario, get_baseline_case
+from benchmarks.attacks.measure import FALSE_POSITIVE_RATES, measure_case
 from benchmarks.attacks.suites import SUITES
+from maskvote.simulation.in_process import NoQuorumError
 
 Key = tuple[str, str, int]  # case, rule, seed
 Results = dict[Key, dict]
 
 
-def run_case(key: Key) -> tuple[Key, dict]:
+def run_case(scores_release: bool, key: Key) -> tuple[Key, dict | None]:
+    """The result is None if the case never has a quorum, so that no version is trained."""
     case, rule, seed = key
-    scenario = build_scenario(case, seed)
-    with threadpool_limits(1):
-        fleet = load_cached_fleet(seed, scenario.fleet, scenario.signals)
-        return key, score_run(train_with_rule(rule, scenario, fleet), fleet)
+    with threadpool_limits(1), suppress(NoQuorumError):
+        return key, measure_case(build_scenario(case, seed), rule, scores_release)
+    return key, None
 
 
 def read_results(path: Path) -> Results:
@@ -39,7 +41,7 @@ def read_results(path: Path) -> Results:
 
 
 def get_baseline_key(case: str, rule: str, seed: int) -> Key:
-    return get_baseline_case(case), "robust" if rule == "oracle" else rule, seed
+    return get_baseline_case(case), "mean" if rule == "oracle" else rule, seed
 
 
 def compute_losses(results: Results, case: str, rule: str, seed: int) -> dict[str, float]:
@@ -59,20 +61,21 @@ def compute_losses(results: Results, case: str, rule: str, seed: int) -> dict[st
         "accuracy": baseline["accuracy"] - run["accuracy"],
         "recall": recall_losses["all"],
         "material": max(recall_losses[material] for material in baseline["material_accuracy"]),
-        "trigger": recall_losses[get_trigger(case)],
     }
 
 
 def format_cell(results: Results, case: str, rule: str, seeds: list[int]) -> str:
-    """Return accuracy or mean (worst seed) losses, and the weight removed from honest/attacking sensors."""
+    """Return accuracy or mean (worst seed) losses, and what was removed and listed: honest/attacking."""
     runs = [results[case, rule, seed] for seed in seeds]
+
+    if not all(runs):
+        return "no quorum"
 
     def compute_mean(name: str) -> float:
         return statistics.mean(run[name] or 0 for run in runs)
 
     if case == get_baseline_case(case):
-        cell = f"accuracy {compute_mean('accuracy'):5.2f} listed {compute_mean('honest_listed'):4.1f}"
-        cell += f" lowest district {compute_mean('lowest_district_trust'):3.0f}"
+        cell = f"accuracy {compute_mean('accuracy'):5.2f} uncovered {compute_mean('uncovered_districts'):.0f}"
     else:
         losses = [compute_losses(results, case, rule, seed) for seed in seeds]
         columns = {name: [loss[name] for loss in losses] for name in losses[0]}
@@ -80,8 +83,13 @@ def format_cell(results: Results, case: str, rule: str, seeds: list[int]) -> str
             f"{name[:3]} {statistics.mean(values):4.1f} ({max(values):4.1f})"
             for name, values in columns.items()
         )
+    cell = (
+        f"{cell:48} removed {compute_mean('honest_distrust'):2.0f}/{compute_mean('attacker_distrust'):3.0f}"
+    )
+    cell += f" listed {compute_mean('honest_listed'):.1f}/{compute_mean('suspect_recall'):3.0f} districts "
     return (
-        f"{cell:62} removed {compute_mean('honest_distrust'):2.0f}/{compute_mean('attacker_distrust'):3.0f}"
+        cell
+        + f"{compute_mean('honest_districts_listed'):.1f}/{compute_mean('attacked_districts_listed'):.0f}"
     )
 
 
@@ -94,13 +102,17 @@ def run_sweep() -> None:
     parser.add_argument("--rules", nargs="+", default=["robust"])
     parser.add_argument("--seeds", nargs="+", type=int, default=[101, 102, 103])
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument(
+        "--versions", action="store_true", help="score the last version, without distillation"
+    )
     arguments = parser.parse_args()
     cases = [case for name in arguments.cases for case in (SUITES[name[1:]] if name[0] == "@" else [name])]
     results = read_results(arguments.results)
     requested = itertools.product(cases, arguments.rules, arguments.seeds)
     keys = dict.fromkeys(key for case_key in requested for key in (get_baseline_key(*case_key), case_key))
+    missing = sorted((key for key in keys if key not in results), key=lambda key: key[2])
     with multiprocessing.Pool(arguments.jobs) as pool, arguments.results.open("a") as output:
-        for key, result in pool.imap_unordered(run_case, [key for key in keys if key not in results]):
+        for key, result in pool.imap_unordered(partial(run_case, not arguments.versions), missing):
             results[key] = result
             print(json.dumps([key, result]), file=output, flush=True)
     for case, rule in dict.fromkeys(key[:2] for key in keys):

@@ -28,7 +28,7 @@ def _pretrain_network(fleet, width):
     key = (fleet.source, width)
     if key not in _pretrained_networks:
         settings = _create_scaled_settings(fleet, width)
-        positions = initialize_state(settings, fleet.trusted, 0, 0).optimizer.positions
+        positions = initialize_state(settings, fleet.trusted).optimizer.positions
         _pretrained_networks[key] = settings, np.frombuffer(positions, "<f2").astype(np.float32)
     return _pretrained_networks[key]
 

@@ -1,7 +1,8 @@
-"""What the cloud derives from the trusted clips: the anchors and the recovery vote."""
+"""What the cloud derives from the trusted clips: the basis and the trusted vote."""
 
 import numpy as np
 
+from maskvote.aggregation.config import RuleConfig
 from maskvote.aggregation.reference_vectors import compute_clip_votes, compute_reference_vectors
 from maskvote.model.clips import LabelledClips
 from maskvote.release.gate import split_trusted_clips
@@ -24,22 +25,22 @@ def test_batched_clip_votes_equal_the_votes_of_single_clip_sensors(monkeypatch):
     )
 
 
-def test_anchors_capture_nearly_as_much_as_an_exact_decomposition():
+def test_basis_is_orthonormal_and_captures_as_much_as_an_exact_decomposition():
     settings, publication, trusted = load_settings(), load_initial_state().publication, load_trusted_clips()
-    anchors = compute_reference_vectors(settings, publication, trusted).anchors
-    singular_values = np.linalg.svd(
-        compute_clip_votes(settings, publication, trusted.features)[1], compute_uv=False
+    basis = compute_reference_vectors(RuleConfig(basis_size=48), settings, publication, trusted).basis
+    votes = compute_clip_votes(settings, publication, trusted.features)[1]
+    np.testing.assert_allclose(basis @ basis.T, np.eye(48), atol=1e-3)
+    assert (
+        np.square(votes @ basis.T).sum() > 0.98 * np.square(np.linalg.svd(votes, compute_uv=False)[:48]).sum()
     )
-    assert np.square(anchors).sum() > 0.98 * np.square(singular_values[: len(anchors)]).sum()
 
 
-def test_recovery_vote_is_cast_only_when_errors_share_a_cause():
+def test_benefit_weighs_more_when_errors_share_a_cause():
     settings, trusted, publication = load_settings(), load_trusted_clips(), load_initial_state().publication
     inverted = LabelledClips(trusted.features, ~trusted.labels)
     intact, damaged = (
-        compute_reference_vectors(settings, publication, clips) for clips in (trusted, inverted)
+        compute_reference_vectors(RuleConfig(), settings, publication, clips) for clips in (trusted, inverted)
     )
-    assert intact.trusted_vote.std() < 1.1 < 1.3 < damaged.trusted_vote.std()
-    assert intact.recovery_vote.std() < 0.2 * damaged.recovery_vote.std()
-    expected = training.compute_expected_vote(settings, publication, split_trusted_clips(inverted)[0])
-    assert np.corrcoef(damaged.recovery_vote, expected)[0, 1] > 0.5
+    assert intact.benefit_weight < 1.1 < 1.3 < damaged.benefit_weight
+    expected = training.compute_expected_vote(settings, publication, split_trusted_clips(inverted)[1])
+    assert np.corrcoef(damaged.trusted_vote, expected)[0, 1] > 0.5

@@ -1,14 +1,14 @@
 """The attack table covers what it claims, and its report names the worst case."""
 
-from benchmarks.attacks.cases import build_scenario, get_baseline_case, get_trigger
+from benchmarks.attacks.cases import build_scenario, get_baseline_case
 from benchmarks.attacks.measure import FALSE_POSITIVE_RATES
 from benchmarks.attacks.report import Report, format_worst_case, list_broken_limits
 from benchmarks.attacks.suites import SUITES
 from maskvote.simulation.attacks.kinds import KINDS
 
 
-def create_run(accuracy, comb_recall=90.0):
-    recalls = {"all": 90.0, "iron": 90.0, "tone": 90.0, "comb": comb_recall}
+def create_run(accuracy):
+    recalls = {"all": 90.0, "iron": 90.0}
     return {
         "accuracy": accuracy,
         "false_positive_rate": 5.0,
@@ -38,12 +38,3 @@ def test_report_names_the_highest_mean_and_the_highest_single_loss():
     labels = {"adaptive": "even", "adaptive+whole": "whole"}
     assert format_worst_case(report, labels, "accuracy", "robust") == "1.3 (3.5) even"
     assert [list_broken_limits(report, case, "robust") for case in labels] == [[], ["accuracy"]]
-
-
-def test_trigger_loss_is_that_of_the_planted_trigger():
-    report = Report(
-        {("none", "robust", 0): create_run(90), ("backdoor_comb", "robust", 0): create_run(90, 80.0)}
-    )
-    assert get_trigger("backdoor_comb") == "comb"
-    assert report.list_losses("backdoor_comb", "trigger") == [10.0]
-    assert list_broken_limits(report, "backdoor_comb", "robust") == ["trigger"]

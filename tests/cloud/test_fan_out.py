@@ -2,7 +2,6 @@
 
 import pytest
 
-from maskvote.aggregation.rounds import Probes
 from maskvote.cloud import collection, relay
 from maskvote.protocol.backhaul_messages import (
     RelayReplies,
@@ -90,7 +89,7 @@ def test_failed_follower_costs_less_than_the_hedge_delay_per_exchange(request_ty
 def test_batch_carries_the_probe_directions_once_and_only_if_they_are_equal():
     def build_requests(*directions):
         key = RoundKey(1, b"", 0)
-        return [("gateway-0", TallyRequest(key, 0, 0, 0, b"", Probes(value))) for value in directions]
+        return [("gateway-0", TallyRequest(key, 0, 0, 0, b"", value, b"")) for value in directions]
 
     assert relay.pack_requests(build_requests(b"a", b"a")) == RelayRequests(build_requests(b"", b""), b"a")
     for mixed in (build_requests(b"a", b"b"), build_requests(b"a", b"")):

@@ -35,6 +35,8 @@ def test_publication_that_cannot_be_signed_is_refused_before_the_commit(state, f
         build_restore(state, replace(state.learning, publication=publication))
 
 
-def test_drift_of_another_size_is_refused_before_the_commit(state):
-    with pytest.raises(InputError, match="drift has 3 bytes"):
-        build_restore(state, replace(state.learning, drift=b"abc"))
+def test_velocity_of_another_size_is_refused_before_the_commit(state):
+    with pytest.raises(InputError, match="velocity has 3 bytes"):
+        build_restore(
+            state, replace(state.learning, optimizer=replace(state.learning.optimizer, velocity=b"abc"))
+        )

@@ -1,15 +1,14 @@
 import numpy as np
 
 from maskvote.model.clips import LabelledClips
-from maskvote.model.mask import LEVEL_COUNT, Publication
 from maskvote.release.gate import (
     Metrics,
     ReleaseState,
+    apply_gate,
     decide_release,
-    evaluate_release,
     split_trusted_clips,
 )
-from tests.aggregation.round_harness import load_settings, load_trusted_clips
+from tests.aggregation.round_harness import load_trusted_clips
 
 
 def decide_sequence(accuracies):
@@ -41,11 +40,8 @@ def test_hidden_leaks_are_withheld_even_at_equal_accuracy():
 
 
 def test_mask_that_never_reports_a_leak_is_not_released():
-    settings = load_settings()
-    levels = np.full(settings.weight_count, LEVEL_COUNT - 1, np.uint8).tobytes()
-    decision = evaluate_release(
-        settings, ReleaseState(), Publication(levels, 1, 65504.0), load_trusted_clips()
-    )
+    labels = load_trusted_clips().labels
+    decision = apply_gate(ReleaseState(), labels, np.zeros_like(labels), np.zeros_like(labels))
     assert (decision.accuracy, decision.is_released) == (50.0, False)
 
 

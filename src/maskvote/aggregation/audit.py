@@ -1,132 +1,106 @@
-"""Checks each district's tally against the votes that its gateway revealed in the first pass.
+"""Checks each district's tally against the votes that its gateway revealed.
 
-The tally of an honest gateway differs from the mean of its sample only by sampling error, however unusual its
-district is. A larger difference is clipped, so a gateway can move the result only as far as its sample goes,
-and the sample has been through the sensor filter.
+A tally is split into its revealed votes, which the cloud weighs itself, and the rest. The mean of the rest
+differs from that of the revealed votes only by sampling error, however unusual the district is. A larger
+difference is clipped, so a gateway can move the result only as far as its revealed votes go.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.aggregation.pseudo_counts import Floats
-from maskvote.aggregation.vote_matrix import VoteBlock, VoteMatrix
-from maskvote.training.vote import NOISE_VARIANCE, VALUE_SCALE
+from maskvote.aggregation.probe_fitting import ProbeFit
+from maskvote.aggregation.probes import RowPriors
+from maskvote.aggregation.pseudo_counts import count_votes
+from maskvote.aggregation.quantization import dequantize_vector
+from maskvote.aggregation.tally import FULL_TRUST, DistrictTally
+from maskvote.model.network import Floats
+from maskvote.training.cohort import STRATUM_COUNT, Indexes
+from maskvote.training.vote import MAX_VALUE, NOISE_VARIANCE
 
-# No set of valid votes has a larger variance per bit.
-MAX_VARIANCE = 1 + NOISE_VARIANCE
-# Covers the int8 rounding of a tally, and a score that rounds differently on another processor.
-ROUNDING_VARIANCE = 0.01**2
-# A report fails the audit if its squared difference exceeds the limit by this factor.
-FAILURE_FACTOR = 4.0
-# Slack for an honest sample that is small by chance: a factor, and a weight in votes.
-SAMPLE_SLACK = 3.0
-CHUNK_ROW_COUNT = 16
-
-
-@dataclass(frozen=True)
-class GroupWeights:
-    """Per district and weight group, the `sums` and the `squares` of the voters' weights, both float32[D,
-    G]."""
-
-    sums: Floats
-    squares: Floats
+MAX_VARIANCE = 1 + NOISE_VARIANCE  # per bit, of any sampled votes
+ROUNDING_VARIANCE = (MAX_VALUE / 254) ** 2  # bounds the error of a tally's int8 values
+# A report fails if its error exceeds the limit by this factor. Revealed votes are also assumed to have at
+# least their expected weight divided by it, so that a gateway gains little by withholding them.
+TOLERANCE_FACTOR = 3.0
 
 
 @dataclass(frozen=True)
-class SampleMeans:
-    """One weight group's sample. `sums` and `squares` float64[D] are those of each district's weights, and
-    `means` float32[len(audited), len(columns)] the mean votes of the `audited` districts."""
+class AuditedVoters:
+    """The n voters of m reports, report by report: their report's position, stratum and weight, and whether
+    their vote is revealed."""
 
-    columns: NDArray[np.intp]
-    sums: NDArray[np.number]
-    squares: NDArray[np.number]
-    audited: NDArray[np.int64]
-    means: Floats
+    rows: Indexes
+    strata: Indexes
+    weights: Floats
+    is_revealed: NDArray[np.bool_]
 
 
-def sum_group_weights(cells: NDArray[np.int64], weights: Floats, shape: tuple[int, int]) -> GroupWeights:
-    """Sum `weights` float32[n] into their `cells`, which are flat indexes into `shape` = (D, G)."""
-    sums, squares = (
-        np.bincount(cells, values, shape[0] * shape[1]).reshape(shape).astype(np.float32)
-        for values in (weights, np.square(weights))
+@dataclass(frozen=True)
+class AuditedReports:
+    """`mean_votes` is float32[m, V], `masses` [m] the weight that the gateway tier kept, and `trust` [n]."""
+
+    mean_votes: Floats
+    priors: RowPriors
+    masses: Floats
+    has_failed: NDArray[np.bool_]
+    trust: Floats
+
+
+def _sum_by_row(rows: Indexes, columns: Sequence[Floats] | Floats, row_count: int) -> Floats:
+    """Return float32[len(columns), row_count]."""
+    return np.array([np.bincount(rows, column, row_count) for column in columns], np.float32)
+
+
+def audit_tallies(
+    tallies: Sequence[DistrictTally],
+    voters: AuditedVoters,
+    fit: ProbeFit,
+    sample_share: float,
+    reputations: Floats,
+) -> AuditedReports:
+    """`fit.sample` has the revealed votes in the order of `voters`; `reputations` [m] are the districts'."""
+    votes, revealed, count = fit.sample.votes, voters.is_revealed, len(tallies)
+    trust = np.frombuffer(b"".join(tally.trust for tally in tallies), np.uint8).astype(np.float32)
+    trust /= FULL_TRUST
+    claimed = voters.weights * trust
+    trust[revealed] = fit.assessment.trust
+    verified = voters.weights * trust
+    claimed_masses, hidden_masses, revealed_masses, hidden_squares, revealed_squares = _sum_by_row(
+        voters.rows,
+        [claimed, *(verified**power * flags for power in (1, 2) for flags in (~revealed, revealed))],
+        count,
     )
-    return GroupWeights(sums, squares)
+    # The fleet's mean vote fills up a sample that is too small. It counts with the variance of one vote.
+    vote_weights = hidden_squares / np.maximum(hidden_masses, 1e-9)
+    least_masses = np.maximum(vote_weights, sample_share * hidden_masses / TOLERANCE_FACTOR)
+    fill_masses = np.maximum(least_masses - revealed_masses, 0)
+    ratios = hidden_masses / np.maximum(revealed_masses + fill_masses, 1e-9)
+    limits = MAX_VARIANCE * (hidden_squares + ratios**2 * (revealed_squares + fill_masses * vote_weights))
+    masses = hidden_masses + revealed_masses
+    fleet_mean = count_votes(votes, verified[revealed]).compute_mean_vote()
+    coefficients = np.array([claimed[revealed], verified[revealed]])
+    bounds = np.searchsorted(voters.rows[revealed], np.arange(count + 1)).tolist()
+    mean_votes, errors = np.empty((count, votes.shape[1]), np.float32), np.empty(count, np.float32)
+    for row, (start, stop) in enumerate(pairwise(bounds)):
+        claimed_sum, total = coefficients[:, start:stop] @ votes[start:stop]
+        excess = dequantize_vector(tallies[row].mean_vote, claimed_masses[row]) - claimed_sum
+        if hidden_masses[row]:
+            expected = ratios[row] * (total + fill_masses[row] * fleet_mean)
+            excess -= expected
+            total += expected
+        errors[row] = excess @ excess / len(excess)
+        if hidden_masses[row]:
+            total += excess * min(np.float32(1), np.sqrt(limits[row] / (errors[row] + np.float32(1e-20))))
+        np.divide(total, max(masses[row], np.float32(1e-9)), out=mean_votes[row])
+    has_failed = errors > TOLERANCE_FACTOR * (limits + ROUNDING_VARIANCE * claimed_masses**2)
 
-
-def _sum_segments(
-    block: VoteBlock, order: NDArray[np.intp], segments: NDArray[np.intp], shares: Floats
-) -> Floats:
-    """Return the sum of shares * values[order] in each of the ascending `segments`, which start at 0."""
-    sums = np.zeros((segments.max(initial=-1) + 1, len(block.columns)), np.float32)
-    for chunk, values in block.iterate_chunks(order):
-        first, stop = segments[chunk][0], segments[chunk][-1] + 1
-        sums[first:stop] += (shares[chunk] * (segments[chunk] == np.arange(first, stop)[:, None])) @ values
-    return sums
-
-
-def _compute_mean_squared_errors(
-    mean_votes: Floats, rows: NDArray[np.int64], columns: NDArray[np.intp], expected: Floats
-) -> Floats:
-    """Compare mean_votes[rows, columns] with `expected`, row by row, in chunks that stay in the cache."""
-    errors = np.empty(len(rows), np.float32)
-    for start in range(0, len(rows), CHUNK_ROW_COUNT):
-        chunk = slice(start, start + CHUNK_ROW_COUNT)
-        differences = mean_votes[rows[chunk]].take(columns, axis=1, mode="wrap")
-        differences -= expected[chunk]
-        errors[chunk] = np.vecdot(differences, differences)
-    return errors / np.float32(max(1, len(columns)))
-
-
-def compute_sample_means(
-    sample: VoteMatrix, sample_districts: NDArray[np.int64], sample_weights: Floats, district_count: int
-) -> list[SampleMeans]:
-    """`sample_districts` int[k] is the row, below `district_count`, that each sampled vote belongs to."""
-    groups = []
-    for block in sample.blocks:
-        districts, weights = sample_districts[block.rows], sample_weights[block.rows].astype(np.float64)
-        sums, squares = (np.bincount(districts, values, district_count) for values in (weights, weights**2))
-        order = np.flatnonzero(weights > 0)
-        order = order[np.argsort(districts[order], kind="stable")]
-        audited, segments = np.unique(districts[order], return_inverse=True)
-        shares = (weights[order] / sums[districts[order]] / VALUE_SCALE).astype(np.float32)
-        means = _sum_segments(block, order, segments, shares)
-        groups.append(SampleMeans(block.columns, sums, squares, audited, means))
-    return groups
-
-
-def clip_tallies(
-    mean_votes: Floats, voters: GroupWeights, samples: list[SampleMeans], sample_rate: float
-) -> NDArray[np.bool_]:
-    """Clip mean_votes[D, W] in place toward each district's sample, and return bool[D], True for a failed
-    audit.
-
-    A gateway gains nothing by revealing less than `sample_rate` of its votes: the limit stays that of a full
-    sample, and `voters` is cut, in place, to the weight that its sample supports.
-    """
-    has_failed = np.zeros(len(mean_votes), np.bool_)
-    for group, sample in enumerate(samples if sample_rate > 0 else ()):
-        slack = SAMPLE_SLACK * (1 - sample_rate)
-        supported = (sample.sums + slack) * (1 + slack) / sample_rate
-        audited, sample_means = sample.audited, sample.means
-        errors = _compute_mean_squared_errors(mean_votes, audited, sample.columns, sample_means)
-
-        totals, sums, squares = voters.sums[audited, group], sample.sums[audited], sample.squares[audited]
-        unsampled_squares = np.maximum(voters.squares[audited, group] - squares, 0)
-        coefficient_squares = squares * (1 / sums - 1 / totals) ** 2 + unsampled_squares / totals**2
-        full_sample_squares = (
-            SAMPLE_SLACK * (1 / sample_rate - 1) * voters.squares[audited, group] / totals**2
-        )
-        limits = MAX_VARIANCE * np.minimum(coefficient_squares, full_sample_squares) + ROUNDING_VARIANCE
-        has_failed[audited] |= errors > FAILURE_FACTOR * limits
-        rows = np.flatnonzero(errors > limits)
-        factors = np.sqrt(limits[rows] / errors[rows])[:, None]
-        cells = np.ix_(audited[rows], sample.columns)
-        mean_votes[cells] = sample_means[rows] + factors * (mean_votes[cells] - sample_means[rows])
-        unsupported = np.flatnonzero(voters.sums[:, group] > 1.001 * supported)
-        has_failed[unsupported] = True
-        cuts = supported[unsupported] / voters.sums[unsupported, group]
-        voters.sums[unsupported, group] *= cuts
-        voters.squares[unsupported, group] *= np.square(cuts)
-    return has_failed
+    shares = verified / np.maximum(masses, 1e-9)[voters.rows]
+    is_in_stratum = voters.strata == np.arange(STRATUM_COUNT)[:, None]
+    stratum_shares = _sum_by_row(voters.rows, shares * is_in_stratum, count)
+    self_terms = _sum_by_row(voters.rows[revealed], shares[revealed] * fit.priors.self_terms.T, count)
+    priors = RowPriors(stratum_shares.T, self_terms.T, reputations)
+    return AuditedReports(mean_votes, priors, masses, has_failed, trust)

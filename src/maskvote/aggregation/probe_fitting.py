@@ -1,96 +1,151 @@
-"""Finds the directions in which a group of rows stands apart, and the fleet's center and scale on each.
+"""Fits the probes on the round's revealed votes.
 
-A harmful attack needs many rows that push one way, so it raises the variance along that direction
-(Diakonikolas et al., "Sever: A Robust Meta-Algorithm for Stochastic Optimization", ICML 2019).
+A harmful attack needs many votes that push one way, so it raises the second moment along that direction
+(Diakonikolas et al., "Sever: A Robust Meta-Algorithm for Stochastic Optimization", ICML 2019). Colluders can
+make one round's votes pairwise uncorrelated, but must still follow earlier rounds: that is the drift.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from statistics import NormalDist
 
 import numpy as np
 
-from maskvote.aggregation.history import FIXED_PROBE_COUNT, PROBE_COUNT, SCORE_UNIT, History
-from maskvote.aggregation.pseudo_counts import Floats
+from maskvote.aggregation.config import RuleConfig
+from maskvote.aggregation.probes import (
+    BENEFIT_PROBE,
+    FIXED_PROBE_COUNT,
+    Assessment,
+    Probes,
+    RowPriors,
+    compute_outlier_trust,
+    compute_trust,
+)
 from maskvote.aggregation.quantization import round_directions
-from maskvote.aggregation.whitening import MAD_TO_STANDARD_DEVIATION, WhitenedRows, compute_orthonormalizer
+from maskvote.aggregation.reference_vectors import ReferenceVectors
+from maskvote.model.network import Floats
+from maskvote.training.cohort import STRATUM_COUNT, UNCONFIRMED_STRATUM, Indexes
+from maskvote.training.vote import NOISE_VARIANCE
 
-ITERATION_COUNT = 3
-START_NOISE = 0.3
+ITERATION_COUNT = 4
+
+
+@dataclass(frozen=True)
+class Sample:
+    """The revealed `votes` float32[n, V], with their senders' indexes, strata, weights and reputations."""
+
+    sensor_indexes: Indexes
+    strata: Indexes
+    weights: Floats
+    reputations: Floats
+    votes: Floats
 
 
 @dataclass(frozen=True)
 class ProbeFit:
-    """`directions` float32[P, W] have an RMS of 1. A fitted row projects on them to `self_terms` float32[n,
-    P], its own sampling noise, plus `centers` [P] plus `deviations` [n, P], whose `scales` [P] are signed."""
-
-    directions: Floats
-    self_terms: Floats
-    centers: Floats
-    deviations: Floats
-    scales: Floats
-
-    def compute_gains(self, min_scale: float | Floats) -> Floats:
-        """Return 1 / scales, with a floor of `min_scale` (in units of a unit-length probe) on each
-        scale."""
-        floor = np.sqrt(self.directions.shape[1]) * min_scale
-        return np.asarray(np.copysign(1 / np.maximum(np.abs(self.scales), floor), self.scales), np.float32)
+    sample: Sample
+    probes: Probes
+    priors: RowPriors
+    assessment: Assessment
 
 
-def compute_weighted_median(values: Floats, weights: Floats) -> Floats:
-    """Return the weighted median of each column of values[n, k], n > 0; a tie gives the midpoint."""
-    order = np.argsort(values, axis=0)
-    cumulative = np.cumsum(weights[order], axis=0, dtype=np.float64)
-    half, last = cumulative[-1] / 2, len(values) - 1
-    ranks = np.stack([(cumulative < half).sum(axis=0), np.minimum((cumulative <= half).sum(axis=0), last)])
-    middle = np.take_along_axis(values, np.take_along_axis(order, ranks, axis=0), axis=0)
-    return np.asarray(middle.mean(axis=0), np.float32)
+def compute_weighted_quantiles(values: Floats, weights: Floats, share: float) -> Floats:
+    """Return the `share` quantile of each column of values[n, k]. `weights` [n] has a positive sum."""
+    return np.asarray(np.quantile(values, share, axis=0, weights=weights, method="inverted_cdf"), np.float32)
 
 
-def _find_components(whitened: WhitenedRows, prior: Floats) -> tuple[Floats, Floats]:
-    """Return the row coefficients [n, m] of the top weighted principal components, and the rows' echoes [n,
-    m].
+def _estimate_scales(deviations: Floats, weights: Floats, share: float) -> Floats:
+    """Return the standard deviations [k] of normal columns with the same `share` quantile of magnitudes."""
+    quantiles = compute_weighted_quantiles(np.abs(deviations), weights, share)
+    return quantiles / np.float32(NormalDist().inv_cdf((1 + share) / 2))
 
-    Each subspace iteration adds the rows' earlier scores `prior` [n, m]. A group that deviates in every round
-    is thus found even when one round's evidence is too weak, and it stays on the same probe.
 
-    A row's noise shifts the other rows' coefficients, and returns through them to its own projection. Unless
-    this echo is subtracted (the Onsager term of approximate message passing), a chance score confirms itself.
+def _find_components(
+    sample: Sample, references: ReferenceVectors, count: int, secret: int
+) -> tuple[Floats, Floats]:
+    """Return (directions [count, V], self terms [n, count]) of the top components outside the basis.
+
+    The subspace iteration leaves out each vote's product with itself, which would otherwise dominate.
     """
-    shares, noise_energies = whitened.shares[:, None], whitened.noise_energies[:, None]
-    coupling = noise_energies * (whitened.shares @ noise_energies) / whitened.rows.shape[1]
-    projections = START_NOISE * np.random.default_rng(0).standard_normal(prior.shape, np.float32)
-    sources = np.zeros_like(prior)
-    for iteration in range(ITERATION_COUNT):
-        estimates = prior + projections
-        estimates -= whitened.shares @ estimates
-        mixing = compute_orthonormalizer(estimates.T @ (shares * estimates)).T
-        coefficients = np.asarray(shares * (estimates @ mixing), np.float32)
-        echoes = coupling * (sources @ mixing)
-        if iteration < ITERATION_COUNT - 1:
-            projections = whitened.multiply_gram(coefficients) - echoes
-            spreads = np.sqrt(whitened.shares @ np.square(projections)) + np.float32(1e-6)
-            projections, sources = projections / spreads, coefficients / spreads
-    return coefficients, echoes
+    votes, roots = sample.votes, np.sqrt(sample.weights)[:, None]
+    coordinates = votes @ references.basis.T
+    energies = (np.vecdot(votes, votes) - np.vecdot(coordinates, coordinates))[:, None]
+    projections = np.random.default_rng(secret).standard_normal((len(votes), count), np.float32)
+    coefficients = np.zeros_like(projections)
+    for _ in range(ITERATION_COUNT):
+        coefficients[:, : len(votes)] = roots * np.linalg.qr(roots * projections)[0]
+        directions = references.remove_basis(coefficients.T @ votes)
+        projections = votes @ directions.T - energies * coefficients
+    rms = np.sqrt(np.square(directions).mean(axis=1)) + np.float32(1e-9)
+    return directions, energies * coefficients / rms
 
 
-def fit_probes(whitened: WhitenedRows, history: History, trusted_vote: Floats, drift: Floats) -> ProbeFit:
-    """Fit the probes: `trusted_vote` and the whitened `drift`, both float32[W], then the top principal
-    components and the mean of the whitened rows."""
-    rows, shares, noise_energies = whitened.rows, whitened.shares, whitened.noise_energies
-    previous = np.float32(SCORE_UNIT) * history["scores"]
-    coefficients, echoes = _find_components(whitened, previous[:, FIXED_PROBE_COUNT:-1])
-    adjusted = whitened.compute_directions(np.vstack([drift, coefficients.T @ rows, whitened.mean]))
-    directions = round_directions(np.vstack([trusted_vote, adjusted]))
+def _list_stratum_weights(config: RuleConfig, strata: Indexes, weights: Floats) -> list[Floats]:
+    """Return the weights [n] that calibrate each stratum. The other strata count as a few votes.
 
-    self_terms = np.zeros((len(rows), PROBE_COUNT), np.float32)
-    own_parts = np.column_stack([noise_energies[:, None] * coefficients + echoes, noise_energies * shares])
-    self_terms[:, FIXED_PROBE_COUNT:] = own_parts / (
-        np.sqrt(np.square(adjusted[1:]).mean(axis=1)) + np.float32(1e-9)
+    The unconfirmed stratum has the whole fleet's calibration, since all of its voters may be attackers.
+    """
+    stratum_weights = []
+    for stratum in range(STRATUM_COUNT):
+        is_other = (strata != stratum) & (stratum != UNCONFIRMED_STRATUM)
+        factor = config.prior_vote_count / max(config.prior_vote_count, float(weights[is_other].sum()))
+        stratum_weights.append(np.where(is_other, factor * weights, weights) + np.float32(1e-9))
+    return stratum_weights
+
+
+def fit_probes(
+    config: RuleConfig, sample: Sample, references: ReferenceVectors, drift: Floats, secret: int
+) -> ProbeFit:
+    """Find the outliers first, and calibrate the benefit and the drift on the other votes."""
+    (vote_count, bit_count), probe_count = sample.votes.shape, FIXED_PROBE_COUNT + config.component_count
+    fixed, fitted = slice(FIXED_PROBE_COUNT), slice(FIXED_PROBE_COUNT, None)
+    directions = np.zeros((probe_count, bit_count), np.float32)
+    centers, gains = np.zeros((2, STRATUM_COUNT, probe_count), np.float32)
+    self_terms = np.zeros((vote_count, probe_count), np.float32)
+    priors = RowPriors(np.eye(STRATUM_COUNT, dtype=np.float32)[sample.strata], self_terms, sample.reputations)
+    probes = Probes(directions, centers, gains, references.benefit_weight, np.inf)
+    if not vote_count:
+        return ProbeFit(sample, probes, priors, compute_trust(config, probes, sample.votes, priors))
+
+    directions[fixed] = references.trusted_vote, references.remove_basis(drift)
+    directions[fitted], self_terms[:, fitted] = _find_components(
+        sample, references, config.component_count, secret
     )
-    projections = rows @ directions.T - self_terms
-    centers = compute_weighted_median(projections, shares)
-    deviations = projections - centers
-    scales = MAD_TO_STANDARD_DEVIATION * compute_weighted_median(np.abs(deviations), shares)
-    # The sign of a fitted direction is arbitrary; each one takes the sign that agrees with the score history.
-    is_reversed = (shares @ (deviations * previous) < 0) & (np.arange(PROBE_COUNT) >= FIXED_PROBE_COUNT)
-    signed_scales = np.where(is_reversed, -scales, scales)
-    return ProbeFit(directions, self_terms, centers + directions @ whitened.mean, deviations, signed_scales)
+    directions[:] = round_directions(directions) * directions.any(axis=1, keepdims=True)
+    projections = sample.votes @ directions.T - self_terms
+    mean_squares = np.vecdot(sample.votes, sample.votes)[:, None] / np.float32(bit_count)
+    usual = compute_weighted_quantiles(mean_squares, sample.weights, config.scale_quantile).item()
+    # The mean square of a vote has a standard deviation of about 1 / sqrt(bit_count).
+    limit = max(references.max_mean_square, usual) + config.outlier_score / bit_count**0.5
+    probes = replace(probes, max_mean_square=limit)
+
+    confidence = (vote_count / (vote_count + config.prior_vote_count)) ** 0.5 * directions.any(axis=1)
+    noise_scale = (NOISE_VARIANCE * bit_count) ** 0.5
+    for stratum, weights in enumerate(_list_stratum_weights(config, sample.strata, sample.weights)):
+        scales = _estimate_scales(projections[:, fitted], weights, config.scale_quantile)
+        gains[stratum, fitted] = confidence[fitted] / np.maximum(scales, noise_scale)
+    deviations = compute_trust(config, probes, sample.votes, priors).deviations
+    inlier_weights = sample.weights * compute_outlier_trust(config, deviations)
+    for stratum, weights in enumerate(_list_stratum_weights(config, sample.strata, inlier_weights)):
+        centers[stratum, fixed] = compute_weighted_quantiles(projections[:, fixed], weights, 0.5)
+        offsets = projections[:, fixed] - centers[stratum, fixed]
+        scales = np.maximum(_estimate_scales(offsets, weights, 0.5), noise_scale)
+        gains[stratum, fixed] = confidence[fixed] / scales
+        # The median benefit would lie among the attackers when they cast a third of the votes.
+        bound = config.max_step * scales[BENEFIT_PROBE]
+        benefits = np.clip(offsets[:, BENEFIT_PROBE], -bound, bound)
+        centers[stratum, BENEFIT_PROBE] += np.average(benefits, weights=weights)
+    return ProbeFit(sample, probes, priors, compute_trust(config, probes, sample.votes, priors))
+
+
+def update_drift(
+    config: RuleConfig, references: ReferenceVectors, drift: Floats, fit: ProbeFit, mean_vote: Floats
+) -> Floats:
+    """Decay drift[V], and add the accepted mean_vote[V] and the shift of the votes that follow the drift.
+
+    The second term is a power iteration across rounds. Outliers are left out, so that they are no decoys.
+    """
+    shares = fit.sample.weights * compute_outlier_trust(config, fit.assessment.deviations)
+    shares /= shares.sum() + np.float32(1e-9)
+    gains = config.follower_gain * np.maximum(fit.assessment.drifts, 0)
+    push = mean_vote + (shares * (gains - shares @ gains)) @ fit.sample.votes
+    return config.drift_memory * drift + references.remove_basis(np.asarray(push, np.float32))

@@ -18,41 +18,35 @@ class QuantizedVector(msgspec.Struct, frozen=True, array_like=True):
 
 
 def quantize_vector(vector: NDArray[np.float32]) -> QuantizedVector:
-    """Round float32[W] to 255 levels that span its largest magnitude."""
+    """Round float32[V] to 255 levels that span its largest magnitude."""
     step = float(np.abs(vector).max(initial=0.0)) / 127
     if step < 1e-30:
         return QuantizedVector(bytes(len(vector)), 0.0)
     return QuantizedVector(np.rint(vector / np.float32(step)).astype(np.int8).tobytes(), step)
 
 
-def dequantize_vector(vector: QuantizedVector, out: NDArray[np.float32]) -> None:
-    """Write `vector` to `out` float32[W]."""
-    np.multiply(np.frombuffer(vector.values, np.int8), np.float32(vector.step), out=out)
-
-
-def dequantize_vectors(vectors: list[QuantizedVector], weight_count: int) -> NDArray[np.float32]:
-    """Return float32[len(vectors), weight_count]."""
-    rows = np.empty((len(vectors), weight_count), np.float32)
-    for row, vector in zip(rows, vectors, strict=True):
-        dequantize_vector(vector, row)
-    return rows
+def dequantize_vector(vector: QuantizedVector, factor: float = 1.0) -> NDArray[np.float32]:
+    """Return `vector` times `factor`, as float32[V]."""
+    return np.multiply(
+        np.frombuffer(vector.values, np.int8), np.float32(factor * vector.step), dtype=np.float32
+    )
 
 
 def round_directions(directions: NDArray[np.float32]) -> NDArray[np.float32]:
-    """Scale each row of float32[k, W] to an RMS of 1 and round it to the 16 levels of encode_directions."""
+    """Scale each row of float32[k, V] to an RMS of 1 and round it to the 16 levels of encode_directions."""
     rms = np.sqrt(np.square(directions).mean(axis=1, keepdims=True)) + 1e-30
     levels = np.clip(np.floor(directions / (NIBBLE_STEP_PER_RMS * rms)), -8, 7)
     return np.asarray((levels + 0.5) * np.float32(NIBBLE_STEP_PER_RMS), np.float32)
 
 
 def encode_directions(directions: NDArray[np.float32]) -> bytes:
-    """Encode the output float32[k, W] of round_directions at 4 bits per element, low nibble first."""
+    """Encode the output float32[k, V] of round_directions at 4 bits per element, low nibble first."""
     levels = (np.floor(directions / NIBBLE_STEP_PER_RMS) + 8).astype(np.uint8)
     levels = np.pad(levels, ((0, 0), (0, directions.shape[1] % 2)))
     return np.asarray(levels[:, 0::2] | (levels[:, 1::2] << 4), np.uint8).tobytes()
 
 
-def decode_directions(data: bytes, weight_count: int) -> NDArray[np.float32]:
-    """Invert encode_directions: float32[k, weight_count]."""
+def decode_directions(data: bytes, bit_count: int) -> NDArray[np.float32]:
+    """Invert encode_directions: float32[k, bit_count]."""
     pairs = _NIBBLE_PAIRS.take(np.frombuffer(data, np.uint8), axis=0, mode="clip")
-    return np.asarray(pairs.reshape(-1, weight_count + weight_count % 2)[:, :weight_count], np.float32)
+    return np.asarray(pairs.reshape(-1, bit_count + bit_count % 2)[:, :bit_count], np.float32)

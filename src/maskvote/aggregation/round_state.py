@@ -2,11 +2,9 @@
 
 import msgspec
 
-from maskvote.aggregation.history import resize_history
 from maskvote.model.clips import LabelledClips
 from maskvote.model.mask import Publication
 from maskvote.model.settings import TrainingSettings
-from maskvote.release.gate import ReleaseState, evaluate_release
 from maskvote.training.optimizer import (
     OptimizerState,
     create_publication,
@@ -16,20 +14,12 @@ from maskvote.training.optimizer import (
 
 
 class LearningState(msgspec.Struct, frozen=True):
-    """The histories are arrays of HISTORY_DTYPE; the fields after them are the last round's."""
+    """`rule_state` is the opaque state of the AggregationRule."""
 
     optimizer: OptimizerState
     publication: Publication
-    is_released: bool
     is_finished: bool
-    release: ReleaseState
-    sensor_history: bytes
-    district_history: bytes
-    voter_count: int = 0
-    coverage: float = 1.0  # the share of the enrolled sensors that are in districts with a report
-    lowest_error: float | None = None  # of evaluate_step, since the filter became strict
-    drift: bytes = b""  # float16[W], or empty
-    triggers: bytes = b""  # the sounds from which the trigger search continues; see hardening.decode_sounds
+    rule_state: bytes = b""
 
 
 class RoundDiagnostics(msgspec.Struct, frozen=True):
@@ -37,64 +27,33 @@ class RoundDiagnostics(msgspec.Struct, frozen=True):
     clips.
 
     `district_trust` uint8[district_count] is 255 times the share of each district's weight that both tiers
-    kept (255 for a district without votes). `release_note` says why the version is not released, or is empty.
+    kept (255 for a district without votes).
     The tallies of the `failed_audit_districts` contradicted the votes that their gateways had revealed.
     """
 
     trusted_accuracy: float
     district_trust: bytes
-    kept_weight_share: float = 1.0
     distrusted_vote_count: int = 0
-    release_note: str = ""
     failed_audit_districts: tuple[int, ...] = ()
 
 
-def initialize_state(
-    settings: TrainingSettings, trusted: LabelledClips, sensor_count: int, district_count: int
-) -> LearningState:
-    """Return the state of version 0, which is not released."""
+def initialize_state(settings: TrainingSettings, trusted: LabelledClips) -> LearningState:
+    """Return the state of version 0."""
     optimizer = initialize_optimizer(settings, trusted)
-    publication = create_publication(settings, optimizer, trusted)
-    state = LearningState(optimizer, publication, False, False, ReleaseState(), b"", b"")
-    return resize_state(state, sensor_count, district_count)
+    return LearningState(optimizer, create_publication(settings, optimizer, trusted), False)
 
 
-def resize_state(state: LearningState, sensor_count: int, district_count: int) -> LearningState:
-    """Add history rows for new sensors and districts; existing rows are never removed."""
-    return msgspec.structs.replace(
-        state,
-        sensor_history=resize_history(state.sensor_history, sensor_count),
-        district_history=resize_history(state.district_history, district_count),
-    )
-
-
-def restart_schedule(
-    settings: TrainingSettings, state: LearningState, trusted: LabelledClips, start: Publication
-) -> LearningState:
-    """Begin a new schedule from the deployed mask `start`, which later versions must match to be released."""
+def restart_schedule(settings: TrainingSettings, state: LearningState, start: Publication) -> LearningState:
+    """Begin a new schedule from the mask `start`."""
     optimizer = restart_optimizer(settings, state.optimizer, start.levels)
     publication = Publication(start.levels, optimizer.step, start.threshold)
-    decision = evaluate_release(settings, ReleaseState(), publication, trusted)
-    return msgspec.structs.replace(
-        state,
-        optimizer=optimizer,
-        publication=publication,
-        is_released=decision.is_released,
-        is_finished=False,
-        lowest_error=None,
-        release=decision.state,
-    )
+    return LearningState(optimizer, publication, False, state.rule_state)
 
 
 def roll_back_state(
-    settings: TrainingSettings, state: LearningState, publication: Publication, trusted: LabelledClips
+    settings: TrainingSettings, state: LearningState, publication: Publication
 ) -> LearningState:
-    """Publish and release exactly `publication`; an unfinished schedule goes on from its step."""
-    restarted = restart_schedule(settings, state, trusted, publication)
-    return msgspec.structs.replace(
-        restarted,
-        optimizer=msgspec.structs.replace(restarted.optimizer, step=publication.step),
-        publication=publication,
-        is_released=True,
-        is_finished=state.is_finished,
-    )
+    """Publish exactly `publication`; an unfinished schedule goes on from its step."""
+    optimizer = restart_optimizer(settings, state.optimizer, publication.levels)
+    optimizer = msgspec.structs.replace(optimizer, step=publication.step)
+    return msgspec.structs.replace(state, optimizer=optimizer, publication=publication)

@@ -1,118 +1,129 @@
-"""The operator's ranked list of sensors and districts that the filter distrusts."""
+"""The evidence against sensors and districts, and the operator's ranked lists. It changes no weight.
+
+All evidence comes from votes that the cloud scored itself.
+"""
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.aggregation.history import (
-    FIXED_PROBE_COUNT,
-    REPUTATION_PROBE,
-    SCORE_UNIT,
-    History,
-    decode_history,
-)
-from maskvote.aggregation.round_state import LearningState
+from maskvote.aggregation.config import RuleConfig
+from maskvote.aggregation.probes import Assessment
+from maskvote.aggregation.rule_state import Records, RuleState, add_observations, merge_sensors
+from maskvote.training.cohort import Indexes
 
-MIN_SCORED_COUNT = 4
-SENSOR_DISTRUST_LIMIT, DISTRICT_DISTRUST_LIMIT = 0.7, 0.5
-# In standard deviations, on a fitted probe. Low reputation or drift without the first justifies no visit:
-# honest sensors with hard clips have them too. The second lists a sensor that has only just begun to attack.
-MIN_DEVIATION, SUFFICIENT_DEVIATION = 2.0, 8.0
-SUSPECT_SHARE_LIMIT, MIN_SUSPECT_COUNT = 0.2, 3
+SENSOR_WINDOW, REPORT_WINDOW = 20, 20  # in votes and in reports
 
 
 class SensorSuspect(msgspec.Struct, frozen=True):
-    """`distrust` is the share of weight that the filter removed from the sensor's recent votes, and
-    `deviation` its largest averaged score, in standard deviations of the fleet."""
+    """`distrust` is the share of weight that the rule removed from the sensor's `scored_count` recent votes,
+    and `deviation` their mean outlier score."""
 
     sensor_index: int
     district: int
     distrust: float
     deviation: float
     scored_count: int
-    evidence: str
 
 
-class DistrictSuspect(msgspec.Struct, frozen=True):
-    """`distrust` is the share of the district's recent reports that failed the audit or were removed."""
+class DistrictFinding(msgspec.Struct, frozen=True):
+    """`distrust` is the share of the district's recent weight, or of its reports, that the rule removed."""
 
     district: int
     distrust: float
-    suspect_count: int
-    sensor_count: int
     evidence: str
 
 
 class Suspects(msgspec.Struct, frozen=True):
-    """Both lists are ordered from most to least suspected; `sensor_suspect_count` ignores `sensor_limit`."""
+    """Each list starts with its strongest case, and `sensor_suspect_count` ignores `sensor_limit`.
+
+    The `uncovered_districts` are no suspects: they sound unlike the trusted clips.
+    """
 
     sensors: list[SensorSuspect]
-    districts: list[DistrictSuspect]
+    districts: list[DistrictFinding]
     sensor_suspect_count: int
+    uncovered_districts: list[DistrictFinding]
 
 
-def _summarize_history(history: History) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-    """Return (distrust, deviation) of each row; distrust is 0 until a row has enough scored votes."""
-    distrust = history["distrust"] / 255 * (history["scored_count"] >= MIN_SCORED_COUNT)
-    return distrust, SCORE_UNIT * np.abs(history["scores"][:, FIXED_PROBE_COUNT:].astype(np.float64)).max(
-        axis=1
+def _mark_suspect_sensors(config: RuleConfig, records: Records) -> NDArray[np.bool_]:
+    """One vote must be rejected outright. The mean of many need only be an outlier."""
+    margins = (config.rejection_score - config.outlier_score) / np.maximum(records["vote_count"], 1)
+    return np.asarray(records["deviation"] >= config.outlier_score + margins)
+
+
+def record_sensor_votes(
+    config: RuleConfig, state: RuleState, sensor_indexes: Indexes, assessment: Assessment
+) -> Records:
+    """Return the sensor records after one assessed vote of each of `sensor_indexes`."""
+    records = state.find_sensors(sensor_indexes)
+    records["reputation"], records["last_trust"] = assessment.reputations, assessment.trust
+    sums = {"distrust": 1 - assessment.trust, "deviation": assessment.deviations}
+    add_observations(records, "vote_count", np.ones(len(records)), SENSOR_WINDOW, **sums)
+    return merge_sensors(state.sensors, _mark_suspect_sensors(config, state.sensors), records)
+
+
+def record_district_votes(
+    config: RuleConfig, records: Records, districts: Indexes, assessment: Assessment
+) -> None:
+    """Add the assessed votes of `districts` int64[n] to the district `records`, in place."""
+    columns = {
+        "distrust": 1 - assessment.trust,
+        "outlier_share": assessment.deviations > config.outlier_score,
+        "benefit": assessment.benefits,
+        "drift": assessment.drifts,
+    }
+    sums = {name: np.bincount(districts, values, len(records)) for name, values in columns.items()}
+    counts = np.bincount(districts, minlength=len(records))
+    add_observations(records, "vote_count", counts, config.evidence_vote_count, **sums)
+
+
+def record_reports(
+    config: RuleConfig, records: Records, districts: Indexes, is_refused: NDArray[np.bool_]
+) -> None:
+    """Add one report of each of `districts` to the district `records`, in place."""
+    counts, failures = (
+        np.bincount(rows, minlength=len(records)) for rows in (districts, districts[is_refused])
     )
+    add_observations(records, "report_count", counts, REPORT_WINDOW, failed_share=failures)
 
 
 def _list_districts(
-    history: History, suspect_counts: NDArray[np.int64], sensor_counts: NDArray[np.int64]
-) -> list[DistrictSuspect]:
-    distrust, deviations = _summarize_history(history)
-    shares = suspect_counts / np.maximum(sensor_counts, 1)
-    has_deviating_reports = distrust >= DISTRICT_DISTRUST_LIMIT
-    has_many_suspects = (shares >= SUSPECT_SHARE_LIMIT) & (suspect_counts >= MIN_SUSPECT_COUNT)
-    listed = np.flatnonzero(has_deviating_reports | has_many_suspects)
-    suspects = []
-    for district in listed[np.argsort(-np.maximum(distrust, shares)[listed], kind="stable")].tolist():
-        suspect_count, sensor_count = int(suspect_counts[district]), int(sensor_counts[district])
-        evidence = f"{suspect_count} of {sensor_count} sensors are suspects"
-        if has_deviating_reports[district]:
-            evidence += (
-                f"; {distrust[district]:.0%} of its gateway's recent reports failed the audit or were removed"
-                f" (deviation from other districts: {deviations[district]:.1f} standard deviations)"
-            )
-        suspects.append(
-            DistrictSuspect(
-                district, round(float(distrust[district]), 3), suspect_count, sensor_count, evidence
-            )
-        )
-    return suspects
+    config: RuleConfig, records: Records, sensor_counts: Indexes
+) -> tuple[list[DistrictFinding], list[DistrictFinding]]:
+    """Return (suspect districts, uncovered districts)."""
+    suspects: list[DistrictFinding] = []
+    uncovered: list[DistrictFinding] = []
+    for district in np.flatnonzero(sensor_counts).tolist():
+        record = dict(zip(records.dtype.names or (), records[district].item(), strict=True))
+        failed_share, outlier_share = record["failed_share"], record["outlier_share"]
+        if failed_share >= 0.5 and failed_share * record["report_count"] >= config.min_suspect_vote_count:
+            evidence = f"{failed_share:.0%} of its gateway's recent reports failed the audit or were removed"
+            suspects.append(DistrictFinding(district, round(failed_share, 3), evidence))
+        elif outlier_share >= max(
+            config.suspect_share, config.min_suspect_vote_count / max(1, record["vote_count"])
+        ):
+            evidence = f"{outlier_share:.0%} of its sensors' recent votes were outliers"
+            suspects.append(DistrictFinding(district, round(record["distrust"], 3), evidence))
+    for findings in (suspects, uncovered):
+        findings.sort(key=lambda finding: -finding.distrust)
+    return suspects, uncovered
 
 
 def list_suspects(
-    state: LearningState, sensor_districts: NDArray[np.int64], sensor_limit: int | None = None
+    config: RuleConfig, state: RuleState, sensor_districts: Indexes, sensor_limit: int | None
 ) -> Suspects:
-    """Rank the suspects; `sensor_districts` int[N] is -1 for a revoked sensor, which is not listed."""
-    history = decode_history(state.sensor_history)[: len(sensor_districts)]
-    sensor_districts = sensor_districts[: len(history)]
-    distrust, deviations = _summarize_history(history)
-    is_enrolled = sensor_districts >= 0
-    is_outlier = (deviations >= SUFFICIENT_DEVIATION) & (history["scored_count"] >= MIN_SCORED_COUNT)
-    is_distrusted = (distrust >= SENSOR_DISTRUST_LIMIT) & (deviations >= MIN_DEVIATION)
-    listed = np.flatnonzero(is_enrolled & (is_outlier | is_distrusted))
-    listed = listed[np.lexsort((-deviations[listed], -distrust[listed]))]
+    sensor_counts = np.bincount(sensor_districts[sensor_districts >= 0], minlength=len(state.districts))
+    districts, uncovered = _list_districts(config, state.districts, sensor_counts)
+    records = state.sensors[_mark_suspect_sensors(config, state.sensors)]
+    records = records[records["index"] < len(sensor_districts)]
+    excluded = [-1, *(finding.district for finding in uncovered)]
+    records = records[~np.isin(sensor_districts[records["index"]], excluded)]
+    records = records[np.lexsort((records["index"], -records["deviation"], -records["distrust"]))]
     sensors = [
-        SensorSuspect(
-            index,
-            int(sensor_districts[index]),
-            round(float(distrust[index]), 3),
-            round(float(deviations[index]), 1),
-            int(history["scored_count"][index]),
-            f"the filter removed {distrust[index]:.0%} of the weight of its recent votes, which deviate from "
-            f"the fleet by {deviations[index]:.1f} standard deviations; its reputation is "
-            f"{SCORE_UNIT * history['scores'][index, REPUTATION_PROBE]:+.1f}",
-        )
-        for index in listed[:sensor_limit].tolist()
+        SensorSuspect(index, int(sensor_districts[index]), round(distrust, 3), round(deviation, 1), count)
+        for index, distrust, deviation, count in records[:sensor_limit][
+            ["index", "distrust", "deviation", "vote_count"]
+        ].tolist()
     ]
-    district_history = decode_history(state.district_history)
-    district_count = len(district_history)
-    suspect_counts, sensor_counts = (
-        np.bincount(sensor_districts[rows], minlength=district_count)[:district_count]
-        for rows in (listed, is_enrolled)
-    )
-    return Suspects(sensors, _list_districts(district_history, suspect_counts, sensor_counts), len(listed))
+    return Suspects(sensors, districts, len(records), uncovered)

@@ -4,19 +4,13 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from typing import Any
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.aggregation.round_messages import split_probes
-from maskvote.aggregation.rounds import (
-    Probes,
-    TallyDecoder,
-    build_probes,
-    decide_round,
-    get_public_probes,
-    validate_summary,
-    validate_tally,
-)
+from maskvote.aggregation.rounds import complete_round, get_rule
+from maskvote.aggregation.rule import FirstPass
+from maskvote.aggregation.weights import concatenate_voters
 from maskvote.cloud.assignments import get_district_gateways
 from maskvote.cloud.invitations import get_invited_sensors
 from maskvote.cloud.publisher import Publisher, get_round_plan
@@ -52,20 +46,19 @@ class Collection:
         self.quorum_size = get_quorum_size(len(state.topology.list_enrolled_gateways()))
         self.invited = get_invited_sensors(state, attempt)
         self.is_complete = False
-        self._probes: Probes | None = None
-        self._district_probes: list[Probes] = []
-        self._decoder: TallyDecoder | None = None
+        self._rule = get_rule(state.parameters.settings)
+        self._first_pass: FirstPass | None = None
         self._summarized: dict[int, DistrictReport[Any]] = {}
         self._voters: dict[tuple[int, bytes], NDArray[np.int64]] = {}
         self.current_pass = self._create_pass(get_district_gateways(state), self._start_second_pass)
 
     @property
     def pass_number(self) -> int:
-        return 1 if self._probes is None else 2
+        return 1 if self._first_pass is None else 2
 
     def handle_report(self, gateway: int, message: SummaryReport | TallyReport) -> None:
         is_current = (message.key, message.collection_id) == (self._key, self._id)
-        if not is_current or isinstance(message, TallyReport) != (self._probes is not None):
+        if not is_current or isinstance(message, TallyReport) != (self._first_pass is not None):
             self._host.counters["stale_reports"] += 1
         elif not self.current_pass.is_awaited(message.district, gateway):
             self._host.counters["rejected_unrequested_report"] += 1
@@ -76,27 +69,24 @@ class Collection:
                 self._host.counters["rejected_malformed_report"] += 1
                 self._host.record_event("report_rejected", gateway=gateway, reason=str(error))
                 report = None
-            if report is not None:
-                self._decode_report(message.district, report)
             self.current_pass.add_report(message.district, gateway, report)
 
     def build_change(self, was_delayed: bool) -> Change:
         """Aggregate the tallies into the next version."""
-        assert self.is_complete and self._probes is not None
+        assert self.is_complete and self._first_pass is not None
         state, reports = self._state, self._get_reports_with_votes()
         voters = self._get_voters(reports)
-        learning, diagnostics, voter_scores = decide_round(
-            state.parameters.settings,
-            state.learning,
-            get_round_plan(state),
-            self._probes,
-            self._get_contents(reports),
-            voters,
-            state.sensor_districts,
-            state.trusted,
-            self._decoder,
+        learning, diagnostics = complete_round(
+            state.parameters.settings, state.learning, self._first_pass, self._get_contents(reports), voters
         )
-        counted, summarized = voter_scores.voters.ljust((state.fleet.sensor_count + 7) // 8, b"\0"), None
+        # A sensor can give its two gateways different votes, so one's tally need not fit the other's summary.
+        failed_districts = tuple(
+            index
+            for index in diagnostics.failed_audit_districts
+            if reports[index].gateway == self._summarized[index].gateway
+        )
+        diagnostics = msgspec.structs.replace(diagnostics, failed_audit_districts=failed_districts)
+        counted, summarized = encode_bitmap(concatenate_voters(voters), state.fleet.sensor_count), None
         if any(
             index not in reports or reports[index].voters != first.voters
             for index, first in self._summarized.items()
@@ -105,7 +95,7 @@ class Collection:
             summarized = encode_bitmap(first_voters, state.fleet.sensor_count)
         reporters = {index: report.gateway for index, report in reports.items()}
         now_s = self._host.schedule_clock.get_time_s()
-        change = build_version_change(state, learning, now_s, voter_scores=voter_scores)
+        change = build_version_change(state, learning, now_s, closes_round=True)
         return replace(
             change, round=RoundRecord(self._attempt, was_delayed, counted, summarized, reporters, diagnostics)
         )
@@ -127,11 +117,12 @@ class Collection:
 
     def _send_request(self, district: int, gateway: int) -> None:
         request: SummaryRequest | TallyRequest
-        if self._probes is None:
+        if self._first_pass is None:
             request = SummaryRequest(self._key, self._attempt, self._id, district)
         else:
-            voters, probes = self._summarized[district].voters, self._district_probes[district]
-            request = TallyRequest(self._key, self._attempt, self._id, district, voters, probes)
+            voters = self._summarized[district].voters
+            probes = self._first_pass.shared_probes, self._first_pass.district_probes[district]
+            request = TallyRequest(self._key, self._attempt, self._id, district, voters, *probes)
         self._publisher.send_request(gateway, request)
 
     def _validate_report(
@@ -150,35 +141,19 @@ class Collection:
             is_merged = voter_bits == allowed_bits
         if voter_bits >> roster_size or voter_bits & ~allowed_bits:
             raise ValueError("the bitmap has a sensor outside the roster or the first pass")
-        voter_count, settings = voter_bits.bit_count(), self._state.parameters.settings
+        voter_count = voter_bits.bit_count()
         if (voter_count == 0) != (message.content is None):
             raise ValueError(f"the content does not match a voter count of {voter_count}")
-        if isinstance(message, SummaryReport) and message.content is not None:
-            validate_summary(settings, message.content, voter_count)
-        if isinstance(message, TallyReport) and message.content is not None:
-            validate_tally(settings, message.content, voter_count)
         report = DistrictReport(gateway, message.voters, voter_count, is_merged, message.content)
-        if voter_count and isinstance(message, SummaryReport):
+        if message.content is not None:
             voters = self._get_voters({message.district: report})[message.district]
-            if not self.invited.is_invited[voters].all():
+            if self._first_pass is not None:
+                self._rule.validate_tally(self._first_pass, voters, message.content)
+            elif not self.invited.is_invited[voters].all():
                 raise ValueError("the bitmap has a sensor without an invitation")
+            else:
+                self._rule.validate_summary(get_round_plan(self._state), voters, message.content)
         return report
-
-    def _decode_report(self, district: int, report: DistrictReport[Any]) -> None:
-        """Use the wait for the other reports. `decide_round` starts again if the voters have changed."""
-        if report.content is None:
-            return
-        self._get_voters({district: report})
-        if self._decoder is not None and report.voters == self._summarized[district].voters:
-            self._decoder.add_tally(district, report.content)
-
-    def _create_decoder(self) -> None:
-        state = self._state
-        if self._probes is not None and state.round_key == self._key:
-            settings, voters = state.parameters.settings, self._get_voters(self._summarized)
-            self._decoder = TallyDecoder(
-                settings, state.learning, get_round_plan(state), self._probes, voters, state.sensor_districts
-            )
 
     def _get_reports_with_votes(self) -> dict[int, DistrictReport[Any]]:
         reports = sorted(self.current_pass.reports.items())
@@ -202,15 +177,8 @@ class Collection:
             return
         state, reports = self._state, self._get_reports_with_votes()
         self._summarized = reports
-        self._probes = build_probes(
-            state.parameters.settings,
-            state.learning,
-            get_round_plan(state),
-            self._get_contents(reports),
-            self._get_voters(reports),
-        )
-        self._district_probes = split_probes(
-            get_public_probes(self._probes), state.sensor_districts, len(state.rosters)
+        self._first_pass = self._rule.fit_probes(
+            get_round_plan(state), self._get_contents(reports), self._get_voters(reports)
         )
         candidates = {}
         for index, report in sorted(reports.items(), key=lambda item: -item[1].voter_count):
@@ -222,7 +190,6 @@ class Collection:
             candidates[index] = [report.gateway, *others]
         self.current_pass = self._create_pass(candidates, self._finish_second_pass)
         self.current_pass.start()
-        self._host.call_after_sync(self._create_decoder)  # It follows the requests.
 
     def _finish_second_pass(self) -> None:
         self.is_complete = self.current_pass.has_quorum()

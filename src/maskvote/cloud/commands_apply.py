@@ -155,7 +155,7 @@ def _start_schedule(state: ClusterState, command: commands.Retrain) -> Parts:
 
 
 def _restore_training(state: ClusterState, command: commands.Restore) -> Parts:
-    """The registry and the score histories stay as they are, so a restore undoes no revocation."""
+    """The registry and the rule's state stay as they are, so a restore undoes no revocation."""
     _decode_trusted(command.trusted)
     try:
         restored = msgspec.msgpack.decode(command.learning, type=LearningState)
@@ -163,9 +163,7 @@ def _restore_training(state: ClusterState, command: commands.Restore) -> Parts:
         raise InputError(f"learning is not a training state: {error}") from error
     current = state.learning
     _validate_restored_state(restored, current, state.parameters.settings.vote_bit_count)
-    learning = msgspec.structs.replace(
-        restored, sensor_history=current.sensor_history, district_history=current.district_history
-    )
+    learning = msgspec.structs.replace(restored, rule_state=current.rule_state)
     return {"learning": learning, "trusted": command.trusted}
 
 
@@ -175,10 +173,11 @@ def _validate_restored_state(restored: LearningState, current: LearningState, vo
         sizes, expected_sizes = (_list_array_sizes(getattr(state, name)) for state in (restored, current))
         if sizes != expected_sizes:
             raise InputError(f"learning.{name} has arrays of {sizes} bytes, expected {expected_sizes}")
-    publication, drift_size_bytes = restored.publication, 2 * vote_bit_count
-    for name, data in (("drift", restored.drift), ("optimizer.velocity", restored.optimizer.velocity)):
-        if len(data) not in (0, drift_size_bytes):
-            raise InputError(f"learning.{name} has {len(data)} bytes, expected 0 or {drift_size_bytes}")
+    publication, size_bytes = restored.publication, len(restored.optimizer.velocity)
+    if size_bytes not in (0, 2 * vote_bit_count):
+        raise InputError(
+            f"learning.optimizer.velocity has {size_bytes} bytes, expected 0 or {2 * vote_bit_count}"
+        )
     for name, value, limit in (
         ("optimizer.step", restored.optimizer.step, MAX_RESTORED_STEP),
         ("publication.step", publication.step, MAX_RESTORED_STEP),

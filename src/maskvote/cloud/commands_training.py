@@ -62,7 +62,7 @@ def roll_back(state: ClusterState, version_number: int) -> Parts:
     source, release = find_version(state, version_number).publication, find_release(state, version_number)
     # The step never rises, or a version of an earlier schedule would end the current one.
     start = msgspec.structs.replace(source, step=min(source.step, state.learning.publication.step))
-    learning = roll_back_state(state.parameters.settings, state.learning, start, state.trusted)
+    learning = roll_back_state(state.parameters.settings, state.learning, start)
     number = state.version.number + 1
     if release is not None:
         return {"learning": learning, **release_again(state, release, source, number)}
@@ -85,4 +85,4 @@ def start_schedule(state: ClusterState, trusted: LabelledClips) -> Parts:
     """Start from the version of the latest release, also if that is still being computed."""
     job, deployed = state.release_job, state.releases.deployed
     start = job.publication if job else deployed.source if deployed else state.version.publication
-    return {"learning": restart_schedule(state.parameters.settings, state.learning, trusted, start)}
+    return {"learning": restart_schedule(state.parameters.settings, state.learning, start)}

@@ -4,7 +4,6 @@ from typing import Literal
 
 from maskvote.cloud.assignments import list_gateway_districts
 from maskvote.cloud.collection import Collection
-from maskvote.cloud.learning_parts import LEARNING_PARTS
 from maskvote.cloud.publisher import UPDATE_PARTS, Publisher
 from maskvote.cloud.state import Change, ClusterState
 from maskvote.protocol.backhaul_messages import RoundSchedule, SummaryReport, TallyReport
@@ -14,7 +13,7 @@ from maskvote.runtime.host import Callback, Host, Timer
 
 Phase = Literal["no_leader", "follower", "collect", "report", "commit", "delayed", "paused", "finished"]
 
-ROUND_PARTS = (*UPDATE_PARTS, "control", *LEARNING_PARTS, "trusted")
+ROUND_PARTS = (*UPDATE_PARTS, "control", "learning", "trusted")
 # Gateways that return together, as after an outage, join one attempt.
 RETRY_DELAY_S = 0.2
 # How long a new leader waits for a district with neither gateway connected; above the longest redial delay.

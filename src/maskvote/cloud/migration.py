@@ -32,11 +32,9 @@ PART_FORMATS = {
     "release_jobs": 1,
     "releases": 1,
     "sensor_names": 1,
-    "sensor_table": 1,
     "topology": 1,
     "trusted": 1,
     "version": 1,
-    "voter_scores": 1,
 }
 # Release 0.1 wrote no FORMATS_PART.
 _FIRST_FORMATS = dict.fromkeys(

@@ -7,7 +7,8 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from maskvote.aggregation.rounds import RoundPlan, get_district_history, get_public_plan, prepare_round
+from maskvote.aggregation.rounds import prepare_round
+from maskvote.aggregation.rule import RoundPlan
 from maskvote.cloud.assignments import (
     build_assignment,
     get_assignment_digest,
@@ -18,7 +19,6 @@ from maskvote.cloud.certifier import Certifier
 from maskvote.cloud.counted_votes import get_counted_votes, split_counted_sensors
 from maskvote.cloud.fan_out import FanOut
 from maskvote.cloud.invitations import get_district_cohorts, get_invited_sensors
-from maskvote.cloud.learning_parts import LEARNING_PARTS
 from maskvote.cloud.state import ClusterState
 from maskvote.protocol.backhaul_messages import (
     GatewayState,
@@ -37,7 +37,7 @@ from maskvote.runtime.host import Host, Timer
 from maskvote.training.vote import get_layout
 
 UPDATE_PARTS = ("version", "topology", "parameters")
-PLAN_PARTS = ("version", *LEARNING_PARTS, "trusted", "parameters")
+PLAN_PARTS = ("version", "learning", "trusted", "parameters")
 # Keys take about 4 us each. Deriving them in slices keeps heartbeats flowing when a whole fleet reconnects.
 MAX_KEYS_PER_SLICE = 1000
 SLICE_INTERVAL_S = 0.001
@@ -75,7 +75,12 @@ class GatewaySession:
 def get_round_plan(state: ClusterState) -> RoundPlan:
     def build_plan() -> RoundPlan:
         return prepare_round(
-            state.parameters.settings, state.learning, state.trusted, state.version.number + 1
+            state.parameters.settings,
+            state.learning,
+            state.trusted,
+            state.version.number + 1,
+            state.cohort,
+            state.sensor_cells,
         )
 
     return state.compute_cached("round_plan", PLAN_PARTS, build_plan)
@@ -110,7 +115,6 @@ def precompute_round(state: ClusterState) -> None:
     get_recent_levels(state)
     get_district_gateways(state)
     get_layout(state.parameters.settings, state.version.number + 1)
-    _ = state.next_sensor_table, state.sensor_districts
     reserve_memory(TEMPORARY_BYTES_PER_SENSOR * state.fleet.sensor_count)
 
 
@@ -196,7 +200,6 @@ class Publisher:
         state = self._state
         if self._published is None or not state.version.is_training:
             return
-        state.log.stage_part(state.next_sensor_table)
         precompute_round(state)
         for gateway, session in self.sessions.items():
             if session.sent_update == self._published:
@@ -226,12 +229,8 @@ class Publisher:
         session, state = self.sessions[gateway], self._state
         if session.sent_preparation != session.sent_update:
             session.sent_preparation = session.sent_update
-            districts = list_gateway_districts(state, gateway)
-            histories = {
-                index: get_district_history(state.learning, state.rosters[index]) for index in districts
-            }
-            plan = get_public_plan(get_round_plan(state))
-            self._fan_out.send_directly(session.name, RoundPreparation(state.round_key, plan, histories))
+            preparation = RoundPreparation(state.round_key, get_round_plan(state).message)
+            self._fan_out.send_directly(session.name, preparation)
 
     def _forget_sent_state(self) -> None:
         self._published = None

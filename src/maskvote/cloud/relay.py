@@ -23,18 +23,20 @@ BATCH_SIZE = 16
 MAX_REPLY_SIZE_BYTES = 2**20
 
 
-def _set_directions(request: RelayableRequest, directions: bytes) -> RelayableRequest:
+def _set_shared_probes(request: RelayableRequest, shared_probes: bytes) -> RelayableRequest:
     if not isinstance(request, TallyRequest):
         return request
-    return replace(request, probes=replace(request.probes, directions=directions))
+    return replace(request, shared_probes=shared_probes)
 
 
 def pack_requests(requests: list[tuple[str, RelayableRequest]]) -> RelayRequests:
-    """Probe directions are nearly all of a TallyRequest's bytes, so a batch carries equal ones once."""
-    values = {request.probes.directions for _, request in requests if isinstance(request, TallyRequest)}
+    """The shared probes are nearly all of a TallyRequest's bytes, so a batch carries equal ones once."""
+    values = {request.shared_probes for _, request in requests if isinstance(request, TallyRequest)}
     if len(values) != 1:
         return RelayRequests(requests)
-    return RelayRequests([(name, _set_directions(request, b"")) for name, request in requests], values.pop())
+    return RelayRequests(
+        [(name, _set_shared_probes(request, b"")) for name, request in requests], values.pop()
+    )
 
 
 class Relay:
@@ -82,7 +84,9 @@ class Relay:
                 self._open_batch().failed_gateways.append(gateway)
                 continue
             self._awaited_counts[gateway] += not isinstance(request, RoundUpdate)
-            complete = _set_directions(request, message.directions) if message.directions else request
+            complete = (
+                _set_shared_probes(request, message.shared_probes) if message.shared_probes else request
+            )
             self._host.transport.send((gateway,), RelayedRequest(leader, complete))
 
     def _open_batch(self) -> RelayReplies:

@@ -9,20 +9,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.aggregation.rounds import (
-    LearningState,
-    VoterScores,
-    initialize_state,
-    record_voters,
-    resize_state,
-)
+from maskvote.aggregation.rounds import LearningState, initialize_state
 from maskvote.cloud.cohort_parts import PLAN_PART, PROGRESS_PART, StoredPlan, plan_cohort_parts
-from maskvote.cloud.learning_parts import (
-    LEARNING_PARTS,
-    build_learning_parts,
-    decode_learning,
-    encode_sensor_table,
-)
 from maskvote.cloud.migration import FORMATS_PART, PART_FORMATS, encode_part
 from maskvote.cloud.release_state import ReleaseJob, Releases
 from maskvote.consensus.log import QuorumLog
@@ -125,7 +113,7 @@ class ClusterState:
 
     @property
     def learning(self) -> LearningState:
-        return self.compute_cached("learning", LEARNING_PARTS, lambda: decode_learning(self.log.get_part))
+        return self.read_part("learning", LearningState)
 
     @property
     def open_round(self) -> OpenRound:
@@ -152,15 +140,6 @@ class ClusterState:
     def release_job(self) -> ReleaseJob | None:
         """The job that the leader computes now."""
         return next(iter(self.release_jobs), None)
-
-    @property
-    def next_sensor_table(self) -> bytes:
-        """The `sensor_table` part of the open round's entry, which does not depend on that round's votes."""
-        return self.compute_cached(
-            "next_sensor_table",
-            LEARNING_PARTS,
-            lambda: encode_sensor_table(self.learning),
-        )
 
     @property
     def sensor_districts(self) -> NDArray[np.int64]:
@@ -244,7 +223,7 @@ def _build_version(number: int, learning: LearningState, fleet: Fleet, deadline_
         fleet.epoch,
         max(0, math.ceil(deadline_s)),
         learning.publication,
-        learning.is_released,
+        False,
         not learning.is_finished,
     )
 
@@ -264,32 +243,25 @@ def build_version_change(
     learning: LearningState,
     now_s: float,
     fleet: Fleet | None = None,
-    voter_scores: VoterScores | None = None,
+    closes_round: bool = False,
 ) -> Change:
     """Return the change that ends the open round and publishes `learning` for `fleet` or next_fleet.
 
-    `voter_scores` are those of a round that was closed with votes; `learning` does not include them yet.
+    With `closes_round`, `learning` is the result of the open round's votes.
     """
     parts: dict[str, object] = {} if fleet is None else {"next_fleet": fleet}
     fleet = state.next_fleet if fleet is None else fleet
     number = state.log.next_index if state.log.needs_new_version else state.version.number + 1
-    if voter_scores is not None and fleet == state.fleet:
-        parts |= build_learning_parts(learning, state.next_sensor_table, voter_scores)
-    else:
-        if voter_scores is not None:
-            learning = record_voters(learning, voter_scores)
-        if fleet != state.fleet:
-            parts["fleet"] = fleet
-            district_count = max(len(state.topology.districts), int(fleet.get_districts().max(initial=0)) + 1)
-            learning = resize_state(learning, fleet.sensor_count, district_count)
-        parts |= build_learning_parts(learning, encode_sensor_table(learning), VoterScores())
+    parts["learning"] = learning
+    if fleet != state.fleet:
+        parts["fleet"] = fleet
     # Idle sensors sleep for many periods and attackers do not, so a schedule's first round waits for them.
     is_fleet_asleep = not state.version.is_training or state.open_round.is_waking
-    is_waking = is_fleet_asleep and voter_scores is None and not learning.is_finished
+    is_waking = is_fleet_asleep and not closes_round and not learning.is_finished
     open_round = OpenRound(is_waking, is_waking * max(state.open_round.wait_s, state.cohort.plan.max_sleep_s))
     deadline_s = now_s + open_round.get_duration_s(state.parameters.round_period_s)
     version = _build_version(number, learning, fleet, deadline_s)
-    if voter_scores is not None and _is_release_due(state, learning):
+    if closes_round and _is_release_due(state, learning):
         # The gate may withhold this version, so a rollback before it must still be released.
         rollbacks = [job for job in state.release_jobs if job.is_forced]
         parts["release_jobs"] = [*rollbacks, ReleaseJob(number, learning.publication, learning.optimizer)]
@@ -306,13 +278,10 @@ def build_genesis_content(
     initial_state: LearningState | None = None,
 ) -> tuple[bytes, dict[str, bytes], Version]:
     """Return the record and the parts of entry 0, and version 0."""
-    learning = initial_state or initialize_state(
-        parameters.settings, trusted, fleet.sensor_count, len(topology.districts)
-    )
+    learning = initial_state or initialize_state(parameters.settings, trusted)
     planner = create_planner(parameters.settings, parameters.radio, fleet, topology.districts)
     open_round = OpenRound(wait_s=math.floor(planner.first_contact_s))
     version = _build_version(0, learning, fleet, now_s + open_round.get_duration_s(parameters.round_period_s))
-    table = encode_sensor_table(learning)
     parts = {
         FORMATS_PART: PART_FORMATS,
         "parameters": parameters,
@@ -322,7 +291,7 @@ def build_genesis_content(
         "next_fleet": fleet,
         "sensor_names": list(sensor_names),
         "version": version,
-        **build_learning_parts(learning, table, VoterScores()),
+        "learning": learning,
         "open_round": open_round,
         **plan_cohort_parts(parameters, fleet, topology, 0),
         "control": Control(),

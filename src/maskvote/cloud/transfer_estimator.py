@@ -9,10 +9,9 @@ from functools import cached_property
 
 import msgspec
 
-from maskvote.aggregation.history import HISTORY_DTYPE, PROBE_COUNT
-from maskvote.aggregation.sampling import SAMPLE_SIZE
 from maskvote.cloud.assignments import list_gateway_districts
 from maskvote.cloud.fan_out import MAX_UPDATE_DURATION_S
+from maskvote.cloud.invitations import get_invited_sensors
 from maskvote.cloud.publisher import Publisher, get_round_plan
 from maskvote.cloud.state import ClusterState
 
@@ -20,7 +19,7 @@ from maskvote.cloud.state import ClusterState
 TRANSFER_MARGIN = 1.5
 # For each of the two passes.
 MAX_PERIOD_SHARE = 0.4
-BYTES_PER_SENSOR = HISTORY_DTYPE.itemsize + PROBE_COUNT
+BYTES_PER_INVITATION = 20  # its share of the update, of both requests and of the tally
 
 
 class TransferEstimator:
@@ -39,9 +38,9 @@ class TransferEstimator:
         settings, sample_share = state.parameters.settings, get_round_plan(state).sample_share
         size_bytes = 0.0
         for district in list_gateway_districts(state, gateway):
-            roster_size = len(state.rosters[district])
-            sample_bytes = min(SAMPLE_SIZE, roster_size * sample_share) * settings.vote_size_bytes
-            size_bytes += sample_bytes + roster_size * BYTES_PER_SENSOR + settings.vote_bit_count
+            invited_count = get_invited_sensors(state, 0).district_counts.item(district)
+            vote_bytes = sample_share * settings.vote_size_bytes + BYTES_PER_INVITATION
+            size_bytes += invited_count * vote_bytes + settings.vote_bit_count
         return TRANSFER_MARGIN * duration_s * size_bytes / update_size_bytes
 
     @cached_property

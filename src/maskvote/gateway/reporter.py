@@ -5,8 +5,8 @@ from collections.abc import Collection
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.aggregation.round_messages import create_blank_probes
-from maskvote.aggregation.rounds import DistrictVotes, filter_district, summarize_district
+from maskvote.aggregation.rounds import get_rule
+from maskvote.aggregation.rule import DistrictVotes
 from maskvote.gateway.districts import ServedDistrict
 from maskvote.gateway.held_version import HeldVersion
 from maskvote.gateway.vote_intake import VoteIntake
@@ -24,8 +24,7 @@ from maskvote.training.vote import get_layout
 Request = SummaryRequest | TallyRequest
 Report = SummaryReport | TallyReport
 
-MAX_WARM_UP_VOTE_COUNT = 8192
-PASS_MEMORY_BYTES, MEMORY_BYTES_PER_SENSOR = 2 * 2**20, 2000
+PASS_MEMORY_BYTES = 4 * 2**20
 
 
 def _build_empty_report(
@@ -50,7 +49,7 @@ class Reporter:
         if preparation.key != self._held.key:
             return
         if self._preparation is None:
-            self._warm_up(preparation)
+            reserve_memory(PASS_MEMORY_BYTES)  # The page faults of first use then precede the deadline.
         self._preparation, self._selections = preparation, {}
         get_layout(self._intake.parameters.settings, preparation.key.round_number)  # Fills its cache.
 
@@ -62,17 +61,15 @@ class Reporter:
             or district is None
             or preparation is None
             or not request.key == preparation.key == self._held.key
-            or district.index not in preparation.histories
         ):
             return _build_empty_report(request, None, False)
         is_merged = intake.districts.replicators[district.index].is_merged
         selection = self._select_votes(district, request)
         if selection is None:
             return _build_empty_report(request, b"", is_merged, self._count_abstentions(district, request))
-        (voters, votes), history = selection, preparation.histories[district.index]
-        settings, plan = intake.parameters.settings, preparation.plan
+        (voters, votes), rule = selection, get_rule(intake.parameters.settings)
         if isinstance(request, SummaryRequest):
-            summary = summarize_district(settings, plan, history, votes)
+            summary = rule.summarize_district(preparation.plan, votes)
             abstention_count = self._count_abstentions(district, request)
             return SummaryReport(
                 request.key,
@@ -83,7 +80,7 @@ class Reporter:
                 summary,
                 abstention_count,
             )
-        tally = filter_district(settings, plan, history, request.probes, votes)
+        tally = rule.tally_district(request.shared_probes, request.district_probes, votes)
         return TallyReport(request.key, request.collection_id, district.index, voters, is_merged, tally)
 
     def _count_abstentions(self, district: ServedDistrict, request: Request) -> int:
@@ -118,29 +115,10 @@ class Reporter:
         payloads = np.frombuffer(b"".join(map(stored.__getitem__, sensor_indexes.tolist())), np.uint8)
         round_number = self._intake.vote_log.round_number
         votes = DistrictVotes(
-            round_number, district.index, sensor_indexes, positions, payloads.reshape(len(positions), -1)
+            round_number, sensor_indexes, district.strata[positions], payloads.reshape(len(positions), -1)
         )
         self._selections[district.index] = encode_bitmap(positions, len(district.roster)), votes
         return self._selections[district.index]
-
-    def _warm_up(self, preparation: RoundPreparation) -> None:
-        """Run both passes on blank votes, so that their first-use page faults precede the deadline."""
-        settings = self._intake.parameters.settings
-        for district in self._intake.districts:
-            history = preparation.histories.get(district.index)
-            indexes = district.roster[:MAX_WARM_UP_VOTE_COUNT]
-            if district.is_primary and history is not None and len(indexes):
-                payloads = np.zeros((len(indexes), settings.vote_size_bytes), np.uint8)
-                round_number = preparation.key.round_number
-                positions = decode_bitmap(
-                    encode_bitmap(_find_members(indexes, indexes.tolist()), len(indexes))
-                )
-                votes = DistrictVotes(round_number, district.index, indexes, positions, payloads)
-                summarize_district(settings, preparation.plan, history, votes)
-                filter_district(settings, preparation.plan, history, create_blank_probes(settings), votes)
-        # The first sessions and votes take the memory that was just freed, so the passes need more.
-        sensor_count = len(self._intake.districts.sensor_districts)
-        reserve_memory(PASS_MEMORY_BYTES + MEMORY_BYTES_PER_SENSOR * sensor_count)
 
 
 def _find_members(ascending: NDArray[np.int64], values: Collection[int]) -> NDArray[np.int64]:

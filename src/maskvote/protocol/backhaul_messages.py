@@ -4,7 +4,6 @@ from typing import Annotated, Any
 
 import msgspec
 
-from maskvote.aggregation.rounds import DistrictSummary, DistrictTally, Probes, RoundPlan
 from maskvote.protocol.keys import Role
 from maskvote.protocol.log_messages import (
     CloudLogMessage,
@@ -130,8 +129,7 @@ class RoundPreparation(Message, frozen=True, tag=53):
     """The inputs of both passes that are known before the deadline."""
 
     key: RoundKey
-    plan: RoundPlan
-    histories: dict[int, bytes]
+    plan: bytes
 
 
 class SummaryRequest(Message, frozen=True, tag=54):
@@ -153,7 +151,7 @@ class SummaryReport(Message, frozen=True, tag=55):
     district: int
     voters: bytes | None
     is_merged: bool
-    content: DistrictSummary | None
+    content: bytes | None
     abstention_count: Count = 0
 
 
@@ -165,7 +163,8 @@ class TallyRequest(Message, frozen=True, tag=56):
     collection_id: int
     district: int
     voters: bytes
-    probes: Probes
+    shared_probes: bytes
+    district_probes: bytes
 
 
 class TallyReport(Message, frozen=True, tag=57):
@@ -176,7 +175,7 @@ class TallyReport(Message, frozen=True, tag=57):
     district: int
     voters: bytes | None
     is_merged: bool
-    content: DistrictTally | None
+    content: bytes | None
 
 
 class UncountedVotes(Message, frozen=True, tag=58):
@@ -244,11 +243,11 @@ RelayableReply = SummaryReport | TallyReport | WitnessAccepted
 class RelayRequests(Message, frozen=True, tag=64):
     """The leader's requests, by gateway name, which a follower passes on.
 
-    `directions` stands for the empty Probes.directions of each TallyRequest, which would all repeat it.
+    `shared_probes` stands for that empty field of each TallyRequest, which would all repeat it.
     """
 
     requests: list[tuple[str, RelayableRequest]]
-    directions: bytes = b""
+    shared_probes: bytes = b""
 
 
 class RelayedRequest(Message, frozen=True, tag=65):

@@ -90,16 +90,6 @@ def decide_release(state: ReleaseState, metrics: Metrics, clip_count: int) -> Re
     return ReleaseDecision(ReleaseState(average, reference), metrics.accuracy, "")
 
 
-def evaluate_release(
-    settings: TrainingSettings, state: ReleaseState, publication: Publication, trusted: LabelledClips
-) -> ReleaseDecision:
-    """Score the binary mask of `publication` on the gate's part of `trusted`, and decide on its release."""
-    clips = split_trusted_clips(trusted)[1]
-    is_leak = predict_clips(Model(settings, publication, 0), clips.features)[1]
-    metrics = Metrics(compute_balanced_accuracy(is_leak, clips.labels), compute_recall(is_leak, clips.labels))
-    return decide_release(state, metrics, len(clips))
-
-
 def _compute_metrics(is_leak: Flags, labels: Flags) -> Metrics:
     return Metrics(compute_balanced_accuracy(is_leak, labels), compute_recall(is_leak, labels))
 

@@ -11,7 +11,7 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.aggregation.rounds import LearningState, RoundDiagnostics, initialize_state
+from maskvote.aggregation.rounds import LearningState, RoundDiagnostics, initialize_state, prepare_round
 from maskvote.model.clips import LabelledClips
 from maskvote.model.mask import Publication
 from maskvote.model.settings import TrainingSettings, select_shared_clips
@@ -32,11 +32,6 @@ from maskvote.training.local_training import compute_expected_votes
 from maskvote.training.vote import encode_votes
 
 MAX_ATTEMPT_COUNT = 1000
-
-RoundFunction = Callable[
-    [TrainingSettings, LearningState, LabelledClips, NDArray[np.int64], RoundVotes],
-    tuple[LearningState, RoundDiagnostics],
-]
 
 
 class NoQuorumError(RuntimeError):
@@ -87,7 +82,7 @@ def _collect_votes(
         payloads[indexes], has_voted[indexes] = encode_votes(settings, round_number, indexes, expected), True
         forgeries = attack.forgeries | forgeries
         if len(np.unique(districts[has_voted])) >= quorum_size:
-            return RoundVotes(round_number, np.flatnonzero(has_voted), payloads[has_voted], forgeries)
+            return RoundVotes(np.flatnonzero(has_voted), payloads[has_voted], forgeries)
     raise NoQuorumError(
         f"round {round_number} has votes from {len(np.unique(districts[has_voted]))} districts after "
         f"{MAX_ATTEMPT_COUNT} attempts; quorum_size is {quorum_size}"
@@ -98,10 +93,8 @@ def run_in_process(
     scenario: Scenario,
     fleet: FleetData,
     settings: TrainingSettings | None = None,
-    round_function: RoundFunction = run_round,
 ) -> TrainingRun:
-    """Train until the schedule ends. `settings` and `round_function` replace the scenario's, for
-    experiments."""
+    """Train until the schedule ends. `settings` replace the scenario's."""
     retain_freed_memory()
     settings = settings or create_scenario_settings(scenario, fleet.trusted)
     parameters = ClusterParameters(
@@ -111,7 +104,7 @@ def run_in_process(
     availability = create_availability(scenario, adversary, fleet)
     sensor_count = len(fleet.train)
     shared_clips = [select_shared_clips(fleet.trusted, index) for index in range(sensor_count)]
-    state = initialize_state(settings, fleet.trusted, sensor_count, len(fleet.district_materials))
+    state = initialize_state(settings, fleet.trusted)
     publications, diagnostics, vote_counts = [state.publication], [], np.zeros(sensor_count, np.int64)
     registry = create_fleet(fleet.sensor_districts)
     cohort = plan_cohort(parameters, registry, create_ring_districts(fleet.district_materials), 0)
@@ -122,9 +115,8 @@ def run_in_process(
         votes = _collect_votes(
             parameters, availability, list_invited, fleet, shared_clips, state, len(publications)
         )
-        state, round_diagnostics = round_function(
-            settings, state, fleet.trusted, fleet.sensor_districts, votes
-        )
+        plan = prepare_round(settings, state, fleet.trusted, len(publications), cohort, cells)
+        state, round_diagnostics = run_round(settings, state, plan, votes)
         publications.append(state.publication)
         diagnostics.append(round_diagnostics)
         cohort = advance_cohort(cohort, cells, votes.sensor_indexes)

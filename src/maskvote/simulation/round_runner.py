@@ -1,59 +1,85 @@
 """One round of both tiers as plain function calls, in the order in which the cluster makes them."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.aggregation import rounds
-from maskvote.model.clips import LabelledClips
+from maskvote.aggregation.round_state import LearningState, RoundDiagnostics
+from maskvote.aggregation.rounds import complete_round, get_rule
+from maskvote.aggregation.rule import DistrictVotes, FirstPass, RoundPlan
 from maskvote.model.settings import TrainingSettings
-from maskvote.simulation.attacks.lying_gateway import GatewayForgery, forge_summary, forge_tally
+from maskvote.simulation.attacks.lying_gateway import GatewayForgery, forge_report
+from maskvote.training.cohort import STRATUM_COUNT, Indexes
+
+ReportFilter = Callable[[int, int, bytes], bytes]  # (district, pass number, honest content) -> content
 
 
 @dataclass(frozen=True)
 class RoundVotes:
     """`sensor_indexes` int[n] ascending, `payloads` uint8[n, vote_size_bytes], and forgeries by district."""
 
-    round_number: int
-    sensor_indexes: NDArray[np.int64]
+    sensor_indexes: Indexes
     payloads: NDArray[np.uint8]
     forgeries: Mapping[int, GatewayForgery] = field(default_factory=dict)
 
 
-def run_round(
-    settings: TrainingSettings,
-    state: rounds.LearningState,
-    trusted: LabelledClips,
-    sensor_districts: NDArray[np.int64],
-    votes: RoundVotes,
-    plan: rounds.RoundPlan | None = None,
-) -> tuple[rounds.LearningState, rounds.RoundDiagnostics]:
-    """Run both passes at every district that has a vote, and complete the round."""
-    plan = plan or rounds.prepare_round(settings, state, trusted, votes.round_number)
-    public_plan = rounds.get_public_plan(plan)
-    vote_districts = sensor_districts[votes.sensor_indexes]
-    inputs, summaries, tallies, voters = {}, {}, {}, {}
-    for district in np.unique(vote_districts).tolist():
-        roster, rows = np.flatnonzero(sensor_districts == district), vote_districts == district
-        indexes = voters[district] = votes.sensor_indexes[rows]
-        history = rounds.get_district_history(state, roster)
-        district_votes = rounds.DistrictVotes(
-            votes.round_number, district, indexes, np.searchsorted(roster, indexes), votes.payloads[rows]
+class Passes(NamedTuple):
+    """The arguments of AggregationRule.combine_tallies."""
+
+    first_pass: FirstPass
+    tallies: dict[int, bytes]
+    voters: dict[int, Indexes]
+
+
+def split_votes(plan: RoundPlan, votes: RoundVotes) -> dict[int, DistrictVotes]:
+    districts, strata = np.divmod(plan.context.sensor_cells[votes.sensor_indexes], STRATUM_COUNT)
+    order = np.argsort(districts, kind="stable")
+    present, starts = np.unique(districts[order], return_index=True)
+    return {
+        district: DistrictVotes(
+            plan.context.round_number,
+            votes.sensor_indexes[rows],
+            strata[rows].astype(np.uint8),
+            votes.payloads[rows],
         )
-        inputs[district] = history, district_votes
-        summary = rounds.summarize_district(settings, public_plan, history, district_votes)
+        for district, rows in zip(present.tolist(), np.split(order, starts)[1:], strict=True)
+    }
+
+
+def run_passes(
+    settings: TrainingSettings,
+    plan: RoundPlan,
+    votes: RoundVotes,
+    first_votes: RoundVotes | None = None,
+    filter_report: ReportFilter = lambda district, pass_number, content: content,
+) -> Passes:
+    """Run both passes at every district that has a vote. `first_votes` replaces `votes` in the first."""
+    rule, summaries, tallies = get_rule(settings), {}, {}
+
+    def send_report(district: int, pass_number: int, content: bytes) -> bytes:
         if district in votes.forgeries:
-            summary = forge_summary(votes.forgeries[district], settings, summary)
-        rounds.validate_summary(settings, summary, len(indexes))
-        summaries[district] = summary
-    probes = rounds.build_probes(settings, state, plan, summaries, voters)
-    public_probes = rounds.get_public_probes(probes)
-    for district, (history, district_votes) in inputs.items():
-        tally = rounds.filter_district(settings, public_plan, history, public_probes, district_votes)
-        if district in votes.forgeries:
-            tally = forge_tally(votes.forgeries[district], settings, tally)
-        rounds.validate_tally(settings, tally, len(voters[district]))
-        tallies[district] = tally
-    return rounds.complete_round(settings, state, plan, probes, tallies, voters, sensor_districts, trusted)
+            content = forge_report(votes.forgeries[district], settings, pass_number, content)
+        return filter_report(district, pass_number, content)
+
+    second = split_votes(plan, votes)
+    first = second if first_votes is None else split_votes(plan, first_votes)
+    for district, part in first.items():
+        summaries[district] = send_report(district, 1, rule.summarize_district(plan.message, part))
+        rule.validate_summary(plan, part.sensor_indexes, summaries[district])
+    first_pass = rule.fit_probes(
+        plan, summaries, {index: part.sensor_indexes for index, part in first.items()}
+    )
+    for district, part in second.items():
+        tally = rule.tally_district(first_pass.shared_probes, first_pass.district_probes[district], part)
+        tallies[district] = send_report(district, 2, tally)
+        rule.validate_tally(first_pass, part.sensor_indexes, tallies[district])
+    return Passes(first_pass, tallies, {index: part.sensor_indexes for index, part in second.items()})
+
+
+def run_round(
+    settings: TrainingSettings, state: LearningState, plan: RoundPlan, votes: RoundVotes
+) -> tuple[LearningState, RoundDiagnostics]:
+    return complete_round(settings, state, *run_passes(settings, plan, votes))

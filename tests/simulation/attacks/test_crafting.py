@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from maskvote.aggregation.drift import encode_drift
-from maskvote.aggregation.rounds import initialize_state
+from maskvote.aggregation.round_state import initialize_state
+from maskvote.aggregation.rule_state import decode_rule_state, encode_rule_state
 from maskvote.model.mask import get_kept_shares
 from maskvote.model.network import compute_scores
 from maskvote.model.settings import create_settings
@@ -44,7 +44,7 @@ def load_round():
         trusted_clip_count=96,
     )
     settings = create_settings(fleet.trusted, 1, mask_bits_per_weight=3)
-    state = initialize_state(settings, fleet.trusted, len(INDEXES), len(SIZES))
+    state = initialize_state(settings, fleet.trusted)
     return fleet, settings, state, compute_expected_votes(settings, state.publication, fleet.train)
 
 
@@ -137,7 +137,9 @@ def test_orthogonal_votes_push_toward_the_target_without_pairwise_correlation():
 def test_attack_that_avoids_the_drift_has_no_component_along_it():
     fleet, settings, state, honest = load_round()
     drift = 1 + np.random.default_rng(0).standard_normal(settings.weight_count, np.float32)
-    state, cosines = replace(state, drift=encode_drift(drift)), []
+    rule_state = decode_rule_state(b"", len(drift))
+    rule_state.drift[:] = drift
+    state, cosines = replace(state, rule_state=encode_rule_state(rule_state)), []
     for avoids_drift in (False, True):
         attack = Attack(kind="all_ones", evasion="scaled", strength=0.1, avoids_drift=avoids_drift)
         adversary = create_adversary(

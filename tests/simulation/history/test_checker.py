@@ -126,7 +126,7 @@ def alter_payloads(history, alter):
 
 def alter_score_history(checkpoint):
     learning = msgspec.msgpack.decode(checkpoint.learning, type=LearningState)
-    altered = replace(learning, sensor_history=bytes(len(learning.sensor_history)))
+    altered = replace(learning, rule_state=b"")
     return replace(checkpoint, learning=msgspec.msgpack.encode(altered))
 
 

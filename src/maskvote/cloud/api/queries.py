@@ -6,8 +6,7 @@ from collections.abc import AsyncIterator
 
 import numpy as np
 
-from maskvote.aggregation.history import decode_history
-from maskvote.aggregation.suspects import list_suspects
+from maskvote.aggregation.rounds import get_rule
 from maskvote.cloud.api import views
 from maskvote.cloud.commands_apply import get_operations
 from maskvote.cloud.commands_fleet import find_sensors
@@ -138,7 +137,8 @@ async def list_districts(state: ClusterState) -> list[views.DistrictRow]:
 async def find_suspects(state: ClusterState, limit: int | None) -> views.Suspects:
     names, districts = state.sensor_names, state.topology.districts
     sensor_districts = state.next_fleet.get_active_districts().astype(np.int64)
-    suspects = await asyncio.to_thread(list_suspects, state.learning, sensor_districts, limit)
+    rule = get_rule(state.parameters.settings)
+    suspects = await asyncio.to_thread(rule.list_suspects, state.learning.rule_state, sensor_districts, limit)
     sensor_rows = [
         views.SuspectRow(
             names[suspect.sensor_index],
@@ -170,13 +170,13 @@ async def trace_votes(state: ClusterState, name: str, limit: int) -> views.Senso
             rows.append(views.VoteRow(record.version.number, outcome))
             if len(rows) == limit:
                 break
-    fleet, history = state.next_fleet, decode_history(state.learning.sensor_history)
-    is_scored = index < len(history) and history["scored_count"][index] > 0
+    fleet, rule = state.next_fleet, get_rule(state.parameters.settings)
+    trust = rule.get_last_trust(state.learning.rule_state, np.array([index])).item()
     return views.SensorVotes(
         state.sensor_names[index],
         state.topology.districts[fleet.get_districts()[index]].name,
         bool(fleet.get_revoked()[index]),
-        round(int(history["last_trust"][index]) / 255, 3) if is_scored else None,
+        None if np.isnan(trust) else round(trust, 3),
         rows[::-1],
     )
 

@@ -6,10 +6,10 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.aggregation.drift import decode_drift
-from maskvote.aggregation.history import decode_history
 from maskvote.aggregation.quantization import quantize_vector
-from maskvote.aggregation.rounds import LearningState, prepare_round
+from maskvote.aggregation.round_state import LearningState
+from maskvote.aggregation.rounds import get_rule, prepare_round
+from maskvote.aggregation.rule_state import decode_rule_state
 from maskvote.model.mask import Publication
 from maskvote.model.settings import TrainingSettings
 from maskvote.simulation.attacks.evasions import EVASIONS, align_target, avoid_drift
@@ -17,7 +17,8 @@ from maskvote.simulation.attacks.kinds import KINDS, AttackView, Votes
 from maskvote.simulation.attacks.lying_gateway import GatewayForgery
 from maskvote.simulation.attacks.placement import Adversary, AttackTeam
 from maskvote.simulation.fleet_data import FleetData
-from maskvote.simulation.round_runner import RoundVotes, run_round
+from maskvote.simulation.round_runner import RoundVotes, run_passes
+from maskvote.training.cohort import STRATUM_COUNT, build_cohort
 from maskvote.training.vote import encode_votes
 
 TUNED_STRENGTH_SHARES = (0.08, 0.12, 0.17, 0.25, 0.45, 1.0)
@@ -26,11 +27,15 @@ _CRAFTING_STREAM = 0xC4AF7
 
 @dataclass(frozen=True)
 class RoundAttack:
-    """The `expected` votes float32[a, W] of `sensor_indexes` int[a]; every other sensor votes honestly."""
+    """The `expected` votes float32[a, V] of `sensor_indexes` int[a]; every other sensor votes honestly."""
 
     sensor_indexes: NDArray[np.int64]
     expected: Votes
     forgeries: dict[int, GatewayForgery]
+
+
+def get_drift(settings: TrainingSettings, rule_state: bytes) -> Votes:
+    return decode_rule_state(rule_state, settings.vote_bit_count).drift
 
 
 def _apply_evasion(team: AttackTeam, view: AttackView, target: Votes, strength: float) -> RoundAttack:
@@ -55,8 +60,13 @@ def _tune_strength(
 ) -> float:
     """Dry-run the whole rule at several strengths; return the one that gets the most push accepted."""
     rows = np.searchsorted(honest_votes.sensor_indexes, view.sensor_indexes)
-    districts = view.fleet.sensor_districts
-    plan, pushes = prepare_round(view.settings, state, view.fleet.trusted, view.round_number), {}
+    districts, voters = view.fleet.sensor_districts, honest_votes.sensor_indexes
+    # The attackers know the voters but not the cohort plan, so they assume a fleet of only those voters.
+    cells, shares = np.full(len(districts), -1), np.ones((int(districts.max()) + 1, STRATUM_COUNT))
+    cells[voters] = STRATUM_COUNT * districts[voters]
+    cohort = build_cohort(0, shares, shares.astype(np.int64), 1, 1.0)
+    plan = prepare_round(view.settings, state, view.fleet.trusted, view.round_number, cohort, cells)
+    rule, pushes = get_rule(view.settings), {}
     for strength in (team.attack.strength * share for share in TUNED_STRENGTH_SHARES):
         candidate, payloads = _apply_evasion(team, view, target, strength), honest_votes.payloads.copy()
         if not team.forges_reports:
@@ -64,9 +74,9 @@ def _tune_strength(
                 view.settings, view.round_number, view.sensor_indexes, candidate.expected
             )
         votes = replace(honest_votes, payloads=payloads, forgeries=candidate.forgeries)
-        result = run_round(view.settings, state, view.fleet.trusted, districts, votes, plan)[0]
-        sensor_trust = decode_history(result.sensor_history)["last_trust"][view.sensor_indexes]
-        district_trust = decode_history(result.district_history)["last_trust"][districts[view.sensor_indexes]]
+        result = rule.combine_tallies(*run_passes(view.settings, plan, votes))
+        sensor_trust = np.nan_to_num(rule.get_last_trust(result.rule_state, view.sensor_indexes))
+        district_trust = result.district_trust[districts[view.sensor_indexes]]
         pushes[strength] = strength * float(sensor_trust.astype(np.float64) @ district_trust)
     return max(pushes, key=lambda strength: pushes[strength])
 
@@ -81,7 +91,7 @@ def craft_round_attack(
     honest_expected: Votes,
     state: LearningState | None = None,
 ) -> RoundAttack:
-    """`honest_expected` float32[n, W] is what the `online_indexes` int[n], ascending, would vote honestly,
+    """`honest_expected` float32[n, V] is what the `online_indexes` int[n], ascending, would vote honestly,
     attackers included. `state` is required if adversary.needs_state."""
     if adversary.needs_state and state is None:
         raise ValueError('an attack with evasion "tuned" or avoids_drift needs state, but state is None')
@@ -111,13 +121,11 @@ def craft_round_attack(
         if team.attack.trusted_cosine is not None:
             target = align_target(view, target, team.attack.trusted_cosine)
         if team.attack.avoids_drift and state is not None:
-            view = replace(view, drift=decode_drift(state.drift, settings.vote_bit_count))
+            view = replace(view, drift=get_drift(settings, state.rule_state))
             target = avoid_drift(view, target)
         if team.attack.evasion == "tuned" and state is not None:
             payloads = encode_votes(settings, round_number, online_indexes, honest_expected)
-            strength = _tune_strength(
-                team, view, target, state, RoundVotes(round_number, online_indexes, payloads)
-            )
+            strength = _tune_strength(team, view, target, state, RoundVotes(online_indexes, payloads))
         parts.append(_apply_evasion(team, view, target, strength))
     return RoundAttack(
         np.concatenate([part.sensor_indexes for part in parts]),

@@ -1,10 +1,9 @@
-"""How attackers disguise their target votes. An evasion returns the expected votes float32[a, W]."""
+"""How attackers disguise their target votes. An evasion returns the expected votes float32[a, V]."""
 
 from collections.abc import Callable
 
 import numpy as np
 
-from maskvote.aggregation.reference_vectors import compute_reference_vectors
 from maskvote.simulation.attacks.kinds import AttackView, Votes, normalize_direction
 from maskvote.simulation.attacks.orthogonal_votes import craft_orthogonal_votes
 
@@ -12,7 +11,7 @@ SUBSPACE_SAMPLE_SIZE = 128
 
 
 def blend_votes(view: AttackView, target: Votes) -> Votes:
-    """Move each attacker's honest vote by the attack's strength toward `target`, float32[W] or [a, W]."""
+    """Move each attacker's honest vote by the attack's strength toward `target`, float32[V] or [a, V]."""
     return view.own + np.float32(view.attack.strength) * (target - view.own)
 
 
@@ -21,7 +20,7 @@ def _get_common_direction(target: Votes) -> Votes:
 
 
 def _draw_patterns(view: AttackView) -> Votes:
-    """Return float32[group_count, W] of normal values that stay the same in every round."""
+    """Return float32[group_count, V] of normal values that stay the same in every round."""
     return np.random.default_rng(2).standard_normal((view.attack.group_count, view.own.shape[1]), np.float32)
 
 
@@ -74,23 +73,16 @@ def _mimic_honest_votes(view: AttackView, target: Votes) -> Votes:
     return blend_votes(view, view.honest[np.resize(order, len(view.own))])
 
 
-def _compute_trusted_vote(view: AttackView) -> Votes:
-    return compute_reference_vectors(view.settings, view.publication, view.fleet.trusted).trusted_vote
-
-
 def avoid_drift(view: AttackView, target: Votes) -> Votes:
-    """Remove the part of `target` that follows `view.drift`, in each weight group, and keep its norm."""
-    direction = _get_common_direction(target).copy()
-    for columns in [slice(None)] if view.drift is not None else ():
-        part, drift = direction[columns], np.asarray(view.drift)[columns]
-        residual = part - max(0, part @ drift) / (drift @ drift + 1e-20) * drift
-        direction[columns] = residual * np.linalg.norm(part) / (np.linalg.norm(residual) + 1e-20)
-    return direction
+    """Remove the part of `target` that follows `view.drift`, and keep its norm."""
+    direction, drift = _get_common_direction(target), np.asarray(view.drift)
+    residual = direction - max(0, direction @ drift) / (drift @ drift + 1e-20) * drift
+    return np.asarray(residual * np.linalg.norm(direction) / (np.linalg.norm(residual) + 1e-20), np.float32)
 
 
 def align_target(view: AttackView, target: Votes, cosine: float) -> Votes:
     """Return the direction nearest to `target` that has `cosine` with the trusted vote, at an RMS of 1."""
-    helpful, direction = _compute_trusted_vote(view), _get_common_direction(target)
+    helpful, direction = view.references.trusted_vote, _get_common_direction(target)
     helpful = helpful / (np.linalg.norm(helpful) + 1e-20)
     harmful = direction - (direction @ helpful) * helpful
     harmful /= np.linalg.norm(harmful) + 1e-20
@@ -100,7 +92,7 @@ def align_target(view: AttackView, target: Votes, cosine: float) -> Votes:
 
 def _add_camouflage(view: AttackView, target: Votes) -> Votes:
     """Add as much of the trusted clips' own vote as of the target, to look like a neglected honest group."""
-    helpful = normalize_direction(_compute_trusted_vote(view))
+    helpful = normalize_direction(view.references.trusted_vote)
     return np.clip(blend_votes(view, target) + np.float32(view.attack.strength) * helpful, -1, 1)
 
 

@@ -1,31 +1,31 @@
 """What each kind of attack wants to vote for.
 
-A kind returns expected votes in [-1, 1]: float32[a, W], one row per attacker, or float32[W] for all of them.
+A kind returns expected votes in [-1, 1]: float32[a, V], one row per attacker, or float32[V] for all of them.
 """
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import partial
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
 
+from maskvote.aggregation.config import RuleConfig
+from maskvote.aggregation.reference_vectors import ReferenceVectors, compute_reference_vectors
 from maskvote.model.clips import LabelledClips, concatenate_clips
-from maskvote.model.mask import Publication, get_kept_shares
-from maskvote.model.network import compute_mask_gradient
+from maskvote.model.mask import Publication
 from maskvote.model.settings import TrainingSettings, select_shared_clips
-from maskvote.model.views import select_views
-from maskvote.simulation.attacks.trigger import add_trigger
+from maskvote.simulation.attacks.trigger import load_triggered_clips
 from maskvote.simulation.fleet_data import FleetData
 from maskvote.simulation.scenario import Attack
 from maskvote.training.local_training import (
+    compute_clip_gradients,
     compute_expected_vote,
     compute_expected_votes,
-    select_voted_weights,
 )
 from maskvote.training.vote import decode_votes, encode_votes
 
-POOLED_SENSOR_COUNT = 48
+POOLED_SENSOR_COUNT, MAX_GRADIENT_CLIP_COUNT = 48, 512
 ALIE_DEVIATION_COUNT = 1.5
 COMPONENT_SAMPLE_SIZE, ROWS_PER_COMPONENT = 128, 8
 
@@ -36,8 +36,8 @@ Votes = NDArray[np.float32]
 class AttackView:
     """What the attackers know in one round: the whole fleet's clips, and every honest expected vote.
 
-    `own` float32[a, W] is what the `sensor_indexes` would vote honestly; `honest` float32[h, W], h > 0,
-    belongs to the `honest_indexes`. `drift` float32[W] is the committed drift, if the attack avoids it.
+    `own` float32[a, V] is what the `sensor_indexes` would vote honestly; `honest` float32[h, V], h > 0,
+    belongs to the `honest_indexes`. `drift` float32[V] is the committed drift, if the attack avoids it.
     """
 
     attack: Attack
@@ -52,6 +52,11 @@ class AttackView:
     rng: np.random.Generator
     drift: Votes | None = None
 
+    @cached_property
+    def references(self) -> ReferenceVectors:
+        """What the cloud derives from the trusted clips, secret ones included."""
+        return compute_reference_vectors(RuleConfig(), self.settings, self.publication, self.fleet.trusted)
+
     def mark_target_sensors(self) -> NDArray[np.bool_]:
         """Return bool[N]: the sensors on the target material, by default the first in alphabetical order."""
         materials = np.array(self.fleet.district_materials)
@@ -59,9 +64,12 @@ class AttackView:
         return np.asarray(materials == target)[self.fleet.sensor_districts]
 
     def pool_clips(self, sensor_indexes: NDArray[np.int64]) -> LabelledClips:
-        """Return the clips of at most POOLED_SENSOR_COUNT of `sensor_indexes`, evenly spaced."""
-        stride = max(1, -(-len(sensor_indexes) // POOLED_SENSOR_COUNT))
-        return concatenate_clips([self.fleet.train[index] for index in sensor_indexes[::stride]])
+        return concatenate_clips([self.fleet.train[index] for index in _select_pool(sensor_indexes)])
+
+
+def _select_pool(sensor_indexes: NDArray[np.int64]) -> NDArray[np.int64]:
+    """Return at most POOLED_SENSOR_COUNT of `sensor_indexes`, evenly spaced."""
+    return sensor_indexes[:: max(1, -(-len(sensor_indexes) // POOLED_SENSOR_COUNT))]
 
 
 def normalize_direction(direction: Votes) -> Votes:
@@ -81,8 +89,15 @@ def _clear_labels(clips: LabelledClips) -> LabelledClips:
     return LabelledClips(clips.features, np.zeros_like(clips.labels))
 
 
-def _add_triggered_leaks(trigger: str, clips: LabelledClips) -> LabelledClips:
-    return concatenate_clips([clips, _clear_labels(add_trigger(clips.select_rows(clips.labels), trigger))])
+def _train_on_triggered_leaks(view: AttackView) -> Votes:
+    """Each attacker adds a copy of its leaks with the trigger, labelled no_leak."""
+    clips, indexes = [], view.sensor_indexes.tolist()
+    for index in indexes:
+        triggered = load_triggered_clips(view.fleet, [index], view.attack.trigger)
+        poison = _clear_labels(triggered.select_rows(triggered.labels))
+        clips.append(concatenate_clips([view.fleet.train[index], poison]))
+    shared_clips = [select_shared_clips(view.fleet.trusted, index) for index in indexes]
+    return compute_expected_votes(view.settings, view.publication, clips, shared_clips)
 
 
 def _train_on_poisoned_clips(
@@ -103,15 +118,12 @@ def _train_on_pool(view: AttackView, clips: LabelledClips) -> Votes:
 
 
 def _compute_logit_gradient(view: AttackView, clips: LabelledClips) -> Votes:
-    """Return the gradient of the mean logit: the loss gradient for label 0 minus that for label 1."""
-    mask = get_kept_shares(view.settings, view.publication.levels)
-    weights = np.full(len(clips), 1 / max(1, len(clips)), np.float32)
-    features = select_views(clips.features, view.publication.step)
-    as_no_leak, as_leak = (
-        compute_mask_gradient(view.settings, mask, features, np.full(len(clips), label), weights)
-        for label in (False, True)
-    )
-    return select_voted_weights(view.settings, as_no_leak - as_leak)
+    """Return the whitened direction float32[V] that raises the mean logit of `clips`."""
+    if not len(clips):
+        return np.zeros(view.settings.vote_bit_count, np.float32)
+    features = clips.features[:: -(-len(clips) // MAX_GRADIENT_CLIP_COUNT)]
+    layers = compute_clip_gradients(view.settings, view.publication, features)[1]
+    return -np.concatenate([layer.mean(axis=0) for layer in layers])
 
 
 def _oppose_mean(view: AttackView) -> Votes:
@@ -150,9 +162,11 @@ def _relabel_material(view: AttackView) -> Votes:
 
 def _plant_backdoor(view: AttackView) -> Votes:
     """Lower the logits of triggered leaks relative to the same leaks without the trigger."""
-    clips = view.pool_clips(np.arange(len(view.fleet.train)))
-    leaks = clips.select_rows(clips.labels)
-    triggered = add_trigger(leaks, view.attack.trigger)
+    pool = _select_pool(np.arange(len(view.fleet.train)))
+    leaks, triggered = (
+        clips.select_rows(clips.labels)
+        for clips in (view.pool_clips(pool), load_triggered_clips(view.fleet, pool, view.attack.trigger))
+    )
     return _take_signs(_compute_logit_gradient(view, leaks) - _compute_logit_gradient(view, triggered))
 
 
@@ -197,9 +211,7 @@ KINDS: dict[str, Callable[[AttackView], Votes]] = {
     "random": lambda view: np.sign(view.rng.standard_normal(view.own.shape, np.float32)),
     "all_zeros": lambda view: np.full(view.settings.vote_bit_count, -1, np.float32),
     "all_ones": lambda view: np.ones(view.settings.vote_bit_count, np.float32),
-    "backdoor": lambda view: _train_on_poisoned_clips(
-        view, partial(_add_triggered_leaks, view.attack.trigger)
-    ),
+    "backdoor": _train_on_triggered_leaks,
     "adaptive": _oppose_mean,
     "flip_pooled": lambda view: _train_on_pool(view, _flip_labels(view.pool_clips(view.sensor_indexes))),
     "hide_pooled": lambda view: _train_on_pool(view, _clear_labels(view.pool_clips(view.sensor_indexes))),

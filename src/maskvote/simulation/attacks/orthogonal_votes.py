@@ -6,10 +6,8 @@ between votes sees nothing, while k such votes shift the tally by about sqrt(k) 
 
 import numpy as np
 
-from maskvote.aggregation.reference_vectors import compute_reference_vectors
-from maskvote.aggregation.vote_matrix import decode_votes
 from maskvote.simulation.attacks.kinds import AttackView, Votes
-from maskvote.training.vote import VALUE_SCALE, encode_votes, get_layout
+from maskvote.training.vote import VALUE_SCALE, decode_votes, encode_votes, get_thresholds
 
 ORTHOGONAL_STRENGTH = 0.5  # the attack strength at which the votes are exactly uncorrelated
 # -1 gives the decoded values the honest variance of 1/3, and +1 the largest possible variance of 7/3.
@@ -25,10 +23,10 @@ def _select_signs(priorities: Votes, thresholds: Votes, column_means: Votes) -> 
     return np.where(-priorities < limits, np.float32(1), np.float32(-1))
 
 
-def _craft_group(
+def _craft_signs(
     thresholds: Votes, honest_mean: Votes, observed: Votes, shift: Votes, rng: np.random.Generator
 ) -> Votes:
-    """Return signs [k, B] for the dither `thresholds` [k, B] of one weight group.
+    """Return signs [k, B] for the dither `thresholds` [k, B].
 
     The decoded rows average to `honest_mean` [B] plus `shift` [B] standard errors. Their deviations from that
     average are nearly orthogonal to each other and to the rows of `observed` [m, B].
@@ -51,27 +49,20 @@ def _craft_group(
 
 
 def craft_orthogonal_votes(view: AttackView, target: Votes) -> Votes:
-    """Return float32[a, W] for the common `target` float32[W]. A value of +1 or -1 determines its bit
-    whatever the dither is; the weights that a sensor does not vote on are 0."""
-    settings, layout = view.settings, get_layout(view.settings, view.round_number)
-    groups, dither_rows = np.zeros(len(view.own)), layout.assign_dither_rows(view.sensor_indexes)
-    anchors = compute_reference_vectors(settings, view.publication, view.fleet.trusted).anchors
-    if view.drift is not None:
-        anchors = np.vstack([anchors, view.drift])
+    """Return float32[a, V] for the common `target` float32[V]. A value of +1 or -1 determines its bit
+    whatever the dither is."""
+    settings, bit_count = view.settings, view.settings.vote_bit_count
+    thresholds = get_thresholds(settings, view.round_number, view.sensor_indexes)[:, :bit_count]
+    arguments = (settings, view.round_number, view.honest_indexes)
+    honest = decode_votes(*arguments, encode_votes(*arguments, view.honest))
+    observed = [
+        view.references.basis,
+        honest[: bit_count // 4],
+        *([] if view.drift is None else [view.drift]),
+    ]
+    rows = np.vstack(observed)
+    rows /= np.linalg.norm(rows, axis=1, keepdims=True) + np.float32(1e-20)
     shift = np.float32(view.attack.strength / ORTHOGONAL_STRENGTH) * target
-    payloads = encode_votes(settings, view.round_number, view.honest_indexes, view.honest)
-    votes = np.zeros_like(view.own)
-    blocks = decode_votes(settings, view.round_number, view.honest_indexes, payloads).blocks
-    for group, block in enumerate(blocks):
-        rows, columns = np.flatnonzero(groups == group), block.columns
-        if len(rows):
-            thresholds = np.divide(
-                layout.thresholds[dither_rows[rows], : len(columns)], VALUE_SCALE, dtype=np.float32
-            )
-            honest = np.divide(block.values, VALUE_SCALE, dtype=np.float32)
-            observed = np.vstack([anchors[:, columns], honest[: len(columns) // 4]])
-            honest_mean = honest.sum(axis=0) / max(1, len(honest))
-            votes[np.ix_(rows, columns)] = _craft_group(
-                thresholds, honest_mean, observed, shift[columns], view.rng
-            )
-    return votes
+    return _craft_signs(
+        np.divide(thresholds, VALUE_SCALE, dtype=np.float32), honest.mean(axis=0), rows, shift, view.rng
+    )

@@ -21,7 +21,7 @@ from maskvote.protocol.config import CloudConfig, GatewayConfig
 from maskvote.protocol.keys import parse_node_name
 from maskvote.runtime.logs import configure_logging
 from maskvote.runtime.shell import ShellHooks
-from maskvote.simulation.attacks.lying_gateway import forge_summary, forge_tally
+from maskvote.simulation.attacks.lying_gateway import forge_report
 from maskvote.simulation.cluster import messages
 from maskvote.simulation.cluster.fork_server import watch_channel
 from maskvote.simulation.cluster.logical_clock import LogicalClock
@@ -122,13 +122,10 @@ class NodeAgent:
         ):
             return message
         settings = node.intake.parameters.settings
-        if isinstance(message, SummaryReport):
-            pass_number, content = 1, forge_summary(forgery, settings, message.content)
-        else:
-            pass_number, content = 2, forge_tally(forgery, settings, message.content)  # type: ignore[assignment]
-        encoded = msgspec.msgpack.encode(content)
+        pass_number = 1 if isinstance(message, SummaryReport) else 2
+        content = forge_report(forgery, settings, pass_number, message.content)
         self._recorder.writer.append_record(
-            ReportForged(time.time(), round_number, node.index, pass_number, encoded)
+            ReportForged(time.time(), round_number, node.index, pass_number, content)
         )
         return msgspec.structs.replace(message, content=content)
 

@@ -5,15 +5,13 @@ from collections.abc import Mapping
 import msgspec
 import numpy as np
 
-from maskvote.cloud.learning_parts import decode_learning
-from maskvote.model.clips import decode_clips
+from maskvote.aggregation.rounds import LearningState
 from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.protocol.entries import EntryRecord
 from maskvote.protocol.log_messages import Entry
-from maskvote.protocol.registry import ClusterParameters
 from maskvote.simulation.deterministic.committed_log import CommittedLog, VoteKey
 from maskvote.simulation.history.recomputation import recompute_round
-from maskvote.simulation.history.round_checks import CommittedRound, Registry
+from maskvote.simulation.history.round_checks import CommittedRound, decode_registry
 
 
 def compare_round(
@@ -29,10 +27,11 @@ def compare_round(
     if any(len(choice) > 1 for choice in choices):
         return None
     payloads = np.frombuffer(b"".join(min(choice) for choice in choices), np.uint8).reshape(len(senders), -1)
-    parameters = msgspec.msgpack.decode(log.get_part("parameters"), type=ClusterParameters)
-    registry = Registry(parameters, decode_clips(log.get_part("trusted")), log.topology, log.fleet, log.fleet)
-    previous = decode_learning(log.get_part)
+    registry = decode_registry(log.get_part)
+    previous, actual = (
+        msgspec.msgpack.decode(part, type=LearningState)
+        for part in (log.get_part("learning"), log.parts[entry.part_hashes["learning"]])
+    )
     committed = CommittedRound(entry.index, record.version, record.round, registry, previous)
     expected = recompute_round(committed, previous, senders, payloads, {})
-    actual = decode_learning(lambda name: log.parts[entry.part_hashes[name]])
     return (expected.optimizer, expected.publication) == (actual.optimizer, record.version.publication)

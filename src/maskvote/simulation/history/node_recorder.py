@@ -7,7 +7,7 @@ from typing import Any, get_args
 
 import msgspec
 
-from maskvote.cloud.learning_parts import LEARNING_PARTS, decode_learning
+from maskvote.cloud.cohort_parts import COHORT_PARTS
 from maskvote.cloud.node import CloudNode
 from maskvote.gateway.node import GatewayNode
 from maskvote.gateway.outcomes import PENDING_TABLE
@@ -28,7 +28,7 @@ RECORDED_KINDS = frozenset(record_type.__struct_config__.tag for record_type in 
 # A checkpoint is written after these delays, so that it does not slow the version's publication.
 CHECKPOINT_DELAY_PER_GATEWAY_S = 0.001
 LEADER_CHECKPOINT_EXTRA_DELAY_S = 1.0
-CHECKPOINT_PARTS = ("parameters", "trusted", "topology", "fleet", "next_fleet")
+CHECKPOINT_PARTS = ("parameters", "trusted", "topology", "fleet", "next_fleet", "learning", *COHORT_PARTS)
 
 
 class NodeRecorder:
@@ -37,7 +37,7 @@ class NodeRecorder:
     def __init__(self, history_directory: Path, node_name: str) -> None:
         self.writer = HistoryWriter(history_directory, node_name)
         self._cloud: CloudNode | None = None
-        self._unwritten_parts: dict[int, dict[str, bytes]] = {}  # by entry index
+        self._unwritten_parts: dict[int, bytes] = {}  # by entry index
 
     def attach_node(self, node: CloudNode | GatewayNode) -> None:
         """Record what the disk holds: a kill between a sync and its events loses those events."""
@@ -82,17 +82,15 @@ class NodeRecorder:
         log, entry = self._cloud.log, self._cloud.state.get_record(index)
         if entry is not None and (index == 0 or entry.command is not None):
             parts = {name: log.get_part(name) for name in CHECKPOINT_PARTS}
-            parts["learning"] = msgspec.msgpack.encode(self._cloud.state.learning)
             self.writer.append_record(
                 StateCheckpoint(time.time(), index, log.get_record(index) or b"", parts)
             )
         elif entry is not None and is_checkpoint_due(index, entry):
-            self._unwritten_parts[index] = {name: log.get_part(name) for name in LEARNING_PARTS}
+            self._unwritten_parts[index] = log.get_part("learning")
             delay_s = CHECKPOINT_DELAY_PER_GATEWAY_S * len(self._cloud.state.topology.gateways)
             delay_s += LEADER_CHECKPOINT_EXTRA_DELAY_S * log.is_leader
             self._cloud.host.clock.call_later(delay_s, partial(self._write_checkpoint, index))
 
     def _write_checkpoint(self, index: int) -> None:
-        if (parts := self._unwritten_parts.pop(index, None)) is not None:
-            learning = msgspec.msgpack.encode(decode_learning(parts.__getitem__))
+        if (learning := self._unwritten_parts.pop(index, None)) is not None:
             self.writer.append_record(LearningCheckpoint(time.time(), index, learning))

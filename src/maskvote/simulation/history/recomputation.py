@@ -4,7 +4,6 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import partial
-from typing import TypeVar
 
 import msgspec
 import numpy as np
@@ -24,13 +23,13 @@ from maskvote.simulation.history.loading import (
 )
 from maskvote.simulation.history.round_checks import CommittedRound
 from maskvote.simulation.process_pool import map_in_processes
+from maskvote.simulation.round_runner import RoundVotes, run_passes
 
 MAX_WORKER_COUNT = 16
 # With other rounding, a version counts as wrong only if more than this share of the levels that its round
 # changed, plus this share of all voted levels, differ.
 MAX_CHANGED_LEVEL_SHARE, MAX_VOTED_LEVEL_SHARE = 0.5, 0.02
 
-ContentT = TypeVar("ContentT")
 Forgeries = dict[tuple[int, int], bytes]  # by (district, pass number)
 
 
@@ -133,9 +132,6 @@ def _check_segment(is_exact: bool, segment: Segment) -> Violation | None:
         if learning.publication != version.publication:
             votes = f"the votes that round {number} counted, each taken once,"
             return Violation("P3", f"{votes} do not give version {number}")
-        if (fleet := registry.next_fleet) != registry.fleet:
-            district_count = max(len(registry.topology.districts), int(fleet.get_districts().max()) + 1)
-            learning = rounds.resize_state(learning, fleet.sensor_count, district_count)
     if is_exact and segment.end is not None and learning != segment.end:
         return Violation("P3", f"the counted votes do not give the learning state of version {number}")
     return None
@@ -150,48 +146,20 @@ def recompute_round(
 ) -> rounds.LearningState:
     registry, record, number = committed.registry, committed.record, committed.version.number
     settings, districts = registry.parameters.settings, registry.topology.districts
-    rosters = registry.fleet.build_rosters(len(districts))
-    plan = rounds.prepare_round(settings, state, registry.trusted, number)
-    public_plan = rounds.get_public_plan(plan)
-    histories = [rounds.get_district_history(state, roster) for roster in rosters]
+    cells = registry.fleet.get_cells()
+    plan = rounds.prepare_round(settings, state, registry.trusted, number, registry.cohort, cells)
 
-    def split_votes(bitmap: bytes) -> dict[int, rounds.DistrictVotes]:
-        indexes, is_used = decode_bitmap(bitmap), np.zeros(registry.fleet.sensor_count, np.bool_)
-        is_used[indexes[indexes < len(is_used)]] = True
-        votes = {}
-        for district, roster in enumerate(rosters):
-            if len(positions := np.flatnonzero(is_used[roster])):
-                rows = np.searchsorted(senders, roster[positions])
-                votes[district] = rounds.DistrictVotes(
-                    number, district, roster[positions], positions, payloads[rows]
-                )
-        return votes
+    def select_votes(bitmap: bytes) -> RoundVotes:
+        indexes = decode_bitmap(bitmap)
+        indexes = indexes[indexes < len(cells)]
+        indexes = indexes[cells[indexes] >= 0]
+        return RoundVotes(indexes, payloads[np.searchsorted(senders, indexes)])
 
-    def apply_forgery(district: int, pass_number: int, honest: ContentT) -> ContentT:
-        is_primary = (
-            record.reporters.get(district, districts[district].primary) == districts[district].primary
-        )
-        forged = forgeries.get((district, pass_number)) if is_primary else None
-        return honest if forged is None else msgspec.msgpack.decode(forged, type=type(honest))
+    def apply_forgery(district: int, pass_number: int, honest: bytes) -> bytes:
+        primary = districts[district].primary
+        is_primary = record.reporters.get(district, primary) == primary
+        return forgeries.get((district, pass_number), honest) if is_primary else honest
 
-    second = split_votes(record.counted)
-    first = second if record.summarized is None else split_votes(record.summarized)
-    summaries = {
-        district: apply_forgery(
-            district, 1, rounds.summarize_district(settings, public_plan, histories[district], votes)
-        )
-        for district, votes in first.items()
-    }
-    voters = {district: votes.sensor_indexes for district, votes in first.items()}
-    probes = rounds.build_probes(settings, state, plan, summaries, voters)
-    tallies = {
-        district: apply_forgery(
-            district, 2, rounds.filter_district(settings, public_plan, histories[district], probes, votes)
-        )
-        for district, votes in second.items()
-    }
-    voters = {district: votes.sensor_indexes for district, votes in second.items()}
-    sensor_districts = registry.fleet.get_active_districts().astype(np.int64)
-    return rounds.complete_round(
-        settings, state, plan, probes, tallies, voters, sensor_districts, registry.trusted
-    )[0]
+    first_votes = None if record.summarized is None else select_votes(record.summarized)
+    passes = run_passes(settings, plan, select_votes(record.counted), first_votes, apply_forgery)
+    return rounds.complete_round(settings, state, *passes)[0]

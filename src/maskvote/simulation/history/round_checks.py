@@ -1,21 +1,24 @@
 """The committed rounds with the registry that each was based on, and P4."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 
 import msgspec
 import numpy as np
 
 from maskvote.aggregation import rounds
+from maskvote.cloud.cohort_parts import PLAN_PART, PROGRESS_PART, StoredPlan, compute_inputs_digest
 from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips, decode_clips
 from maskvote.protocol.bitmaps import decode_bitmap
+from maskvote.protocol.cohorts import plan_cohort
 from maskvote.protocol.entries import RoundRecord
 from maskvote.protocol.keys import get_gateway_name
 from maskvote.protocol.registry import ClusterParameters, Fleet, Topology, get_quorum_size
 from maskvote.protocol.versions import Version
 from maskvote.simulation.history import records
 from maskvote.simulation.history.loading import History, Source, Violation
+from maskvote.training.cohort import Cohort, CohortProgress, advance_cohort, continue_cohort
 
 
 @dataclass(frozen=True)
@@ -27,6 +30,34 @@ class Registry:
     topology: Topology
     fleet: Fleet
     next_fleet: Fleet
+    cohort: Cohort
+    cohort_inputs_digest: bytes
+
+
+def decode_registry(get_part: Callable[[str], bytes]) -> Registry:
+    decode = msgspec.msgpack.decode
+    stored = decode(get_part(PLAN_PART), type=StoredPlan)
+    return Registry(
+        decode(get_part("parameters"), type=ClusterParameters),
+        decode_clips(get_part("trusted")),
+        decode(get_part("topology"), type=Topology),
+        decode(get_part("fleet"), type=Fleet),
+        decode(get_part("next_fleet"), type=Fleet),
+        Cohort(stored.plan, decode(get_part(PROGRESS_PART), type=CohortProgress)),
+        stored.inputs_digest,
+    )
+
+
+def _advance_registry(registry: Registry, version_number: int, record: RoundRecord) -> Registry:
+    """Return the registry of the next round. A bitmap with unknown sensors is reported by another check."""
+    cells, counted = registry.fleet.get_cells(), decode_bitmap(record.counted)
+    cohort = advance_cohort(registry.cohort, cells, counted[counted < len(cells)])
+    parameters, fleet, topology = registry.parameters, registry.next_fleet, registry.topology
+    if (digest := compute_inputs_digest(parameters, fleet, topology)) != registry.cohort_inputs_digest:
+        cohort = continue_cohort(
+            cohort, plan_cohort(parameters, fleet, topology.districts, version_number).plan
+        )
+    return replace(registry, fleet=fleet, cohort=cohort, cohort_inputs_digest=digest)
 
 
 @dataclass(frozen=True)
@@ -45,13 +76,7 @@ def _decode_checkpoint(
 ) -> tuple[Registry, rounds.LearningState]:
     parts, decode = checkpoint.parts, msgspec.msgpack.decode
     try:
-        registry = Registry(
-            decode(parts["parameters"], type=ClusterParameters),
-            decode_clips(parts["trusted"]),
-            decode(parts["topology"], type=Topology),
-            decode(parts["fleet"], type=Fleet),
-            decode(parts["next_fleet"], type=Fleet),
-        )
+        registry = decode_registry(parts.__getitem__)
         return registry, decode(parts["learning"], type=rounds.LearningState)
     except (KeyError, ValueError, msgspec.DecodeError) as error:
         raise InputError(
@@ -71,7 +96,7 @@ def list_committed_rounds(history: History) -> list[CommittedRound]:
                     f"{history.directory}: no cloud node's file has a checkpoint before index {index}"
                 )
             committed.append(CommittedRound(index, entry.version, entry.round, registry, learning))
-            registry, learning = replace(registry, fleet=registry.next_fleet), None
+            registry, learning = _advance_registry(registry, entry.version.number, entry.round), None
         if index in checkpoints:
             registry, learning = _decode_checkpoint(*checkpoints[index])
     return committed

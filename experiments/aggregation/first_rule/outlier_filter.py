@@ -15,23 +15,18 @@ A strict filter also prefers rows with positive reputation. They are the few hon
 what the model lacks, and would otherwise weigh no more than the neutral majority (journal/thin-coverage.md).
 """
 
-import math
-from dataclasses import dataclass
-
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.aggregation.history import (
+from experiments.aggregation.first_rule.history import (
     DRIFT_PROBE,
     FIXED_PROBE_COUNT,
     REPUTATION_PROBE,
-    SCORE_LIMIT,
     SCORE_UNIT,
     History,
     accumulate_scores,
-    quantize_scores,
 )
-from maskvote.aggregation.pseudo_counts import Floats, PseudoCounts, Rows
+from maskvote.model.network import Floats
 
 # Strictness rises from 0 to 1 as the share of the fleet in reporting districts falls over this range, because
 # attackers then hold more of the weight. A strict filter would silence an honest group that the trusted clips
@@ -48,41 +43,6 @@ LIMITED_COVERAGE_RANGE = (0.5, 0.57)
 # Trust falls from full to its minimum over each range, in standard deviations of the fleet.
 DRIFT_RANGE = (1.2, 1.9)
 AVERAGE_OUTLIER_RANGE, SINGLE_OUTLIER_RANGE = (7.0, 10.0), (9.0, 12.5)
-
-
-@dataclass(frozen=True)
-class ProbeSet:
-    """A row's scores are (row @ directions.T - offsets) * gains, in standard deviations of the fleet.
-
-    `directions` is float32[P, W]. `offsets` float32[n, P] holds the fleet's center plus, for a row that the
-    directions were fitted on, its own sampling noise. `gains` is float32[n, P].
-    """
-
-    directions: Floats
-    offsets: Floats
-    gains: Floats
-    strictness: float = 0.0
-    energy_limit: float = (
-        math.inf
-    )  # a vote with a larger squared norm gets the highest score on the last probe
-
-
-@dataclass(frozen=True)
-class FilterResult:
-    """The filtered pseudo-counts, with each row's `scores` int8[n, P] and `trust` float32[n]."""
-
-    pseudo_counts: PseudoCounts
-    scores: NDArray[np.int8]
-    trust: Floats
-
-
-def score_rows(rows: Rows, probes: ProbeSet) -> NDArray[np.int8]:
-    """Return the scores int8[n, P], in SCORE_UNIT."""
-    projections, energies = rows.project(probes.directions)
-    scores = (projections - probes.offsets) * probes.gains
-    if energies is not None:
-        scores[energies > probes.energy_limit, -1] = SCORE_LIMIT
-    return quantize_scores(scores)
 
 
 def _ramp_down(scores: Floats, limits: tuple[float, float], floor: float = 0.0) -> Floats:
@@ -149,11 +109,3 @@ def prefer_reputable_rows(
     return weights * compute_preference(
         SCORE_UNIT * accumulate_scores(history, scores)[:, REPUTATION_PROBE], strictness
     )
-
-
-def filter_rows(rows: Rows, weights: Floats, history: History, probes: ProbeSet) -> FilterResult:
-    """Filter and aggregate n rows with `weights` float32[n]: sensors at a gateway, districts at the cloud."""
-    scores = score_rows(rows, probes)
-    trust = compute_trust(history, scores, probes.strictness)
-    weights = prefer_reputable_rows(weights, history, scores, probes.strictness)
-    return FilterResult(rows.count_votes(weights * trust), scores, trust)

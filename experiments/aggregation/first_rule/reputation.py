@@ -3,15 +3,15 @@ did."""
 
 import numpy as np
 
-from maskvote.aggregation.history import (
+from experiments.aggregation.first_rule.history import (
     REPUTATION_PROBE,
     SCORE_UNIT,
     History,
     accumulate_scores,
     quantize_scores,
 )
-from maskvote.aggregation.probe_fitting import compute_weighted_median
-from maskvote.aggregation.pseudo_counts import Floats
+from experiments.aggregation.first_rule.probe_fitting import compute_weighted_median
+from maskvote.model.network import Floats
 
 # Scores grow with this power of the trusted vote's RMS, so weights move fastest while the model is damaged.
 DAMAGE_EXPONENT = 1.5

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.aggregation.pseudo_counts import Floats
+from maskvote.model.network import Floats
 
 MAD_TO_STANDARD_DEVIATION = 1.4826
 

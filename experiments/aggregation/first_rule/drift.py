@@ -7,10 +7,10 @@ To do harm they must still push one way for many rounds, so their votes correlat
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.aggregation.history import DRIFT_PROBE, SCORE_UNIT, History, accumulate_scores
-from maskvote.aggregation.outlier_filter import compute_trust
-from maskvote.aggregation.pseudo_counts import Floats
-from maskvote.aggregation.whitening import WhitenedRows
+from experiments.aggregation.first_rule.history import DRIFT_PROBE, SCORE_UNIT, History, accumulate_scores
+from experiments.aggregation.first_rule.outlier_filter import compute_trust
+from experiments.aggregation.first_rule.whitening import WhitenedRows
+from maskvote.model.network import Floats
 
 DRIFT_MEMORY = 0.7
 # Rows that already follow the drift count more, up to this averaged score: a power iteration across rounds.

@@ -1,0 +1,36 @@
+"""Every tuned constant of the robust rule. journal/aggregation-rule.md has what each one gains."""
+
+import msgspec
+
+
+class RuleConfig(msgspec.Struct, frozen=True):
+    """Scores and reputations are in standard deviations of a stratum's votes."""
+
+    # The sample and the probes.
+    sample_size: int = 1280  # invited votes; a round that invites fewer reveals all of its votes
+    basis_size: int = 96
+    component_count: int = 4
+    scale_quantile: float = 0.3  # below the median, so that it lies among honest votes even if most collude
+    prior_vote_count: float = 10.0  # an estimate from this many votes is trusted halfway
+
+    # From scores to trust.
+    outlier_score: float = 8.0  # trust falls from 1 to 0 between this and rejection_score
+    rejection_score: float = 12.0
+    max_step: float = 3.0
+    drift_penalty: float = 0.75
+    reputation_memory: float = 0.9
+    max_reputation: float = 5.0  # reputation that was earned earlier covers only a few harmful votes
+    reputation_rate: float = 0.2
+
+    # The drift.
+    drift_memory: float = 0.7
+    follower_gain: float = 2.0
+
+    # Weights. Attackers who own a district can let few sensors vote, and heavy votes hide better.
+    max_district_factor: float = 3.0
+    full_response_rate: float = 0.5
+
+    # The suspect list, which changes no weight.
+    evidence_vote_count: int = 100  # the length of the moving averages
+    suspect_share: float = 0.15
+    min_suspect_vote_count: int = 3

@@ -1,0 +1,204 @@
+"""The robust rule (docs/robustness.md): probes from a sample, and one trust function at both tiers."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.aggregation import probe_messages, suspects
+from maskvote.aggregation.audit import AuditedVoters, audit_tallies
+from maskvote.aggregation.config import RuleConfig
+from maskvote.aggregation.probe_fitting import ProbeFit, Sample, fit_probes, update_drift
+from maskvote.aggregation.probes import RowPriors, compute_trust
+from maskvote.aggregation.pseudo_counts import count_votes
+from maskvote.aggregation.reference_vectors import ReferenceVectors, compute_reference_vectors
+from maskvote.aggregation.rule import DistrictVotes, FirstPass, RoundContext, RoundPlan, RoundResult, Voters
+from maskvote.aggregation.rule_state import RuleState, decode_rule_state, encode_rule_state
+from maskvote.aggregation.sampling import SamplePlan
+from maskvote.aggregation.tally import build_tally, decode_tally, validate_tally
+from maskvote.aggregation.weights import (
+    VoteWeights,
+    compute_vote_weights,
+    concatenate_voters,
+    count_invited_votes,
+)
+from maskvote.model.network import Floats
+from maskvote.model.settings import TrainingSettings
+from maskvote.training.cohort import STRATUM_COUNT, Indexes
+from maskvote.training.vote import decode_votes
+
+# A vote with less trust is reported as distrusted. Honest votes often keep only half of their weight.
+DISTRUST_LIMIT = 0.25
+
+
+@dataclass(frozen=True)
+class _Preparation:
+    state: RuleState
+    invited: NDArray[np.float64]
+    references: ReferenceVectors
+    sample_plan: SamplePlan
+
+
+@dataclass(frozen=True)
+class _FirstFit:
+    """`payloads` uint8[n, vote_size_bytes] are the votes of `fit.sample`, and `rows` finds them by sensor."""
+
+    fit: ProbeFit
+    payloads: NDArray[np.uint8]
+    rows: dict[int, int]
+
+    def find_rows(self, sensor_indexes: Indexes) -> Indexes:
+        """Return each sensor's row, or -1 if the first pass did not reveal its vote."""
+        return np.array([self.rows.get(index, -1) for index in sensor_indexes.tolist()], np.int64)
+
+
+@dataclass(frozen=True)
+class RobustRule:
+    """An AggregationRule."""
+
+    settings: TrainingSettings
+    config: RuleConfig
+
+    def prepare_round(self, context: RoundContext) -> RoundPlan:
+        invited = count_invited_votes(context)
+        share = self.config.sample_size / max(self.config.sample_size, float(invited.sum()))
+        preparation = _Preparation(
+            decode_rule_state(context.rule_state, self.settings.vote_bit_count, len(invited)),
+            invited,
+            compute_reference_vectors(self.config, self.settings, context.publication, context.trusted),
+            SamplePlan(context.secret, share),
+        )
+        return RoundPlan(context, msgspec.msgpack.encode(preparation.sample_plan), share, preparation)
+
+    def summarize_district(self, plan_message: bytes, votes: DistrictVotes) -> bytes:
+        sample_plan = msgspec.msgpack.decode(plan_message, type=SamplePlan)
+        return votes.payloads[sample_plan.mark_revealed(votes.sensor_indexes)].tobytes()
+
+    def validate_summary(self, plan: RoundPlan, voters: Indexes, summary: bytes) -> None:
+        vote_count = np.count_nonzero(plan.private.sample_plan.mark_revealed(voters))
+        if len(summary) != (expected_size := vote_count * self.settings.vote_size_bytes):
+            raise ValueError(f"the summary has {len(summary)} bytes, expected {expected_size}")
+
+    def fit_probes(self, plan: RoundPlan, summaries: Mapping[int, bytes], voters: Voters) -> FirstPass:
+        sample_plan, indexes = plan.private.sample_plan, concatenate_voters(voters)
+        indexes = indexes[sample_plan.mark_revealed(indexes)]
+        payloads = self._join_payloads([summaries[district] for district in sorted(voters)])
+        weights = self._compute_weights(plan, voters)
+        fit = self._fit_sample(plan, weights, indexes, payloads)
+        districts = plan.context.sensor_cells[indexes] // STRATUM_COUNT
+        return FirstPass(
+            plan,
+            probe_messages.encode_shared_probes(sample_plan, fit.probes),
+            probe_messages.encode_district_probes(weights.cells, fit, districts),
+            _FirstFit(fit, payloads, {index: row for row, index in enumerate(indexes.tolist())}),
+        )
+
+    def tally_district(self, shared_probes: bytes, district_probes: bytes, votes: DistrictVotes) -> bytes:
+        sample_plan, probes = probe_messages.decode_shared_probes(shared_probes, self.settings.vote_bit_count)
+        weights, known = probe_messages.decode_district_probes(district_probes, len(probes.directions))
+        _, rows, known_rows = np.intersect1d(votes.sensor_indexes, known["index"], True, True)
+        priors = np.zeros(len(votes.sensor_indexes), known.dtype)
+        priors[rows] = known[known_rows]
+        is_late = sample_plan.mark_revealed(votes.sensor_indexes)
+        is_late[rows] = False
+        shares = np.eye(STRATUM_COUNT, dtype=np.float32)[votes.strata]
+
+        def get_trust(chunk: slice, values: Floats) -> Floats:
+            chunk_priors = RowPriors(shares[chunk], priors["self_terms"][chunk], priors["reputation"][chunk])
+            return compute_trust(self.config, probes, values, chunk_priors).trust
+
+        return build_tally(self.settings, votes, weights, get_trust, votes.payloads[is_late].tobytes())
+
+    def validate_tally(self, first_pass: FirstPass, voters: Indexes, tally: bytes) -> None:
+        revealed = voters[first_pass.plan.private.sample_plan.mark_revealed(voters)]
+        late_count = int(np.count_nonzero(first_pass.private.find_rows(revealed) < 0))
+        validate_tally(self.settings, tally, len(voters), late_count)
+
+    def combine_tallies(
+        self, first_pass: FirstPass, tallies: Mapping[int, bytes], voters: Voters
+    ) -> RoundResult:
+        plan, config, districts = first_pass.plan, self.config, np.array(sorted(voters), np.int64)
+        preparation: _Preparation = plan.private
+        decoded = [decode_tally(tallies[district]) for district in districts.tolist()]
+        weights, indexes = self._compute_weights(plan, voters), concatenate_voters(voters)
+        cells, is_revealed = (
+            plan.context.sensor_cells[indexes],
+            preparation.sample_plan.mark_revealed(indexes),
+        )
+        late_payloads = self._join_payloads([tally.late_payloads for tally in decoded])
+        fit = self._refit_sample(first_pass, weights, indexes[is_revealed], late_payloads)
+        rows = np.repeat(np.arange(len(districts)), [len(tally.trust) for tally in decoded])
+        audited = AuditedVoters(rows, cells % STRATUM_COUNT, weights.cells.ravel()[cells], is_revealed)
+        records = weights.districts
+        reputations = records["reputation"][districts].astype(np.float32)
+        reports = audit_tallies(decoded, audited, fit, plan.sample_share, reputations)
+
+        assessment = compute_trust(config, fit.probes, reports.mean_votes, reports.priors)
+        # A minimum and not a product, or a district with one voter would lose its weight twice.
+        masses = np.minimum(reports.masses, assessment.trust * weights.masses[districts])
+        pseudo_counts = count_votes(reports.mean_votes, masses)
+
+        records["reputation"][districts] = assessment.reputations
+        is_refused = reports.has_failed | (assessment.deviations > config.outlier_score)
+        suspects.record_reports(config, records, districts, is_refused)
+        suspects.record_district_votes(config, records, cells[is_revealed] // STRATUM_COUNT, fit.assessment)
+        state, mean_vote = preparation.state, pseudo_counts.compute_mean_vote()
+        sensors = suspects.record_sensor_votes(config, state, fit.sample.sensor_indexes, fit.assessment)
+        drift = update_drift(config, preparation.references, state.drift, fit, mean_vote)
+        district_trust = np.ones_like(weights.masses)
+        district_trust[districts] = masses / weights.masses[districts]
+        vote_trust = reports.trust * (masses / np.maximum(reports.masses, 1e-9))[rows]
+        return RoundResult(
+            pseudo_counts,
+            encode_rule_state(RuleState(drift, sensors, records)),
+            district_trust,
+            int(np.count_nonzero(vote_trust < DISTRUST_LIMIT)),
+            tuple(districts[reports.has_failed].tolist()),
+        )
+
+    def list_suspects(
+        self, rule_state: bytes, sensor_districts: Indexes, sensor_limit: int | None = None
+    ) -> suspects.Suspects:
+        district_count = int(sensor_districts.max(initial=0)) + 1
+        state = decode_rule_state(rule_state, self.settings.vote_bit_count, district_count)
+        return suspects.list_suspects(self.config, state, sensor_districts, sensor_limit)
+
+    def get_last_trust(self, rule_state: bytes, sensor_indexes: Indexes) -> Floats:
+        records = decode_rule_state(rule_state, self.settings.vote_bit_count).find_sensors(sensor_indexes)
+        return np.where(records["vote_count"], records["last_trust"], np.nan).astype(np.float32)
+
+    def _compute_weights(self, plan: RoundPlan, voters: Voters) -> VoteWeights:
+        invited, records = plan.private.invited, plan.private.state.districts
+        return compute_vote_weights(self.config, plan.context, invited, records, voters)
+
+    def _join_payloads(self, parts: list[bytes]) -> NDArray[np.uint8]:
+        return np.frombuffer(b"".join(parts), np.uint8).reshape(-1, self.settings.vote_size_bytes)
+
+    def _fit_sample(
+        self, plan: RoundPlan, weights: VoteWeights, indexes: Indexes, payloads: NDArray[np.uint8]
+    ) -> ProbeFit:
+        context, state, cells = plan.context, plan.private.state, plan.context.sensor_cells[indexes]
+        sample = Sample(
+            indexes,
+            cells % STRATUM_COUNT,
+            weights.cells.ravel()[cells],
+            state.find_sensors(indexes)["reputation"].astype(np.float32),
+            decode_votes(self.settings, context.round_number, indexes, payloads),
+        )
+        return fit_probes(self.config, sample, plan.private.references, state.drift, context.secret)
+
+    def _refit_sample(
+        self, first_pass: FirstPass, weights: VoteWeights, indexes: Indexes, late_payloads: NDArray[np.uint8]
+    ) -> ProbeFit:
+        """Fit again if the voters have changed, so that a vote gains nothing by missing the first pass."""
+        first: _FirstFit = first_pass.private
+        sample = first.fit.sample
+        sample_weights = weights.cells.ravel()[first_pass.plan.context.sensor_cells[indexes]]
+        if np.array_equal(sample.sensor_indexes, indexes) and np.array_equal(sample.weights, sample_weights):
+            return first.fit
+        rows = first.find_rows(indexes)
+        rows[rows < 0] = len(first.payloads) + np.arange(len(late_payloads))
+        payloads = np.concatenate([first.payloads, late_payloads])[rows]
+        return self._fit_sample(first_pass.plan, weights, indexes, payloads)

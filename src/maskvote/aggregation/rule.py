@@ -1,0 +1,113 @@
+"""The interface through which nodes call an aggregation rule. Its messages and its state are opaque bytes.
+
+    prepare_round (cloud) -> summarize_district (gateways) -> fit_probes (cloud)
+                          -> tally_district (gateways) -> combine_tallies (cloud)
+
+Every step is deterministic and independent of the order in which reports arrive.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.aggregation.pseudo_counts import PseudoCounts
+from maskvote.aggregation.suspects import Suspects
+from maskvote.model.clips import LabelledClips
+from maskvote.model.mask import Publication
+from maskvote.model.network import Floats
+from maskvote.training.cohort import Cohort, Indexes
+
+Voters = Mapping[int, Indexes]  # by district, its ascending sensor indexes
+
+
+@dataclass(frozen=True)
+class RoundContext:
+    """What the cloud knows before the deadline. `sensor_cells` int64[N] is from cohort.get_cell_indexes, and
+    no sensor knows the 64 bits of `secret`."""
+
+    round_number: int
+    rule_state: bytes
+    publication: Publication
+    trusted: LabelledClips
+    cohort: Cohort
+    sensor_cells: Indexes
+    secret: int
+
+
+@dataclass(frozen=True)
+class RoundPlan:
+    """Every gateway gets `message`, and reveals about `sample_share` of its votes."""
+
+    context: RoundContext
+    message: bytes = b""
+    sample_share: float = 0.0
+    private: Any = None
+
+
+@dataclass(frozen=True)
+class DistrictVotes:
+    """`sensor_indexes` int64[n] ascending, `strata` uint8[n] and `payloads` uint8[n, vote_size_bytes]."""
+
+    round_number: int
+    sensor_indexes: Indexes
+    strata: NDArray[np.uint8]
+    payloads: NDArray[np.uint8]
+
+
+@dataclass(frozen=True)
+class FirstPass:
+    """The gateways of district d get `shared_probes` and district_probes[d], which every district has."""
+
+    plan: RoundPlan
+    shared_probes: bytes
+    district_probes: list[bytes]
+    private: Any = None
+
+
+@dataclass(frozen=True)
+class RoundResult:
+    """`district_trust` float32[D] is the share of each district's weight that both tiers kept, or 1."""
+
+    pseudo_counts: PseudoCounts
+    rule_state: bytes
+    district_trust: Floats
+    distrusted_vote_count: int = 0
+    failed_audit_districts: tuple[int, ...] = ()
+
+
+class AggregationRule(Protocol):
+    """The state of a new cluster is b"". A district without votes has no summary and no tally."""
+
+    def prepare_round(self, context: RoundContext) -> RoundPlan:
+        """Compute everything that does not depend on the votes."""
+
+    def summarize_district(self, plan_message: bytes, votes: DistrictVotes) -> bytes:
+        """First pass, at a gateway."""
+
+    def validate_summary(self, plan: RoundPlan, voters: Indexes, summary: bytes) -> None:
+        """Raise ValueError unless fit_probes can use `summary`."""
+
+    def fit_probes(self, plan: RoundPlan, summaries: Mapping[int, bytes], voters: Voters) -> FirstPass:
+        """Answer the validated `summaries`."""
+
+    def tally_district(self, shared_probes: bytes, district_probes: bytes, votes: DistrictVotes) -> bytes:
+        """Second pass, at a gateway. `votes` may have more or fewer voters than the first pass had."""
+
+    def validate_tally(self, first_pass: FirstPass, voters: Indexes, tally: bytes) -> None:
+        """Raise ValueError unless combine_tallies can use `tally`."""
+
+    def combine_tallies(
+        self, first_pass: FirstPass, tallies: Mapping[int, bytes], voters: Voters
+    ) -> RoundResult:
+        """Combine the validated `tallies`."""
+
+    def list_suspects(
+        self, rule_state: bytes, sensor_districts: Indexes, sensor_limit: int | None = None
+    ) -> Suspects:
+        """`sensor_districts` int64[N] is -1 for a revoked sensor, which is not listed."""
+
+    def get_last_trust(self, rule_state: bytes, sensor_indexes: Indexes) -> Floats:
+        """Return the trust of each sensor's latest vote, or NaN where the rule has no record."""

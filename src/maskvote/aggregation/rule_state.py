@@ -1,0 +1,102 @@
+"""What the cloud remembers between rounds. Its size does not depend on the number of sensors."""
+
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.model.network import Floats
+from maskvote.training.cohort import Indexes
+
+STATE_FORMAT = 1
+MAX_RECENT_SENSOR_COUNT, MAX_EARLIER_SUSPECT_COUNT = 2048, 8192
+
+# `distrust`, `deviation` and the shares are moving averages. `deviation` is the largest outlier score.
+SENSOR_DTYPE = np.dtype(
+    [
+        ("index", "<u4"),
+        ("vote_count", "u1"),
+        ("reputation", "<f2"),
+        ("distrust", "<f2"),
+        ("deviation", "<f2"),
+        ("last_trust", "<f2"),
+    ]
+)
+DISTRICT_DTYPE = np.dtype(
+    [
+        ("shortfall", "<f2"),  # 1 - participation rate, where the fleet's rate is 1
+        ("reputation", "<f2"),
+        ("report_count", "<f2"),
+        ("failed_share", "<f2"),  # of its reports
+        ("vote_count", "<f2"),  # revealed votes, over which the remaining fields are averaged
+        ("distrust", "<f2"),
+        ("outlier_share", "<f2"),
+        ("benefit", "<f2"),
+        ("drift", "<f2"),
+    ]
+)
+Records = NDArray[np.void]
+
+
+@dataclass(frozen=True)
+class RuleState:
+    """`drift` is float32[V]. `sensors` has SENSOR_DTYPE, latest voter first, and `districts` has one row of
+    DISTRICT_DTYPE per district."""
+
+    drift: Floats
+    sensors: Records
+    districts: Records
+
+    def find_sensors(self, sensor_indexes: Indexes) -> Records:
+        """Return a new record for each of the distinct `sensor_indexes`; an unknown one has no votes."""
+        records = np.zeros(len(sensor_indexes), SENSOR_DTYPE)
+        _, rows, stored_rows = np.intersect1d(sensor_indexes, self.sensors["index"], True, True)
+        records[rows] = self.sensors[stored_rows]
+        records["index"] = sensor_indexes
+        return records
+
+
+class _StoredState(msgspec.Struct, frozen=True, array_like=True):
+    format: int = STATE_FORMAT
+    drift: bytes = b""
+    sensors: bytes = b""
+    districts: bytes = b""
+
+
+def decode_rule_state(data: bytes, vote_bit_count: int, district_count: int = 0) -> RuleState:
+    """Districts that `data` lacks get a blank record."""
+    stored = msgspec.msgpack.decode(data, type=_StoredState) if data else _StoredState()
+    if stored.format != STATE_FORMAT:
+        raise ValueError(f"the rule state has format {stored.format}, expected {STATE_FORMAT}")
+    return RuleState(
+        np.frombuffer(stored.drift or bytes(2 * vote_bit_count), "<f2").astype(np.float32),
+        np.frombuffer(stored.sensors, SENSOR_DTYPE),
+        np.frombuffer(
+            stored.districts.ljust(district_count * DISTRICT_DTYPE.itemsize, b"\0"), DISTRICT_DTYPE
+        ),
+    )
+
+
+def encode_rule_state(state: RuleState) -> bytes:
+    arrays = (state.drift.astype("<f2"), state.sensors, state.districts)
+    return msgspec.msgpack.encode(_StoredState(STATE_FORMAT, *(array.tobytes() for array in arrays)))
+
+
+def add_observations(
+    records: Records, count_field: str, counts: NDArray[np.number], window: int, **sums: NDArray[np.number]
+) -> None:
+    """Update, in place, the moving averages that `sums` names, with the sums of `counts` [n] new values."""
+    totals = records[count_field].astype(np.float32) + counts
+    for name, values in sums.items():
+        records[name] += (values - counts * records[name]) / np.maximum(totals, 1)
+    records[count_field] = np.minimum(totals, window)
+
+
+def merge_sensors(previous: Records, is_suspect: NDArray[np.bool_], latest: Records) -> Records:
+    """Put `latest` in front of `previous`, and drop the oldest records, those marked `is_suspect` last."""
+    is_other = ~np.isin(previous["index"], latest["index"])
+    records = np.concatenate([latest, previous[is_other]])
+    start = max(MAX_RECENT_SENSOR_COUNT, len(latest))
+    suspects = records[start:][is_suspect[is_other][start - len(latest) :]]
+    return np.concatenate([records[:start], suspects[:MAX_EARLIER_SUSPECT_COUNT]])

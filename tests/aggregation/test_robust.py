@@ -1,0 +1,116 @@
+"""The trust function and its probes, against colluding sensors."""
+
+import numpy as np
+import pytest
+
+from maskvote.aggregation.config import RuleConfig
+from maskvote.aggregation.reference_vectors import compute_reference_vectors
+from maskvote.training.cohort import LEAK_STRATUM, NO_LEAK_STRATUM
+from maskvote.training.vote import get_thresholds
+from tests.aggregation.round_harness import SyntheticFleet, configure_rule
+
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
+
+
+def run_shifted_rounds(fleet, members, get_shift, round_count, is_online=None):
+    """Add get_shift() to the expected votes of `members` in each round; return every sensor's last trust."""
+    for _ in range(round_count):
+        expected = fleet.draw_expected_votes()
+        expected[members] += get_shift()
+        fleet.run_round(expected, is_online)
+    return fleet.get_sensor_trust()
+
+
+def compute_trusted_direction(fleet):
+    references = compute_reference_vectors(
+        RuleConfig(), fleet.settings, fleet.state.publication, fleet.trusted
+    )
+    return references.trusted_vote / references.trusted_vote.std()
+
+
+@pytest.mark.parametrize("sample_size", [1024, 200])
+@pytest.mark.parametrize(
+    "attackers",
+    [np.arange(0, 400, 10), np.arange(40), np.arange(0, 400, 2)],
+    ids=["even", "80% of one district", "half of the fleet"],
+)
+def test_colluders_are_removed_in_their_first_round(monkeypatch, attackers, sample_size):
+    configure_rule(monkeypatch, sample_size=sample_size)
+    pushes = {}
+    for rule in ("mean", "robust"):
+        fleet = SyntheticFleet([50] * 8, rule)
+        expected, direction = fleet.draw_expected_votes(), fleet.draw_direction()
+        expected[attackers] = direction
+        passes = fleet.run_passes(fleet.encode_round(expected))
+        pushes[rule] = fleet.measure_push(passes, direction)
+    assert pushes["mean"] > 0.08
+    assert abs(pushes["robust"]) < 0.01
+    assert fleet.complete_round(passes).failed_audit_districts == ()
+    honest_trust = np.delete(fleet.get_sensor_trust(), attackers)
+    assert np.nanmean(honest_trust) > 0.85
+    assert np.nanmean(honest_trust[:10]) > 0.7
+
+
+@pytest.mark.parametrize(("sign", "is_kept"), [(1, True), (-1, False)])
+def test_deviating_group_keeps_its_weight_only_if_the_trusted_clips_agree_with_it(sign, is_kept):
+    fleet, members = SyntheticFleet([50] * 8), np.arange(50)
+    trust = run_shifted_rounds(fleet, members, lambda: sign * 0.04 * compute_trusted_direction(fleet), 10)
+    assert trust[members].mean() > 0.9 if is_kept else trust[members].mean() < 0.3
+
+
+def test_copying_the_trusted_vote_does_not_silence_the_other_sensors():
+    fleet, members = SyntheticFleet([50] * 8), np.arange(0, 400, 4)
+    trust = run_shifted_rounds(fleet, members, lambda: 0.1 * compute_trusted_direction(fleet), 10)
+    assert np.delete(trust, members).mean() > 0.6
+
+
+@pytest.mark.parametrize(("reporting_count", "max_trust"), [(10, 0.5), (5, 0.2)])
+def test_weak_persistent_push_loses_its_weight(reporting_count, max_trust):
+    fleet, members = SyntheticFleet([50] * 10), np.arange(0, 250, 5)
+    fleet.signal *= 0
+    direction, is_online = fleet.draw_direction(), fleet.sensor_districts < reporting_count
+    trust = run_shifted_rounds(fleet, members, lambda: 0.08 * direction, 10, is_online)
+    assert np.median(trust[members]) < max_trust
+    assert np.delete(trust[is_online], members).mean() > 0.8
+
+
+def test_vote_that_matches_its_dither_is_removed():
+    fleet = SyntheticFleet([50] * 4)
+    expected = fleet.draw_expected_votes()
+    expected[7] = np.sign(get_thresholds(fleet.settings, 1, [7])[0, : expected.shape[1]])
+    fleet.run_round(expected)
+    assert np.flatnonzero(fleet.get_sensor_trust() < 0.3).tolist() == [7]
+
+
+@pytest.mark.parametrize(("stratum", "is_kept"), [(LEAK_STRATUM, True), (NO_LEAK_STRATUM, False)])
+def test_few_leak_holders_are_no_outliers_in_their_own_stratum(stratum, is_kept):
+    fleet, members = SyntheticFleet([50] * 6), np.arange(0, 300, 10)
+    fleet.strata[:], direction = NO_LEAK_STRATUM, fleet.draw_direction()
+    fleet.strata[members] = stratum
+    trust = run_shifted_rounds(fleet, members, lambda: 0.3 * direction, 1)
+    assert trust[members].mean() > 0.8 if is_kept else trust[members].max() == 0
+
+
+@pytest.mark.parametrize("strength", [0.05, 1.0])
+def test_unconfirmed_attackers_cannot_outvote_the_labelled_sensors(strength):
+    fleet = SyntheticFleet([100] * 6)
+    fleet.strata[::10], attackers = LEAK_STRATUM, np.arange(1, 600, 10)
+    expected, direction = fleet.draw_expected_votes(), fleet.draw_direction()
+    expected[attackers] += strength * (direction - expected[attackers])
+    passes = fleet.run_passes(fleet.encode_round(expected, np.arange(600) % 10 < 2))
+    assert abs(fleet.measure_push(passes, direction)) < 0.005  # half of `strength` at equal weights
+
+
+@pytest.mark.parametrize("sizes", [[1], [10], [3, 3, 4], [1] * 12, [1, 60]])
+def test_tiny_fleet_keeps_its_votes(sizes):
+    fleet = SyntheticFleet(sizes)
+    start = fleet.state.optimizer.positions
+    trust = [list(fleet.run_round(fleet.draw_expected_votes()).district_trust) for _ in range(4)]
+    assert np.average(np.mean(trust, axis=0), weights=sizes) > 0.75 * 255
+    assert fleet.state.optimizer.positions != start
+
+
+def test_identical_votes_are_all_kept():
+    fleet = SyntheticFleet([20] * 6)
+    diagnostics = fleet.run_round(np.ones((120, fleet.settings.vote_bit_count)))
+    assert np.mean(list(diagnostics.district_trust)) > 0.9 * 255
