@@ -16,7 +16,7 @@ def test_batched_clip_votes_equal_the_votes_of_single_clip_sensors(monkeypatch):
     settings, publication, features = (
         load_settings(),
         load_initial_state().publication,
-        load_trusted_clips().features,
+        load_trusted_clips().features[:, [0, 0]],
     )
     clips = [LabelledClips(features[row : row + 1], np.array([False])) for row in range(6)]
     expected = training.compute_expected_votes(settings, publication, clips)

@@ -30,12 +30,13 @@ TOLERANCE_FACTOR = 3.0
 
 @dataclass(frozen=True)
 class AuditedVoters:
-    """The n voters of m reports, report by report: their report's position, stratum and weight, and whether
-    their vote is revealed."""
+    """The n voters of m reports, report by report: their report's position, their stratum, their weight, the
+    weight that the first pass told the gateway, and whether their vote is revealed."""
 
     rows: Indexes
     strata: Indexes
     weights: Floats
+    gateway_weights: Floats
     is_revealed: NDArray[np.bool_]
 
 
@@ -66,17 +67,19 @@ def audit_tallies(
     votes, revealed, count = fit.sample.votes, voters.is_revealed, len(tallies)
     trust = np.frombuffer(b"".join(tally.trust for tally in tallies), np.uint8).astype(np.float32)
     trust /= FULL_TRUST
-    claimed = voters.weights * trust
+    claimed = voters.gateway_weights * trust
     trust[revealed] = fit.assessment.trust
     verified = voters.weights * trust
-    claimed_masses, hidden_masses, revealed_masses, hidden_squares, revealed_squares = _sum_by_row(
-        voters.rows,
-        [claimed, *(verified**power * flags for power in (1, 2) for flags in (~revealed, revealed))],
-        count,
+    hidden_masses, revealed_masses, hidden_squares, revealed_squares = _sum_by_row(
+        voters.rows, [verified**power * flags for power in (1, 2) for flags in (~revealed, revealed)], count
     )
+    claimed_masses, claimed_hidden = _sum_by_row(voters.rows, [claimed, claimed * ~revealed], count)
+    units = np.divide(hidden_masses, claimed_hidden, out=np.ones(count, np.float32), where=hidden_masses > 0)
+    claimed, claimed_masses = claimed * units[voters.rows], claimed_masses * units
     # The fleet's mean vote fills up a sample that is too small. It counts with the variance of one vote.
     vote_weights = hidden_squares / np.maximum(hidden_masses, 1e-9)
-    least_masses = np.maximum(vote_weights, sample_share * hidden_masses / TOLERANCE_FACTOR)
+    expected_masses = hidden_masses * (sample_share / max(1 - sample_share, 1e-9))
+    least_masses = np.maximum(vote_weights, expected_masses / TOLERANCE_FACTOR)
     fill_masses = np.maximum(least_masses - revealed_masses, 0)
     ratios = hidden_masses / np.maximum(revealed_masses + fill_masses, 1e-9)
     limits = MAX_VARIANCE * (hidden_squares + ratios**2 * (revealed_squares + fill_masses * vote_weights))

@@ -121,7 +121,12 @@ def fit_probes(
     confidence = (vote_count / (vote_count + config.prior_vote_count)) ** 0.5 * directions.any(axis=1)
     noise_scale = (NOISE_VARIANCE * bit_count) ** 0.5
     for stratum, weights in enumerate(_list_stratum_weights(config, sample.strata, sample.weights)):
-        scales = _estimate_scales(projections[:, fitted], weights, config.scale_quantile)
+        # Honest votes nearly cancel outside the basis, so a median far from 0 lies among colluders.
+        bounds = compute_weighted_quantiles(np.abs(projections[:, fitted]), weights, config.scale_quantile)
+        medians = compute_weighted_quantiles(projections[:, fitted], weights, 0.5)
+        centers[stratum, fitted] = np.clip(medians, -bounds, bounds)
+        offsets = projections[:, fitted] - centers[stratum, fitted]
+        scales = _estimate_scales(offsets, weights, config.scale_quantile)
         gains[stratum, fitted] = confidence[fitted] / np.maximum(scales, noise_scale)
     deviations = compute_trust(config, probes, sample.votes, priors).deviations
     inlier_weights = sample.weights * compute_outlier_trust(config, deviations)

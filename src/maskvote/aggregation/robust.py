@@ -46,6 +46,7 @@ class _FirstFit:
     """`payloads` uint8[n, vote_size_bytes] are the votes of `fit.sample`, and `rows` finds them by sensor."""
 
     fit: ProbeFit
+    weights: VoteWeights
     payloads: NDArray[np.uint8]
     rows: dict[int, int]
 
@@ -92,7 +93,7 @@ class RobustRule:
             plan,
             probe_messages.encode_shared_probes(sample_plan, fit.probes),
             probe_messages.encode_district_probes(weights.cells, fit, districts),
-            _FirstFit(fit, payloads, {index: row for row, index in enumerate(indexes.tolist())}),
+            _FirstFit(fit, weights, payloads, {index: row for row, index in enumerate(indexes.tolist())}),
         )
 
     def tally_district(self, shared_probes: bytes, district_probes: bytes, votes: DistrictVotes) -> bytes:
@@ -130,7 +131,8 @@ class RobustRule:
         late_payloads = self._join_payloads([tally.late_payloads for tally in decoded])
         fit = self._refit_sample(first_pass, weights, indexes[is_revealed], late_payloads)
         rows = np.repeat(np.arange(len(districts)), [len(tally.trust) for tally in decoded])
-        audited = AuditedVoters(rows, cells % STRATUM_COUNT, weights.cells.ravel()[cells], is_revealed)
+        final, first = (entry.cells.ravel()[cells] for entry in (weights, first_pass.private.weights))
+        audited = AuditedVoters(rows, cells % STRATUM_COUNT, final, first, is_revealed)
         records = weights.districts
         reputations = records["reputation"][districts].astype(np.float32)
         reports = audit_tallies(decoded, audited, fit, plan.sample_share, reputations)
