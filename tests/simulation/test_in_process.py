@@ -8,9 +8,11 @@ import pytest
 from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
+from maskvote.model.clips import encode_clips
 from maskvote.model.evaluation import compute_balanced_accuracy
 from maskvote.model.mask import compute_mask_hash
 from maskvote.model.model_file import Model, load_model, predict_clips
+from maskvote.release.computation import ReleaseInputs, compute_release
 from maskvote.simulation.in_process import NoQuorumError, run_in_process
 from maskvote.simulation.scenario import AggregationTable, Attack, AvailabilityTable, FleetTable, Scenario
 from maskvote.simulation.training_setup import load_fleet_data
@@ -103,11 +105,17 @@ def test_runner_commits_the_same_masks_as_the_cluster(tmp_path, name):
 
     scenario = load_scenario(scenario_file)
     with threadpool_limits(1):
-        run = run_in_process(scenario, load_fleet_data(scenario))
+        run = run_in_process(scenario, fleet := load_fleet_data(scenario))
     expected_hashes = [compute_mask_hash(entry) for entry in run.publications]
     assert [entry["mask_sha256"] for entry in summary["rounds"] if entry["version"]] == expected_hashes[1:]
     assert len(set(expected_hashes)) > 2
-    assert load_model(output_directory / "model.maskvote").publication == run.state.publication
+    with threadpool_limits(1):
+        release = compute_release(
+            ReleaseInputs(run.settings, run.state.optimizer, encode_clips(fleet.trusted))
+        )
+    assert summary["release_note"] == release.note
+    expected = run.publications[0] if release.note else release.publication
+    assert load_model(output_directory / "model.maskvote").publication == expected
     assert summary["votes_counted"] == run.vote_counts.sum()
 
 

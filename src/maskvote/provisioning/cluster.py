@@ -34,6 +34,7 @@ class ClusterPlan:
     trusted: LabelledClips
     sensor_districts: NDArray[np.integer]
     sensor_names: Sequence[str]
+    strata: bytes = b""  # as in Fleet
     districts: Sequence[District]
     clouds: Sequence[NodeAddresses]
     gateways: Sequence[NodeAddresses]
@@ -79,7 +80,7 @@ def provision_cluster(plan: ClusterPlan, output_directory: Path) -> ProvisionedC
         districts=tuple(plan.districts),
         key_set=sign_key_set(authority.root_key, anchor.cluster_id, 0, (first, second, third)),
     )
-    fleet = create_fleet(plan.sensor_districts)
+    fleet = create_fleet(plan.sensor_districts, plan.strata)
     record, parts, version = build_genesis_content(
         plan.parameters,
         plan.trusted,

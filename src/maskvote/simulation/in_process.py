@@ -1,10 +1,10 @@
 """Trains a scenario in one process, without sockets, disks or faults.
 
 It calls the production learning code and commits the same masks as a fault-free cluster, unless a sensor
-there skips a round for its radio budget.
+there loses a round to its radio, or first contact takes more than one period.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
@@ -14,24 +14,35 @@ from numpy.typing import NDArray
 from maskvote.aggregation.rounds import LearningState, RoundDiagnostics, initialize_state, prepare_round
 from maskvote.model.clips import LabelledClips
 from maskvote.model.mask import Publication
-from maskvote.model.settings import TrainingSettings, select_shared_clips
+from maskvote.model.settings import (
+    TrainingSettings,
+    select_enrollment_clips,
+    select_substitute_clips,
+)
 from maskvote.protocol.cohorts import plan_cohort
-from maskvote.protocol.registry import ClusterParameters, create_fleet, get_quorum_size
+from maskvote.protocol.registry import get_quorum_size
 from maskvote.provisioning.cluster import create_ring_districts
 from maskvote.runtime.allocator import retain_freed_memory
 from maskvote.simulation.attacks.crafting import craft_round_attack
 from maskvote.simulation.attacks.lying_gateway import GatewayForgery
 from maskvote.simulation.attacks.placement import Adversary, create_adversary
-from maskvote.simulation.availability import Availability, create_availability, draw_online_sensors
-from maskvote.simulation.fleet_data import FleetData
+from maskvote.simulation.availability import (
+    Availability,
+    create_availability,
+    draw_online_sensors,
+    find_abstaining_sensors,
+)
+from maskvote.simulation.fleet_data import FleetData, OnDemandClips
+from maskvote.simulation.process_pool import map_in_processes
 from maskvote.simulation.round_runner import RoundVotes, run_round
 from maskvote.simulation.scenario import Scenario
-from maskvote.simulation.training_setup import create_scenario_settings
+from maskvote.simulation.training_setup import create_registry, create_scenario_settings, plan_scenario
 from maskvote.training.cohort import CohortIndex, advance_cohort
 from maskvote.training.local_training import compute_expected_votes
 from maskvote.training.vote import encode_votes
 
 MAX_ATTEMPT_COUNT = 1000
+MIN_VOTES_PER_WORKER = 50
 
 
 class NoQuorumError(RuntimeError):
@@ -50,71 +61,92 @@ class TrainingRun:
     vote_counts: NDArray[np.int64]
 
 
-def _collect_votes(
-    parameters: ClusterParameters,
-    availability: Availability,
-    list_invited: Callable[[int], NDArray[np.int64]],
-    fleet: FleetData,
-    shared_clips: list[LabelledClips],
-    state: LearningState,
-    round_number: int,
-) -> RoundVotes:
-    """Reopen the round, keeping its votes, until a quorum of districts has at least one vote."""
-    settings, districts = parameters.settings, fleet.sensor_districts
-    payloads = np.zeros((len(districts), settings.vote_size_bytes), np.uint8)
-    has_voted = np.zeros(len(districts), np.bool_)
-    forgeries: dict[int, GatewayForgery] = {}
-    quorum_size = get_quorum_size(len(availability.is_reporting))
-    for attempt in range(MAX_ATTEMPT_COUNT):
-        is_online = draw_online_sensors(availability, round_number, attempt)
-        invited = list_invited(attempt)
-        indexes = invited[is_online[invited] & ~has_voted[invited]]
-        expected = compute_expected_votes(
-            settings,
-            state.publication,
-            [fleet.train[index] for index in indexes],
-            [shared_clips[index] for index in indexes],
-        )
-        attack = craft_round_attack(
-            availability.adversary, round_number, settings, state.publication, fleet, indexes, expected, state
-        )
-        expected[np.searchsorted(indexes, attack.sensor_indexes)] = attack.expected
-        payloads[indexes], has_voted[indexes] = encode_votes(settings, round_number, indexes, expected), True
-        forgeries = attack.forgeries | forgeries
-        if len(np.unique(districts[has_voted])) >= quorum_size:
-            return RoundVotes(np.flatnonzero(has_voted), payloads[has_voted], forgeries)
-    raise NoQuorumError(
-        f"round {round_number} has votes from {len(np.unique(districts[has_voted]))} districts after "
-        f"{MAX_ATTEMPT_COUNT} attempts; quorum_size is {quorum_size}"
+def _compute_votes(
+    settings: TrainingSettings,
+    publication: Publication,
+    clips: Sequence[LabelledClips],
+    enrollment_clips: LabelledClips,
+    indexes: NDArray[np.int64],
+) -> NDArray[np.float32]:
+    substitutes = [select_substitute_clips(enrollment_clips, index) for index in indexes.tolist()]
+    return compute_expected_votes(
+        settings, publication, [clips[index] for index in indexes.tolist()], substitutes
     )
+
+
+@dataclass(frozen=True)
+class _VoteCollector:
+    settings: TrainingSettings
+    availability: Availability
+    fleet: FleetData
+    is_abstaining: NDArray[np.bool_]
+    worker_count: int
+
+    def collect_votes(
+        self, list_invited: Callable[[int], NDArray[np.int64]], state: LearningState, round_number: int
+    ) -> RoundVotes:
+        """Reopen the round, keeping its votes, until the cloud would commit it."""
+        settings, fleet, adversary = self.settings, self.fleet, self.availability.adversary
+        voters, payloads = np.empty(0, np.int64), np.empty((0, settings.vote_size_bytes), np.uint8)
+        forgeries: dict[int, GatewayForgery] = {}
+        quorum_size = get_quorum_size(len(fleet.district_materials))
+        for attempt in range(MAX_ATTEMPT_COUNT):
+            invited = list_invited(attempt)
+            online = invited[draw_online_sensors(self.availability, round_number, attempt)[invited]]
+            indexes = np.setdiff1d(online[~self.is_abstaining[online]], voters)
+            expected = self._train_sensors(state.publication, indexes)
+            attack = craft_round_attack(
+                adversary, round_number, settings, state.publication, fleet, indexes, expected, state
+            )
+            expected[np.searchsorted(indexes, attack.sensor_indexes)] = attack.expected
+            voters, forgeries = np.concatenate([voters, indexes]), attack.forgeries | forgeries
+            payloads = np.concatenate([payloads, encode_votes(settings, round_number, indexes, expected)])
+            if len(np.unique(fleet.sensor_districts[voters])) >= quorum_size:
+                return RoundVotes(np.sort(voters), payloads[np.argsort(voters)], forgeries)
+        raise NoQuorumError(
+            f"round {round_number} has votes from {len(np.unique(fleet.sensor_districts[voters]))} districts "
+            f"after {MAX_ATTEMPT_COUNT} attempts; quorum_size is {quorum_size}"
+        )
+
+    def _train_sensors(self, publication: Publication, indexes: NDArray[np.int64]) -> NDArray[np.float32]:
+        clips, worker_count = self.fleet.train, 1
+        if isinstance(clips, OnDemandClips):  # The copy lacks the labels, which would be pickled.
+            clips = OnDemandClips(clips.source, clips.cache)
+            worker_count = max(1, min(self.worker_count, len(indexes) // MIN_VOTES_PER_WORKER))
+        enrollment_clips = select_enrollment_clips(self.fleet.trusted)
+        compute_part = partial(_compute_votes, self.settings, publication, clips, enrollment_clips)
+        return np.concatenate(
+            map_in_processes(compute_part, np.array_split(indexes, worker_count), worker_count)
+        )
 
 
 def run_in_process(
     scenario: Scenario,
     fleet: FleetData,
     settings: TrainingSettings | None = None,
+    worker_count: int = 1,
 ) -> TrainingRun:
-    """Train until the schedule ends. `settings` replace the scenario's."""
+    """Train until the schedule ends. `settings` replace the scenario's.
+
+    Up to `worker_count` processes share the sensors' work if their clips are generated on demand.
+    """
     retain_freed_memory()
     settings = settings or create_scenario_settings(scenario, fleet.trusted)
-    parameters = ClusterParameters(
-        settings, scenario.round_period_s, scenario.aggregation.cohort_size, scenario.seed
-    )
+    registry = create_registry(fleet)
+    parameters = plan_scenario(scenario, settings, registry)[0]
     adversary = create_adversary(scenario, fleet)
     availability = create_availability(scenario, adversary, fleet)
     sensor_count = len(fleet.train)
-    shared_clips = [select_shared_clips(fleet.trusted, index) for index in range(sensor_count)]
+    is_abstaining = find_abstaining_sensors(settings, fleet, adversary)
+    collector = _VoteCollector(settings, availability, fleet, is_abstaining, worker_count)
     state = initialize_state(settings, fleet.trusted)
     publications, diagnostics, vote_counts = [state.publication], [], np.zeros(sensor_count, np.int64)
-    registry = create_fleet(fleet.sensor_districts)
     cohort = plan_cohort(parameters, registry, create_ring_districts(fleet.district_materials), 0)
     cells = registry.get_cells()
     cohort_index = CohortIndex(cohort.plan.key, cells)
     while not state.is_finished:
         list_invited = partial(cohort_index.list_invited, cohort)
-        votes = _collect_votes(
-            parameters, availability, list_invited, fleet, shared_clips, state, len(publications)
-        )
+        votes = collector.collect_votes(list_invited, state, len(publications))
         plan = prepare_round(settings, state, fleet.trusted, len(publications), cohort, cells)
         state, round_diagnostics = run_round(settings, state, plan, votes)
         publications.append(state.publication)

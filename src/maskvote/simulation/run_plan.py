@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from maskvote.errors import InputError
 from maskvote.model.settings import DEFAULT_MIN_VOTE_CLIP_COUNT, TrainingSettings
+from maskvote.protocol.cohorts import get_schedule
 from maskvote.protocol.registry import ClusterParameters
 from maskvote.simulation import recorded_fleet
 from maskvote.simulation.attacks.placement import create_adversary
@@ -16,7 +17,13 @@ from maskvote.simulation.availability import Availability, create_availability
 from maskvote.simulation.fleet_data import FleetData, generate_fleet_data
 from maskvote.simulation.scenario import Scenario
 from maskvote.simulation.signals import DEFAULT_FAMILY
-from maskvote.simulation.training_setup import create_scenario_settings, load_fleet_data
+from maskvote.simulation.training_setup import (
+    create_registry,
+    create_scenario_settings,
+    load_fleet_data,
+    plan_scenario,
+)
+from maskvote.training.plan import describe_plan
 
 # A load test's clients borrow their expected votes from this many trained sensors.
 TEMPLATE_DISTRICT_COUNT, TEMPLATES_PER_DISTRICT = 12, 20
@@ -30,6 +37,7 @@ class RunPlan:
     fleet: FleetData
     clip_indexes: NDArray[np.int64]
     parameters: ClusterParameters
+    strata: bytes
     availability: Availability
     sensor_names: Sequence[str]
     district_names: Sequence[str]
@@ -81,11 +89,12 @@ def _plan_recorded_run(scenario: Scenario, source: str, recordings: recorded_fle
         scenario, model=model, signals=structs.replace(signals, recordings_sha256=digest)
     )
     settings = create_scenario_settings(scenario, fleet.trusted)
+    plan = _create_plan(scenario, source, fleet, settings, np.arange(len(fleet.train)), is_load_test=False)
     return replace(
-        _create_plan(scenario, source, fleet, settings, np.arange(len(fleet.train)), is_load_test=False),
+        plan,
         sensor_names=recordings.sensor_names,
         district_names=recordings.district_names,
-        notes=(*recordings.notes, *notes),
+        notes=(*recordings.notes, *notes, *plan.notes),
     )
 
 
@@ -128,13 +137,23 @@ def _create_plan(
         availability = create_availability(scenario, create_adversary(scenario, fleet), fleet)
     except InputError as error:
         raise InputError(f"{source}: {error}") from None
+    registry = create_registry(fleet)
+    parameters, planner = plan_scenario(scenario, settings, registry)
+    schedule = get_schedule(parameters, registry)
+    notes = [describe_plan(planner, schedule)]
+    try:
+        planner.validate_schedule(schedule)
+    except InputError as error:
+        notes.append(f"`maskvote init` would refuse these settings: {error}")
     return RunPlan(
         scenario,
         fleet,
         clip_indexes,
-        ClusterParameters(settings, scenario.round_period_s, scenario.aggregation.cohort_size, scenario.seed),
+        parameters,
+        registry.strata,
         availability,
         [f"sensor-{index}" for index in range(len(clip_indexes))],
         [f"district-{index}" for index in range(len(fleet.district_materials))],
         is_load_test,
+        tuple(notes),
     )

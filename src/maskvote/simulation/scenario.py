@@ -9,6 +9,7 @@ import numpy as np
 from msgspec import Meta
 
 from maskvote.model.settings import MAX_WIDTH
+from maskvote.training.plan import choose_round_count
 
 MAX_SENSOR_COUNT = 2_000_000
 MAX_DISTRICT_COUNT = 4_000
@@ -167,12 +168,12 @@ class Fault(Table, frozen=True, kw_only=True):
 
 
 class Scenario(Table, frozen=True, kw_only=True):
-    """Without `rounds`, the default schedule runs, extended to cover every fault and attack."""
+    """An omitted `rounds`, `round_period_s` or cohort size is chosen for the fleet, as by `init`."""
 
     format: Literal[1] = 1
     seed: Annotated[int, Meta(ge=0, le=MAX_SEED)] = 1
     rounds: RoundNumber | None = None
-    round_period_s: Annotated[float, Meta(ge=1, le=31 * 86400)] = 600.0
+    round_period_s: Annotated[float, Meta(ge=1, le=31 * 86400)] | None = None
     fleet: FleetTable = FleetTable()
     signals: SignalsTable = SignalsTable()
     model: ModelTable = ModelTable()
@@ -193,6 +194,9 @@ class Scenario(Table, frozen=True, kw_only=True):
         return draw_district_sizes(
             self.seed, sensor_count, district_count, fleet.size_spread, fleet.max_district_size
         )
+
+    def get_round_count(self) -> int:
+        return self.rounds or choose_round_count(sum(self.get_district_sizes()))
 
     def get_miss_rates(self) -> tuple[float, ...]:
         """Return the miss rate of each district."""

@@ -10,7 +10,6 @@ from typing import Any
 from msgspec.structs import asdict, replace
 
 from maskvote.errors import InputError
-from maskvote.model.settings import DEFAULT_ROUND_COUNT
 from maskvote.protocol.config import convert_table, read_toml
 from maskvote.protocol.keys import CLOUD_NODE_COUNT
 from maskvote.simulation.attacks.validation import validate_attack
@@ -67,7 +66,7 @@ def resolve_scenario(
     `recorded_district_sizes` is the fleet that a manifest defines. `source` names the scenario in messages.
     """
     try:
-        return _resolve_fleet(_extend_schedule(scenario), recorded_district_sizes)
+        return _resolve_fleet(scenario, recorded_district_sizes)
     except InputError as error:
         raise InputError(f"{source}: {error}") from None
 
@@ -76,7 +75,7 @@ def _extend_schedule(scenario: Scenario) -> Scenario:
     """Without `rounds`, run long enough for every fault and for the start of every attack."""
     fault_rounds = (fault.end_round or fault.round for fault in scenario.faults)
     last_round = max([0, *fault_rounds, *(attack.start_round for attack in scenario.attacks)])
-    if scenario.rounds is not None or last_round <= DEFAULT_ROUND_COUNT:
+    if scenario.rounds is not None or last_round <= scenario.get_round_count():
         return scenario
     return replace(scenario, rounds=last_round + TRAILING_ROUND_COUNT)
 
@@ -87,7 +86,7 @@ def _resolve_fleet(scenario: Scenario, recorded_district_sizes: Sequence[int] | 
     else:
         sizes = tuple(int(size) for size in recorded_district_sizes)
         _validate_recorded_fleet(scenario.fleet, sizes)
-    scenario = replace(scenario, fleet=FleetTable(district_sizes=sizes))
+    scenario = _extend_schedule(replace(scenario, fleet=FleetTable(district_sizes=sizes)))
     miss_rates = scenario.availability.district_miss_rates
     if miss_rates is not None and len(miss_rates) != len(sizes):
         reason = f"expected one rate for each of the {len(sizes)} districts, got {len(miss_rates)}"
@@ -166,7 +165,7 @@ def _validate_attack(scenario: Scenario, field: str, attack: Attack, attacker_co
         raise _create_error(f"{field}.sensors_per_district", counts, reason)
     if counts is not None and attack.share is not None:
         raise _create_error(f"{field}.share", attack.share, "give either share or sensors_per_district")
-    if attack.start_round > (round_count := scenario.rounds or DEFAULT_ROUND_COUNT):
+    if attack.start_round > (round_count := scenario.get_round_count()):
         reason = f"the scenario has {round_count} rounds"
         raise _create_error(f"{field}.start_round", attack.start_round, reason)
     if attack.end_round is not None and attack.end_round < attack.start_round:
@@ -191,7 +190,7 @@ def _validate_fault(scenario: Scenario, field: str, fault: Fault) -> None:
         raise _create_error(
             f"{field}.target", fault.target, f"{role} nodes are numbered 0 to {node_count - 1}"
         )
-    if fault.round > (round_count := scenario.rounds or DEFAULT_ROUND_COUNT):
+    if fault.round > (round_count := scenario.get_round_count()):
         raise _create_error(f"{field}.round", fault.round, f"the scenario has {round_count} rounds")
     if fault.end_round is not None and fault.duration_s is not None:
         raise _create_error(f"{field}.end_round", fault.end_round, "give either end_round or duration_s")

@@ -2,11 +2,19 @@
 
 from collections.abc import Callable
 
+import numpy as np
+
 from maskvote.model.clips import LabelledClips
-from maskvote.model.settings import DEFAULT_ROUND_COUNT, TrainingSettings
+from maskvote.model.settings import TrainingSettings
+from maskvote.protocol.cohorts import create_planner
+from maskvote.protocol.registry import ClusterParameters, Fleet, create_fleet
+from maskvote.provisioning.cluster import create_ring_districts
 from maskvote.simulation.fleet_data import FleetData, generate_fleet_data
 from maskvote.simulation.scenario import Scenario
 from maskvote.simulation.signals import DEFAULT_FAMILY
+from maskvote.training.cohort import LEAK_STRATUM, NO_LEAK_STRATUM, UNCONFIRMED_STRATUM
+from maskvote.training.plan import Planner, choose_voted_layers
+from maskvote.training.plan_radio import RadioSettings
 from maskvote.training.pretraining import create_pretrained_settings
 
 
@@ -31,14 +39,39 @@ def load_fleet_data(
 
 
 def create_scenario_settings(scenario: Scenario, trusted: LabelledClips) -> TrainingSettings:
-    round_count = scenario.rounds or DEFAULT_ROUND_COUNT
+    sensor_count, model = sum(scenario.get_district_sizes()), scenario.model
     return create_pretrained_settings(
         trusted,
         scenario.seed,
-        round_count,
+        scenario.get_round_count(),
         scenario.aggregation.rule,
-        mask_bits_per_weight=scenario.model.mask_bits_per_weight,
-        width=scenario.model.width,
-        min_vote_clip_count=scenario.model.min_vote_clips,
+        mask_bits_per_weight=model.mask_bits_per_weight,
+        width=model.width,
+        min_vote_clip_count=model.min_vote_clips,
+        voted_layers=choose_voted_layers(sensor_count, model.mask_bits_per_weight),
         stops_on_convergence=scenario.rounds is None,
     )
+
+
+def create_registry(fleet: FleetData) -> Fleet:
+    """Return the fleet as the cloud knows it once all labels are imported."""
+    has_no_leak, has_leak = fleet.label_counts.T > 0
+    strata = np.select([has_leak, has_no_leak], [LEAK_STRATUM, NO_LEAK_STRATUM], UNCONFIRMED_STRATUM)
+    return create_fleet(fleet.sensor_districts, strata.astype(np.uint8).tobytes())
+
+
+def plan_scenario(
+    scenario: Scenario, settings: TrainingSettings, registry: Fleet
+) -> tuple[ClusterParameters, Planner]:
+    """Choose what `scenario` omits. Unlike `init`, accept settings that cannot fit, to show their effect."""
+    table, districts = scenario.radio, create_ring_districts([""] * len(scenario.get_district_sizes()))
+    radio = RadioSettings(
+        table.bits_per_second, table.seconds_per_hour, table.channel_count, table.max_datagram_bytes
+    )
+    planner = create_planner(settings, radio, registry, districts)
+    schedule = planner.choose_schedule(
+        settings.round_count, scenario.round_period_s, scenario.aggregation.cohort_size
+    )
+    return ClusterParameters(
+        settings, schedule.round_period_s, schedule.cohort_size, scenario.seed, radio
+    ), planner

@@ -31,6 +31,7 @@ LARGE_DISTRICT = {
     "fleet": {"district_sizes": [500, 4, 4, 4, 4]},
     "availability": {"miss_rate": 0.0},
     "radio": {"channel_count": 16},
+    "aggregation": {"cohort_size": 516},
 }
 
 

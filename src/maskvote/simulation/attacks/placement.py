@@ -7,7 +7,6 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from maskvote.errors import InputError
-from maskvote.model.settings import DEFAULT_ROUND_COUNT
 from maskvote.simulation.fleet_data import FleetData
 from maskvote.simulation.scenario import Attack, Scenario
 
@@ -100,7 +99,7 @@ def _count_attackers(
 
 
 def _resolve_start_round(scenario: Scenario, attack: Attack) -> Attack:
-    skipped_round_count = int(attack.start_share * (scenario.rounds or DEFAULT_ROUND_COUNT))
+    skipped_round_count = int(attack.start_share * scenario.get_round_count())
     return replace(attack, start_round=max(attack.start_round, skipped_round_count + 1))
 
 

@@ -244,6 +244,7 @@ class LocalCluster:
             trusted=plan.fleet.trusted,
             sensor_districts=plan.fleet.sensor_districts,
             sensor_names=plan.sensor_names,
+            strata=plan.strata,
             districts=create_ring_districts(plan.district_names),
             clouds=clouds,
             gateways=gateways,
