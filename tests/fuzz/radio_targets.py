@@ -3,19 +3,30 @@
 import random
 from contextlib import suppress
 
-from maskvote.protocol import coap, keys, oscore
+from maskvote.protocol import coap, field_messages, keys, oscore, updates
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.mask_codec import decode_levels, encode_levels
+from maskvote.protocol.releases import Release, is_release_certificate_valid
 from maskvote.protocol.versions import compute_version_hash, is_certificate_valid
 from tests.fuzz.target import Target
+from tests.protocol.test_updates import SETTINGS, draw_levels, draw_mask
 from tests.sensor import radio_harness
 from tests.sensor.radio_harness import ANCHOR, RadioNetwork
 
 BASE_LEVELS = bytes(index * 5 % 8 for index in range(64))
 NEW_LEVELS = BASE_LEVELS[:60] + bytes(4)
 KEY_SET = radio_harness.create_key_set(0)
-BASE_VERSION = radio_harness.Version(0, 0, 9, radio_harness.Publication(BASE_LEVELS, 0, 0.5), False, True)
-NEW_VERSION = radio_harness.Version(1, 0, 9, radio_harness.Publication(NEW_LEVELS, 1, 0.5), True, True)
+*MODEL_BASES, MODEL_LEVELS = draw_levels(0)
+NEW_VERSION = radio_harness.Version(1, 0, 9, radio_harness.Publication(MODEL_LEVELS, 1, 0.5), False, True)
+NEW_RELEASE = Release(1, 1, radio_harness.Publication(draw_mask(MODEL_LEVELS), 1, 0.5), b"novelty")
+MARK = field_messages.AlarmMark(3, field_messages.AlarmState.LEAK)
+RULE = field_messages.AlarmRule(128, 3)
+STATUS = field_messages.Status(
+    RULE, MARK, 1, b"\x90\0\x70", 4, (9, 0, 1, 3), (field_messages.AlarmEvent(MARK, 9, 140),)
+)
+FETCH_REQUEST = messages.encode_fetch_request(
+    messages.FetchRequest(0, 1, label_cursor=2, needs_clock=True, status=STATUS)
+)
 SEPARATOR, LEADING_SEPARATOR = b"\xfe\xfe", b"\xfd\xfd"
 MAX_DATAGRAM_BYTES = 128
 # The delay of each copy of a datagram; None is a loss. 3 s and 50 s are past the first and the last retry.
@@ -50,23 +61,41 @@ def check_sensor_messages(data):
         (messages.decode_fetch_reply, messages.encode_fetch_reply),
         (messages.decode_vote_request, messages.encode_vote_request),
         (messages.decode_sensor_id, oscore.encode_integer),
+        (messages.decode_clock_reading, messages.encode_clock_reading),
+        (updates.decode_key_set, updates.encode_key_set),
+        (field_messages.decode_labels, field_messages.encode_labels),
+        (field_messages.decode_mark, field_messages.encode_mark),
+        (field_messages.decode_rule, field_messages.encode_rule),
+        (field_messages.decode_status, field_messages.encode_status),
     ):
         try:
             value = decode(data)
         except ValueError:
             continue
         assert decode(encode(value)) == value
-    try:
-        certified = messages.decode_update(data, BASE_VERSION, KEY_SET, len(BASE_LEVELS))
-    except ValueError:
-        return
-    assert not is_certificate_valid(ANCHOR, certified) or certified.version == NEW_VERSION
+    with suppress(ValueError):
+        version = updates.decode_version(data, SETTINGS, tuple(MODEL_BASES), KEY_SET)
+        assert not is_certificate_valid(ANCHOR, version) or version.version == NEW_VERSION
+    with suppress(ValueError):
+        release = updates.decode_release(data, SETTINGS, tuple(MODEL_BASES), KEY_SET)
+        assert not is_release_certificate_valid(ANCHOR, release) or release.release == NEW_RELEASE
 
 
-def build_update_seeds():
-    certified = radio_harness.certify_version(NEW_VERSION, KEY_SET)
-    levels = encode_levels(NEW_LEVELS, BASE_LEVELS)
-    return [messages.encode_update(certified, levels, has_key_set) for has_key_set in (False, True)]
+def build_section_seeds():
+    """Return one section of each kind, in the order of Section."""
+    return [
+        updates.encode_key_set(KEY_SET),
+        updates.encode_version(
+            radio_harness.certify_version(NEW_VERSION, KEY_SET), SETTINGS, tuple(MODEL_BASES)
+        ),
+        updates.encode_release(
+            radio_harness.certify_release(NEW_RELEASE, KEY_SET), SETTINGS, tuple(MODEL_BASES)
+        ),
+        messages.encode_clock_reading(messages.ClockReading(b"boot", 900)),
+        field_messages.encode_labels(field_messages.LabelDelivery(4, False, 900, [(5, 70, 2), (9, 20, 0)])),
+        field_messages.encode_rule(RULE),
+        field_messages.encode_mark(MARK),
+    ]
 
 
 def check_mask_codec(data):
@@ -91,8 +120,8 @@ def check_gateway(data):
     """Send each part of `data` as a datagram, and then as the plaintext of an enrolled sensor's request."""
     network = create_network()
     service = network.gateways[0].service
-    service.handle_datagram(b"\x50\x02\0\0\xb2v1\xff\0", 0)
-    challenge = coap.decode_datagram(network.transmissions[-1].data).message.options[coap.ECHO]
+    service.handle_datagram(b"\x50\x02\0\0\xb2v2\xff\0", 0)
+    challenge = coap.decode_datagram(network.transmissions[-1].data).message.payload
     nonce = messages.decode_challenge(challenge).nonce
     id_context = messages.build_id_context(nonce, bytes(8), MAX_DATAGRAM_BYTES, select_burst_length(data))
     pair_key = keys.derive_pair_key(radio_harness.get_secret(0), 0, 0)
@@ -121,7 +150,7 @@ def build_request_seeds():
         for offset in range(0, len(vote), 64)
     ]
     downloads = [
-        [coap.Message(code, {}, b"\0\1"), coap.Message(code, {coap.BLOCK2: coap.encode_block(block)})]
+        [coap.Message(code, {}, FETCH_REQUEST), coap.Message(code, {coap.BLOCK2: coap.encode_block(block)})]
         for code, block in ((coap.FETCH, coap.Block(64, 64)), (coap.POST, coap.Block(64, coap.BYTE_RANGE)))
     ]
     return [SEPARATOR.join(map(coap.encode_message, requests)) for requests in (upload, *downloads)]
@@ -163,11 +192,13 @@ def check_sensor(data):
 
 
 def build_reply_seeds():
-    header = messages.FETCH_HEADER.pack(0, 100, 100)
+    header = messages.FETCH_HEADER.pack(0, 100, 600, 1, b"\1\0\0")
+    sections = list(zip(messages.Section, build_section_seeds(), strict=True))
     first_block = {coap.ETAG: b"etag", coap.BLOCK2: coap.encode_block(coap.Block(0, coap.BYTE_RANGE, True))}
     replies = (
         [coap.Message(coap.CONTENT, {}, header), coap.Message(coap.CHANGED)],
-        [coap.Message(coap.CONTENT, {}, header + build_update_seeds()[1])],
+        [coap.Message(coap.CONTENT, {}, header + messages.encode_sections(dict(sections[:3])))],
+        [coap.Message(coap.CONTENT, {}, header + messages.encode_sections(dict(sections[3:])))],
         [coap.Message(coap.CONTENT, first_block, header + bytes(16)), coap.Message(coap.PRECONDITION_FAILED)],
     )
     blocks = [
@@ -207,7 +238,7 @@ def check_link(data):
 TARGETS = {
     "coap": Target(check_coap, lambda: [b"\x51\x02\0\1t\xb2v1\x01a\xc1\x0e\xdb\xd8" + bytes(11) + b"\xff\1"]),
     "oscore_option": Target(check_oscore_option, lambda: [b"\x19\x01\x02ab\x07", b"\x0a\x01\x02\x07"], 300),
-    "sensor_messages": Target(check_sensor_messages, build_update_seeds, 512),
+    "sensor_messages": Target(check_sensor_messages, lambda: [*build_section_seeds(), FETCH_REQUEST], 512),
     "mask_codec": Target(
         check_mask_codec, lambda: [encode_levels(NEW_LEVELS, base) for base in (None, BASE_LEVELS)], 256
     ),

@@ -2,8 +2,7 @@ import random
 
 import pytest
 
-from maskvote.gateway import sensor_updates
-from maskvote.protocol import coap, oscore
+from maskvote.protocol import coap, model_codec, oscore, updates
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.coap import Block, Message
 from maskvote.protocol.keys import derive_pair_key
@@ -19,9 +18,9 @@ class RawClient:
 
     def __init__(self, network):
         self.network, self.sequence_number = network, 0
-        hello = Message(coap.POST, {coap.URI_PATH: b"v1"}, b"\0")
+        hello = Message(coap.POST, {coap.URI_PATH: b"v2"}, b"\0")
         (reply,) = self.send_datagram(coap.encode_datagram(coap.NON_CONFIRMABLE, 1, b"", hello))
-        challenge = messages.decode_challenge(coap.decode_datagram(reply).message.options[coap.ECHO])
+        challenge = messages.decode_challenge(coap.decode_datagram(reply).message.payload)
         self.id_context = messages.build_id_context(challenge.nonce, network.random.randbytes(8), 1024)
         self.context = messages.derive_context(derive_pair_key(get_secret(0), 0, 0), self.id_context, 0, True)
 
@@ -75,11 +74,11 @@ def mutate_bytes(data, generator):
         (Message(coap.PUT, {coap.IF_MATCH: b"etag"}), coap.BAD_OPTION),
         (Message(coap.FETCH, {coap.IF_MATCH: b"etag"}), coap.BAD_OPTION),
         (Message(coap.FETCH, {60: b"\x01"}), coap.CONTENT),
-        (Message(coap.FETCH, {}, b"\x01"), coap.SERVICE_UNAVAILABLE),
+        (Message(coap.FETCH, {}, b"\x01\x01"), coap.SERVICE_UNAVAILABLE),
         (Message(coap.FETCH, {}, bytes(5)), coap.BAD_REQUEST),
         (Message(coap.FETCH, {coap.BLOCK2: b"\x07"}), coap.BAD_REQUEST),
         (Message(coap.POST, {coap.BLOCK2: b"\x10"}), coap.BAD_REQUEST),
-        (Message(coap.POST, {coap.BLOCK2: b"\x57"}), coap.PRECONDITION_FAILED),
+        (Message(coap.POST, {coap.BLOCK2: b"\x97"}), coap.PRECONDITION_FAILED),
         (Message(coap.FETCH, {coap.BLOCK2: b"\x10"}), coap.PRECONDITION_FAILED),
         (Message(coap.FETCH, {coap.BLOCK2: b"\x10", coap.IF_MATCH: b"etag"}), coap.PRECONDITION_FAILED),
         (Message(coap.PUT, {}, b"\x01"), coap.BAD_REQUEST),
@@ -140,9 +139,10 @@ def test_a_download_stays_on_one_version_while_newer_ones_commit():
         )
         data, has_more = data + reply.payload, coap.decode_block(reply.options[coap.BLOCK2]).has_more
         network.commit_round()
-    update, weight_count = messages.decode_fetch_reply(data).update, network.parameters.settings.weight_count
+    section = messages.decode_fetch_reply(data).sections[messages.Section.VERSION]
+    bases = (network.enrollment.genesis.publication.levels,) * 2
     assert (
-        messages.decode_update(update, network.enrollment.genesis, network.key_set, weight_count).version
+        updates.decode_version(section, network.parameters.settings, bases, network.key_set).version
         == expected
     )
 
@@ -161,14 +161,14 @@ def test_byte_ranges_fill_the_datagrams(max_datagram_bytes):
 
 
 def test_each_base_is_encoded_once_per_version(monkeypatch):
-    network, bases, encode_levels = RadioNetwork(), [], sensor_updates.encode_levels
+    network, bases, encode_levels = RadioNetwork(), [], model_codec.encode_levels
     network.run_rounds(40, changed_share=0.001)
     monkeypatch.setattr(
-        sensor_updates, "encode_levels", lambda *pair: bases.append(pair[1]) or encode_levels(*pair)
+        model_codec, "encode_levels", lambda *pair: bases.append(pair[1]) or encode_levels(*pair)
     )
     client = RawClient(network)
     for held_version in (39, 38, 39, 1, 2, 3, 38):
-        assert client.send_request(Message(coap.FETCH, {}, bytes([held_version]))).code == coap.CONTENT
+        assert client.send_request(Message(coap.FETCH, {}, bytes([1, held_version]))).code == coap.CONTENT
     assert [base is None for base in bases] == [False, False, True]
 
 
@@ -176,7 +176,11 @@ def test_a_wiped_gateway_serves_the_leaders_delta():
     network = RadioNetwork()
     network.run_rounds(1)
     base_levels = network.enrollment.genesis.publication.levels
-    network.deltas = {0: sensor_updates.encode_levels(network.version.publication.levels, base_levels)}
+    network.deltas = {
+        0: model_codec.encode_version_levels(
+            network.parameters.settings, network.version.publication.levels, base_levels
+        )
+    }
     network.kill_gateway(0)
     network.start_gateway(0)
     assert RawClient(network).send_request(Message(coap.FETCH)).payload.endswith(network.deltas[0])
@@ -190,15 +194,15 @@ def test_a_wiped_gateway_serves_the_leaders_delta():
         ("50021234ff", []),
         ("50451234", []),  # a response, which must not start a loop between two servers
         ("70001234", []),
-        ("40011234b2763101" + "78", ["60841234"]),
-        ("40021234b27632ff00", ["60841234"]),  # another format version
-        ("40021234b27631ff07", ["60831234"]),  # not enrolled
-        ("40021234b27631ff0000", ["60801234"]),
+        ("40011234b2763201" + "78", ["60841234"]),
+        ("40021234b27631ff00", ["60841234"]),  # another format version
+        ("40021234b27632ff07", ["60831234"]),  # not enrolled
+        ("40021234b27632ff0000", ["60801234"]),
         ("40021234d00a", ["60821234"]),  # an outer block option
         ("50021234d00a", []),
-        ("400212341100a27631ff00", ["60821234"]),  # a hello with If-Match
+        ("400212341100a27632ff00", ["60821234"]),  # a hello with If-Match
         ("400212345043090107ff00", ["60831234"]),  # an outer If-None-Match is discarded
-        ("50021234b27632d1ea1aff00", []),  # No-Response
+        ("50021234b27631d1ea1aff00", []),  # No-Response
         ("40021234ff" + "00" * 1020, ["608d1234"]),
     ],
 )

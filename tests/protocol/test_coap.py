@@ -39,7 +39,7 @@ def test_constants_agree_with_aiocoap():
     assert [getattr(coap, name) for name in options] == [
         getattr(aiocoap.OptionNumber, name) for name in options
     ]
-    assert (len(codes), len(options)) == (19, 13)
+    assert (len(codes), len(options)) == (20, 12)
 
 
 @SEEDED

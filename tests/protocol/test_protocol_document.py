@@ -12,10 +12,10 @@ import pytest
 from msgspec.structs import replace
 
 from maskvote.model.mask import Publication
-from maskvote.protocol import coap, oscore
+from maskvote.protocol import coap, field_messages, oscore, updates
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.keys import derive_pair_key
-from maskvote.protocol.mask_codec import encode_levels
+from maskvote.protocol.releases import Release
 from maskvote.protocol.versions import Version, compute_version_hash
 from maskvote.protocol.votes import Outcome, VoteStatus
 from maskvote.sensor.client import GatewayClient, Progress
@@ -23,6 +23,7 @@ from tests.sensor.radio_harness import (
     ANCHOR,
     SETTINGS,
     RadioNetwork,
+    certify_release,
     certify_version,
     create_key_set,
     get_secret,
@@ -41,7 +42,7 @@ def read_code_block(language):
 def test_stock_aiocoap_client_fetches_a_mask_and_votes(max_datagram_bytes, tmp_path):
     example = {}
     exec(read_code_block("python"), example)
-    network = RadioNetwork(301, max_datagram_bytes, settings=replace(SETTINGS, group_count=1))
+    network = RadioNetwork(301, max_datagram_bytes, settings=replace(SETTINGS, voted_layers=()))
     base_levels, vote = network.version.publication.levels, network.create_payload()
     network.run_rounds(3, epoch=200)
 
@@ -57,14 +58,32 @@ def test_stock_aiocoap_client_fetches_a_mask_and_votes(max_datagram_bytes, tmp_p
     assert network.list_event_values("vote_stored", "payload") == [vote, vote]
 
 
+class EightWeights:
+    """The part of TrainingSettings that the codecs read: a voted layer of 6 weights, and one of 2."""
+
+    layer_sizes, weight_count, vote_bit_count, voted_indexes = (6, 2), 8, 6, range(6)
+
+
 def compute_vectors():
     secret, key_set = bytes(range(32)), create_key_set(0)
     base_levels, levels = bytes([0, 1, 3, 4, 4, 5, 6, 7]), bytes([0, 1, 2, 4, 5, 5, 6, 7])
-    version = Version(5, 2, 1_800_000_000, Publication(levels, 5, 0.25), True, True)
-    update = messages.encode_update(
-        certify_version(version, key_set), encode_levels(levels, base_levels), False
+    version = Version(5, 2, 1_800_000_000, Publication(levels, 5, 0.25), False, True)
+    release = Release(5, 5, Publication(bytes([0, 0, 7, 0, 7, 7, 7, 7]), 5, 0.25))
+    settings, mark = EightWeights(), field_messages.AlarmMark(1, field_messages.AlarmState.LEAK)
+    update = updates.encode_version(certify_version(version, key_set), settings, (None, base_levels))
+    fetch_reply = messages.FetchReply(
+        Outcome.COUNTED,
+        messages.Participation.VOTE_NEEDED,
+        600,
+        450,
+        660.5,
+        sections={messages.Section.VERSION: update},
     )
-    fetch_reply = messages.FetchReply(Outcome.COUNTED, messages.Participation.VOTE_NEEDED, 100, 140, update)
+    event = field_messages.AlarmEvent(mark, 180_000, 149)
+    status = field_messages.Status(
+        field_messages.AlarmRule(128, 3), mark, 0, bytes([150, 152, 149]), 0, (9, 0, 1, 3), (event,)
+    )
+    labels = field_messages.LabelDelivery(7, False, 1_800_000_000, [(1_799_000_000, 1_799_500_000, 2)])
     vote = messages.Vote(6, compute_version_hash(version)[:2], 2, b"\xa5")
     pair_key, challenge = derive_pair_key(secret, 7, 1), messages.Challenge(b"\x11" * 8, 1024, 1)
     client = GatewayClient(300, secret, 7, get_random_bytes=lambda size: b"\x22" * size)
@@ -82,8 +101,8 @@ def compute_vectors():
 
     client.start_fetch(messages.FetchRequest(4, 5))
     datagrams = {"hello": client.build_datagram()}
-    echo = {coap.ECHO: messages.encode_challenge(challenge)}
-    datagrams["challenge"] = answer_request(coap.Message(coap.UNAUTHORIZED, echo), Progress.CONTINUE)
+    hello_reply = coap.Message(coap.CONTENT, {}, messages.encode_challenge(challenge))
+    datagrams["challenge"] = answer_request(hello_reply, Progress.CONTINUE)
     datagrams["fetch"] = client.build_datagram()
     content = coap.Message(coap.CONTENT, {}, messages.encode_fetch_reply(fetch_reply))
     datagrams["fetch_reply"] = answer_request(content, fetch_reply)
@@ -99,6 +118,12 @@ def compute_vectors():
         "held_levels": base_levels,
         "new_levels": levels,
         "version_hash": compute_version_hash(version),
+        "release_levels": release.publication.levels,
+        "release_section": updates.encode_release(
+            certify_release(release, key_set), settings, (None, levels)
+        ),
+        "labels_section": field_messages.encode_labels(labels),
+        "status": field_messages.encode_status(status),
         "fetch_payload": messages.encode_fetch_request(messages.FetchRequest(4, 5)),
         "fetch_reply_payload": content.payload,
         "vote_payload": messages.encode_vote_request(vote),

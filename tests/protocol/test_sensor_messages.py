@@ -4,72 +4,124 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from maskvote.model.mask import Publication
+from maskvote.protocol import field_messages
 from maskvote.protocol import sensor_messages as messages
-from maskvote.protocol.mask_codec import encode_levels
-from maskvote.protocol.versions import Version, is_certificate_valid
-from tests.sensor.radio_harness import ANCHOR, certify_version, create_key_set
+from maskvote.protocol.field_messages import (
+    AlarmEvent,
+    AlarmMark,
+    AlarmRule,
+    AlarmState,
+    LabelDelivery,
+    Status,
+)
+from maskvote.protocol.varints import PayloadReader
+from maskvote.protocol.votes import Outcome
 
-SEEDED = settings(derandomize=True, deadline=None, max_examples=200)
+SEEDED = settings(derandomize=True, deadline=None, max_examples=100)
+UINT8, UINT16 = st.integers(0, 255), st.integers(0, 2**16 - 1)
 UINT32 = st.integers(0, 2**32 - 1) | st.sampled_from([0, 127, 128])
-BASE = Version(0, 0, 0, Publication(bytes(range(16)), 0, 0.0), False, True)
-LEVELS = bytes([1, *range(1, 16)])
+MARKS = st.builds(AlarmMark, UINT16, st.sampled_from(AlarmState))
+STATUSES = st.builds(
+    Status,
+    st.builds(AlarmRule, UINT8, st.integers(1, 3)),
+    MARKS,
+    UINT16,
+    st.binary(max_size=16),
+    UINT16,
+    st.tuples(*[UINT16] * 4),
+    st.lists(st.builds(AlarmEvent, MARKS, UINT32, UINT8), max_size=8).map(tuple),
+)
 
 
 @SEEDED
-@given(UINT32, UINT32, UINT32, st.binary(max_size=8))
-def test_requests_round_trip(first, second, third, payload):
-    fetch, vote = (
-        messages.FetchRequest(first, second, third),
-        messages.Vote(first, b"\0\xff", second, payload),
+@given(
+    st.tuples(
+        *[UINT32] * 6, st.booleans(), st.booleans(), st.sampled_from([b"", b"\0bc\0"]), st.none() | STATUSES
     )
-    challenge = messages.Challenge(b"n" * 8, 222, third)
-    assert messages.decode_fetch_request(messages.encode_fetch_request(fetch)) == fetch
+)
+def test_fetch_requests_round_trip(fields):
+    request = messages.FetchRequest(*fields)
+    assert messages.decode_fetch_request(messages.encode_fetch_request(request)) == request
+
+
+@SEEDED
+@given(UINT32, UINT32, st.binary(max_size=8))
+def test_votes_and_challenges_round_trip(first, second, payload):
+    vote, challenge = (
+        messages.Vote(first, b"\0\xff", second, payload),
+        messages.Challenge(b"n" * 8, 222, first),
+    )
     assert messages.decode_vote_request(messages.encode_vote_request(vote)) == vote
     assert messages.decode_challenge(messages.encode_challenge(challenge)) == challenge
 
 
 @SEEDED
-@given(UINT32, UINT32, st.integers(0, 2**63 - 1), st.floats(width=16, allow_nan=False), *[st.booleans()] * 3)
-def test_updates_round_trip(number, epoch, deadline_s, threshold, is_released, is_training, has_new_keys):
-    version = Version(
-        number, epoch, deadline_s, Publication(LEVELS, epoch, threshold), is_released, is_training
+@given(
+    st.floats(0.1, 60000),
+    st.floats(-1, 1),
+    st.floats(0, 1e6),
+    st.dictionaries(st.sampled_from(messages.Section), st.binary()),
+)
+def test_a_reply_never_wakes_a_sensor_early(period_s, remaining_share, sleep_s, sections):
+    participation, remaining_s = messages.Participation.SAVED, remaining_share * period_s
+    reply = messages.FetchReply(
+        Outcome.LATE, participation, period_s, remaining_s, sleep_s, 7, Outcome.LOST, sections
     )
-    certified = certify_version(version, create_key_set(int(has_new_keys)))
-    data = messages.encode_update(certified, encode_levels(LEVELS, BASE.publication.levels), has_new_keys)
-    assert messages.decode_update(data, BASE, create_key_set(0), 16) == certified
+    decoded = messages.decode_fetch_reply(messages.encode_fetch_reply(reply))
+    assert 0 <= decoded.sleep_s - min(sleep_s, 86400) <= 1 / 128
+    assert decoded.round_period_s == pytest.approx(period_s, rel=0.001)
+    assert decoded.remaining_s == pytest.approx(max(0, remaining_s), abs=period_s / 100)
+    assert (decoded.outcome, decoded.unlogged_outcome) == (Outcome.LATE, Outcome.LOST)
+    assert (decoded.participation, decoded.retry_periods, decoded.sections) == (participation, 7, sections)
 
 
-def test_no_altered_or_truncated_update_verifies():
-    certified = certify_version(
-        Version(3, 1, 1800, Publication(LEVELS, 3, 0.5), True, True), create_key_set(1)
+@SEEDED
+@given(
+    UINT32,
+    st.booleans(),
+    UINT32,
+    st.lists(st.tuples(st.sets(UINT32, min_size=2, max_size=2), st.integers(0, 2))),
+)
+def test_labels_round_trip(cursor, is_reset, time_s, ranges):
+    delivery = LabelDelivery(cursor, is_reset, time_s, [(*sorted(bounds), value) for bounds, value in ranges])
+    assert field_messages.decode_labels(field_messages.encode_labels(delivery)) == delivery
+
+
+@SEEDED
+@given(STATUSES, st.integers(0, 120))
+def test_a_truncated_status_fits_and_keeps_its_oldest_event_and_latest_night(status, max_size_bytes):
+    truncated = field_messages.truncate_status(status, max_size_bytes)
+    if truncated is None:
+        assert max_size_bytes < 35
+    else:
+        assert len(field_messages.encode_status(truncated)) <= max_size_bytes
+        assert (truncated.events[:1], truncated.night_bins[:1]) == (status.events[:1], status.night_bins[:1])
+
+
+@SEEDED
+@given(UINT16, UINT16 | st.sampled_from([0, 32767, 32768, 32769, 65535]))
+def test_of_two_sequence_numbers_exactly_one_is_later(first, second):
+    assert AlarmMark(first).is_after(AlarmMark(second)) + AlarmMark(second).is_after(AlarmMark(first)) == (
+        first != second
     )
-    data, held_keys = messages.encode_update(certified, encode_levels(LEVELS, None), True), create_key_set(0)
-    assert is_certificate_valid(ANCHOR, messages.decode_update(data, BASE, held_keys, 16))
-    for index in range(len(data)):
-        changes = [data[:index] + bytes([data[index] ^ mask]) + data[index + 1 :] for mask in (1, 4, 0x80)]
-        for altered in (data[:index], *changes):
-            with contextlib.suppress(ValueError):
-                assert not is_certificate_valid(ANCHOR, messages.decode_update(altered, BASE, held_keys, 16))
+    assert AlarmMark(second % field_messages.SEQUENCE_MODULUS + 1).is_after(AlarmMark(second))
 
 
 @pytest.mark.parametrize("text", ["", "80", "8080808010", "808080808000"])
 def test_truncated_and_oversized_varints_are_refused(text):
     with pytest.raises(ValueError, match="varint"):
-        messages.decode_varint(bytes.fromhex(text), 0)
+        PayloadReader(bytes.fromhex(text)).read_varint()
 
 
 @pytest.mark.parametrize(
-    "decode",
-    [
-        messages.decode_challenge,
-        messages.decode_fetch_reply,
-        messages.decode_fetch_request,
-        messages.decode_id_context,
-        messages.decode_sensor_id,
-        messages.decode_vote_request,
-    ],
+    "header", ["00007e0001000080", "0000000001000080", "00003c0000000080", "00003c0001ffffff"]
 )
+def test_a_reply_with_a_duration_out_of_range_is_refused(header):
+    with pytest.raises(ValueError, match="out of range"):
+        messages.decode_fetch_reply(bytes.fromhex(header))
+
+
+@pytest.mark.parametrize("decode", [messages.decode_id_context, messages.decode_sensor_id])
 @SEEDED
 @given(data=st.binary(max_size=24))
 def test_arbitrary_bytes_decode_or_raise_value_error(decode, data):

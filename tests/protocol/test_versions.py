@@ -37,7 +37,6 @@ def test_two_cloud_signatures_are_accepted():
         {"number": -1},
         {"epoch": 3},
         {"deadline_s": 4201},
-        {"is_released": False},
         {"is_training": False},
         {"publication": replace(VERSION.publication, levels=bytes([0, 1, 1]))},
         {"publication": replace(VERSION.publication, step=6)},

@@ -26,6 +26,8 @@ from maskvote.protocol import keys
 from maskvote.protocol.cohorts import plan_cohort
 from maskvote.protocol.config import GatewayConfig
 from maskvote.protocol.registry import ClusterParameters, District, NodeRecord, create_fleet
+from maskvote.protocol.releases import CertifiedRelease, Release, get_signed_release_content
+from maskvote.protocol.sensor_messages import is_leading_datagram
 from maskvote.protocol.versions import Certificate, CertifiedVersion, Version, get_signed_content
 from maskvote.runtime.host import Host
 from maskvote.runtime.store import MAX_KEY
@@ -62,13 +64,20 @@ def create_key_set(generation, root_key=ROOT_KEY):
     return keys.sign_key_set(root_key, ANCHOR.cluster_id, generation, public_keys)
 
 
-def certify_version(version, key_set):
-    content, signers = (
-        get_signed_content(ANCHOR.cluster_id, version),
-        ((0, 1), (0, 2), (1, 2))[version.number % 3],
-    )
+def sign_content(content, number, key_set):
+    signers = ((0, 1), (0, 2), (1, 2))[number % 3]
     signatures = tuple(CLOUD_KEYS[key_set.generation + signer].sign(content) for signer in signers)
-    return CertifiedVersion(version, Certificate(key_set.generation, signers, signatures), key_set)
+    return Certificate(key_set.generation, signers, signatures)
+
+
+def certify_version(version, key_set):
+    content = get_signed_content(ANCHOR.cluster_id, version)
+    return CertifiedVersion(version, sign_content(content, version.number, key_set), key_set)
+
+
+def certify_release(release, key_set):
+    content = get_signed_release_content(ANCHOR.cluster_id, release)
+    return CertifiedRelease(release, sign_content(content, release.number, key_set), key_set)
 
 
 def get_secret(sensor_index, key_generation=0):
@@ -263,6 +272,10 @@ class RadioNetwork:
         self.version = replace(self.version, number=number, deadline_s=deadline_s, **changes)
         self.publish_state()
 
+    def publish_release(self):
+        self.release = Release(self.version.number, self.version.number, self.version.publication)
+        self.publish_state()
+
     def publish_state(self, attempt=0, extension_s=0.0):
         self.log_index += 1
         remaining_s = self.version.deadline_s + extension_s - self.clock.time_s
@@ -286,7 +299,7 @@ class RadioNetwork:
                 counted,
                 self.deltas,
                 schedule,
-                self.release,
+                self.release and certify_release(self.release, self.key_set),
             )
             gateway.node.handle_message(CLOUD, update)
         self.clock.advance_time()
@@ -383,7 +396,9 @@ class RadioNetwork:
     def get_worst_hour_s(self, sensor_index=0):
         metered = [item for item in self.transmissions if item.sensor_index == sensor_index]
         times_s = np.array([item.time_s for item in metered])
-        totals = np.cumsum([0] + [len(item.data) + 48 for item in metered])
+        is_listening = [item.is_uplink and not is_leading_datagram(item.data) for item in metered]
+        sizes_bytes = np.array([len(item.data) + 48 for item in metered]) + 37.5 * np.array(is_listening)
+        totals = np.cumsum([0, *sizes_bytes])
         return (totals[np.searchsorted(times_s, times_s + 3600, "right")] - totals[:-1]).max() * 8 / 20000
 
 

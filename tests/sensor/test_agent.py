@@ -53,7 +53,7 @@ def test_a_round_takes_two_exchanges_with_fixed_overhead():
     network.run_wake(agent)
     vote_size_bytes = network.parameters.settings.vote_size_bytes
     delta_size_bytes = len(encode_levels(*[network.version.publication.levels] * 2))
-    expected = [21, 156 + delta_size_bytes, 23 + vote_size_bytes, 15]
+    expected = [21, 162 + delta_size_bytes, 23 + vote_size_bytes, 15]
     assert [len(item.data) for item in network.transmissions] == expected
 
 
@@ -61,7 +61,6 @@ def test_the_smaller_datagram_limit_applies_in_both_directions():
     for gateway_limit, sensor_limit in ((222, 1024), (1024, 222)):
         network = RadioNetwork(
             max_datagram_bytes=gateway_limit,
-            settings=replace(RadioNetwork().parameters.settings, group_count=1),
         )
         network.run_rounds(5)
         assert network.run_wake(network.boot_sensor(max_datagram_bytes=sensor_limit)) is WakeResult.VOTE_SAVED
@@ -302,7 +301,7 @@ def test_a_rotated_key_set_is_downloaded_once():
         network.run_rounds(1, changed_share=0)
         assert network.run_operation(network.boot_sensor().fetch) is WakeResult.VOTE_NEEDED
         sizes.append(len(network.transmissions[-1].data))
-    assert sizes[0] - sizes[1] == 1 + 96 + 64
+    assert sizes[0] - sizes[1] == 2 + 1 + 96 + 64
 
 
 @pytest.mark.parametrize(
@@ -328,11 +327,15 @@ def test_a_lying_gateway_cannot_make_a_sensor_accept_a_version(forgery, counter,
         "retired_keys": certify_version(other_version, create_key_set(0)),
         "number": certify_version(old_version, network.key_set),
     }[forgery]
-    cache, get_update = network.gateways[0].service._updates, network.gateways[0].service._updates.get_update
+    cache = network.gateways[0].service._updates
+    build_sections = cache.build_model_sections
     network.gateways[0].node.intake.certified = forged
     if forgery == "number":
+        monkeypatch.setattr(network.gateways[0].node.intake, "get_levels", lambda _: None)
         monkeypatch.setattr(
-            cache, "get_update", lambda request: get_update(replace(request, held_version=-1))
+            cache,
+            "build_model_sections",
+            lambda request, *_: build_sections(replace(request, held_version=0), True, False),
         )
     assert network.run_operation(agent.fetch) is WakeResult.VOTE_NEEDED
     assert agent.host.counters[f"rejected_{counter}"] == 1
@@ -340,18 +343,7 @@ def test_a_lying_gateway_cannot_make_a_sensor_accept_a_version(forgery, counter,
     assert network.list_event_values("version_accepted", "version_number") == [1, 2]
 
 
-def test_the_last_released_version_survives_unreleased_ones_and_a_reboot():
-    network = RadioNetwork()
-    agent = network.boot_sensor()
-    assert agent.released is None
-    for is_released in (True, True, False, False):
-        network.commit_round(is_released=is_released)
-        network.run_operation(agent.fetch)
-    assert (agent.version.number, agent.released.number) == (4, 2)
-    assert network.boot_sensor().released == agent.released
-
-
-def test_a_sensor_that_missed_more_versions_than_a_gateway_keeps_gets_a_snapshot():
+def test_a_sensor_that_missed_more_versions_than_a_gateway_keeps_catches_up():
     network = RadioNetwork()
     network.run_rounds(40, changed_share=0.001)
     assert network.run_wake(agent := network.boot_sensor()) is WakeResult.VOTE_SAVED

@@ -5,23 +5,27 @@ import itertools
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from maskvote.protocol import coap, oscore
 from maskvote.protocol.sensor_messages import is_leading_datagram
 from maskvote.sensor.agent import WakeResult
-from maskvote.sensor.budget import LEDGER_TABLE, Ledger
+from maskvote.sensor.budget import LEDGER_TABLE, LISTENING_BYTES, Ledger
 from maskvote.sensor.download import DownloadBuffer
-from maskvote.sensor.state import load_row
-from tests.sensor.radio_harness import LATENCY_S, RadioNetwork
+from maskvote.sensor.state import decode_row
+from tests.sensor.radio_harness import LATENCY_S, SETTINGS, RadioNetwork
 from tests.sensor.test_agent import list_stored_votes
 
 LOSS_PATTERNS = list(itertools.product([False, True], repeat=4))
+WIDE_SETTINGS = replace(SETTINGS, channel_counts=(24, 16, 16, 16), hidden_count=16)  # for longer downloads
 
 
 def create_network(is_download):
     """Return a network and an agent with a session, whose next download or vote takes 4 datagrams."""
     for size_bytes in range(64, 257, 4) if not is_download else [222]:
-        network = RadioNetwork(max_datagram_bytes=size_bytes)
+        network = RadioNetwork(
+            max_datagram_bytes=size_bytes, settings=WIDE_SETTINGS if is_download else SETTINGS
+        )
         if is_download or network.parameters.settings.vote_size_bytes <= 4 * (size_bytes - 36):
             break
     agent = network.boot_sensor(seconds_per_hour=300)
@@ -77,13 +81,17 @@ def test_blocks_of_two_versions_are_never_joined():
 @pytest.mark.parametrize("max_datagram_bytes", [64, 222, 400])
 @pytest.mark.parametrize("duplicate_rate", [0, 0.3])
 def test_the_durable_ledger_covers_every_datagram_and_no_nonce_repeats(max_datagram_bytes, duplicate_rate):
-    network = RadioNetwork(max_datagram_bytes=max_datagram_bytes, period_s=100)
+    network = RadioNetwork(
+        max_datagram_bytes=max_datagram_bytes,
+        period_s=100,
+        settings=WIDE_SETTINGS if max_datagram_bytes > 64 else SETTINGS,
+    )
     network.set_impairments(0.2, duplicate_rate, max_delay_s=1.5)
     agent = network.boot_sensor(seconds_per_hour=3000, max_duplicates=int(duplicate_rate > 0))
     draw_delays, ciphertexts = network.get_delays, {}
 
     def get_delays(item):
-        ledger = load_row(agent.host.store.drop_unsynced_writes(), LEDGER_TABLE, 0, Ledger)
+        ledger = decode_row(agent.host.store.drop_unsynced_writes().get(LEDGER_TABLE), Ledger)
         assert sum(ledger.charges.values()) >= network.get_total_bytes() + len(item.data) + 48
         message = coap.decode_datagram(item.data).message
         if not item.is_uplink and (option := message.options.get(coap.OSCORE)):
@@ -105,7 +113,10 @@ def test_a_complete_burst_releases_its_whole_reservation():
     before_bytes = agent._link.budget.get_available_bytes() + network.get_total_bytes()
     network.run_rounds(1, changed_share=0.02)
     network.run_wake(agent)
-    assert agent._link.budget.get_available_bytes() + network.get_total_bytes() == before_bytes
+    assert (
+        agent._link.budget.get_available_bytes() + network.get_total_bytes()
+        == before_bytes - 2 * LISTENING_BYTES
+    )
 
 
 @settings(derandomize=True, deadline=None)

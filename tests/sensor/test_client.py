@@ -16,9 +16,9 @@ from tests.sensor.radio_harness import LATENCY_S, RadioNetwork, get_secret
 
 def send_challenge(client):
     client.build_datagram()
-    echo = {coap.ECHO: messages.encode_challenge(messages.Challenge(bytes(8), 1024, 0))}
+    challenge = messages.encode_challenge(messages.Challenge(bytes(8), 1024, 0))
     return client.handle_datagram(
-        coap.encode_datagram(1, client.message_id, b"", coap.Message(coap.UNAUTHORIZED, echo))
+        coap.encode_datagram(1, client.message_id, b"", coap.Message(coap.UNAUTHORIZED, {}, challenge))
     )
 
 
@@ -99,13 +99,13 @@ def test_an_endless_download_is_abandoned(monkeypatch):
 def test_the_session_ends_before_its_sequence_numbers_do():
     client = create_client()
     client.sequence_number = client_module.MAX_SEQUENCE_NUMBER
-    assert coap.decode_datagram(client.build_datagram()).message.options == {coap.URI_PATH: b"v1"}
+    assert coap.decode_datagram(client.build_datagram()).message.options == {coap.URI_PATH: b"v2"}
 
 
 def test_any_authentic_reply_gives_a_result():
     generator, client = random.Random(3), create_client()
     seeds = [
-        coap.Message(coap.CONTENT, {}, bytes(8)),
+        coap.Message(coap.CONTENT, {}, bytes.fromhex("00003c0001000080")),
         coap.Message(coap.CONTENT, {coap.ETAG: b"etag", coap.BLOCK2: b"\x08"}, bytes(16)),
         coap.Message(coap.CONTENT, {coap.ETAG: b"etag", coap.BLOCK2: b"\x10"}, bytes(3)),
         coap.Message(coap.CONTINUE, {coap.BLOCK1: b"\x08"}),

@@ -3,7 +3,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from maskvote.errors import InputError, StorageError
+from maskvote.errors import InputError
 from maskvote.protocol.config import load_config
 from maskvote.sensor.config import (
     GatewayAddress,
@@ -72,6 +72,9 @@ def test_enrollment_round_trips_and_damage_is_detected(tmp_path):
 
 
 @pytest.mark.parametrize("row", [b"\x02", b"\x01\xc1"])
-def test_a_damaged_ledger_stops_the_sensor_instead_of_resetting_its_budget(row):
-    with pytest.raises(StorageError, match="ledger"):
-        RadioNetwork().boot_sensor(store=MemoryStore({("ledger", 0): row}))
+def test_a_damaged_ledger_silences_the_sensor_instead_of_resetting_its_budget(row):
+    network = RadioNetwork()
+    assert (
+        network.run_wake(network.boot_sensor(store=MemoryStore({("ledger", 0): row}))).name == "OVER_BUDGET"
+    )
+    assert network.run_wake(network.boot_sensor()).name == "OVER_BUDGET" and not network.transmissions

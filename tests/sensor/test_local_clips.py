@@ -1,20 +1,49 @@
 import csv
+import os
+from datetime import UTC, datetime
 
 import numpy as np
+import pytest
 
+from maskvote.errors import InputError
 from maskvote.model.model_file import predict_clips
 from maskvote.recordings.audio import load_clip_features
-from maskvote.sensor.local_clips import LocalClips
+from maskvote.sensor import local_clips
+from maskvote.sensor.clip_files import get_clip_time_s
 from tests.recordings.clip_files import create_model, generate_samples, write_clip
+from tests.sensor.radio_harness import MemoryStore
 
 
-def scan_labels(clips):
-    clips.scan_directory()
-    return clips.get_labelled_clips().labels.tolist()
+def open_clips(directory, store=None):
+    return local_clips.LocalClips(directory, 2, store or MemoryStore())
+
+
+def scan_names(files):
+    list(files.scan_directory())
+    return sorted(files.clips.names)
+
+
+def scan_labels(files):
+    """Return is_leak of the labelled clips, by name."""
+    scan_names(files)
+    return [
+        value == 2
+        for _, value in sorted(zip(files.clips.names, files.clips.label_values, strict=True))
+        if value
+    ]
+
+
+def write_scores(files, model, path):
+    def run_steps():
+        yield from files.scan_directory()
+        result = yield from local_clips.score_clips(model, files.clips)
+        local_clips.write_scores(path, files.clips, result, model.version)
+
+    list(run_steps())
 
 
 def test_new_recordings_and_corrected_labels_are_picked_up(tmp_path):
-    clips, labels_path = LocalClips(tmp_path / "recordings"), tmp_path / "recordings" / "labels.csv"
+    clips, labels_path = open_clips(tmp_path / "recordings"), tmp_path / "recordings" / "labels.csv"
     assert scan_labels(clips) == []
     write_clip(tmp_path / "recordings" / "a.wav", generate_samples(1))
     assert scan_labels(clips) == []
@@ -26,11 +55,12 @@ def test_new_recordings_and_corrected_labels_are_picked_up(tmp_path):
     assert scan_labels(clips) == [True, True]
     (tmp_path / "recordings" / "a.wav").unlink()
     assert scan_labels(clips) == [True]
-    assert not clips.scan_directory()
+    unchanged = clips.clips
+    assert scan_labels(clips) == [True] and clips.clips is unchanged
 
 
 def test_bad_files_are_logged_once_and_skipped(tmp_path, caplog):
-    clips, data = LocalClips(tmp_path), write_clip(tmp_path / "a.wav", generate_samples(1)).read_bytes()
+    clips, data = open_clips(tmp_path), write_clip(tmp_path / "a.wav", generate_samples(1)).read_bytes()
     (tmp_path / "b.wav").write_bytes(data[:1000])
     (tmp_path / "loop.wav").symlink_to("loop.wav")
     (tmp_path / "labels.csv").write_text("path,label\na.wav,leak\nb.wav,no_leak\n")
@@ -45,15 +75,14 @@ def test_bad_files_are_logged_once_and_skipped(tmp_path, caplog):
 
 
 def test_scores_are_those_of_the_model(tmp_path):
-    model, clips = create_model(), LocalClips(tmp_path)
-    clips.write_scores(model, tmp_path / "scores.csv")
-    assert (tmp_path / "scores.csv").read_text() == "path,score,label,version\n"
+    model, clips = create_model(), open_clips(tmp_path)
+    write_scores(clips, model, tmp_path / "scores.csv")
+    assert (tmp_path / "scores.csv").read_text() == "path,score,label,version,uncertain\n"
     paths = [
         write_clip(tmp_path / f"{index}.WAV", generate_samples(index, is_leak=index % 2))
         for index in range(6)
     ]
-    assert clips.scan_directory()
-    clips.write_scores(model, tmp_path / "scores.csv")
+    write_scores(clips, model, tmp_path / "scores.csv")
     rows = list(csv.DictReader((tmp_path / "scores.csv").read_text().splitlines()))
     scores, is_leak = predict_clips(model, np.array([load_clip_features(path) for path in paths]))
     assert [row["path"] for row in rows] == [path.name for path in paths]
@@ -62,6 +91,63 @@ def test_scores_are_those_of_the_model(tmp_path):
 
 
 def test_a_missing_labels_file_is_logged_once_with_its_path(tmp_path, caplog):
-    clips = LocalClips(tmp_path)
+    caplog.set_level("INFO", "maskvote")
+    clips = open_clips(tmp_path)
     assert scan_labels(clips) == scan_labels(clips) == []
     assert caplog.text.count(f"{tmp_path.resolve() / 'labels.csv'} does not exist") == 1
+
+
+def test_linked_directories_are_followed_once_and_never_upward(tmp_path):
+    root = tmp_path / "recordings"
+    for path in (root / "direct" / "a.wav", tmp_path / "card" / "b.wav", tmp_path / "other.wav"):
+        write_clip(path, generate_samples(1))
+    for name, target in (("card", "../card"), ("alias", "direct"), ("loop", "."), ("parent", "..")):
+        (root / name).symlink_to(target)
+    os.mkfifo(root / "pipe.wav")
+    assert scan_names(open_clips(root)) == ["card/b.wav", "direct/a.wav"]
+
+
+def test_a_file_is_read_again_after_its_permissions_change(tmp_path, monkeypatch):
+    analyze_file, path = local_clips.analyze_file, write_clip(tmp_path / "a.wav", generate_samples(1))
+
+    def analyze_as_user(path, feature_version):
+        if not path.stat().st_mode & 0o400:  # The tests may run as root.
+            raise InputError("permission denied")
+        return analyze_file(path, feature_version)
+
+    monkeypatch.setattr(local_clips, "analyze_file", analyze_as_user)
+    path.chmod(0)
+    assert scan_names(files := open_clips(tmp_path)) == []
+    stamp = local_clips.get_file_stamp(path)
+    while local_clips.get_file_stamp(path) == stamp:
+        path.chmod(0o644)
+    assert scan_names(files) == ["a.wav"]
+
+
+def test_a_scan_decodes_one_clip_per_step_and_none_again_after_a_restart(tmp_path, monkeypatch):
+    store, analyze_file, decoded = MemoryStore(), local_clips.analyze_file, []
+    monkeypatch.setattr(
+        local_clips, "analyze_file", lambda *pair: decoded.append(pair) or analyze_file(*pair)
+    )
+    for index in range(5):
+        write_clip(tmp_path / f"{index}.wav", generate_samples(index))
+    first = open_clips(tmp_path, store)
+    assert {len(decoded) for _ in first.scan_directory()} == set(range(6))
+    assert len(scan_names(second := open_clips(tmp_path, store))) == len(decoded) == 5
+    assert np.array_equal(first.clips.analysis.features, second.clips.analysis.features)
+
+
+@pytest.mark.parametrize(
+    ("name", "expected"),
+    [
+        ("2031-03-02.wav", datetime(2031, 3, 2, 12)),
+        ("card/S0017_20310302_021500.WAV", datetime(2031, 3, 2, 2, 15)),
+        ("2031-03-02T02-15-30Z.flac", datetime(2031, 3, 2, 2, 15, 30, tzinfo=UTC)),
+        ("2031-03-02-3.wav", datetime(2031, 3, 2, 12)),
+        ("2031-03-02/17-4.wav", None),
+        ("20319999.wav", None),
+        ("1203103021.wav", None),
+    ],
+)
+def test_a_clips_time_comes_from_its_name_or_else_its_modification_time(name, expected):
+    assert get_clip_time_s(name, 77) == (77 if expected is None else expected.timestamp())

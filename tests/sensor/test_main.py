@@ -29,7 +29,7 @@ async def wait_until(condition):
 
 
 def test_sensor_votes_on_its_recordings_scores_them_and_survives_outages(tmp_path):
-    settings = create_model().settings
+    settings = replace(create_model().settings, voted_layers=(), min_vote_clip_count=2)
     network = RadioNetwork(period_s=2, settings=settings)
     paths = [
         write_clip(tmp_path / "recordings" / f"{index}.wav", generate_samples(index)) for index in range(4)
@@ -54,9 +54,13 @@ def test_sensor_votes_on_its_recordings_scores_them_and_survives_outages(tmp_pat
         )
 
     async def run_scenario(processes):
-        async def start_sensor():
-            arguments = (sys.executable, "-c", COMMAND, tmp_path / "sensor.toml")
-            processes.append(await asyncio.create_subprocess_exec(*arguments, stderr=asyncio.subprocess.PIPE))
+        async def start_sensor(*options):
+            arguments = (sys.executable, "-c", COMMAND, tmp_path / "sensor.toml", *options)
+            processes.append(
+                await asyncio.create_subprocess_exec(
+                    *arguments, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.PIPE
+                )
+            )
             return processes[-1]
 
         async with serve_udp(network) as ports:
@@ -66,14 +70,17 @@ def test_sensor_votes_on_its_recordings_scores_them_and_survives_outages(tmp_pat
             )
             (tmp_path / "sensor.toml").write_text(format_sensor_config(config))
             process = await start_sensor()
-            await expect_vote([])
-            assert not scores_path.exists()
+            while (line := json.loads(await process.stderr.readline()))["message"] != "wake_ended":
+                pass
+            assert line["is_abstaining"] and not network.events["vote_stored"] and not scores_path.exists()
             (tmp_path / "recordings" / "labels.csv").write_text("path,label\n0.wav,leak\n1.wav,no_leak\n")
-            network.commit_round(is_released=True)
+            network.commit_round()
+            network.publish_release()
             await expect_vote([True, False])
-            assert [line[-2:] for line in scores_path.read_text().splitlines()[1:]] == [",1"] * 4
+            await wait_until(scores_path.exists)
+            assert [line.split(",")[3] for line in scores_path.read_text().splitlines()[1:]] == ["1"] * 4
         await asyncio.sleep(3)  # A wake finds both ports closed.
-        network.commit_round(is_released=False)
+        network.commit_round()
         async with serve_udp(network, ports):
             await expect_vote([True, False])
             process.kill()
@@ -86,7 +93,10 @@ def test_sensor_votes_on_its_recordings_scores_them_and_survives_outages(tmp_pat
             lines = [json.loads(line) for line in (await process.communicate())[1].splitlines()]
             assert process.returncode == 0
             assert [line["version_number"] for line in lines if line["message"] == "version_accepted"] == [3]
-            assert scores_path.read_text().endswith(",1\n")
+            scores_path.unlink()
+            process = await start_sensor("--once")
+            assert 0 < float((await process.communicate())[0]) < 10 and process.returncode == 0
+            assert scores_path.read_text().split(",")[-2] == "1"
             shutil.rmtree(tmp_path / "state")
             (tmp_path / "old-state").rename(tmp_path / "state")
             process = await start_sensor()

@@ -94,9 +94,10 @@ def test_sensors_sleep_through_rounds_that_do_not_invite_them_and_get_the_final_
     votes = [(vote["round_number"], vote["sensor_index"]) for vote in network.events["vote_acknowledged"]]
     assert sorted(votes) == invitations
     assert len(network.transmissions) == 4 * 40 + 4 * len(votes) - 2 * sum(draw == 1 for draw, _ in votes)
-    network.commit_round(is_training=False, is_released=True)
+    network.commit_round(is_training=False)
+    network.publish_release()
     network.clock.advance_time(600 * 48)
-    assert all(agent.released == network.version for agent in network.agents.values())
+    assert all(agent.release == network.release for agent in network.agents.values())
 
 
 def test_radio_use_nearly_ends_with_training_and_resumes_with_a_new_schedule():

@@ -2,6 +2,7 @@ import copy
 
 import pytest
 from hypothesis import HealthCheck, given, settings, strategies
+from msgspec.structs import replace
 
 from maskvote.errors import StorageError
 from maskvote.sensor.agent import SensorAgent, WakeResult
@@ -15,14 +16,15 @@ def network(monkeypatch):
     """Its sensors boot as SensorProcess does."""
 
     def create_agent(host, config, enrollment, send_datagram):
-        marker = StartMarker(host, config)
+        marker = StartMarker(host, config, enrollment.cluster_id)
         marker.ensure_ledger()
 
         def record_and_send(gateway_index, data):
-            marker.record_reservations()
+            marker.record_progress(agent)
             send_datagram(gateway_index, data)
 
-        return SensorAgent(host, config, enrollment, record_and_send)
+        marker.restrict_models(agent := SensorAgent(host, config, enrollment, record_and_send))
+        return agent
 
     monkeypatch.setattr(radio_harness, "SensorAgent", create_agent)
     return RadioNetwork()
@@ -30,7 +32,7 @@ def network(monkeypatch):
 
 @pytest.mark.parametrize("keeps_marker", [True, False])
 def test_budget_holds_across_disk_wipes_only_with_the_marker(network, tmp_path, keeps_marker):
-    for boot_index in range(6):
+    for boot_index in range(12):
         directory = tmp_path / str(0 if keeps_marker else boot_index)
         agent = network.boot_sensor(store=MemoryStore(), start_marker_directory=directory, seconds_per_hour=2)
         while network.run_operation(agent.fetch) is not WakeResult.OVER_BUDGET:
@@ -44,7 +46,7 @@ def test_budget_holds_across_old_disks_only_with_the_marker(network, tmp_path, k
     agent = network.boot_sensor(start_marker_directory=tmp_path / "0", seconds_per_hour=2)
     network.run_operation(agent.fetch)
     old_store = copy.deepcopy(agent.host.store)
-    for boot_index in range(6):
+    for boot_index in range(12):
         directory = tmp_path / str(0 if keeps_marker else boot_index)
         store = copy.deepcopy(old_store)
         agent = network.boot_sensor(store=store, start_marker_directory=directory, seconds_per_hour=2)
@@ -90,3 +92,36 @@ def test_sensor_does_not_start_without_a_writable_marker(network, tmp_path):
     (tmp_path / "file").touch()
     with pytest.raises(StorageError, match="start_marker_directory"):
         network.boot_sensor(start_marker_directory=tmp_path / "file")
+
+
+def test_an_old_disk_does_not_bring_back_an_earlier_release(network, tmp_path):
+    agent, stores = network.boot_sensor(start_marker_directory=tmp_path), []
+    for _ in range(2):
+        network.run_rounds(1)
+        network.publish_release()
+        network.run_wake(agent)
+        stores.append(copy.deepcopy(agent.host.store))
+    assert network.boot_sensor(store=stores[0], start_marker_directory=tmp_path).release is None
+    assert network.boot_sensor(store=stores[1], start_marker_directory=tmp_path).release == network.release
+
+
+def test_the_numbers_of_another_cluster_do_not_restrict_a_sensor(network, tmp_path):
+    network.run_rounds(3)
+    network.run_wake(network.boot_sensor(start_marker_directory=tmp_path))
+    assert network.boot_sensor(start_marker_directory=tmp_path).models._min_version == 3
+    network.enrollment = replace(network.enrollment, cluster_id=b"d" * 16)
+    assert network.boot_sensor(store=MemoryStore(), start_marker_directory=tmp_path).models._min_version == 0
+
+
+def test_a_flipped_bit_in_the_marker_costs_one_silence(network, tmp_path):
+    network.run_wake(network.boot_sensor(start_marker_directory=tmp_path))
+    data = (tmp_path / "0").read_bytes()
+    (tmp_path / "0").write_bytes(data[:25] + bytes([data[25] ^ 1]) + data[26:])
+    assert (
+        network.run_wake(agent := network.boot_sensor(start_marker_directory=tmp_path))
+        is WakeResult.OVER_BUDGET
+    )
+    network.run_rounds(13)
+    assert (
+        network.run_wake(agent) is WakeResult.VOTE_SAVED and len(network.events["start_marker_damaged"]) == 1
+    )

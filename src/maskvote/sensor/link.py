@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from enum import Enum
 from functools import partial
 
-from maskvote.protocol.sensor_messages import FetchReply
+from maskvote.protocol.sensor_messages import MIN_DATAGRAM_BYTES, FetchReply
 from maskvote.protocol.votes import VoteStatus
 from maskvote.runtime.host import Timer
 from maskvote.sensor.budget import AirtimeBudget, Reservation
@@ -177,9 +177,10 @@ class RadioLink:
         burst = [*client.build_leading_datagrams(), client.build_datagram()]
         sizes_bytes = [len(data) for data in burst]
         reply_limit_bytes, reply_count = client.get_reply_limit_bytes(), client.get_reply_count()
-        reservation = self.budget.reserve_exchange(
-            sizes_bytes, reply_limit_bytes, reply_count, operation.spare_bytes
-        )
+        spare_bytes = operation.spare_bytes
+        if not client.has_session:  # A hello is wasted unless the exchange after it is affordable.
+            spare_bytes += self.budget.get_cost_bytes(self.budget.max_datagram_bytes + 2 * MIN_DATAGRAM_BYTES)
+        reservation = self.budget.reserve_exchange(sizes_bytes, reply_limit_bytes, reply_count, spare_bytes)
         if reservation is None:
             self._host.counters["over_budget"] += 1
             if operation.attempt_count:  # Otherwise a silent gateway would use up every hour's budget.

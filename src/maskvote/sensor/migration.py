@@ -40,7 +40,10 @@ def migrate_state(store: Store, config: SensorConfig, enrollment: Enrollment) ->
         require_same_cluster(config, enrollment, row.cluster_id)
         if (version := row.version).is_released:
             store.put(state.RELEASE_TABLE, sensor_index, encode_release(version))
-        return encode_row(decode_row(value, state.HeldVersion))
+        held = decode_row(value, state.HeldVersion)
+        return encode_row(
+            msgspec.structs.replace(held, version=msgspec.structs.replace(held.version, is_released=False))
+        )
 
     def drop_kept_vote(_: int, value: bytes) -> bytes:
         """The vote's format has changed. The sensor still asks for that round's outcome."""

@@ -72,7 +72,7 @@ class SensorProcess:
         self._reported_cursor: int | None = None
         self._scan: Iterator[None] | None = None
         self._on_idle = on_idle
-        self._is_scheduler_started = self._is_stopped = False
+        self._is_scheduler_started = self._is_stopped = self._is_over_budget = False
         agent.is_abstaining = True
 
     def start(self) -> None:
@@ -134,6 +134,7 @@ class SensorProcess:
             fields | {"is_abstaining": self._agent.is_abstaining, "counters": self._host.counters},
         )
         self._start_marker.record_progress(self._agent)
+        self._is_over_budget = result is WakeResult.OVER_BUDGET
         self._start_scan()
 
     def _scan_periodically(self) -> None:
@@ -160,7 +161,9 @@ class SensorProcess:
         self._host.call_after_sync(self._report_idle_time)
 
     def _report_idle_time(self) -> None:
-        if self._on_idle is not None and self._scan is None and (sleep_s := self._scheduler.get_sleep_s()):
+        """A full ledger drains only while the sensor runs, so it must not power off then."""
+        sleep_s = self._scheduler.get_sleep_s()
+        if self._on_idle is not None and self._scan is None and sleep_s and not self._is_over_budget:
             self._on_idle(sleep_s)
 
     def _update_clips(self) -> Iterator[None]:

@@ -17,9 +17,9 @@ from maskvote.atomic_files import create_synced_directory, sync_path
 from maskvote.errors import StorageError
 from maskvote.runtime.host import Host
 from maskvote.sensor.agent import SensorAgent
-from maskvote.sensor.budget import AirtimeBudget, Ledger
+from maskvote.sensor.budget import AirtimeBudget
 from maskvote.sensor.config import SensorConfig
-from maskvote.sensor.state import LEDGER_TABLE, SensorStore
+from maskvote.sensor.state import SensorStore
 
 # The file is a format byte, the fields and, in format 2, a CRC-32. It is overwritten within one disk sector.
 _FIELDS, _FORMAT_1_FIELDS = struct.Struct(">Q16sII"), struct.Struct(">Q")
@@ -41,14 +41,15 @@ class StartMarker:
 
     def ensure_ledger(self) -> None:
         """Reserve the whole budget if the ledger may lack charges. Call this before the agent is created."""
-        ledger = self._store.load_row(LEDGER_TABLE, Ledger)
         budget = AirtimeBudget(self._store, self._config, math.inf)
         with self._convert_errors():
             marks = self._read_marks(budget.reservation_count)
             create_synced_directory(self._path.parent)
-        if marks is not None and (ledger is None or ledger.reservation_count < marks.reservation_count):
+        if marks is not None and (
+            not budget.was_stored or budget.reservation_count < marks.reservation_count
+        ):
             budget.reservation_count = marks.reservation_count
-            kind = "ledger_lost" if ledger is None else "ledger_outdated"
+            kind = "ledger_outdated" if budget.was_stored else "ledger_lost"
             self._store.host.record_event(kind, silence_s=budget.reserve_capacity())
         budget.save_ledger()
         self._store.host.store.sync()

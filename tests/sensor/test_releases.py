@@ -1,0 +1,146 @@
+"""What a sensor downloads, and that its stored version and release survive damage and upgrades."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from maskvote.errors import DamagedRowError
+from maskvote.protocol import sensor_messages as messages
+from maskvote.sensor import agent as agent_module
+from maskvote.sensor import state
+from maskvote.sensor.agent import WakeResult
+from maskvote.sensor.migration import migrate_state
+from maskvote.sensor.schedule import WakeScheduler
+from tests.sensor.radio_harness import MemoryStore, RadioNetwork, certify_release
+
+
+def test_a_release_outlasts_later_versions_and_a_reboot_and_is_downloaded_once():
+    network = RadioNetwork()
+    agent = network.boot_sensor()
+    network.run_rounds(2)
+    network.publish_release()
+    assert agent.release is None
+    for _ in range(2):
+        network.run_rounds(1)
+        network.run_wake(agent)
+    assert (agent.version.number, agent.release.number) == (4, 2)
+    assert network.boot_sensor().release == network.release
+    assert network.list_event_values("release_accepted", "release_number") == [2]
+
+
+def test_an_abstaining_sensor_gets_the_release_and_no_version():
+    network = RadioNetwork()
+    agent = network.boot_sensor()
+    agent.is_abstaining = True
+    network.run_rounds(2)
+    assert network.run_wake(agent) is WakeResult.NOT_INVITED
+    assert max(len(item.data) for item in network.transmissions) < 50
+    network.publish_release()
+    network.run_wake(agent)
+    assert (agent.version.number, agent.release) == (0, network.release)
+
+
+def test_a_sensor_that_cannot_compute_a_vote_declares_that_in_the_same_wake():
+    network, results = RadioNetwork(), []
+    WakeScheduler(agent := network.boot_sensor(), lambda _: None, results.append).start()
+    network.run_rounds(5)
+    assert agent.is_abstaining and agent.version.number == 0
+    assert set(results) == {WakeResult.NOT_INVITED} and not network.events["vote_sent"]
+
+
+def test_a_sensor_with_another_specification_is_refused_with_the_reason(monkeypatch):
+    network, build_request = RadioNetwork(), agent_module.SensorAgent._build_request
+    monkeypatch.setattr(
+        agent_module.SensorAgent,
+        "_build_request",
+        lambda *pair: replace(build_request(*pair), specification=b"othr"),
+    )
+    agent = network.boot_sensor()
+    assert network.run_wake(agent) is network.run_wake(agent) is WakeResult.UNREACHABLE
+    assert "specification differs" in network.list_event_values("gateway_incompatible", "reason")[0]
+
+
+@pytest.mark.parametrize(("forgery", "counter"), [("threshold", "certificate"), ("number", "old_version")])
+def test_a_lying_gateway_cannot_make_a_sensor_accept_a_release(forgery, counter, monkeypatch):
+    network = RadioNetwork()
+    agent, releases = network.boot_sensor(), []
+    for number in (1, 2, 3):
+        network.run_rounds(1)
+        network.publish_release()
+        releases.append(certify_release(network.release, network.key_set))
+        if number == 2:
+            network.run_wake(agent)
+    deaf = replace(network.release, publication=replace(network.release.publication, threshold=99.0))
+    network.gateways[0].node._held.release = (
+        releases[0] if forgery == "number" else replace(releases[2], release=deaf)
+    )
+    cache = network.gateways[0].service._updates
+    build_reply = cache.build_fetch_reply
+    monkeypatch.setattr(
+        cache,
+        "build_fetch_reply",
+        lambda index, request: build_reply(index, replace(request, held_release=0)),
+    )
+    network.run_wake(agent)
+    assert agent.host.counters[f"rejected_{counter}"] == 1
+    assert agent.release == network.release
+    assert network.list_event_values("release_accepted", "release_number") == [2, 3]
+
+
+class DamagedStore(MemoryStore):
+    def get(self, table, key=0):
+        if (value := super().get(table, key)) == b"damaged":
+            raise DamagedRowError(table, key)
+        return value
+
+
+@pytest.mark.parametrize(
+    "table", [state.VERSION_TABLE, state.RELEASE_TABLE, state.VOTE_TABLE, state.WAKE_TABLE]
+)
+def test_a_damaged_row_is_reported_not_used_and_replaced(table):
+    network = RadioNetwork()
+    network.run_rounds(2)
+    network.publish_release()
+    network.run_wake(agent := network.boot_sensor())
+    agent = network.boot_sensor(store=DamagedStore(agent.host.store.rows | {(table, 0): b"damaged"}))
+    assert (agent.release is None) == (table == state.RELEASE_TABLE)
+    network.run_rounds(1)
+    assert network.run_wake(agent) is WakeResult.VOTE_SAVED
+    assert (agent.version, agent.release) == (network.version, network.release)
+    assert network.list_event_values("row_damaged", "table") == [table]
+
+
+def encode_flagged_version(version, is_released):
+    return msgspec.to_builtins(version, builtin_types=[bytes]) | {"is_released": is_released}
+
+
+@pytest.mark.parametrize("is_latest_released", [True, False])
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_the_state_of_release_0_1_is_migrated_and_its_undetected_damage_repaired(
+    is_latest_released, is_damaged
+):
+    network = RadioNetwork()
+    network.run_rounds(1)
+    network.publish_release()
+    earlier = network.version
+    network.run_rounds(1)
+    if is_latest_released:
+        network.publish_release()
+    levels = network.version.publication.levels
+    publication = replace(network.version.publication, levels=bytes([levels[0] ^ is_damaged]) + levels[1:])
+    held = encode_flagged_version(replace(network.version, publication=publication), is_latest_released)
+    rows = {
+        state.VERSION_TABLE: [network.enrollment.cluster_id, held, network.key_set],
+        state.RELEASE_TABLE: encode_flagged_version(earlier, True),
+        state.VOTE_TABLE: [messages.Vote(3, b"ab", 0, b"old size"), 2, 3, []],
+        state.LEDGER_TABLE: [100.0, {62: 1000}, 7],
+    }
+    store = MemoryStore({(table, 0): state.encode_row(row) for table, row in rows.items()})
+    for _ in range(2):
+        migrate_state(store, None, network.enrollment)
+    agent = network.boot_sensor(store=store)
+    assert (agent.version.number, agent.release.number) == (2, network.release.number)
+    assert agent.budget.get_used_bytes() == 1000
+    network.run_rounds(is_damaged)
+    assert network.run_wake(agent) is WakeResult.VOTE_SAVED
+    assert (agent.version, agent.release) == (network.version, network.release)
