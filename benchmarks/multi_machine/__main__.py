@@ -41,6 +41,9 @@ def create_parser():
     add("--sensors", type=int, default=200_000)
     add("--gateways", type=int, default=400)
     add("--period-s", type=float, default=15.0)
+    add("--rounds", type=int, default=200)
+    add("--cohort-size", type=int, help="default: as `maskvote init` chooses it")
+    add("--width", type=int, help="of the network")
     add("--seed", type=int, default=1)
 
     add = add_command(

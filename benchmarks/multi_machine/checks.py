@@ -3,7 +3,6 @@
 The reference is the log on the cloud nodes' disks at the end. Each check returns a list of violations.
 """
 
-import hashlib
 import json
 from collections import Counter, defaultdict
 
@@ -12,7 +11,7 @@ import numpy as np
 from benchmarks.multi_machine import vote_checks
 from benchmarks.multi_machine.deployment import load_deployment
 from benchmarks.multi_machine.run_record import LEDGER_KINDS, compute_specified_hash, load_run_record
-from maskvote.model.mask import get_binary_mask
+from maskvote.model.mask import compute_mask_hash
 
 MAX_STALL_PERIODS = 4
 MAX_SAMPLE_GAP_S = 2.0
@@ -46,10 +45,7 @@ def check_seen_versions_are_in_log(record):
     prefixes[list(hashes)] = [int.from_bytes(digest[:8], "little") for digest in hashes.values()]
     for number in np.unique(rows["version"][rows["hash_prefix"] != prefixes[rows["version"]]]):
         violations.append(f"a sensor accepted a version {number} that the final log lacks")
-    masks = {
-        number: hashlib.sha256(np.packbits(get_binary_mask(version.publication))).hexdigest()
-        for number, version in versions.items()
-    }
+    masks = {number: compute_mask_hash(version.publication) for number, version in versions.items()}
     for _, event in record.list_events("operator", "rounds_read"):
         for row in event["rows"]:
             if masks.get(row["version"]) != row["mask_sha256"]:

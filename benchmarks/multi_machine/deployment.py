@@ -9,18 +9,18 @@ import msgspec
 import numpy as np
 
 from maskvote.model.clips import encode_clips
-from maskvote.model.settings import create_settings
 from maskvote.protocol.registry import ClusterParameters, Topology
 from maskvote.provisioning.cluster import ClusterPlan, NodeAddresses, create_ring_districts, provision_cluster
 from maskvote.sensor.config import Enrollment, create_enrollment
 from maskvote.simulation.fleet_data import generate_fleet_data
-from maskvote.simulation.scenario import draw_district_sizes
+from maskvote.simulation.scenario import FleetTable, ModelTable, Scenario, draw_district_sizes
 from maskvote.simulation.signals import DEFAULT_FAMILY
+from maskvote.simulation.training_setup import create_registry, create_scenario_settings
+from maskvote.training.plan import choose_cohort_size
 
 DEPLOYMENT_FILE_NAME = "deployment.bin"
 TEMPLATE_DISTRICT_COUNT, TEMPLATES_PER_DISTRICT = 12, 20
 SIZE_SPREAD, MAX_DISTRICT_SIZE = 1.8, 7000
-ROUND_COUNT = 2000  # Longer than any run, so that training never ends.
 
 
 @dataclass(frozen=True)
@@ -41,10 +41,6 @@ class Deployment:
     def round_period_s(self):
         return self.enrollment.parameters.round_period_s
 
-    def get_template_index(self, sensor):
-        district = int(self.sensor_districts[sensor]) % TEMPLATE_DISTRICT_COUNT
-        return district * TEMPLATES_PER_DISTRICT + sensor % TEMPLATES_PER_DISTRICT
-
     def list_nodes(self, host):
         """Return the names of the nodes whose advertised address is on `host`."""
         roles = {"cloud": self.topology.clouds, "gateway": self.topology.gateways}
@@ -54,6 +50,10 @@ class Deployment:
             for index, record in enumerate(records)
             if record.address.rpartition(":")[0] == host
         ]
+
+
+def get_template_index(sensor, district):
+    return district % TEMPLATE_DISTRICT_COUNT * TEMPLATES_PER_DISTRICT + sensor % TEMPLATES_PER_DISTRICT
 
 
 def get_sensor_name(sensor):
@@ -81,11 +81,21 @@ def provision_run(arguments):
     data = generate_fleet_data(
         DEFAULT_FAMILY, arguments.seed, (TEMPLATES_PER_DISTRICT,) * TEMPLATE_DISTRICT_COUNT, worker_count=2
     )
-    settings = create_settings(data.trusted, arguments.seed, ROUND_COUNT, stops_on_convergence=False)
+    scenario = Scenario(
+        seed=arguments.seed,
+        rounds=arguments.rounds,
+        fleet=FleetTable(district_sizes=sizes),
+        model=ModelTable(width=arguments.width),
+    )
+    settings = create_scenario_settings(scenario, data.trusted)
+    cohort_size = arguments.cohort_size or choose_cohort_size(arguments.sensors)
+    districts = np.repeat(np.arange(len(sizes)), sizes)
+    template_indexes = get_template_index(np.arange(len(districts)), districts)
     plan = ClusterPlan(
-        parameters=ClusterParameters(settings, arguments.period_s),
+        parameters=ClusterParameters(settings, arguments.period_s, cohort_size, arguments.seed),
+        strata=create_registry(data).get_strata()[template_indexes].tobytes(),
         trusted=data.trusted,
-        sensor_districts=np.repeat(np.arange(len(sizes)), sizes),
+        sensor_districts=districts,
         sensor_names=[get_sensor_name(sensor) for sensor in range(arguments.sensors)],
         districts=create_ring_districts([f"district-{index}" for index in range(len(sizes))]),
         clouds=allocate_addresses(arguments.cloud_hosts, 3, arguments.first_port),

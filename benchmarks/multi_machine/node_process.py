@@ -13,7 +13,7 @@ from maskvote.cloud.main import run_cloud
 from maskvote.gateway.main import run_gateway
 from maskvote.protocol.backhaul_messages import RelayRequests, RoundUpdate, SummaryRequest, TallyRequest
 from maskvote.protocol.config import CloudConfig, GatewayConfig, load_config
-from maskvote.protocol.log_messages import StagePart, WitnessAccept
+from maskvote.protocol.log_messages import WitnessAccept
 from maskvote.runtime.logs import configure_logging
 from maskvote.runtime.shell import ShellHooks
 from maskvote.simulation.history.node_recorder import NodeRecorder
@@ -38,7 +38,8 @@ RELAY_KINDS = {
     WitnessAccept: "header_relayed",
     RoundUpdate: "version_relayed",
 }
-STAGING_KIND = "part_staged"
+# This module adds the event "deadline" on the leader and on each gateway, this long before the deadline.
+DEADLINE_LEAD_S = 0.01
 
 
 @dataclass(frozen=True)
@@ -91,17 +92,15 @@ class NodeProcess:
 
     def _handle_cloud_message(self, handle_message, peer, message, **options):
         handle_message(peer, message, **options)
-        if not isinstance(message, (RelayRequests, StagePart)):
+        if not isinstance(message, RelayRequests):
             return
-        kind, round_number = STAGING_KIND, self._node.state.version.number + 1
-        if isinstance(message, RelayRequests):
-            self._relayed_request_count += len(message.requests)
-            request = message.requests[0][1]
-            kind = RELAY_KINDS[type(request)]
-            if isinstance(request, RoundUpdate):
-                round_number = request.certified.version.number
-            elif kind == "header_relayed" and self._events.get_time_s() < self._node.state.version.deadline_s:
-                return  # The header of a command or of late votes, not of the round.
+        self._relayed_request_count += len(message.requests)
+        request, round_number = message.requests[0][1], self._node.state.version.number + 1
+        kind = RELAY_KINDS.get(type(request))
+        if isinstance(request, RoundUpdate):
+            round_number = request.certified.version.number
+        elif kind == "header_relayed" and self._events.get_time_s() < self._node.state.version.deadline_s:
+            return  # The header of a command or of late votes, not of the round.
         if peer == f"cloud-{(self._node.index + 1) % 3}":
             self._apply_matching_faults(kind, round_number)
 
@@ -124,7 +123,15 @@ class NodeProcess:
         self._recorder.record_event(kind, fields)
         if kind == "leader_ready":
             self._leader_since_s = self._events.get_time_s()
+        if kind in ("entry_committed", "version_held") and self._faults and self._node is not None:
+            version = self._node.state.version if self._is_cloud else self._node.intake.certified.version
+            if (delay_s := version.deadline_s - DEADLINE_LEAD_S - self._events.get_time_s()) > 0:
+                self._node.host.clock.call_later(delay_s, partial(self._handle_deadline, version.number + 1))
         self._apply_matching_faults(kind, fields.get("round_number"))
+
+    def _handle_deadline(self, round_number):
+        if not self._is_cloud or self._node.log.is_leader:
+            self._apply_matching_faults("deadline", round_number)
 
     def _apply_matching_faults(self, kind, round_number):
         for fault in self._faults:

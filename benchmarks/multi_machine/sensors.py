@@ -16,7 +16,7 @@ import msgspec
 import numpy as np
 import uvloop
 
-from benchmarks.multi_machine.deployment import load_deployment
+from benchmarks.multi_machine.deployment import get_template_index, load_deployment
 from benchmarks.multi_machine.event_log import EventLog
 from benchmarks.multi_machine.run_record import LEDGER_KINDS
 from benchmarks.multi_machine.supervisor import copy_state_directory, fork_process
@@ -39,7 +39,7 @@ from maskvote.training.vote import encode_vote
 RECEIVE_BUFFER_BYTES = 16 * 2**20
 MAX_BATCH_SIZE = 256
 FLUSH_INTERVAL_S = 0.25
-MAX_DRAIN_PERIODS = 10
+MAX_DRAIN_PERIODS = 110  # two of the longest sleeps
 ATTACKER_STRIDE = 100  # Of each 100 consecutive sensors, the first --attacker-percent attack.
 ATTACK_TEMPLATE_STRIDE = 10
 DEADLINE_BURST_S = (-0.3, 0.2)
@@ -87,8 +87,8 @@ class UnreliableSensor(SensorAgent):
     def fetch(self, on_done):
         if random.random() >= self.miss_rate:
             return super().fetch(on_done)
-        now_s, period_s = time.monotonic(), self.parameters.round_period_s
-        self.next_wake_s = now_s + period_s * (1 if self.version.number else random.uniform(0.5, 1.5))
+        now_s, period_s = time.monotonic(), self.timing.round_period_s
+        self.next_wake_s = now_s + period_s
         return on_done(WakeResult.NOT_INVITED)
 
     def submit_vote(self, payload, on_done):
@@ -117,16 +117,19 @@ class SensorWorker:
         self._recorder = SensorRecorder(arguments.records, name)
         store = DiscardingStore() if arguments.state is None else self._open_store(arguments.state / name)
         clock = LoopClock(time.monotonic)
-        self._host = create_sensor_host(store, clock, clock, self._record_event)
+        self._host = create_sensor_host(store, clock, LoopClock(time.time), self._record_event)
         self._agents, self._results, self._undrained = {}, Counter(), None
         self._radio = SharedRadio(deployment.topology, self._agents, self._meter_datagram)
         self._round_number, self._pending = 1, defaultdict(set)  # By sensor, the rounds without an outcome.
         self._get_expected_vote = lru_cache(1024)(self._compute_expected_vote)
+        schedulers = []
         for sensor in sensors:
             agent = self._agents[sensor] = self._create_agent(sensor)
             scheduler = WakeScheduler(
                 agent, partial(self._compute_vote, sensor), partial(self._handle_wake_end, sensor)
             )
+            schedulers.append(scheduler)
+        for scheduler in schedulers:
             clock.call_later(random.uniform(0, deployment.round_period_s), scheduler.start)
 
     async def run_until_drained(self):
@@ -159,7 +162,9 @@ class SensorWorker:
         return SqliteStore(directory)
 
     def _start_draining(self):
-        self._undrained = set(self._agents)
+        self._undrained = {
+            sensor for sensor, agent in self._agents.items() if agent.is_busy or self._pending[sensor]
+        }
         self._drain_end_s = time.monotonic() + MAX_DRAIN_PERIODS * self._deployment.round_period_s
         for agent in self._agents.values():
             agent.miss_rate = 0.0
@@ -204,7 +209,11 @@ class SensorWorker:
         if self._undrained is not None:
             return None
         self._round_number = max(self._round_number, version.number + 1)
-        template = None if self._is_attacker(sensor) else self._deployment.get_template_index(sensor)
+        template = (
+            None
+            if self._is_attacker(sensor)
+            else get_template_index(sensor, int(self._deployment.sensor_districts[sensor]))
+        )
         expected = self._get_expected_vote(version.publication, template)
         return encode_vote(self._settings, version.number + 1, sensor, expected)
 
