@@ -43,9 +43,7 @@ def test_a_sample_rate_below_the_model_warns():
 
 
 def test_export_accepts_only_known_formats(tmp_path):
-    assert api.export_model(create_model(feature_version=1), str(tmp_path), "onnx") == [
-        tmp_path / "model.onnx"
-    ]
+    assert api.export_model(create_model(), str(tmp_path), "onnx") == [tmp_path / "model.onnx"]
     with pytest.raises(api.InputError, match="format is 'tflite'"):
         api.export_model(create_model(), tmp_path, ["tflite"])
 

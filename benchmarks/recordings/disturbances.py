@@ -6,6 +6,7 @@ Each function maps (samples float[sample_count], sample rate in hertz, generator
 from functools import partial
 
 import numpy as np
+from scipy.signal import resample_poly
 
 
 def draw_between(rng, low, high):
@@ -114,4 +115,26 @@ def add_sound(samples, rate_hz, rng, kind):
 SOUNDS = {
     kind: partial(add_sound, kind=kind)
     for kind in ("knocks", "beeps", "siren", "bursts", "hum", "tone", "band noise")
+}
+
+
+def apply_gain(samples, rate_hz, rng, gain_db):
+    return samples * 10 ** (gain_db / 20)
+
+
+def clip_peaks(samples, rate_hz, rng):
+    limit = np.quantile(np.abs(samples), rng.uniform(0.3, 0.95))
+    return samples.clip(-limit, limit)
+
+
+def upsample_from_lower_rate(samples, rate_hz, rng):
+    numerator = int(rng.integers(1, 4))
+    return resample_poly(resample_poly(samples, numerator, 4), 4, numerator)
+
+
+# A model cannot label these reliably, so it must mark them as uncertain.
+FAULTS = {
+    **{f"gain {gain_db:+} dB": partial(apply_gain, gain_db=gain_db) for gain_db in (-48, -24, 24, 48)},
+    "clipped": clip_peaks,
+    "upsampled": upsample_from_lower_rate,
 }

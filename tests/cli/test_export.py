@@ -8,7 +8,7 @@ from tests.recordings.clip_files import create_model
 
 @pytest.fixture
 def model_path(tmp_path):
-    save_model(tmp_path / "model.maskvote", create_model(feature_version=1))
+    save_model(tmp_path / "model.maskvote", create_model())
     return tmp_path / "model.maskvote"
 
 

@@ -1,4 +1,7 @@
 import csv
+import os
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -45,3 +48,25 @@ def test_prints_nothing_if_a_clip_is_unusable(tmp_path, capsys):
     with pytest.raises(InputError, match=r"clips\.csv: line 3: column 'path': value 'b\.wav' is silent"):
         run_predict_command(tmp_path / "model.maskvote", tmp_path / "clips.csv")
     assert capsys.readouterr().out == ""
+
+
+def test_an_uncertain_clip_is_marked_and_its_cause_is_named(tmp_path, capsys):
+    save_model(tmp_path / "model.maskvote", create_model())
+    samples = generate_samples(1, 8000, 0.6)
+    write_clip(tmp_path / "a.wav", samples)
+    write_clip(tmp_path / "b.wav", 32768 * samples, subtype="FLOAT")
+    (tmp_path / "clips.csv").write_text("path\na.wav\nb.wav\n")
+    run_predict_command(tmp_path / "model.maskvote", tmp_path / "clips.csv")
+    output = capsys.readouterr()
+    assert [row["uncertain"] for row in csv.DictReader(output.out.splitlines())] == ["false", "true"]
+    assert output.err.count("\n") == 1 and "b.wav) are uncertain (level)" in output.err
+
+
+def test_names_outside_the_locale_s_encoding_are_found_and_printed(tmp_path):
+    save_model(tmp_path / "model.maskvote", create_model())
+    name = "\u0142\u0105ka.wav".encode()
+    write_clip(tmp_path / "a.wav", generate_samples(1)).rename(tmp_path / os.fsdecode(name))
+    (tmp_path / "clips.csv").write_bytes(b"path\n" + name)
+    command = [sys.executable, "-m", "maskvote", "predict", "model.maskvote", "clips.csv"]
+    environment = os.environ | {"LC_ALL": "C", "PYTHONUTF8": "0", "PYTHONCOERCECLOCALE": "0"}
+    assert subprocess.check_output(command, cwd=tmp_path, env=environment).splitlines()[1].startswith(name)

@@ -1,18 +1,17 @@
-/* Bare-metal program for QEMU's Cortex-M4 board (mps2-an386): scores one second of generated noise, and
- * prints the score's bits, the stack's high-water mark in bytes and the elapsed timer ticks. */
+/* Bare-metal program for QEMU's Cortex-M4 board (mps2-an386): scores one second of generated noise, or
+ * with VOTE_CLIP_COUNT votes on the clips of vote_inputs.h. It prints the result, the stack's high-water mark in
+ * bytes and the elapsed timer ticks. */
 #include <string.h>
 
-#include "maskvote.h"
+#include "maskvote_vote.h"
 
 #define REGISTER(address) (*(volatile uint32_t *)(address))
-#define STACK_TOP 0x20020000u
+#define STACK_TOP 0x20100000u
 #define STACK_BOTTOM (STACK_TOP - 0x4000u)
 #define STACK_PATTERN 0xA5A5A5A5u
 #define TIMER_CONTROL 0x40000000u /* the board's 32-bit timer, which counts down */
 #define TIMER_VALUE 0x40000004u
 #define TIMER_RELOAD 0x40000008u
-
-static maskvote_clip clip;
 
 static void call_semihosting(uint32_t operation, uint32_t argument)
 {
@@ -27,21 +26,42 @@ static void print_hexadecimal(uint32_t value)
     call_semihosting(0x04, (uint32_t)text);
 }
 
-__attribute__((noinline)) static uint32_t score_noise(void)
+#ifdef VOTE_CLIP_COUNT
+#include "vote_inputs.h"
+
+__attribute__((noinline)) static void print_result(void)
 {
+    static maskvote_vote vote;
+    static uint8_t levels[MASKVOTE_WEIGHT_COUNT]; /* a version arrives by radio, so it is in RAM */
+    uint8_t payload[MASKVOTE_VOTE_SIZE_BYTES];
+    memcpy(levels, version_levels, sizeof levels);
+    maskvote_begin_vote(&vote, levels, 0);
+    for (int index = 0; index < VOTE_CLIP_COUNT; index++)
+        maskvote_add_vote_clip(&vote, clip_features + index * MASKVOTE_FEATURE_COUNT, false);
+    if (maskvote_finish_vote(&vote, shared_clips, sizeof shared_clips, 0) != MASKVOTE_OK)
+        return;
+    maskvote_encode_vote(vote.values, 1, 0, payload);
+    for (int index = 0; index < MASKVOTE_VOTE_SIZE_BYTES; index++)
+        print_hexadecimal(payload[index]);
+}
+#else
+__attribute__((noinline)) static void print_result(void)
+{
+    static maskvote_clip clip;
     float features[MASKVOTE_FEATURE_COUNT];
-    uint32_t bits = 0xFFFFFFFFu;
     maskvote_begin_clip(&clip, MASKVOTE_MAX_SAMPLE_RATE_HZ);
     for (uint32_t index = 0; index < MASKVOTE_MAX_SAMPLE_RATE_HZ; index++) {
         const int16_t sample = (int16_t)((int)(maskvote_generate_word(1, index) >> 54) - 512);
         maskvote_add_pcm16(&clip, &sample, 1);
     }
     if (maskvote_finish_clip(&clip, features) == MASKVOTE_OK) {
-        const float score = maskvote_compute_score(features, maskvote_levels);
+        const float score = maskvote_assess_clip(&clip, features, &maskvote_exported_release).score;
+        uint32_t bits;
         memcpy(&bits, &score, sizeof bits);
+        print_hexadecimal(bits);
     }
-    return bits;
 }
+#endif
 
 void handle_reset(void)
 {
@@ -52,10 +72,10 @@ void handle_reset(void)
     REGISTER(TIMER_RELOAD) = UINT32_MAX;
     REGISTER(TIMER_VALUE) = UINT32_MAX;
     REGISTER(TIMER_CONTROL) = 1;
-    const uint32_t bits = score_noise(), tick_count = UINT32_MAX - REGISTER(TIMER_VALUE);
+    print_result();
+    const uint32_t tick_count = UINT32_MAX - REGISTER(TIMER_VALUE);
     for (address = STACK_BOTTOM; REGISTER(address) == STACK_PATTERN;)
         address += 4;
-    print_hexadecimal(bits);
     print_hexadecimal(STACK_TOP - address);
     print_hexadecimal(tick_count);
     call_semihosting(0x18, 0x20026); /* exit */

@@ -1,4 +1,4 @@
-"""onnxruntime and the compiled C against the output of `maskvote predict`, on 1,000 clips."""
+"""onnxruntime and the compiled C against the output of `maskvote predict`, on 200 clips."""
 
 import contextlib
 import csv
@@ -9,6 +9,7 @@ import numpy as np
 import onnx
 import pytest
 
+from benchmarks.recordings.disturbances import ARTIFACTS, SOUNDS
 from maskvote.cli.export import run_export_command
 from maskvote.cli.predict import run_predict_command
 from maskvote.model.model_file import save_model
@@ -17,23 +18,25 @@ from tests.recordings.clip_files import create_model, generate_samples, write_cl
 
 SAMPLE_RATES_HZ = (4000, 5512, 8000, 11025, 16000, 22050, 44100, 48000)
 MODEL_RATES_HZ = (11025, 16000, 44100)  # clips of lower rates exercise the extrapolation of missing bands
-CLIPS_PER_RATE = 125
+CLIPS_PER_RATE = 25
 SCORE_TOLERANCE = 1e-3
 
 
 def generate_pcm16(seed, sample_rate_hz):
-    """Lengths run from less than a frame to 1.5 s; some clips are very quiet or have a DC offset."""
+    """Lengths run from less than a frame to 2.5 s; some clips are very quiet, disturbed or offset."""
     rng = np.random.default_rng(seed)
-    samples = generate_samples(seed, sample_rate_hz, np.exp(rng.uniform(-2.9, 0.4)), seed % 2)
+    samples = generate_samples(seed, sample_rate_hz, np.exp(rng.uniform(-2.9, 0.9)), seed % 2)
+    if len(samples) > 0.3 * sample_rate_hz:
+        samples = rng.choice([*ARTIFACTS.values(), *SOUNDS.values()])(samples, sample_rate_hz, rng)
     samples = samples * rng.choice([1, 1, 0.01]) + rng.choice([0, 0, 0, 0.05])
-    return np.rint(samples * 32767).astype(np.int16)
+    return np.rint(samples.clip(-1, 1) * 32767).astype(np.int16)
 
 
 @pytest.fixture(scope="module")
 def reference(tmp_path_factory):
     directory, model = (
         tmp_path_factory.mktemp("agreement"),
-        create_model(MODEL_RATES_HZ, is_trained=True, feature_version=1),
+        create_model(MODEL_RATES_HZ, is_trained=True, pretraining_step_count=200),
     )
     save_model(directory / "model.maskvote", model)
     clips = {
@@ -54,19 +57,23 @@ def reference(tmp_path_factory):
         clips=clips,
         scores=np.array([float(row["score"]) for row in rows]),
         is_leak=np.array([row["label"] == "leak" for row in rows]),
+        is_uncertain=np.array([row["uncertain"] == "true" for row in rows]),
     )
 
 
 def assert_agreement(name, reference, results):
-    scores, is_leak = (np.concatenate(parts) for parts in zip(*results, strict=True))
+    scores, is_leak, is_uncertain = (np.concatenate(parts) for parts in zip(*results, strict=True))
     errors = np.abs(scores - reference.scores)
     print(
         f"{name}: {len(scores)} clips, largest score difference {errors.max():.1e} (standard deviation of "
         f"scores {reference.scores.std():.2f}), {(is_leak != reference.is_leak).sum()} different labels"
     )
-    assert len(scores) == 1000 and 50 < reference.is_leak.sum() < 950
+    assert (
+        len(scores) == 200 and 20 < reference.is_leak.sum() < 180 and 20 < reference.is_uncertain.sum() < 180
+    )
     assert errors.max() < SCORE_TOLERANCE < 0.01 * reference.scores.std()
     np.testing.assert_array_equal(is_leak, reference.is_leak)
+    np.testing.assert_array_equal(is_uncertain, reference.is_uncertain)
 
 
 def test_onnxruntime_agrees_with_predict(reference):

@@ -1,10 +1,12 @@
 """Small clips, manifests and models for tests."""
 
+from functools import cache
+
 import numpy as np
 import soundfile
 
 from maskvote.model.clips import LabelledClips
-from maskvote.model.features import extract_features
+from maskvote.model.features import ClipAnalyzer
 from maskvote.model.mask import LEVEL_COUNT, Publication
 from maskvote.model.model_file import Model, predict_clips
 from maskvote.model.settings import create_settings
@@ -40,18 +42,18 @@ def write_manifest(directory, rows, name="manifest.csv"):
     return directory / name
 
 
-def create_model(sample_rates_hz=(8000,), seed=3, is_trained=False, feature_version=2, **overrides):
-    """Return a model fitted to 200 clips, or one with a random mask and the median score as threshold."""
-    labels = np.arange(200) % 2 == 1
-    features = []
+@cache
+def generate_trusted_clips(sample_rates_hz=(8000,), feature_version=2):
+    labels, analyzer = np.arange(200) % 2 == 1, ClipAnalyzer(feature_version)
     for index, is_leak in enumerate(labels):
         rate = sample_rates_hz[index // 2 % len(sample_rates_hz)]
-        features.append(
-            extract_features(
-                generate_samples(10_000 + index, rate, 0.6, is_leak)[None], rate, feature_version
-            )[0]
-        )
-    trusted = LabelledClips(np.array(features), labels)
+        analyzer.add_clip([generate_samples(10_000 + index, rate, 0.6, is_leak)], rate)
+    return LabelledClips(analyzer.finish_analysis().features, labels)
+
+
+def create_model(sample_rates_hz=(8000,), seed=3, is_trained=False, feature_version=2, **overrides):
+    """Return a model fitted to 200 clips, or one with a random mask and the median score as threshold."""
+    trusted = generate_trusted_clips(sample_rates_hz, feature_version)
     settings = create_settings(trusted, seed, **{"width": 16} | overrides)
     if is_trained:
         return Model(

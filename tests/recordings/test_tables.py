@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 
 from maskvote.errors import InputError
 from maskvote.recordings import tables
-from maskvote.recordings.tables import read_table, sort_naturally, write_table
+from maskvote.recordings.tables import normalize_identifier, read_table, sort_naturally, write_table
 
 EXPECTED = {"sensor_id": ["s1", "s 2"], "district_id": ["Åby", "d2"]}
 
@@ -116,3 +116,30 @@ def test_fuzzed_content_gives_a_table_or_an_input_error(tmp_path_factory, header
     else:
         assert all(len(column) == len(table) for column in table.columns.values())
         assert all(table.columns["a"])
+
+
+def parse_sensor_ids(directory, cells):
+    (directory / "ids.csv").write_text("\n".join(["sensor_id;note", *cells]), encoding="utf-8")
+    return read_table(directory / "ids.csv", ["sensor_id"]).parse_identifiers("sensor_id")
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        ["8.9e+18"],
+        ["9E+18"],
+        ["8,9E+18"],
+        ["8.9e18"],
+        ["9007199254740992.0"],
+        ["8900000000123450000", "8900000000123460000"],
+    ],
+)
+def test_ids_that_lost_digits_as_floats_are_refused(tmp_path, cells):
+    with pytest.raises(InputError, match=r"line 2: .* rounded"):
+        parse_sensor_ids(tmp_path, cells)
+
+
+def test_an_id_has_the_same_spelling_in_a_file_and_as_an_argument(tmp_path):
+    cells = ["7.0", "1E10", "A\u030a  1", "x\u00a0y", "8900000000123450000", "8900000000123450001"]
+    expected = ["7", "1E10", "\u00c5 1", "x y", *cells[-2:]]
+    assert parse_sensor_ids(tmp_path, cells) == list(map(normalize_identifier, cells)) == expected

@@ -75,6 +75,7 @@ def run_init_command(
         f"Created a cluster of {len(plan.sensor_names):,} sensors, {len(plan.districts):,} districts and "
         f"{len(plan.gateways):,} gateways, with {len(clips)} trusted clips, in {output_directory}:\n"
         "  authority/        the root key: back it up, and keep it off the nodes\n"
+        "  model.maskvote    version 0, from which `maskvote export` generates the sensors' C code\n"
         "  nodes/NAME/       one bundle per cloud node and gateway\n"
         "  sensors/          one file per sensor (zipped if over 10,000), and enrollment.bin for all\n"
         "  operators/admin/  the first administrator's credential"

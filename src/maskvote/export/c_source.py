@@ -1,25 +1,80 @@
 """C99 export: the fixed sources in firmware/, plus constants and tables generated from the Python code."""
 
 import textwrap
+from dataclasses import dataclass
 from importlib.resources import files
 
 import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.export.frame_lengths import list_frame_lengths
-from maskvote.model import features, network, scaling
-from maskvote.model.mask import LEVEL_COUNT, get_level_scale
+from maskvote.model import assessment, features, network, novelty, public_random, scaling, sound_history
+from maskvote.model import settings as settings_module
+from maskvote.model.mask import get_level_scale
 from maskvote.model.model_file import Model
-from maskvote.model.public_random import WEIGHT_STREAM
-from maskvote.model.settings import BIAS_ROW_COUNT, KERNEL_SIZE
+from maskvote.model.settings import TrainingSettings
+from maskvote.model.specification import compute_specification_hash, get_recorded_specification
+from maskvote.model.views import FEATURE_VERSION, VIEW_COUNTS
 from maskvote.recordings import audio, decoding
+from maskvote.training import local_training, vote
+from maskvote.training.whitening import get_whiteners
+
+Tables = dict[str, NDArray[np.generic]]
 
 _C_TYPES = {"float32": "float", "uint8": "uint8_t", "uint16": "uint16_t", "uint32": "uint32_t"}
+# These become macros of the same name, like the numbers of the specification.
+_MODULE_CONSTANTS = {
+    assessment: "MIN_USABLE_SHARE MAX_SATURATED_SHARE",
+    audio: "MAX_AMPLITUDE",
+    decoding: "MIN_SAMPLE_RATE_HZ",
+    local_training: "LEAK_WEIGHT FULL_VOTE_ERROR MAX_SHIFT",
+    novelty: "NOVELTY_SIZE_BYTES DESCRIPTOR_COUNT ROLLOFF_INDEX LEVEL_INDEX SHAPE_START MIN_SCALE "
+    "SCALE_STEPS CENTER_STEPS",
+    public_random: "DITHER_STREAM SLOT_STREAM",
+    settings_module: "SHARED_CLIPS_PER_CLASS",
+    sound_history: "MIN_HISTORY_CLIP_COUNT HISTORY_LENGTH RISE_DEVIATIONS MIN_RISE",
+    vote: "DITHER_ROW_COUNT VALUE_SCALE",
+}
 
 
-def _format_float(value: float | np.floating) -> str:
-    """Return the shortest C literal that equals `value` rounded to float32."""
-    return np.format_float_scientific(np.float32(value), trim="0") + "f"
+@dataclass(frozen=True)
+class _ActivationLayout:
+    """Per layer, in floats: its first input, the step to the next position's, and its first output."""
+
+    inputs: list[int]
+    strides: list[int]
+    outputs: list[int]
+    positions: list[int]  # the number of output positions
+
+    @property
+    def size(self) -> int:
+        return self.outputs[-1] + 1
+
+
+def _plan_activations(settings: TrainingSettings) -> _ActivationLayout:
+    """The scaled patches come first. A row of zeros precedes and follows the outputs of each layer."""
+    layout, hidden_layer = _ActivationLayout([], [], [], []), len(settings.layer_shapes) - 2
+    position_count, row_size = settings.scaling.position_count, scaling.INPUT_COUNT
+    start, end = 0, position_count * row_size
+    for layer, (_, column_count) in enumerate(settings.layer_shapes):
+        position_count = (position_count + 1) // 2
+        if layer == hidden_layer:  # it reads the pooled channels
+            start, end, position_count = end, end + row_size, 1
+        layout.inputs.append(start if layer <= hidden_layer else layout.outputs[-1])
+        layout.strides.append(2 * row_size)
+        layout.outputs.append(end + column_count)
+        layout.positions.append(position_count)
+        start, end, row_size = end, end + (position_count + 2) * column_count, column_count
+    return layout
+
+
+def _format_literal(value: object) -> str:
+    """A float becomes the shortest C literal that equals it rounded to float32."""
+    return (
+        np.format_float_scientific(np.float32(value), trim="0") + "f"
+        if isinstance(value, float)
+        else str(value)
+    )
 
 
 def _format_frame_length_macro() -> str:
@@ -30,82 +85,115 @@ def _format_frame_length_macro() -> str:
 
 
 def _list_constants(model: Model) -> dict[str, object]:
-    settings = model.settings
+    settings, layout = model.settings, _plan_activations(model.settings)
+    fitted, view_count = settings.scaling, VIEW_COUNTS[settings.scaling.feature_version]
+    specified = get_recorded_specification(FEATURE_VERSION).constants
+    scratch_size = max(features.FEATURE_COUNT, *(rows for rows, _ in settings.layer_shapes))
     return {
+        **{
+            key.partition(".")[2]: value for key, value in specified.items() if isinstance(value, int | float)
+        },
+        **{
+            name: getattr(module, name)
+            for module, names in _MODULE_CONSTANTS.items()
+            for name in names.split()
+        },
         "MODEL_VERSION": model.version,
-        "THRESHOLD": f"({_format_float(model.publication.threshold)})",
+        "THRESHOLD": float(model.publication.threshold),
         "SEED": f"UINT64_C({settings.seed})",
-        "WEIGHT_STREAM": WEIGHT_STREAM,
+        "FEATURE_VERSION": fitted.feature_version,
+        "VIEW_COUNT": view_count,
+        "VIEW_SIZE": features.FEATURE_COUNT,
+        "FEATURE_COUNT": view_count * features.FEATURE_COUNT,
+        "USED_BAND_COUNT": fitted.band_count,
+        "PROFILE_BAND_COUNT": fitted.band_count // scaling.BANDS_PER_COARSE_BAND,
+        "POSITION_COUNT": fitted.position_count,
+        "PATCH_FEATURE_COUNT": scaling.get_patch_layout(fitted.band_count)[0].shape[1],
         "WEIGHT_COUNT": settings.weight_count,
-        "LEVEL_COUNT": LEVEL_COUNT,
+        "MASK_BITS_PER_WEIGHT": settings.mask_bits_per_weight,
         "ZERO_LEVEL": get_level_scale(settings)[0],
         "LEVELS_PER_WEIGHT": get_level_scale(settings)[1],
         "LAYER_COUNT": len(settings.layer_shapes),
-        "MAX_CHANNEL_COUNT": max(columns for _, columns in settings.layer_shapes),
-        "BIAS_ROW_COUNT": BIAS_ROW_COUNT,
-        "KERNEL_SIZE": KERNEL_SIZE,
-        "ACTIVATION_OFFSET": _format_float(network.ACTIVATION_OFFSET),
-        "PAIR_OFFSET": _format_float(network.PAIR_OFFSET),
-        "POOL_OFFSET": _format_float(network.POOL_OFFSET),
-        "USED_BAND_COUNT": settings.scaling.band_count,
-        "COVERED_LEVEL": f"({_format_float(scaling.COVERED_LEVEL)})",
-        "ROLLOFF_BAND_COUNT": scaling.ROLLOFF_BAND_COUNT,
-        "EXTRAPOLATION_BAND_COUNT": scaling.EXTRAPOLATION_BAND_COUNT,
-        "POSITION_COUNT": settings.scaling.position_count,
-        "POSITION_CODE_COUNT": scaling.POSITION_CODE_COUNT,
-        "PATCH_SIZE": scaling.PATCH_SIZE,
-        "PATCH_FEATURE_COUNT": scaling.get_patch_layout(settings.scaling.band_count)[0].shape[1],
-        "INPUT_COUNT": scaling.INPUT_COUNT,
-        "INPUT_LIMIT": _format_float(scaling.INPUT_LIMIT),
-        "SHORT_FRAME_DIVISOR": features.SHORT_FRAME_DIVISOR,
-        "FEATURE_COUNT": features.FEATURE_COUNT,
-        "FINE_BAND_COUNT": features.FINE_BAND_COUNT,
-        "COARSE_BAND_COUNT": features.COARSE_BAND_COUNT,
-        "DENSITY_FLOOR": _format_float(features.DENSITY_FLOOR),
-        "MIN_SAMPLE_RATE_HZ": decoding.MIN_SAMPLE_RATE_HZ,
+        "PAIR_OUTPUT_COUNT": layout.positions[0] * settings.channel_counts[0],
+        "SCRATCH_START": layout.size,
+        "ACTIVATION_COUNT": layout.size + scratch_size,
+        "VOTE_BIT_COUNT": settings.vote_bit_count,
+        "VOTE_SIZE_BYTES": settings.vote_size_bytes,
+        "VOTE_RMS": float(settings.vote_rms),
+        "MIN_VOTE_CLIP_COUNT": settings.min_vote_clip_count,
         "MIN_DURATION_MS": round(1000 * audio.MIN_DURATION_S),
-        "MAX_AMPLITUDE": _format_float(audio.MAX_AMPLITUDE),
         "FRAME_LENGTH(rate)": _format_frame_length_macro(),
     }
 
 
-def _list_tables(model: Model) -> dict[str, NDArray[np.generic]]:
-    settings = model.settings
+def _list_inference_tables(model: Model) -> Tables:
+    settings, fitted = model.settings, model.settings.scaling
     rows, columns = np.array(settings.layer_shapes, np.uint32).T
-    patch_features, position_codes = scaling.get_patch_layout(settings.scaling.band_count)
+    patch_features, position_codes = scaling.get_patch_layout(fitted.band_count)
+    band_count = fitted.band_count // scaling.BANDS_PER_COARSE_BAND
+    descriptors = novelty.build_descriptor_matrix(band_count).T.reshape(
+        novelty.DESCRIPTOR_COUNT, -1, band_count
+    )
     return {
         "levels": np.frombuffer(model.publication.levels, np.uint8),
+        "novelty": np.frombuffer(assessment.get_novelty(model), np.uint8),
+        "specification_hash": np.frombuffer(compute_specification_hash(settings), np.uint8),
+        "positive_weights": np.packbits(network.generate_weights(settings) > 0, bitorder="little"),
         "layer_rows": rows,
         "layer_columns": columns,
         "layer_starts": np.cumsum(rows * columns, dtype=np.uint32) - rows * columns,
         "layer_magnitudes": np.array(network.get_weight_magnitudes(settings), np.float32),
+        **{
+            f"layer_{name}": np.array(row, np.uint32)
+            for name, row in vars(_plan_activations(settings)).items()
+        },
         "fine_edges_hz": features.get_band_edges(features.FINE_BAND_COUNT).astype(np.float32),
         "coarse_edges_hz": features.get_band_edges(features.COARSE_BAND_COUNT).astype(np.float32),
-        "feature_offsets": np.frombuffer(settings.scaling.offsets, "<f4"),
-        "patch_features": patch_features.ravel().astype(np.uint16),
-        "position_codes": position_codes.ravel(),
-        "patch_projection": np.frombuffer(settings.scaling.projection, "<f4"),
+        "feature_offsets": np.frombuffer(fitted.offsets, "<f4"),
+        "patch_features": patch_features.astype(np.uint8),
+        "position_codes": position_codes,
+        "patch_projection": np.frombuffer(fitted.projection, "<f4").reshape(scaling.PATCH_SIZE, -1).T,
+        "descriptor_rows": np.abs(descriptors).sum(2).argmax(1).astype(np.uint8),  # each reads only one
+        "descriptor_weights": descriptors.sum(1),
+    }
+
+
+def _list_vote_tables(model: Model) -> Tables:
+    settings, whiteners = model.settings, get_whiteners(model.settings, model.publication.levels)
+    sizes = [
+        size * (index in settings.voted_layer_indexes) for index, size in enumerate(settings.layer_sizes)
+    ]
+    matrices = [matrix for whitener in whiteners for matrix in (whitener.left, whitener.right)]
+    return {
+        "vote_starts": np.cumsum([0, *sizes], dtype=np.uint32),
+        "whitening_triangles": np.concatenate([matrix[np.tril_indices(len(matrix))] for matrix in matrices]),
     }
 
 
 def generate_c_sources(model: Model) -> dict[str, str]:
     """Return the content of each C source file by name."""
-    notice = f"/* Generated by `maskvote export` for model version {model.version}. Do not edit. */"
-    header = [notice, "#ifndef MASKVOTE_MODEL_H", "#define MASKVOTE_MODEL_H", "", "#include <stdint.h>", ""]
-    header += [f"#define MASKVOTE_{name} {value}" for name, value in _list_constants(model).items()]
-    header.append("")
-    source = [notice, '#include "maskvote_model.h"']
-    for name, values in _list_tables(model).items():
-        declaration = f"const {_C_TYPES[values.dtype.name]} maskvote_{name}[{len(values)}]"
-        literals = ", ".join(map(_format_float if values.dtype.kind == "f" else str, values.tolist()))
-        header.append(f"extern {declaration};")
-        lines = textwrap.wrap(literals, 106, break_on_hyphens=False)
-        source += ["", f"{declaration} = {{", *(f"    {line}" for line in lines), "};"]
     sources = {
         file.name: file.read_text(encoding="utf-8")
         for file in files(__package__).joinpath("firmware").iterdir()
         if file.name.endswith((".c", ".h"))
     }
+    notice = f"/* Generated by `maskvote export` for model version {model.version}. Do not edit. */"
+    header = [notice, "#ifndef MASKVOTE_MODEL_H", "#define MASKVOTE_MODEL_H", "", "#include <stdint.h>", ""]
+    for name, value in _list_constants(model).items():
+        literal = _format_literal(value)
+        header.append(f"#define MASKVOTE_{name} {f'({literal})' if literal.startswith('-') else literal}")
+    header.append("")
+    for file_name, tables in (
+        ("maskvote_model.c", _list_inference_tables(model)),
+        ("maskvote_vote_model.c", _list_vote_tables(model)),
+    ):
+        source = [notice, '#include "maskvote_model.h"']
+        for name, values in tables.items():
+            declaration = f"const {_C_TYPES[values.dtype.name]} maskvote_{name}[{values.size}]"
+            literals = ", ".join(map(_format_literal, values.ravel().tolist()))
+            header.append(f"extern {declaration};")
+            lines = textwrap.wrap(literals, 106, break_on_hyphens=False)
+            source += ["", f"{declaration} = {{", *(f"    {line}" for line in lines), "};"]
+        sources[file_name] = "\n".join([*source, ""])
     sources["maskvote_model.h"] = "\n".join([*header, "", "#endif", ""])
-    sources["maskvote_model.c"] = "\n".join([*source, ""])
     return dict(sorted(sources.items()))

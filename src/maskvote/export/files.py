@@ -2,8 +2,10 @@
 
 import json
 from collections.abc import Collection
+from contextlib import ExitStack
 from pathlib import Path
 
+from maskvote.atomic_files import create_file
 from maskvote.errors import InputError
 from maskvote.export.c_source import generate_c_sources
 from maskvote.export.onnx_model import build_onnx_model
@@ -18,8 +20,6 @@ def export_model(model: Model, output_directory: Path, formats: Collection[str] 
     for name in formats:
         if name not in FORMATS:
             raise InputError(f"format is {name!r}, expected one of {', '.join(FORMATS)}")
-    if model.settings.scaling.feature_version > 1 and {"onnx", "c"} & set(formats):
-        raise InputError("the formats onnx and c need a model with feature_version 1")
     contents: dict[Path, bytes] = {}
     if "onnx" in formats:
         contents[output_directory / "model.onnx"] = build_onnx_model(model).SerializeToString()
@@ -29,12 +29,17 @@ def export_model(model: Model, output_directory: Path, formats: Collection[str] 
     if "vectors" in formats:
         for name, vectors in build_test_vectors(model).items():
             contents[output_directory / "vectors" / f"{name}.json"] = json.dumps(vectors, indent=1).encode()
-    for path, content in contents.items():
+    for path in contents:
         try:
             path.parent.mkdir(parents=True, exist_ok=True)
-            path.write_bytes(content)
         except OSError as error:
             raise InputError(
                 f"output_directory {output_directory}: cannot write {path}: {error.strerror}"
             ) from error
+    # Every file is written before the first one is replaced, so a full disk cannot mix two models' files.
+    with ExitStack() as stack:
+        for path, content in contents.items():
+            file = stack.enter_context(create_file(path))
+            file.write(content)
+            file.flush()
     return list(contents)

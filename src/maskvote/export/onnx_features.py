@@ -2,79 +2,118 @@
 
 import numpy as np
 
+from maskvote.export import onnx_filters
 from maskvote.export.frame_lengths import list_frame_lengths
 from maskvote.export.onnx_graph import Value
 from maskvote.model import features
-
-_END = np.iinfo(np.int64).max  # of a Slice
+from maskvote.model.features import COARSE_BAND_COUNT, DENSITY_FLOOR, FINE_BAND_COUNT
 
 
 def _add_frame_length(sample_rate_hz: Value) -> Value:
-    """Return features.get_frame_length as a float64 scalar."""
+    """Return features.get_frame_length as a scalar."""
     rates, lengths = (np.array(column, np.float64) for column in list_frame_lengths())
-    is_reached = sample_rate_hz.graph.add_node("LessOrEqual", rates, sample_rate_hz)
-    longest = (is_reached.cast_to(np.float64) * lengths).apply_operator("ReduceMax", keepdims=0)
-    return longest.apply_operator("Max", float(lengths[0]))
-
-
-def _add_density(samples: Value, sample_rate_hz: Value, frame_length: Value, padded_count: Value) -> Value:
-    """Return float64[clip_count, frame_count, bin_count] of `samples` repeated to `padded_count`."""
-    graph = samples.graph
-    offsets = graph.add_node("Range", 0.0, frame_length, 1.0)
-    starts = graph.add_node("Range", 0.0, padded_count - frame_length + 1.0, frame_length / 2.0)
-    indexes = (starts.apply_operator("Unsqueeze", [1]) + offsets).cast_to(np.int64)
-    wrapped = indexes.apply_operator("Mod", samples.apply_operator("Shape", start=1))
-    frames = samples.apply_operator("Gather", wrapped, axis=1)
-    sines = (offsets * np.pi / frame_length).apply_operator("Sin")
-    window = sines * sines
-    windowed = (frames - frames.apply_operator("ReduceMean", [2])) * window
-    spectra = windowed.apply_operator("Unsqueeze", [3]).apply_operator("DFT", axis=2, onesided=1)
-    power = spectra.apply_operator("ReduceSumSquare", [3], keepdims=0)
-    return power * 2.0 / (sample_rate_hz * window.apply_operator("ReduceSumSquare", keepdims=0))
-
-
-def _add_band_matrix(sample_rate_hz: Value, frame_length: Value, band_count: int) -> Value:
-    """Return float64[bin_count, band_count], as features.build_band_matrix does."""
-    edges, bin_width_hz = features.get_band_edges(band_count), sample_rate_hz / frame_length
-    bins = frame_length.graph.add_node("Range", 0.0, frame_length / 2.0 + 1.0, 1.0)
-    lower_hz = (bins.apply_operator("Unsqueeze", [1]) - 0.5) * bin_width_hz
-    ends, starts = (
-        (lower_hz + bin_width_hz).apply_operator("Min", edges[1:]),
-        lower_hz.apply_operator("Max", edges[:-1]),
+    return (
+        ((sample_rate_hz > rates - 1) * lengths).reduce_axis("Max").apply_operator("Max", float(lengths[0]))
     )
-    return (ends - starts).apply_operator("Max", 0.0) / np.diff(edges)
 
 
-def _average_frames(values: Value) -> Value:
-    return values.apply_operator("ReduceMean", [1])
+class _Analyzer:
+    """Holds the values that depend only on the sample rate, so that they are computed outside the loops."""
+
+    def __init__(self, sample_rate_hz: Value) -> None:
+        self._rate, self._long_length = sample_rate_hz, _add_frame_length(sample_rate_hz)
+        self._short_length = self._long_length / float(features.SHORT_FRAME_DIVISOR)
+        self._hop = self._short_length / 2.0
+        self._fine_bands = self._add_band_matrix(self._long_length, FINE_BAND_COUNT)
+        self._coarse_bands = self._add_band_matrix(self._short_length, COARSE_BAND_COUNT)
+
+    def _add_band_matrix(self, frame_length: Value, band_count: int) -> Value:
+        """Return [bin_count, band_count], as features.build_band_matrix does."""
+        edges, bin_width_hz = features.get_band_edges(band_count), self._rate / frame_length
+        lower_hz = ((frame_length / 2.0 + 1.0).get_range().insert_axis(1) - 0.5) * bin_width_hz
+        starts, ends = (value.clip_to(edges[:-1], edges[1:]) for value in (lower_hz, lower_hz + bin_width_hz))
+        return (ends - starts) / np.diff(edges)
+
+    def _add_densities(self, samples: Value, frame_length: Value) -> Value:
+        """Return [frame_count, bin_count]; `samples` are repeated to fill one long frame."""
+        offsets, count = frame_length.get_range(), samples.get_size()
+        frame_count = count.apply_operator("Max", self._long_length) * 2.0 // frame_length - 1.0
+        indexes = (frame_count.get_range().insert_axis(1) * frame_length / 2.0 + offsets).cast_to(np.int64)
+        frames = samples.take_indexes(indexes.apply_operator("Mod", count.cast_to(np.int64)))
+        sines = (offsets * np.pi / frame_length).apply_operator("Sin")
+        window = sines * sines
+        windowed = (frames - frames.apply_operator("ReduceMean", [1])) * window
+        power = windowed.insert_axis(2).apply_operator("DFT", axis=1, onesided=1).reduce_axis("SumSquare", 2)
+        return power / (self._rate * window.reduce_axis("SumSquare") / 2.0)
+
+    def add_view(self, samples: Value, is_steady: bool = False) -> Value:
+        """Return [1, FEATURE_COUNT]."""
+        to_coarse, to_window = features.build_merge_matrices(FINE_BAND_COUNT)
+        fine = self._add_densities(samples, self._long_length) @ self._fine_bands
+        mean, coarse = fine.reduce_axis("Mean"), fine @ to_coarse + DENSITY_FLOOR
+        if is_steady:
+            window = samples.graph.add_node("Identity", to_window.astype(np.bool_)).cast_to(np.float64)
+            weights = (fine @ window + DENSITY_FLOOR).apply_operator("Reciprocal")
+            mean = (weights * fine).reduce_axis("Sum") / weights.reduce_axis("Sum")
+        ratios = coarse.reduce_axis("Mean") * coarse.apply_operator("Reciprocal").reduce_axis("Mean")
+        densities = self._add_densities(samples, self._short_length) @ self._coarse_bands
+        levels = (densities + DENSITY_FLOOR).apply_operator("Log")
+        deviations = levels - levels.reduce_axis("Mean")
+        parts = [
+            (mean + DENSITY_FLOOR).apply_operator("Log"),
+            ratios.apply_operator("Log"),
+            (deviations * deviations).reduce_axis("Mean").apply_operator("Sqrt"),
+            (levels.slice_rows(1) - levels.slice_rows(0, -1)).apply_operator("Abs").reduce_axis("Mean"),
+        ]
+        return samples.graph.add_node("Concat", *parts, axis=0).insert_axis(0)
+
+    def add_two_views(self, samples: Value) -> tuple[Value, Value]:
+        """Return (features [2, FEATURE_COUNT], the number of usable samples)."""
+        hop, frame_length = self._hop, self._long_length
+        audible = onnx_filters.remove_digital_silence(samples, hop)
+        audible_count, block_length = audible.get_size(), frame_length * float(features.BLOCK_FRAME_COUNT)
+        is_silent = audible_count < self._short_length  # then it becomes one frame of zeros
+        count = audible_count.apply_operator("Max", is_silent * frame_length)
+        padded = (audible * (is_silent < 1.0)).apply_operator(
+            "Concat", frame_length.get_range() * 0.0, axis=0
+        )
+
+        def add_block(index: Value) -> list[Value]:
+            length = (count - index * block_length).apply_operator("Min", block_length) // hop * hop
+            block = padded.take_indexes(length.get_range() + index * block_length)
+            full, background = onnx_filters.repair_block(block - block.reduce_axis("Mean"), hop)
+            steady = onnx_filters.limit_transients(full, hop)
+            steady = onnx_filters.limit_tones(steady, frame_length, features.BLOCK_FRAME_COUNT)
+            views = self.add_view(full).apply_operator("Concat", self.add_view(steady, True), axis=0)
+            weight = full.get_size() * background
+            return [views * weight, weight, length - full.get_size()]
+
+        min_length = frame_length * float(features.MIN_BLOCK_FRAME_COUNT)
+        block_count = ((count + block_length - min_length) // block_length).apply_operator("Max", 1.0)
+        total, weight, cut_count = (
+            part.reduce_axis("Sum") for part in samples.graph.add_loop(block_count, add_block)
+        )
+        return total / weight, audible_count - cut_count
 
 
-def add_features(waveforms: Value, sample_rate_hz: Value) -> Value:
-    """Map float32[clip_count, sample_count] and an int64 scalar to float32[clip_count, FEATURE_COUNT]."""
-    samples, rate = waveforms.cast_to(np.float64), sample_rate_hz.cast_to(np.float64)
-    long_length = _add_frame_length(rate)
-    short_length = long_length / float(features.SHORT_FRAME_DIVISOR)
-    sample_count = samples.apply_operator("Shape", start=1).apply_operator("Squeeze", [0]).cast_to(np.float64)
-    padded_count = sample_count.apply_operator("Max", long_length)
-
-    def add_bands(density: Value, frame_length: Value, band_count: int) -> Value:
-        return density @ _add_band_matrix(rate, frame_length, band_count) + features.DENSITY_FLOOR
-
-    long_density = _add_density(samples, rate, long_length, padded_count)
-    fine = add_bands(_average_frames(long_density), long_length, features.FINE_BAND_COUNT)
-    coarse = add_bands(long_density, long_length, features.COARSE_BAND_COUNT)
-    ratios = _average_frames(coarse) * _average_frames(coarse.apply_operator("Reciprocal"))
-
-    short_density = _add_density(samples, rate, short_length, padded_count)
-    levels = add_bands(short_density, short_length, features.COARSE_BAND_COUNT).apply_operator("Log")
-    deviations = levels - _average_frames(levels)
-    changes = levels.apply_operator("Slice", [1], [_END], [1]) - levels.apply_operator(
-        "Slice", [0], [-1], [1]
+def _count_peak_repeats(samples: Value) -> Value:
+    peak = samples.reduce_axis("Max")
+    return (samples.get_size() - (samples < peak).reduce_axis("Sum") - 1.0) * (
+        peak.apply_operator("Abs") > 0.0
     )
-    parts = [
-        fine.apply_operator("Log"),
-        ratios.apply_operator("Log"),
-        _average_frames(deviations * deviations).apply_operator("Sqrt"),
-        _average_frames(changes.apply_operator("Abs")),
-    ]
-    return samples.graph.add_node("Concat", *parts, axis=2).apply_operator("Squeeze", [1]).cast_to(np.float32)
+
+
+def add_analysis(waveforms: Value, sample_rate_hz: Value, feature_version: int) -> list[Value]:
+    """Map float32[clip_count, sample_count] and an int64 scalar to the fields of ClipAnalysis, in float64."""
+    analyzer = _Analyzer(sample_rate_hz.cast_to(np.float64))
+
+    def add_clip(index: Value) -> list[Value]:
+        samples = waveforms.take_indexes(index).cast_to(np.float64)
+        count = samples.get_size()
+        views, usable_count = (
+            analyzer.add_two_views(samples) if feature_version > 1 else (analyzer.add_view(samples), count)
+        )
+        saturated_count = _count_peak_repeats(samples) + _count_peak_repeats(samples * -1.0)
+        return [views, usable_count / count, saturated_count / count]
+
+    return waveforms.graph.add_loop(waveforms.get_size(), add_clip)

@@ -5,13 +5,15 @@ import onnx
 from numpy.typing import NDArray
 from onnx import TensorProto, helper
 
-from maskvote.export.onnx_features import add_features
+from maskvote.export.onnx_features import add_analysis
 from maskvote.export.onnx_graph import Graph, Value
-from maskvote.model import network, scaling
+from maskvote.model import assessment, network, novelty, scaling
+from maskvote.model.assessment import Cause
 from maskvote.model.features import FEATURE_COUNT, FINE_BAND_COUNT
 from maskvote.model.mask import get_kept_shares
 from maskvote.model.model_file import Model
 from maskvote.model.settings import KERNEL_SIZE
+from maskvote.model.views import FULL_VIEW, STEADY_VIEW, VIEW_COUNTS
 
 # The oldest operator set in which every reduction takes its axes as an input, and its IR version.
 OPSET_VERSION = 18
@@ -80,11 +82,49 @@ def _add_network(model: Model, features: Value) -> Value:
     return logits
 
 
+def _add_causes(model: Model, features: Value, usable_shares: Value, saturated_shares: Value) -> Value:
+    """Return the float64 [clip_count] sums of Cause, as assessment.assess_clips does."""
+    fitted = model.settings.scaling
+    centered = _add_centered_features(fitted, features.apply_operator("Gather", STEADY_VIEW, axis=1))
+    unit_profiles = novelty.pool_bands(np.eye(FEATURE_COUNT, dtype=np.float32), fitted.band_count)
+    matrix = unit_profiles.reshape(FEATURE_COUNT, -1) @ novelty.build_descriptor_matrix(
+        unit_profiles.shape[2]
+    )
+    centers, scales = novelty.decode_novelty(assessment.get_novelty(model))
+    deviations = ((centered @ matrix - centers) / scales).cast_to(np.float64)
+    rolloff, level = (
+        deviations.apply_operator("Gather", index, axis=1)
+        for index in (novelty.ROLLOFF_INDEX, novelty.LEVEL_INDEX)
+    )
+    shape = deviations.apply_operator("Slice", [novelty.SHAPE_START], [novelty.DESCRIPTOR_COUNT], [1])
+    top_level = features.apply_operator("Gather", FULL_VIEW, axis=1).apply_operator(
+        "Gather", fitted.band_count - 1, axis=1
+    )
+    findings = {
+        Cause.INCOMPLETE: usable_shares < assessment.MIN_USABLE_SHARE,
+        Cause.SATURATED: saturated_shares > assessment.MAX_SATURATED_SHARE,
+        Cause.BANDWIDTH: (rolloff < -1.0).apply_operator(
+            "Max", top_level < _create_scalar(scaling.COVERED_LEVEL)
+        ),
+        Cause.LEVEL: level * level > 1.0,
+        Cause.UNFAMILIAR: (shape * shape).reduce_axis("Mean", 1) > 1.0,
+    }
+    return features.graph.add_node("Sum", *(flags * float(cause) for cause, flags in findings.items()))
+
+
 def build_onnx_model(model: Model) -> onnx.ModelProto:
     """Return a graph that accepts clips of any length and sample rate."""
     graph = Graph()
-    features = add_features(Value(graph, "waveforms"), Value(graph, "sample_rate_hz"))
-    scores = _add_network(model, features).apply_operator("Squeeze", [1], name="scores")
+    version = model.settings.scaling.feature_version
+    views, *shares = add_analysis(Value(graph, "waveforms"), Value(graph, "sample_rate_hz"), version)
+    features = views.cast_to(np.float32).apply_operator("Reshape", [-1, VIEW_COUNTS[version], FEATURE_COUNT])
+    logits = _add_network(model, features.apply_operator("Reshape", [-1, FEATURE_COUNT]))
+    scores = logits.apply_operator("Reshape", [-1, VIEW_COUNTS[version]]).apply_operator(
+        "ReduceMax", [1], keepdims=0, name="scores"
+    )
+    causes = _add_causes(model, features, *shares)
+    causes.apply_operator("Cast", to=TensorProto.BOOL, name="uncertain")
+    causes.apply_operator("Cast", to=TensorProto.UINT8, name="causes")
     scores.apply_operator("Greater", _create_scalar(model.publication.threshold), name="is_leak")
     inputs = [
         helper.make_tensor_value_info("waveforms", TensorProto.FLOAT, ["clip_count", "sample_count"]),
@@ -93,6 +133,8 @@ def build_onnx_model(model: Model) -> onnx.ModelProto:
     outputs = [
         helper.make_tensor_value_info("scores", TensorProto.FLOAT, ["clip_count"]),
         helper.make_tensor_value_info("is_leak", TensorProto.BOOL, ["clip_count"]),
+        helper.make_tensor_value_info("uncertain", TensorProto.BOOL, ["clip_count"]),
+        helper.make_tensor_value_info("causes", TensorProto.UINT8, ["clip_count"]),
     ]
     result = helper.make_model(
         helper.make_graph(graph.nodes, "leak_detector", inputs, outputs, graph.constants),

@@ -8,17 +8,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.export.protocol_vectors import build_protocol_vectors
-from maskvote.model.features import extract_features
+from maskvote.export.vote_vectors import build_training_vectors
+from maskvote.model.assessment import assess_clips, get_novelty
+from maskvote.model.features import analyze_waveforms
 from maskvote.model.mask import LEVEL_COUNT
-from maskvote.model.model_file import Model, predict_clips
+from maskvote.model.model_file import Model
 from maskvote.model.network import generate_weights
 from maskvote.model.public_random import generate_words
 from maskvote.protocol.mask_codec import encode_levels
 from maskvote.training.vote import encode_vote
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 SAMPLE_RATES_HZ = (4_000, 8_000, 44_100)
-_CLIP_DURATION_S = 0.5
+_CLIP_DURATION_S = 1.4
 
 
 def _draw_integers(key: int, count: int, bound: int) -> NDArray[np.int64]:
@@ -26,20 +28,23 @@ def _draw_integers(key: int, count: int, bound: int) -> NDArray[np.int64]:
 
 
 def _describe_clip(model: Model, sample_rate_hz: int) -> dict[str, Any]:
-    """Score white noise with a rising level, plus a sawtooth."""
+    """Score white noise with a rising level, plus a sawtooth, a gap of zeros, a dropout and a click."""
     indexes = np.arange(int(sample_rate_hz * _CLIP_DURATION_S))
-    noise = (_draw_integers(sample_rate_hz, len(indexes), 2001) - 1000) * (1 + 4 * indexes // len(indexes))
-    samples = (noise + 100 * (indexes % 37 - 18)).astype("<i2")
-    features = extract_features(
-        samples[None] / np.float32(32768), sample_rate_hz, model.settings.scaling.feature_version
-    )
-    scores, is_leak = predict_clips(model, features)
+    noise = (_draw_integers(sample_rate_hz, len(indexes), 201) - 100) * (1 + 4 * indexes // len(indexes))
+    samples, segments = (noise + 10 * (indexes % 37 - 18)).astype("<i2"), 20 * indexes // len(indexes)
+    samples[segments == 3] = 0
+    samples[segments == 8] //= 30
+    samples[len(samples) * 3 // 5] = 32767
+    version = model.settings.scaling.feature_version
+    analysis = analyze_waveforms([samples / np.float32(32768)], sample_rate_hz, version)
+    result = assess_clips(model, analysis)
     return {
         "sample_rate_hz": sample_rate_hz,
         "samples_int16_little_endian": samples.tobytes(),
-        "features": features.ravel().tolist(),
-        "score": scores.item(),
-        "is_leak": is_leak.item(),
+        "features": analysis.features.ravel().tolist(),
+        "score": result.scores.item(),
+        "is_leak": result.is_leak.item(),
+        "causes": result.causes.item(),
     }
 
 
@@ -57,6 +62,7 @@ def _build_inference_vectors(model: Model) -> dict[str, Any]:
         "positive_weights": np.packbits(generate_weights(model.settings) > 0).tobytes(),
         "levels": model.publication.levels,
         "threshold": model.publication.threshold,
+        "novelty": get_novelty(model),
         "clips": [_describe_clip(model, sample_rate_hz) for sample_rate_hz in SAMPLE_RATES_HZ],
     }
 
@@ -116,7 +122,9 @@ def _build_vote_vectors(model: Model) -> dict[str, Any]:
 
 
 def _convert_to_json(value: Any) -> Any:
-    """Convert bytes to hexadecimal strings, and structs and dataclasses to objects."""
+    """Convert bytes and float32 arrays to hexadecimal strings, and structs and dataclasses to objects."""
+    if isinstance(value, np.ndarray):
+        return value.astype("<f4").tobytes().hex()
     if isinstance(value, msgspec.Struct):
         value = msgspec.structs.asdict(value)
     elif dataclasses.is_dataclass(value):
@@ -133,6 +141,7 @@ def build_test_vectors(model: Model) -> dict[str, Any]:
     documents = {
         "inference": _build_inference_vectors(model),
         "mask_codec": _build_codec_vectors(model),
+        "training": build_training_vectors(model),
         "votes": _build_vote_vectors(model),
         "protocol": build_protocol_vectors(model),
     }

@@ -27,7 +27,7 @@ class Cause(IntFlag):
     BANDWIDTH = 4
     LEVEL = 8
     UNFAMILIAR = 16
-    CHANGED = 32  # set only by a sensor, from its SoundHistory
+    CHANGED = 32  # set only by a sensor, by mark_changed_clips
 
 
 @dataclass(frozen=True)

@@ -35,7 +35,7 @@ FRAME_LENGTH_BITS = 4
 SHORT_FRAME_DIVISOR = 8
 DENSITY_FLOOR = 1e-18  # added before each logarithm and division; the level of a band above Nyquist
 BLOCK_FRAME_COUNT = 8  # a block has this many times the samples of a long frame
-MIN_BLOCK_FRAME_COUNT = 2  # a shorter remainder after a whole block is unused
+MIN_BLOCK_FRAME_COUNT = 1  # a shorter remainder after a whole block is unused
 QUIET_WINDOW_BANDS = 5  # a steady level weights each frame by 1 / its density in this many fine bands
 _BATCH_SAMPLE_COUNT = 1 << 17  # bounds the temporary arrays
 

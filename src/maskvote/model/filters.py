@@ -20,7 +20,7 @@ POWER_FLOOR = 1e-30
 # A frame's gain is the mean over its cells of power / median, each at most MAX_CELL_RATIO.
 MAX_CELL_RATIO = 2.0
 DROPOUT_GAIN = 0.1  # a frame below this is cut out, with its neighbors
-RAMP_GAIN, RAMP_FRAME_COUNT = 0.6, 9  # a lower mean gain of that many frames is raised to RAMP_GAIN
+RAMP_GAIN, RAMP_FRAME_COUNT = 0.7, 9  # a lower mean gain of that many frames is raised to RAMP_GAIN
 CLICK_PERCENTILE, CLICK_RATIO = 85, 5.0
 TRANSIENT_PERCENTILE, TRANSIENT_RATIO = 30, 6.0
 TRANSIENT_RESIDUAL = 2.0  # the power that remains of a loud cell, relative to the percentile
@@ -66,7 +66,7 @@ def compute_spectrogram(blocks: Floats, hop: int) -> Spectrogram:
     from scipy.fft import rfft  # deferred: gateways and cloud nodes import this module only for its constants
 
     window, bands = _build_cell_tables(hop)
-    padded = np.concatenate([blocks[:, hop:0:-1], blocks, blocks[:, -2 : -hop - 2 : -1]], axis=1)
+    padded = np.concatenate([blocks[:, hop - 1 :: -1], blocks, blocks[:, : -hop - 1 : -1]], axis=1)
     spectra = rfft(slice_frames(padded, 2 * hop, hop) * window)
     cells = bands @ np.square(spectra.view(np.float32)).transpose(0, 2, 1)
     cells += np.float32(POWER_FLOOR)

@@ -31,18 +31,21 @@ NOVELTY_SIZE_BYTES = 1 + 2 * DESCRIPTOR_COUNT
 # A scale is MIN_SCALE * exp(code / SCALE_STEPS); a center is its scale * code / CENTER_STEPS.
 MIN_SCALE, SCALE_STEPS, CENTER_STEPS = 0.02, 32, 32
 _TAIL_QUANTILE = 0.99
-_RANGE_MARGIN, _SHAPE_MARGIN = 1.3, 1.5  # factors on that quantile of the trusted clips
+_RANGE_MARGIN, _SHAPE_MARGIN = 1.1, 1.5  # factors on that quantile of the trusted clips
 _EXTRA_RANGE = 0.7  # 3 dB, added to the limits of the level and the roll-off
 _SMALL_SAMPLE_COUNT = 10  # n clips underestimate the tail, so the margins grow by this count / n
 
 
-def compute_profiles(scaling: FeatureScaling, features: Floats) -> Floats:
-    """Return float32[n, 1 + TEMPORAL_STATISTIC_COUNT, used coarse bands]."""
-    centered = center_features(scaling, as_views(features)[:, STEADY_VIEW]).T
-    clip_count, band_count = len(features), scaling.band_count // BANDS_PER_COARSE_BAND
-    levels = centered[:, : scaling.band_count].reshape(clip_count, 1, band_count, BANDS_PER_COARSE_BAND)
+def pool_bands(centered: Floats, fine_count: int) -> Floats:
+    """Map float32[n, FEATURE_COUNT] to [n, 1 + TEMPORAL_STATISTIC_COUNT, coarse bands below `fine_count`]."""
+    clip_count, band_count = len(centered), fine_count // BANDS_PER_COARSE_BAND
+    levels = centered[:, :fine_count].reshape(clip_count, 1, band_count, BANDS_PER_COARSE_BAND)
     temporal = centered[:, FINE_BAND_COUNT:].reshape(clip_count, TEMPORAL_STATISTIC_COUNT, COARSE_BAND_COUNT)
     return np.concatenate([levels.mean(3), temporal[:, :, :band_count]], axis=1)
+
+
+def compute_profiles(scaling: FeatureScaling, features: Floats) -> Floats:
+    return pool_bands(center_features(scaling, as_views(features)[:, STEADY_VIEW]).T, scaling.band_count)
 
 
 @lru_cache(maxsize=8)

@@ -34,7 +34,7 @@ def _load_records() -> dict[str, dict[str, Any]]:
     return dict(json.loads(files(__package__).joinpath("specifications.json").read_bytes()))
 
 
-def get_recorded_specification(feature_version: int, rule_version: int = RULE_VERSION) -> Specification:
+def get_recorded_specification(feature_version: int, rule_version: int = 0) -> Specification:
     """Each version of the features has the constants of the earlier ones, and further ones."""
     records = _load_records()
     if f"features {feature_version}" not in records:
@@ -74,13 +74,13 @@ def _hash_specification(specification: Specification) -> bytes:
 
 def compute_scoring_hash(feature_version: int) -> bytes:
     """Return the SHA-256 of the features' and the network's specification, which new settings store."""
-    return _hash_specification(get_recorded_specification(feature_version, rule_version=0))
+    return _hash_specification(get_recorded_specification(feature_version))
 
 
 def get_specification(settings: TrainingSettings) -> Specification:
     """Raise InputError if the running code does not implement the specification of `settings`."""
     feature_version = settings.scaling.feature_version
-    specification = get_recorded_specification(feature_version)
+    specification = get_recorded_specification(feature_version, RULE_VERSION)
     require_implemented(specification)
     if settings.scoring_hash not in (b"", implemented_hash := compute_scoring_hash(feature_version)):
         raise InputError(

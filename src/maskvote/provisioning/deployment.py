@@ -8,6 +8,7 @@ import numpy as np
 from maskvote.cloud.operators import RadioBudget
 from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips
+from maskvote.model.model_file import Model, save_model
 from maskvote.protocol.keys import CLOUD_NODE_COUNT
 from maskvote.protocol.registry import ClusterParameters, District
 from maskvote.provisioning.addresses import allocate_local_addresses
@@ -75,6 +76,8 @@ def provision_deployment(plan: ClusterPlan, output_directory: Path) -> Provision
         anchor, cluster.topology.key_set, plan.parameters, cluster.genesis_version, plan.trusted
     )
     write_enrollment(authority.directory / ENROLLMENT_FILE_NAME, enrollment)
+    initial_model = Model(plan.parameters.settings, cluster.genesis_version.publication, 0)
+    save_model(output_directory / "model.maskvote", initial_model)
     pairs = enumerate(zip(plan.sensor_names, plan.sensor_districts.tolist(), strict=True))
     sensors = [SensorEntry(name, index, district) for index, (name, district) in pairs]
     write_sensor_bundles(

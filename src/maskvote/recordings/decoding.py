@@ -22,7 +22,7 @@ CONTAINERS = frozenset({"WAV", "WAVEX", "RF64", "W64", "FLAC", "AIFF", "AU", "CA
 _UNKNOWN_FRAME_COUNT = 2**63 - 1
 _MAX_PADDING_FRAME_COUNT = 8192
 # What follows the declared end is audio if its level is within this factor of the level before that end.
-_MAX_LEVEL_STEP, _LEVEL_FRAME_COUNT = 4, 2048
+_MAX_LEVEL_STEP, _MIN_LEVEL_FRAME_COUNT, _LEVEL_FRAME_COUNT = 4, 64, 2048
 # From libsndfile's log, which is its only report of a truncated file.
 _CORRECTED_SIZE = re.compile(r"(?:riff|SSND|Data Size|data) +: (\d+) \(should be (\d+)\)")
 _UNFINISHED_STREAM = "end-of-stream"
@@ -40,8 +40,14 @@ def _is_continuation(channels: Floats, index: int) -> bool:
         channels[max(0, index - _LEVEL_FRAME_COUNT) : index],
         channels[index:][:_LEVEL_FRAME_COUNT],
     )
-    lower, higher = sorted(float(part.std(0, dtype=np.float64).max()) for part in (before, after))
-    return bool(np.isfinite(after).all()) and higher <= _MAX_LEVEL_STEP * lower
+    if not (np.isfinite(before).all() and np.isfinite(after).all()):
+        return False
+    mean = before.mean(0, dtype=np.float64)
+    level, next_level = (float(np.sqrt(np.square(part - mean).mean())) for part in (before, after))
+    if len(before) < _MIN_LEVEL_FRAME_COUNT or not level:
+        return True
+    is_quiet = len(after) >= _MIN_LEVEL_FRAME_COUNT and _MAX_LEVEL_STEP * (after - mean).std(0).max() < level
+    return not is_quiet and next_level <= _MAX_LEVEL_STEP * level
 
 
 class Decoder:

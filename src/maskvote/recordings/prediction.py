@@ -15,7 +15,7 @@ from maskvote.recordings.manifests import LABEL_NAMES, Manifest
 _EXPLANATIONS = {
     Cause.INCOMPLETE: "the file is truncated, or most of its audio is silence or dropouts",
     Cause.SATURATED: "the samples are clipped; check the recorder's gain",
-    Cause.BANDWIDTH: "they lack high frequencies, as with a sample rate below the model's {rate_hz:.0f} Hz",
+    Cause.BANDWIDTH: "their highest band is weak, as with a sample rate below the model's {rate_hz:.0f} Hz",
     Cause.LEVEL: "they are far louder or quieter than the trusted clips; check the gain and the sample scale",
     Cause.UNFAMILIAR: "the sound is unlike that of the trusted clips",
 }

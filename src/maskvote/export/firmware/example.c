@@ -1,4 +1,4 @@
-/* Scores files of raw mono 16-bit samples in the machine's byte order, and prints `score,label` for each.
+/* Scores files of raw mono 16-bit samples in the machine's byte order, and prints `score,label,uncertain`.
  *
  *     cc -std=c99 -O2 *.c -lm -o example && ./example 8000 clip.raw
  */
@@ -34,8 +34,9 @@ int main(int argument_count, char **arguments)
             fprintf(stderr, "%s: maskvote_status is %d; see maskvote.h\n", arguments[index], (int)status);
             return 2;
         }
-        const float score = maskvote_compute_score(features, maskvote_levels);
-        printf("%.9g,%s\n", (double)score, score > MASKVOTE_THRESHOLD ? "leak" : "no_leak");
+        const maskvote_result result = maskvote_assess_clip(&clip, features, &maskvote_exported_release);
+        printf("%.9g,%s,%s\n", (double)result.score, result.is_leak ? "leak" : "no_leak",
+               result.causes ? "true" : "false");
     }
     return 0;
 }

@@ -1,0 +1,93 @@
+/* Labels and their uncertainty; the references are maskvote.model.assessment, .novelty and .sound_history. */
+#include "maskvote_internal.h"
+
+#define PROFILE_SIZE ((1 + MASKVOTE_TEMPORAL_STATISTIC_COUNT) * MASKVOTE_PROFILE_BAND_COUNT)
+
+const maskvote_release maskvote_exported_release = {maskvote_levels, MASKVOTE_THRESHOLD, maskvote_novelty};
+
+/* Write the steady view's profile to the first PROFILE_SIZE of profile[MASKVOTE_VIEW_SIZE]. */
+static void compute_profile(const float *features, float *profile)
+{
+    maskvote_center_view(features + MASKVOTE_FEATURE_COUNT - MASKVOTE_VIEW_SIZE, profile);
+    for (int index = 0; index < PROFILE_SIZE; index++) {
+        const int row = index / MASKVOTE_PROFILE_BAND_COUNT, band = index % MASKVOTE_PROFILE_BAND_COUNT;
+        profile[index] = row ? profile[MASKVOTE_FINE_BAND_COUNT + (row - 1) * MASKVOTE_COARSE_BAND_COUNT + band]
+                             : compute_mean(profile + band * MASKVOTE_BANDS_PER_COARSE_BAND,
+                                            MASKVOTE_BANDS_PER_COARSE_BAND);
+    }
+}
+
+static float compute_deviation(const float *profile, const uint8_t *novelty, int index)
+{
+    const float descriptor = maskvote_compute_dot_product(
+        profile + maskvote_descriptor_rows[index] * MASKVOTE_PROFILE_BAND_COUNT,
+        maskvote_descriptor_weights + index * MASKVOTE_PROFILE_BAND_COUNT, MASKVOTE_PROFILE_BAND_COUNT);
+    const int center_code = (novelty[1 + index] ^ 0x80) - 0x80; /* two's complement */
+    const float scale_code = novelty[1 + MASKVOTE_DESCRIPTOR_COUNT + index];
+    const float scale = MASKVOTE_MIN_SCALE * expf(scale_code / MASKVOTE_SCALE_STEPS);
+    return descriptor / scale - (float)center_code / MASKVOTE_CENTER_STEPS;
+}
+
+static int find_recording_causes(const maskvote_clip *clip)
+{
+    uint32_t saturated_count = 0;
+    for (int index = 0; index < 2; index++)
+        saturated_count += clip->peaks[index].value == 0.0f ? 0 : clip->peaks[index].count - 1;
+    const float sample_count = (float)clip->sample_count;
+    return MASKVOTE_INCOMPLETE * ((float)clip->usable_count / sample_count < MASKVOTE_MIN_USABLE_SHARE) |
+           MASKVOTE_SATURATED * ((float)saturated_count / sample_count > MASKVOTE_MAX_SATURATED_SHARE);
+}
+
+static int find_sound_causes(const float *features, const uint8_t *novelty, float *profile)
+{
+    compute_profile(features, profile);
+    float squared_distance = 0.0f;
+    for (int index = MASKVOTE_SHAPE_START; index < MASKVOTE_DESCRIPTOR_COUNT; index++) {
+        const float deviation = compute_deviation(profile, novelty, index);
+        squared_distance += deviation * deviation;
+    }
+    const bool lacks_bands = !(features[MASKVOTE_USED_BAND_COUNT - 1] > MASKVOTE_COVERED_LEVEL) ||
+                             compute_deviation(profile, novelty, MASKVOTE_ROLLOFF_INDEX) < -1.0f;
+    return MASKVOTE_BANDWIDTH * lacks_bands |
+           MASKVOTE_LEVEL * (fabsf(compute_deviation(profile, novelty, MASKVOTE_LEVEL_INDEX)) > 1.0f) |
+           MASKVOTE_UNFAMILIAR * (squared_distance > MASKVOTE_DESCRIPTOR_COUNT - MASKVOTE_SHAPE_START);
+}
+
+maskvote_result maskvote_assess_clip(maskvote_clip *clip, const float features[MASKVOTE_FEATURE_COUNT],
+                                     const maskvote_release *release)
+{
+    float *workspace = clip->buffer.activations;
+    const float score = maskvote_score_views(release->levels, features, workspace);
+    const int causes = find_recording_causes(clip) | find_sound_causes(features, release->novelty, workspace);
+    const maskvote_result result = {score, score > release->threshold, (uint8_t)causes};
+    return result;
+}
+
+static float get_rise_limit(const maskvote_history *history, int band)
+{
+    if (history->clip_count < MASKVOTE_MIN_HISTORY_CLIP_COUNT)
+        return INFINITY;
+    return MASKVOTE_RISE_DEVIATIONS * history->deviations[band] + MASKVOTE_MIN_RISE;
+}
+
+void maskvote_update_history(maskvote_history *history, const float features[MASKVOTE_FEATURE_COUNT],
+                             maskvote_result *result)
+{
+    if (result->is_leak)
+        return;
+    float levels[MASKVOTE_VIEW_SIZE];
+    compute_profile(features, levels);
+    bool has_changed = false;
+    for (int band = 0; band < MASKVOTE_PROFILE_BAND_COUNT; band++)
+        has_changed |= levels[band] - history->means[band] > get_rise_limit(history, band);
+    const uint32_t count = history->clip_count, next_count = count + (count < MASKVOTE_HISTORY_LENGTH);
+    for (int band = 0; band < MASKVOTE_PROFILE_BAND_COUNT; band++) {
+        const float limit = get_rise_limit(history, band);
+        const float residual = clamp_value(levels[band] - history->means[band], -limit, limit);
+        if (count && !has_changed)
+            history->deviations[band] += (fabsf(residual) - history->deviations[band]) / (float)count;
+        history->means[band] += residual / (float)next_count;
+    }
+    history->clip_count = next_count;
+    result->causes |= MASKVOTE_CHANGED * has_changed;
+}

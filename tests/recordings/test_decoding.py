@@ -1,0 +1,141 @@
+"""Files whose header does not describe their audio, and channels that are dead."""
+
+import io
+import struct
+
+import numpy as np
+import pytest
+import soundfile
+
+from maskvote.errors import InputError
+from maskvote.model.assessment import Cause
+from maskvote.recordings import audio, decoding
+from maskvote.recordings.audio import analyze_file, read_waveform
+from maskvote.recordings.prediction import assess_files
+from tests.recordings.clip_files import create_model, generate_samples, write_clip
+
+SAMPLES = np.rint(generate_samples(1, duration_s=2) * 3000) / 32768
+SIZE_BYTES = 2 * len(SAMPLES)
+LIST_CHUNK = b"LIST" + struct.pack("<I", 18) + b"INFOISFT" + struct.pack("<I", 6) + b"logger"
+ID3V1_TAG = b"TAG" + b"Valve chamber 7".ljust(125)
+
+
+def encode_samples(container="WAV", subtype="PCM_16", samples=SAMPLES, **options):
+    file = io.BytesIO()
+    soundfile.write(file, samples, 8000, subtype, format=container, **options)
+    return bytearray(file.getvalue())
+
+
+def encode_wav(data_size, riff_size=None, order="<"):
+    data = encode_samples(endian="BIG" if order == ">" else "FILE")
+    struct.pack_into(f"{order}I", data, 4, (data_size + 36) % 2**32 if riff_size is None else riff_size)
+    struct.pack_into(f"{order}I", data, 40, data_size)
+    return data
+
+
+def encode_rf64(data_size):
+    data = encode_samples("RF64")
+    struct.pack_into("<3Q", data, 20, data_size, data_size, data_size // 2)
+    return data
+
+
+def encode_flac(frame_count):
+    data = encode_samples("FLAC")
+    data[21:26] = (data[21] >> 4 << 36 | frame_count).to_bytes(5)
+    return data
+
+
+WAV_SIZES = (
+    0,
+    2,
+    SIZE_BYTES // 2,
+    SIZE_BYTES - 2,
+    SIZE_BYTES - 44,
+    SIZE_BYTES + 44,
+    2 * SIZE_BYTES,
+    0x7FFFEFFC,
+    2**32 - 1,
+)
+COMPLETE_FILES = {
+    **{f"wav_{size}": encode_wav(size) for size in WAV_SIZES},
+    **{f"riff_{size}": encode_wav(SIZE_BYTES, size) for size in (0, 36, 2**32 - 1)},
+    **{f"rf64_{size}": encode_rf64(size) for size in (0, 1000, 2**64 - 1)},
+    **{f"flac_{count}": encode_flac(count) for count in (0, 4096, 5000, 20_000, 2**36 - 1)},
+    "all_sizes_zero": encode_wav(0, 0),
+    "big_endian": encode_wav(0, order=">"),
+    "metadata": encode_wav(SIZE_BYTES) + LIST_CHUNK,
+    "zero_size_and_metadata": encode_wav(0) + LIST_CHUNK,
+    "placeholder_and_metadata": encode_wav(2**32 - 1) + LIST_CHUNK,
+    "preallocated": encode_wav(SIZE_BYTES) + bytes(9 * SIZE_BYTES),
+    "erased_flash": encode_wav(SIZE_BYTES) + b"\xff" * 468,
+    "appended_garbage": encode_wav(SIZE_BYTES) + np.random.default_rng(0).bytes(999),
+    "tagged_wav": encode_wav(SIZE_BYTES) + ID3V1_TAG,
+    "tagged_flac": encode_samples("FLAC") + ID3V1_TAG,
+    "flac_after_a_tag": b"ID3\3\0\0\0\0\1\0" + bytes(128) + encode_flac(0),
+}
+
+
+@pytest.mark.parametrize("name", COMPLETE_FILES)
+def test_complete_audio_is_read_whatever_its_header_says(tmp_path, name):
+    (tmp_path / name).write_bytes(COMPLETE_FILES[name])
+    np.testing.assert_array_equal(read_waveform(tmp_path / name).samples, SAMPLES)
+    assert analyze_file(tmp_path / name).usable_shares[0] >= 0.5
+
+
+@pytest.mark.parametrize("container", sorted(soundfile.available_formats().keys() - {"RAW", "SD2"}))
+def test_a_file_that_lost_most_of_its_audio_is_refused_or_incomplete(tmp_path, container):
+    path, model = tmp_path / "clip", create_model()
+    data = encode_samples(container, None, generate_samples(1, duration_s=12))
+    if container in decoding.CONTAINERS:
+        path.write_bytes(data)
+        assert not assess_files(model, [path]).causes[0] & Cause.INCOMPLETE
+    path.write_bytes(data[: len(data) * 2 // 5])
+    try:
+        assert assess_files(model, [path]).causes[0] & Cause.INCOMPLETE
+    except InputError as error:
+        assert str(path) in str(error)
+
+
+@pytest.mark.parametrize("subtype", ["IMA_ADPCM", "MS_ADPCM", "GSM610"])
+def test_codec_padding_is_not_audio(tmp_path, subtype):
+    data = encode_samples("WAV", subtype, SAMPLES[:8011])
+    struct.pack_into("<I", data, data.index(b"fact") + 8, 8011)
+    (tmp_path / "a.wav").write_bytes(data)
+    assert len(read_waveform(tmp_path / "a.wav").samples) == 8011
+
+
+def generate_dead_channels():
+    rng, times_s = np.random.default_rng(0), np.arange(len(SAMPLES)) / 8000
+    dither = rng.integers(-1, 2, len(SAMPLES)) / 32768
+    return {
+        "pop": dither + 0.9 * np.exp(-times_s / 0.2),
+        "clicks": dither + (rng.random(len(SAMPLES)) < 2e-4),
+        "drift": dither + 0.4 * times_s,
+        "step": 0.9 * (times_s > 1),
+        "hum": dither + sum(0.5 / order * np.sin(2 * np.pi * 50 * order * times_s) for order in (1, 3, 5)),
+    }
+
+
+@pytest.mark.parametrize("name", generate_dead_channels())
+@pytest.mark.parametrize("live_index", [0, 1])
+def test_a_dead_channel_does_not_displace_a_live_one(tmp_path, name, live_index):
+    channels = np.insert(generate_dead_channels()[name][:, None], live_index, SAMPLES, axis=1)
+    np.testing.assert_array_equal(
+        read_waveform(write_clip(tmp_path / "a.wav", channels, subtype="FLOAT")).samples, SAMPLES
+    )
+
+
+@pytest.mark.parametrize("name", ["a.wav", "a.flac"])
+def test_chunk_boundaries_do_not_affect_features(tmp_path, monkeypatch, name):
+    path = write_clip(tmp_path / name, np.stack([SAMPLES, 0 * SAMPLES, -SAMPLES], 1))
+    expected = analyze_file(path).features
+    monkeypatch.setattr(audio, "_CHUNK_SAMPLE_COUNT", 3 * 3999)
+    np.testing.assert_array_equal(analyze_file(path).features, expected)
+
+
+@pytest.mark.parametrize("name", ["wav_0", "flac_0", "flac_4096"])
+def test_the_length_limit_holds_without_a_declared_length(tmp_path, monkeypatch, name):
+    monkeypatch.setattr(decoding, "MAX_SAMPLE_COUNT", 9000)
+    (tmp_path / name).write_bytes(COMPLETE_FILES[name])
+    with pytest.raises(InputError, match="expected at most 9000"):
+        read_waveform(tmp_path / name)
