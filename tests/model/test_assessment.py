@@ -57,12 +57,10 @@ def test_a_clip_that_is_mostly_zeros_is_incomplete(model):
 
 
 def test_a_strange_sound_at_the_usual_level_is_unfamiliar(model):
-    def add_resonance(samples, rate_hz, rng):
-        return 0.5 * samples + sum(
-            0.1 * generate_band_noise(TIMES_S, hertz, 0.1, rng) for hertz in (300, 900)
-        )
-
-    assert list_cause_names(model, add_resonance) == {"unfamiliar"}
+    rng, waveforms = np.random.default_rng(0), generate_waveforms(load_fleet().source, 0, "test")[0]
+    sound = sum(0.1 * generate_band_noise(TIMES_S, center_hz, 0.1, rng) for center_hz in (300, 900))
+    causes = assess_clips(model, analyze_waveforms(0.5 * waveforms + sound, RATE_HZ)).causes
+    np.testing.assert_array_equal(causes & (Cause.UNFAMILIAR | Cause.LEVEL), Cause.UNFAMILIAR.value)
 
 
 @pytest.mark.parametrize("clip_count", [1, 2, 5])

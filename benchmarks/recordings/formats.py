@@ -7,24 +7,22 @@ import numpy as np
 import soundfile
 from scipy.signal import resample_poly
 
-from maskvote.model.model_file import Model, predict_clips
-from maskvote.recordings.audio import load_features
+from benchmarks.recordings.robustness import train_release
+from maskvote.recordings.prediction import assess_files
 from maskvote.simulation.fleet_data import generate_fleet_data, generate_waveforms
-from maskvote.simulation.in_process import run_in_process
 from maskvote.simulation.scenario import FleetTable, Scenario
 from maskvote.simulation.scenario_file import resolve_scenario
 
-SEED, DISTRICT_SIZES, TEST_SENSOR_COUNT = 2, (40,) * 5, 100
+SEED, DISTRICT_SIZES, TEST_SENSOR_COUNT = 902, (40,) * 5, 100
 FORMATS = [(8000, subtype) for subtype in ("FLOAT", "PCM_24", "PCM_16", "PCM_U8")]
 FORMATS += [(rate_hz, "FLOAT") for rate_hz in (4000, 6000, 11025, 16000, 44100, 48000)]
 
 
 def measure_formats(directory: Path) -> None:
     fleet = generate_fleet_data("independent_a", SEED, DISTRICT_SIZES, worker_count=1)
-    run = run_in_process(
+    model = train_release(
         resolve_scenario(Scenario(seed=SEED, fleet=FleetTable(district_sizes=DISTRICT_SIZES))), fleet
     )
-    model = Model(run.settings, run.publications[-1], len(run.publications) - 1)
     clips = [generate_waveforms(fleet.source, index, "test") for index in range(TEST_SENSOR_COUNT)]
     waveforms, labels = map(np.concatenate, zip(*clips, strict=True))
     print(f"{len(labels)} clips, half with a leak; median peak {np.median(np.abs(waveforms).max(1)):.4f}")
@@ -33,11 +31,13 @@ def measure_formats(directory: Path) -> None:
         for path, samples in zip(paths, waveforms, strict=True):
             resampled = resample_poly(samples, rate_hz, fleet.source.sample_rate_hz)
             soundfile.write(path, resampled, rate_hz, subtype)
-        is_leak = predict_clips(model, load_features(paths))[1]
+        result = assess_files(model, paths)
+        is_leak = result.is_leak
         reference = is_leak if reference is None else reference
         print(
             f"{rate_hz} Hz {subtype}: accuracy {100 * np.mean(is_leak == labels):.1f}%, "
-            f"same label {100 * np.mean(is_leak == reference):.1f}%"
+            f"same label {100 * np.mean(is_leak == reference):.1f}%, "
+            f"uncertain {100 * result.is_uncertain.mean():.1f}%"
         )
 
 
