@@ -1,6 +1,21 @@
+import pytest
+
+from maskvote.cloud import commands
 from maskvote.gateway.radio_meter import RadioMeter
 from maskvote.protocol.backhaul_messages import MAX_CHANNEL_OCCUPANCY
-from tests.simulation.deterministic.scenarios import create_cluster, parametrize_relay_mode
+from maskvote.protocol.bitmaps import is_bit_set
+from maskvote.protocol.sensor_messages import Vote
+from maskvote.protocol.votes import VoteStatus
+from maskvote.simulation.deterministic.operator_client import OperatorClient
+from tests.simulation.deterministic.scenarios import (
+    ROUND_PERIOD_S,
+    commit_rounds,
+    create_cluster,
+    cut_links,
+    parametrize_relay_mode,
+    start_cluster,
+    wait_until,
+)
 
 
 @parametrize_relay_mode
@@ -25,3 +40,43 @@ def test_occupancy_stays_within_the_range_that_the_cloud_decodes():
     meter.add_bytes(0, 100)
     meter.close_round(1.0)
     assert meter.last_round.channel_occupancy == MAX_CHANNEL_OCCUPANCY
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_gateway_behind_a_deposed_leader_refuses_sensors(is_paused):
+    cluster = start_cluster()
+    if is_paused:
+        commit_command(cluster, commands.Pause())
+    isolated = [cluster.find_leader(), cluster.gateways[0]]
+    for machine in isolated:
+        cut_links(cluster, machine, [other for other in cluster.servers if other not in isolated])
+    cluster.scheduler.run_for(5 * ROUND_PERIOD_S)
+    assert [gateway.node.intake.is_stale for gateway in cluster.gateways] == [True, False, False, False]
+
+
+def test_vote_that_only_a_revoked_gateway_received_is_not_counted():
+    cluster = create_cluster(gateway_count=6, round_period_s=20.0)
+    cluster.boot_machines()
+    cluster.sensors[0].kill()
+    commit_rounds(cluster, 1)
+    primary, standby = cluster.gateways[:2]
+    cut_links(cluster, primary, cluster.clouds)
+    commit_command(cluster, commands.RevokeGateways([1]))
+    intake, statuses = standby.node.intake, []
+    vote = Vote(intake.vote_log.round_number, b"", 0, bytes(intake.vote_size_bytes))
+    fields = {"sensor_index": 0, "round_number": vote.round_number, "payload": vote.payload}
+    cluster.checker.observe_event("sensor-0", "vote_sent", fields)
+    intake.submit_vote(0, vote, statuses.append)
+    cluster.scheduler.run_for(0.5)
+    assert statuses == [VoteStatus.SAVED]  # The primary has not heard of the revocation.
+    cluster.backhaul.unblock_links(list(cluster.backhaul.blocked))
+    commit_rounds(cluster, 1)
+    state = cluster.find_leader().node.state
+    record = state.find_version_record(state.version.number).round
+    assert not is_bit_set(record.counted, 0) and primary.node.intake.certified.version == state.version
+
+
+def commit_command(cluster, command):
+    operator = OperatorClient(cluster)
+    operator.submit_command(command)
+    wait_until(cluster, lambda: not operator.pending, "the command's commit")

@@ -1,3 +1,5 @@
+import zlib
+
 import numpy as np
 import pytest
 
@@ -187,3 +189,29 @@ def test_backlog_is_suspended_for_the_transfer_time_of_a_report(replicas):
     primary.clock.advance_time(0.3)
     deliver_messages(replicas)
     assert len(standby.vote_log.payloads) == ROSTER_SIZE
+
+
+@pytest.mark.parametrize("is_connected_first", [True, False])
+def test_different_votes_of_one_sensor_are_saved_at_neither_gateway(replicas, is_connected_first):
+    if is_connected_first:
+        connect_replicas(replicas)
+    for replica, payload in zip(replicas, (b"ab", b"xy"), strict=True):
+        replica.submit_vote(1, payload)
+        replica.submit_vote(2)
+    for _ in range(2):
+        connect_replicas(replicas)
+        for replica in replicas:
+            assert replica.replicator.is_merged
+            assert [replica.replicator.get_status(index) for index in (1, 2)] == [
+                VoteStatus.RECEIVED,
+                VoteStatus.SAVED,
+            ]
+
+
+def test_votes_with_one_crc_are_told_apart(replicas):
+    payloads = b"plumless", b"buckeroo"
+    assert zlib.crc32(payloads[0]) == zlib.crc32(payloads[1])
+    for replica, payload in zip(replicas, payloads, strict=True):
+        replica.submit_vote(1, payload)
+    connect_replicas(replicas)
+    assert [replica.replicator.get_status(1) for replica in replicas] == [VoteStatus.RECEIVED] * 2

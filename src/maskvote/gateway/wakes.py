@@ -15,7 +15,7 @@ from maskvote.training.plan_radio import estimate_airtimes
 # In round periods. Wake times start after the commit is expected, and leave time for retries and failover.
 WAKE_WINDOW_START, WAKE_WINDOW_LENGTH = 0.1, 0.6
 MIN_OVERDUE_SLEEP = 0.125
-# A sensor that waits for a pause or a delay to end sleeps at least this fraction of its duration so far.
+# A sensor that waits for a pause to end, or for an overdue release, sleeps this fraction of its wait so far.
 BACKOFF_FACTOR = 0.125
 # A failed poll is repeated at most this often during a rollout, so that a whole district's retries fit.
 POLL_RETRY_COUNT, MAX_RETRY_PERIODS = 4, 255
@@ -95,6 +95,8 @@ class WakePlanner:
         sleep_s = period_s * compute_vote_sleep(
             periods, remaining_s / period_s, district.get_wake_phase(position)
         )
+        if self._intake.schedule is not None and self._intake.schedule.is_paused:
+            sleep_s = max(sleep_s, period_s * math.floor(BACKOFF_FACTOR * -remaining_s / period_s))
         is_due = periods <= self._count_later_rounds() and sleep_s <= invitations.cohort.plan.max_sleep_s
         return sleep_s if is_due else None
 
@@ -125,7 +127,6 @@ def compute_vote_sleep(skipped_periods: int, remaining: float, phase: float) -> 
     """Return the time to the wake for a vote. It and `remaining`, the time to the deadline, are in
     periods."""
     if remaining > 0 or skipped_periods:
-        sleep = max(0.0, remaining) + skipped_periods + WAKE_WINDOW_START + WAKE_WINDOW_LENGTH * phase
-    else:  # The commit is overdue or training is paused. Sleeping that long again doubles the interval.
-        sleep = min(1.0, max(-remaining, MIN_OVERDUE_SLEEP * (1 + phase)))
-    return max(sleep, math.floor(-remaining * BACKOFF_FACTOR))
+        return max(0.0, remaining) + skipped_periods + WAKE_WINDOW_START + WAKE_WINDOW_LENGTH * phase
+    # The commit is overdue or training is paused. Sleeping as long as it is overdue doubles the interval.
+    return min(1.0, max(-remaining, MIN_OVERDUE_SLEEP * (1 + phase)))

@@ -1,0 +1,156 @@
+import heapq
+from collections import Counter
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from maskvote.gateway.wakes import WakePlanner
+from maskvote.protocol.backhaul_messages import Resignation, RoundSchedule
+from maskvote.protocol.sensor_messages import Participation, Vote
+from maskvote.protocol.votes import VoteStatus
+from maskvote.sensor.agent import WakeResult
+from maskvote.training.plan_radio import RadioSettings, estimate_airtimes
+from tests.sensor.radio_harness import CLOUD, SETTINGS, ProcessClock, RadioNetwork
+
+PERIOD_S, ROUND_COUNT, RADIO = 100, 60, RadioSettings()
+AIRTIMES = estimate_airtimes(RADIO, SETTINGS.vote_bit_count, SETTINGS.mask_bit_count)
+
+
+class District:
+    """Sensors without a protocol: each asks the production planner, and wakes exactly when it is told to."""
+
+    def __init__(self, sensor_count=1000, cohort_size=10):
+        settings = replace(SETTINGS, round_count=ROUND_COUNT)
+        self.network = RadioNetwork(
+            sensor_count, period_s=PERIOD_S, settings=settings, cohort_size=cohort_size, radio=RADIO
+        )
+        self.node = self.network.gateways[0].node
+        self.planner, self.max_sleep_s = (
+            WakePlanner(self.node.intake),
+            self.network.plan_cohort().plan.max_sleep_s,
+        )
+        self.queue = [(self.network.clock.time_s, index) for index in range(sensor_count)]
+        self.release_times_s, self.wake_count = {}, 0
+
+    def run_for(self, duration_s, is_abstaining=False):
+        """Return the wake times of the sensors that were asked to vote."""
+        clock, voters = self.network.clock, {}
+        end_s = clock.time_s + duration_s
+        while self.queue[0][0] < end_s:
+            time_s, index = heapq.heappop(self.queue)
+            clock.advance_time(max(0.0, time_s - clock.time_s))
+            lacks_release = self.network.release is not None and index not in self.release_times_s
+            plan = self.planner.plan_wake(index, is_abstaining, lacks_release)
+            assert 0 < plan.sleep_s <= self.max_sleep_s and 1 <= plan.retry_periods <= 255
+            airtime_s = AIRTIMES.release_s if plan.includes_release else AIRTIMES.poll_s
+            self.node.intake.record_radio_use(index, round(airtime_s * RADIO.bits_per_second / 8))
+            if plan.includes_release:
+                self.release_times_s[index] = clock.time_s
+            if plan.participation is Participation.VOTE_NEEDED:
+                voters[index] = clock.time_s
+            heapq.heappush(self.queue, (clock.time_s + plan.sleep_s, index))
+            self.wake_count += 1
+        clock.advance_time(end_s - clock.time_s)
+        return voters
+
+    def run_round(self, **changes):
+        invitations = self.node.intake.districts.get_district(0).invitations
+        voters = self.run_for(self.network.version.deadline_s - self.network.clock.time_s)
+        assert sorted(voters) == np.flatnonzero(invitations.mark_invited(0)).tolist()
+        self.network.commit_round(counted=sorted(voters), changed_share=0, **changes)
+        return voters
+
+    def get_peak_release_occupancy(self):
+        deadline_s = self.network.version.deadline_s
+        counts = Counter((time_s - deadline_s) // PERIOD_S for time_s in self.release_times_s.values())
+        return max(counts.values()) * AIRTIMES.release_s / PERIOD_S
+
+
+def test_a_schedule_costs_few_idle_polls_and_its_release_fits_the_channel():
+    district = District()
+    rounds = [district.run_round(is_training=index < ROUND_COUNT - 1) for index in range(ROUND_COUNT)]
+    gaps_s = np.concatenate([np.diff(sorted(voters.values())) for voters in rounds[1:]])
+    assert np.quantile(gaps_s, 0.02) > AIRTIMES.vote_s
+    district.network.publish_release()
+    district.run_for(1000 * AIRTIMES.release_s / 0.33)
+    assert len(district.release_times_s) == 1000
+    assert 0.3 < district.get_peak_release_occupancy() < 0.45
+    idle_poll_count = district.wake_count - 2 * 1000 - sum(map(len, rounds))
+    assert idle_poll_count < 1000
+
+
+@pytest.mark.parametrize("state", ["training", "paused", "finished"])
+def test_an_unplanned_release_reaches_every_sensor_within_the_longest_sleep(state):
+    district = District()
+    for index in range(5):
+        district.run_round(is_training=index < 4 or state != "finished")
+    district.network.publish_release()
+    if state == "training":
+        for _ in range(round(district.max_sleep_s / PERIOD_S)):
+            district.run_round()
+    else:
+        district.node.handle_message(CLOUD, RoundSchedule(6, 0, PERIOD_S, is_paused=state == "paused"))
+        district.run_for(district.max_sleep_s)
+    assert len(district.release_times_s) == 1000
+
+
+def test_sensors_that_all_return_at_once_get_the_release_in_turn():
+    district = District()
+    district.network.commit_round(is_training=False)
+    district.network.publish_release()
+    district.queue = [(index * 0.6, index) for index in range(1000)]
+    district.run_for(1000 * AIRTIMES.release_s / 0.25)
+    assert len(district.release_times_s) == 1000
+    assert district.get_peak_release_occupancy() < 0.45
+    assert district.wake_count < 2500
+
+
+@pytest.mark.parametrize("is_release_pending", [False, True])
+def test_waiting_for_a_week_costs_little_more_than_idling(is_release_pending):
+    district, week_s = District(20, 20), 7 * 86400
+    district.run_round(is_training=not is_release_pending)
+    district.node.handle_message(
+        CLOUD, RoundSchedule(2, 0, PERIOD_S, not is_release_pending, is_release_pending)
+    )
+    district.run_for(week_s)
+    assert district.wake_count / 20 < 1.5 * week_s / district.max_sleep_s
+
+
+def test_an_abstainer_answers_in_each_round_of_its_invitation():
+    district = District()
+    for _ in range(5):
+        invitations = district.node.intake.districts.get_district(0).invitations
+        assert not district.run_for(PERIOD_S, is_abstaining=True)
+        assert sorted(invitations.abstainers) == np.flatnonzero(invitations.mark_invited(0)).tolist() != []
+        district.network.commit_round(counted=[])
+
+
+def test_a_second_vote_on_one_invitation_is_refused():
+    district = District()
+    district.run_round()
+    agent = district.network.boot_sensor(min(district.run_for(PERIOD_S - 20)))
+    assert district.network.run_wake(agent) is WakeResult.VOTE_SAVED
+    district.network.commit_round()
+    statuses, key = [], district.network.version
+    vote = Vote(key.number + 1, b"", key.epoch, district.network.create_payload())
+    district.node.intake.submit_vote(agent.sensor_index, vote, statuses.append)
+    district.network.clock.advance_time(1.0)
+    assert statuses == [VoteStatus.NOT_INVITED]
+
+
+@pytest.mark.parametrize("step_s", [-86400, 86400])
+def test_a_step_of_the_wall_clock_changes_no_wake(step_s):
+    district = District(20, 5)
+    expected = [district.planner.plan_wake(index, False, False) for index in range(20)]
+    district.node.host.schedule_clock = ProcessClock(district.network.clock, step_s)
+    assert [district.planner.plan_wake(index, False, False) for index in range(20)] == expected
+
+
+def test_only_the_leaders_resignation_makes_an_overdue_gateway_stale():
+    district = District(3, 3)
+    district.network.clock.advance_time(2 * PERIOD_S)
+    district.node.handle_message("cloud-1", Resignation())
+    assert not district.node.intake.is_stale
+    district.node.handle_message(CLOUD, Resignation())
+    assert district.node.intake.is_stale
