@@ -33,6 +33,7 @@ MIN_DURATION_S = 0.05
 MAX_AMPLITUDE = 2.0**32
 MAX_CHANNEL_COUNT = 1024  # as in libsndfile
 _CHUNK_SAMPLE_COUNT = 1 << 22  # of all channels together; each full chunk has its own channel weights
+_RETAINED_SIZE_BYTES = 30 << 20
 _CLIPS_PER_TASK = 128
 _MIN_TASKS_PER_PROCESS = 2
 
@@ -171,6 +172,9 @@ def map_clip_batches(
     batches = [paths[start : start + _CLIPS_PER_TASK] for start in range(0, len(paths) or 1, _CLIPS_PER_TASK)]
     worker_count = _count_worker_processes(len(batches))
     run_task = partial(_run_task, convert, feature_version, min_present_share)
+    # Freeing one large block raises glibc's dynamic thresholds (mallopt(3)), so that it stops returning each
+    # batch's temporary arrays to the kernel. Their page faults would add half to the time.
+    np.empty(_RETAINED_SIZE_BYTES, np.uint8)
     with threadpool_limits(1):
         if worker_count == 1:
             results = list(map(run_task, batches))
