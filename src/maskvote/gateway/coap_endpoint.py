@@ -6,6 +6,7 @@ import socket
 
 from maskvote.gateway.sensor_service import SensorService
 from maskvote.gateway.vote_intake import VoteIntake
+from maskvote.protocol.coap import DATAGRAM_OVERHEAD_BYTES
 from maskvote.protocol.config import GatewayConfig
 from maskvote.runtime.sockets import DatagramListener, ReplyRoute, send_reply
 
@@ -22,7 +23,7 @@ class CoapEndpoint:
     """Reads the socket directly, because an asyncio transport delivers few datagrams per loop iteration."""
 
     def __init__(self, intake: VoteIntake, config: GatewayConfig, listener: DatagramListener) -> None:
-        self._listener, self._counters = listener, intake.host.counters
+        self._intake, self._listener, self._counters = intake, listener, intake.host.counters
         self._read_size_bytes = config.max_datagram_bytes + 1  # One more byte shows an oversized datagram.
         self._service = SensorService(intake, config.max_datagram_bytes, self._send_datagram)
         self._loop = asyncio.get_running_loop()
@@ -39,7 +40,20 @@ class CoapEndpoint:
         for udp_socket in self._listener.sockets:
             self._loop.add_reader(udp_socket, self._start_batch)
 
+    def _can_datagrams_share_batch(self) -> bool:
+        """Return whether the gateway's channels can deliver another datagram within one poll interval."""
+        radio = self._intake.parameters.radio if self._intake.is_serving else None
+        return (
+            radio is None
+            or POLL_INTERVALS_S[0] * radio.channel_count * radio.bits_per_second
+            >= 8 * DATAGRAM_OVERHEAD_BYTES
+        )
+
     def _start_batch(self) -> None:
+        if not self._can_datagrams_share_batch():
+            for data, address in self._listener.read_datagrams(self._read_size_bytes, MAX_BATCH_SIZE):
+                self._service.handle_datagram(data, address)
+            return
         for udp_socket in self._listener.sockets:
             self._loop.remove_reader(udp_socket)
         self._poll_socket(0)
