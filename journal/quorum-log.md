@@ -78,3 +78,36 @@ Turning off automatic checkpoints gave no consistent gain with large pages, and 
 `Accept` to hide a whole write. It hides less, presumably because the socket takes only part of the frame before the
 leader's loop blocks in SQLite. The log is therefore still 14 ms over its floor at 2.5 MB, and about 75 ms at 12 MB. A writer
 thread could recover some of that, but would end the single-threaded determinism that the simulation relies on.
+
+## The log alone, in release 0.1
+
+`python -m benchmarks.quorum_log`: the log alone, with 400 witness processes behind a 50 ms round trip, TLS, SQLite and a
+2.5 MB part, on a 32-core AMD EPYC VM. Other work kept its load average above 70, so these are upper bounds.
+
+| Measure | First run | Second run |
+|---|---|---|
+| Commit: median, maximum | 101 ms, 137 ms | 138 ms, 243 ms |
+| Commit with a paused follower: median, maximum | 104 ms, 129 ms | 116 ms, 144 ms |
+| Leader CPU per commit | 35 ms | 35 ms |
+| Leader killed, until the next is ready: median, maximum | 0.17 s, 1.73 s | 0.20 s, 0.49 s |
+| Leader paused, until the next is ready: median, maximum | 1.29 s, 1.56 s | 0.92 s, 0.95 s |
+
+The runs have 8 and 5 failovers of each kind; during the first, the load average rose to 570.
+
+## Partial partitions
+
+An independent check cut every subset of the links between the three cloud nodes and the gateways. Two kinds of case stalled.
+
+- The leader and its only peer had lost the gateways, and the node that still had them reached only that peer. The leader compared
+  itself with its live peers alone. Each status now also carries the best count of the sender's peers, which covers three nodes.
+- The leader reached exactly a witness quorum, and one of those districts was silent. The log was healthy, so nothing made it give way.
+
+| Option for the second | Why not, or result |
+|---|---|
+| Resign when a round is delayed and a peer reaches more gateways | A leader without 35% of the gateways delays nothing, and those districts never get a release |
+| Route through a follower to every gateway that the leader lacks | Needs a second path for every message and session state. Not built |
+| Always prefer the node with the most sessions | Among 400 gateways one link is nearly always down, and each election costs a round trip or more |
+| Give way once the missing share, summed over time, exceeds a bound | Chosen: 6 s for 2 of 5, 15 minutes for 1 of 400 |
+
+My first draft made only the resigning leader abstain. With two badly connected nodes they would have alternated, so every node keeps
+the sum. All cut sets with a connected quorum are now tests, two-way and one-way, and each must also stop electing.

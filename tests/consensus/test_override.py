@@ -1,8 +1,8 @@
 import pytest
 
-from maskvote.consensus import recovery
 from maskvote.errors import InputError, StalledError
 from tests.consensus.log_harness import LogCluster, encode_topology
+from tests.simulation.deterministic import mutants
 
 
 def start_cluster(gateway_count=5):
@@ -107,6 +107,6 @@ def run_override_on_old_disks():
 
 def test_override_waits_for_the_third_cloud_node_and_would_fork_otherwise(monkeypatch):
     run_override_on_old_disks()
-    monkeypatch.setattr(recovery, "has_half", lambda answered, members: True)
+    mutants.remove_third_cloud_node(monkeypatch)
     with pytest.raises(AssertionError, match="fork at entry 2"):
         run_override_on_old_disks()

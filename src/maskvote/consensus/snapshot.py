@@ -15,7 +15,7 @@ from maskvote.protocol.log_messages import NULL_BALLOT, Ballot, Entry, Natural
 MANIFEST_PART = "manifest"
 # The hash of an entry is in its successor, so it is unknown while the successor is missing.
 UNKNOWN_HASH = b""
-# Ten default schedules. A compaction examines 1/64 of this many entries, so it adds about 1 ms to one commit.
+# Ten default schedules. A compaction examines 1/64 of this many entries, which adds about 9 ms to one commit.
 RETAINED_ENTRY_COUNT, COMPACTION_BATCH_DIVISOR = 2048, 64
 
 

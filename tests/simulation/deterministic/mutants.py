@@ -5,7 +5,7 @@ from functools import partial
 from types import SimpleNamespace
 
 from maskvote.cloud import collection
-from maskvote.consensus import log, witness_set
+from maskvote.consensus import log, recovery, witness_set
 from maskvote.consensus.proposer import Proposer
 from maskvote.consensus.recovery import RecoveryProposer
 from maskvote.consensus.snapshot import Snapshot
@@ -95,6 +95,11 @@ def remove_second_copy(monkeypatch):
 
 def remove_leadership_confirmation(monkeypatch):
     monkeypatch.setattr(log.QuorumLog, "confirm_leadership", lambda quorum_log, callback: callback())
+
+
+def remove_third_cloud_node(monkeypatch):
+    """Two cloud nodes suffice for any override."""
+    monkeypatch.setattr(recovery, "has_half", lambda answered, members: True)
 
 
 def remove_header_witnesses(monkeypatch):
