@@ -35,6 +35,7 @@ class RoundDiagnostics(msgspec.Struct, frozen=True):
     district_trust: bytes
     distrusted_vote_count: int = 0
     failed_audit_districts: tuple[int, ...] = ()
+    vote_count: int = 0  # that the rule aggregated
 
 
 def initialize_state(settings: TrainingSettings, trusted: LabelledClips) -> LearningState:

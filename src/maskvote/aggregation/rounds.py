@@ -87,6 +87,7 @@ def complete_round(
         np.rint(255 * result.district_trust).astype(np.uint8).tobytes(),
         distrusted_vote_count=result.distrusted_vote_count,
         failed_audit_districts=result.failed_audit_districts,
+        vote_count=vote_count,
     )
     next_state = msgspec.structs.replace(
         state,
