@@ -46,6 +46,8 @@ def create_file(path: Path, is_private: bool = False, can_replace: bool = True) 
             if target.exists():
                 if not can_replace:
                     raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST))
+                with suppress(OSError):  # Only root can give a file away.
+                    os.fchown(descriptor, target.stat().st_uid, target.stat().st_gid)
                 if not is_private:
                     shutil.copymode(target, staged)
             with os.fdopen(descriptor, "wb", closefd=False) as file:

@@ -25,7 +25,16 @@ def example(tmp_path_factory):
 
 
 def initialize_cluster(example, directory, *options, fleet=None):
-    run_cli("init", fleet or example / "fleet.csv", example / "trusted/labels.csv", "-o", directory, *options)
+    run_cli(
+        "init",
+        fleet or example / "fleet.csv",
+        example / "trusted/labels.csv",
+        "-o",
+        directory,
+        "--width",
+        4,
+        *options,
+    )
     return directory
 
 
@@ -34,19 +43,21 @@ def test_secrets_are_private_and_never_come_from_the_seed(example, tmp_path):
         initialize_cluster(example, tmp_path / name, "--seed", 1) for name in ("first", "second")
     )
     secret_files = [*first.rglob("*.key"), *first.rglob("fleet.secret"), *first.glob("sensors/*.toml")]
-    assert len(secret_files) == (1 + 5 + 1) + (1 + 3) + 4
+    assert len(secret_files) == (1 + 5 + 1) + 1 + 4
     for path in secret_files:
         assert path.stat().st_mode & 0o777 == 0o600
         assert path.read_bytes() != (second / path.relative_to(first)).read_bytes()
-    assert not list(first.glob("nodes/gateway-*/fleet.secret")) and not list(first.glob("nodes/*/root.key"))
+    assert not list(first.glob("nodes/*/fleet.secret")) and not list(first.glob("nodes/*/root.key"))
     with pytest.raises(InputError, match="the output directory is not empty"):
         initialize_cluster(example, first)
 
 
-def test_init_warns_if_the_radio_budget_cannot_sustain_the_period(example, tmp_path):
-    files = (example / "fleet.csv", example / "trusted/labels.csv")
-    assert "Warning" not in run_cli("init", *files, "-o", tmp_path / "default")
-    assert "250 bytes per round" in run_cli("init", *files, "-o", tmp_path / "fast", "--round-period-s", 12)
+def test_init_prints_its_plan_and_refuses_a_period_that_cannot_fit(example, tmp_path):
+    arguments = ("init", example / "fleet.csv", example / "trusted/labels.csv", "--width", 4)
+    assert "Busiest channel" in run_cli(*arguments, "-o", tmp_path / "default")
+    with pytest.raises(InputError, match="raise the round period"):
+        run_cli(*arguments, "-o", tmp_path / "fast", "--round-period-s", 1)
+    assert not (tmp_path / "fast").exists()
 
 
 def test_bundles_carry_the_addresses_of_the_nodes_file(example, tmp_path):
@@ -83,7 +94,9 @@ def test_bundles_of_a_large_fleet_go_into_one_private_archive(example, tmp_path)
 
 @pytest.mark.parametrize("stop_signal", [signal.SIGINT, signal.SIGKILL])
 def test_start_trains_and_leaves_no_process(example, tmp_path, stop_signal):
-    directory = initialize_cluster(example, tmp_path / "cluster", "--round-period-s", 1)
+    directory = initialize_cluster(
+        example, tmp_path / "cluster", "--round-period-s", 1, "--radio-bits-per-second", 1e9
+    )
     command = [sys.executable, "-m", "maskvote", "start", directory, "--recordings", example / "recordings"]
 
     def count_votes():

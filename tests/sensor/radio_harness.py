@@ -27,6 +27,7 @@ from maskvote.protocol.cohorts import plan_cohort
 from maskvote.protocol.config import GatewayConfig
 from maskvote.protocol.registry import ClusterParameters, District, NodeRecord, create_fleet
 from maskvote.protocol.releases import CertifiedRelease, Release, get_signed_release_content
+from maskvote.protocol.sealed_keys import SealedKeys, compute_key_ids, seal_keys
 from maskvote.protocol.sensor_messages import is_leading_datagram
 from maskvote.protocol.versions import Certificate, CertifiedVersion, Version, get_signed_content
 from maskvote.runtime.host import Host
@@ -41,6 +42,7 @@ from tests.runtime.fakes import ManualClock
 ROOT_KEY, *CLOUD_KEYS = (Ed25519PrivateKey.from_private_bytes(bytes([seed]) * 32) for seed in range(7))
 ANCHOR = keys.TrustAnchor(b"c" * 16, ROOT_KEY.public_key().public_bytes_raw())
 FLEET_SECRET = b"f" * 32
+GATEWAY_KEY = Ed25519PrivateKey.from_private_bytes(b"g" * 32)
 FEATURES = np.random.default_rng(0).standard_normal((16, FEATURE_COUNT), np.float32)
 SETTINGS = create_settings(
     LabelledClips(FEATURES, np.arange(16) < 8), seed=1, mask_bits_per_weight=3, width=10
@@ -152,7 +154,7 @@ class Gateway:
         self.identity = keys.Identity(keys.get_gateway_name(index), generation)
         self.clock, self.nonce = ProcessClock(network.clock), None
         self.host = Host(store, self, self.clock, self.clock, network.record_event, network.random.randbytes)
-        self.node = GatewayNode(self.host, GATEWAY_CONFIG, self.identity, ANCHOR)
+        self.node = GatewayNode(self.host, GATEWAY_CONFIG, self.identity, ANCHOR, GATEWAY_KEY)
         self.service = SensorService(self.node.intake, network.max_datagram_bytes, self._send_datagram)
         self.node.start()
 
@@ -306,13 +308,23 @@ class RadioNetwork:
 
     def _build_assignment(self, index):
         generation = self.generations[index]
-        pair_keys = b"".join(
-            keys.derive_pair_key(get_secret(sensor, self.key_generation), index, generation)
-            for sensor in self.roster
+        key_generations = np.full(len(self.roster), self.key_generation, "<u2")
+        request = SealedKeys(
+            index, generation, compute_key_ids(np.array(self.roster), key_generations).tobytes()
         )
+        sealed = seal_keys(FLEET_SECRET, request, GATEWAY_KEY.public_key().public_bytes_raw())
         roster, record = np.array(self.roster, "<u4").tobytes(), NodeRecord("", "")
-        district = backhaul.DistrictAssignment(0, District("north", 0, 1), record, roster, pair_keys)
-        return backhaul.Assignment(self.parameters, (record,) * 3, [district])
+        district = backhaul.DistrictAssignment(
+            0,
+            District("north", 0, 1),
+            record,
+            roster,
+            sealed.encrypted_keys,
+            key_generations=key_generations.tobytes(),
+        )
+        return backhaul.Assignment(
+            self.parameters, (record,) * 3, [district], sealed_secret=sealed.sealed_secret
+        )
 
     # The sensors
 

@@ -96,6 +96,16 @@ def test_training_goes_on_after_a_crash_at_each_step_of_the_migrations(cluster):
     cluster.wait_for_round(counted_votes=ACTIVE_SENSOR_COUNT)
     cluster.assert_history_is_kept()
 
+    cluster.wait_for_status(lambda status: "delete fleet.secret" in status.reason)
+    del jobs["sensor"]
+    cluster.kill_nodes(*jobs)
+    for path in cluster.directory.glob("nodes/*/fleet.secret"):
+        path.unlink()
+    shutil.rmtree(cluster.directory / "nodes/gateway-1.1/state")
+    for name in jobs:
+        cluster.start_node(name)
+    wait_until(lambda: cluster.is_sensor_served(cluster.directory / "sensors/S4.toml"), "the sealed keys")
+
 
 def test_training_goes_on_and_the_backup_restores(cluster, fixture_directory):
     scores_file = cluster.directory / "sensors/state/S0/scores.csv"

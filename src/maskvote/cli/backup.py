@@ -21,10 +21,10 @@ def run_backup_command(
     session: Session, output: Annotated[Path, typer.Argument(help="The file to create.")]
 ) -> None:
     """Save the log and the committed state. The file holds no key."""
+    from maskvote.atomic_files import write_file
     from maskvote.cloud.api.backup import BACKUP_FORMAT
     from maskvote.cloud.api.client import Request
     from maskvote.consensus.backup import decode_snapshot
-    from maskvote.provisioning.files import write_private_file
 
     session.client.select_node()
     data = session.client.send_request(Request("GET", "/v1/backup"))
@@ -35,7 +35,7 @@ def run_backup_command(
             f"Warning: the backup lacks the old log entries {lost}, which are damaged on every cloud node.",
             file=sys.stderr,
         )
-    write_private_file(output, data, is_synced=True)
+    write_file(output, data, is_private=True, can_replace=False)
     if session.is_json:
         print_json({"version": backup.version, "path": str(output), "size_bytes": len(data)})
     else:

@@ -1,20 +1,27 @@
-"""`maskvote operators`."""
+"""`maskvote operators` and `maskvote renew`."""
 
+import dataclasses
 import shutil
+import tempfile
+from contextlib import suppress
 from enum import StrEnum
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
+import msgspec
 import typer
 
 from maskvote.cli.operator_options import AuthorityOption, ChangeSession, CsvOption, Session
 from maskvote.cli.output import print_structs
 from maskvote.errors import InputError
 
-if TYPE_CHECKING:
-    from maskvote.cloud.commands import EnrollOperator
+CERTIFICATE_FILE_NAMES = ("node.crt", "operator.crt")
 
 NameArgument = Annotated[str, typer.Argument(help="The name that the audit trail shows.")]
+BundleOption = Annotated[Path, typer.Option("--output-directory", "-o", help="Absent or empty.")]
+RequiredAuthorityOption = Annotated[
+    Path, typer.Option(envvar="MASKVOTE_AUTHORITY", help="The authority directory.")
+]
 
 
 class Role(StrEnum):
@@ -22,17 +29,22 @@ class Role(StrEnum):
     ADMINISTRATOR = "administrator"
 
 
+class OperatorRow(msgspec.Struct, frozen=True):
+    name: str
+    role: str
+    generation: int
+    is_enrolled: bool
+
+
 def run_list_command(session: Session, is_csv: CsvOption = False) -> None:
     """List the operators and their roles."""
-    from maskvote.cloud.operators import Operator
-
-    print_structs(Operator, session.client.get_view("operators", list[Operator]), session.is_json, is_csv)
+    print_structs(OperatorRow, _list_operators(session), session.is_json, is_csv)
 
 
 def run_issue_command(
     session: ChangeSession,
     name: NameArgument,
-    output_directory: Annotated[Path, typer.Option("--output-directory", "-o", help="Absent or empty.")],
+    output_directory: BundleOption,
     role: Role = Role.READ_ONLY,
     authority: AuthorityOption = None,
 ) -> None:
@@ -40,17 +52,37 @@ def run_issue_command(
     from maskvote.cloud.commands import EnrollOperator
     from maskvote.cloud.operators import Operator, validate_operator_name
     from maskvote.provisioning.bundles import write_operator_bundle
+    from maskvote.provisioning.issuance import confirm_bundle, create_bundle, find_bundle
 
     validate_operator_name(name)
-    issuer, operators = (
-        session.load_authority(authority),
-        session.client.get_view("operators", list[Operator]),
-    )
-    generation = next((entry.generation + 1 for entry in operators if entry.name == name), 0)
-    operator = Operator(name, role.value, generation)
+    certificate_file = output_directory / "operator.crt"
+    authority = session.find_authority(authority)
+    session = _select_valid_credential(session, certificate_file)
+    issuer = session.load_authority(authority)
+    generation = next((row.generation + 1 for row in _list_operators(session) if row.name == name), 0)
+    identity = Operator(name, role.value, generation).build_identity()
     addresses = [record.client_address for record in session.get_registry().topology.clouds]
-    write_operator_bundle(issuer, operator, addresses, output_directory)
-    _enroll_operator(session, EnrollOperator(name, operator.role, generation), output_directory)
+    bundle = find_bundle(issuer, certificate_file) or create_bundle(
+        issuer,
+        identity,
+        certificate_file,
+        session.command_id,
+        lambda provisional, directory: write_operator_bundle(issuer, provisional, addresses, directory),
+    )
+    is_same_command = bundle.identity.is_provisional or bundle.command_id == session.command_id
+    if bundle.identity.name != identity.name or not is_same_command:
+        raise InputError(f"{output_directory}: the output directory is not empty")
+    command = EnrollOperator(name, role.value, bundle.identity.generation, bundle.identity.public_key)
+    message = f"Use the credential with: --credentials {output_directory}"
+    try:
+        session.commit_command(command, message, bundle.command_id)
+    except InputError:
+        if (renewed := _select_valid_credential(session, certificate_file)) is session:
+            if bundle.is_new:
+                shutil.rmtree(output_directory, ignore_errors=True)
+            raise
+        renewed.commit_command(command, message, bundle.command_id)
+    confirm_bundle(issuer, bundle)
 
 
 def run_revoke_command(session: ChangeSession, name: NameArgument) -> None:
@@ -61,29 +93,67 @@ def run_revoke_command(session: ChangeSession, name: NameArgument) -> None:
 
 
 def run_recover_command(
-    name: Annotated[str, typer.Argument(help="A name that no operator has had.")],
-    output_directory: Annotated[Path, typer.Option("--output-directory", "-o", help="Absent or empty.")],
-    authority: Annotated[Path, typer.Option(envvar="MASKVOTE_AUTHORITY", help="The authority directory.")],
+    name: NameArgument, output_directory: BundleOption, authority: RequiredAuthorityOption
 ) -> None:
-    """Create an administrator with the root key alone, after every credential is lost or has expired."""
-    from maskvote.cloud.commands import EnrollOperator
-    from maskvote.cloud.operators import Operator, validate_operator_name
+    """Create an administrator with the root key alone, after every credential is lost."""
     from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name
     from maskvote.provisioning.authority import load_authority
-    from maskvote.provisioning.bundles import read_issued_addresses, write_operator_bundle
+    from maskvote.provisioning.bundles import OPERATOR_CONFIG_FILE_NAME, read_issued_addresses
+    from maskvote.provisioning.files import encode_toml
 
-    validate_operator_name(name)
     issuer = load_authority(authority)
     clouds = [read_issued_addresses(issuer, get_cloud_name(index)) for index in range(CLOUD_NODE_COUNT)]
-    addresses = [cloud.client_address for cloud in clouds if cloud is not None]
-    config_file = write_operator_bundle(issuer, Operator(name, "administrator"), addresses, output_directory)
-    session = ChangeSession(config_file, reason="issued with the root key alone")
-    _enroll_operator(session, EnrollOperator(name, "administrator", 0), output_directory)
+    if not any(clouds):
+        raise InputError(f"{authority / 'addresses'}: found no cloud node's addresses")
+    root_certificate_file = str(authority.resolve() / "root.crt")
+    config = {
+        "format": 1,
+        "api_addresses": [cloud.client_address for cloud in clouds if cloud is not None],
+        "root_certificate_file": root_certificate_file,
+        "certificate_file": root_certificate_file,
+        "private_key_file": str(authority.resolve() / "root.key"),
+    }
+    with tempfile.TemporaryDirectory() as directory:
+        Path(directory, OPERATOR_CONFIG_FILE_NAME).write_bytes(encode_toml(config))
+        session = ChangeSession(Path(directory), reason="issued with the root key alone")
+        run_issue_command(session, name, output_directory, Role.ADMINISTRATOR, authority)
 
 
-def _enroll_operator(session: ChangeSession, command: "EnrollOperator", bundle_directory: Path) -> None:
-    try:
-        session.commit_command(command, f"Use the credential with: --credentials {bundle_directory}")
-    except InputError:
-        shutil.rmtree(bundle_directory)  # The API would accept the certificate, since the root signed it.
-        raise
+def run_renew_command(
+    paths: Annotated[
+        list[Path], typer.Argument(help="node.crt or operator.crt files, or directories to search for them.")
+    ],
+    authority: RequiredAuthorityOption,
+) -> None:
+    """Renew certificates in place, with the same keys. It needs no cluster, so it works after they expire."""
+    from maskvote.atomic_files import write_file
+    from maskvote.provisioning.authority import issue_certificate, load_authority, read_issued_identity
+
+    issuer, identities = load_authority(authority), {}
+    for path in paths:
+        files = (
+            [file for name in CERTIFICATE_FILE_NAMES for file in path.rglob(name)]
+            if path.is_dir()
+            else [path]
+        )
+        if not files:
+            raise InputError(f"{path}: found no {' or '.join(CERTIFICATE_FILE_NAMES)} in the directory")
+        for file in files:
+            identities[file] = read_issued_identity(issuer, file)
+    for file, identity in identities.items():
+        write_file(file, issue_certificate(issuer, identity))
+    print(f"Certificates renewed: {len(identities):,}. Copy each node.crt to its node, and restart the node.")
+
+
+def _list_operators(session: Session) -> list[OperatorRow]:
+    return session.client.get_view("operators", list[OperatorRow])
+
+
+def _select_valid_credential(session: ChangeSession, certificate_file: Path) -> ChangeSession:
+    """Return `session`, unless the credential in `certificate_file` has replaced its own."""
+    if certificate_file.exists():
+        for candidate in (session, dataclasses.replace(session, credentials=certificate_file.parent)):
+            with suppress(InputError):
+                _list_operators(candidate)
+                return candidate
+    return session

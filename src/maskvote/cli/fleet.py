@@ -5,9 +5,10 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from maskvote.atomic_files import create_directory
 from maskvote.cli.operator_options import AuthorityOption, CsvOption, FleetSession, Session
 from maskvote.cli.output import print_json, print_rows
-from maskvote.errors import InputError
+from maskvote.errors import InputError, StalledError
 
 if TYPE_CHECKING:
     from maskvote.cloud.commands import EnrollSensors, MoveSensors, RotateSensorKeys
@@ -125,12 +126,13 @@ def run_bundle_command(
     district: Annotated[str | None, typer.Option(help="Every active sensor of this district.")] = None,
     authority: AuthorityOption = None,
 ) -> None:
-    """Write the current bundles of enrolled sensors again."""
+    """Write the current bundles of enrolled sensors again, and give the gateways any keys that they lack."""
     members = [] if district is None else [row[0] for row in _list_sensors(session, district) if not row[3]]
     if district is not None and not members:
         raise InputError(f"--district {district!r} has no active sensor")
     names = _collect_names([*(sensors or ()), *members], file)
-    _write_bundles(session, _prepare_bundles(session, authority, output_directory), names, output_directory)
+    with create_directory(output_directory, is_private=True) as staged:
+        _write_bundles(session, session.load_authority(authority), names, staged)
     if session.is_json:
         print_json({"sensor_count": len(names), "path": str(output_directory)})
     else:
@@ -155,27 +157,27 @@ def _commit_with_bundles(
     output_directory: Path,
     error_prefix: str = "",
 ) -> None:
-    issuer = _prepare_bundles(session, authority, output_directory)
+    issuer, is_committed = session.load_authority(authority), False
     message = f"{summary}: {len(command.sensors):,}. Install their bundles from {output_directory}."
     try:
-        session.commit_command(command, message)
-    except InputError as error:
-        raise InputError(f"{error_prefix}{error}") from error
-    _write_bundles(session, issuer, command.sensors, output_directory)
-
-
-def _prepare_bundles(session: Session, authority: Path | None, output_directory: Path) -> "Authority":
-    """Fail before the command is committed, if the bundles could not be written after it."""
-    from maskvote.provisioning.files import create_private_directory
-
-    issuer = session.load_authority(authority)
-    create_private_directory(output_directory)
-    return issuer
+        with create_directory(output_directory, is_private=True) as staged:
+            try:
+                session.commit_command(command, message)
+            except InputError as error:
+                raise InputError(f"{error_prefix}{error}") from error
+            is_committed = True
+            _write_bundles(session, issuer, command.sensors, staged)
+    except (InputError, StalledError) as error:
+        if not is_committed:
+            raise
+        advice = "The command is committed. Write the bundles with `maskvote sensors bundle`."
+        raise type(error)(f"{error}\n{advice}") from error
 
 
 def _write_bundles(session: Session, authority: "Authority", names: list[str], directory: Path) -> None:
     from maskvote.cloud.api.client import Request
     from maskvote.cloud.api.views import SensorTable
+    from maskvote.provisioning.pair_keys import upload_missing_keys
     from maskvote.provisioning.sensor_bundles import SensorEntry, write_sensor_bundles
 
     table, registry = session.client.get_view("sensors", SensorTable), session.get_registry()
@@ -186,6 +188,7 @@ def _write_bundles(session: Session, authority: "Authority", names: list[str], d
         entries.append(
             SensorEntry(table.names[index], index, table.districts[index], table.key_generations[index])
         )
+    upload_missing_keys(authority, session.client)
     shared_clips = session.client.send_request(Request("GET", "/v1/shared-clips"))
     write_sensor_bundles(
         authority, registry.topology, registry.radio_budget, entries, directory, shared_clips

@@ -122,27 +122,20 @@ def _enroll_node(
     authority: Path | None,
 ) -> None:
     """`name` is None for a new gateway. `options` are in the order of the fields of NodeAddresses."""
-    from maskvote.cloud.commands_nodes import find_node_record
-    from maskvote.protocol.keys import Identity, get_gateway_name
     from maskvote.provisioning.bundles import NODE_CONFIG_FILE_NAME
-    from maskvote.provisioning.replacement import issue_node, resolve_addresses
+    from maskvote.provisioning.replacement import build_enrollment, confirm_node, issue_node
 
     issuer, topology = session.load_authority(authority), session.get_registry().topology
-    node = name or get_gateway_name(len(topology.gateways))
-    record = find_node_record(topology, node)
-    if name is not None and record is None:
-        raise InputError(f"node {name!r} does not exist; `maskvote nodes add` adds a gateway")
-    addresses = resolve_addresses(issuer, node, record, options)
-    identity = Identity(node, 0 if record is None else record.generation + 1)
-    directory = output_directory or issuer.directory.parent / "nodes" / f"{node}.{identity.generation}"
-    is_new_bundle = not (directory / NODE_CONFIG_FILE_NAME).exists()
-    enrollment = issue_node(issuer, topology, identity, addresses, directory)
-    first_step = f"Stop the old {node} if it runs, then run" if record else f"To start {node}, run"
-    message = f"{first_step}: maskvote {node.split('-')[0]} {enrollment.config_file}"
+    bundle, addresses = issue_node(issuer, topology, name, options, output_directory, session.command_id)
+    node = bundle.identity.name
+    first_step = f"Stop the old {node} if it runs, then run" if name else f"To start {node}, run"
+    message = f"{first_step}: maskvote {node.split('-')[0]} {bundle.directory / NODE_CONFIG_FILE_NAME}"
     try:
-        session.commit_command(enrollment.command, message, enrollment.command_id)
+        command = build_enrollment(issuer, session.client, topology, bundle.identity, addresses)
+        session.commit_command(command, message, bundle.command_id)
     except InputError:
-        if is_new_bundle:  # The nodes would accept the refused certificate, since the root signed it.
-            shutil.rmtree(directory)
+        if bundle.is_new:
+            shutil.rmtree(bundle.directory, ignore_errors=True)
         raise
+    confirm_node(issuer, bundle, addresses)
     _report_health(session)

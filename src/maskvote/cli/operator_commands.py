@@ -25,6 +25,7 @@ COMMANDS: Commands = {
     "example": init.run_example_command,
     "init": init.run_init_command,
     "start": start.run_start_command,
+    "renew": credentials.run_renew_command,
     "status": status.run_status_command,
     "dashboard": dashboard.run_dashboard_command,
     "rounds": history.run_rounds_command,

@@ -51,24 +51,34 @@ class Session:
 
     @functools.cached_property
     def client(self) -> "ApiClient":
-        from maskvote.cloud.api.client import ApiClient
+        from maskvote.cloud.api.client import ApiClient, OperatorConfig
+        from maskvote.protocol.config import load_config
+        from maskvote.runtime.credentials import find_validity_problem
 
-        return ApiClient(find_operator_config(self.credentials), self.timeout_s)
+        config_file = find_operator_config(self.credentials)
+        client = ApiClient(config_file, self.timeout_s)
+        if problem := find_validity_problem(load_config(config_file, OperatorConfig).certificate_file):
+            raise InputError(problem)
+        return client
 
     def get_registry(self) -> "Registry":
         from maskvote.cloud.api.registry_view import Registry
 
         return self.client.get_view("registry", Registry)
 
-    def load_authority(self, directory: Path | None) -> "Authority":
-        from maskvote.provisioning.authority import load_authority
-
+    def find_authority(self, directory: Path | None) -> Path:
         if directory is None:
             directory = self.client.config_file.resolve().parent.parent.parent / "authority"
             if not directory.is_dir():
                 raise InputError(
                     "this command needs the root key: pass --authority or set MASKVOTE_AUTHORITY"
                 )
+        return directory
+
+    def load_authority(self, directory: Path | None) -> "Authority":
+        from maskvote.provisioning.authority import load_authority
+
+        directory = self.find_authority(directory)
         authority, cluster_id = load_authority(directory), self.get_registry().cluster_id
         if authority.config.cluster_id != cluster_id:
             raise InputError(

@@ -4,13 +4,15 @@ import hashlib
 from collections.abc import Sequence
 
 import msgspec
+import numpy as np
 
+from maskvote.cloud.pair_keys import PAIR_KEYS_PART, get_sealed_keys
 from maskvote.cloud.state import ClusterState
-from maskvote.protocol.backhaul_messages import Assignment, DistrictAssignment
-from maskvote.protocol.keys import derive_pair_key, derive_sensor_secret
+from maskvote.protocol.backhaul_messages import Assignment, DistrictAssignment, RevokedSensors
+from maskvote.protocol.sealed_keys import SealedKeys, compute_key_ids
 from maskvote.training.cohort import STRATUM_COUNT
 
-ASSIGNMENT_PARTS = ("parameters", "topology", "fleet")
+ASSIGNMENT_PARTS = (PAIR_KEYS_PART, "parameters", "topology", "fleet")
 
 
 def list_gateway_districts(state: ClusterState, gateway: int) -> list[int]:
@@ -38,38 +40,52 @@ def get_district_gateways(state: ClusterState) -> dict[int, Sequence[int]]:
 
 
 def get_assignment_digest(state: ClusterState, gateway: int, generation: int) -> bytes:
-    """Return a hash of the assignment's inputs, so that unchanged keys are neither derived nor sent again."""
+    """Return a hash of the assignment, so that an unchanged one is not sent again."""
     digests: dict[tuple[int, int], bytes] = state.compute_cached("assignment_digests", ASSIGNMENT_PARTS, dict)
     if (gateway, generation) not in digests:
-        key_generations = state.fleet.get_key_generations()
-        inputs = [
-            key_generations[state.rosters[index]].tobytes()
-            for index in list_gateway_districts(state, gateway)
-        ]
-        content = (generation, inputs, build_assignment(state, gateway, generation, None))
+        content = (generation, build_assignment(state, gateway, generation))
         digests[gateway, generation] = hashlib.sha256(msgspec.msgpack.encode(content)).digest()
     return digests[gateway, generation]
 
 
-def build_assignment(
-    state: ClusterState, gateway: int, generation: int, fleet_secret: bytes | None
-) -> Assignment:
-    """Without `fleet_secret`, the pair keys are left out."""
+def build_assignment(state: ClusterState, gateway: int, generation: int) -> Assignment:
+    keys = get_sealed_keys(state, gateway, generation)
     topology, districts = state.topology, []
     for index in list_gateway_districts(state, gateway):
         district, roster = topology.districts[index], state.rosters[index]
         partners = [topology.gateways[member] for member in district.get_gateways() if member != gateway]
-        pair_keys = b""
-        if fleet_secret is not None:
-            sensors = zip(roster.tolist(), state.fleet.get_key_generations()[roster].tolist(), strict=True)
-            secrets = (derive_sensor_secret(fleet_secret, *sensor) for sensor in sensors)
-            pair_keys = b"".join(derive_pair_key(secret, gateway, generation) for secret in secrets)
+        key_generations = state.fleet.get_key_generations()[roster]
+        pair_keys = keys.select_keys(compute_key_ids(roster, key_generations))
         partner = partners[0] if partners else None
         strata = (state.sensor_cells[roster] % STRATUM_COUNT).astype("u1").tobytes().rstrip(b"\0")
         districts.append(
-            DistrictAssignment(index, district, partner, roster.astype("<u4").tobytes(), pair_keys, strata)
+            DistrictAssignment(
+                index,
+                district,
+                partner,
+                roster.astype("<u4").tobytes(),
+                pair_keys,
+                strata,
+                key_generations=key_generations.tobytes(),
+            )
         )
-    return Assignment(state.parameters, topology.clouds, districts, _get_genesis_levels(state))
+    return Assignment(
+        state.parameters,
+        topology.clouds,
+        districts,
+        _get_genesis_levels(state),
+        sealed_secret=keys.sealed_secret,
+        revoked=_select_revoked(state, keys),
+    )
+
+
+def _select_revoked(state: ClusterState, keys: SealedKeys) -> RevokedSensors:
+    fleet = state.fleet
+    revoked = state.compute_cached("revoked_sensors", ["fleet"], lambda: np.flatnonzero(fleet.get_revoked()))
+    indexes = revoked[np.isin(fleet.get_districts()[revoked], list_gateway_districts(state, keys.gateway))]
+    generations = fleet.get_key_generations()[indexes]
+    pair_keys = keys.select_keys(compute_key_ids(indexes, generations))
+    return RevokedSensors(indexes.astype("<u4").tobytes(), generations.tobytes(), pair_keys)
 
 
 def _get_genesis_levels(state: ClusterState) -> bytes:

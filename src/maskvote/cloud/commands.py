@@ -23,6 +23,7 @@ SensorNames = Annotated[list[Name], msgspec.Meta(min_length=1, max_length=MAX_SE
 GatewayIndex = Annotated[int, msgspec.Meta(ge=0, lt=MAX_GATEWAY_COUNT)]
 CommandId = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9_-]{8,64}\Z")]
 Reason = Annotated[str, msgspec.Meta(max_length=500)]
+PublicKey = Annotated[bytes, msgspec.Meta(max_length=32)]
 Generation = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
 
 
@@ -106,13 +107,18 @@ class AssignDistrict(BaseCommand, frozen=True, tag="assign_district"):
 
 
 class EnrollNode(BaseCommand, frozen=True, tag="enroll_node"):
-    """Add a gateway, or replace a node with its next generation. A cloud node also needs the next key set."""
+    """Add a gateway, or replace a node with its next generation.
+
+    A cloud node also needs the next key set, and a gateway `pair_keys`: its SealedKeys as MessagePack.
+    """
 
     node: Name
     generation: Generation
     address: Address
     client_address: Address
     key_set: KeySet | None = None
+    public_key: PublicKey = b""
+    pair_keys: bytes = b""
 
 
 class RevokeGateways(BaseCommand, frozen=True, tag="revoke_gateways"):
@@ -126,6 +132,7 @@ class EnrollOperator(BaseCommand, frozen=True, tag="enroll_operator"):
     name: OperatorName
     role: OperatorRole
     generation: Generation
+    public_key: PublicKey = b""
 
 
 class RevokeOperator(BaseCommand, frozen=True, tag="revoke_operator"):

@@ -9,6 +9,7 @@ import numpy as np
 from maskvote.aggregation.rounds import LearningState
 from maskvote.cloud import commands, commands_fleet, commands_nodes, commands_training
 from maskvote.cloud.operators import OPERATIONS_PART, CloudRegistry, Operations, Operator
+from maskvote.cloud.pair_keys import replace_gateway_keys
 from maskvote.cloud.state import Change, ClusterState, build_version_change
 from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips, decode_clips
@@ -42,11 +43,17 @@ def build_command_change(
     operator: Operator,
     request: commands.CommandRequest,
     now_s: float,
+    is_restore: bool = False,
 ) -> Change:
     """Raise InputError if the command is invalid in `state`; nothing has changed then."""
     operations = get_operations(state)
     if request.command_id in operations.command_indexes:
         raise RepeatedCommandError(request.command_id, operations.command_indexes[request.command_id])
+    if is_restore and not (operations.is_authorized(operator) or operations.is_revoked(operator)):
+        # The caller's credential is newer than the backup, and must be able to repeat the later commands.
+        operations = msgspec.structs.replace(
+            operations, operators=operations.operators | {operator.name: operator}
+        )
     if not operations.is_authorized(operator):
         raise InputError(f"the credential of operator {operator.name!r} is revoked")
     parts = _build_parts(state, anchor, request.command)
@@ -77,13 +84,17 @@ def _revokes_gateway_key(state: ClusterState, topology: object) -> bool:
 
 def build_command_record(operator: Operator, request: commands.CommandRequest) -> CommandRecord:
     command = request.command
+    if isinstance(command, commands.EnrollNode):  # A retry seals the keys of the districts at that time.
+        command = msgspec.structs.replace(command, pair_keys=b"")
     arguments: dict[str, Any] = {"reason": request.reason} if request.reason else {}
     for name, value in msgspec.structs.asdict(command).items():
         if isinstance(value, commands.DistrictAssignment):
             arguments |= msgspec.structs.asdict(value)
         elif isinstance(value, CloudRegistry):
             arguments["key_set_generation"] = value.key_set.generation
-        elif isinstance(value, bytes):
+        elif name == "public_key":
+            arguments[name] = value.hex()
+        elif isinstance(value, bytes) and value:
             arguments[f"{name}_size_bytes"] = len(value)
         elif name == "sensors":
             arguments |= {"sensor_count": len(value), name: value[:MAX_AUDITED_NAMES]}
@@ -126,7 +137,8 @@ def _build_parts(state: ClusterState, anchor: TrustAnchor, command: commands.Com
             topology = commands_nodes.assign_districts(state.topology, [command.district], may_reassign=True)
             return {"topology": topology}
         case commands.EnrollNode():
-            return {"topology": commands_nodes.enroll_node(state.topology, anchor, command)}
+            topology = commands_nodes.enroll_node(state.topology, anchor, command)
+            return {"topology": topology, **replace_gateway_keys(state, command)}
         case commands.RevokeGateways():
             return {"topology": commands_nodes.revoke_gateways(state.topology, command.gateways)}
         case commands.RecordRecovery():
@@ -202,7 +214,7 @@ def _update_operators(
             raise InputError(
                 f"{command.name}: generation is {command.generation}, expected {expected_generation}"
             )
-        updated = Operator(command.name, command.role, command.generation)
+        updated = Operator(command.name, command.role, command.generation, public_key=command.public_key)
     elif isinstance(command, commands.RevokeOperator):
         if command.name not in operators:
             raise InputError(f"operator {command.name!r} is not in the registry")

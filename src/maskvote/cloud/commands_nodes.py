@@ -89,7 +89,9 @@ def enroll_node(topology: Topology, anchor: TrustAnchor, command: commands.Enrol
             raise InputError(f"{command.node}: address {command.address!r} belongs to another node")
     role, index = parse_node_name(command.node)
     records = list(topology.clouds if role == "cloud" else topology.gateways)
-    records[index : index + 1] = [NodeRecord(command.address, command.client_address, command.generation)]
+    records[index : index + 1] = [
+        NodeRecord(command.address, command.client_address, command.generation, public_key=command.public_key)
+    ]
     if role == "gateway":
         return msgspec.structs.replace(topology, gateways=tuple(records))
     key_set = _validate_key_set(topology.key_set, command.key_set, anchor, index)
@@ -101,7 +103,10 @@ def adopt_cloud_registry(topology: Topology, anchor: TrustAnchor, clouds: CloudR
         return topology
     if not is_key_set_valid(anchor, clouds.key_set):
         raise InputError("clouds.key_set is not signed by this cluster's root key")
-    records = tuple(NodeRecord(node.address, node.client_address, node.generation) for node in clouds.nodes)
+    records = tuple(
+        NodeRecord(node.address, node.client_address, node.generation, public_key=public_key)
+        for node, public_key in zip(clouds.nodes, clouds.key_set.public_keys, strict=True)
+    )
     return msgspec.structs.replace(topology, clouds=records, key_set=clouds.key_set)
 
 

@@ -9,7 +9,8 @@ from maskvote.runtime.shell import ShellHooks, run_node
 
 def run_cloud(config: CloudConfig, hooks: ShellHooks = ShellHooks()) -> None:  # noqa: B008 (frozen)
     credentials = load_credentials(config, "cloud")
-    genesis, fleet_secret = read_file(config.genesis_file), load_fleet_secret(config.fleet_secret_file)
+    genesis = read_file(config.genesis_file)
+    fleet_secret = load_fleet_secret(config.fleet_secret_file) if config.fleet_secret_file.exists() else None
     run_node(
         config,
         "cloud",

@@ -28,6 +28,7 @@ PART_FORMATS = {
     "next_fleet": 1,
     "open_round": 1,
     "operations": 1,
+    "pair_keys": 1,
     "parameters": 1,
     "release_jobs": 1,
     "releases": 1,
@@ -65,6 +66,7 @@ def _plan_cohort(parts: Parts, _: RecordReader) -> object:
 _UPGRADES: dict[str, Callable[[Parts, RecordReader], object]] = {
     PLAN_PART: _plan_cohort,
     PROGRESS_PART: lambda *_: CohortProgress(),
+    "pair_keys": lambda *_: {},  # The leader fills it: pair_keys.start_key_migration.
     "release_jobs": lambda *_: [],
     "releases": _find_releases,
 }

@@ -13,6 +13,7 @@ from maskvote.cloud.coordinator import Coordinator, Phase
 from maskvote.cloud.fan_out import FanOut
 from maskvote.cloud.gateway_watchdog import GatewayWatchdog
 from maskvote.cloud.migration import upgrade_parts
+from maskvote.cloud.pair_keys import start_key_migration
 from maskvote.cloud.proposer import ChangeBuilder, DoneCallback, NotLeaderError, Proposer
 from maskvote.cloud.publisher import GatewaySession, Publisher, precompute_round
 from maskvote.cloud.recovery import Recoverer
@@ -28,7 +29,7 @@ from maskvote.protocol.config import CloudConfig
 from maskvote.protocol.entries import decode_record
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Identity, get_cloud_name, parse_node_name
 from maskvote.protocol.log_messages import Accept, StagePart, WitnessAccepted
-from maskvote.protocol.registry import select_cloud_addresses
+from maskvote.protocol.registry import CloudDirectory
 from maskvote.runtime.credentials import Credentials
 from maskvote.runtime.host import Host
 from maskvote.runtime.scrubbing import start_scrubbing
@@ -56,8 +57,14 @@ class RoundStatus(msgspec.Struct, frozen=True):
 
 class CloudNode:
     def __init__(
-        self, host: Host, config: CloudConfig, credentials: Credentials, genesis: bytes, fleet_secret: bytes
+        self,
+        host: Host,
+        config: CloudConfig,
+        credentials: Credentials,
+        genesis: bytes,
+        fleet_secret: bytes | None = None,
     ) -> None:
+        self.fleet_secret, self._cloud_directory = fleet_secret, CloudDirectory(config.cloud_addresses)
         self.host, self.index, self._config = host, credentials.index, config
         self.anchor, signing_key = credentials.anchor, credentials.signing_key
         self.log = QuorumLog(
@@ -83,7 +90,6 @@ class CloudNode:
             self.state,
             self._certifier,
             self._fan_out,
-            fleet_secret,
             lambda: self._coordinator.get_schedule(),
             lambda gateway: self._coordinator.handle_available(gateway),
         )
@@ -103,6 +109,8 @@ class CloudNode:
 
     def start(self) -> None:
         self.log.start()
+        if self.fleet_secret is not None:
+            start_key_migration(self.host, self.state, self.fleet_secret, self._peers, self.submit_change)
         self._watchdog.start()
         start_scrubbing(self.host, self._repair_row)
         self._handle_log_change()
@@ -119,6 +127,7 @@ class CloudNode:
 
     def handle_connect(self, identity: Identity) -> None:
         self._peers[identity.name] = identity
+        self._send_cloud_addresses([identity.name])
         role, index = parse_node_name(identity.name)
         if role == "gateway":
             self._publisher.sessions[index] = GatewaySession(identity.name, identity.generation)
@@ -149,6 +158,9 @@ class CloudNode:
         match message:
             case messages.SummaryReport() | messages.TallyReport():
                 self._coordinator.handle_report(index, message)
+            case messages.CloudAddresses():
+                self._cloud_directory.update_addresses(message.clouds)
+                self._set_dial_targets()
             case messages.GatewayState():
                 self._publisher.handle_state(index, message)
             case messages.UncountedVotes():
@@ -280,14 +292,22 @@ class CloudNode:
                 "command_committed", index=index, operator=command.operator, action=command.action
             )
 
-    def _apply_topology(self) -> None:
-        """Dial the cloud nodes with higher indexes, and end the sessions of revoked or replaced nodes."""
-        self._topology_hash = self.log.get_part_hash("topology")
-        addresses = select_cloud_addresses(self._config.cloud_addresses, self.state.topology.clouds)
-        higher_indexes = range(self.index + 1, CLOUD_NODE_COUNT)
+    def _set_dial_targets(self) -> None:
+        addresses, higher_indexes = self._cloud_directory.addresses, range(self.index + 1, CLOUD_NODE_COUNT)
         self.host.transport.set_dial_targets(
             {get_cloud_name(index): addresses[index] for index in higher_indexes}
         )
+
+    def _send_cloud_addresses(self, peers: list[str]) -> None:
+        if any(record.generation for record in self.state.topology.clouds):
+            self.host.broadcast(peers, messages.CloudAddresses(self.state.topology.clouds))
+
+    def _apply_topology(self) -> None:
+        """Dial the cloud nodes with higher indexes, and end the sessions of revoked or replaced nodes."""
+        self._topology_hash = self.log.get_part_hash("topology")
+        self._cloud_directory.update_addresses(self.state.topology.clouds)
+        self._set_dial_targets()
+        self._send_cloud_addresses(list(self._peers))
         for name, identity in list(self._peers.items()):
             if not self.is_authorized(identity):
                 self.host.transport.disconnect(name)

@@ -1,7 +1,7 @@
 """Operator identities, and the part of the committed state that revokes them and indexes their commands."""
 
 import re
-from typing import Annotated, Literal
+from typing import Annotated, Literal, cast, get_args
 
 import msgspec
 
@@ -25,9 +25,14 @@ class Operator(msgspec.Struct, frozen=True):
     role: OperatorRole
     generation: int = 0
     is_enrolled: bool = True
+    public_key: bytes = b""
 
     def build_identity(self) -> Identity:
         return Identity(f"{self.role}:{self.name}", self.generation)
+
+
+# The caller who presents the root certificate itself. No operator's name has a space.
+ROOT_OPERATOR = Operator("root key", "administrator")
 
 
 class RadioBudget(msgspec.Struct, frozen=True):
@@ -59,19 +64,30 @@ class Operations(msgspec.Struct, frozen=True):
     radio_budget: RadioBudget
 
     def is_authorized(self, operator: Operator) -> bool:
-        """Accept an unknown name or a higher generation: the root signed it, and this state may be stale."""
+        """Whether this state lists the credential that `operator` describes."""
         record = self.operators.get(operator.name)
         if record is None:
-            return True
-        return record.is_enrolled and (operator.generation > record.generation or operator == record)
+            return operator == ROOT_OPERATOR
+        return operator == msgspec.structs.replace(
+            record, public_key=record.public_key or operator.public_key
+        )
+
+    def is_revoked(self, operator: Operator) -> bool:
+        """Whether no later state can list the credential either."""
+        record = self.operators.get(operator.name)
+        return (
+            record is not None
+            and operator.generation <= record.generation
+            and not self.is_authorized(operator)
+        )
 
 
 def parse_operator(identity: Identity) -> Operator | None:
     """Return the operator that a certificate names, or None for a node's certificate."""
     role, _, name = identity.name.partition(":")
-    if role == "administrator":
-        return Operator(name, "administrator", identity.generation)
-    return Operator(name, "read-only", identity.generation) if role == "read-only" else None
+    if role not in get_args(OperatorRole):
+        return None
+    return Operator(name, cast(OperatorRole, role), identity.generation, public_key=identity.public_key)
 
 
 def validate_operator_name(name: str) -> None:

@@ -19,6 +19,7 @@ from maskvote.cloud.certifier import Certifier
 from maskvote.cloud.counted_votes import get_counted_votes, split_counted_sensors
 from maskvote.cloud.fan_out import FanOut
 from maskvote.cloud.invitations import get_district_cohorts, get_invited_sensors
+from maskvote.cloud.pair_keys import PAIR_KEYS_PART
 from maskvote.cloud.state import ClusterState
 from maskvote.protocol.backhaul_messages import (
     GatewayState,
@@ -36,11 +37,8 @@ from maskvote.runtime.allocator import reserve_memory
 from maskvote.runtime.host import Host, Timer
 from maskvote.training.vote import get_layout
 
-UPDATE_PARTS = ("version", "topology", "parameters")
+UPDATE_PARTS = (PAIR_KEYS_PART, "version", "topology", "parameters")
 PLAN_PARTS = ("version", "learning", "trusted", "parameters")
-# Keys take about 4 us each. Deriving them in slices keeps heartbeats flowing when a whole fleet reconnects.
-MAX_KEYS_PER_SLICE = 1000
-SLICE_INTERVAL_S = 0.001
 # The preparation waits until the version has reached the gateways, which is the latency that counts.
 PREPARATION_DELAY_S = 0.2
 # At a 40% miss rate, 99.9% of fetches are from one of this many versions.
@@ -125,18 +123,15 @@ class Publisher:
         state: ClusterState,
         certifier: Certifier,
         fan_out: FanOut,
-        fleet_secret: bytes,
         get_schedule: Callable[[], RoundSchedule],
         on_available: Callable[[int], None],
     ) -> None:
-        self._host, self._state, self._certifier, self._fleet_secret = host, state, certifier, fleet_secret
+        self._host, self._state, self._certifier = host, state, certifier
         self._get_schedule, self._on_available = get_schedule, on_available
         self._fan_out = fan_out
         self.sessions: dict[int, GatewaySession] = {}
         self._published: tuple[bytes, ...] | None = None
         self._published_release: ReleaseView | None = None
-        self._derived_key_count = 0
-        self._deferred_gateways: dict[int, None] = {}
         self._preparation_timer: Timer | None = None
         self._deltas: tuple[Version, dict[int, bytes]] | None = None
 
@@ -241,14 +236,6 @@ class Publisher:
             session.is_confirming = session.is_confirmed = False
             session.assignment_digest = session.state.assignment_digest if session.state else None
 
-    def _start_next_slice(self) -> None:
-        self._derived_key_count = 0
-        while self._deferred_gateways and self._derived_key_count < MAX_KEYS_PER_SLICE:
-            gateway = next(iter(self._deferred_gateways))
-            del self._deferred_gateways[gateway]
-            if gateway in self.sessions:
-                self._update_gateways([gateway])
-
     def _update_gateways(self, gateways: list[int]) -> None:
         state, certified = self._state, self._certifier.certified
         # A confirmation can arrive between a commit and the `publish_state` that follows it.
@@ -271,18 +258,12 @@ class Publisher:
                 self._on_available(gateway)
 
     def _send_update(self, gateway: int, held: GatewayState, shared: RoundUpdate) -> None:
-        """Send `shared` with the gateway's own fields, unless its keys must wait for the next slice."""
+        """Send `shared` with the gateway's own fields."""
         session, state = self.sessions[gateway], self._state
         digest, assignment = get_assignment_digest(state, gateway, session.generation), None
         districts = list_gateway_districts(state, gateway)
         if digest != session.assignment_digest:
-            if self._derived_key_count >= MAX_KEYS_PER_SLICE:
-                self._deferred_gateways[gateway] = None
-                return
-            self._derived_key_count += sum(len(state.rosters[index]) for index in districts)
-            if self._derived_key_count >= MAX_KEYS_PER_SLICE:
-                self._host.clock.call_later(SLICE_INTERVAL_S, self._start_next_slice)
-            assignment = build_assignment(state, gateway, session.generation, self._fleet_secret)
+            assignment = build_assignment(state, gateway, session.generation)
         release, nonce = self._certifier.certified_release, held.nonce
         known_round = held.version_number if nonce is None else 0
         cohorts = get_district_cohorts(state)

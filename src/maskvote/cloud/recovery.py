@@ -110,7 +110,7 @@ class Recoverer:
         self, operator: Operator, request: commands.CommandRequest, key_set: KeySet, is_restore: bool
     ) -> EntryContent:
         state, now_s = ClusterState(self._log), self._host.schedule_clock.get_time_s()
-        change = build_command_change(state, self._anchor, operator, request, now_s)
+        change = build_command_change(state, self._anchor, operator, request, now_s, is_restore)
         if is_restore:
             topology, record = change.parts["topology"], change.command
             assert isinstance(topology, Topology) and record is not None
@@ -137,5 +137,7 @@ class Recoverer:
                     max(self._peers[get_cloud_name(index)].generation, record.generation + 1),
                     self._config.cloud_addresses[index],
                 )
-                records[index] = msgspec.structs.replace(record, generation=generation, address=address)
+                records[index] = msgspec.structs.replace(
+                    record, generation=generation, address=address, public_key=key_set.public_keys[index]
+                )
         return msgspec.structs.replace(topology, clouds=tuple(records), key_set=key_set)

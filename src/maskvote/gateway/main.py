@@ -13,7 +13,7 @@ def run_gateway(config: GatewayConfig, hooks: ShellHooks = ShellHooks()) -> None
     credentials = load_credentials(config, "gateway")
 
     def create_node(host: Host) -> GatewayNode:
-        return GatewayNode(host, config, credentials.identity, credentials.anchor)
+        return GatewayNode(host, config, credentials.identity, credentials.anchor, credentials.signing_key)
 
     async def start_services(node: GatewayNode) -> object:
         if config.metrics_bind_address is not None:

@@ -2,18 +2,20 @@
 
 from typing import Any
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from maskvote.consensus.witness import Witness
 from maskvote.gateway import storage
 from maskvote.gateway.held_version import HeldVersion
+from maskvote.gateway.pair_keys import decrypt_assignment
 from maskvote.gateway.reporter import Reporter, Request
 from maskvote.gateway.vote_intake import VoteIntake
 from maskvote.protocol import backhaul_messages as messages
 from maskvote.protocol.config import GatewayConfig
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Identity, TrustAnchor, get_cloud_name, parse_node_name
 from maskvote.protocol.log_messages import WitnessAccept
-from maskvote.protocol.registry import select_cloud_addresses
+from maskvote.protocol.registry import CloudDirectory
 from maskvote.runtime.host import Host
 from maskvote.runtime.scrubbing import start_scrubbing
 
@@ -22,7 +24,15 @@ NONCE_SIZE_BYTES = 16
 
 
 class GatewayNode:
-    def __init__(self, host: Host, config: GatewayConfig, identity: Identity, anchor: TrustAnchor) -> None:
+    def __init__(
+        self,
+        host: Host,
+        config: GatewayConfig,
+        identity: Identity,
+        anchor: TrustAnchor,
+        node_key: Ed25519PrivateKey,
+    ) -> None:
+        self._node_key, self._cloud_directory = node_key, CloudDirectory(config.cloud_addresses)
         self.host, self._config, self._anchor = host, config, anchor
         self.index = parse_node_name(identity.name)[1]
         storage.prepare_store(host, anchor)
@@ -47,11 +57,11 @@ class GatewayNode:
     def is_authorized(self, identity: Identity) -> bool:
         if identity.name in CLOUD_NAMES:
             assignment, index = self._held.assignment, CLOUD_NAMES.index(identity.name)
-            return assignment is None or assignment.clouds[index].accepts_generation(identity.generation)
+            return assignment is None or assignment.clouds[index].accepts_identity(identity)
         records = [
             district.partner_record for district in self._districts.list_shared_districts(identity.name)
         ]
-        return any(record and record.accepts_generation(identity.generation) for record in records)
+        return any(record and record.accepts_identity(identity) for record in records)
 
     def handle_connect(self, identity: Identity) -> None:
         self._peers[identity.name] = identity
@@ -73,6 +83,9 @@ class GatewayNode:
         match message:
             case messages.RoundUpdate():
                 self._handle_update(peer, message)
+            case messages.CloudAddresses():
+                self._cloud_directory.update_addresses(message.clouds)
+                self._set_dial_targets()
             case messages.RoundSchedule():
                 self.intake.apply_schedule(message)
                 self._send_state(tuple(name for name in CLOUD_NAMES if name != peer))
@@ -105,7 +118,7 @@ class GatewayNode:
         district = self._districts.get_district(message.district)
         identity, record = self._peers.get(peer), district and district.partner_record
         # A revoked partner's session may still deliver messages while it closes.
-        is_revoked = identity and record and not record.accepts_generation(identity.generation)
+        is_revoked = identity and record and not record.accepts_identity(identity)
         if district is None or district.partner != peer or is_revoked:
             self.host.counters["rejected_foreign_district"] += 1
             return
@@ -150,6 +163,11 @@ class GatewayNode:
             self.host.transport.disconnect(peer)  # The next session starts with this gateway's true digest.
             return
         previous_round, previous_digest = self._vote_log.round_number, self._held.assignment_digest
+        if update.assignment is not None:
+            assignment = decrypt_assignment(
+                update.assignment, self._node_key, self._held.assignment, self.host.get_random_bytes
+            )
+            update = replace(update, assignment=assignment)
         self._held.store_update(update)
         if update.assignment_digest != previous_digest:
             self._apply_assignment()
@@ -184,12 +202,10 @@ class GatewayNode:
 
     def _apply_assignment(self) -> None:
         """Rebuild the districts, and keep sessions to exactly the assigned cloud nodes and partners."""
-        assignment, addresses = self._held.assignment, list(self._config.cloud_addresses)
-        if assignment is not None:
-            addresses = select_cloud_addresses(addresses, assignment.clouds)
+        if (assignment := self._held.assignment) is not None:
+            self._cloud_directory.update_addresses(assignment.clouds)
             self._districts.apply_assignment(assignment)
-        cloud_targets = dict(zip(CLOUD_NAMES, addresses, strict=True))
-        self.host.transport.set_dial_targets(cloud_targets | self._districts.list_dial_targets())
+        self._set_dial_targets()
         for name, identity in self._peers.items():
             if self.is_authorized(identity):
                 self._districts.start_exchanges(name)
@@ -208,6 +224,10 @@ class GatewayNode:
                 self._vote_log.rewrite_votes()
             case storage.RECENT_TABLE | storage.PENDING_TABLE:
                 self.intake.outcomes.rewrite_rows()
+
+    def _set_dial_targets(self) -> None:
+        cloud_targets = dict(zip(CLOUD_NAMES, self._cloud_directory.addresses, strict=True))
+        self.host.transport.set_dial_targets(cloud_targets | self._districts.list_dial_targets())
 
     def _handle_partner_timeout(self) -> None:
         self._has_partner_timeout_passed = True

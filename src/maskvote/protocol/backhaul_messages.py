@@ -4,7 +4,7 @@ from typing import Annotated, Any
 
 import msgspec
 
-from maskvote.protocol.keys import Role
+from maskvote.protocol.keys import CLOUD_NODE_COUNT, Role
 from maskvote.protocol.log_messages import (
     CloudLogMessage,
     WitnessAccept,
@@ -39,7 +39,9 @@ class RoundKey(Message, frozen=True):
 
 
 class DistrictAssignment(Message, frozen=True):
-    """`sensor_indexes` is the roster, ascending uint32[n]; `pair_keys` holds 16 bytes for each.
+    """`sensor_indexes` is the roster, ascending uint32[n]; `key_generations` is uint16[n].
+
+    `pair_keys` holds 16 bytes for each sensor, encrypted on the backhaul (protocol/sealed_keys.py).
 
     `strata` is uint8[n] without its trailing zeros.
     """
@@ -50,6 +52,16 @@ class DistrictAssignment(Message, frozen=True):
     sensor_indexes: bytes
     pair_keys: bytes
     strata: bytes = b""
+    key_generations: bytes = b""
+
+
+class RevokedSensors(Message, frozen=True):
+    """Their keys let a gateway log the votes that they declare. The fields are those of
+    DistrictAssignment."""
+
+    sensor_indexes: bytes = b""
+    key_generations: bytes = b""
+    pair_keys: bytes = b""
 
 
 class Assignment(Message, frozen=True):
@@ -59,6 +71,14 @@ class Assignment(Message, frozen=True):
     clouds: tuple[NodeRecord, ...]
     districts: list[DistrictAssignment]
     genesis_levels: bytes = b""
+    sealed_secret: bytes = b""
+    revoked: RevokedSensors = RevokedSensors()
+
+
+class CloudAddresses(Message, frozen=True, tag=48):
+    """Any cloud node sends it, since a node that has missed the leader's move cannot ask the leader."""
+
+    clouds: Annotated[tuple[NodeRecord, ...], msgspec.Meta(max_length=CLOUD_NODE_COUNT)]
 
 
 class RadioUse(Message, frozen=True):
@@ -264,9 +284,10 @@ class RelayReplies(Message, frozen=True, tag=66):
     failed_gateways: list[str]
 
 
-CloudToCloudMessage = CloudLogMessage | VersionSignature | RelayRequests | RelayReplies
+CloudToCloudMessage = CloudLogMessage | CloudAddresses | VersionSignature | RelayRequests | RelayReplies
 CloudToGatewayMessage = (
     WitnessRequest
+    | CloudAddresses
     | RoundSchedule
     | Resignation
     | RoundUpdate

@@ -1,5 +1,6 @@
 """Node identities, the cloud's signing keys and the derivation of sensor keys."""
 
+import hmac
 import re
 import struct
 from dataclasses import dataclass
@@ -10,8 +11,6 @@ import msgspec
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
-from cryptography.hazmat.primitives.hashes import SHA256
-from cryptography.hazmat.primitives.kdf.hkdf import HKDFExpand
 from cryptography.x509.oid import NameOID
 
 CLOUD_NODE_COUNT = 3
@@ -21,6 +20,8 @@ PAIR_KEY_SIZE_BYTES = 16
 SIGNATURE_SIZE_BYTES = 64
 
 Role = Literal["cloud", "gateway"]
+
+_PROVISIONAL = x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, "provisional")
 
 
 def get_cloud_name(index: int) -> str:
@@ -42,25 +43,47 @@ def parse_node_name(name: str) -> tuple[Role, int]:
 
 @dataclass(frozen=True)
 class Identity:
-    """The subject of a TLS certificate. Replacing a node or rotating its key raises `generation`."""
+    """The subject and raw public key of a TLS certificate. Each new key of a name has the next `generation`.
+
+    A provisional certificate was issued before the command that enrolls its key, which may never commit.
+    """
 
     name: str
     generation: int
+    public_key: bytes = b""
+    is_provisional: bool = False
 
     def build_subject(self) -> x509.Name:
-        return x509.Name(
-            [
-                x509.NameAttribute(NameOID.COMMON_NAME, self.name),
-                x509.NameAttribute(NameOID.SERIAL_NUMBER, str(self.generation)),
-            ]
+        attributes = [
+            x509.NameAttribute(NameOID.COMMON_NAME, self.name),
+            x509.NameAttribute(NameOID.SERIAL_NUMBER, str(self.generation)),
+        ]
+        return x509.Name([*attributes, _PROVISIONAL] if self.is_provisional else attributes)
+
+    def is_listed(self, generation: int, public_key: bytes) -> bool:
+        """Whether a record of the log names this key. Those of `init` and release 0.1.0 have no
+        public_key."""
+        return self.generation == generation and (
+            self.public_key == public_key if public_key else not self.is_provisional
         )
+
+    def is_enrolled_after(self, generation: int) -> bool:
+        """Whether the root key attests that the log has enrolled this key since it listed `generation`."""
+        return self.generation > generation and not self.is_provisional
 
 
 def read_identity(certificate: x509.Certificate) -> Identity:
-    """Raise ValueError unless the subject has one common name and one numeric serial number."""
+    """Raise ValueError unless it has an Ed25519 key, one common name and one numeric serial number."""
     (name,) = certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
     (generation,) = certificate.subject.get_attributes_for_oid(NameOID.SERIAL_NUMBER)
-    return Identity(str(name.value), int(generation.value))
+    is_provisional = _PROVISIONAL in certificate.subject
+    return Identity(str(name.value), int(generation.value), read_public_key(certificate), is_provisional)
+
+
+def read_public_key(certificate: x509.Certificate) -> bytes:
+    if not isinstance(public_key := certificate.public_key(), Ed25519PublicKey):
+        raise ValueError("the certificate's key is not an Ed25519 key")
+    return public_key.public_bytes_raw()
 
 
 def is_signature_valid(public_key: bytes, signature: bytes, content: bytes) -> bool:
@@ -112,13 +135,18 @@ def is_key_set_valid(anchor: TrustAnchor, key_set: KeySet) -> bool:
     return is_signature_valid(anchor.root_public_key, key_set.root_signature, content)
 
 
+def derive_key(secret: bytes, label: bytes, index: int, generation: int) -> bytes:
+    """Return 32 bytes of HKDF-Expand with SHA-256, which for one block is one HMAC (RFC 5869)."""
+    return hmac.digest(secret, label + struct.pack(">IIB", index, generation, 1), "sha256")
+
+
 def derive_sensor_secret(fleet_secret: bytes, sensor_index: int, key_generation: int) -> bytes:
-    """Return the 32-byte secret that one sensor is enrolled with. Only the cloud holds `fleet_secret`."""
-    info = b"maskvote sensor 1" + struct.pack(">II", sensor_index, key_generation)
-    return HKDFExpand(SHA256(), 32, info).derive(fleet_secret)
+    """Return the 32-byte secret that one sensor is enrolled with. Only the authority holds `fleet_secret`."""
+    return derive_key(fleet_secret, b"maskvote sensor 1", sensor_index, key_generation)
 
 
 def derive_pair_key(sensor_secret: bytes, gateway_index: int, gateway_generation: int) -> bytes:
     """Return the OSCORE master secret of one (sensor, gateway) pair. A gateway is given only these."""
-    info = b"maskvote pair 1" + struct.pack(">II", gateway_index, gateway_generation)
-    return HKDFExpand(SHA256(), PAIR_KEY_SIZE_BYTES, info).derive(sensor_secret)
+    return derive_key(sensor_secret, b"maskvote pair 1", gateway_index, gateway_generation)[
+        :PAIR_KEY_SIZE_BYTES
+    ]

@@ -38,16 +38,27 @@ class NodeRecord(msgspec.Struct, frozen=True):
     client_address: str
     generation: int = 0
     is_enrolled: bool = True
+    public_key: bytes = b""
 
-    def accepts_generation(self, generation: int) -> bool:
-        """A higher generation is accepted because the root key signed it and this record may be stale."""
-        return generation > self.generation or (generation == self.generation and self.is_enrolled)
+    def accepts_identity(self, identity: Identity) -> bool:
+        """A later generation is accepted too, since this record may be from an old disk or a backup."""
+        return self.is_enrolled and (
+            identity.is_listed(self.generation, self.public_key)
+            or identity.is_enrolled_after(self.generation)
+        )
 
 
-def select_cloud_addresses(configured: Sequence[str], records: Sequence[NodeRecord]) -> list[str]:
-    """Use the registry for a replaced node, and else the bundle, which may be newer than an empty disk."""
-    pairs = zip(configured, records, strict=True)
-    return [record.address if record.generation > 0 else address for address, record in pairs]
+class CloudDirectory:
+    """The cloud nodes' backhaul addresses: those of the bundle, until a record of a replacement is seen."""
+
+    def __init__(self, configured: Sequence[str]) -> None:
+        self.addresses = list(configured)
+        self._generations = [0] * len(configured)
+
+    def update_addresses(self, records: Sequence[NodeRecord]) -> None:
+        for index, record in enumerate(records):
+            if record.generation > self._generations[index]:
+                self.addresses[index], self._generations[index] = record.address, record.generation
 
 
 class District(msgspec.Struct, frozen=True):
@@ -77,7 +88,7 @@ class Topology(msgspec.Struct, frozen=True):
         except ValueError:
             return False
         records = self.clouds if role == "cloud" else self.gateways
-        return index < len(records) and records[index].accepts_generation(identity.generation)
+        return index < len(records) and records[index].accepts_identity(identity)
 
 
 class Fleet(msgspec.Struct, frozen=True):

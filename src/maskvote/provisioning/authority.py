@@ -1,5 +1,6 @@
 """The certificate authority: the root key and the other secrets from which bundles are issued."""
 
+import dataclasses
 import datetime
 import os
 from dataclasses import dataclass
@@ -8,7 +9,8 @@ from typing import Any, Literal
 
 import msgspec
 from cryptography import x509
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import (
     Encoding,
     NoEncryption,
@@ -20,8 +22,15 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from maskvote.cloud.operators import CLOUD_SERVER_NAME
 from maskvote.errors import InputError
 from maskvote.protocol.config import load_config
-from maskvote.protocol.keys import CLUSTER_ID_SIZE_BYTES, FLEET_SECRET_SIZE_BYTES, Identity, TrustAnchor
-from maskvote.provisioning.files import create_private_directory, write_private_file, write_private_toml
+from maskvote.protocol.keys import (
+    CLUSTER_ID_SIZE_BYTES,
+    FLEET_SECRET_SIZE_BYTES,
+    Identity,
+    TrustAnchor,
+    read_identity,
+)
+from maskvote.provisioning.files import create_private_directory, encode_toml, write_private_file
+from maskvote.runtime.credentials import read_file
 
 ROOT_VALIDITY_DAYS = 30 * 365
 CERTIFICATE_VALIDITY_DAYS = 5 * 365
@@ -63,16 +72,16 @@ def create_authority(
     key = Ed25519PrivateKey.generate()
     subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"maskvote root {config.cluster_id}")])
     certificate = (
-        _start_certificate(subject, subject, key, ROOT_VALIDITY_DAYS)
+        _start_certificate(subject, subject, key.public_key(), ROOT_VALIDITY_DAYS)
         .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
         .add_extension(_build_key_usage(is_authority=True), critical=True)
         .sign(key, None)
     )
     authority = Authority(directory, config, key, certificate, os.urandom(FLEET_SECRET_SIZE_BYTES))
-    write_private_toml(directory / "authority.toml", msgspec.structs.asdict(config))
-    write_private_file(directory / "root.key", _encode_private_key(key), is_synced=True)
-    write_private_file(directory / "root.crt", certificate.public_bytes(Encoding.PEM), is_synced=True)
-    write_private_file(directory / "fleet.secret", authority.fleet_secret, is_synced=True)
+    write_private_file(directory / "authority.toml", encode_toml(msgspec.structs.asdict(config)))
+    write_private_file(directory / "root.key", _encode_private_key(key))
+    write_private_file(directory / "root.crt", certificate.public_bytes(Encoding.PEM))
+    write_private_file(directory / "fleet.secret", authority.fleet_secret)
     return authority
 
 
@@ -95,7 +104,28 @@ def write_credentials(
     authority: Authority, identity: Identity, key: Ed25519PrivateKey, directory: Path, stem: str
 ) -> None:
     """Issue a certificate for `key`, and write STEM.key, STEM.crt and root.crt into `directory`."""
-    root = authority.root_certificate
+    identity = dataclasses.replace(identity, public_key=key.public_key().public_bytes_raw())
+    write_private_file(directory / f"{stem}.key", _encode_private_key(key))
+    write_private_file(directory / f"{stem}.crt", issue_certificate(authority, identity))
+    write_private_file(directory / "root.crt", authority.root_certificate.public_bytes(Encoding.PEM))
+
+
+def read_issued_identity(authority: Authority, certificate_file: Path) -> Identity:
+    """Raise InputError unless `authority` issued the certificate. It may have expired."""
+    content = read_file(certificate_file)
+    try:
+        certificate = x509.load_pem_x509_certificate(content)
+        certificate.verify_directly_issued_by(authority.root_certificate)
+        return read_identity(certificate)
+    except (ValueError, TypeError, InvalidSignature) as error:
+        raise InputError(
+            f"{certificate_file}: not a node's or operator's certificate from {authority.directory}"
+        ) from error
+
+
+def issue_certificate(authority: Authority, identity: Identity) -> bytes:
+    """Return a PEM certificate for `identity` and its public key, valid for CERTIFICATE_VALIDITY_DAYS."""
+    root, key = authority.root_certificate, Ed25519PublicKey.from_public_bytes(identity.public_key)
     usages = [ExtendedKeyUsageOID.CLIENT_AUTH, ExtendedKeyUsageOID.SERVER_AUTH]
     issuer_key = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority.root_key.public_key())
     builder = (
@@ -108,25 +138,22 @@ def write_credentials(
     if identity.name.startswith("cloud-"):
         names = x509.SubjectAlternativeName([x509.DNSName(CLOUD_SERVER_NAME)])
         builder = builder.add_extension(names, critical=False)
-    certificate = builder.sign(authority.root_key, None)
-    write_private_file(directory / f"{stem}.key", _encode_private_key(key))
-    write_private_file(directory / f"{stem}.crt", certificate.public_bytes(Encoding.PEM))
-    write_private_file(directory / "root.crt", root.public_bytes(Encoding.PEM))
+    return builder.sign(authority.root_key, None).public_bytes(Encoding.PEM)
 
 
 def _start_certificate(
-    subject: x509.Name, issuer: x509.Name, key: Ed25519PrivateKey, validity_days: int
+    subject: x509.Name, issuer: x509.Name, key: Ed25519PublicKey, validity_days: int
 ) -> x509.CertificateBuilder:
     now = datetime.datetime.now(datetime.UTC)
     return (
         x509.CertificateBuilder()
         .subject_name(subject)
         .issuer_name(issuer)
-        .public_key(key.public_key())
+        .public_key(key)
         .serial_number(x509.random_serial_number())
         .not_valid_before(now - CLOCK_SKEW)
         .not_valid_after(now + datetime.timedelta(days=validity_days))
-        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
     )
 
 

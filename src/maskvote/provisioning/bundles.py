@@ -6,11 +6,11 @@ from pathlib import Path
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from maskvote.cloud.operators import Operator
 from maskvote.protocol.keys import Identity, parse_node_name
 from maskvote.provisioning.addresses import NodeAddresses
 from maskvote.provisioning.authority import Authority, write_credentials
-from maskvote.provisioning.files import create_private_directory, write_private_file, write_private_toml
+from maskvote.provisioning.files import create_private_directory, encode_toml, write_private_file
+from maskvote.runtime.credentials import read_file
 
 NODE_CONFIG_FILE_NAME = "node.toml"
 OPERATOR_CONFIG_FILE_NAME = "operator.toml"
@@ -25,12 +25,19 @@ def write_node_bundle(
     directory: Path,
 ) -> Path:
     """Write the bundle of a cloud node or gateway, and return its configuration file."""
-    is_cloud = parse_node_name(identity.name)[0] == "cloud"
     create_private_directory(directory)
     write_credentials(authority, identity, key, directory, "node")
-    if is_cloud:
-        write_private_file(directory / "genesis.bin", authority.genesis_file.read_bytes())
-        write_private_file(directory / "fleet.secret", authority.fleet_secret)
+    if parse_node_name(identity.name)[0] == "cloud":
+        write_private_file(directory / "genesis.bin", read_file(authority.genesis_file))
+    config = encode_node_config(authority, identity.name, addresses, cloud_addresses)
+    write_private_file(directory / NODE_CONFIG_FILE_NAME, config)
+    return directory / NODE_CONFIG_FILE_NAME
+
+
+def encode_node_config(
+    authority: Authority, name: str, addresses: NodeAddresses, cloud_addresses: Sequence[str]
+) -> bytes:
+    is_cloud = parse_node_name(name)[0] == "cloud"
     client_key = "api_bind_address" if is_cloud else "radio_bind_address"
     table = {
         "format": 1,
@@ -41,32 +48,27 @@ def write_node_bundle(
         "cloud_addresses": list(cloud_addresses),
         **(authority.config.cloud if is_cloud else authority.config.gateway),
     }
-    write_private_toml(directory / NODE_CONFIG_FILE_NAME, table)
-    _get_addresses_file(authority, identity.name).parent.mkdir(exist_ok=True)
-    _get_addresses_file(authority, identity.name).write_bytes(msgspec.json.encode(addresses))
-    return directory / NODE_CONFIG_FILE_NAME
+    return encode_toml(table)
 
 
 def read_issued_addresses(authority: Authority, name: str) -> NodeAddresses | None:
     """Return the addresses in the node's latest bundle; the registry does not know its bind addresses."""
     try:
-        return msgspec.json.decode(_get_addresses_file(authority, name).read_bytes(), type=NodeAddresses)
+        return msgspec.json.decode(get_addresses_file(authority, name).read_bytes(), type=NodeAddresses)
     except (OSError, msgspec.DecodeError):
         return None
 
 
-def _get_addresses_file(authority: Authority, name: str) -> Path:
+def get_addresses_file(authority: Authority, name: str) -> Path:
     return authority.directory / "addresses" / f"{name}.json"
 
 
 def write_operator_bundle(
-    authority: Authority, operator: Operator, api_addresses: Sequence[str], directory: Path
+    authority: Authority, identity: Identity, api_addresses: Sequence[str], directory: Path
 ) -> Path:
     """Write an operator's credential, and return its configuration file."""
     create_private_directory(directory)
-    key = Ed25519PrivateKey.generate()
-    write_credentials(authority, operator.build_identity(), key, directory, "operator")
-    write_private_toml(
-        directory / OPERATOR_CONFIG_FILE_NAME, {"format": 1, "api_addresses": list(api_addresses)}
-    )
+    write_credentials(authority, identity, Ed25519PrivateKey.generate(), directory, "operator")
+    config = encode_toml({"format": 1, "api_addresses": list(api_addresses)})
+    write_private_file(directory / OPERATOR_CONFIG_FILE_NAME, config)
     return directory / OPERATOR_CONFIG_FILE_NAME

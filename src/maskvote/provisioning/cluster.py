@@ -12,15 +12,17 @@ from numpy.typing import NDArray
 
 from maskvote.aggregation.rounds import LearningState
 from maskvote.cloud.operators import OPERATIONS_PART, Operations, Operator, RadioBudget
+from maskvote.cloud.pair_keys import PAIR_KEYS_PART, list_key_requests
 from maskvote.cloud.state import build_genesis_content
 from maskvote.consensus.genesis import create_genesis
 from maskvote.model.clips import LabelledClips
 from maskvote.protocol.keys import Identity, TrustAnchor, get_cloud_name, get_gateway_name, sign_key_set
 from maskvote.protocol.registry import ClusterParameters, District, NodeRecord, Topology, create_fleet
+from maskvote.protocol.sealed_keys import seal_keys
 from maskvote.protocol.versions import Version
 from maskvote.provisioning.addresses import NodeAddresses as NodeAddresses
 from maskvote.provisioning.authority import create_authority
-from maskvote.provisioning.bundles import write_node_bundle, write_operator_bundle
+from maskvote.provisioning.bundles import get_addresses_file, write_node_bundle, write_operator_bundle
 from maskvote.provisioning.files import create_private_directory, write_private_file
 
 FIRST_OPERATOR = Operator("admin", "administrator")
@@ -93,26 +95,37 @@ def provision_cluster(plan: ClusterPlan, output_directory: Path) -> ProvisionedC
     operations = msgspec.msgpack.encode(
         Operations({FIRST_OPERATOR.name: FIRST_OPERATOR}, {}, plan.radio_budget)
     )
+    gateway_keys = [Ed25519PrivateKey.generate() for _ in plan.gateways]
+    parts[PAIR_KEYS_PART] = msgspec.msgpack.encode(
+        {
+            request.gateway: seal_keys(authority.fleet_secret, request, key.public_key().public_bytes_raw())
+            for request, key in zip(list_key_requests(topology, [fleet]), gateway_keys, strict=True)
+        }
+    )
     genesis = create_genesis(
         authority.root_key, anchor.cluster_id, record, {**parts, OPERATIONS_PART: operations}
     )
-    write_private_file(authority.genesis_file, genesis, is_synced=True)
+    write_private_file(authority.genesis_file, genesis)
 
     def write_bundle(name: str, key: Ed25519PrivateKey, addresses: NodeAddresses) -> Path:
         cloud_addresses = [node.address for node in plan.clouds]
         directory = output_directory / "nodes" / name
+        get_addresses_file(authority, name).parent.mkdir(exist_ok=True)
+        get_addresses_file(authority, name).write_bytes(msgspec.json.encode(addresses))
         return write_node_bundle(authority, Identity(name, 0), key, addresses, cloud_addresses, directory)
 
     cloud_files = [
         write_bundle(get_cloud_name(index), cloud_keys[index], node) for index, node in enumerate(plan.clouds)
     ]
     gateway_files = [
-        write_bundle(get_gateway_name(index), Ed25519PrivateKey.generate(), node)
+        write_bundle(get_gateway_name(index), gateway_keys[index], node)
         for index, node in enumerate(plan.gateways)
     ]
     api_addresses = [node.client_address for node in plan.clouds]
     operator_directory = output_directory / "operators" / FIRST_OPERATOR.name
-    operator_file = write_operator_bundle(authority, FIRST_OPERATOR, api_addresses, operator_directory)
+    operator_file = write_operator_bundle(
+        authority, FIRST_OPERATOR.build_identity(), api_addresses, operator_directory
+    )
     return ProvisionedCluster(
         output_directory,
         anchor,

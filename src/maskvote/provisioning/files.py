@@ -1,45 +1,29 @@
-"""Creation of files that hold secrets."""
+"""The files of a bundle. They are not synced one by one: `atomic_files.create_directory` syncs them all."""
 
 import os
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 import tomli_w
 
-from maskvote.atomic_files import sync_path
-from maskvote.errors import InputError
+from maskvote.atomic_files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, require_empty_directory
 
 
 def create_private_directory(path: Path) -> None:
-    """Create `path` with mode 0700. An existing directory must be empty, so that no key is overwritten."""
-    try:
-        path.mkdir(parents=True, exist_ok=True, mode=0o700)
-        if any(path.iterdir()):
-            raise InputError(f"{path}: the output directory is not empty")
-    except OSError as error:
-        raise InputError(f"{path}: cannot create the output directory: {error.strerror}") from error
+    require_empty_directory(path)
+    path.mkdir(parents=True, exist_ok=True, mode=PRIVATE_DIRECTORY_MODE)
 
 
-def write_private_file(path: Path, content: bytes, is_synced: bool = False) -> None:
-    """Create `path` with mode 0600. The file must not exist, and a failed write leaves none."""
-    is_created = False
-    try:
-        with open(path, "xb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
-            is_created = True
-            file.write(content)
-            if is_synced:
-                file.flush()
-                os.fsync(file.fileno())
-        if is_synced:
-            sync_path(path.parent)
-    except OSError as error:
-        if is_created:
-            path.unlink(missing_ok=True)
-        raise InputError(f"{path}: cannot create the file: {error.strerror}") from error
+def open_private_file(path: Path) -> BinaryIO:
+    return open(path, "xb", opener=lambda name, flags: os.open(name, flags, PRIVATE_FILE_MODE))
 
 
-def write_private_toml(path: Path, table: Mapping[str, Any]) -> None:
-    """Write the values of `table` that are not None."""
-    values = {key: value for key, value in table.items() if value is not None}
-    write_private_file(path, tomli_w.dumps(values).encode())
+def write_private_file(path: Path, content: bytes) -> None:
+    with open_private_file(path) as file:
+        file.write(content)
+
+
+def encode_toml(table: Mapping[str, Any]) -> bytes:
+    """Encode the values of `table` that are not None."""
+    return tomli_w.dumps({key: value for key, value in table.items() if value is not None}).encode()

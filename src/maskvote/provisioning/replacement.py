@@ -1,31 +1,26 @@
 """Issues the bundle of a new or replaced node, and the command that enrolls it."""
 
 import dataclasses
-import hashlib
 from collections.abc import Sequence
-from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from maskvote.atomic_files import create_synced_directory, write_file
+from maskvote.cloud.api.client import ApiClient
 from maskvote.cloud.commands import EnrollNode
+from maskvote.cloud.commands_nodes import find_node_record
 from maskvote.errors import InputError
-from maskvote.protocol.config import CloudConfig, GatewayConfig, load_config
-from maskvote.protocol.keys import Identity, KeySet, parse_node_name, sign_key_set
+from maskvote.protocol.keys import Identity, KeySet, get_gateway_name, parse_node_name, sign_key_set
 from maskvote.protocol.registry import NodeRecord, Topology
+from maskvote.provisioning import bundles
 from maskvote.provisioning.addresses import NodeAddresses, find_address_problem
 from maskvote.provisioning.authority import Authority
-from maskvote.provisioning.bundles import NODE_CONFIG_FILE_NAME, read_issued_addresses, write_node_bundle
-from maskvote.runtime.credentials import Credentials, load_credentials
+from maskvote.provisioning.issuance import IssuedBundle, confirm_bundle, create_bundle, find_bundle
+from maskvote.provisioning.pair_keys import seal_gateway_keys
 
-
-@dataclass(frozen=True)
-class NodeEnrollment:
-    """`command_id` derives from the node's key, so enrolling one bundle twice is harmless."""
-
-    config_file: Path
-    command: EnrollNode
-    command_id: str
+CERTIFICATE_FILE_NAME = "node.crt"
 
 
 def resolve_addresses(
@@ -40,40 +35,101 @@ def resolve_addresses(
     if record is None:
         return NodeAddresses(**given)
     addresses = dataclasses.replace(NodeAddresses(record.address, record.client_address), **given)
-    issued = read_issued_addresses(authority, name)
+    issued = bundles.read_issued_addresses(authority, name)
     if issued and (issued.address, issued.client_address) == (addresses.address, addresses.client_address):
         return dataclasses.replace(issued, **given)
     return addresses
 
 
-def load_node_credentials(config_file: Path, name: str) -> Credentials:
-    role = parse_node_name(name)[0]
-    return load_credentials(load_config(config_file, CloudConfig if role == "cloud" else GatewayConfig), role)
-
-
 def issue_node(
-    authority: Authority, topology: Topology, identity: Identity, addresses: NodeAddresses, directory: Path
-) -> NodeEnrollment:
-    """Write the bundle, unless an interrupted attempt has left it in `directory`."""
-    config_file, (role, index) = directory / NODE_CONFIG_FILE_NAME, parse_node_name(identity.name)
-    if not config_file.exists():
-        cloud_addresses = [record.address for record in topology.clouds]
-        if role == "cloud":
-            cloud_addresses[index] = addresses.address
-        write_node_bundle(
-            authority, identity, Ed25519PrivateKey.generate(), addresses, cloud_addresses, directory
+    authority: Authority,
+    topology: Topology,
+    name: str | None,
+    options: Sequence[str | None],
+    directory: Path | None,
+    command_id: str | None,
+) -> tuple[IssuedBundle, NodeAddresses]:
+    """Write the bundle of `name`, or of a new gateway if it is None, unless an earlier attempt has."""
+    if name is not None and find_node_record(topology, name) is None:
+        raise InputError(f"node {name!r} does not exist; `maskvote nodes add` adds a gateway")
+    node = name or get_gateway_name(len(topology.gateways))
+    record = find_node_record(topology, node)
+    identity = Identity(node, 0 if record is None else record.generation + 1)
+    if directory is None:
+        parent = authority.directory.parent / "nodes"
+        earlier = sorted(parent.glob(f"{name or 'gateway-*'}.*/{CERTIFICATE_FILE_NAME}"))
+        repeated = (
+            file.parent for file in earlier if _is_repeated(authority, topology, file, options, command_id)
         )
-    credentials = load_node_credentials(config_file, identity.name)
-    if credentials.identity.name != identity.name or credentials.anchor != authority.anchor:
-        raise InputError(f"{directory}: the output directory holds the bundle of another node")
-    public_key = credentials.signing_key.public_key().public_bytes_raw()
-    key_set = _replace_key(authority, topology.key_set, index, public_key) if role == "cloud" else None
-    generation = credentials.identity.generation
-    command = EnrollNode(identity.name, generation, addresses.address, addresses.client_address, key_set)
-    return NodeEnrollment(config_file, command, hashlib.sha256(public_key).hexdigest()[:32])
+        directory = next(repeated, parent / f"{node}.{identity.generation}")
+    if (bundle := find_bundle(authority, directory / CERTIFICATE_FILE_NAME)) is not None:
+        node, is_added_gateway = bundle.identity.name, name is None and bundle.identity.generation == 0
+        if node != name and not is_added_gateway:
+            raise InputError(f"{directory}: the output directory holds the bundle of another node, {node}")
+    addresses = resolve_addresses(authority, node, find_node_record(topology, node), options)
+    cloud_addresses, (role, index) = [cloud.address for cloud in topology.clouds], parse_node_name(node)
+    if role == "cloud":
+        cloud_addresses[index] = addresses.address
+
+    def write_bundle(provisional: Identity, staged: Path) -> None:
+        key = Ed25519PrivateKey.generate()
+        bundles.write_node_bundle(authority, provisional, key, addresses, cloud_addresses, staged)
+
+    if bundle is None:
+        bundle = create_bundle(
+            authority, identity, directory / CERTIFICATE_FILE_NAME, command_id, write_bundle
+        )
+    elif bundle.identity.is_provisional and not topology.is_authorized(bundle.identity):
+        config = bundles.encode_node_config(authority, node, addresses, cloud_addresses)
+        write_file(directory / bundles.NODE_CONFIG_FILE_NAME, config)  # This attempt's addresses may differ.
+    return bundle, addresses
+
+
+def build_enrollment(
+    authority: Authority, client: ApiClient, topology: Topology, identity: Identity, addresses: NodeAddresses
+) -> EnrollNode:
+    role, index = parse_node_name(identity.name)
+    return EnrollNode(
+        identity.name,
+        identity.generation,
+        addresses.address,
+        addresses.client_address,
+        _replace_key(authority, topology.key_set, index, identity.public_key) if role == "cloud" else None,
+        identity.public_key,
+        msgspec.msgpack.encode(seal_gateway_keys(authority, client, identity)) if role == "gateway" else b"",
+    )
+
+
+def confirm_node(authority: Authority, bundle: IssuedBundle, addresses: NodeAddresses) -> None:
+    """Call this only once the enrollment is committed."""
+    if bundle.identity.is_provisional:
+        confirm_bundle(authority, bundle)
+        addresses_file = bundles.get_addresses_file(authority, bundle.identity.name)
+        create_synced_directory(addresses_file.parent)
+        write_file(addresses_file, msgspec.json.encode(addresses))
+
+
+def _is_repeated(
+    authority: Authority,
+    topology: Topology,
+    certificate_file: Path,
+    options: Sequence[str | None],
+    command_id: str | None,
+) -> bool:
+    """Whether the bundle is of this command: it has its ID, or was enrolled by an attempt that got no
+    reply."""
+    bundle = find_bundle(authority, certificate_file)
+    if bundle is None or command_id is not None:
+        return bundle is not None and bundle.command_id == command_id
+    if not (bundle.identity.is_provisional and topology.is_authorized(bundle.identity)):
+        return False
+    record = find_node_record(topology, bundle.identity.name)
+    return record is not None and options[0] in (None, record.address)
 
 
 def _replace_key(authority: Authority, key_set: KeySet, index: int, public_key: bytes) -> KeySet:
+    if key_set.public_keys[index] == public_key:
+        return key_set
     keys = list(key_set.public_keys)
     keys[index] = public_key
     cluster_id = authority.anchor.cluster_id

@@ -1,5 +1,6 @@
 """A node's certificate and private key, and the TLS contexts made from them."""
 
+import datetime
 import ssl
 from dataclasses import dataclass
 from pathlib import Path
@@ -68,6 +69,17 @@ def load_credentials(config: NodeConfig, role: Role) -> Credentials:
         raise InputError(f"{', '.join(map(str, paths))}: {reason}") from error
     return Credentials(
         identity, TrustAnchor(bytes.fromhex(config.cluster_id), root_key.public_bytes_raw()), signing_key
+    )
+
+
+def find_validity_problem(certificate_file: Path) -> str | None:
+    """Say why peers will refuse the certificate, if this machine's clock is right."""
+    expiry = x509.load_pem_x509_certificate(read_file(certificate_file)).not_valid_after_utc
+    if expiry >= datetime.datetime.now(datetime.UTC):
+        return None
+    return (
+        f"{certificate_file}: the certificate expired on {expiry:%Y-%m-%d}; "
+        f"run `maskvote renew {certificate_file} --authority DIR`"
     )
 
 

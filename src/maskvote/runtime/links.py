@@ -14,7 +14,7 @@ from maskvote.errors import StorageError
 from maskvote.protocol.backhaul_messages import DECODERS
 from maskvote.protocol.config import NodeConfig, split_address
 from maskvote.protocol.keys import Identity, Role, parse_node_name, read_identity
-from maskvote.runtime.credentials import create_tls_context
+from maskvote.runtime.credentials import create_tls_context, find_validity_problem
 from maskvote.runtime.framing import KEEPALIVE_FRAME, FrameReader, encode_frame
 from maskvote.runtime.host import Host, StateMachine
 from maskvote.runtime.sockets import bind_sockets, connect_socket
@@ -153,6 +153,8 @@ class Links:
 
     async def start(self, host: Host, node: StateMachine) -> None:
         self.host, self.node = host, node
+        if problem := find_validity_problem(self._config.certificate_file):
+            logger.warning(problem)
         self._servers = [
             await asyncio.get_running_loop().create_server(
                 lambda: Session(self, None),

@@ -121,9 +121,7 @@ def test_operator_roles_and_revocation(cluster, tmp_path):
     assert [row["operator"] for row in audit] == ["admin", "admin", "admin", "second"]
 
     authority = ("--authority", cluster.directory / "authority")
-    with pytest.raises(InputError, match="'admin' is revoked"):
-        run_cli("operators", "recover", "admin", "-o", tmp_path / "recovered", *authority)
-    run_cli("operators", "recover", "spare", "-o", tmp_path / "recovered", *authority)
+    run_cli("operators", "recover", "admin", "-o", tmp_path / "recovered", *authority)
     cluster.run("operators", "revoke", "second", credentials=tmp_path / "recovered")
 
 

@@ -13,11 +13,13 @@ from maskvote.cloud.api.barrier import pass_read_barrier
 from maskvote.cloud.api.configuration import describe_configuration
 from maskvote.cloud.api.registry_view import Registry
 from maskvote.cloud.api.status import build_gauges, build_status
+from maskvote.cloud.commands import MAX_GATEWAY_COUNT
 from maskvote.cloud.commands_apply import get_operations
 from maskvote.cloud.commands_training import find_release, find_version
 from maskvote.cloud.dashboard.page import PAGE_HEADERS, render_dashboard
 from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.cloud.operators import CLOUD_SERVER_NAME
+from maskvote.cloud.pair_keys import get_missing_keys, get_required_keys, list_gateways_without_keys
 from maskvote.errors import InputError
 from maskvote.model.clips import encode_clips
 from maskvote.model.model_file import Model
@@ -124,6 +126,12 @@ class Reader:
     async def get_operators(self, _: web.Request) -> object:
         return list(get_operations(self._state).operators.values())
 
+    async def get_key_requests(self, request: web.Request) -> object:
+        if "gateway" not in request.query:
+            return get_missing_keys(self._state)
+        gateway = parse_integer(request, "gateway", 0, 0, MAX_GATEWAY_COUNT)
+        return get_required_keys(self._state)[gateway : gateway + 1]
+
     async def get_registry(self, _: web.Request) -> object:
         budget = get_operations(self._state).radio_budget
         return Registry(self._node.anchor.cluster_id.hex(), self._state.topology, budget)
@@ -161,7 +169,9 @@ class Reader:
     def get_gauges(self) -> dict[str, float]:
         """The last round's figures may be one scrape old, so that no scrape waits for them."""
         gauges = build_gauges(build_status(self._node))
+        gauges["holds_fleet_secret"] = self._node.fleet_secret is not None
         if self._node.log.is_caught_up:
+            gauges["gateways_without_keys"] = len(list_gateways_without_keys(self._state))
             self._refresh_overview_data()
         if self._latest_data is not None:
             versions, _, suspects = self._latest_data

@@ -5,29 +5,25 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
 from http import HTTPStatus
-from typing import Literal
 
 import msgspec
 from aiohttp import web
-from cryptography import x509
 
 from maskvote.cloud.api import recovery, writes
+from maskvote.cloud.api.authorization import Access, ForbiddenError, authorize_request
 from maskvote.cloud.api.barrier import pass_read_barrier
 from maskvote.cloud.api.reads import Reader
 from maskvote.cloud.api.status import build_status
 from maskvote.cloud.api.views import ErrorReply
-from maskvote.cloud.commands_apply import get_operations
 from maskvote.cloud.dashboard.page import compile_dashboard_templates
 from maskvote.cloud.node import CloudNode, NotLeaderError
-from maskvote.cloud.operators import Operator, parse_operator
+from maskvote.cloud.operators import Operator
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.errors import InputError, StalledError, StorageError
 from maskvote.protocol.config import CloudConfig
-from maskvote.protocol.keys import read_identity
 from maskvote.runtime.credentials import create_tls_context
 from maskvote.runtime.metrics import serve_application, start_metrics_server
 
-Access = Literal["cloud", "read-only", "administrator"]
 Handler = Callable[[web.Request, Operator], Awaitable[object]]
 
 
@@ -40,10 +36,6 @@ class Route:
     handler: Handler
     access: Access = "read-only"
     needs_catch_up: bool = True
-
-
-class ForbiddenError(Exception):
-    pass
 
 
 def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
@@ -72,28 +64,12 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
         read("/v1/shared-clips", reader.get_shared_clips),
         read("/v1/model", reader.get_model),
         read("/v1/backup", partial(recovery.get_backup, node), access="administrator"),
+        read("/v1/pair-keys", reader.get_key_requests),
+        Route("POST", "/v1/pair-keys", partial(writes.add_pair_keys, node), "administrator"),
         Route("POST", "/v1/commands", partial(writes.run_command, node), "administrator"),
         Route("POST", "/v1/override", partial(recovery.override_quorum, node), "administrator", False),
         Route("POST", "/v1/recovery", partial(recovery.restore_log, node), "administrator", False),
     ]
-
-
-def authorize_request(node: CloudNode, request: web.Request, access: Access) -> Operator:
-    """TLS has shown that the root signed the certificate; the registry decides whether it is still valid."""
-    tls = request.get_extra_info("ssl_object")
-    if tls is None:
-        raise ForbiddenError("the connection is closed")
-    identity = read_identity(x509.load_der_x509_certificate(tls.getpeercert(binary_form=True)))
-    operator = parse_operator(identity)
-    if operator is None:
-        if access == "cloud" and identity.name.startswith("cloud-") and node.is_authorized(identity):
-            return Operator(identity.name, "read-only")
-        raise ForbiddenError(f"the certificate of {identity.name} is not an operator's credential")
-    if not get_operations(node.state).is_authorized(operator):
-        raise ForbiddenError(f"the credential of operator {operator.name!r} is revoked or was replaced")
-    if access == "administrator" and operator.role != access:
-        raise ForbiddenError(f"operator {operator.name!r} is read-only; this requires an administrator")
-    return operator
 
 
 def _create_json_response(value: object, status: HTTPStatus = HTTPStatus.OK) -> web.Response:
@@ -105,7 +81,7 @@ async def handle_request(node: CloudNode, reader: Reader, route: Route, request:
         # The barrier comes first, since an old registry may still list a revoked credential.
         if route.needs_catch_up and not await pass_read_barrier(node):
             raise NotLeaderError("no quorum has confirmed that this cloud node's state is current")
-        operator = authorize_request(node, request, route.access)
+        operator = await authorize_request(node, request, route.access, route.needs_catch_up)
         result = await route.handler(request, operator)
     except ForbiddenError as error:
         node.host.counters["rejected_api_forbidden"] += 1

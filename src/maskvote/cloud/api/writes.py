@@ -10,9 +10,12 @@ from maskvote.cloud.commands import CommandRequest, CommandResult
 from maskvote.cloud.commands_apply import RepeatedCommandError, build_command_change, build_command_record
 from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.cloud.operators import Operator
+from maskvote.cloud.pair_keys import add_keys
+from maskvote.cloud.proposer import ChangeBuilder
 from maskvote.cloud.state import Change, ClusterState
 from maskvote.errors import InputError
 from maskvote.protocol.entries import CommandRecord
+from maskvote.protocol.sealed_keys import SealedKeys
 
 MAX_COMMAND_SIZE_BYTES = 128 * 2**20
 COMMIT_TIMEOUT_S = 8.0
@@ -33,25 +36,44 @@ async def decode_body(request: web.Request, body_type: type[BodyT], max_size_byt
         raise InputError(f"invalid request: {error}") from error
 
 
-async def run_command(node: CloudNode, request: web.Request, operator: Operator) -> CommandResult:
+async def require_leadership(node: CloudNode, request: web.Request) -> None:
     if not node.log.is_leader or node.log.get_wait_reason() is not None:
         await request.release()
         raise NotLeaderError("this cloud node is not the leader")
-    body = await decode_body(request, CommandRequest, MAX_COMMAND_SIZE_BYTES)
-    outcome: asyncio.Future[int | Exception] = asyncio.get_running_loop().create_future()
 
+
+async def commit_change(node: CloudNode, build: ChangeBuilder) -> int | Exception:
+    """Return the entry's index, or the reason why there is none."""
+    outcome: asyncio.Future[int | Exception] = asyncio.get_running_loop().create_future()
     is_abandoned = False
 
     def build_change(state: ClusterState) -> Change:
         if is_abandoned:
             raise NotLeaderError("the command timed out in the queue")
-        return build_command_change(state, node.anchor, operator, body, node.host.schedule_clock.get_time_s())
+        return build(state)
 
     node.submit_change(build_change, outcome.set_result)
     await asyncio.wait([outcome], timeout=COMMIT_TIMEOUT_S)
     if is_abandoned := not outcome.done():
         raise NotLeaderError(f"the command did not commit within {COMMIT_TIMEOUT_S:g} s")
-    result = outcome.result()
+    return outcome.result()
+
+
+async def add_pair_keys(node: CloudNode, request: web.Request, _: Operator) -> None:
+    await require_leadership(node, request)
+    additions = await decode_body(request, list[SealedKeys], MAX_COMMAND_SIZE_BYTES)
+    if isinstance(result := await commit_change(node, lambda state: add_keys(state, additions)), Exception):
+        raise result
+
+
+async def run_command(node: CloudNode, request: web.Request, operator: Operator) -> CommandResult:
+    await require_leadership(node, request)
+    body = await decode_body(request, CommandRequest, MAX_COMMAND_SIZE_BYTES)
+
+    def build_change(state: ClusterState) -> Change:
+        return build_command_change(state, node.anchor, operator, body, node.host.schedule_clock.get_time_s())
+
+    result = await commit_change(node, build_change)
     index = result.entry_index if isinstance(result, RepeatedCommandError) else result
     if isinstance(index, Exception):
         raise index

@@ -9,6 +9,7 @@ import msgspec
 
 from maskvote.protocol.backhaul_messages import DECODERS
 from maskvote.protocol.keys import Identity, Role
+from maskvote.simulation.deterministic.deployment import create_identity
 from maskvote.simulation.deterministic.machine import Machine
 from maskvote.simulation.deterministic.scheduler import Event, Scheduler
 
@@ -123,7 +124,7 @@ class SimulatedTransport:
     def __init__(self, backhaul: Backhaul, machine: Machine[Any]) -> None:
         self._backhaul, self._scheduler, self._machine = backhaul, backhaul.scheduler, machine
         self.name, self.process = machine.name, machine.process
-        self.identity = Identity(machine.name, machine.generation)
+        self.identity = create_identity(machine.name, machine.generation)
         self.role: Role = "cloud" if machine.name.startswith("cloud") else "gateway"
         self.sessions: dict[str, Endpoint] = {}
         self._dial_delays_s: dict[str, float] = {}

@@ -18,6 +18,7 @@ from maskvote.sensor.agent import SensorAgent
 from maskvote.sensor.config import GatewayAddress, SensorConfig
 from maskvote.sensor.schedule import WakeScheduler
 from maskvote.simulation.deterministic import deployment as defaults
+from maskvote.simulation.deterministic.authority import upload_missing_keys
 from maskvote.simulation.deterministic.backhaul import Backhaul, SimulatedTransport
 from maskvote.simulation.deterministic.checker import Checker, require
 from maskvote.simulation.deterministic.deployment import ANCHOR, CLOUD_NAMES, FLEET_SECRET, Deployment
@@ -116,6 +117,8 @@ class SimulatedCluster:
 
     def reconfigure_sensors(self) -> None:
         """Reboot each running sensor whose gateways or key the registry has changed."""
+        for cloud in self.clouds:
+            upload_missing_keys(cloud)
         for sensor in self.sensors:
             if sensor.node is not None and self._sensor_configs[sensor.name] != self._build_sensor_config(
                 sensor.name
@@ -151,13 +154,19 @@ class SimulatedCluster:
     def _create_cloud(self, name: str, host: Host) -> CloudNode:
         generation = self.clouds[CLOUD_NAMES.index(name)].generation
         credentials = Credentials(Identity(name, generation), ANCHOR, defaults.derive_key(name, generation))
-        node = CloudNode(host, self.cloud_config, credentials, self.deployment.genesis, FLEET_SECRET)
+        node = CloudNode(host, self.cloud_config, credentials, self.deployment.genesis)
         node.start()
         return node
 
     def _create_gateway(self, index: int, host: Host) -> GatewayNode:
         machine = self.gateways[index]
-        node = GatewayNode(host, defaults.GATEWAY_CONFIG, Identity(machine.name, machine.generation), ANCHOR)
+        node = GatewayNode(
+            host,
+            defaults.GATEWAY_CONFIG,
+            Identity(machine.name, machine.generation),
+            ANCHOR,
+            defaults.derive_key(machine.name, machine.generation),
+        )
         self.checker.observe_vote_log(machine.name, node.intake.vote_log)
         node.start()
         self.serve_sensors(machine, node.intake)

@@ -9,6 +9,7 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from maskvote.cloud.operators import OPERATIONS_PART, Operations, RadioBudget
+from maskvote.cloud.pair_keys import PAIR_KEYS_PART, list_key_requests
 from maskvote.cloud.state import build_genesis_content
 from maskvote.consensus.genesis import create_genesis
 from maskvote.model.clips import LabelledClips
@@ -17,6 +18,7 @@ from maskvote.model.settings import TINY_NETWORK, create_settings
 from maskvote.protocol.config import CloudConfig, GatewayConfig
 from maskvote.protocol.keys import (
     CLOUD_NODE_COUNT,
+    Identity,
     KeySet,
     TrustAnchor,
     get_cloud_name,
@@ -24,6 +26,7 @@ from maskvote.protocol.keys import (
     sign_key_set,
 )
 from maskvote.protocol.registry import ClusterParameters, NodeRecord, Topology, create_fleet
+from maskvote.protocol.sealed_keys import SealedKeys, seal_keys
 from maskvote.provisioning.cluster import FIRST_OPERATOR, create_ring_districts
 from maskvote.sensor.config import Enrollment, create_enrollment
 from maskvote.simulation.deterministic.machine import START_TIME_S
@@ -71,6 +74,15 @@ def create_key_set(cloud_generations: tuple[int, ...]) -> KeySet:
     return sign_key_set(derive_key("root"), CLUSTER_ID, sum(cloud_generations), (first, second, third))
 
 
+def create_identity(name: str, generation: int) -> Identity:
+    return Identity(name, generation, derive_key(name, generation).public_key().public_bytes_raw())
+
+
+def seal_gateway_keys(request: SealedKeys) -> SealedKeys:
+    identity = create_identity(get_gateway_name(request.gateway), request.generation)
+    return seal_keys(FLEET_SECRET, request, identity.public_key)
+
+
 def create_node_record(name: str) -> NodeRecord:
     return NodeRecord(f"{name}:1", f"{name}:2")
 
@@ -108,6 +120,8 @@ def create_deployment(
     names = [get_sensor_name(index) for index in range(fleet.sensor_count)]
     record, parts, version = build_genesis_content(parameters, trusted, topology, fleet, names, START_TIME_S)
     operations = Operations({FIRST_OPERATOR.name: FIRST_OPERATOR}, {}, RadioBudget())
+    sealed_keys = map(seal_gateway_keys, list_key_requests(topology, [fleet]))
+    parts[PAIR_KEYS_PART] = msgspec.msgpack.encode(dict(enumerate(sealed_keys)))
     parts[OPERATIONS_PART] = msgspec.msgpack.encode(operations)
     return Deployment(
         gateway_count,

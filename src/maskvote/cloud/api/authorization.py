@@ -1,0 +1,56 @@
+"""Decides whether a request's certificate is a valid credential. TLS has shown that the root key signed
+it."""
+
+from typing import Literal
+
+from aiohttp import web
+from cryptography import x509
+
+from maskvote.cloud.api.barrier import pass_read_barrier
+from maskvote.cloud.commands_apply import get_operations
+from maskvote.cloud.node import CloudNode, NotLeaderError
+from maskvote.cloud.operators import ROOT_OPERATOR, Operator, parse_operator
+from maskvote.protocol.keys import read_identity, read_public_key
+
+UNLISTED_BARRIER_TIMEOUT_S = 1.0
+
+Access = Literal["cloud", "read-only", "administrator"]
+
+
+class ForbiddenError(Exception):
+    pass
+
+
+async def authorize_request(
+    node: CloudNode, request: web.Request, access: Access, is_current: bool
+) -> Operator:
+    """Return the caller. `is_current` means that the request has passed a read barrier.
+
+    A current log must list the credential. Without a quorum, status and recovery also accept a confirmed
+    certificate that is newer than this node's log, which may be empty.
+    """
+    tls = request.get_extra_info("ssl_object")
+    if tls is None:
+        raise ForbiddenError("the connection is closed")
+    certificate = x509.load_der_x509_certificate(tls.getpeercert(binary_form=True))
+    if read_public_key(certificate) == node.anchor.root_public_key:
+        return ROOT_OPERATOR
+    identity = read_identity(certificate)
+    if (operator := parse_operator(identity)) is None:
+        if access == "cloud" and identity.name.startswith("cloud-") and node.is_authorized(identity):
+            return Operator(identity.name, "read-only")
+        raise ForbiddenError(f"the certificate of {identity.name} is not an operator's credential")
+    operations, subject = get_operations(node.state), f"the credential of operator {operator.name!r}"
+    if not (is_current or operations.is_authorized(operator) or operations.is_revoked(operator)):
+        is_current = await pass_read_barrier(node, UNLISTED_BARRIER_TIMEOUT_S)
+        operations = get_operations(node.state)
+    if operations.is_revoked(operator):
+        raise ForbiddenError(f"{subject} is revoked or was replaced")
+    if not operations.is_authorized(operator):
+        if is_current:
+            raise ForbiddenError(f"{subject} is not enrolled; repeat `maskvote operators issue`")
+        if identity.is_provisional:
+            raise NotLeaderError(f"this cloud node cannot confirm {subject} without a quorum")
+    if access == "administrator" and operator.role != access:
+        raise ForbiddenError(f"operator {operator.name!r} is read-only; this requires an administrator")
+    return operator

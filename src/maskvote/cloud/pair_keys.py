@@ -1,0 +1,171 @@
+"""The part of the state that holds each gateway's sealed pair keys. A cloud node cannot read them."""
+
+from collections.abc import Callable, Mapping, Sequence
+from typing import TYPE_CHECKING
+
+import msgspec
+import numpy as np
+
+from maskvote.cloud.commands import EnrollNode
+from maskvote.cloud.state import Change, ClusterState
+from maskvote.errors import InputError
+from maskvote.protocol.keys import Identity, get_gateway_name
+from maskvote.protocol.registry import Fleet, Topology
+from maskvote.protocol.sealed_keys import KEY_ID_TYPE, KEY_TYPE, SealedKeys, compute_key_ids, seal_keys
+from maskvote.runtime.host import Host
+
+if TYPE_CHECKING:
+    from maskvote.cloud.proposer import ChangeBuilder, DoneCallback
+
+PAIR_KEYS_PART = "pair_keys"
+SEALING_INTERVAL_S = 0.1
+MAX_SEALED_KEYS_PER_ENTRY = 20_000  # about 0.1 s of the leader's event loop
+
+KeyTable = dict[int, SealedKeys]  # by gateway
+
+
+def get_key_table(state: ClusterState) -> KeyTable:
+    return state.read_part(PAIR_KEYS_PART, KeyTable)
+
+
+def get_sealed_keys(state: ClusterState, gateway: int, generation: int) -> SealedKeys:
+    """Return the keys of that generation of the gateway. There are none if it was enrolled without them."""
+    keys = get_key_table(state).get(gateway)
+    return (
+        keys if keys is not None and keys.generation == generation else SealedKeys(gateway, generation, b"")
+    )
+
+
+def list_key_requests(topology: Topology, fleets: Sequence[Fleet]) -> list[SealedKeys]:
+    """Return the keys that each gateway needs. Revoked sensors count, since reinstating one adds no key."""
+    key_ids = [[np.empty(0, KEY_ID_TYPE)] for _ in topology.gateways]
+    for fleet in dict.fromkeys(fleets):
+        order = np.argsort(fleet.get_districts(), kind="stable")
+        bounds = np.searchsorted(fleet.get_districts()[order], np.arange(1, len(topology.districts)))
+        groups = np.split(compute_key_ids(order, fleet.get_key_generations()[order]), bounds)
+        for district, group in zip(topology.districts, groups, strict=True):
+            for gateway in district.get_gateways():
+                key_ids[gateway].append(group)
+    requests = []
+    for gateway, record in enumerate(topology.gateways):
+        ids = np.sort(np.concatenate(key_ids[gateway]))
+        requests.append(SealedKeys(gateway, record.generation, ids[np.diff(ids, prepend=-1) > 0].tobytes()))
+    return requests
+
+
+def get_required_keys(state: ClusterState) -> list[SealedKeys]:
+    return state.compute_cached(
+        "required_keys",
+        ["topology", "fleet", "next_fleet"],
+        lambda: list_key_requests(state.topology, [state.fleet, state.next_fleet]),
+    )
+
+
+def get_missing_keys(state: ClusterState) -> list[SealedKeys]:
+    """Return a request for each enrolled gateway that lacks keys."""
+
+    def list_missing_keys() -> list[SealedKeys]:
+        requests = []
+        for gateway in state.topology.list_enrolled_gateways():
+            required = get_required_keys(state)[gateway]
+            key_ids = required.get_key_ids()
+            is_present = get_sealed_keys(state, gateway, required.generation).find_rows(key_ids)[1]
+            if not is_present.all():
+                requests.append(SealedKeys(gateway, required.generation, key_ids[~is_present].tobytes()))
+        return requests
+
+    part_names = ["topology", "fleet", "next_fleet", PAIR_KEYS_PART]
+    return state.compute_cached("missing_keys", part_names, list_missing_keys)
+
+
+def replace_gateway_keys(state: ClusterState, command: EnrollNode) -> dict[str, object]:
+    """Return the parts that the keys in `command` change."""
+    if not command.pair_keys:
+        return {}
+    try:
+        keys = msgspec.msgpack.decode(command.pair_keys, type=SealedKeys)
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
+        raise InputError(f"pair_keys is invalid: {error}") from error
+    if (get_gateway_name(keys.gateway), keys.generation) != (command.node, command.generation):
+        raise InputError(f"pair_keys is for generation {keys.generation} of gateway {keys.gateway}")
+    _validate_keys(keys)
+    return {PAIR_KEYS_PART: get_key_table(state) | {keys.gateway: keys}}
+
+
+def add_keys(state: ClusterState, additions: Sequence[SealedKeys]) -> Change:
+    """Add the keys that are still required, and drop those gateways' other keys. Repeating it is harmless."""
+    table, required = dict(get_key_table(state)), get_required_keys(state)
+    for added in additions:
+        _validate_keys(added)
+        if not 0 <= added.gateway < len(required) or required[added.gateway].generation != added.generation:
+            continue
+        held = get_sealed_keys(state, added.gateway, added.generation)
+        key_ids = required[added.gateway].get_key_ids()
+        is_held = held.find_rows(key_ids)[1]
+        is_kept = is_held | added.find_rows(key_ids)[1]
+        held_keys, added_keys = (np.frombuffer(keys.select_keys(key_ids), KEY_TYPE) for keys in (held, added))
+        table[added.gateway] = SealedKeys(
+            added.gateway,
+            added.generation,
+            key_ids[is_kept].tobytes(),
+            np.where(is_held, held_keys, added_keys)[is_kept].tobytes(),
+            held.sealed_secret or added.sealed_secret,
+        )
+    return Change({PAIR_KEYS_PART: table})
+
+
+def _validate_keys(keys: SealedKeys) -> None:
+    key_count, remainder = divmod(len(keys.key_ids), KEY_ID_TYPE.itemsize)
+    if remainder or len(keys.encrypted_keys) != key_count * KEY_TYPE.itemsize:
+        raise InputError(
+            f"gateway {keys.gateway}: key_ids has {len(keys.key_ids)} bytes and encrypted_keys "
+            f"{len(keys.encrypted_keys)}; expected {KEY_ID_TYPE.itemsize} and {KEY_TYPE.itemsize} per key"
+        )
+    if (keys.get_key_ids()[1:] <= keys.get_key_ids()[:-1]).any():
+        raise InputError(f"gateway {keys.gateway}: key_ids is not ascending")
+
+
+def list_gateways_without_keys(state: ClusterState) -> list[int]:
+    """Return the enrolled gateways that lack pair keys or the wrapping key."""
+
+    def list_gateways() -> list[int]:
+        records, incomplete = state.topology.gateways, {keys.gateway for keys in get_missing_keys(state)}
+        return [
+            index
+            for index in state.topology.list_enrolled_gateways()
+            if index in incomplete
+            or not get_sealed_keys(state, index, records[index].generation).sealed_secret
+        ]
+
+    part_names = ["topology", "fleet", "next_fleet", PAIR_KEYS_PART]
+    return state.compute_cached("gateways_without_keys", part_names, list_gateways)
+
+
+def start_key_migration(
+    host: Host,
+    state: ClusterState,
+    fleet_secret: bytes,
+    peers: Mapping[str, Identity],
+    submit_change: Callable[["ChangeBuilder", "DoneCallback"], None],
+) -> None:
+    """Seal the keys of a cluster that release 0.1.0 created, whose cloud bundles hold `fleet_secret`.
+
+    Its log lacks the gateways' public keys, so the leader takes each from that gateway's session.
+    """
+
+    def schedule_sealing(_: object = None) -> None:
+        host.clock.call_later(SEALING_INTERVAL_S, seal_missing_keys)
+
+    def seal_missing_keys() -> None:
+        additions, key_count = [], 0
+        for gateway in list_gateways_without_keys(state) if state.log.is_leader else ():
+            peer, request = peers.get(get_gateway_name(gateway)), get_required_keys(state)[gateway]
+            if peer and peer.generation == request.generation and key_count < MAX_SEALED_KEYS_PER_ENTRY:
+                additions.append(seal_keys(fleet_secret, request, peer.public_key))
+                key_count += len(request.get_key_ids())
+        if additions:
+            submit_change(lambda current: add_keys(current, additions), schedule_sealing)
+        else:
+            schedule_sealing()
+
+    schedule_sealing()

@@ -1,0 +1,47 @@
+"""Decrypts the pair keys of an assignment (protocol/sealed_keys.py)."""
+
+from collections.abc import Callable
+
+import numpy as np
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
+
+from maskvote.protocol.backhaul_messages import Assignment, DistrictAssignment, RevokedSensors
+from maskvote.protocol.sealed_keys import KEY_TYPE, KeyIds, apply_key_stream, compute_key_ids, unseal_secret
+
+
+def decrypt_assignment(
+    assignment: Assignment,
+    node_key: Ed25519PrivateKey,
+    held: Assignment | None,
+    get_random_bytes: Callable[[int], bytes],
+) -> Assignment:
+    """Return `assignment` with its pair keys in plain text.
+
+    A log that was restored from a backup may hold nothing for `node_key`. The keys in `held` then stay in
+    use, and the other sensors get random keys.
+    """
+    wrapping_key = unseal_secret(assignment.sealed_secret, node_key)
+
+    def decrypt_keys(district: DistrictAssignment | RevokedSensors) -> bytes:
+        if wrapping_key is not None:
+            return apply_key_stream(wrapping_key, _get_key_ids(district), district.pair_keys)
+        held_keys: dict[int, bytes] = {}
+        for previous in held.districts if held else ():
+            if previous.key_generations:
+                keys = np.frombuffer(previous.pair_keys, KEY_TYPE).tolist()
+                held_keys.update(zip(_get_key_ids(previous).tolist(), keys, strict=True))
+        key_ids = _get_key_ids(district).tolist()
+        return b"".join(held_keys.get(key_id) or get_random_bytes(KEY_TYPE.itemsize) for key_id in key_ids)
+
+    districts = [replace(district, pair_keys=decrypt_keys(district)) for district in assignment.districts]
+    return replace(
+        assignment,
+        districts=districts,
+        revoked=replace(assignment.revoked, pair_keys=decrypt_keys(assignment.revoked)),
+    )
+
+
+def _get_key_ids(district: DistrictAssignment | RevokedSensors) -> KeyIds:
+    roster = np.frombuffer(district.sensor_indexes, "<u4")
+    return compute_key_ids(roster, np.frombuffer(district.key_generations, "<u2"))

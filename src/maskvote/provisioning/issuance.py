@@ -1,0 +1,69 @@
+"""Issues a bundle in two steps, so that its key works if and only if its command commits.
+
+The bundle is synced before the command is sent, with a provisional certificate, which a node accepts only if
+its log lists that key. After the commit the certificate is confirmed, and a node with an older log accepts it
+too.
+"""
+
+import dataclasses
+import hashlib
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from maskvote.atomic_files import create_directory, write_file
+from maskvote.protocol.keys import Identity
+from maskvote.provisioning.authority import Authority, issue_certificate, read_issued_identity
+from maskvote.provisioning.files import write_private_file
+from maskvote.runtime.credentials import read_file
+
+COMMAND_ID_FILE_NAME = "command-id"
+
+
+@dataclass(frozen=True)
+class IssuedBundle:
+    """`command_id` is that of the command that enrolls the key, so enrolling one bundle twice is harmless."""
+
+    certificate_file: Path
+    identity: Identity
+    command_id: str
+    is_new: bool
+
+    @property
+    def directory(self) -> Path:
+        return self.certificate_file.parent
+
+
+def find_bundle(authority: Authority, certificate_file: Path) -> IssuedBundle | None:
+    """Return the bundle that an earlier attempt wrote, if `certificate_file` exists."""
+    return _read_bundle(authority, certificate_file, is_new=False) if certificate_file.exists() else None
+
+
+def create_bundle(
+    authority: Authority,
+    identity: Identity,
+    certificate_file: Path,
+    command_id: str | None,
+    write_bundle: Callable[[Identity, Path], object],
+) -> IssuedBundle:
+    """`write_bundle(identity, directory)` generates the key. `command_id` defaults to a hash of that key."""
+    with create_directory(certificate_file.parent, is_private=True) as staged:
+        write_bundle(dataclasses.replace(identity, is_provisional=True), staged)
+        if command_id is not None:
+            write_private_file(staged / COMMAND_ID_FILE_NAME, command_id.encode())
+    return _read_bundle(authority, certificate_file, is_new=True)
+
+
+def confirm_bundle(authority: Authority, bundle: IssuedBundle) -> None:
+    """Call this only once the bundle's command is committed."""
+    if bundle.identity.is_provisional:
+        identity = dataclasses.replace(bundle.identity, is_provisional=False)
+        write_file(bundle.certificate_file, issue_certificate(authority, identity))
+
+
+def _read_bundle(authority: Authority, certificate_file: Path, is_new: bool) -> IssuedBundle:
+    identity = read_issued_identity(authority, certificate_file)
+    command_id = hashlib.sha256(identity.public_key).hexdigest()[:32]
+    if (id_file := certificate_file.with_name(COMMAND_ID_FILE_NAME)).exists():
+        command_id = read_file(id_file).decode(errors="replace")
+    return IssuedBundle(certificate_file, identity, command_id, is_new)
