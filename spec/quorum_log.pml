@@ -247,8 +247,7 @@ inline restore_disk(old_promised, old_accepted, old_committed) {
 
 #define CAN_START(b) (b <= BALLOTS && b > promised[self] && IS_AVAILABLE(b) && \
     (OVERRIDES || IS_QUORUM(ADMITTING(b), WITNESSES_AFTER(committed[self]))))
-#define CAN_ASK(mask) (((mask) & ADMITTING(ballot) & WITNESSES_AFTER(committed[self])) == (mask) && \
-    IS_QUORUM(mask, (kept -> kept : WITNESSES_AFTER(committed[self]))))
+#define CAN_ASK(mask) (((mask) & eligible) == (mask) && IS_QUORUM(mask, counted))
 #define KEEP(mask) OVERRIDES && WITNESSES_AFTER(committed[self]) == OLD_WITNESSES && mask != OLD_WITNESSES -> kept = mask
 #define ASK(mask) CAN_ASK(mask) -> quorum = mask
 
@@ -274,7 +273,7 @@ inline restore_disk(old_promised, old_accepted, old_committed) {
                 request_witness(g) }
 
 active [3] proctype cloud_node() {
-    byte self = _pid, ballot, quorum, kept;
+    byte self = _pid, ballot, quorum, kept, eligible, counted;
     do
     /* The nodes are interchangeable until one of them has started a ballot. */
     :: atomic {
@@ -287,6 +286,8 @@ active [3] proctype cloud_node() {
         if
         :: skip :: KEEP(NEW_WITNESSES) :: KEEP(OTHER_WITNESSES)
         fi;
+        eligible = ADMITTING(ballot) & WITNESSES_AFTER(committed[self]);
+        counted = (kept -> kept : WITNESSES_AFTER(committed[self]));
         if
         :: if
            :: ASK(0) :: ASK(1) :: ASK(2) :: ASK(3) :: ASK(4) :: ASK(5) :: ASK(6) :: ASK(7)
@@ -295,7 +296,7 @@ active [3] proctype cloud_node() {
            d_step { prepare() }
         :: else
         fi;
-        ballot = 0; quorum = 0; kept = 0
+        ballot = 0; quorum = 0; kept = 0; eligible = 0; counted = 0
     }
     :: d_step {
         phase[self] == RECOVERING && needs_all_clouds[self] && ACCEPTS(LEFT) && ACCEPTS(RIGHT) -> recover(LEFT, RIGHT)

@@ -3,7 +3,7 @@
 import pytest
 
 from maskvote.consensus import transfer
-from maskvote.simulation.deterministic.faults import has_other_log_copy
+from maskvote.simulation.deterministic.durable_log import has_other_log_copy
 from tests.consensus.log_harness import LogCluster, encode_topology
 
 GATEWAY_COUNT = 6

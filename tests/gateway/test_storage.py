@@ -7,8 +7,7 @@ from maskvote.gateway.held_version import HeldVersion
 from maskvote.gateway.vote_log import VoteLog, get_vote_key
 from maskvote.protocol.keys import TrustAnchor
 from maskvote.protocol.votes import Outcome, UncountedVote
-from maskvote.runtime.host import Host
-from maskvote.runtime.scrubbing import PASS_INTERVAL_S
+from maskvote.runtime.host import SCRUB_INTERVAL_S, Host
 from maskvote.runtime.store import find_damaged_rows
 from maskvote.sensor.agent import WakeResult
 from maskvote.simulation.deterministic.disk import SimulatedDisk
@@ -74,7 +73,7 @@ def test_scrubbing_repairs_rows_without_a_peer(table):
     network.kill_gateway(1)
     expected_rows = set(disk.durable[table].values())
     damage_table(disk, table)
-    network.clock.advance_time(PASS_INTERVAL_S + 1)
+    network.clock.advance_time(SCRUB_INTERVAL_S + 1)
     assert not find_damaged_rows(disk)
     assert table == storage.LEVELS_TABLE or set(disk.durable[table].values()) == expected_rows
     restart_and_check_state(network, disk)

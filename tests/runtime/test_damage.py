@@ -6,9 +6,9 @@ from contextlib import closing
 import pytest
 
 from maskvote.errors import DamagedRowError, StorageError
-from maskvote.runtime.host import Host
+from maskvote.runtime.host import SCRUB_INTERVAL_S, Host
 from maskvote.runtime.migrations import FORMAT_TABLE, migrate_table
-from maskvote.runtime.scrubbing import PASS_INTERVAL_S, start_scrubbing
+from maskvote.runtime.scrubbing import start_scrubbing
 from maskvote.runtime.store import STORE_FILE_NAME, SqliteStore, find_damaged_rows, scan_intact_rows
 from tests.runtime.fakes import ManualClock, RecordingTransport
 
@@ -71,7 +71,7 @@ def test_scrubbing_finds_old_and_new_damage_across_batches(store):
     clock.advance_time(1)
     assert found == [("large", 7)]
     execute_script(store.path, "UPDATE rows SET value = x'00' WHERE key = 1")
-    clock.advance_time(3 * PASS_INTERVAL_S)
+    clock.advance_time(3 * SCRUB_INTERVAL_S)
     assert found == [("large", 7), ("rows", 1)]
 
 

@@ -13,7 +13,9 @@ from maskvote.aggregation.rounds import LearningState, initialize_state
 from maskvote.cloud.cohort_parts import PLAN_PART, PROGRESS_PART, StoredPlan, plan_cohort_parts
 from maskvote.cloud.migration import FORMATS_PART, PART_FORMATS, encode_part
 from maskvote.cloud.release_state import ReleaseJob, Releases
+from maskvote.cloud.version_lookup import CompactedVersionError, read_version_entry
 from maskvote.consensus.log import QuorumLog
+from maskvote.consensus.storage import DamagedEntryError
 from maskvote.model.clips import LabelledClips, decode_clips, encode_clips
 from maskvote.protocol.backhaul_messages import RoundKey
 from maskvote.protocol.cohorts import create_planner
@@ -65,12 +67,6 @@ class Change:
     round: RoundRecord | None = None
     command: CommandRecord | None = None
     gate: GateRecord | None = None
-
-
-class _EntryKey(msgspec.Struct):
-    """The field of an EntryRecord that the log is sorted by. Decoding it skips the uncounted votes."""
-
-    version_number: int
 
 
 class ClusterState:
@@ -192,25 +188,12 @@ class ClusterState:
         return None if record is None else decode_record(record)
 
     def find_version_record(self, version_number: int) -> EntryRecord | None:
-        """Bisect the log for the entry that created a version.
-
-        A version's number never exceeds its entry's index, and the first entry after a gap left by a restore
-        has both equal, so a missing entry sorts as its own index.
-        """
-        low, high = 0, self.log.commit_index
-        while low < high:
-            middle = (low + high) // 2
-            data = self.log.get_record(middle)
-            number = middle if data is None else msgspec.msgpack.decode(data, type=_EntryKey).version_number
-            if number < version_number:
-                low = middle + 1
-            else:
-                high = middle
-        record = self.get_record(low)
-        is_found = (
-            record is not None and record.version is not None and record.version.number == version_number
-        )
-        return record if is_found else None
+        """Return the entry that created a version, or None if this node cannot read it now."""
+        try:
+            data = read_version_entry(self.log, version_number)
+        except (CompactedVersionError, DamagedEntryError):
+            return None
+        return None if data is None else decode_record(data)
 
 
 def encode_parts(parts: Mapping[str, object]) -> dict[str, bytes]:

@@ -15,6 +15,8 @@ from maskvote.protocol.keys import Identity
 from maskvote.runtime.store import Store
 
 ResultT = TypeVar("ResultT")
+SCRUB_INTERVAL_S = 600.0
+
 Callback = Callable[[], object]
 Observer = Callable[[str, dict[str, Any]], None]
 
@@ -126,6 +128,7 @@ class Host:
         self.duration_clock = duration_clock or clock
         self.worker: Worker = worker or InlineWorker(clock)
         self.get_random_bytes = get_random_bytes
+        self.scrub_interval_s = SCRUB_INTERVAL_S
         self.counters: defaultdict[str, int] = defaultdict(int)  # Counter's `+=` takes twice as long.
         self._observer = observer
         self._events: list[tuple[str, dict[str, Any]]] = []

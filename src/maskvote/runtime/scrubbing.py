@@ -8,11 +8,10 @@ from maskvote.runtime.store import FIRST_ROW, RowId
 
 BATCH_SIZE_BYTES = 2**20
 BATCH_INTERVAL_S = 0.05
-PASS_INTERVAL_S = 600.0
 
 
 def start_scrubbing(
-    host: Host, handle_damage: Callable[[str, int], None], pass_interval_s: float = PASS_INTERVAL_S
+    host: Host, handle_damage: Callable[[str, int], None], pass_interval_s: float | None = None
 ) -> None:
     """Call `handle_damage(table, key)` for each damaged row, in every pass until it is rewritten or deleted.
 
@@ -28,7 +27,7 @@ def start_scrubbing(
                 repair_format_row(host.store, key)
             else:
                 handle_damage(table, key)
-        delay_s = pass_interval_s if next_row is None else BATCH_INTERVAL_S
+        delay_s = (pass_interval_s or host.scrub_interval_s) if next_row is None else BATCH_INTERVAL_S
         host.clock.call_later(delay_s, lambda: verify_batch(next_row or FIRST_ROW))
 
     host.clock.call_later(0, lambda: verify_batch(FIRST_ROW))

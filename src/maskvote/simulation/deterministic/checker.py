@@ -11,21 +11,22 @@ from typing import Any
 
 import msgspec
 
-from maskvote.consensus.storage import ACCEPTED_KEY, ENTRY_TABLE, STATE_TABLE
-from maskvote.gateway.vote_log import SENSOR_INDEX_BITS, VOTE_TABLE, Payloads, VoteLog, read_batches
-from maskvote.protocol.backhaul_messages import TallyReport
+from maskvote.consensus.chain import compute_hash
+from maskvote.consensus.storage import ACCEPTED_KEY, ENTRY_TABLE, PART_TABLE, STATE_TABLE
+from maskvote.gateway.vote_log import SENSOR_INDEX_BITS, VOTE_TABLE, Payloads, VoteLog, get_vote_key
+from maskvote.protocol.backhaul_messages import TallyReport, UncountedVotesReceipt
 from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.protocol.entries import EntryRecord, RoundRecord
 from maskvote.protocol.keys import get_gateway_name
 from maskvote.protocol.log_messages import Accept, Ballot, Entry, Header, StagePart, WitnessAccepted
 from maskvote.protocol.votes import Outcome, VoteStatus
-from maskvote.runtime.store import Store
+from maskvote.runtime.store import Store, scan_intact_rows
 from maskvote.simulation.deterministic.committed_log import CommittedLog, VoteKey, list_counted_sensors
 from maskvote.simulation.deterministic.recomputation import compare_round
 
 
 class ViolationError(AssertionError):
-    """The message starts with the broken promise: P1 to P4, P6, nonce, Paxos or liveness."""
+    """The message starts with the broken promise: P1 to P11, nonce, Paxos or liveness."""
 
 
 def require(condition: object, describe: Callable[[], str]) -> None:
@@ -41,6 +42,7 @@ class Checker:
         self.vote_holders: dict[VoteKey, set[str]] = defaultdict(set)
         self.outcomes: dict[VoteKey, Outcome] = {}
         self.highest_versions: dict[str, int] = {}
+        self._highest_releases: dict[str, int] = {}
         self.recomputed_round_count = 0
         self.restore_counts: Counter[str] = Counter()
         self._entry_holders: dict[bytes, set[str]] = defaultdict(set)
@@ -51,7 +53,7 @@ class Checker:
         self._sent_votes: dict[VoteKey, set[bytes]] = {}
         self._tally_voters: dict[tuple[str, int, int], list[bytes]] = defaultdict(list)
         self.refused_command_ids: set[str] = set()
-        self._command_ids: set[str] = set()
+        self.unknown_votes: set[VoteKey] = set()
         self._nonces: set[tuple[int, int, bytes, int]] = set()
 
     def observe_vote_log(self, name: str, vote_log: VoteLog) -> None:
@@ -80,7 +82,10 @@ class Checker:
         if name.startswith("gateway") and table == VOTE_TABLE:
             require(old is None, lambda: f"P3: {name} overwrote the votes in row {key}")
             round_number = key >> SENSOR_INDEX_BITS
-            batches = read_batches(disk, round_number)
+            rows, _ = scan_intact_rows(
+                disk, table, get_vote_key(round_number, 0), get_vote_key(round_number + 1, 0)
+            )
+            batches = [msgspec.msgpack.decode(row, type=Payloads) for _, row in rows]
             for sensor, payload in msgspec.msgpack.decode(new, type=Payloads).items():
                 vote = round_number, sensor
                 # The disk alone does not show a conflict whose round the same transaction deleted.
@@ -91,6 +96,8 @@ class Checker:
                     partial("P3: {} stored a second vote for (round, sensor) {}".format, name, vote),
                 )
                 self.vote_holders[vote].add(name)
+        elif table == PART_TABLE:
+            self.log.parts[compute_hash(new)] = new
         elif table == ENTRY_TABLE:
             self._entry_holders[msgspec.msgpack.decode(new, type=Entry).hash].add(name)
         elif table == STATE_TABLE and key == ACCEPTED_KEY:
@@ -115,6 +122,12 @@ class Checker:
                 lambda: f"Paxos: {name} accepted {message.ballot} after {promised}",
             )
             self._witnessed_ballots[name] = message.ballot
+        elif isinstance(message, UncountedVotesReceipt):
+            self.unknown_votes.update(
+                (vote.round_number, vote.sensor_index)
+                for vote in message.votes
+                if vote.outcome is Outcome.UNKNOWN
+            )
         elif isinstance(message, TallyReport) and message.voters:
             self._tally_voters[name, message.key.round_number, message.district].append(message.voters)
 
@@ -138,6 +151,8 @@ class Checker:
             )
         elif kind in ("version_held", "version_accepted", "version_certified"):
             self._check_version(name, kind, fields["version_number"], fields["version_hash"])
+        elif kind in ("release_held", "release_accepted", "release_certified"):
+            self._check_release(name, kind, fields["release_number"], fields.get("release_hash"))
         elif kind == "vote_sent":
             vote = (fields["round_number"], fields["sensor_index"])
             self._sent_votes.setdefault(vote, set()).add(fields["payload"])
@@ -146,11 +161,12 @@ class Checker:
             self._check_acknowledgment(vote, fields["status"], get_gateway_name(fields["gateway_index"]))
         elif kind == "vote_outcome":
             self._check_outcome((fields["round_number"], fields["sensor_index"]), fields["outcome"])
-        elif kind == "disk_restored":
+        elif kind in ("disk_restored", "disk_damaged"):
             self.restore_counts[name] += 1
             self._witnessed_ballots.pop(name, None)
             if name.startswith("sensor"):  # A sensor has only its disk to remember its version by.
                 self.highest_versions.pop(name, None)
+                self._highest_releases.pop(name, None)
 
     def list_unaccounted_votes(self, last_round: int) -> list[VoteKey]:
         """Return the acknowledged votes up to `last_round` that are neither counted nor uncounted."""
@@ -165,8 +181,8 @@ class Checker:
             )
             return
         entry, holders = log.proposals[entry_hash], self._entry_holders[entry_hash]
-        is_restore = entry.parent_index + 1 < index
-        if not is_restore and entry.parent_index > log.last.index:
+        is_restore = entry_hash in log.restore_hashes
+        if entry.parent_index > log.last.index:
             # The parent's leader committed it, but crashed before the sync that releases its event.
             self._check_commit(name, entry.parent_index, entry.parent_hash)
         require(
@@ -178,7 +194,7 @@ class Checker:
             lambda: f"P1: {name} committed entry {index}, durable only on {sorted(holders)}",
         )
         record = msgspec.msgpack.decode(entry.record, type=EntryRecord)
-        self._check_record(index, record, is_restore)
+        self._check_record(entry, record)
         if record.round is not None:
             is_equal = compare_round(log, entry, record, self._sent_votes)
             self.recomputed_round_count += is_equal is not None
@@ -187,27 +203,28 @@ class Checker:
                 lambda: f"P3: the votes counted in entry {index}, each taken once, give another state",
             )
         log.append_entry(entry, record)
-        both = log.counted & log.uncounted
+        both = {vote for vote in log.counted & log.uncounted if vote[0] not in log.discarded_rounds}
         require(not both, lambda: f"P3: entry {index} leaves the votes {sorted(both)} counted and uncounted")
         self.on_commit()
 
-    def _check_record(self, index: int, record: EntryRecord, is_restore: bool) -> None:
-        previous = self.log.version_number
-        expected = index if is_restore else previous + (record.version is not None)
+    def _check_record(self, entry: Entry, record: EntryRecord) -> None:
+        index, previous = entry.index, self.log.version_number
+        expected = index if entry.parent_index + 1 < index else previous + (record.version is not None)
         require(
             record.version_number == expected >= previous,
             lambda: f"P2: entry {index} has version {record.version_number} after version {previous}",
         )
         if record.command is not None:
             command_id = record.command.command_id
+            earlier = (self.log.records[index].command for index in self.log.list_chain(entry.parent_index))
             require(
-                command_id not in self._command_ids, lambda: f"P8: command {command_id} was applied twice"
+                all(command.command_id != command_id for command in earlier if command),
+                lambda: f"P8: command {command_id} was applied twice",
             )
             require(
                 command_id not in self.refused_command_ids,
                 lambda: f"P8: {command_id} was refused, and then applied",
             )
-            self._command_ids.add(command_id)
         if record.round is not None:
             self._check_round(record.version_number, record.round, list_counted_sensors(record))
 
@@ -250,6 +267,19 @@ class Checker:
             require(is_in_order, lambda: f"P2: {name} went from version {highest} to version {number}")
             self.highest_versions[name] = number
 
+    def _check_release(self, name: str, kind: str, number: int, release_hash: bytes | None) -> None:
+        require(
+            number in self.log.release_hashes and release_hash in (None, self.log.release_hashes[number]),
+            lambda: f"P2: {name} has a release {number} that is not committed",
+        )
+        if kind != "release_certified":
+            highest = self._highest_releases.get(name, -1)
+            require(
+                number >= highest + (kind == "release_accepted"),
+                lambda: f"P2: {name} went from release {highest} to {number}",
+            )
+            self._highest_releases[name] = number
+
     def _check_acknowledgment(self, vote: VoteKey, status: VoteStatus, gateway: str) -> None:
         holders = self.vote_holders[vote]
         require(
@@ -263,6 +293,8 @@ class Checker:
     def _check_outcome(self, vote: VoteKey, outcome: Outcome) -> None:
         self.outcomes[vote] = outcome
         is_counted = vote in self.log.counted
+        if vote[0] in self.log.discarded_rounds and outcome is not Outcome.COUNTED:
+            is_counted = False
         require(
             vote[0] <= self.log.version_number
             and (outcome is Outcome.UNKNOWN or is_counted == (outcome is Outcome.COUNTED)),

@@ -7,6 +7,7 @@ from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.protocol.entries import EntryRecord
 from maskvote.protocol.log_messages import Accept, Entry
 from maskvote.protocol.registry import Fleet, Topology
+from maskvote.protocol.releases import compute_release_hash
 from maskvote.protocol.versions import compute_version_hash
 from maskvote.simulation.deterministic.deployment import ANCHOR
 
@@ -14,7 +15,10 @@ VoteKey = tuple[int, int]  # (round number, sensor index)
 
 
 class CommittedLog:
-    """`topology`, `fleet` and `version_number` are those after `last`."""
+    """`topology`, `fleet` and `version_number` are those after `last`.
+
+    `entries` also has those that a restore discarded, and `discarded_rounds` their rounds.
+    """
 
     def __init__(self, genesis: bytes) -> None:
         self.last, self.parts = read_genesis(ANCHOR, genesis)
@@ -22,6 +26,10 @@ class CommittedLog:
         self.entries: dict[int, Entry] = {}
         self.records: dict[int, EntryRecord] = {}
         self.version_hashes: dict[int, bytes] = {}
+        self.release_hashes: dict[int, bytes] = {}
+        self.release_number = 0
+        self.restore_hashes: set[bytes] = set()
+        self.discarded_rounds: set[int] = set()
         self.counted: set[VoteKey] = set()
         self.uncounted: set[VoteKey] = set()
         self.append_entry(self.last, msgspec.msgpack.decode(self.last.record, type=EntryRecord))
@@ -29,6 +37,15 @@ class CommittedLog:
     def add_proposal(self, accept: Accept) -> None:
         self.proposals[accept.entry.hash] = accept.entry
         self.parts.update(accept.parts)
+        if accept.is_restore:
+            self.restore_hashes.add(accept.entry.hash)
+
+    def list_chain(self, last_index: int) -> list[int]:
+        """Return the ascending indexes of entry `last_index` and its ancestors."""
+        indexes = [last_index]
+        while indexes[-1] > 0:
+            indexes.append(self.entries[indexes[-1]].parent_index)
+        return indexes[::-1]
 
     def get_part(self, name: str) -> bytes:
         return self.parts[self.last.part_hashes[name]]
@@ -39,6 +56,12 @@ class CommittedLog:
         self.topology = msgspec.msgpack.decode(self.get_part("topology"), type=Topology)
         self.fleet = msgspec.msgpack.decode(self.get_part("fleet"), type=Fleet)
         self.version_number = record.version_number
+        if entry.hash in self.restore_hashes:
+            discarded = [self.records[index] for index in self.records.keys() - self.list_chain(entry.index)]
+            self.discarded_rounds.update(other.version_number for other in discarded if other.version)
+        if record.release is not None:
+            self.release_number = record.release.number
+            self.release_hashes[record.release.number] = compute_release_hash(record.release)
         if record.version is not None:
             self.version_hashes[record.version.number] = compute_version_hash(record.version)
         if record.round is not None:

@@ -5,14 +5,14 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
-import msgspec
-
-from maskvote.consensus.storage import ACCEPTED_KEY, COMMIT_KEY, STATE_TABLE
+from maskvote.consensus.storage import ENTRY_TABLE
 from maskvote.protocol.backhaul_messages import RoundUpdate
-from maskvote.protocol.log_messages import Entry, Header
 from maskvote.runtime.host import Callback
+from maskvote.runtime.migrations import FORMAT_COPY_COUNT, FORMAT_TABLE
+from maskvote.sensor.state import LEDGER_TABLE
 from maskvote.simulation.deterministic.cluster import SimulatedCluster
 from maskvote.simulation.deterministic.disk import Tables
+from maskvote.simulation.deterministic.durable_log import has_other_log_copy
 from maskvote.simulation.deterministic.forgery import create_forging_gateway, forge_update
 from maskvote.simulation.deterministic.machine import Machine
 
@@ -36,36 +36,16 @@ REBOOT_LOOP_COUNT = 20
 Fault = Callable[[Machine[Any]], None]
 
 
-def _read_log_position(tables: Tables) -> tuple[int, Header | None]:
-    rows = tables.get(STATE_TABLE, {})
-    commit_index = msgspec.msgpack.decode(rows[COMMIT_KEY], type=int) if COMMIT_KEY in rows else 0
-    accepted = rows.get(ACCEPTED_KEY)
-    return commit_index, None if accepted is None else msgspec.msgpack.decode(
-        accepted, type=tuple[Header, Entry]
-    )[0]
-
-
-def has_other_log_copy(cloud: Machine[Any], clouds: Sequence[Machine[Any]]) -> bool:
-    """Destroying the last copy of an entry would call for a backup, so no schedule does it."""
-    commit_index, accepted = _read_log_position(cloud.disk.durable)
-    others = [_read_log_position(other.disk.durable) for other in clouds if other is not cloud]
-    return any(
-        other_index >= commit_index
-        and (
-            accepted is None
-            or other_index >= accepted.index
-            or (other is not None and other.get_rank() >= accepted.get_rank())
-        )
-        for other_index, other in others
-    )
-
-
 class FaultInjector:
-    """`witness_tolerance` gateways may lose their disks together with cloud disks; any number may without."""
+    """`witness_tolerance` gateways may lose their disks together with cloud disks; any number may without.
 
-    def __init__(self, cluster: SimulatedCluster, witness_tolerance: int) -> None:
+    At most `cloud_tolerance` cloud nodes lose theirs.
+    """
+
+    def __init__(self, cluster: SimulatedCluster, witness_tolerance: int, cloud_tolerance: int) -> None:
         self._cluster, self._scheduler, self._random = cluster, cluster.scheduler, cluster.random
-        self._witness_tolerance = witness_tolerance
+        self._witness_tolerance, self._cloud_tolerance = witness_tolerance, cloud_tolerance
+        self.will_lose_cloud_disks = False
         self._snapshots: dict[str, list[Tables]] = {}
         self._triggers: dict[str, list[Fault]] = {}
         self._repairs: dict[Callback, None] = {}
@@ -79,6 +59,9 @@ class FaultInjector:
             self.pause_process: 4,
             self.restore_disk: 7,
             self.fill_disk: 2,
+            self.damage_rows: 5,
+            self.alter_old_entry: 1,
+            self.damage_sensor: 2,
             self.partition_network: 6,
             self.reset_sessions: 2,
             self.slow_links: 2,
@@ -176,13 +159,53 @@ class FaultInjector:
 
     def _can_lose_disk(self, machine: Machine[Any]) -> bool:
         cluster, names = self._cluster, {machine.name, *self._cluster.checker.restore_counts}
-        has_old_cloud = any(cloud.name in names for cloud in cluster.clouds)
+        old_cloud_count = sum(cloud.name in names for cloud in cluster.clouds)
+        if old_cloud_count > self._cloud_tolerance:
+            return False
+        has_old_cloud = old_cloud_count > 0 or self.will_lose_cloud_disks
         if (
             has_old_cloud
             and sum(gateway.name in names for gateway in cluster.gateways) > self._witness_tolerance
         ):
             return False
         return machine not in cluster.clouds or has_other_log_copy(machine, cluster.clouds)
+
+    def damage_rows(self, machine: Machine[Any]) -> None:
+        """Damage up to three rows of any tables. It counts as a lost disk, since any row may be the
+        promise."""
+        random, tables = self._random, {name: rows for name, rows in machine.disk.durable.items() if rows}
+        if machine in self._cluster.sensors[: self._cluster.deployment.gateway_count]:
+            tables.pop(
+                LEDGER_TABLE, None
+            )  # The district's only sensor would rightly be silent for two hours.
+        if tables and self._can_lose_disk(machine):
+            for table in random.sample(sorted(tables), min(len(tables), random.randint(1, 3))):
+                self.counts[f"damaged_{machine.name.partition('-')[0]}_rows"] += 1
+                # Both copies of a format number are damaged only in tests/runtime, since that stops the node.
+                keys = [key for key in tables[table] if table != FORMAT_TABLE or key % FORMAT_COPY_COUNT == 0]
+                machine.damage_row(table, random.choice(keys))
+        if random.random() < 0.5:
+            self.kill_process(machine)
+
+    def damage_sensor(self, _: Machine[Any]) -> None:
+        self.damage_rows(self._random.choice(self._cluster.sensors))
+
+    def alter_old_entry(self, _: Machine[Any]) -> None:
+        """Flip a bit under a valid row checksum, as in a row that was damaged before the upgrade added
+        that."""
+        cloud = self._random.choice(self._cluster.clouds)
+        rows = cloud.disk.durable.get(ENTRY_TABLE, {})
+        if len(rows) > 2 and has_other_log_copy(cloud, self._cluster.clouds):
+            index = self._random.choice(sorted(rows)[1:-1])
+            row = bytearray(rows[index])
+            row[self._random.randrange(len(row))] ^= 1 << self._random.randrange(8)
+            rows[index] = bytes(row)
+
+    def isolate_machine(self, machine: Machine[Any], duration_s: float) -> None:
+        """Its sessions end at once, and it stays cut off even if another fault's repair boots it."""
+        machine.kill()
+        self._cut_links(machine, self._cluster.servers, duration_s)
+        self._schedule_repair(machine.boot, duration_s)
 
     def isolate_old_disks(self, _: Machine[Any]) -> None:
         """Let two cloud nodes commit alone, then leave the third with one of them, whose disk is old."""

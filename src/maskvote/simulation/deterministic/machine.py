@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any, Generic, TypeVar
 
-from maskvote.runtime.host import Host, Transport
+from maskvote.runtime.host import Host, InlineWorker, Transport
 from maskvote.simulation.deterministic.disk import SimulatedDisk, Tables
 from maskvote.simulation.deterministic.scheduler import Process, Scheduler, SimulatedClock
 
@@ -11,13 +11,14 @@ NodeT = TypeVar("NodeT")
 EventSink = Callable[[str, str, dict[str, Any]], None]
 
 START_TIME_S = 1_800_000_000.0
+SCRUB_INTERVAL_S = 3.0
 
 
 class Machine(Generic[NodeT]):
     """`node` is the running state machine, or None while the machine is down.
 
     `create_node(host)` constructs and starts it. `on_event(name, kind, fields)` gets the node's events, and
-    this machine's own: booted, crashed, disk_restored.
+    this machine's own: booted, crashed, disk_restored, disk_damaged.
     """
 
     def __init__(
@@ -31,7 +32,7 @@ class Machine(Generic[NodeT]):
         self.scheduler, self.name = scheduler, name
         self._create_node, self._create_transport, self._on_event = create_node, create_transport, on_event
         self.disk = SimulatedDisk()
-        self.generation = 0
+        self.generation, self.worker_delay_s = 0, 0.0
         self.clock_rate, self._clock_offset_s = 1.0, 0.0
         self._wall_clock: SimulatedClock | None = None
         self.node: NodeT | None = None
@@ -51,14 +52,17 @@ class Machine(Generic[NodeT]):
         self._wall_clock = SimulatedClock(
             scheduler, process, START_TIME_S + self._clock_offset_s, self.clock_rate
         )
+        clock = SimulatedClock(scheduler, process, scheduler.random.uniform(0, 1000), self.clock_rate)
         self.host = Host(
             self.disk,
             self._create_transport(self),
-            SimulatedClock(scheduler, process, scheduler.random.uniform(0, 1000), self.clock_rate),
+            clock,
             self._wall_clock,
             self._record_event,
             scheduler.random.randbytes,
         )
+        self.host.worker = InlineWorker(clock, self.worker_delay_s)
+        self.host.scrub_interval_s = SCRUB_INTERVAL_S
         self.node = self._create_node(self.host)
         self._record_event("booted", {})
         self.on_state_change(False)
@@ -92,6 +96,10 @@ class Machine(Generic[NodeT]):
         self.kill()
         self.disk.restore_snapshot(snapshot)
         self._record_event("disk_restored", {})
+
+    def damage_row(self, table: str, key: int) -> None:
+        self.disk.damage_row(table, key)
+        self._record_event("disk_damaged", {"table": table, "key": key})
 
     def _stop(self, is_socket_closed: bool) -> None:
         if self.node is not None:

@@ -59,6 +59,8 @@ class OperatorClient:
         self._enqueue_command(PendingCommand(earlier.request, earlier.backup, math.inf, attempt_count=1))
 
     def _enqueue_command(self, command: PendingCommand) -> None:
+        for sink in self._cluster.event_sinks:
+            sink("operator", "COMMAND", {"request": command.request})
         self.pending.append(command)
         if len(self.pending) == 1:
             self._send_command(command)

@@ -5,7 +5,7 @@ import itertools
 import random
 from collections.abc import Callable
 
-from maskvote.errors import StorageError
+from maskvote.errors import DamagedRowError, StorageError
 from maskvote.runtime.host import Callback
 
 MAX_YIELD_DELAY_S = 0.004
@@ -71,6 +71,8 @@ class Scheduler:
             elif process.is_alive:
                 try:
                     event.callback()
+                except DamagedRowError:
+                    raise  # Every role must repair or discard such a row.
                 except StorageError:
                     process.on_storage_error()
         return True

@@ -1,0 +1,125 @@
+"""The operator's random commands, and the installation of the bundles that they call for."""
+
+import math
+from functools import partial
+
+from maskvote.cloud import commands
+from maskvote.protocol.keys import KeySet, get_gateway_name
+from maskvote.simulation.deterministic.cluster import SimulatedCluster
+from maskvote.simulation.deterministic.deployment import (
+    CLOUD_NAMES,
+    create_key_set,
+    create_node_record,
+    get_sensor_name,
+)
+from maskvote.simulation.deterministic.operator_client import OperatorClient
+
+EXTRA_SENSOR_COUNT = 2
+MAX_ACTION_COUNT = 4
+
+
+class OperatorActions:
+    """`gateway_change` is 1 if the schedule adds a gateway, and -1 if it revokes one."""
+
+    def __init__(self, cluster: SimulatedCluster, gateway_change: int) -> None:
+        self._cluster, self._random, self._gateway_change = cluster, cluster.random, gateway_change
+        self._gateway_count = cluster.deployment.gateway_count
+        self.operator = OperatorClient(cluster)
+        self.revoked_sensors: set[int] = set()
+        cluster.checker.on_commit = self._schedule_installation
+
+    def schedule_actions(self, duration_s: float) -> None:
+        actions = [
+            self._roll_back,
+            self._retrain_model,
+            self._pause_rounds,
+            self._change_fleet,
+            self._change_standby,
+            self._rotate_node,
+            self._repeat_command,
+        ]
+        selected = self._random.choices(actions, k=self._random.randint(0, MAX_ACTION_COUNT))
+        for action in selected + [self._change_gateways] * abs(self._gateway_change):
+            self._cluster.scheduler.call_later(self._random.uniform(0, duration_s), action)
+
+    def _submit_command(self, command: commands.Command) -> None:
+        """A quarter of the commands are abandoned after their first request."""
+        max_attempt_count = 1 if self._random.random() < 0.25 else math.inf
+        self.operator.submit_command(
+            command, self._random.random() < 0.5, max_attempt_count=max_attempt_count
+        )
+
+    def _repeat_command(self) -> None:
+        if self.operator.history:
+            self.operator.repeat_command(self._random.choice(self.operator.history))
+
+    def _retrain_model(self) -> None:
+        self._submit_command(commands.Retrain())
+
+    def _roll_back(self) -> None:
+        self._submit_command(commands.RollBack(self._random.randint(0, self._cluster.log.version_number)))
+
+    def _pause_rounds(self) -> None:
+        self._submit_command(commands.Pause())
+        self._cluster.scheduler.call_later(
+            self._random.uniform(0, 2), partial(self._submit_command, commands.Resume())
+        )
+
+    def _change_fleet(self) -> None:
+        index = self._gateway_count + self._random.randrange(EXTRA_SENSOR_COUNT)
+        names, district = [get_sensor_name(index)], f"district-{self._random.randrange(self._gateway_count)}"
+        options: list[commands.Command] = [
+            commands.RevokeSensors(names),
+            commands.RotateSensorKeys(names),
+            commands.MoveSensors(names, district),
+            commands.EnrollSensors([f"added-{self._random.randrange(3)}"], [district]),
+        ]
+        command = self._random.choice(options)
+        if isinstance(command, commands.RevokeSensors):
+            self.revoked_sensors.add(index)
+        self._submit_command(command)
+
+    def _change_standby(self) -> None:
+        primary, standby = self._random.sample(range(self._gateway_count), 2)
+        self._submit_command(
+            commands.AssignDistrict(commands.DistrictAssignment(f"district-{primary}", primary, standby))
+        )
+
+    def _rotate_node(self) -> None:
+        topology = self._cluster.log.topology
+        generations = [record.generation for record in topology.clouds]
+        if self._random.random() < 0.5:
+            index = self._random.randrange(len(CLOUD_NAMES))
+            generations[index] += 1
+            self._enroll_node(CLOUD_NAMES[index], generations[index], create_key_set(tuple(generations)))
+        elif self._gateway_change >= 0:
+            index = self._random.randrange(self._gateway_count)
+            self._enroll_node(get_gateway_name(index), topology.gateways[index].generation + 1)
+
+    def _enroll_node(self, name: str, generation: int, key_set: KeySet | None = None) -> None:
+        record = create_node_record(name)
+        self._submit_command(
+            commands.EnrollNode(name, generation, record.address, record.client_address, key_set)
+        )
+
+    def _change_gateways(self) -> None:
+        count = self._gateway_count
+        if self._gateway_change < 0:
+            self._submit_command(commands.RevokeGateways((self._random.randrange(count),)))
+            return
+        self._cluster.add_gateway().boot()
+        self._enroll_node(get_gateway_name(count), 0)
+        self._submit_command(commands.AssignDistrict(commands.DistrictAssignment("district-0", count, 0)))
+
+    def _schedule_installation(self) -> None:
+        self._cluster.scheduler.call_later(self._random.uniform(0.1, 1.0), self._install_bundles)
+
+    def _install_bundles(self) -> None:
+        """Restart the devices whose keys or gateways a committed command has changed."""
+        topology = self._cluster.log.topology
+        for machine, record in zip(self._cluster.servers, topology.clouds + topology.gateways, strict=False):
+            if machine.generation != record.generation:
+                machine.generation = record.generation
+                machine.kill()
+                machine.boot()
+        self._cluster.reconfigure_sensors()
