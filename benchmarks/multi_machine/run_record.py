@@ -11,7 +11,7 @@ import numpy as np
 
 from benchmarks.multi_machine.event_log import read_event_logs
 from benchmarks.multi_machine.node_process import FINAL_LOG_SUFFIX
-from maskvote.protocol.entries import EntryRecord
+from maskvote.protocol.entries import EntryRecord, decode_record
 from maskvote.simulation.history.files import list_history_files, read_records
 from maskvote.simulation.history.records import SENSOR_ROW_TYPES, SensorBatch
 
@@ -93,7 +93,7 @@ def load_run_record(deployment, directory: Path):
         np.array([district.get_gateways() for district in deployment.topology.districts]),
         len(deployment.topology.gateways),
         final_logs,
-        [msgspec.msgpack.decode(entry, type=EntryRecord) for entry in longest_log],
+        [decode_record(entry) for entry in longest_log],
         read_event_logs(directory),
         *read_sensor_tables(directory),
     )

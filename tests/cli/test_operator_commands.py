@@ -42,12 +42,14 @@ def test_pause_rollback_retrain_and_restore_publish_increasing_versions(cluster,
     with pytest.raises(InputError, match="version 999 is not in the log"):
         cluster.run("rollback", 999)
     cluster.run("download", tmp_path / "released")
-    cluster.run("download", tmp_path / "first", "--version", 1)
+    cluster.run("download", tmp_path / "first", "--version", latest + 1)
     assert load_model(tmp_path / "released").version == latest + 1
     assert load_model(tmp_path / "released").publication == load_model(tmp_path / "first").publication
 
+    assert load_model(tmp_path / "released").publication.step == 1
+
     rows = [(f"{index}.wav", "", "", ("leak", "no_leak")[index % 2], "validation") for index in range(40)]
-    cluster.run("retrain", "--trusted", write_manifest(tmp_path, rows))
+    cluster.run("retrain", "--trusted", write_manifest(tmp_path, rows), "--confirm-labels")
     assert cluster.client.get_status().progress.schedule_step == 0
     cluster.run("restore", tmp_path / "backup")
     versions = cluster.list_versions()

@@ -2,7 +2,7 @@
 
 import pytest
 
-from maskvote.cloud import collection, relay
+from maskvote.cloud import collection, coordinator, relay
 from maskvote.protocol.backhaul_messages import (
     RelayReplies,
     RelayRequests,
@@ -18,6 +18,12 @@ from tests.simulation.deterministic.scenarios import (
 )
 
 GATEWAY_COUNT = 10
+
+
+@pytest.fixture(autouse=True)
+def disable_early_pass(monkeypatch):
+    """The second pass is relayed only if both passes follow the deadline, as they do after a failover."""
+    monkeypatch.setattr(coordinator, "EARLY_PASS_LEAD_S", 0.0)
 
 
 def start_relaying_cluster():

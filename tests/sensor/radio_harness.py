@@ -29,7 +29,13 @@ from maskvote.protocol.registry import ClusterParameters, District, NodeRecord, 
 from maskvote.protocol.releases import CertifiedRelease, Release, get_signed_release_content
 from maskvote.protocol.sealed_keys import SealedKeys, compute_key_ids, seal_keys
 from maskvote.protocol.sensor_messages import is_leading_datagram
-from maskvote.protocol.versions import Certificate, CertifiedVersion, Version, get_signed_content
+from maskvote.protocol.versions import (
+    Certificate,
+    CertifiedVersion,
+    Version,
+    compute_version_hash,
+    get_signed_content,
+)
 from maskvote.runtime.host import Host
 from maskvote.runtime.store import MAX_KEY
 from maskvote.sensor.agent import SensorAgent, WakeResult
@@ -299,11 +305,16 @@ class RadioNetwork:
                 digest,
                 assignment,
                 counted,
-                self.deltas,
+                None,
                 schedule,
                 self.release and certify_release(self.release, self.key_set),
             )
             gateway.node.handle_message(CLOUD, update)
+            if self.deltas:
+                key = backhaul.RoundKey(
+                    self.version.number + 1, compute_version_hash(self.version), self.version.epoch
+                )
+                gateway.node.handle_message(CLOUD, backhaul.RoundPreparation(key, b"", self.deltas))
         self.clock.advance_time()
 
     def _build_assignment(self, index):

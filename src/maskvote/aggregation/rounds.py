@@ -17,7 +17,7 @@ from maskvote.aggregation.round_state import (
     roll_back_state,
 )
 from maskvote.aggregation.rule import AggregationRule, FirstPass, RoundContext, RoundPlan, Voters
-from maskvote.model.clips import LabelledClips
+from maskvote.model.clips import LabelledClips, subsample_clips
 from maskvote.model.settings import Rule, TrainingSettings
 from maskvote.release.gate import measure_accuracy
 from maskvote.training.cohort import Cohort, Indexes
@@ -39,6 +39,9 @@ __all__ = [
     "roll_back_state",
 ]
 
+# A round scores the trusted clips on its commit path. Releases use all of them.
+MAX_ROUND_CLIP_COUNT = 400
+
 RULES: dict[Rule, Callable[[TrainingSettings, RuleConfig], AggregationRule]] = {
     "robust": RobustRule,
     "mean": MeanRule,
@@ -58,6 +61,7 @@ def prepare_round(
     sensor_cells: Indexes,
 ) -> RoundPlan:
     """Compute everything that does not depend on the votes of `round_number`."""
+    trusted = subsample_clips(trusted, MAX_ROUND_CLIP_COUNT)
     prepare_step(settings, state.optimizer, trusted)
     # The unrounded positions and the cohort's key never reach a sensor.
     digest = hashlib.sha256(msgspec.msgpack.encode((state.optimizer, cohort.plan.key))).digest()

@@ -1,4 +1,4 @@
-"""`maskvote pause`, `resume`, `rollback`, `retrain` and `download`."""
+"""`maskvote pause`, `resume`, `rollback`, `approve`, `retrain`, `trusted add` and `download`."""
 
 import sys
 from pathlib import Path
@@ -9,6 +9,10 @@ import typer
 from maskvote.cli.operator_options import ChangeSession, Session
 from maskvote.cli.output import print_json
 from maskvote.errors import InputError
+
+ConfirmLabelsOption = Annotated[
+    bool, typer.Option("--confirm-labels", help="Accept clips that the model classifies worse than chance.")
+]
 
 
 def run_pause_command(session: ChangeSession) -> None:
@@ -48,18 +52,39 @@ def run_retrain_command(
     trusted: Annotated[
         Path | None, typer.Option(help="CSV: path, label. Replaces the trusted clips.")
     ] = None,
+    are_labels_confirmed: ConfirmLabelsOption = False,
 ) -> None:
-    """Start a new training schedule from the latest released mask."""
+    """Start a new training schedule from the latest release's version."""
     from maskvote.cloud.commands import Retrain
-    from maskvote.model.clips import encode_clips
-    from maskvote.protocol.sensor_messages import MAX_IDLE_SLEEP_PERIODS
-    from maskvote.recordings.manifests import load_trusted_clips
 
-    clips, notes = (None, []) if trusted is None else load_trusted_clips(trusted)
+    clips = None if trusted is None else _read_clips(session, trusted, is_addition=False)
+    message = "A new schedule has begun. Its first round waits for idle sensors; see `maskvote status`."
+    session.commit_command(Retrain(clips, are_labels_confirmed), message)
+
+
+def run_trusted_add_command(
+    session: ChangeSession,
+    manifest: Annotated[Path, typer.Argument(help="CSV: path, label.")],
+    are_labels_confirmed: ConfirmLabelsOption = False,
+) -> None:
+    """Add trusted clips, such as those of a new pipe material. Known clips are skipped."""
+    from maskvote.cloud.commands import AddTrusted
+
+    command = AddTrusted(_read_clips(session, manifest, is_addition=True), are_labels_confirmed)
+    session.commit_command(command, "The next round and the next release use the added clips.")
+
+
+def _read_clips(session: Session, manifest: Path, is_addition: bool) -> bytes:
+    from maskvote.cloud.api.views import Configuration
+    from maskvote.cloud.commands import MAX_TRUSTED_CLIP_COUNT
+    from maskvote.model.clips import encode_clips
+    from maskvote.recordings.manifests import load_all_trusted_clips
+
+    feature_version = session.client.get_view("configuration", Configuration).feature_version
+    clips, notes = load_all_trusted_clips(manifest, feature_version, MAX_TRUSTED_CLIP_COUNT, is_addition)
     for note in notes:
         print(note, file=sys.stderr)
-    message = f"A new schedule has begun. Idle sensors join it within {MAX_IDLE_SLEEP_PERIODS} round periods."
-    session.commit_command(Retrain(None if clips is None else encode_clips(clips)), message)
+    return encode_clips(clips)
 
 
 def run_download_command(

@@ -6,6 +6,7 @@ import typer
 
 from maskvote.cli import (
     backup,
+    configure,
     control,
     credentials,
     dashboard,
@@ -32,6 +33,7 @@ COMMANDS: Commands = {
     "suspects": history.run_suspects_command,
     "votes": history.run_votes_command,
     "audit": history.run_audit_command,
+    "configure": configure.run_configure_command,
     "pause": control.run_pause_command,
     "resume": control.run_resume_command,
     "rollback": control.run_rollback_command,
@@ -51,6 +53,7 @@ GROUPS: dict[tuple[str, str], Commands] = {
         "rotate": fleet.run_rotate_command,
         "bundle": fleet.run_bundle_command,
     },
+    ("trusted", "Extend the utility's own labelled clips."): Commands(add=control.run_trusted_add_command),
     ("districts", "List districts, and assign their gateways."): {
         "list": districts.run_list_command,
         "assign": districts.run_assign_command,

@@ -29,12 +29,12 @@ def list_gateway_districts(state: ClusterState, gateway: int) -> list[int]:
 
 
 def get_district_gateways(state: ClusterState) -> dict[int, Sequence[int]]:
-    """Return the gateways of each district with sensors. The largest come first, since they take longest."""
+    """Return the gateways of each district. The largest come first, since they take longest."""
 
     def build_table() -> dict[int, Sequence[int]]:
         rosters, districts = state.rosters, state.topology.districts
         indexes = sorted(range(len(districts)), key=lambda index: -len(rosters[index]))
-        return {index: districts[index].get_gateways() for index in indexes if len(rosters[index])}
+        return {index: districts[index].get_gateways() for index in indexes}
 
     return state.compute_cached("district_gateways", ["topology", "fleet"], build_table)
 

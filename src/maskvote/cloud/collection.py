@@ -1,8 +1,10 @@
 """One attempt to close a round: both passes over the gateways, and the change that they lead to."""
 
+import logging
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
-from typing import Any
+from functools import partial
+from typing import TypeVar
 
 import msgspec
 import numpy as np
@@ -17,18 +19,30 @@ from maskvote.cloud.publisher import Publisher, get_round_plan
 from maskvote.cloud.report_pass import DistrictReport, ReportPass
 from maskvote.cloud.state import Change, ClusterState, build_version_change
 from maskvote.cloud.transfer_estimator import TransferEstimator
+from maskvote.errors import StorageError
 from maskvote.protocol.backhaul_messages import SummaryReport, SummaryRequest, TallyReport, TallyRequest
 from maskvote.protocol.bitmaps import decode_bitmap, encode_bitmap
 from maskvote.protocol.config import CloudConfig
 from maskvote.protocol.entries import RoundRecord
 from maskvote.protocol.registry import get_quorum_size
+from maskvote.protocol.round_quorum import Turnout, get_required_turnout
 from maskvote.runtime.host import Callback, Host
 
 COLLECTION_ID_SIZE_BYTES = 6
 
 
+Report = DistrictReport[bytes]
+ResultT = TypeVar("ResultT")
+
+logger = logging.getLogger(__name__)
+
+
 class Collection:
-    """`on_finish` is called once; `is_complete` then says whether both passes had a quorum."""
+    """`on_finish` follows the last pass or a `failure`; `is_complete` then says if the round can close.
+
+    With `early_deadline_s` (on the `duration_clock`), the first pass precedes the deadline, and the gateways
+    hold the second pass's requests until then. Their tallies include the votes that came in between.
+    """
 
     def __init__(
         self,
@@ -39,22 +53,46 @@ class Collection:
         attempt: int,
         on_stall: Callback,
         on_finish: Callback,
+        early_deadline_s: float | None = None,
     ) -> None:
         self._host, self._config, self._state, self._publisher = host, config, state, publisher
         self._attempt, self._on_stall, self._on_finish = attempt, on_stall, on_finish
         self._key, self._id = state.round_key, int.from_bytes(host.get_random_bytes(COLLECTION_ID_SIZE_BYTES))
-        self.quorum_size = get_quorum_size(len(state.topology.list_enrolled_gateways()))
-        self.invited = get_invited_sensors(state, attempt)
+        self._early_deadline_s, self.is_early = early_deadline_s, early_deadline_s is not None
+        self._gateway_count = len(state.topology.list_enrolled_gateways())
+        self._invited = get_invited_sensors(state, attempt)
+        self._invited_counts: list[int] = self._invited.district_counts.tolist()
         self.is_complete = False
+        self.failure: str | None = None
         self._rule = get_rule(state.parameters.settings)
         self._first_pass: FirstPass | None = None
-        self._summarized: dict[int, DistrictReport[Any]] = {}
+        self._summaries: dict[int, Report] = {}
+        self._abstention_counts: dict[int, int] = {}
         self._voters: dict[tuple[int, bytes], NDArray[np.int64]] = {}
-        self.current_pass = self._create_pass(get_district_gateways(state), self._start_second_pass)
+        self.current_pass = self._create_pass(
+            get_district_gateways(state), self._abort if self.is_early else on_stall, self._start_second_pass
+        )
 
     @property
     def pass_number(self) -> int:
         return 1 if self._first_pass is None else 2
+
+    def start(self) -> None:
+        if self._call_rule(partial(get_round_plan, self._state)) is not None:
+            self.current_pass.start()
+
+    def is_awaiting_reports(self) -> bool:
+        return not self.is_complete and not self.current_pass.is_suspended
+
+    def measure_turnout(self) -> Turnout:
+        reports = self.current_pass.reports
+        return Turnout(
+            self._gateway_count,
+            self.current_pass.signer_count,
+            len(self._invited.indexes),
+            sum(report.voter_count for report in reports.values()),
+            sum(report.abstention_count for report in reports.values()),
+        )
 
     def handle_report(self, gateway: int, message: SummaryReport | TallyReport) -> None:
         is_current = (message.key, message.collection_id) == (self._key, self._id)
@@ -63,134 +101,178 @@ class Collection:
         elif not self.current_pass.is_awaited(message.district, gateway):
             self._host.counters["rejected_unrequested_report"] += 1
         else:
-            try:
-                report = self._validate_report(gateway, message)
-            except ValueError as error:
-                self._host.counters["rejected_malformed_report"] += 1
-                self._host.record_event("report_rejected", gateway=gateway, reason=str(error))
-                report = None
-            self.current_pass.add_report(message.district, gateway, report)
+            report = self._call_rule(partial(self._accept_report, gateway, message))
+            if self.failure is None:
+                self.current_pass.add_report(message.district, gateway, report)
 
-    def build_change(self, was_delayed: bool) -> Change:
-        """Aggregate the tallies into the next version."""
+    def build_change(self, was_delayed: bool) -> Change | None:
+        """Aggregate the tallies into the next version, or return None after a failure."""
+        return self._call_rule(partial(self._aggregate_tallies, was_delayed))
+
+    def _call_rule(self, compute: Callable[[], ResultT]) -> ResultT | None:
+        """A defect or a lack of memory here delays the round; it must not stop the leader or blame a peer."""
+        try:
+            return compute()
+        except StorageError:
+            raise
+        except Exception as error:
+            logger.exception("cannot aggregate round %d", self._key.round_number)
+            self._host.counters["aggregation_failures"] += 1
+            self.failure = f"{type(error).__name__}: {error}"
+        self._abort()
+        return None
+
+    def _abort(self) -> None:
+        self.is_complete = False
+        self.current_pass.cancel()
+        self._on_finish()
+
+    def _aggregate_tallies(self, was_delayed: bool) -> Change:
         assert self.is_complete and self._first_pass is not None
-        state, reports = self._state, self._get_reports_with_votes()
-        voters = self._get_voters(reports)
+        state, reports, turnout = self._state, self.current_pass.reports, self.measure_turnout()
+        voters, first_voters = self._get_voters(reports), self._get_voters(self._summaries)
         learning, diagnostics = complete_round(
-            state.parameters.settings, state.learning, self._first_pass, self._get_contents(reports), voters
+            state.parameters.settings, state.learning, self._first_pass, _get_contents(reports), voters
         )
         # A sensor can give its two gateways different votes, so one's tally need not fit the other's summary.
         failed_districts = tuple(
             index
             for index in diagnostics.failed_audit_districts
-            if reports[index].gateway == self._summarized[index].gateway
+            if self._summaries.get(index, reports[index]).gateway == reports[index].gateway
         )
-        diagnostics = msgspec.structs.replace(diagnostics, failed_audit_districts=failed_districts)
-        counted, summarized = encode_bitmap(concatenate_voters(voters), state.fleet.sensor_count), None
-        if any(
-            index not in reports or reports[index].voters != first.voters
-            for index, first in self._summarized.items()
-        ):
-            first_voters = np.concatenate(list(self._get_voters(self._summarized).values()))
-            summarized = encode_bitmap(first_voters, state.fleet.sensor_count)
-        reporters = {index: report.gateway for index, report in reports.items()}
+        counted, summarized = (
+            encode_bitmap(concatenate_voters(indexes), state.fleet.sensor_count)
+            for indexes in (voters, first_voters)
+        )
+        record = RoundRecord(
+            self._attempt,
+            was_delayed,
+            counted,
+            None if summarized == counted else summarized,
+            {index: reports[index].gateway for index in voters},
+            msgspec.structs.replace(diagnostics, failed_audit_districts=failed_districts),
+            {
+                index: reports[index].gateway
+                for index in sorted(reports.keys() - voters)
+                if reports[index].is_excused
+            },
+            turnout.invited_count,
+            turnout.abstention_count,
+        )
         now_s = self._host.schedule_clock.get_time_s()
-        change = build_version_change(state, learning, now_s, closes_round=True)
-        return replace(
-            change, round=RoundRecord(self._attempt, was_delayed, counted, summarized, reporters, diagnostics)
-        )
+        return replace(build_version_change(state, learning, now_s, closes_round=True), round=record)
 
     def _create_pass(
-        self, candidates: Mapping[int, Sequence[int]], on_finish: Callable[[], None]
-    ) -> ReportPass[Any]:
+        self, candidates: Mapping[int, Sequence[int]], on_stall: Callback, on_finish: Callback
+    ) -> ReportPass[bytes]:
         return ReportPass(
             self._host.clock,
             self._config,
             self._publisher,
-            TransferEstimator(self._state, self._publisher, self.quorum_size),
+            TransferEstimator(self._state, self._publisher),
             candidates,
-            self.quorum_size,
+            get_quorum_size(self._gateway_count),
             self._send_request,
-            self._on_stall,
+            on_stall,
             on_finish,
+            {index for index in candidates if not self._invited_counts[index]},
+            self._publisher.measure_backhaul().is_latency_bound,
+            get_required_turnout(len(self._invited.indexes)),
         )
 
     def _send_request(self, district: int, gateway: int) -> None:
-        request: SummaryRequest | TallyRequest
+        fields = self._key, self._attempt, self._id, district
         if self._first_pass is None:
-            request = SummaryRequest(self._key, self._attempt, self._id, district)
+            self._publisher.send_request(gateway, SummaryRequest(*fields))
+            return
+        probes = self._first_pass.shared_probes, self._first_pass.district_probes[district]
+        if self._early_deadline_s is None:
+            request = TallyRequest(*fields, self._summaries[district].voters, *probes)
         else:
-            voters = self._summarized[district].voters
-            probes = self._first_pass.shared_probes, self._first_pass.district_probes[district]
-            request = TallyRequest(self._key, self._attempt, self._id, district, voters, *probes)
+            delay_s = max(0.0, self._early_deadline_s - self._host.duration_clock.get_time_s())
+            request = TallyRequest(*fields, None, *probes, delay_s)
         self._publisher.send_request(gateway, request)
 
-    def _validate_report(
-        self, gateway: int, message: SummaryReport | TallyReport
-    ) -> DistrictReport[Any] | None:
-        """Raise ValueError for a report that claims a sensor or a weight that the registry does not allow."""
+    def _accept_report(self, gateway: int, message: SummaryReport | TallyReport) -> Report | None:
         if message.voters is None:
             return None
-        roster_size = len(self._state.rosters[message.district])
-        if len(message.voters) not in (0, (roster_size + 7) // 8):
-            raise ValueError(f"a bitmap of {len(message.voters)} bytes for a roster of {roster_size} sensors")
-        voter_bits = allowed_bits = int.from_bytes(message.voters, "little")
-        is_merged = message.is_merged
-        if isinstance(message, TallyReport):
-            allowed_bits = int.from_bytes(self._summarized[message.district].voters, "little")
-            is_merged = voter_bits == allowed_bits
+        district, voter_count = message.district, int.from_bytes(message.voters).bit_count()
+        current, is_merged = self.current_pass.reports.get(district), message.is_merged
+        try:
+            if current is None or (current.voters, current.content) != (message.voters, message.content):
+                self._validate_report(district, message.voters, message.content)
+        except ValueError as error:
+            self._host.counters["rejected_malformed_report"] += 1
+            self._host.record_event("report_rejected", gateway=gateway, reason=str(error))
+            return None
+        if message.abstention_count > self._abstention_counts.get(district, 0):  # Partners do not share them.
+            self._abstention_counts[district] = message.abstention_count
+        if self._first_pass is not None and not self.is_early:
+            is_merged = message.voters == self._summaries[district].voters
+        invited_count = self._invited_counts[district]
+        abstention_count = min(self._abstention_counts.get(district, 0), invited_count - voter_count)
+        is_merged, is_excused = is_merged or not invited_count, abstention_count > 0 or not invited_count
+        return DistrictReport(
+            gateway, message.voters, voter_count, is_merged, message.content, is_excused, abstention_count
+        )
+
+    def _validate_report(self, district: int, bitmap: bytes, content: bytes | None) -> None:
+        """Raise ValueError for a report that claims a sensor or a weight that the registry does not allow."""
+        roster_size, voter_bits = len(self._state.rosters[district]), int.from_bytes(bitmap, "little")
+        if len(bitmap) not in (0, (roster_size + 7) // 8):
+            raise ValueError(f"a bitmap of {len(bitmap)} bytes for a roster of {roster_size} sensors")
+        is_restricted = self._first_pass is not None and not self.is_early
+        allowed_bits = (
+            int.from_bytes(self._summaries[district].voters, "little") if is_restricted else voter_bits
+        )
         if voter_bits >> roster_size or voter_bits & ~allowed_bits:
             raise ValueError("the bitmap has a sensor outside the roster or the first pass")
-        voter_count = voter_bits.bit_count()
-        if (voter_count == 0) != (message.content is None):
-            raise ValueError(f"the content does not match a voter count of {voter_count}")
-        report = DistrictReport(gateway, message.voters, voter_count, is_merged, message.content)
-        if message.content is not None:
-            voters = self._get_voters({message.district: report})[message.district]
-            if self._first_pass is not None:
-                self._rule.validate_tally(self._first_pass, voters, message.content)
-            elif not self.invited.is_invited[voters].all():
-                raise ValueError("the bitmap has a sensor without an invitation")
-            else:
-                self._rule.validate_summary(get_round_plan(self._state), voters, message.content)
-        return report
+        if (voter_bits == 0) != (content is None):
+            raise ValueError(f"the content does not match a voter count of {voter_bits.bit_count()}")
+        if content is None:
+            return
+        voters = self._decode_voters(district, bitmap)
+        if not is_restricted and not self._invited.is_invited[voters].all():
+            raise ValueError("the bitmap has a sensor without an invitation")
+        if self._first_pass is None:
+            self._rule.validate_summary(get_round_plan(self._state), voters, content)
+        else:
+            self._rule.validate_tally(self._first_pass, voters, content)
 
-    def _get_reports_with_votes(self) -> dict[int, DistrictReport[Any]]:
-        reports = sorted(self.current_pass.reports.items())
-        return {index: report for index, report in reports if report.content is not None}
-
-    def _get_contents(self, reports: Mapping[int, DistrictReport[Any]]) -> dict[int, Any]:
-        return {index: report.content for index, report in reports.items()}
-
-    def _get_voters(self, reports: Mapping[int, DistrictReport[Any]]) -> dict[int, NDArray[np.int64]]:
+    def _decode_voters(self, district: int, bitmap: bytes) -> NDArray[np.int64]:
         """Each bitmap is decoded once, since the second pass usually repeats those of the first."""
-        rosters, voters = self._state.rosters, {}
-        for index, report in reports.items():
-            if (index, report.voters) not in self._voters:
-                self._voters[index, report.voters] = rosters[index].take(decode_bitmap(report.voters))
-            voters[index] = self._voters[index, report.voters]
-        return voters
+        if (district, bitmap) not in self._voters:
+            self._voters[district, bitmap] = self._state.rosters[district].take(decode_bitmap(bitmap))
+        return self._voters[district, bitmap]
+
+    def _get_voters(self, reports: Mapping[int, Report]) -> dict[int, NDArray[np.int64]]:
+        return {index: self._decode_voters(index, reports[index].voters) for index in _get_contents(reports)}
 
     def _start_second_pass(self) -> None:
-        if not self.current_pass.has_quorum():
+        if not self.measure_turnout().is_sufficient():
             self._on_finish()
             return
-        state, reports = self._state, self._get_reports_with_votes()
-        self._summarized = reports
-        self._first_pass = self._rule.fit_probes(
-            get_round_plan(state), self._get_contents(reports), self._get_voters(reports)
-        )
-        candidates = {}
-        for index, report in sorted(reports.items(), key=lambda item: -item[1].voter_count):
-            others = [
-                gateway
-                for gateway in state.topology.districts[index].get_gateways()
-                if gateway != report.gateway
-            ]
-            candidates[index] = [report.gateway, *others]
-        self.current_pass = self._create_pass(candidates, self._finish_second_pass)
-        self.current_pass.start()
+        summaries = self._summaries = self.current_pass.reports
+        inputs = get_round_plan(self._state), _get_contents(summaries), self._get_voters(summaries)
+        self._first_pass = self._call_rule(partial(self._rule.fit_probes, *inputs))
+        if self._first_pass is None:
+            return
+        candidates: dict[int, Sequence[int]] = {}
+        for index, gateways in get_district_gateways(self._state).items():
+            summary = summaries.get(index)
+            if self._invited_counts[index] if self.is_early else summary and summary.voter_count:
+                is_reversed = summary is not None and summary.gateway != gateways[0] and not self.is_early
+                candidates[index] = gateways[::-1] if is_reversed else gateways
+        self.current_pass = self._create_pass(candidates, self._on_stall, self._finish_second_pass)
+        for index in summaries.keys() - candidates:
+            self.current_pass.set_report(index, summaries[index])
+        self.current_pass.start(is_suspended=self.is_early)
 
     def _finish_second_pass(self) -> None:
-        self.is_complete = self.current_pass.has_quorum()
+        self.is_complete = self.measure_turnout().is_sufficient()
         self._on_finish()
+
+
+def _get_contents(reports: Mapping[int, Report]) -> dict[int, bytes]:
+    """Return the content of each report with votes, in the order of the districts."""
+    return {index: content for index in sorted(reports) if (content := reports[index].content) is not None}

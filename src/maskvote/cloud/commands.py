@@ -14,6 +14,7 @@ from maskvote.protocol.keys import KeySet
 MAX_SENSOR_COUNT = 2_000_000
 MAX_DISTRICT_COUNT = 10_000
 MAX_GATEWAY_COUNT = 10_000
+MAX_TRUSTED_CLIP_COUNT = 10_000
 MAX_NAME_LENGTH = 200
 
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f]")
@@ -24,6 +25,7 @@ GatewayIndex = Annotated[int, msgspec.Meta(ge=0, lt=MAX_GATEWAY_COUNT)]
 CommandId = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9_-]{8,64}\Z")]
 Reason = Annotated[str, msgspec.Meta(max_length=500)]
 PublicKey = Annotated[bytes, msgspec.Meta(max_length=32)]
+RoundCount = Annotated[int, msgspec.Meta(ge=1, le=1_000_000)]
 Generation = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
 
 
@@ -51,6 +53,25 @@ class Retrain(BaseCommand, frozen=True, tag="retrain"):
     """Start a new schedule from the current mask. `trusted` is the output of `encode_clips`."""
 
     trusted: bytes | None = None
+    are_labels_confirmed: bool = False
+
+
+class AddTrusted(BaseCommand, frozen=True, tag="add_trusted"):
+    """`are_labels_confirmed` accepts clips that the deployed model classifies worse than chance."""
+
+    trusted: bytes
+    are_labels_confirmed: bool = False
+
+
+class Configure(BaseCommand, frozen=True, tag="configure"):
+    """A field that is None keeps its value. With `is_fitted`, the planner chooses the first three instead."""
+
+    round_period_s: Annotated[float, msgspec.Meta(ge=1, le=86400)] | None = None
+    rounds: RoundCount | None = None
+    cohort_size: Annotated[int, msgspec.Meta(ge=1, le=MAX_SENSOR_COUNT)] | None = None
+    is_fitted: bool = False
+    requires_approval: bool | None = None
+    release_interval_rounds: RoundCount | None = None
 
 
 class Restore(BaseCommand, frozen=True, tag="restore"):
@@ -145,6 +166,8 @@ Command = (
     | RollBack
     | ApproveRelease
     | Retrain
+    | AddTrusted
+    | Configure
     | Restore
     | RecordRecovery
     | EnrollSensors

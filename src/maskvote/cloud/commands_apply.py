@@ -11,15 +11,14 @@ from maskvote.cloud import commands, commands_fleet, commands_nodes, commands_tr
 from maskvote.cloud.operators import OPERATIONS_PART, CloudRegistry, Operations, Operator
 from maskvote.cloud.pair_keys import replace_gateway_keys
 from maskvote.cloud.state import Change, ClusterState, build_version_change
+from maskvote.cloud.trusted_clips import change_trusted_clips
 from maskvote.errors import InputError
-from maskvote.model.clips import LabelledClips, decode_clips
 from maskvote.model.mask import LEVEL_COUNT
 from maskvote.protocol.entries import CommandRecord
 from maskvote.protocol.keys import TrustAnchor
-from maskvote.protocol.registry import Fleet, Topology
+from maskvote.protocol.registry import ClusterParameters, Fleet, Topology
 
 MAX_AUDITED_NAMES = 10_000
-MAX_TRUSTED_CLIPS = 400
 MAX_RESTORED_STEP = 2**31
 
 Parts = dict[str, object]
@@ -58,15 +57,18 @@ def build_command_change(
         raise InputError(f"the credential of operator {operator.name!r} is revoked")
     parts = _build_parts(state, anchor, request.command)
     learning, next_fleet = parts.get("learning"), parts.get("next_fleet")
-    # After the last round of a schedule no version would follow to adopt a fleet change.
-    if next_fleet is not None and (request.is_immediate or not state.version.is_training):
+    next_parameters = parts.get("next_parameters")
+    # After the last round of a schedule no version would follow to adopt the change.
+    if (next_fleet or next_parameters) and (request.is_immediate or not state.version.is_training):
         learning = state.learning
     # A partner may not hear of a revocation in time, and go on accepting the revoked gateway's votes.
     if state.version.is_training and _revokes_gateway_key(state, parts.get("topology")):
         learning = state.learning
     if isinstance(learning, LearningState):
         fleet = next_fleet if isinstance(next_fleet, Fleet) else None
-        parts |= build_version_change(state, learning, now_s, fleet).parts
+        parameters = next_parameters if isinstance(next_parameters, ClusterParameters) else None
+        version_parts = build_version_change(state, learning, now_s, fleet, parameters=parameters).parts
+        parts = {**version_parts, **parts, "learning": version_parts["learning"]}
     parts[OPERATIONS_PART] = Operations(
         _update_operators(operations.operators, operator, request.command),
         operations.command_indexes | {request.command_id: state.log.next_index},
@@ -100,7 +102,7 @@ def build_command_record(operator: Operator, request: commands.CommandRequest) -
             arguments |= {"sensor_count": len(value), name: value[:MAX_AUDITED_NAMES]}
         elif isinstance(value, list | tuple):
             arguments[name] = list(dict.fromkeys(str(getattr(item, "name", item)) for item in value))
-        elif isinstance(value, str | int):
+        elif isinstance(value, str | int | float):
             arguments[name] = value
     action, digest = (
         str(command.__struct_config__.tag),
@@ -121,6 +123,10 @@ def _build_parts(state: ClusterState, anchor: TrustAnchor, command: commands.Com
             return commands_training.approve_release(state, command.version)
         case commands.Retrain():
             return _start_schedule(state, command)
+        case commands.AddTrusted():
+            return change_trusted_clips(state, command.trusted, True, command.are_labels_confirmed)[1]
+        case commands.Configure():
+            return commands_training.configure_cluster(state, command)
         case commands.Restore():
             return _restore_training(state, command)
         case commands.EnrollSensors():
@@ -149,26 +155,16 @@ def _build_parts(state: ClusterState, anchor: TrustAnchor, command: commands.Com
             assert_never(command)
 
 
-def _decode_trusted(data: bytes) -> LabelledClips:
-    trusted = decode_clips(data)
-    leak_count = int(trusted.labels.sum())
-    if not 0 < leak_count < len(trusted) <= MAX_TRUSTED_CLIPS:
-        raise InputError(
-            f"trusted has {len(trusted)} clips with {leak_count} leaks; "
-            f"expected at most {MAX_TRUSTED_CLIPS} clips and both labels"
-        )
-    return trusted
-
-
 def _start_schedule(state: ClusterState, command: commands.Retrain) -> Parts:
-    trusted = state.trusted if command.trusted is None else _decode_trusted(command.trusted)
-    parts = commands_training.start_schedule(state, trusted)
-    return parts if command.trusted is None else parts | {"trusted": command.trusted}
+    trusted, parts = state.trusted, Parts()
+    if command.trusted is not None:
+        trusted, parts = change_trusted_clips(state, command.trusted, False, command.are_labels_confirmed)
+    return parts | commands_training.start_schedule(state, trusted)
 
 
 def _restore_training(state: ClusterState, command: commands.Restore) -> Parts:
     """The registry and the rule's state stay as they are, so a restore undoes no revocation."""
-    _decode_trusted(command.trusted)
+    _, parts = change_trusted_clips(state, command.trusted, is_addition=False, are_labels_confirmed=True)
     try:
         restored = msgspec.msgpack.decode(command.learning, type=LearningState)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
@@ -176,7 +172,7 @@ def _restore_training(state: ClusterState, command: commands.Restore) -> Parts:
     current = state.learning
     _validate_restored_state(restored, current, state.parameters.settings.vote_bit_count)
     learning = msgspec.structs.replace(restored, rule_state=current.rule_state)
-    return {"learning": learning, "trusted": command.trusted}
+    return parts | commands_training.restore_version(state, learning, command.version)
 
 
 def _validate_restored_state(restored: LearningState, current: LearningState, vote_bit_count: int) -> None:

@@ -1,17 +1,24 @@
 """The commands that choose what is trained and released. A "learning" part is published as a new version."""
 
+from dataclasses import astuple
+
 import msgspec
 
+from maskvote.aggregation.round_state import LearningState
 from maskvote.aggregation.rounds import restart_schedule, roll_back_state
+from maskvote.cloud.commands import Configure
+from maskvote.cloud.operators import OPERATIONS_PART, Operations
 from maskvote.cloud.release_state import Candidate, ReleaseJob
 from maskvote.cloud.state import Change, ClusterState, build_version_change
 from maskvote.cloud.version_lookup import read_version_entry
 from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips
 from maskvote.model.mask import Publication
+from maskvote.protocol.cohorts import create_planner, get_schedule
 from maskvote.protocol.entries import decode_record
 from maskvote.protocol.releases import Release
 from maskvote.protocol.versions import Version
+from maskvote.training.plan_radio import RadioSettings
 
 Parts = dict[str, object]
 
@@ -38,9 +45,7 @@ def find_release(state: ClusterState, version_number: int) -> Release | None:
 def release_again(state: ClusterState, release: Release, source: Publication, version_number: int) -> Parts:
     """Deploy the mask of `release` under a new number, since sensors accept only higher ones."""
     renumbered = msgspec.structs.replace(release, number=version_number, version_number=version_number)
-    releases = state.releases.deploy_candidate(
-        Candidate(renumbered, source, state.releases.gate_state), state.log.next_index
-    )
+    releases = state.releases.deploy_candidate(Candidate(renumbered, source), state.log.next_index)
     return {"releases": releases, "release_jobs": []}
 
 
@@ -71,6 +76,57 @@ def roll_back(state: ClusterState, version_number: int) -> Parts:
         "release_jobs": [ReleaseJob(number, source, learning.optimizer, is_forced=True)],
         "releases": msgspec.structs.replace(state.releases, unapproved=None, note=""),
     }
+
+
+def restore_version(state: ClusterState, learning: LearningState, version_number: int) -> Parts:
+    """Publish a backup's `learning`, and deploy the release that was current at its `version_number`."""
+    number, deployed_numbers = state.version.number + 1, state.releases.entry_indexes
+    earlier = max((deployed for deployed in deployed_numbers if deployed < version_number), default=0)
+    if (release := find_release(state, version_number) or find_release(state, earlier)) is not None:
+        source = find_version(state, release.number).publication
+        return {"learning": learning, **release_again(state, release, source, number)}
+    jobs = [job for job in state.release_jobs if job.is_forced]
+    if learning.is_finished:
+        jobs.append(ReleaseJob(number, learning.publication, learning.optimizer))
+    return {"learning": learning, "release_jobs": jobs}
+
+
+def configure_cluster(state: ClusterState, command: Configure) -> Parts:
+    """The release settings apply at once, and the schedule with the next version."""
+    values = {
+        "requires_approval": command.requires_approval,
+        "release_interval_rounds": command.release_interval_rounds,
+    }
+    changed = {name: value for name, value in values.items() if value is not None}
+    parts: Parts = {"control": msgspec.structs.replace(state.control, **changed)}
+    parameters, fleet = state.next_parameters, state.next_fleet
+    requested = command.rounds, command.round_period_s, command.cohort_size
+    if not command.is_fitted and not any(requested):
+        return parts
+    if parameters.radio is None:  # The cluster was created without a channel plan.
+        budget = state.read_part(OPERATIONS_PART, Operations).radio_budget
+        radio = RadioSettings(
+            bits_per_second=budget.bits_per_second, seconds_per_hour=budget.seconds_per_hour
+        )
+        parameters = msgspec.structs.replace(parameters, radio=radio)
+    planner = create_planner(parameters.settings, parameters.radio, fleet, state.topology.districts)
+    if command.is_fitted:
+        requested = astuple(planner.choose_valid_schedule(*requested))
+    round_count, round_period_s, cohort_size = requested
+    parameters = msgspec.structs.replace(
+        parameters,
+        settings=msgspec.structs.replace(
+            parameters.settings, round_count=round_count or parameters.settings.round_count
+        ),
+        round_period_s=round_period_s or parameters.round_period_s,
+        cohort_size=cohort_size or parameters.cohort_size,
+    )
+    planner.validate_schedule(get_schedule(parameters, fleet))
+    return (
+        parts
+        if parameters == state.next_parameters == state.parameters
+        else parts | {"next_parameters": parameters}
+    )
 
 
 def approve_release(state: ClusterState, version_number: int) -> Parts:

@@ -5,10 +5,10 @@ from typing import Literal
 from maskvote.cloud.assignments import list_gateway_districts
 from maskvote.cloud.collection import Collection
 from maskvote.cloud.publisher import UPDATE_PARTS, Publisher
+from maskvote.cloud.round_deadline import correct_deadline, find_announced_deadline, get_published_deadline
 from maskvote.cloud.state import Change, ClusterState
 from maskvote.protocol.backhaul_messages import RoundSchedule, SummaryReport, TallyReport
 from maskvote.protocol.config import CloudConfig
-from maskvote.protocol.registry import QUORUM_PERCENT
 from maskvote.runtime.host import Callback, Host, Timer
 
 Phase = Literal["no_leader", "follower", "collect", "report", "commit", "delayed", "paused", "finished"]
@@ -16,13 +16,22 @@ Phase = Literal["no_leader", "follower", "collect", "report", "commit", "delayed
 ROUND_PARTS = (*UPDATE_PARTS, "control", "learning", "trusted")
 # Gateways that return together, as after an outage, join one attempt.
 RETRY_DELAY_S = 0.2
-# How long a new leader waits for a district with neither gateway connected; above the longest redial delay.
+# How long the leader waits for a district with neither gateway connected; above the longest redial delay.
 REDIAL_GRACE_S = 1.5
-MAX_LISTED_GATEWAYS = 10
+# On a fast backhaul the first pass runs this long before the deadline, or this share of the period.
+EARLY_PASS_LEAD_S, EARLY_PASS_LEAD_PERIODS = 3.0, 0.15
+MIN_EARLY_PASS_LEAD_S = 0.25
+
+
+def get_early_pass_lead_s(round_period_s: float) -> float:
+    return min(EARLY_PASS_LEAD_S, EARLY_PASS_LEAD_PERIODS * round_period_s)
 
 
 class Coordinator:
-    """Attempts are not logged, since a delayed round may lack witnesses; a new leader starts at 0."""
+    """Attempts are not logged, since a delayed round may lack witnesses; a new leader asks the gateways.
+
+    `deadline_s` is on the host's `duration_clock`.
+    """
 
     def __init__(
         self, host: Host, config: CloudConfig, state: ClusterState, publisher: Publisher, on_result: Callback
@@ -34,10 +43,11 @@ class Coordinator:
         self.collection: Collection | None = None
         self._round_hashes: tuple[bytes, ...] | None = None
         self._round_number: int | None = None
-        self._is_proposed = False
-        self._elected_s = 0.0
+        self._is_proposed = self._has_awaited_redial = False
+        self._redial_start_s = 0.0
         self._deadline_timer: Timer | None = None
         self._retry_timer: Timer | None = None
+        self._early_timer: Timer | None = None
 
     def get_phase(self) -> Phase:
         if not self._state.version.is_training:
@@ -51,7 +61,7 @@ class Coordinator:
         return "collect" if self.collection is None else "report"
 
     def get_schedule(self) -> RoundSchedule:
-        state, remaining_s = self._state, self._get_remaining_s()
+        state, remaining_s = self._state, self.get_remaining_s()
         is_paused, is_release_pending = state.control.is_paused, self._publisher.is_release_pending()
         return RoundSchedule(
             state.version.number + 1, self.attempt, remaining_s, is_paused, is_release_pending
@@ -64,7 +74,7 @@ class Coordinator:
         if round_hashes == self._round_hashes:
             return
         if self._round_hashes is None:
-            self._elected_s = self._host.clock.get_time_s()
+            self._redial_start_s = self._host.clock.get_time_s()
         self._round_hashes, self._is_proposed = round_hashes, False
         self._stop_attempt()
         if round_hashes is None:
@@ -72,7 +82,8 @@ class Coordinator:
             return
         if self._round_number != state.version.number + 1:
             self._round_number, self.attempt, self.delay_reason = state.version.number + 1, 0, None
-            self.deadline_s = state.version.deadline_s
+            self._has_awaited_redial = False
+            self._adopt_deadline()
         else:
             self._publisher.send_schedule()
         if self.get_phase() not in ("finished", "paused"):
@@ -85,6 +96,8 @@ class Coordinator:
         if self.collection is None or not self.collection.is_complete:
             return None
         change = self.collection.build_change(was_delayed=self.delay_reason is not None)
+        if change is None:
+            return None
         self._stop_attempt()
         self._is_proposed = True
         self._host.record_event("round_proposed", round_number=self._round_number)
@@ -108,26 +121,49 @@ class Coordinator:
             self._schedule_retry()
 
     def handle_disconnect(self, gateway: int) -> None:
+        is_quorum_lost = len(self._publisher.sessions) == self._state.quorum_size - 1
+        is_open = self._round_number is not None and self.get_phase() in ("collect", "report")
+        if is_quorum_lost and is_open and not self._has_awaited_redial:
+            # They are probably redialing, so the round waits briefly instead of being delayed by a period.
+            self._has_awaited_redial, self._redial_start_s = True, self._host.clock.get_time_s()
+            self._stop_attempt()
+            self._start_deadline_timer()
         if self.collection is not None and not self.collection.is_complete:
             self.collection.current_pass.handle_disconnect(
                 gateway, list_gateway_districts(self._state, gateway)
             )
 
-    def _get_remaining_s(self) -> float:
-        """Move the deadline first if it is too far away, as after a step of a leader's wall clock."""
-        now_s, period_s = self._host.schedule_clock.get_time_s(), self._state.parameters.round_period_s
-        duration_s = self._state.open_round.get_duration_s(period_s) if self.attempt == 0 else period_s
-        if self.deadline_s > now_s + duration_s + period_s / 2 + 1:
-            self.deadline_s = now_s + duration_s
-        return self.deadline_s - now_s
+    def get_remaining_s(self) -> float:
+        return self.deadline_s - self._host.duration_clock.get_time_s()
+
+    def estimate_remaining_s(self) -> float:
+        """On a follower, the time that the gateways have left, or else the version's."""
+        if self._round_number is not None:
+            return self.get_remaining_s()
+        deadline = find_announced_deadline(self._host, self._state, self._publisher.list_deadlines())
+        return (
+            deadline or get_published_deadline(self._host, self._state)
+        ).time_s - self._host.duration_clock.get_time_s()
+
+    def _adopt_deadline(self) -> None:
+        corrected = correct_deadline(self._host, self._state, self._publisher.list_deadlines())
+        _, self.attempt, self.deadline_s = corrected or get_published_deadline(self._host, self._state)
+        if corrected is not None and self._state.version.is_training:
+            self._record_delay("the deadline in the version is outdated, or a clock has stepped")
 
     def _start_deadline_timer(self) -> None:
-        if self._deadline_timer is not None:
-            self._deadline_timer.cancel()
-        remaining_s = self._get_remaining_s()
-        self._deadline_timer = self._host.schedule_clock.call_later(
-            max(0.0, remaining_s), self._handle_deadline
-        )
+        for timer in (self._deadline_timer, self._early_timer):
+            if timer is not None:
+                timer.cancel()
+        clock, remaining_s = self._host.duration_clock, self.get_remaining_s()
+        self._deadline_timer = clock.call_later(max(0.0, remaining_s), self._handle_deadline)
+        lead_s = get_early_pass_lead_s(self._state.parameters.round_period_s)
+        self._early_timer = clock.call_later(max(0.0, remaining_s - lead_s), self._start_early_collection)
+
+    def _start_early_collection(self) -> None:
+        is_due = self.collection is None and self.get_remaining_s() >= MIN_EARLY_PASS_LEAD_S
+        if is_due and self._publisher.is_published() and not self._publisher.measure_backhaul().is_slow:
+            self._start_collection(early_deadline_s=self.deadline_s)
 
     def _schedule_retry(self) -> None:
         if self._retry_timer is None:
@@ -140,6 +176,13 @@ class Coordinator:
 
     def _handle_deadline(self) -> None:
         self._deadline_timer = None
+        if self.collection is not None and self.collection.is_early:
+            if self.collection.current_pass.is_suspended:
+                self._record_collection_start()
+                self.collection.current_pass.resume()
+                return
+            self.collection.current_pass.cancel()
+            self.collection = None
         # A new leader cannot ask for reports until a second cloud node has signed the version.
         if not self._publisher.is_published() or self._is_awaiting_gateways():
             self._deadline_timer = self._host.clock.call_later(RETRY_DELAY_S / 20, self._handle_deadline)
@@ -147,8 +190,8 @@ class Coordinator:
             self._start_collection()
 
     def _is_awaiting_gateways(self) -> bool:
-        """A leader is elected by 60% of the gateways, and the others may still be redialing it."""
-        if self._host.clock.get_time_s() > self._elected_s + REDIAL_GRACE_S:
+        """After an election or a loss of sessions, 60% of the gateways are back before the others."""
+        if self._host.clock.get_time_s() > self._redial_start_s + REDIAL_GRACE_S:
             return False
         districts = zip(self._state.topology.districts, self._state.rosters, strict=True)
         is_available = self._publisher.is_available
@@ -156,10 +199,14 @@ class Coordinator:
             len(roster) and not any(map(is_available, entry.get_gateways())) for entry, roster in districts
         )
 
-    def _start_collection(self) -> None:
+    def _record_collection_start(self) -> None:
+        self._host.record_event("collection_started", round_number=self._round_number, attempt=self.attempt)
+
+    def _start_collection(self, early_deadline_s: float | None = None) -> None:
         if self.collection is not None:
             self.collection.current_pass.cancel()
-        self._host.record_event("collection_started", round_number=self._round_number, attempt=self.attempt)
+        if early_deadline_s is None:
+            self._record_collection_start()
         self.collection = Collection(
             self._host,
             self._config,
@@ -168,8 +215,9 @@ class Coordinator:
             self.attempt,
             self._delay_round,
             self._handle_finish,
+            early_deadline_s,
         )
-        self.collection.current_pass.start()
+        self.collection.start()
 
     def _handle_finish(self) -> None:
         assert self.collection is not None
@@ -177,7 +225,12 @@ class Coordinator:
             self._cancel_timers()
             self._on_result()
             return
-        was_second_pass = self.collection.pass_number == 2
+        if self.collection.is_early:  # Both passes run again from the deadline, before any delay.
+            self.collection = None
+            if self._deadline_timer is None:
+                self._deadline_timer = self._host.clock.call_later(0, self._handle_deadline)
+            return
+        was_second_pass = self.collection.pass_number == 2 and self.collection.failure is None
         self._delay_round()
         self.collection = None
         if was_second_pass:  # Gateways that missed the first pass may make a quorum now.
@@ -187,7 +240,7 @@ class Coordinator:
         """Reopen the round until a later deadline, unless an earlier delay has already done so."""
         assert self.collection is not None
         self.delay_reason = self._describe_delay(self.collection)
-        now_s, period_s = self._host.schedule_clock.get_time_s(), self._state.parameters.round_period_s
+        now_s, period_s = self._host.duration_clock.get_time_s(), self._state.parameters.round_period_s
         if self._deadline_timer is None:
             # At least half a period, so that the sensors that wake first do not decide the round alone.
             period_count = max(1, round((now_s - self.deadline_s) / period_s) + 1)
@@ -196,30 +249,27 @@ class Coordinator:
             self._start_deadline_timer()
             self._publisher.send_schedule()
             self._host.counters["round_delays"] += 1
-            self._host.record_event(
-                "round_delayed",
-                round_number=self._round_number,
-                attempt=self.attempt,
-                deadline_s=self.deadline_s,
-                reason=self.delay_reason,
-            )
+            self._record_delay(self.delay_reason)
+
+    def _record_delay(self, reason: str) -> None:
+        self._host.record_event(
+            "round_delayed",
+            round_number=self._round_number,
+            attempt=self.attempt,
+            deadline_s=self._host.schedule_clock.get_time_s() + self.get_remaining_s(),
+            reason=reason,
+        )
 
     def _describe_delay(self, collection: Collection) -> str:
-        enrolled, current_pass = self._state.topology.list_enrolled_gateways(), collection.current_pass
-        awaited = current_pass.list_awaited_gateways()
-        unavailable = [gateway for gateway in enrolled if not self._publisher.is_available(gateway)]
-        reason = (
-            f"{current_pass.signer_count} of {len(enrolled)} gateways reported votes"
-            f" for round {self._round_number}; {collection.quorum_size} are required ({QUORUM_PERCENT}%)"
+        round_number = self._state.version.number + 1
+        if collection.failure is not None:
+            return f"the leader cannot aggregate round {round_number}: {collection.failure}"
+        enrolled, awaited = (
+            self._state.topology.list_enrolled_gateways(),
+            collection.current_pass.list_awaited_gateways(),
         )
-        for label, gateways in (("not connected or not caught up", unavailable), ("not answering", awaited)):
-            if gateways:
-                listed = ", ".join(map(str, gateways[:MAX_LISTED_GATEWAYS]))
-                remainder = len(gateways) - MAX_LISTED_GATEWAYS
-                reason += f"; {label}: gateways {listed}" + (
-                    f" and {remainder} more" if remainder > 0 else ""
-                )
-        return reason if unavailable or awaited else f"{reason}; the other gateways hold no votes"
+        unavailable = [gateway for gateway in enrolled if not self._publisher.is_available(gateway)]
+        return collection.measure_turnout().describe_shortfall(round_number, unavailable, awaited)
 
     def _stop_attempt(self) -> None:
         self._cancel_timers()
@@ -228,7 +278,7 @@ class Coordinator:
         self.collection = None
 
     def _cancel_timers(self) -> None:
-        for timer in (self._deadline_timer, self._retry_timer):
+        for timer in (self._deadline_timer, self._retry_timer, self._early_timer):
             if timer is not None:
                 timer.cancel()
         self._deadline_timer = self._retry_timer = None

@@ -80,26 +80,30 @@ class FanOut:
         ]
         self._unsent_batches: list[tuple[Route, Batch]] = []
 
-    def send_request(self, gateway: str, request: RelayableRequest) -> None:
+    def send_request(self, gateway: str, request: RelayableRequest, is_redundant: bool = False) -> None:
+        """A redundant request takes both paths, so that one lost packet does not delay it."""
         route, is_own_share = (
             self._get_route(gateway),
             parse_node_name(gateway)[1] % LEADER_STRIDE == LEADER_STRIDE - 1,
         )
         if (
-            (is_own_share and not isinstance(request, TallyRequest))
+            (is_own_share and not is_redundant and not isinstance(request, TallyRequest))
             or not self._is_follower_usable(route.follower)
             or self._get_update_duration_s(gateway) > MAX_UPDATE_DURATION_S
             or self._host.clock.get_time_s() < route.suspended_until_s
         ):
             self.send_directly(gateway, request)
             return
-        route.pending.setdefault(gateway, {})[_get_key(request)] = request
         if route.batch is None or len(route.batch) == BATCH_SIZE:
             route.batch = []
             self._unsent_batches.append((route, route.batch))
             if len(self._unsent_batches) == 1:
                 self._host.call_after_sync(self._send_batches)
         route.batch.append((gateway, request))
+        if is_redundant:
+            self.send_directly(gateway, request)
+        else:
+            route.pending.setdefault(gateway, {})[_get_key(request)] = request
 
     def broadcast_request(self, gateways: Iterable[str], request: RelayableRequest) -> None:
         for gateway in gateways:

@@ -4,15 +4,12 @@ The watchdog only starts a reachability check. The leader resigns if a peer pass
 (journal/quorum-log.md).
 """
 
-import math
-
 from maskvote.cloud.coordinator import Coordinator
 from maskvote.cloud.publisher import Publisher
 from maskvote.cloud.state import ClusterState
 from maskvote.consensus.election import TICKS_PER_TIMEOUT
 from maskvote.protocol.backhaul_messages import GatewayState, SummaryReport, TallyReport
 from maskvote.protocol.log_messages import WitnessAccepted
-from maskvote.protocol.registry import get_quorum_size
 from maskvote.runtime.host import Host
 
 MIN_SILENT_TICK_COUNT = 2
@@ -57,7 +54,7 @@ class GatewayWatchdog:
         if (
             self._silent_tick_count > MIN_SILENT_TICK_COUNT
             and not self._has_checked
-            and silence_s >= UPDATE_DURATION_FACTOR * self._get_update_duration_s()
+            and silence_s >= UPDATE_DURATION_FACTOR * self._publisher.measure_backhaul().update_duration_s
         ):
             self._has_checked = True
             self._state.log.check_reachability()
@@ -66,21 +63,8 @@ class GatewayWatchdog:
         log, collection = self._state.log, self._coordinator.collection
         if not log.is_leader:
             return False
-        if not log.can_propose or (collection is not None and not collection.is_complete):
+        if not log.can_propose or (collection is not None and collection.is_awaiting_reports()):
             return True
         sessions = self._publisher.sessions.values()
         unconfirmed_count = sum(session.update_sent_s is not None for session in sessions)
         return unconfirmed_count > MAX_UNCONFIRMED_SHARE * len(sessions)
-
-    def _get_update_duration_s(self) -> float:
-        """Return the time within which a quorum of gateways confirmed their last update."""
-        durations_s = sorted(session.update_duration_s for session in self._publisher.sessions.values())
-        quorum_size = self._get_quorum_size()
-        return durations_s[quorum_size - 1] if len(durations_s) >= quorum_size else math.inf
-
-    def _get_quorum_size(self) -> int:
-        return self._state.compute_cached(
-            "quorum_size",
-            ["topology"],
-            lambda: get_quorum_size(len(self._state.topology.list_enrolled_gateways())),
-        )

@@ -26,12 +26,14 @@ PART_FORMATS = {
     "fleet": 1,
     "learning": 1,
     "next_fleet": 1,
-    "open_round": 1,
+    "next_parameters": 1,
+    "open_round": 2,
     "operations": 1,
     "pair_keys": 1,
     "parameters": 1,
     "release_jobs": 1,
     "releases": 1,
+    "retired_shared_clips": 1,
     "sensor_names": 1,
     "topology": 1,
     "trusted": 1,
@@ -45,6 +47,7 @@ _FIRST_FORMATS = dict.fromkeys(
     ),
     1,
 )
+_FIRST_IDLE_SLEEP_PERIODS = 48
 
 Parts = Mapping[str, bytes]
 
@@ -62,11 +65,21 @@ def _plan_cohort(parts: Parts, _: RecordReader) -> object:
     return plan_cohort_parts(parameters, fleet, topology, 0)[PLAN_PART]
 
 
+def _add_wait_time(parts: Parts, _: RecordReader) -> object:
+    period_s = msgspec.msgpack.decode(parts["parameters"], type=ClusterParameters).round_period_s
+    is_waking = msgspec.msgpack.decode(parts["open_round"])["is_waking"]
+    is_idle = not msgspec.msgpack.decode(parts["version"])["is_training"]
+    return {"is_waking": is_waking, "wait_s": (is_waking or is_idle) * _FIRST_IDLE_SLEEP_PERIODS * period_s}
+
+
 # By part name: returns the part in the current format, as bytes or as a value for MessagePack.
 _UPGRADES: dict[str, Callable[[Parts, RecordReader], object]] = {
     PLAN_PART: _plan_cohort,
     PROGRESS_PART: lambda *_: CohortProgress(),
     "pair_keys": lambda *_: {},  # The leader fills it: pair_keys.start_key_migration.
+    "next_parameters": lambda parts, _: parts["parameters"],
+    "open_round": _add_wait_time,
+    "retired_shared_clips": lambda *_: b"",
     "release_jobs": lambda *_: [],
     "releases": _find_releases,
 }

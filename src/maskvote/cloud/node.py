@@ -11,11 +11,12 @@ import msgspec
 from maskvote.cloud.certifier import Certifier
 from maskvote.cloud.coordinator import Coordinator, Phase
 from maskvote.cloud.fan_out import FanOut
+from maskvote.cloud.gateway_session import GatewaySession
 from maskvote.cloud.gateway_watchdog import GatewayWatchdog
 from maskvote.cloud.migration import upgrade_parts
 from maskvote.cloud.pair_keys import start_key_migration
 from maskvote.cloud.proposer import ChangeBuilder, DoneCallback, NotLeaderError, Proposer
-from maskvote.cloud.publisher import GatewaySession, Publisher, precompute_round
+from maskvote.cloud.publisher import Publisher, precompute_round
 from maskvote.cloud.recovery import Recoverer
 from maskvote.cloud.relay import Relay
 from maskvote.cloud.releaser import Releaser
@@ -209,7 +210,7 @@ class CloudNode:
         return RoundStatus(
             version.number + 1,
             coordinator.attempt if self.log.is_leader else 0,
-            coordinator.deadline_s if self.log.is_leader else version.deadline_s,
+            self.host.schedule_clock.get_time_s() + coordinator.estimate_remaining_s(),
             phase,
             wait_reason,
             phase == "delayed",

@@ -3,7 +3,6 @@
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from functools import partial
 from itertools import accumulate
 
 import msgspec
@@ -31,8 +30,6 @@ MIN_UNCOUNTED_DELAY_S, MAX_UNCOUNTED_DELAY_PERIODS = 0.25, 0.1
 # A vote takes about 5 us of the event loop. A leader that exceeded election_timeout_s on an entry would
 # be replaced before its receipts, and its successor would get the same votes (journal/promise-check.md).
 MAX_UNCOUNTED_PER_ENTRY = 16384
-# Long enough for the event loop to send the entry first.
-PRECOMPUTE_DELAY_S = 0.001
 
 
 class NotLeaderError(RuntimeError):
@@ -141,17 +138,12 @@ class Proposer:
         self._uncounted = {peer: votes for peer, votes in self._uncounted.items() if peer not in uncounted}
         if version is not None:
             self._reset_uncounted_delay()
-            self._host.clock.call_later(PRECOMPUTE_DELAY_S, partial(self._precompute_deltas, version))
 
     def _reset_uncounted_delay(self) -> None:
         if self._uncounted_timer is not None:
             self._uncounted_timer.cancel()
         self._uncounted_timer, self._uncounted_delay_s = None, MIN_UNCOUNTED_DELAY_S
         self._schedule_uncounted_entry()
-
-    def _precompute_deltas(self, version: Version) -> None:
-        """This runs while the other cloud nodes sync the entry, or after the requests to the witnesses."""
-        self._host.call_after_sync(partial(self._publisher.get_deltas, version))
 
     def _select_uncounted_batches(self) -> dict[str, list[UncountedVote]]:
         """Return the oldest batches, up to MAX_UNCOUNTED_PER_ENTRY votes in all."""

@@ -1,8 +1,6 @@
 """Tracks the connected gateways and, on the leader, brings each one up to the committed state."""
 
-import math
 from collections.abc import Callable
-from dataclasses import dataclass
 from functools import partial
 
 from msgspec.structs import replace
@@ -18,8 +16,10 @@ from maskvote.cloud.assignments import (
 from maskvote.cloud.certifier import Certifier
 from maskvote.cloud.counted_votes import get_counted_votes, split_counted_sensors
 from maskvote.cloud.fan_out import FanOut
+from maskvote.cloud.gateway_session import Backhaul, GatewaySession, ReleaseView, measure_backhaul
 from maskvote.cloud.invitations import get_district_cohorts, get_invited_sensors
 from maskvote.cloud.pair_keys import PAIR_KEYS_PART
+from maskvote.cloud.round_deadline import Deadline, read_deadline
 from maskvote.cloud.state import ClusterState
 from maskvote.protocol.backhaul_messages import (
     GatewayState,
@@ -31,8 +31,8 @@ from maskvote.protocol.backhaul_messages import (
     TallyRequest,
     get_release_key,
 )
+from maskvote.protocol.level_diffs import encode_level_diff, replace_levels
 from maskvote.protocol.model_codec import encode_version_levels
-from maskvote.protocol.versions import Version
 from maskvote.runtime.allocator import reserve_memory
 from maskvote.runtime.host import Host, Timer
 from maskvote.training.vote import get_layout
@@ -43,31 +43,9 @@ PLAN_PARTS = ("version", "learning", "trusted", "parameters")
 PREPARATION_DELAY_S = 0.2
 # At a 40% miss rate, 99.9% of fetches are from one of this many versions.
 SHARED_DELTA_COUNT = 8
-TEMPORARY_BYTES_PER_SENSOR = 150
-
-# The certified release's number and key generation, and whether another release is pending.
-ReleaseView = tuple[tuple[int, int] | None, bool]
-
-
-@dataclass
-class GatewaySession:
-    """`sent_update` and `sent_preparation` are the part hashes of what was sent in this session.
-
-    `update_sent_s` is set until the gateway confirms an update; `update_duration_s` is how long that took.
-    """
-
-    name: str
-    generation: int
-    state: GatewayState | None = None
-    assignment_digest: bytes | None = None
-    is_confirming: bool = False
-    is_confirmed: bool = False
-    sent_update: tuple[bytes, ...] | None = None
-    sent_preparation: tuple[bytes, ...] | None = None
-    update_sent_s: float | None = None
-    update_duration_s: float = math.inf
-    last_update: RoundUpdate | None = None
-    sent_release: ReleaseView | None = None
+# A gateway with fewer invited sensors would not use most of those deltas.
+MIN_SHARED_DELTA_INVITED_COUNT = 64
+TEMPORARY_BYTES_PER_DISTRICT = 75_000
 
 
 def get_round_plan(state: ClusterState) -> RoundPlan:
@@ -97,23 +75,43 @@ def get_recent_levels(state: ClusterState) -> dict[int, bytes]:
     return state.compute_cached("recent_levels", ["version"], read_levels)
 
 
-def encode_deltas(state: ClusterState, version: Version) -> dict[int, bytes]:
-    """Encode `version` against its predecessors, which every gateway would otherwise do for itself."""
-    return {
-        number: encode_version_levels(state.parameters.settings, version.publication.levels, levels)
-        for number, levels in get_recent_levels(state).items()
-        if version.number - SHARED_DELTA_COUNT <= number < version.number
-    }
+def get_sensor_deltas(state: ClusterState) -> dict[int, bytes]:
+    """Encode the version against its predecessors, which every gateway would otherwise do for itself."""
+
+    def encode_deltas() -> dict[int, bytes]:
+        settings, version = state.parameters.settings, state.version
+        return {
+            number: encode_version_levels(settings, version.publication.levels, levels)
+            for number, levels in get_recent_levels(state).items()
+            if number < version.number
+        }
+
+    return state.compute_cached("sensor_deltas", ["version"], encode_deltas)
 
 
-def precompute_round(state: ClusterState) -> None:
-    """Fill the caches of everything that closing the open round needs and its votes do not change."""
-    get_round_plan(state)
+def get_level_diff(state: ClusterState, base_number: int) -> bytes | None:
+    """Return the version's levels as a diff from its own or its predecessor's, or None for another base."""
+    diffs: dict[int, bytes] = state.compute_cached("level_diffs", ["version"], dict)
+    if base_number not in diffs and 0 <= base_number <= state.version.number <= base_number + 1:
+        record = state.find_version_record(base_number)
+        if record is not None and record.version is not None:
+            diffs[base_number] = encode_level_diff(
+                state.version.publication.levels, record.version.publication.levels
+            )
+    return diffs.get(base_number)
+
+
+def precompute_round(state: ClusterState) -> bool:
+    """Cache everything that closing the open round needs and its votes do not change; False on failure."""
+    try:
+        get_round_plan(state)
+    except Exception:  # The collection meets the same error, and reports it.
+        return False
     get_invited_sensors(state, 0)
-    get_recent_levels(state)
     get_district_gateways(state)
     get_layout(state.parameters.settings, state.version.number + 1)
-    reserve_memory(TEMPORARY_BYTES_PER_SENSOR * state.fleet.sensor_count)
+    reserve_memory(TEMPORARY_BYTES_PER_DISTRICT * len(state.topology.districts))
+    return True
 
 
 class Publisher:
@@ -131,9 +129,9 @@ class Publisher:
         self._fan_out = fan_out
         self.sessions: dict[int, GatewaySession] = {}
         self._published: tuple[bytes, ...] | None = None
+        self._measured_version: int | None = None
         self._published_release: ReleaseView | None = None
         self._preparation_timer: Timer | None = None
-        self._deltas: tuple[Version, dict[int, bytes]] | None = None
 
     def is_published(self) -> bool:
         return self._published is not None
@@ -158,12 +156,17 @@ class Publisher:
         state = self.sessions[gateway].state
         return state is not None and state.version_number == self._state.version.number
 
+    def list_deadlines(self) -> list[Deadline | None]:
+        return [session.deadline for session in self.sessions.values() if session.state is not None]
+
+    def measure_backhaul(self) -> Backhaul:
+        return measure_backhaul(self.sessions.values(), self._state.quorum_size)
+
     def handle_state(self, gateway: int, state: GatewayState) -> None:
         session, was_available = self.sessions[gateway], self.is_available(gateway)
-        session.state = state
+        session.state, session.deadline = state, read_deadline(self._host, state.schedule)
         if session.update_sent_s is not None and self.is_responsive(gateway) and state.nonce is None:
-            session.update_duration_s = self._host.clock.get_time_s() - session.update_sent_s
-            session.update_sent_s = None
+            session.confirm_update(self._host.clock.get_time_s() - session.update_sent_s)
             self._fan_out.confirm_update(session.name)
         if session.sent_update is None or session.assignment_digest is None:
             session.assignment_digest = state.assignment_digest
@@ -175,7 +178,7 @@ class Publisher:
         if not self._state.log.is_leader:
             self._forget_sent_state()
             return
-        is_publishable = self._certifier.certified is not None and not self._state.log.needs_new_version
+        is_publishable = self._certifier.certified is not None
         published = self._state.get_part_hashes(UPDATE_PARTS) if is_publishable else None
         release = get_release_key(self._certifier.certified_release), self.is_release_pending()
         is_release_new = release != self._published_release and (release[0] is not None or not release[1])
@@ -193,25 +196,21 @@ class Publisher:
     def prepare_round(self) -> None:
         """Do all of the open round's work that does not depend on its votes."""
         state = self._state
-        if self._published is None or not state.version.is_training:
+        if self._published is None or not state.version.is_training or not precompute_round(state):
             return
-        precompute_round(state)
         for gateway, session in self.sessions.items():
             if session.sent_update == self._published:
-                self._send_preparation(gateway)
-
-    def get_deltas(self, version: Version) -> dict[int, bytes]:
-        """`version` is the committed version, or a proposal for the next."""
-        if self._deltas is None or self._deltas[0] != version:
-            self._deltas = version, encode_deltas(self._state, version)
-        return self._deltas[1]
+                self._send_preparation(gateway, has_deltas=True)
+        if self._get_schedule().remaining_s > state.parameters.round_period_s / 2:
+            self._measure_lines()
 
     def send_request(self, gateway: int, request: SummaryRequest | TallyRequest) -> None:
-        session = self.sessions[gateway]
-        if session.sent_preparation == session.sent_update:
+        """A request that the gateway holds until the deadline is not relayed, since a relay times out."""
+        session, is_held = self.sessions[gateway], isinstance(request, TallyRequest) and request.delay_s > 0
+        if session.sent_preparation == session.sent_update and not is_held:
             self._fan_out.send_request(session.name, request)
         else:
-            self._send_preparation(gateway)
+            self._send_preparation(gateway, has_deltas=False)
             self._fan_out.send_directly(session.name, request)
 
     def send_schedule(self) -> None:
@@ -220,12 +219,29 @@ class Publisher:
             if session.sent_update is not None:
                 self._fan_out.send_directly(session.name, schedule)
 
-    def _send_preparation(self, gateway: int) -> None:
+    def _send_preparation(self, gateway: int, has_deltas: bool) -> None:
         session, state = self.sessions[gateway], self._state
         if session.sent_preparation != session.sent_update:
             session.sent_preparation = session.sent_update
-            preparation = RoundPreparation(state.round_key, get_round_plan(state).message)
+            invited_counts = get_invited_sensors(state, 0).district_counts
+            invited_count = sum(map(invited_counts.item, list_gateway_districts(state, gateway)))
+            deltas = (
+                get_sensor_deltas(state)
+                if has_deltas and invited_count >= MIN_SHARED_DELTA_INVITED_COUNT
+                else {}
+            )
+            preparation = RoundPreparation(state.round_key, get_round_plan(state).message, deltas)
             self._fan_out.send_directly(session.name, preparation)
+
+    def _measure_lines(self) -> None:
+        """Once per version, repeat the update with its whole levels where the line's rate is in doubt."""
+        if self._measured_version != self._state.version.number:
+            self._measured_version, sessions = self._state.version.number, self.sessions.items()
+            idle = [gateway for gateway, session in sessions if session.update_sent_s is None]
+            self._update_gateways(
+                [gateway for gateway in idle if self.sessions[gateway].needs_measurement()],
+                is_measurement=True,
+            )
 
     def _forget_sent_state(self) -> None:
         self._published = None
@@ -236,13 +252,15 @@ class Publisher:
             session.is_confirming = session.is_confirmed = False
             session.assignment_digest = session.state.assignment_digest if session.state else None
 
-    def _update_gateways(self, gateways: list[int]) -> None:
+    def _update_gateways(self, gateways: list[int], is_measurement: bool = False) -> None:
         state, certified = self._state, self._certifier.certified
         # A confirmation can arrive between a commit and the `publish_state` that follows it.
         if certified is None or self._published != state.get_part_hashes(UPDATE_PARTS):
             return
-        deltas, schedule = self.get_deltas(state.version), self._get_schedule()
-        shared = RoundUpdate(state.log.commit_index, None, certified, {}, b"", None, {}, deltas, schedule)
+        is_redundant = len(gateways) > 1 and self.measure_backhaul().is_latency_bound
+        shared = RoundUpdate(
+            state.log.commit_index, None, certified, {}, b"", None, {}, None, self._get_schedule()
+        )
         for gateway in gateways:
             session = self.sessions[gateway]
             if session.state is None:
@@ -252,12 +270,20 @@ class Publisher:
                     session.is_confirming = True
                     state.log.confirm_leadership(partial(self._handle_confirmation, gateway, session))
                 continue
-            if (session.sent_update, session.sent_release) != (self._published, self._published_release):
-                self._send_update(gateway, session.state, shared)
+            sent = session.sent_update, session.sent_release
+            if is_measurement or sent != (self._published, self._published_release):
+                is_whole = is_measurement or session.state.nonce is not None
+                update = shared if is_whole else self._shorten_update(shared, session.state.version_number)
+                self._send_update(gateway, session.state, update, is_redundant)
             if self.is_available(gateway):
                 self._on_available(gateway)
 
-    def _send_update(self, gateway: int, held: GatewayState, shared: RoundUpdate) -> None:
+    def _shorten_update(self, update: RoundUpdate, base_number: int) -> RoundUpdate:
+        if (diff := get_level_diff(self._state, base_number)) is None:
+            return update
+        return replace(update, certified=replace_levels(update.certified, diff), base_number=base_number)
+
+    def _send_update(self, gateway: int, held: GatewayState, shared: RoundUpdate, is_redundant: bool) -> None:
         """Send `shared` with the gateway's own fields."""
         session, state = self.sessions[gateway], self._state
         digest, assignment = get_assignment_digest(state, gateway, session.generation), None
@@ -279,7 +305,7 @@ class Publisher:
         # Only a new version for a gateway with no other update in transit may take another path.
         is_independent = nonce is None and assignment is None and session.update_sent_s is None
         if is_independent and not self.is_responsive(gateway):
-            self._fan_out.send_request(session.name, update)
+            self._fan_out.send_request(session.name, update, is_redundant)
         else:
             self._fan_out.send_directly(session.name, update)
         session.sent_update, session.assignment_digest = self._published, digest

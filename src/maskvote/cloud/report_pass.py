@@ -46,6 +46,7 @@ class DistrictReport(Generic[ContentT]):
     is_merged: bool
     content: ContentT | None
     is_excused: bool = False
+    abstention_count: int = 0
 
     @property
     def counts_toward_quorum(self) -> bool:
@@ -55,6 +56,7 @@ class DistrictReport(Generic[ContentT]):
 class ReportPass(Generic[ContentT]):
     """Calls `on_finish` once, with or without a quorum, and `on_stall` when the quorum is overdue.
 
+    A quorum is `quorum_size` gateways, and `min_answer_count` votes and abstentions.
     The `optional_districts` cannot have votes, so the pass waits for them only while it lacks a quorum.
     """
 
@@ -71,12 +73,13 @@ class ReportPass(Generic[ContentT]):
         on_finish: Callback,
         optional_districts: Container[int] = (),
         is_redundant: bool = False,
+        min_answer_count: int = 0,
     ) -> None:
         self._clock, self._config, self._directory, self._transfers = clock, config, directory, transfers
         self._candidates, self._quorum_size, self._send_request = candidates, quorum_size, send_request
         self._on_stall, self._on_finish = on_stall, on_finish
         self._optional_districts, self._is_redundant = optional_districts, is_redundant
-        self.is_suspended = False
+        self.is_suspended, self._missing_answer_count = False, min_answer_count
         self.reports: dict[int, DistrictReport[ContentT]] = {}
         self._signer_counts: Counter[int] = Counter()
         self._asked: dict[tuple[int, int], float] = {}  # in seconds since the start
@@ -95,7 +98,7 @@ class ReportPass(Generic[ContentT]):
         return len(self._signer_counts)
 
     def has_quorum(self) -> bool:
-        return self.signer_count >= self._quorum_size
+        return self.signer_count >= self._quorum_size and self._missing_answer_count <= 0
 
     def list_awaited_gateways(self) -> list[int]:
         return sorted({gateway for _, gateway in self._outstanding})
@@ -166,6 +169,9 @@ class ReportPass(Generic[ContentT]):
                 del self._signer_counts[previous.gateway]
         if report.counts_toward_quorum:
             self._signer_counts[report.gateway] += 1
+        self._missing_answer_count -= report.voter_count + report.abstention_count
+        if previous is not None:
+            self._missing_answer_count += previous.voter_count + previous.abstention_count
         self.reports[district] = report
 
     def _advance_district(self, district: int) -> None:

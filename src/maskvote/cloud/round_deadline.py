@@ -4,8 +4,9 @@ The version carries a deadline in Unix time, which is wrong if the clock of its 
 stepped. The gateways count down on monotonic clocks, and theirs is the deadline that sensors were given.
 """
 
-from collections.abc import Iterable
-from statistics import median_low
+import math
+from collections.abc import Sequence
+from statistics import median_high, median_low
 from typing import NamedTuple
 
 from maskvote.cloud.state import ClusterState
@@ -38,23 +39,33 @@ def get_published_deadline(host: Host, state: ClusterState) -> Deadline:
     return Deadline(state.version.number + 1, 0, state.version.deadline_s + offset_s)
 
 
-def correct_deadline(
-    host: Host, state: ClusterState, gateway_deadlines: Iterable[Deadline | None]
+def find_announced_deadline(
+    host: Host, state: ClusterState, gateway_deadlines: Sequence[Deadline | None]
 ) -> Deadline | None:
-    """Return the deadline of most gateways, or else a whole round from now; None if the version's agrees."""
-    published, deadlines = get_published_deadline(host, state), list(gateway_deadlines)
-    period_s, now_s = state.parameters.round_period_s, host.duration_clock.get_time_s()
-    attempt, time_s, tolerance = 0, now_s + state.open_round.get_duration_s(period_s), UNANNOUNCED_TOLERANCE
+    """Return the median of the gateways' deadlines, if most of them know the open round."""
+    round_number, period_s = state.version.number + 1, state.parameters.round_period_s
+    latest_s = (
+        host.duration_clock.get_time_s() + state.open_round.get_duration_s(period_s) + period_s + ROUNDING_S
+    )
     known = [
         deadline
-        for deadline in deadlines
-        if deadline
-        and deadline.round_number == published.round_number
-        and deadline.time_s <= time_s + period_s
+        for deadline in gateway_deadlines
+        if deadline and deadline.round_number == round_number and -math.inf < deadline.time_s <= latest_s
     ]
-    if 2 * len(known) > len(deadlines):
-        attempt, tolerance = median_low(deadline.attempt for deadline in known), ANNOUNCED_TOLERANCE
-        time_s = sorted(deadline.time_s for deadline in known)[len(known) // 2]
-    if attempt <= 0 and abs(time_s - published.time_s) <= tolerance * period_s + ROUNDING_S:
+    if 2 * len(known) <= len(gateway_deadlines):
         return None
-    return Deadline(published.round_number, max(0, attempt), time_s)
+    attempt = max(0, median_low(deadline.attempt for deadline in known))
+    return Deadline(round_number, attempt, median_high(deadline.time_s for deadline in known))
+
+
+def correct_deadline(
+    host: Host, state: ClusterState, gateway_deadlines: Sequence[Deadline | None]
+) -> Deadline | None:
+    """Return the gateways' deadline, or else a whole round from now; None if the version's agrees with it."""
+    published, period_s = get_published_deadline(host, state), state.parameters.round_period_s
+    deadline, tolerance = find_announced_deadline(host, state, gateway_deadlines), ANNOUNCED_TOLERANCE
+    if deadline is None:
+        time_s = host.duration_clock.get_time_s() + state.open_round.get_duration_s(period_s)
+        deadline, tolerance = published._replace(time_s=time_s), UNANNOUNCED_TOLERANCE
+    is_close = abs(deadline.time_s - published.time_s) <= tolerance * period_s + ROUNDING_S
+    return None if is_close and deadline.attempt == 0 else deadline

@@ -27,15 +27,19 @@ from maskvote.protocol.entries import (
     decode_record,
     encode_record,
 )
-from maskvote.protocol.registry import ClusterParameters, Fleet, Topology
+from maskvote.protocol.registry import ClusterParameters, Fleet, Topology, get_quorum_size
 from maskvote.protocol.releases import Release
 from maskvote.protocol.versions import Version, compute_version_hash
 from maskvote.release.computation import RELEASE_INTERVAL, is_release_due
 from maskvote.training.cohort import Cohort, CohortProgress
+from maskvote.training.optimizer import is_schedule_finished
 
 T = TypeVar("T")
 # A release costs every sensor a download, so by default a schedule has at most one a day.
 MIN_RELEASE_INTERVAL_S = 86400.0
+# A round that closes within this share of the period after its deadline keeps the next deadline on the grid
+# of periods, by which sleeping sensors were told when to wake.
+MAX_GRID_LAG_PERIODS = 0.15
 
 
 class Control(msgspec.Struct, frozen=True):
@@ -45,11 +49,16 @@ class Control(msgspec.Struct, frozen=True):
     requires_approval: bool = False
     release_interval_rounds: int | None = None
 
+    def get_release_interval(self, round_period_s: float) -> int:
+        default_interval = max(RELEASE_INTERVAL, math.ceil(MIN_RELEASE_INTERVAL_S / round_period_s))
+        return self.release_interval_rounds or default_interval
+
 
 class OpenRound(msgspec.Struct, frozen=True):
-    """`is_waking`: the round is the first of a new schedule, and lasts until idle sensors have woken.
+    """`is_waking`: the round lasts until sleeping sensors have woken, as the first of a new schedule does.
 
-    `wait_s` is the time by which that, or the fleet's first contact, extends the round.
+    `wait_s` is the time by which that, or the fleet's first contact, extends the round. After a schedule,
+    it is the longest sleep that any sensor was given.
     """
 
     is_waking: bool = False
@@ -80,6 +89,17 @@ class ClusterState:
     @property
     def parameters(self) -> ClusterParameters:
         return self.read_part("parameters", ClusterParameters)
+
+    @property
+    def next_parameters(self) -> ClusterParameters:
+        """The parameters after all committed commands; the next version adopts them."""
+        return self.read_part("next_parameters", ClusterParameters)
+
+    @property
+    def quorum_size(self) -> int:
+        return self.compute_cached(
+            "quorum_size", ["topology"], lambda: get_quorum_size(len(self.topology.list_enrolled_gateways()))
+        )
 
     @property
     def trusted(self) -> LabelledClips:
@@ -213,12 +233,31 @@ def _build_version(number: int, learning: LearningState, fleet: Fleet, deadline_
 
 def _is_release_due(state: ClusterState, learning: LearningState) -> bool:
     """A release is due after a schedule's last round, and at intervals unless that round is near."""
-    default_interval = max(
-        RELEASE_INTERVAL, math.ceil(MIN_RELEASE_INTERVAL_S / state.parameters.round_period_s)
-    )
-    interval = state.control.release_interval_rounds or default_interval
+    interval = state.control.get_release_interval(state.parameters.round_period_s)
     is_due = is_release_due(state.parameters.settings, learning.optimizer, interval)
     return learning.is_finished or (is_due and not state.release_jobs)
+
+
+def _plan_open_round(
+    state: ClusterState, learning: LearningState, parameters: ClusterParameters, closes_round: bool
+) -> OpenRound:
+    """Attackers never sleep, so a round waits for sensors that were told to wake later than it needs them."""
+    previous, current = state.open_round, state.parameters
+    is_idle = not state.version.is_training
+    wait_s = previous.wait_s if is_idle or (previous.is_waking and not closes_round) else 0.0
+    sensor_count = state.fleet.sensor_count
+    old_size, new_size = (
+        min(entry.cohort_size or sensor_count, sensor_count) for entry in (current, parameters)
+    )
+    is_faster = parameters.round_period_s < current.round_period_s or new_size > old_size
+    if is_idle or learning.is_finished or (is_faster and old_size < sensor_count):
+        wait_s = max(wait_s, state.cohort.plan.max_sleep_s)
+    elif is_faster:
+        wait_s = max(
+            wait_s,
+            current.round_period_s + (not closes_round) * previous.get_duration_s(current.round_period_s),
+        )
+    return OpenRound(wait_s > 0, wait_s)
 
 
 def build_version_change(
@@ -227,24 +266,37 @@ def build_version_change(
     now_s: float,
     fleet: Fleet | None = None,
     closes_round: bool = False,
+    parameters: ClusterParameters | None = None,
 ) -> Change:
-    """Return the change that ends the open round and publishes `learning` for `fleet` or next_fleet.
+    """Return the change that ends the open round and publishes `learning`.
 
+    `fleet` and `parameters` default to the state's next ones.
     With `closes_round`, `learning` is the result of the open round's votes.
     """
     parts: dict[str, object] = {} if fleet is None else {"next_fleet": fleet}
     fleet = state.next_fleet if fleet is None else fleet
     number = state.log.next_index if state.log.needs_new_version else state.version.number + 1
+    if parameters is not None:
+        parts["next_parameters"] = parameters
+    parameters, is_shortened = parameters or state.next_parameters, False
+    if parameters != state.parameters:
+        parts["parameters"] = parameters
+        if state.version.is_training:
+            is_shortened = is_schedule_finished(parameters.settings, learning.optimizer)
+            learning = msgspec.structs.replace(learning, is_finished=is_shortened)
     parts["learning"] = learning
     if fleet != state.fleet:
         parts["fleet"] = fleet
-    # Idle sensors sleep for many periods and attackers do not, so a schedule's first round waits for them.
-    is_fleet_asleep = not state.version.is_training or state.open_round.is_waking
-    is_waking = is_fleet_asleep and not closes_round and not learning.is_finished
-    open_round = OpenRound(is_waking, is_waking * max(state.open_round.wait_s, state.cohort.plan.max_sleep_s))
-    deadline_s = now_s + open_round.get_duration_s(state.parameters.round_period_s)
+    open_round, period_s = (
+        _plan_open_round(state, learning, parameters, closes_round),
+        parameters.round_period_s,
+    )
+    is_on_grid = closes_round and abs(now_s - state.version.deadline_s) <= MAX_GRID_LAG_PERIODS * period_s
+    deadline_s = (state.version.deadline_s if is_on_grid else now_s) + (
+        period_s if learning.is_finished else open_round.get_duration_s(period_s)
+    )
     version = _build_version(number, learning, fleet, deadline_s)
-    if closes_round and _is_release_due(state, learning):
+    if is_shortened or (closes_round and _is_release_due(state, learning)):
         # The gate may withhold this version, so a rollback before it must still be released.
         rollbacks = [job for job in state.release_jobs if job.is_forced]
         parts["release_jobs"] = [*rollbacks, ReleaseJob(number, learning.publication, learning.optimizer)]
@@ -268,6 +320,8 @@ def build_genesis_content(
     parts = {
         FORMATS_PART: PART_FORMATS,
         "parameters": parameters,
+        "next_parameters": parameters,
+        "retired_shared_clips": b"",
         "trusted": encode_clips(trusted),
         "topology": topology,
         "fleet": fleet,

@@ -4,7 +4,6 @@ The sizes come from the registry and the rate from a quorum of gateways, so neit
 can extend its own time (journal/slow-backhaul.md).
 """
 
-import math
 from functools import cached_property
 
 import msgspec
@@ -25,8 +24,8 @@ BYTES_PER_INVITATION = 20  # its share of the update, of both requests and of th
 class TransferEstimator:
     """Serves one pass, and computes nothing unless a district is overdue."""
 
-    def __init__(self, state: ClusterState, publisher: Publisher, quorum_size: int) -> None:
-        self._state, self._publisher, self._quorum_size = state, publisher, quorum_size
+    def __init__(self, state: ClusterState, publisher: Publisher) -> None:
+        self._state, self._publisher = state, publisher
         self.max_pass_duration_s = MAX_PERIOD_SHARE * state.parameters.round_period_s
 
     def is_backhaul_slow(self) -> bool:
@@ -45,11 +44,8 @@ class TransferEstimator:
 
     @cached_property
     def _quorum_update(self) -> tuple[float, int]:
-        """The duration and size in bytes of the last update of the gateway that completed its quorum."""
-        sessions = sorted(self._publisher.sessions.values(), key=lambda session: session.update_duration_s)
-        if len(sessions) < self._quorum_size:
+        """The duration and size in bytes of the measured update of the gateway that completed its quorum."""
+        backhaul = self._publisher.measure_backhaul()
+        if backhaul.update is None:
             return 0.0, 1
-        session = sessions[self._quorum_size - 1]
-        if math.isinf(session.update_duration_s):
-            return 0.0, 1
-        return session.update_duration_s, len(msgspec.msgpack.encode(session.last_update))
+        return backhaul.update_duration_s, len(msgspec.msgpack.encode(backhaul.update))

@@ -1,9 +1,12 @@
 """The latest committed state that a gateway has learned, and recent versions to take deltas from."""
 
+from msgspec.structs import replace
+
 from maskvote.gateway import storage
 from maskvote.gateway.storage import ASSIGNMENT_TABLE, LEVELS_TABLE, RELEASE_TABLE, ROUND_TABLE, HeldRound
 from maskvote.protocol.backhaul_messages import Assignment, RoundKey, RoundUpdate
 from maskvote.protocol.keys import TrustAnchor
+from maskvote.protocol.level_diffs import decode_level_diff, replace_levels
 from maskvote.protocol.releases import CertifiedRelease, is_release_certificate_valid
 from maskvote.protocol.versions import compute_version_hash, get_signed_content, is_certificate_valid
 from maskvote.runtime.host import Host
@@ -24,6 +27,18 @@ class HeldVersion:
     @property
     def assignment_digest(self) -> bytes:
         return b"" if self.round is None or self.assignment is None else self.round.assignment_digest
+
+    def expand_update(self, update: RoundUpdate) -> RoundUpdate | None:
+        """Return `update` with its whole levels, or None if this gateway lacks the base of their diff."""
+        if update.base_number is None:
+            return update
+        if (base := self.get_levels(update.base_number)) is None:
+            return None
+        try:
+            levels = decode_level_diff(update.certified.version.publication.levels, base)
+        except ValueError:
+            return None
+        return replace(update, certified=replace_levels(update.certified, levels), base_number=None)
 
     def find_rejection_reason(self, update: RoundUpdate) -> str | None:
         """Return why `update` must not replace the held state, or None."""
@@ -54,9 +69,10 @@ class HeldVersion:
         if update.release is not None:
             self.release = update.release
             self.write_row(RELEASE_TABLE)
+        if (version := update.certified.version).number >= self.key.round_number:
+            self.deltas = {}
         self._set_round(HeldRound(update.log_index, update.certified, update.assignment_digest))
         self.write_row(ROUND_TABLE)
-        self.deltas, version = update.deltas, update.certified.version
         self._host.store.put(LEVELS_TABLE, version.number, version.publication.levels)
         self._host.store.delete(LEVELS_TABLE, 0, version.number - RETAINED_VERSION_COUNT)
 
@@ -65,6 +81,8 @@ class HeldVersion:
         storage.save_row(self._host, table, values[table])
 
     def get_levels(self, version_number: int) -> bytes | None:
+        if self.round is not None and version_number == self.round.certified.version.number:
+            return self.round.certified.version.publication.levels
         if version_number == 0 and self.assignment is not None and self.assignment.genesis_levels:
             return self.assignment.genesis_levels
         is_held = 0 <= version_number < self.key.round_number

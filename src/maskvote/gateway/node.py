@@ -1,5 +1,6 @@
 """The gateway's state machine: it catches up, follows the leader's versions and routes the backhaul."""
 
+from functools import partial
 from typing import Any
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -140,6 +141,15 @@ class GatewayNode:
             self._handle_update(leader, request)
 
     def _handle_request(self, peer: str, request: Request) -> None:
+        if isinstance(request, messages.TallyRequest) and request.delay_s > 0:
+            # A retransmission delays either estimate of the deadline, so the earlier one is the better.
+            is_same_attempt = (request.key, request.attempt) == (self._held.key, self.intake.attempt)
+            delay_s = (
+                min(request.delay_s, self.intake.get_remaining_s()) if is_same_attempt else request.delay_s
+            )
+            answer_request = partial(self._handle_request, peer, replace(request, delay_s=0.0))
+            self.host.duration_clock.call_later(max(0.0, delay_s), answer_request)
+            return
         pass_number = 1 if isinstance(request, messages.SummaryRequest) else 2
         self.host.record_event(
             "report_requested",
@@ -152,7 +162,10 @@ class GatewayNode:
         for replicator in self._districts.replicators.values():
             replicator.suspend_backlog(report)
 
-    def _handle_update(self, peer: str, update: messages.RoundUpdate) -> None:
+    def _handle_update(self, peer: str, received: messages.RoundUpdate) -> None:
+        if (update := self._held.expand_update(received)) is None:
+            self.host.transport.disconnect(peer)  # The next session starts with this gateway's true version.
+            return
         # This disk may be old, so only an answer to this boot's nonce shows that a version is current.
         is_unconfirmed = self._nonce is not None and update.nonce != self._nonce
         reason = "unconfirmed_version" if is_unconfirmed else self._held.find_rejection_reason(update)

@@ -27,14 +27,12 @@ Report = SummaryReport | TallyReport
 PASS_MEMORY_BYTES = 4 * 2**20
 
 
-def _build_empty_report(
-    request: Request, voters: bytes | None, is_merged: bool, abstention_count: int = 0
+def _build_report(
+    request: Request, voters: bytes | None, is_merged: bool, content: bytes | None, abstention_count: int
 ) -> Report:
-    fields = request.key, request.collection_id, request.district, voters, is_merged, None
-    return (
-        SummaryReport(*fields, abstention_count)
-        if isinstance(request, SummaryRequest)
-        else TallyReport(*fields)
+    report_type = SummaryReport if isinstance(request, SummaryRequest) else TallyReport
+    return report_type(
+        request.key, request.collection_id, request.district, voters, is_merged, content, abstention_count
     )
 
 
@@ -50,7 +48,7 @@ class Reporter:
             return
         if self._preparation is None:
             reserve_memory(PASS_MEMORY_BYTES)  # The page faults of first use then precede the deadline.
-        self._preparation, self._selections = preparation, {}
+        self._preparation, self._selections, self._held.deltas = preparation, {}, preparation.deltas
         get_layout(self._intake.parameters.settings, preparation.key.round_number)  # Fills its cache.
 
     def build_report(self, request: Request) -> Report:
@@ -62,26 +60,20 @@ class Reporter:
             or preparation is None
             or not request.key == preparation.key == self._held.key
         ):
-            return _build_empty_report(request, None, False)
+            return _build_report(request, None, False, None, 0)
         is_merged = intake.districts.replicators[district.index].is_merged
-        selection = self._select_votes(district, request)
+        selection, abstention_count = (
+            self._select_votes(district, request),
+            self._count_abstentions(district, request),
+        )
         if selection is None:
-            return _build_empty_report(request, b"", is_merged, self._count_abstentions(district, request))
+            return _build_report(request, b"", is_merged, None, abstention_count)
         (voters, votes), rule = selection, get_rule(intake.parameters.settings)
         if isinstance(request, SummaryRequest):
-            summary = rule.summarize_district(preparation.plan, votes)
-            abstention_count = self._count_abstentions(district, request)
-            return SummaryReport(
-                request.key,
-                request.collection_id,
-                district.index,
-                voters,
-                is_merged,
-                summary,
-                abstention_count,
-            )
-        tally = rule.tally_district(request.shared_probes, request.district_probes, votes)
-        return TallyReport(request.key, request.collection_id, district.index, voters, is_merged, tally)
+            content = rule.summarize_district(preparation.plan, votes)
+        else:
+            content = rule.tally_district(request.shared_probes, request.district_probes, votes)
+        return _build_report(request, voters, is_merged, content, abstention_count)
 
     def _count_abstentions(self, district: ServedDistrict, request: Request) -> int:
         """A sensor that has abstained and then voted counts as a voter."""

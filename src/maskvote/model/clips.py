@@ -60,6 +60,22 @@ def list_training_rows(trusted: LabelledClips) -> NDArray[np.intp]:
     return np.sort(np.concatenate([np.flatnonzero(trusted.labels == label)[::2] for label in (True, False)]))
 
 
+def subsample_clips(trusted: LabelledClips, max_count: int) -> LabelledClips:
+    """Return at most `max_count` clips, evenly spaced within each label and role. They keep their roles."""
+    if len(trusted) <= max_count:
+        return trusted
+    is_shared = np.zeros(len(trusted), np.bool_)
+    is_shared[list_training_rows(trusted)] = True
+    groups = [np.flatnonzero(2 * is_shared + trusted.labels == group) for group in range(4)]
+    selected = [
+        rows[np.linspace(0, len(rows), min(len(rows), max_count // 4), endpoint=False, dtype=np.intp)]
+        for rows in groups
+    ]
+    return LabelledClips(trusted.features, trusted.labels, is_shared).select_rows(
+        np.sort(np.concatenate(selected))
+    )
+
+
 def encode_clips(clips: LabelledClips) -> bytes:
     header = _HEADER.pack(_MAGIC, get_feature_version(clips.features), clips.features.shape[-1], len(clips))
     roles = 0 if clips.is_shared is None else np.where(clips.is_shared, _SHARED_ROLE, _SECRET_ROLE)

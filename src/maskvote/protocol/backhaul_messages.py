@@ -130,7 +130,7 @@ class RoundUpdate(Message, frozen=True, tag=52):
     `cohorts` has each district's part of the open round's cohort.
     `counted_votes` has, by round, the gateway's sensors that recent rounds counted, as uint32[n].
     `release` is None if the gateway holds the latest one, or if there is none.
-    `deltas` has the version's levels encoded against recent versions, by their number.
+    Unless `base_number` is None, the version's levels are a level diff from that version's.
     """
 
     log_index: int
@@ -140,16 +140,20 @@ class RoundUpdate(Message, frozen=True, tag=52):
     assignment_digest: bytes
     assignment: Assignment | None
     counted_votes: dict[int, bytes]
-    deltas: dict[int, bytes]
+    base_number: int | None
     schedule: RoundSchedule
     release: CertifiedRelease | None = None
 
 
 class RoundPreparation(Message, frozen=True, tag=53):
-    """The inputs of both passes that are known before the deadline."""
+    """The inputs of both passes that are known before the deadline.
+
+    `deltas` has the version's levels encoded for sensors that hold a recent version, by its number.
+    """
 
     key: RoundKey
     plan: bytes
+    deltas: dict[int, bytes] = {}
 
 
 class SummaryRequest(Message, frozen=True, tag=54):
@@ -176,15 +180,16 @@ class SummaryReport(Message, frozen=True, tag=55):
 
 
 class TallyRequest(Message, frozen=True, tag=56):
-    """Only `voters`, the votes of the first pass, may be tallied: a later vote has not shaped the probes."""
+    """The gateway answers after `delay_s`, with the first pass's `voters`, or all votes if it is None."""
 
     key: RoundKey
     attempt: int
     collection_id: int
     district: int
-    voters: bytes
+    voters: bytes | None
     shared_probes: bytes
     district_probes: bytes
+    delay_s: float = 0.0
 
 
 class TallyReport(Message, frozen=True, tag=57):
@@ -196,6 +201,7 @@ class TallyReport(Message, frozen=True, tag=57):
     voters: bytes | None
     is_merged: bool
     content: bytes | None
+    abstention_count: Count = 0
 
 
 class UncountedVotes(Message, frozen=True, tag=58):

@@ -1,5 +1,8 @@
 """The permanent record of each log entry."""
 
+import zlib
+from collections.abc import Callable
+
 import msgspec
 
 from maskvote.aggregation.rounds import RoundDiagnostics
@@ -9,12 +12,15 @@ from maskvote.protocol.versions import Version
 from maskvote.protocol.votes import UncountedVote
 
 RECORD_FORMAT = 2
+MAX_BITMAP_SIZE_BYTES = 2**20
 
 
 class RoundRecord(msgspec.Struct, frozen=True):
     """Which votes a round used. Bitmaps are indexed by sensor, and `reporters` maps district to gateway.
 
     `summarized` is the bitmap of the first pass, or None if it equals `counted`.
+    `empty_reporters` has the reports without votes that counted toward the quorum, because the district had
+    no invited sensor or only abstentions.
     """
 
     attempt: int
@@ -23,6 +29,12 @@ class RoundRecord(msgspec.Struct, frozen=True):
     summarized: bytes | None
     reporters: dict[int, int]
     diagnostics: RoundDiagnostics
+    empty_reporters: dict[int, int] = {}
+    invited_count: int = 0
+    abstention_count: int = 0
+
+    def list_reporting_gateways(self) -> list[int]:
+        return sorted({*self.reporters.values(), *self.empty_reporters.values()})
 
 
 class CommandRecord(msgspec.Struct, frozen=True):
@@ -76,6 +88,8 @@ class _FirstFormatRecord(msgspec.Struct):
 
 
 def encode_record(record: EntryRecord) -> bytes:
+    """The bitmaps are stored compressed, so that a record's size follows its voters and not the fleet."""
+    record = _convert_bitmaps(record, _compress_bitmap)
     return msgspec.msgpack.encode(msgspec.structs.replace(record, format=RECORD_FORMAT))
 
 
@@ -87,13 +101,33 @@ def decode_record(data: bytes) -> EntryRecord:
             f"a record of the log has format {record.format}, and this release of maskvote reads at most "
             f"{RECORD_FORMAT}; install the release that wrote it"
         )
+    if record.format > 1:
+        return _convert_bitmaps(record, _decompress_bitmap)
     version = record.version
-    if (
-        record.format == 1
-        and version
-        and msgspec.msgpack.decode(data, type=_FirstFormatRecord).version.is_released
-    ):
+    if version and msgspec.msgpack.decode(data, type=_FirstFormatRecord).version.is_released:
         return msgspec.structs.replace(
             record, release=Release(version.number, version.number, version.publication)
         )
     return record
+
+
+def _compress_bitmap(bitmap: bytes) -> bytes:
+    compressor = zlib.compressobj(strategy=zlib.Z_RLE)
+    return compressor.compress(bitmap) + compressor.flush()
+
+
+def _decompress_bitmap(data: bytes) -> bytes:
+    try:
+        return zlib.decompressobj().decompress(data, MAX_BITMAP_SIZE_BYTES)
+    except zlib.error as error:
+        raise msgspec.DecodeError(f"a round's bitmap is malformed: {error}") from error
+
+
+def _convert_bitmaps(record: EntryRecord, convert: Callable[[bytes], bytes]) -> EntryRecord:
+    if record.round is None:
+        return record
+    summarized = None if record.round.summarized is None else convert(record.round.summarized)
+    converted = msgspec.structs.replace(
+        record.round, counted=convert(record.round.counted), summarized=summarized
+    )
+    return msgspec.structs.replace(record, round=converted)

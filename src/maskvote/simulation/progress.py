@@ -41,7 +41,7 @@ class ProgressDisplay:
     def print_round(self, entry: EntryRecord, accuracy: float | None) -> None:
         assert entry.round is not None
         vote_count, diagnostics = len(decode_bitmap(entry.round.counted)), entry.round.diagnostics
-        gateway_count = len(set(entry.round.reporters.values()))
+        gateway_count = len(entry.round.list_reporting_gateways())
         line = (
             f"round {entry.version_number:>3}: {vote_count:>6,} votes from {gateway_count:>3} "
             f"gateways, {diagnostics.distrusted_vote_count:>4,} distrusted"

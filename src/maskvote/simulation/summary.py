@@ -146,7 +146,7 @@ def _list_rounds(
             "version": version.number,
             "mask_sha256": compute_mask_hash(version.publication),
             "version_sha256": compute_version_hash(version).hex(),
-            "reporting_gateways": len(set(record.reporters.values())),
+            "reporting_gateways": len(record.list_reporting_gateways()),
             "balanced_accuracy": measurements.accuracies.get(version.number),
             "radio_seconds_mean": float(radio.cumulative_s[version.number]),
             "listening_seconds_mean": float(radio.cumulative_listening_s[version.number]),

@@ -9,9 +9,9 @@ SLOW_BIT_RATE, FAST_BIT_RATE = 20e3, 100e6
 LARGEST_SUMMARY_S = 19.7  # 200 votes with their ranks and the segments' headers, at SLOW_BIT_RATE
 
 
-def run_until_deadline(monkeypatch, bit_rates, burst_lead_s):
+def run_until_deadline(monkeypatch, bit_rates, burst_lead_s, district_sizes=DISTRICT_SIZES):
     """Every sensor votes `burst_lead_s` before the deadline."""
-    cluster = create_throttled_cluster(monkeypatch, DISTRICT_SIZES, bit_rates)
+    cluster = create_throttled_cluster(monkeypatch, district_sizes, bit_rates)
     for machine in cluster.servers:
         machine.boot()
     cluster.scheduler.run_for(ROUND_PERIOD_S / 4)
@@ -20,7 +20,7 @@ def run_until_deadline(monkeypatch, bit_rates, burst_lead_s):
     )
     cluster.boot_machines()
     cluster.scheduler.run_for(burst_lead_s - 0.001)
-    assert len(cluster.checker.acknowledged) == sum(DISTRICT_SIZES)
+    assert len(cluster.checker.acknowledged) == sum(district_sizes)
     return cluster
 
 
@@ -54,8 +54,16 @@ def test_standby_reports_for_a_large_district_whose_primary_stops_at_the_deadlin
 
 
 def test_slow_gateways_do_not_hold_up_a_fleet_with_a_fast_backhaul(monkeypatch):
-    cluster = run_until_deadline(monkeypatch, [SLOW_BIT_RATE] * 2 + [FAST_BIT_RATE] * 3, burst_lead_s=60.0)
+    cluster = run_until_deadline(
+        monkeypatch, [SLOW_BIT_RATE] * 2 + [FAST_BIT_RATE] * 3, 60.0, (200, 8, 40, 40, 40)
+    )
     assert measure_commit_s(cluster) < 3.0
+
+
+def test_slow_district_is_awaited_if_the_turnout_needs_its_votes(monkeypatch):
+    cluster = run_until_deadline(monkeypatch, [SLOW_BIT_RATE] * 2 + [FAST_BIT_RATE] * 3, burst_lead_s=60.0)
+    measure_commit_s(cluster)
+    assert cluster.log.counted == cluster.checker.acknowledged.keys()
 
 
 def test_wiped_gateway_gets_no_inventory_until_it_has_its_assignment(monkeypatch):

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from maskvote.aggregation.rounds import LearningState
 from maskvote.errors import InputError
 from maskvote.protocol.bitmaps import decode_bitmap, encode_bitmap
-from maskvote.protocol.entries import EntryRecord
+from maskvote.protocol.entries import decode_record, encode_record
 from maskvote.protocol.votes import Outcome, UncountedVote
 from maskvote.simulation.history import files, records
 from maskvote.simulation.history.checker import check_history
@@ -57,8 +57,8 @@ def alter_entry(history, index, alter, process_prefix=""):
     def alter_record(record):
         if record.index != index:
             return record
-        entry = alter(msgspec.msgpack.decode(record.record, type=EntryRecord))
-        return replace(record, record=msgspec.msgpack.encode(entry))
+        entry = alter(decode_record(record.record))
+        return replace(record, record=encode_record(entry))
 
     alter_records(history, records.EntryCommitted, alter_record, process_prefix)
 

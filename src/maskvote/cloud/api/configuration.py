@@ -3,11 +3,24 @@
 from maskvote.cloud.api import views
 from maskvote.cloud.state import ClusterState
 from maskvote.model.clips import list_training_rows
+from maskvote.model.specification import compute_specification_hash
+from maskvote.protocol.cohorts import create_planner, get_schedule
+from maskvote.training.plan import describe_plan
 
 
 def describe_configuration(state: ClusterState) -> views.Configuration:
-    trusted = state.trusted
+    parameters, fleet, trusted = state.next_parameters, state.next_fleet, state.trusted
+    planner = create_planner(parameters.settings, parameters.radio, fleet, state.topology.districts)
+    schedule = get_schedule(parameters, fleet)
     return views.Configuration(
+        round_period_s=schedule.round_period_s,
+        rounds=schedule.round_count,
+        cohort_size=schedule.cohort_size,
+        has_pending_change=parameters != state.parameters or fleet.epoch != state.fleet.epoch,
+        plan=describe_plan(planner, schedule),
+        requires_approval=state.control.requires_approval,
+        release_interval_rounds=state.control.get_release_interval(schedule.round_period_s),
+        specification_hash=compute_specification_hash(parameters.settings).hex(),
         feature_version=state.parameters.settings.scaling.feature_version,
         trusted_clips=len(trusted),
         secret_clips=len(trusted) - len(list_training_rows(trusted)),

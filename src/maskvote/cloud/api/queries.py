@@ -98,7 +98,7 @@ def _describe_version(
         *fields,
         counted_votes=int(np.bitwise_count(np.frombuffer(record.round.counted, np.uint8)).sum()),
         distrusted_votes=record.round.diagnostics.distrusted_vote_count,
-        reporting_gateways=len(set(reporters.values())),
+        reporting_gateways=len(record.round.list_reporting_gateways()),
         was_delayed=record.round.was_delayed,
         trusted_accuracy=round((verdict or record.round.diagnostics).trusted_accuracy, 2),
         note=verdict.note if verdict and not release else "",
@@ -150,11 +150,14 @@ async def find_suspects(state: ClusterState, limit: int | None) -> views.Suspect
         )
         for suspect in suspects.sensors
     ]
-    district_rows = [
-        views.SuspectDistrictRow(districts[suspect.district].name, suspect.distrust, suspect.evidence)
-        for suspect in suspects.districts
-    ]
-    return views.Suspects(suspects.sensor_suspect_count, sensor_rows, district_rows)
+    district_rows, uncovered_rows = (
+        [
+            views.SuspectDistrictRow(districts[entry.district].name, entry.distrust, entry.evidence)
+            for entry in findings
+        ]
+        for findings in (suspects.districts, suspects.uncovered_districts)
+    )
+    return views.Suspects(suspects.sensor_suspect_count, sensor_rows, district_rows, uncovered_rows)
 
 
 async def trace_votes(state: ClusterState, name: str, limit: int) -> views.SensorVotes:

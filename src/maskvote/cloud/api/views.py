@@ -80,6 +80,14 @@ class Status(msgspec.Struct, frozen=True):
 class Configuration(msgspec.Struct, frozen=True, kw_only=True):
     """The settings after all committed commands. The `secret_clips` never leave the cloud."""
 
+    round_period_s: float
+    rounds: int
+    cohort_size: int
+    has_pending_change: bool
+    plan: str
+    requires_approval: bool
+    release_interval_rounds: int
+    specification_hash: str
     feature_version: int
     trusted_clips: int
     secret_clips: int
@@ -139,11 +147,15 @@ class SuspectDistrictRow(msgspec.Struct, frozen=True):
 
 
 class Suspects(msgspec.Struct, frozen=True):
-    """`sensor_count` counts all suspects; `sensors` may be cut off at a limit."""
+    """`sensor_count` counts all suspects; `sensors` may be cut off at a limit.
+
+    The `uncovered_districts` are no suspects: they sound unlike any trusted clip.
+    """
 
     sensor_count: int
     sensors: list[SuspectRow]
     districts: list[SuspectDistrictRow]
+    uncovered_districts: list[SuspectDistrictRow] = []
 
 
 class VoteRow(msgspec.Struct, frozen=True):

@@ -3,10 +3,8 @@
 from collections import defaultdict
 from dataclasses import dataclass
 
-import msgspec
-
 from maskvote.protocol.bitmaps import is_bit_set
-from maskvote.protocol.entries import EntryRecord, GateRecord
+from maskvote.protocol.entries import EntryRecord, GateRecord, decode_record
 from maskvote.protocol.releases import Release
 from maskvote.protocol.versions import Version
 from maskvote.simulation.cluster.messages import NodeEvent
@@ -66,7 +64,7 @@ class ObservedState:
                 self.commit_indexes[cloud] = fields["index"]
                 if fields["index"] not in self._seen_indexes:
                     self._seen_indexes.add(fields["index"])
-                    self._add_entry(msgspec.msgpack.decode(fields["record"], type=EntryRecord), event.time_s)
+                    self._add_entry(decode_record(fields["record"]), event.time_s)
 
     def handle_gateway_event(self, gateway: int, event: NodeEvent) -> None:
         match event.kind:

@@ -16,7 +16,7 @@ from maskvote.consensus.storage import ACCEPTED_KEY, ENTRY_TABLE, PART_TABLE, ST
 from maskvote.gateway.vote_log import SENSOR_INDEX_BITS, VOTE_TABLE, Payloads, VoteLog, get_vote_key
 from maskvote.protocol.backhaul_messages import TallyReport, UncountedVotesReceipt
 from maskvote.protocol.bitmaps import decode_bitmap
-from maskvote.protocol.entries import EntryRecord, RoundRecord
+from maskvote.protocol.entries import EntryRecord, RoundRecord, decode_record
 from maskvote.protocol.keys import get_gateway_name
 from maskvote.protocol.log_messages import Accept, Ballot, Entry, Header, StagePart, WitnessAccepted
 from maskvote.protocol.votes import Outcome, VoteStatus
@@ -193,7 +193,7 @@ class Checker:
             len(holders) >= 2,
             lambda: f"P1: {name} committed entry {index}, durable only on {sorted(holders)}",
         )
-        record = msgspec.msgpack.decode(entry.record, type=EntryRecord)
+        record = decode_record(entry.record)
         self._check_record(entry, record)
         if record.round is not None:
             is_equal = compare_round(log, entry, record, self._sent_votes)
@@ -231,7 +231,7 @@ class Checker:
     def _check_round(self, number: int, record: RoundRecord, counted: list[int]) -> None:
         topology = self.log.topology
         enrolled = set(topology.list_enrolled_gateways())
-        signers = enrolled & set(record.reporters.values())
+        signers = enrolled & set(record.list_reporting_gateways())
         require(
             10 * len(signers) >= 6 * len(enrolled),
             lambda: (

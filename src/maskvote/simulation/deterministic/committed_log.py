@@ -4,7 +4,7 @@ import msgspec
 
 from maskvote.consensus.genesis import read_genesis
 from maskvote.protocol.bitmaps import decode_bitmap
-from maskvote.protocol.entries import EntryRecord
+from maskvote.protocol.entries import EntryRecord, decode_record
 from maskvote.protocol.log_messages import Accept, Entry
 from maskvote.protocol.registry import Fleet, Topology
 from maskvote.protocol.releases import compute_release_hash
@@ -32,7 +32,7 @@ class CommittedLog:
         self.discarded_rounds: set[int] = set()
         self.counted: set[VoteKey] = set()
         self.uncounted: set[VoteKey] = set()
-        self.append_entry(self.last, msgspec.msgpack.decode(self.last.record, type=EntryRecord))
+        self.append_entry(self.last, decode_record(self.last.record))
 
     def add_proposal(self, accept: Accept) -> None:
         self.proposals[accept.entry.hash] = accept.entry

@@ -119,9 +119,9 @@ def create_deployment(
     fleet = create_fleet(np.array(sensor_districts))
     names = [get_sensor_name(index) for index in range(fleet.sensor_count)]
     record, parts, version = build_genesis_content(parameters, trusted, topology, fleet, names, START_TIME_S)
-    operations = Operations({FIRST_OPERATOR.name: FIRST_OPERATOR}, {}, RadioBudget())
     sealed_keys = map(seal_gateway_keys, list_key_requests(topology, [fleet]))
     parts[PAIR_KEYS_PART] = msgspec.msgpack.encode(dict(enumerate(sealed_keys)))
+    operations = Operations({FIRST_OPERATOR.name: FIRST_OPERATOR}, {}, RadioBudget(1e9))
     parts[OPERATIONS_PART] = msgspec.msgpack.encode(operations)
     return Deployment(
         gateway_count,

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.errors import InputError
-from maskvote.protocol.entries import EntryRecord
+from maskvote.protocol.entries import EntryRecord, decode_record
 from maskvote.simulation.history import files, records
 
 RecordT = TypeVar("RecordT", bound=records.Record)
@@ -93,7 +93,7 @@ def describe_votes(keys: Keys) -> str:
 
 def decode_entry(source: Source, index: int, record: bytes) -> EntryRecord:
     try:
-        return msgspec.msgpack.decode(record, type=EntryRecord)
+        return decode_record(record)
     except msgspec.DecodeError as error:
         raise InputError(f"{source.path}: the entry with index {index} is invalid: {error}") from error
 

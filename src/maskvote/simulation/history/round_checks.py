@@ -125,6 +125,7 @@ def check_quorums(history: History, committed_rounds: list[CommittedRound]) -> I
             and gateway in topology.districts[district].get_gateways()
             and (get_gateway_name(gateway), number) in asked
         }
+        signers |= enrolled & set(committed.record.empty_reporters.values())
         if len(signers) < (quorum_size := get_quorum_size(len(enrolled))):
             reports = f"reports from {len(signers)} of {len(enrolled)} gateways"
             yield Violation("P4", f"round {number} was committed with {reports}; {quorum_size} are required")

@@ -1,0 +1,59 @@
+"""`maskvote configure`."""
+
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from maskvote.cli.operator_options import FleetSession
+from maskvote.cli.output import print_json
+from maskvote.errors import InputError
+
+if TYPE_CHECKING:
+    from maskvote.cloud.api.views import Configuration
+
+
+def run_configure_command(
+    session: FleetSession,
+    round_period_s: Annotated[float | None, typer.Option(help="Seconds per round, 1 to 86400.")] = None,
+    rounds: Annotated[int | None, typer.Option(min=1, max=1_000_000, help="The schedule's length.")] = None,
+    cohort_size: Annotated[
+        int | None, typer.Option(min=1, max=2_000_000, help="Sensors invited per round.")
+    ] = None,
+    is_fitted: Annotated[
+        bool, typer.Option("--fit", help="Choose the omitted ones of these three for the current fleet.")
+    ] = False,
+    requires_approval: Annotated[
+        bool | None,
+        typer.Option("--require-approval/--no-require-approval", help="Hold each release for `approve`."),
+    ] = None,
+    release_interval_rounds: Annotated[
+        int | None, typer.Option(min=1, max=1_000_000, help="Rounds between the releases of a long schedule.")
+    ] = None,
+) -> None:
+    """Change the period, schedule, cohort or release settings. Without any of these options, show them."""
+    from maskvote.cloud.api.views import Configuration
+    from maskvote.cloud.commands import Configure
+
+    if round_period_s is not None and not 1 <= round_period_s <= 86400:  # Typer's range check passes NaN.
+        raise InputError(f"--round-period-s {round_period_s}: expected 1 to 86400")
+    command = Configure(
+        round_period_s, rounds, cohort_size, is_fitted, requires_approval, release_interval_rounds
+    )
+    if command != Configure():
+        session.commit_command(command, "`maskvote configure` without options shows the new plan.")
+    elif session.is_json:
+        print_json(session.client.get_view("configuration", Configuration))
+    else:
+        print(format_configuration(session.client.get_view("configuration", Configuration)))
+
+
+def format_configuration(configuration: "Configuration") -> str:
+    approval = "after `maskvote approve`" if configuration.requires_approval else "automatically"
+    lines = [
+        configuration.plan,
+        *["This plan takes effect with the next version."] * configuration.has_pending_change,
+        f"Releases: at the end of a schedule and every "
+        f"{configuration.release_interval_rounds:,} rounds, {approval}",
+        f"Trusted clips: {configuration.trusted_clips:,}, of which {configuration.secret_clips:,} are secret",
+    ]
+    return "\n".join(lines)

@@ -1,0 +1,88 @@
+"""What a cloud node knows about one connected gateway, and what all sessions show about the backhaul."""
+
+import math
+from collections.abc import Collection
+from dataclasses import dataclass
+
+from maskvote.cloud.fan_out import MAX_UPDATE_DURATION_S
+from maskvote.cloud.round_deadline import Deadline
+from maskvote.protocol.backhaul_messages import GatewayState, RoundUpdate
+
+# Above this round trip, a retransmission costs more than the CPU time for a second copy of each message.
+MIN_LATENCY_BOUND_ROUND_TRIP_S = 0.025
+# The other gateways' times include their wait for the leader's CPU.
+ROUND_TRIP_QUANTILE = 0.1
+
+# The certified release's number and key generation, and whether another release is pending.
+ReleaseView = tuple[tuple[int, int] | None, bool]
+
+
+@dataclass
+class GatewaySession:
+    """`sent_update` and `sent_preparation` are the part hashes of what was sent in this session.
+
+    `update_sent_s` is set until the gateway confirms `last_update`. `update_duration_s` is how long that took
+    for `measured_update`, and `round_trip_s` is the shortest time for any update.
+    """
+
+    name: str
+    generation: int
+    state: GatewayState | None = None
+    deadline: Deadline | None = None
+    assignment_digest: bytes | None = None
+    is_confirming: bool = False
+    is_confirmed: bool = False
+    sent_update: tuple[bytes, ...] | None = None
+    sent_preparation: tuple[bytes, ...] | None = None
+    sent_release: ReleaseView | None = None
+    update_sent_s: float | None = None
+    last_update: RoundUpdate | None = None
+    measured_update: RoundUpdate | None = None
+    update_duration_s: float = math.inf
+    round_trip_s: float = math.inf
+
+    def confirm_update(self, duration_s: float) -> None:
+        """A level diff is too small to show the line's rate, unless even it is slow."""
+        self.update_sent_s, self.round_trip_s = None, min(self.round_trip_s, duration_s)
+        is_whole = self.last_update is not None and self.last_update.base_number is None
+        if (
+            is_whole
+            or not self._has_rate()
+            or duration_s > max(self.update_duration_s, MAX_UPDATE_DURATION_S)
+        ):
+            self.measured_update, self.update_duration_s = self.last_update, duration_s
+
+    def needs_measurement(self) -> bool:
+        """A slow result is checked again, since a pause or a busy start can cause one."""
+        return not self._has_rate() or self.update_duration_s > MAX_UPDATE_DURATION_S
+
+    def _has_rate(self) -> bool:
+        return self.measured_update is not None and self.measured_update.base_number is None
+
+
+@dataclass(frozen=True)
+class Backhaul:
+    """A quorum of gateways confirmed an update like `update` within `update_duration_s`."""
+
+    update: RoundUpdate | None = None
+    update_duration_s: float = math.inf
+    round_trip_s: float = 0.0
+
+    @property
+    def is_slow(self) -> bool:
+        return MAX_UPDATE_DURATION_S < self.update_duration_s < math.inf
+
+    @property
+    def is_latency_bound(self) -> bool:
+        return self.round_trip_s >= MIN_LATENCY_BOUND_ROUND_TRIP_S and not self.is_slow
+
+
+def measure_backhaul(sessions: Collection[GatewaySession], quorum_size: int) -> Backhaul:
+    measured = [session for session in sessions if session.measured_update is not None]
+    if len(measured) < quorum_size:
+        return Backhaul()
+    last = sorted(measured, key=lambda session: session.update_duration_s)[quorum_size - 1]
+    round_trip_s = sorted(session.round_trip_s for session in measured)[
+        int(ROUND_TRIP_QUANTILE * len(measured))
+    ]
+    return Backhaul(last.measured_update, last.update_duration_s, round_trip_s)

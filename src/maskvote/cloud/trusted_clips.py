@@ -1,0 +1,112 @@
+"""Changes to the trusted clips. A clip that sensors may hold never becomes one of the secret clips."""
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+from scipy.spatial import KDTree
+
+from maskvote.cloud.commands import MAX_TRUSTED_CLIP_COUNT
+from maskvote.cloud.state import ClusterState
+from maskvote.errors import InputError
+from maskvote.model.clips import (
+    LabelledClips,
+    concatenate_clips,
+    decode_clips,
+    encode_clips,
+    list_training_rows,
+    subsample_clips,
+)
+from maskvote.model.views import as_views
+from maskvote.release.gate import ReleaseState, validate_trusted_labels
+
+# The fingerprints of the shared clips that are no longer trusted. Sensors may still hold them.
+RETIRED_PART = "retired_shared_clips"
+# A fingerprint is the shape of the spectrum in these bands (70 to 620 Hz), which a change of gain, container
+# or processor leaves within the tolerance. Its unit is the natural logarithm of the power.
+FINGERPRINT_START, FINGERPRINT_SIZE, FINGERPRINT_TOLERANCE = 8, 32, 0.02
+LABEL_CHECK_CLIP_COUNT = 200
+
+Flags = NDArray[np.bool_]
+Fingerprints = NDArray[np.float32]
+
+
+def compute_fingerprints(clips: LabelledClips) -> Fingerprints:
+    """Return float32[n, FINGERPRINT_SIZE]."""
+    levels = as_views(clips.features)[:, 0, FINGERPRINT_START : FINGERPRINT_START + FINGERPRINT_SIZE]
+    return np.asarray(levels - levels.mean(axis=1, keepdims=True), np.float32)
+
+
+def mark_known(queries: Fingerprints, known: Fingerprints) -> Flags:
+    distances = KDTree(known).query(queries, p=np.inf, distance_upper_bound=FINGERPRINT_TOLERANCE)[0]
+    return np.asarray(np.isfinite(distances))
+
+
+def remove_copies(clips: LabelledClips) -> LabelledClips:
+    """Keep the first of equal clips, since a copy with the other role would expose a secret clip."""
+    fingerprints, first_rows, groups = np.unique(
+        compute_fingerprints(clips), axis=0, return_index=True, return_inverse=True
+    )
+    pairs = KDTree(fingerprints).query_pairs(FINGERPRINT_TOLERANCE, p=np.inf, output_type="ndarray")
+    np.minimum.at(first_rows, pairs.ravel(), first_rows[pairs[:, ::-1].ravel()])
+    originals = first_rows[groups.ravel()]
+    if conflict_count := np.count_nonzero(clips.labels != clips.labels[originals]):
+        raise InputError(
+            f"{conflict_count} of the clips repeat a trusted clip with the other label; check whether leak "
+            "and no_leak are swapped, or correct labels by replacing the set with `retrain --trusted`"
+        )
+    return clips.select_rows(originals == np.arange(len(clips)))
+
+
+def assign_roles(labels: Flags, was_shared: Flags, was_trusted: Flags) -> Flags:
+    """Return `is_shared`. Known clips keep their role, and the new ones of each class alternate."""
+    is_shared = was_shared.copy()
+    for label, name in ((True, "leak"), (False, "no_leak")):
+        rows = np.flatnonzero(labels == label)
+        if not len(rows):
+            raise InputError(f"no trusted clip has the label {name}; expected both labels")
+        new_rows = rows[~(was_shared | was_trusted)[rows]]
+        is_shared[new_rows[int(is_shared[rows].any()) :: 2]] = True
+        is_shared[rows[0]] |= not is_shared[rows].any()
+        if len(rows) > 1 and is_shared[rows].all():
+            raise InputError(
+                f"sensors may hold all {len(rows)} trusted clips with the label {name}; add clips of that "
+                "label, since the release gate needs some that stay secret"
+            )
+    return is_shared
+
+
+def change_trusted_clips(
+    state: ClusterState, data: bytes, is_addition: bool, are_labels_confirmed: bool
+) -> tuple[LabelledClips, dict[str, object]]:
+    """Return the trusted clips after adding `data` or replacing them by it, and the parts that change."""
+    settings, current = state.parameters.settings, state.trusted
+    offered = decode_clips(data, settings.scaling.feature_version)
+    if not 0 < len(offered) <= MAX_TRUSTED_CLIP_COUNT:
+        raise InputError(f"trusted has {len(offered)} clips; expected 1 to {MAX_TRUSTED_CLIP_COUNT}")
+    if not are_labels_confirmed:
+        reference = (state.release or state.version).publication
+        try:
+            validate_trusted_labels(settings, reference, subsample_clips(offered, LABEL_CHECK_CLIP_COUNT))
+        except InputError as error:
+            raise InputError(f"{error}; if they are right, add --confirm-labels") from error
+    clips = remove_copies(concatenate_clips([current, offered]) if is_addition else offered)
+    if len(clips) > MAX_TRUSTED_CLIP_COUNT:
+        raise InputError(f"{len(clips)} trusted clips would exceed the limit of {MAX_TRUSTED_CLIP_COUNT}")
+    known, fingerprints = compute_fingerprints(current), compute_fingerprints(clips)
+    retired = np.frombuffer(state.log.get_part(RETIRED_PART), "<f4").reshape(-1, FINGERPRINT_SIZE)
+    exposed = np.concatenate([retired, known[list_training_rows(current)]])
+    was_shared, was_trusted = mark_known(fingerprints, exposed), mark_known(fingerprints, known)
+    if is_addition and was_trusted.all():
+        raise InputError(f"all {len(offered)} clips are already trusted")
+    trusted = LabelledClips(clips.features, clips.labels, assign_roles(clips.labels, was_shared, was_trusted))
+    # Accuracies on different clips are not comparable. The gate goes on comparing with the deployed release.
+    candidates = {
+        name: msgspec.structs.replace(candidate, gate_state=ReleaseState())
+        for name in ("deployed", "unapproved")
+        if (candidate := getattr(state.releases, name)) is not None
+    }
+    return trusted, {
+        "trusted": encode_clips(trusted),
+        RETIRED_PART: exposed[~mark_known(exposed, fingerprints)].astype("<f4").tobytes(),
+        "releases": msgspec.structs.replace(state.releases, **candidates),
+    }

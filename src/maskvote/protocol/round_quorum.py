@@ -1,0 +1,71 @@
+"""When a round has enough reports and votes to close (P4), and the reason that the operator sees if not."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from maskvote.protocol.registry import QUORUM_PERCENT, get_quorum_size
+
+# Tampered sensors never sleep. If they are 10% of the invited, this keeps them below a third of any round,
+# while a fleet that misses 40% of its deadlines still reaches it with 40% of the districts down.
+MIN_TURNOUT = 1 / 3
+MAX_LISTED_GATEWAYS = 10
+
+
+def get_required_turnout(invited_count: int) -> int:
+    return math.ceil(invited_count * MIN_TURNOUT)
+
+
+@dataclass(frozen=True)
+class Turnout:
+    """The result of one pass. An abstention is an invited sensor that woke with too few labelled clips."""
+
+    gateway_count: int
+    reporting_count: int
+    invited_count: int
+    vote_count: int
+    abstention_count: int
+
+    def has_gateway_quorum(self) -> bool:
+        return self.reporting_count >= get_quorum_size(self.gateway_count)
+
+    def is_sufficient(self) -> bool:
+        answer_count = self.vote_count + self.abstention_count
+        return (
+            self.has_gateway_quorum()
+            and self.vote_count > 0
+            and answer_count >= get_required_turnout(self.invited_count)
+        )
+
+    def describe_shortfall(
+        self, round_number: int, unavailable: Sequence[int], awaited: Sequence[int]
+    ) -> str:
+        answer_count, required_count = (
+            self.vote_count + self.abstention_count,
+            get_required_turnout(self.invited_count),
+        )
+        absence = _list_gateways("not connected or not caught up", unavailable) + _list_gateways(
+            "not answering", awaited
+        )
+        if not self.has_gateway_quorum():
+            return (
+                f"{self.reporting_count} of {self.gateway_count} gateways reported votes for round "
+                f"{round_number}; {get_quorum_size(self.gateway_count)} are required ({QUORUM_PERCENT}%)"
+            ) + (absence or "; the other gateways hold no votes")
+        if answer_count < required_count:
+            return (
+                f"{answer_count} of {self.invited_count} invited sensors answered in round {round_number}; "
+                f"{required_count} are required{absence}"
+            )
+        return (
+            f"no sensor voted in round {round_number}; {self.abstention_count} of the {self.invited_count} "
+            f"invited have too few labelled clips{absence}"
+        )
+
+
+def _list_gateways(label: str, gateways: Sequence[int]) -> str:
+    listed, remainder = (
+        ", ".join(map(str, gateways[:MAX_LISTED_GATEWAYS])),
+        len(gateways) - MAX_LISTED_GATEWAYS,
+    )
+    return f"; {label}: gateways {listed}" + f" and {remainder} more" * (remainder > 0) if gateways else ""

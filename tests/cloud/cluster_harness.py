@@ -1,0 +1,54 @@
+"""Production cloud nodes and gateways on the deterministic network, with votes that the test controls."""
+
+from collections import defaultdict
+from functools import partial
+
+from maskvote.cloud.commands import CommandRequest
+from maskvote.cloud.commands_apply import build_command_change
+from maskvote.provisioning.cluster import FIRST_OPERATOR
+from maskvote.simulation.deterministic.cluster import SimulatedCluster
+from maskvote.simulation.deterministic.deployment import ANCHOR, create_deployment
+from tests.simulation.deterministic.scenarios import commit_rounds, wait_until
+
+
+class Cluster(SimulatedCluster):
+    """Sensor i is in district i % gateway_count. `events` has the fields of each event, by kind."""
+
+    def __init__(self, gateway_count=3, sensor_count=3, round_period_s=2.0, round_count=2, **options):
+        districts = tuple(index % gateway_count for index in range(sensor_count))
+        super().__init__(create_deployment(gateway_count, districts, round_period_s), seed=1, **options)
+        self.events, self._command_count = defaultdict(list), 0
+        self.event_sinks.append(lambda _, kind, fields: self.events[kind].append(fields))
+        self.boot_machines()
+        commit_rounds(self, round_count)
+
+    @property
+    def leader(self):
+        wait_until(self, self.find_leader, "a leader")
+        return self.find_leader().node
+
+    @property
+    def state(self):
+        return self.leader.state
+
+    def run_command(self, command, is_immediate=False):
+        """Return the entry's index, or raise the leader's refusal."""
+        self._command_count += 1
+        leader, results = self.leader, []
+        request = CommandRequest(f"test-command-{self._command_count}", command, "", is_immediate)
+        now_s = leader.host.schedule_clock.get_time_s()
+        build = partial(
+            build_command_change, anchor=ANCHOR, operator=FIRST_OPERATOR, request=request, now_s=now_s
+        )
+        leader.submit_change(build, results.append)
+        self.wait_until(lambda: None if results else "no answer to the command", 60, interval_s=0.005)
+        if isinstance(results[0], Exception):
+            raise results[0]
+        return results[0]
+
+    def list_rounds(self):
+        return [record.round for record in self.log.records.values() if record.round]
+
+    def stop_sensors(self, indexes):
+        for index in indexes:
+            self.sensors[index].kill()

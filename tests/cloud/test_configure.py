@@ -1,0 +1,45 @@
+"""`configure` on a running cluster."""
+
+from itertools import pairwise
+
+from maskvote.cloud import commands
+from tests.cloud.cluster_harness import Cluster
+from tests.simulation.deterministic.scenarios import commit_rounds
+
+
+def test_new_period_starts_with_the_next_version_and_keeps_the_open_round():
+    cluster = Cluster()
+    cluster.run_command(commands.Configure(round_period_s=5.0))
+    assert (cluster.state.version.number, cluster.state.parameters.round_period_s) == (2, 2.0)
+    commit_rounds(cluster, 4)
+    deadlines_s = [record.version.deadline_s for record in cluster.log.records.values() if record.round]
+    assert [later - earlier for earlier, later in pairwise(deadlines_s[-4:])] == [5, 5, 5]
+    assert {(record.counted, record.was_delayed) for record in cluster.list_rounds()[-4:]} == {
+        (b"\x07", False)
+    }
+    assert {gateway.node.intake.parameters.round_period_s for gateway in cluster.gateways} == {5.0}
+
+
+def test_shorter_period_waits_for_the_sensors_that_sleep_by_the_old_one():
+    cluster = Cluster(sensor_count=6, round_period_s=20.0, round_count=1)
+    cluster.run_command(commands.Configure(round_period_s=2.0))
+    commit_rounds(cluster, 4)
+    assert {(record.counted, record.was_delayed) for record in cluster.list_rounds()[-4:]} == {
+        (b"\x3f", False)
+    }
+
+
+def test_smaller_cohort_limits_the_invitations():
+    cluster = Cluster(sensor_count=24)
+    cluster.run_command(commands.Configure(cohort_size=8), is_immediate=True)
+    commit_rounds(cluster, 6)
+    assert cluster.list_rounds()[0].invited_count == 24
+    assert sum(record.invited_count for record in cluster.list_rounds()[-6:]) <= 6 * 13
+
+
+def test_schedule_that_is_shortened_below_its_step_ends_with_a_release_verdict():
+    cluster = Cluster()
+    cluster.run_command(commands.Configure(rounds=1), is_immediate=True)
+    cluster.scheduler.run_for(2)
+    assert not cluster.state.version.is_training
+    assert [record.gate.version_number for record in cluster.log.records.values() if record.gate] == [3]

@@ -1,0 +1,142 @@
+"""Releases as entries (P10)."""
+
+import msgspec
+import pytest
+
+from maskvote.cloud import commands, releaser
+from maskvote.cloud.api.status import build_status
+from maskvote.errors import InputError
+from maskvote.release.computation import compute_release
+from tests.cloud.cluster_harness import Cluster
+from tests.simulation.deterministic.scenarios import commit_rounds, wait_until
+
+
+class ScriptedGate:
+    """The production computation with a chosen verdict, since the simulated sensors vote at random."""
+
+    def __init__(self):
+        self.note, self.error, self.inputs = "", None, []
+
+    def __call__(self, inputs):
+        self.inputs.append(inputs)
+        if self.error:
+            raise self.error
+        return msgspec.structs.replace(compute_release(inputs), note=self.note)
+
+
+@pytest.fixture(autouse=True)
+def gate(monkeypatch):
+    monkeypatch.setattr(releaser, "compute_release", scripted := ScriptedGate())
+    return scripted
+
+
+def end_training(cluster):
+    """Return the number of the schedule's last version, as soon as it is committed."""
+    cluster.run_command(commands.Configure(rounds=3))
+    cluster.wait_until(lambda: "training" if cluster.state.version.is_training else None, 300, 0.01)
+    return cluster.state.version.number
+
+
+def finish_schedule(cluster):
+    number = end_training(cluster)
+    wait_until(cluster, lambda: not cluster.state.release_jobs, "the gate's verdict")
+    return number
+
+
+def wait_for_rollout(cluster, number):
+    def find_blocker():
+        numbers = [sensor.node.release and sensor.node.release.number for sensor in cluster.sensors]
+        return None if set(numbers) == {number} else f"the sensors hold the releases {numbers}"
+
+    cluster.wait_until(find_blocker, cluster.state.cohort.plan.max_sleep_s + 10)
+
+
+def test_last_version_is_released_once_although_its_leader_fails():
+    cluster = Cluster()
+    assert cluster.state.release is None
+    number = end_training(cluster)
+    cluster.find_leader().kill()
+    wait_for_rollout(cluster, number)
+    assert [record.release.number for record in cluster.log.records.values() if record.release] == [number]
+
+
+def test_rollback_reaches_sleeping_sensors_although_retrain_follows_at_once():
+    cluster = Cluster()
+    wait_for_rollout(cluster, last_number := finish_schedule(cluster))
+    for command in (commands.Pause(), commands.RollBack(1), commands.Retrain()):
+        cluster.run_command(command)
+    first_version = cluster.state.find_version_record(1).version
+    assert cluster.state.version.publication.levels == first_version.publication.levels
+    cluster.gateways[0].restore_disk({})
+    cluster.boot_machines()
+    wait_for_rollout(cluster, last_number + 1)
+
+
+def test_rollback_to_a_release_repeats_its_mask_and_does_not_shorten_the_new_schedule(gate):
+    cluster = Cluster()
+    number = finish_schedule(cluster)
+    released = cluster.state.release
+    cluster.run_command(commands.Retrain())
+    cluster.run_command(commands.RollBack(number))
+    assert (cluster.state.release.number, cluster.state.release.publication) == (
+        number + 2,
+        released.publication,
+    )
+    finish_schedule(cluster)
+    assert len(cluster.list_rounds()) == 6
+    assert [inputs.deployed for inputs in gate.inputs] == [None, released.publication]
+
+
+def test_result_for_a_version_that_was_rolled_back_meanwhile_is_discarded():
+    cluster = Cluster()
+    cluster.leader.host.worker.delay_s = 3.0
+    number = end_training(cluster)
+    cluster.scheduler.run_for(1)
+    cluster.run_command(commands.RollBack(1))
+    cluster.scheduler.run_for(10)
+    assert [record.release.number for record in cluster.log.records.values() if record.release] == [
+        number + 1
+    ]
+
+
+def test_withheld_version_is_not_deployed_unless_an_operator_rolls_back_to_it(gate):
+    cluster, gate.note = Cluster(), "trusted accuracy fell"
+    number = finish_schedule(cluster)
+    progress = build_status(cluster.leader).progress
+    assert (progress.released_version, progress.is_released) == (None, False)
+    assert gate.note in progress.release_note
+    cluster.run_command(commands.RollBack(number))
+    wait_for_rollout(cluster, number + 1)
+
+
+def test_release_waits_for_a_required_approval():
+    cluster = Cluster()
+    cluster.run_command(commands.Configure(requires_approval=True))
+    cluster.run_command(commands.Resume())
+    number = finish_schedule(cluster)
+    assert (cluster.state.release, build_status(cluster.leader).progress.unapproved_version) == (None, number)
+    with pytest.raises(InputError, match=f"version {number} does"):
+        cluster.run_command(commands.ApproveRelease(number - 1))
+    cluster.run_command(commands.ApproveRelease(number))
+    wait_for_rollout(cluster, number)
+
+
+def test_long_schedule_is_released_at_intervals_while_its_rounds_go_on():
+    cluster = Cluster()
+    cluster.leader.host.worker.delay_s = 5.0
+    cluster.run_command(commands.Configure(release_interval_rounds=4))
+    commit_rounds(cluster, 9)
+    entries = [record for record in cluster.log.records.values() if record.release]
+    assert [(record.release.number, record.version_number) for record in entries] == [(4, 6), (8, 10)]
+
+
+def test_failed_computation_is_reported_and_repeated(gate):
+    cluster, gate.error = Cluster(), MemoryError("no memory")
+    number = end_training(cluster)
+    cluster.scheduler.run_for(2)
+    status = build_status(cluster.leader)
+    assert (status.health, "MemoryError" in status.reason) == ("stalled", True)
+    gate.error = None
+    wait_until(
+        cluster, lambda: cluster.state.release and cluster.state.release.number == number, "the release"
+    )
