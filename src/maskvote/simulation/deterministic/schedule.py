@@ -120,7 +120,9 @@ class Schedule:
 
     def _find_pending_command(self) -> str | None:
         """The operator also repeats a restore that was abandoned."""
-        is_log_missing = self._disaster == "restore" and self.cluster.find_leader() is None
+        is_log_missing = self._disaster == "restore" and any(
+            "restore" in (reason or "") for reason in self.cluster.list_wait_reasons()
+        )
         if is_log_missing and self._reader.backups and not self._disasters.operator.pending:
             self._disasters.restore_backup()
         pending = [*self._disasters.operator.pending, *self._actions.operator.pending]
