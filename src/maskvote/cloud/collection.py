@@ -267,6 +267,8 @@ class Collection:
         for index in summaries.keys() - candidates:
             self.current_pass.set_report(index, summaries[index])
         self.current_pass.start(is_suspended=self.is_early)
+        if self.is_early:
+            self._host.record_event("early_pass_ended", round_number=self._key.round_number, has_probes=True)
 
     def _finish_second_pass(self) -> None:
         self.is_complete = self.measure_turnout().is_sufficient()

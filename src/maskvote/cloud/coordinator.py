@@ -164,6 +164,8 @@ class Coordinator:
         is_due = self.collection is None and self.get_remaining_s() >= MIN_EARLY_PASS_LEAD_S
         if is_due and self._publisher.is_published() and not self._publisher.measure_backhaul().is_slow:
             self._start_collection(early_deadline_s=self.deadline_s)
+        else:
+            self._host.record_event("early_pass_ended", round_number=self._round_number, has_probes=False)
 
     def _schedule_retry(self) -> None:
         if self._retry_timer is None:
@@ -226,6 +228,7 @@ class Coordinator:
             self._on_result()
             return
         if self.collection.is_early:  # Both passes run again from the deadline, before any delay.
+            self._host.record_event("early_pass_ended", round_number=self._round_number, has_probes=False)
             self.collection = None
             if self._deadline_timer is None:
                 self._deadline_timer = self._host.clock.call_later(0, self._handle_deadline)
