@@ -10,9 +10,9 @@ from functools import partial
 
 from maskvote.model.evaluation import compute_balanced_accuracy
 from maskvote.model.model_file import Model, predict_clips
+from maskvote.runtime.process_pool import map_in_processes
 from maskvote.simulation.fleet_data import FleetData
 from maskvote.simulation.in_process import run_in_process
-from maskvote.simulation.process_pool import map_in_processes
 from maskvote.simulation.scenario import BUILT_IN_SCENARIO, AggregationTable, Scenario, SignalsTable
 from maskvote.simulation.training_setup import load_fleet_data
 

@@ -12,7 +12,7 @@ from itertools import product
 from benchmarks.radio_baselines.recipes import SCALE_FACTORS, TUNED_RECIPES
 from benchmarks.radio_baselines.results import create_parser, get_result_path, save_result
 from benchmarks.radio_baselines.training_run import load_fleet, trace_baseline
-from maskvote.simulation.process_pool import map_in_processes
+from maskvote.runtime.process_pool import map_in_processes
 
 get_fleet = cache(load_fleet)
 

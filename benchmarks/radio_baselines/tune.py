@@ -15,7 +15,7 @@ import numpy as np
 
 from benchmarks.radio_baselines.recipes import TUNED_RECIPES
 from benchmarks.radio_baselines.training_run import load_fleet, trace_baseline
-from maskvote.simulation.process_pool import map_in_processes
+from maskvote.runtime.process_pool import map_in_processes
 
 TUNING_FLEETS = (("builtin", 1), ("independent_a", 2), ("builtin", 2), ("independent_a", 1))
 REFERENCE_ACCURACY = 92.2  # the mean target accuracy of the tuning families

@@ -22,9 +22,9 @@ from maskvote.model.evaluation import compute_balanced_accuracy
 from maskvote.model.features import analyze_waveforms, extract_features
 from maskvote.model.model_file import Model, load_model, predict_clips, save_model
 from maskvote.release.computation import ReleaseInputs, compute_release
+from maskvote.runtime.process_pool import map_in_processes
 from maskvote.simulation import fleet_data
 from maskvote.simulation.in_process import run_in_process
-from maskvote.simulation.process_pool import map_in_processes
 from maskvote.simulation.scenario import BUILT_IN_SCENARIO, Scenario, SignalsTable
 from maskvote.simulation.signals import FAMILY_NAMES
 from maskvote.simulation.training_setup import load_fleet_data

@@ -1,19 +1,23 @@
 """`example`, `init` and `start`, as the deployment guide uses them."""
 
 import json
+import resource
 import signal
 import subprocess
 import sys
 import zipfile
 from pathlib import Path
 
+import msgspec
 import psutil
 import pytest
 
 from maskvote.errors import InputError
+from maskvote.model.model_file import load_model
 from maskvote.protocol.config import CloudConfig, GatewayConfig, load_config
 from maskvote.protocol.keys import derive_sensor_secret
-from maskvote.sensor.config import SensorConfig
+from maskvote.provisioning import sensor_bundles
+from maskvote.sensor.config import SensorConfig, load_enrollment
 from tests.provisioning.running_cluster import run_cli, wait_until
 
 
@@ -56,8 +60,46 @@ def test_init_prints_its_plan_and_refuses_a_period_that_cannot_fit(example, tmp_
     arguments = ("init", example / "fleet.csv", example / "trusted/labels.csv", "--width", 4)
     assert "Busiest channel" in run_cli(*arguments, "-o", tmp_path / "default")
     with pytest.raises(InputError, match="raise the round period"):
-        run_cli(*arguments, "-o", tmp_path / "fast", "--round-period-s", 1)
+        run_cli(*arguments, "-o", tmp_path / "fast", "--round-period-s", 1, "--rounds", 1000)
     assert not (tmp_path / "fast").exists()
+
+
+def test_cluster_starts_from_a_model_file(example, tmp_path):
+    model_file = (
+        initialize_cluster(example, tmp_path / "first", "--mask-bits-per-weight", 3) / "model.maskvote"
+    )
+    arguments = ("init", example / "fleet.csv", example / "trusted/labels.csv", "--model", model_file)
+    run_cli(*arguments, "-o", tmp_path / "second", "--seed", 2, "--rounds", 7)
+    expected, model = load_model(model_file), load_model(tmp_path / "second/model.maskvote")
+    assert model == msgspec.structs.replace(
+        expected, settings=msgspec.structs.replace(expected.settings, round_count=7)
+    )
+    assert (
+        load_enrollment(tmp_path / "second/sensors/enrollment.bin").genesis.publication
+        == expected.publication
+    )
+    with pytest.raises(InputError, match="defines the network"):
+        run_cli(*arguments, "-o", tmp_path / "third", "--width", 4)
+
+
+def test_failed_write_leaves_no_output(example, tmp_path):
+    arguments = [
+        "init",
+        example / "fleet.csv",
+        example / "trusted/labels.csv",
+        "--width",
+        "4",
+        "-o",
+        "cluster",
+    ]
+    result = subprocess.run(
+        [sys.executable, "-m", "maskvote", *arguments],
+        cwd=tmp_path,
+        capture_output=True,
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (4096, 4096)),
+    )
+    assert (result.returncode, list(tmp_path.iterdir())) == (2, [])
+    assert b"cluster: cannot write the output directory: File too large" in result.stderr
 
 
 def test_bundles_carry_the_addresses_of_the_nodes_file(example, tmp_path):
@@ -77,13 +119,18 @@ def test_bundles_carry_the_addresses_of_the_nodes_file(example, tmp_path):
     assert [entry.address for entry in sensor.gateways] == ["gateway-0.example:2"]
 
 
-def test_bundles_of_a_large_fleet_go_into_one_private_archive(example, tmp_path):
+def test_bundles_of_a_large_fleet_go_into_one_private_archive(example, tmp_path, monkeypatch):
+    monkeypatch.setattr(sensor_bundles, "SENSORS_PER_CHUNK", 4000)
     rows = "".join(f"s{index},d{index % 2}\n" for index in range(10_001))
     (tmp_path / "fleet.csv").write_text(f"sensor_id,district_id\n{rows}")
     directory = initialize_cluster(example, tmp_path / "cluster", fleet=tmp_path / "fleet.csv")
     assert (directory / "sensors/bundles.zip").stat().st_mode & 0o777 == 0o600
     with zipfile.ZipFile(directory / "sensors/bundles.zip") as archive:
-        assert len(archive.namelist()) == 10_001
+        assert (
+            archive.namelist() == [f"s{index}.toml" for index in range(10_001)] and archive.testzip() is None
+        )
+        index_rows = (directory / "sensors/index.csv").read_text().splitlines()
+        assert [row.rpartition(",")[2] for row in index_rows] == ["file", *archive.namelist()]
         sensor = load_config(Path(archive.extract("s9999.toml", tmp_path)), SensorConfig)
     assert (sensor.sensor_index, [entry.index for entry in sensor.gateways]) == (9999, [1, 0])
     assert (

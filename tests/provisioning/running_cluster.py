@@ -19,7 +19,7 @@ from maskvote.cloud.operators import RadioBudget
 from maskvote.errors import StalledError
 from maskvote.model.clips import LabelledClips
 from maskvote.model.features import FEATURE_COUNT
-from maskvote.model.settings import TINY_NETWORK, create_settings
+from maskvote.model.settings import DEFAULT_MIN_VOTE_CLIP_COUNT, TINY_NETWORK, create_settings
 from maskvote.protocol.config import read_toml, split_address
 from maskvote.protocol.registry import ClusterParameters
 from maskvote.protocol.sensor_messages import FetchReply, FetchRequest
@@ -27,6 +27,7 @@ from maskvote.provisioning import local_cluster
 from maskvote.provisioning.deployment import build_cluster_plan, provision_deployment
 from maskvote.provisioning.fleet_files import FleetFile
 from maskvote.sensor.client import GatewayClient, Progress
+from tests.upgrade.clips import write_clips
 
 WAIT_TIMEOUT_S = 60
 CLOUDS = ("cloud-0", "cloud-1", "cloud-2")
@@ -101,6 +102,9 @@ class RunningCluster:
     def start_sensors(self, bundle_directory=None):
         files = sorted((bundle_directory or self.directory / "sensors").glob("*.toml"))
         name = f"sensors-{files[0].parent.name}"
+        for seed, file in enumerate(files):
+            if not (clip_directory := self.directory / "recordings" / file.stem).exists():
+                write_clips(clip_directory, seed, [8000] * DEFAULT_MIN_VOTE_CLIP_COUNT)
         self.start_node(name, partial(local_cluster.run_sensors, files, self.directory / "recordings"))
         return name
 

@@ -12,12 +12,23 @@ from maskvote.protocol.config import load_config
 from maskvote.protocol.keys import is_key_set_valid
 from maskvote.provisioning.authority import load_authority
 from maskvote.sensor.config import SensorConfig, load_enrollment
+from tests.provisioning.running_cluster import run_cli
 from tests.upgrade import clips
 
 
-def test_model_gives_the_same_scores(fixture_directory):
+@pytest.mark.parametrize("starts_cluster", [False, True])
+def test_model_gives_the_same_scores(fixture_directory, starts_cluster):
+    model_file = fixture_directory / "model.maskvote"
+    if starts_cluster:
+        fleet_file, trusted_file = (
+            fixture_directory / "fleet.csv",
+            clips.write_trusted_clips(fixture_directory / "trusted"),
+        )
+        fleet_file.write_text("sensor_id,district_id\nS0,D0\n")
+        run_cli("init", fleet_file, trusted_file, "--model", model_file, "-o", fixture_directory / "new")
+        model_file = fixture_directory / "new/model.maskvote"
     manifest = clips.write_scored_clips(fixture_directory / "scored")
-    command = [sys.executable, "-m", "maskvote", "predict", fixture_directory / "model.maskvote", manifest]
+    command = [sys.executable, "-m", "maskvote", "predict", model_file, manifest]
     rows = list(csv.DictReader(subprocess.check_output(command, text=True).splitlines()))
     expected = list(csv.DictReader((fixture_directory / "scores.csv").read_text().splitlines()))
     assert [(row["path"], row["label"]) for row in rows] == [(row["path"], row["label"]) for row in expected]

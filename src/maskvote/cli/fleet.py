@@ -178,18 +178,21 @@ def _write_bundles(session: Session, authority: "Authority", names: list[str], d
     from maskvote.cloud.api.client import Request
     from maskvote.cloud.api.views import SensorTable
     from maskvote.provisioning.pair_keys import upload_missing_keys
-    from maskvote.provisioning.sensor_bundles import SensorEntry, write_sensor_bundles
+    from maskvote.provisioning.sensor_bundles import SensorColumns, write_sensor_bundles
 
     table, registry = session.client.get_view("sensors", SensorTable), session.get_registry()
     indexes, entries = {name.casefold(): index for index, name in enumerate(table.names)}, []
     for name in names:
         if (index := indexes.get(name.casefold())) is None:
             raise InputError(f"sensor {name!r} is not in the registry")
-        entries.append(
-            SensorEntry(table.names[index], index, table.districts[index], table.key_generations[index])
-        )
+        entries.append((table.names[index], index, table.districts[index], table.key_generations[index]))
     upload_missing_keys(authority, session.client)
     shared_clips = session.client.send_request(Request("GET", "/v1/shared-clips"))
     write_sensor_bundles(
-        authority, registry.topology, registry.radio_budget, entries, directory, shared_clips
+        authority,
+        registry.topology,
+        registry.radio_budget,
+        SensorColumns(*zip(*entries, strict=True)),
+        directory,
+        shared_clips,
     )

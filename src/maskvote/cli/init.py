@@ -1,11 +1,13 @@
 """`maskvote init` and `maskvote example`."""
 
+import dataclasses
 import math
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from maskvote.atomic_files import create_directory, require_empty_directory
 from maskvote.errors import InputError
 
 
@@ -27,9 +29,12 @@ def run_init_command(
     cohort_size: Annotated[
         int | None, typer.Option(min=1, max=10**9, help="Sensors invited per round. Default: fit the fleet.")
     ] = None,
+    model: Annotated[
+        Path | None, typer.Option(help="A model file to start from. Default: train one on the trusted clips.")
+    ] = None,
     mask_bits_per_weight: Annotated[
-        int, typer.Option(help="1, or 3 for a smaller network and less radio.")
-    ] = 1,
+        int | None, typer.Option(help="1 (default), or 3 for a smaller network and less radio.")
+    ] = None,
     width: Annotated[
         int | None, typer.Option(help="Channels per layer. Default: 32, or 16 with 3 bits.")
     ] = None,
@@ -44,16 +49,25 @@ def run_init_command(
 ) -> None:
     """Create a cluster: keys, certificates, the genesis entry, and a bundle for each node and sensor."""
     from maskvote.cloud.operators import RadioBudget
+    from maskvote.model.model_file import load_model
+    from maskvote.model.views import FEATURE_VERSION
     from maskvote.provisioning.deployment import build_cluster_plan, provision_deployment
     from maskvote.provisioning.fleet_files import read_fleet_file
-    from maskvote.provisioning.planning import plan_parameters
+    from maskvote.provisioning.planning import create_restarted_state, plan_parameters
     from maskvote.recordings.manifests import load_trusted_clips
     from maskvote.training.plan_radio import RadioSettings
 
     if math.isnan((round_period_s or 0) + radio_bits_per_second + radio_seconds_per_hour):
         raise InputError("--round-period-s and the --radio options must be numbers, not nan")
+    require_empty_directory(output_directory)
+    start_model, feature_version = None if model is None else load_model(model), FEATURE_VERSION
+    if start_model is not None:
+        if (mask_bits_per_weight, width) != (None, None):
+            raise InputError(f"--model {model} defines the network; omit --mask-bits-per-weight and --width")
+        mask_bits_per_weight = start_model.settings.mask_bits_per_weight
+        feature_version = start_model.settings.scaling.feature_version
     fleet_file = read_fleet_file(fleet)
-    clips, notes = load_trusted_clips(trusted, seed)
+    clips, notes = load_trusted_clips(trusted, seed, feature_version)
     parameters, description = plan_parameters(
         fleet_file,
         clips,
@@ -62,12 +76,16 @@ def run_init_command(
         rounds,
         round_period_s,
         cohort_size,
-        mask_bits_per_weight=mask_bits_per_weight,
+        start_model,
+        mask_bits_per_weight=1 if mask_bits_per_weight is None else mask_bits_per_weight,
         width=width,
         min_vote_clip_count=min_vote_clips,
     )
     budget = RadioBudget(radio_bits_per_second, radio_seconds_per_hour)
     plan = build_cluster_plan(fleet_file, nodes, parameters, clips, budget)
+    if start_model is not None:
+        initial_state = create_restarted_state(parameters.settings, clips, start_model)
+        plan = dataclasses.replace(plan, initial_state=initial_state)
     provision_deployment(plan, output_directory)
     for note in notes:
         print(note)
@@ -96,7 +114,8 @@ def run_example_command(
 
     if districts > sensors:
         raise InputError(f"--districts {districts} exceeds --sensors {sensors}")
-    write_example(output_directory, seed, sensors, districts)
+    with create_directory(output_directory) as staged:
+        write_example(staged, seed, sensors, districts)
     print(
         f"Wrote to {output_directory}:\n"
         f"  fleet.csv           {sensors} sensors in {districts} districts\n"

@@ -1,7 +1,9 @@
 """Creation of a new cluster: the authority, the signed genesis entry and one bundle per node."""
 
+import operator
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -22,9 +24,17 @@ from maskvote.protocol.sealed_keys import seal_keys
 from maskvote.protocol.versions import Version
 from maskvote.provisioning.addresses import NodeAddresses as NodeAddresses
 from maskvote.provisioning.authority import create_authority
-from maskvote.provisioning.bundles import get_addresses_file, write_node_bundle, write_operator_bundle
+from maskvote.provisioning.bundles import (
+    NODE_CONFIG_FILE_NAME,
+    OPERATOR_CONFIG_FILE_NAME,
+    get_addresses_file,
+    write_node_bundle,
+    write_operator_bundle,
+)
 from maskvote.provisioning.files import create_private_directory, write_private_file
+from maskvote.runtime.process_pool import map_in_processes
 
+MIN_SENSORS_PER_PROCESS = 50_000
 FIRST_OPERATOR = Operator("admin", "administrator")
 
 
@@ -54,9 +64,23 @@ class ProvisionedCluster:
     fleet_secret: bytes = field(repr=False)
     topology: Topology
     genesis_version: Version
-    cloud_config_files: list[Path]
-    gateway_config_files: list[Path]
-    operator_config_file: Path
+
+    @property
+    def cloud_config_files(self) -> list[Path]:
+        return [self._get_config_file(get_cloud_name(index)) for index in range(len(self.topology.clouds))]
+
+    @property
+    def gateway_config_files(self) -> list[Path]:
+        return [
+            self._get_config_file(get_gateway_name(index)) for index in range(len(self.topology.gateways))
+        ]
+
+    @property
+    def operator_config_file(self) -> Path:
+        return self.directory / "operators" / FIRST_OPERATOR.name / OPERATOR_CONFIG_FILE_NAME
+
+    def _get_config_file(self, name: str) -> Path:
+        return self.directory / "nodes" / name / NODE_CONFIG_FILE_NAME
 
 
 def create_ring_districts(names: Sequence[str]) -> tuple[District, ...]:
@@ -96,43 +120,28 @@ def provision_cluster(plan: ClusterPlan, output_directory: Path) -> ProvisionedC
         Operations({FIRST_OPERATOR.name: FIRST_OPERATOR}, {}, plan.radio_budget)
     )
     gateway_keys = [Ed25519PrivateKey.generate() for _ in plan.gateways]
-    parts[PAIR_KEYS_PART] = msgspec.msgpack.encode(
-        {
-            request.gateway: seal_keys(authority.fleet_secret, request, key.public_key().public_bytes_raw())
-            for request, key in zip(list_key_requests(topology, [fleet]), gateway_keys, strict=True)
-        }
-    )
+    public_keys = [key.public_key().public_bytes_raw() for key in gateway_keys]
+    jobs = [
+        partial(seal_keys, authority.fleet_secret, request, public_key)
+        for request, public_key in zip(list_key_requests(topology, [fleet]), public_keys, strict=True)
+    ]
+    sealed_keys = map_in_processes(operator.call, jobs, fleet.sensor_count // MIN_SENSORS_PER_PROCESS)
+    parts[PAIR_KEYS_PART] = msgspec.msgpack.encode(dict(enumerate(sealed_keys)))
     genesis = create_genesis(
         authority.root_key, anchor.cluster_id, record, {**parts, OPERATIONS_PART: operations}
     )
     write_private_file(authority.genesis_file, genesis)
-
-    def write_bundle(name: str, key: Ed25519PrivateKey, addresses: NodeAddresses) -> Path:
-        cloud_addresses = [node.address for node in plan.clouds]
-        directory = output_directory / "nodes" / name
-        get_addresses_file(authority, name).parent.mkdir(exist_ok=True)
+    cloud_addresses = [node.address for node in plan.clouds]
+    names = [*map(get_cloud_name, range(len(cloud_keys))), *map(get_gateway_name, range(len(gateway_keys)))]
+    get_addresses_file(authority, names[0]).parent.mkdir()
+    for name, key, addresses in zip(
+        names, cloud_keys + gateway_keys, [*plan.clouds, *plan.gateways], strict=True
+    ):
         get_addresses_file(authority, name).write_bytes(msgspec.json.encode(addresses))
-        return write_node_bundle(authority, Identity(name, 0), key, addresses, cloud_addresses, directory)
-
-    cloud_files = [
-        write_bundle(get_cloud_name(index), cloud_keys[index], node) for index, node in enumerate(plan.clouds)
-    ]
-    gateway_files = [
-        write_bundle(get_gateway_name(index), gateway_keys[index], node)
-        for index, node in enumerate(plan.gateways)
-    ]
+        directory = output_directory / "nodes" / name
+        write_node_bundle(authority, Identity(name, 0), key, addresses, cloud_addresses, directory)
+    cluster = ProvisionedCluster(output_directory, anchor, authority.fleet_secret, topology, version)
     api_addresses = [node.client_address for node in plan.clouds]
-    operator_directory = output_directory / "operators" / FIRST_OPERATOR.name
-    operator_file = write_operator_bundle(
-        authority, FIRST_OPERATOR.build_identity(), api_addresses, operator_directory
-    )
-    return ProvisionedCluster(
-        output_directory,
-        anchor,
-        authority.fleet_secret,
-        topology,
-        version,
-        cloud_files,
-        gateway_files,
-        operator_file,
-    )
+    operator_directory = cluster.operator_config_file.parent
+    write_operator_bundle(authority, FIRST_OPERATOR.build_identity(), api_addresses, operator_directory)
+    return cluster

@@ -1,10 +1,12 @@
 """What `maskvote init` does: from a fleet file and trusted clips to a directory of bundles."""
 
+import dataclasses
 import time
 from pathlib import Path
 
 import numpy as np
 
+from maskvote.atomic_files import create_directory
 from maskvote.cloud.operators import RadioBudget
 from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips
@@ -20,7 +22,7 @@ from maskvote.provisioning.cluster import (
     provision_cluster,
 )
 from maskvote.provisioning.fleet_files import FleetFile, read_nodes_file
-from maskvote.provisioning.sensor_bundles import ENROLLMENT_FILE_NAME, SensorEntry, write_sensor_bundles
+from maskvote.provisioning.sensor_bundles import ENROLLMENT_FILE_NAME, SensorColumns, write_sensor_bundles
 from maskvote.sensor.config import create_enrollment, write_enrollment
 
 
@@ -69,18 +71,18 @@ def build_cluster_plan(
 
 
 def provision_deployment(plan: ClusterPlan, output_directory: Path) -> ProvisionedCluster:
-    """Provision the cluster, and write every sensor's bundle to sensors/."""
-    cluster = provision_cluster(plan, output_directory)
-    authority, anchor = load_authority(output_directory / "authority"), cluster.anchor
-    enrollment = create_enrollment(
-        anchor, cluster.topology.key_set, plan.parameters, cluster.genesis_version, plan.trusted
-    )
-    write_enrollment(authority.directory / ENROLLMENT_FILE_NAME, enrollment)
-    initial_model = Model(plan.parameters.settings, cluster.genesis_version.publication, 0)
-    save_model(output_directory / "model.maskvote", initial_model)
-    pairs = enumerate(zip(plan.sensor_names, plan.sensor_districts.tolist(), strict=True))
-    sensors = [SensorEntry(name, index, district) for index, (name, district) in pairs]
-    write_sensor_bundles(
-        authority, cluster.topology, plan.radio_budget, sensors, output_directory / "sensors"
-    )
-    return cluster
+    """Write the cluster's bundles, every sensor's bundle and version 0's model file: all, or nothing."""
+    with create_directory(output_directory, is_private=True) as directory:
+        cluster = provision_cluster(plan, directory)
+        authority, genesis = load_authority(directory / "authority"), cluster.genesis_version
+        enrollment = create_enrollment(
+            cluster.anchor, cluster.topology.key_set, plan.parameters, genesis, plan.trusted
+        )
+        write_enrollment(authority.directory / ENROLLMENT_FILE_NAME, enrollment)
+        save_model(directory / "model.maskvote", Model(plan.parameters.settings, genesis.publication, 0))
+        sensor_count = len(plan.sensor_names)
+        sensors = SensorColumns(
+            plan.sensor_names, range(sensor_count), plan.sensor_districts.tolist(), [0] * sensor_count
+        )
+        write_sensor_bundles(authority, cluster.topology, plan.radio_budget, sensors, directory / "sensors")
+    return dataclasses.replace(cluster, directory=output_directory)

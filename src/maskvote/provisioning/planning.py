@@ -3,14 +3,19 @@
 import secrets
 from typing import Any
 
+import msgspec
 import numpy as np
 
+from maskvote.aggregation.rounds import LearningState, initialize_state, restart_schedule
 from maskvote.model.clips import LabelledClips
-from maskvote.model.settings import create_settings
+from maskvote.model.model_file import Model
+from maskvote.model.settings import DEFAULT_MIN_VOTE_CLIP_COUNT, TrainingSettings, create_settings
+from maskvote.model.specification import compute_scoring_hash
 from maskvote.protocol.cohorts import create_planner
 from maskvote.protocol.registry import ClusterParameters, create_fleet
 from maskvote.provisioning.deployment import build_districts
 from maskvote.provisioning.fleet_files import FleetFile
+from maskvote.release.gate import validate_trusted_labels
 from maskvote.training.plan import choose_voted_layers, describe_plan
 from maskvote.training.plan_radio import RadioSettings
 from maskvote.training.pretraining import create_pretrained_settings
@@ -24,6 +29,7 @@ def plan_parameters(
     round_count: int | None,
     round_period_s: float | None,
     cohort_size: int | None,
+    start_model: Model | None = None,
     **model_options: Any,
 ) -> tuple[ClusterParameters, str]:
     """Return the parameters and a description of the plan. `model_options` are those of create_settings."""
@@ -32,10 +38,42 @@ def plan_parameters(
     registry = create_fleet(np.array([district_indexes[name] for name in fleet.districts]))
     voted_layers = choose_voted_layers(registry.sensor_count, model_options["mask_bits_per_weight"])
     options: dict[str, Any] = model_options | {"voted_layers": voted_layers}
-    planner = create_planner(create_settings(trusted, seed, **options), radio, registry, districts)
+    if start_model is None:
+        settings = create_settings(trusted, seed, **options)
+    else:
+        settings = _adopt_model(start_model, trusted, voted_layers, options.get("min_vote_clip_count"))
+    planner = create_planner(settings, radio, registry, districts)
     schedule = planner.choose_valid_schedule(round_count, round_period_s, cohort_size)
-    settings = create_pretrained_settings(trusted, seed, schedule.round_count, **options)
+    if start_model is None:
+        settings = create_pretrained_settings(trusted, seed, **options)
+    settings = msgspec.structs.replace(settings, round_count=schedule.round_count)
     parameters = ClusterParameters(
         settings, schedule.round_period_s, schedule.cohort_size, secrets.randbits(63), radio
     )
     return parameters, describe_plan(planner, schedule)
+
+
+def create_restarted_state(settings: TrainingSettings, trusted: LabelledClips, model: Model) -> LearningState:
+    """Return a version 0 that scores as `model` does, and trains on at the lower rate of `retrain`."""
+    return restart_schedule(settings, initialize_state(settings, trusted), model.publication)
+
+
+def _adopt_model(
+    model: Model,
+    trusted: LabelledClips,
+    voted_layers: tuple[int, ...] | None,
+    min_vote_clip_count: int | None,
+) -> TrainingSettings:
+    """Keep all that decides the model's scores. A simulation's model may have been trained without
+    defenses."""
+    settings = model.settings
+    validate_trusted_labels(settings, model.publication, trusted)
+    return msgspec.structs.replace(
+        settings,
+        rule="robust",
+        stops_on_convergence=True,
+        voted_layers=voted_layers or settings.voted_layers,
+        min_vote_clip_count=min_vote_clip_count or DEFAULT_MIN_VOTE_CLIP_COUNT,
+        initial_levels=model.publication.levels,
+        scoring_hash=compute_scoring_hash(settings.scaling.feature_version),
+    )

@@ -1,12 +1,11 @@
-"""Sensor bundles: one small file with each sensor's secret, beside one enrollment file for all of them."""
+"""Sensor bundles: one small TOML file per sensor, and one enrollment file for all of them."""
 
+import io
 import re
-import stat
-import time
-import zipfile
-from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterator, Sequence
+from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import tomli_w
@@ -15,8 +14,10 @@ from maskvote.cloud.operators import RadioBudget
 from maskvote.protocol.keys import derive_sensor_secret
 from maskvote.protocol.registry import District, Topology
 from maskvote.provisioning.authority import Authority
-from maskvote.provisioning.files import create_private_directory, write_private_file
+from maskvote.provisioning.files import create_private_directory, open_private_file, write_private_file
+from maskvote.provisioning.zip_archive import Chunk, encode_chunk, write_archive
 from maskvote.recordings.tables import write_table
+from maskvote.runtime.process_pool import start_jobs
 from maskvote.sensor.config import GatewayAddress, load_enrollment, write_enrollment
 
 ENROLLMENT_FILE_NAME = "enrollment.bin"
@@ -24,28 +25,34 @@ INDEX_FILE_NAME = "index.csv"
 ARCHIVE_FILE_NAME = "bundles.zip"
 # Larger sets go into one archive: 200,000 separate files take 800 MB, and up to 20 s of system calls.
 MAX_SEPARATE_FILE_COUNT = 10_000
+SENSORS_PER_CHUNK = 20_000
+MAX_PROCESS_COUNT = 8  # More would encode faster than one process can write.
 
 _PORTABLE_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]*")
 
 
-@dataclass(frozen=True, slots=True)
-class SensorEntry:
+class SensorColumns(NamedTuple):
+    names: Sequence[str]
+    indexes: Sequence[int]
+    districts: Sequence[int]
+    key_generations: Sequence[int]
+
+    def select_rows(self, rows: slice) -> "SensorColumns":
+        return SensorColumns(
+            self.names[rows], self.indexes[rows], self.districts[rows], self.key_generations[rows]
+        )
+
+
+class _DistrictTexts(NamedTuple):
     name: str
-    index: int
-    district: int
-    key_generation: int = 0
-
-
-def get_file_stem(sensor: SensorEntry) -> str:
-    """Return the sensor's name if it is safe as a file name, or else an underscore and its index."""
-    return sensor.name if _PORTABLE_NAME.fullmatch(sensor.name) else f"_{sensor.index}"
+    shared_keys: str
 
 
 def write_sensor_bundles(
     authority: Authority,
     topology: Topology,
     budget: RadioBudget,
-    sensors: Sequence[SensorEntry],
+    sensors: SensorColumns,
     directory: Path,
     shared_clips: bytes | None = None,
 ) -> None:
@@ -55,52 +62,65 @@ def write_sensor_bundles(
     """
     create_private_directory(directory)
     enrollment = load_enrollment(authority.directory / ENROLLMENT_FILE_NAME)
-    enrollment = msgspec.structs.replace(enrollment, shared_clips=shared_clips or enrollment.shared_clips)
-    write_enrollment(
-        directory / ENROLLMENT_FILE_NAME, msgspec.structs.replace(enrollment, key_set=topology.key_set)
+    enrollment = msgspec.structs.replace(
+        enrollment, key_set=topology.key_set, shared_clips=shared_clips or enrollment.shared_clips
     )
-    files = _format_bundles(authority.fleet_secret, topology, budget, sensors)
-    if len(sensors) > MAX_SEPARATE_FILE_COUNT:
-        _write_archive(directory / ARCHIVE_FILE_NAME, files)
-    else:
-        for file_name, text in files:
-            write_private_file(directory / file_name, text.encode())
-    rows = (
-        (sensor.name, topology.districts[sensor.district].name, sensor.index, f"{get_file_stem(sensor)}.toml")
-        for sensor in sensors
-    )
-    with (directory / INDEX_FILE_NAME).open("w", encoding="utf-8", newline="") as file:
-        write_table(file, ("sensor_id", "district_id", "index", "file"), rows)
+    write_enrollment(directory / ENROLLMENT_FILE_NAME, enrollment)
+    districts = [_format_district(topology, district, budget) for district in topology.districts]
+    if len(sensors.names) <= MAX_SEPARATE_FILE_COUNT:
+        files, index = _format_bundles(authority.fleet_secret, districts, sensors)
+        for file_name, content in files:
+            write_private_file(directory / file_name.decode(), content)
+        (directory / INDEX_FILE_NAME).write_bytes(index)
+        return
+    starts = range(0, len(sensors.names), SENSORS_PER_CHUNK)
+    jobs = [sensors.select_rows(slice(start, start + SENSORS_PER_CHUNK)) for start in starts]
+    with (
+        start_jobs(
+            partial(_encode_bundles, authority.fleet_secret, districts), jobs, MAX_PROCESS_COUNT
+        ) as results,
+        open_private_file(directory / ARCHIVE_FILE_NAME) as archive_file,
+        (directory / INDEX_FILE_NAME).open("wb") as index_file,
+    ):
+
+        def iterate_chunks() -> Iterator[Chunk]:
+            for chunk, index in results:
+                index_file.write(index.partition(b"\n")[2] if index_file.tell() else index)
+                yield chunk
+
+        write_archive(archive_file, iterate_chunks())
+
+
+def _encode_bundles(
+    fleet_secret: bytes, districts: Sequence[_DistrictTexts], sensors: SensorColumns
+) -> tuple[Chunk, bytes]:
+    files, index = _format_bundles(fleet_secret, districts, sensors)
+    return encode_chunk(files), index
 
 
 def _format_bundles(
-    fleet_secret: bytes, topology: Topology, budget: RadioBudget, sensors: Sequence[SensorEntry]
-) -> Iterator[tuple[str, str]]:
-    """Yield (file name, TOML of a SensorConfig). The TOML writer is slow, so it runs once per district."""
-    shared_texts = [_format_shared_keys(topology, district, budget) for district in topology.districts]
-    for sensor in sensors:
-        stem = get_file_stem(sensor)  # It needs no escaping.
-        secret = derive_sensor_secret(fleet_secret, sensor.index, sensor.key_generation).hex()
-        own_text = (
-            f'format = 1\nsensor_index = {sensor.index}\nsecret = "{secret}"\n'
-            f'state_directory = "state/{stem}"\nrecordings_directory = "recordings/{stem}"\n'
+    fleet_secret: bytes, districts: Sequence[_DistrictTexts], sensors: SensorColumns
+) -> tuple[list[tuple[bytes, bytes]], bytes]:
+    """Return (file name, TOML of a SensorConfig) for each sensor, and their index as CSV."""
+    files, rows, index_file = [], [], io.StringIO()
+    for name, index, district, key_generation in zip(*sensors, strict=True):
+        stem = name if _PORTABLE_NAME.fullmatch(name) else f"_{index}"  # It needs no escaping.
+        secret = derive_sensor_secret(fleet_secret, index, key_generation).hex()
+        text = (
+            f'format = 1\nsensor_index = {index}\nsecret = "{secret}"\nstate_directory = "state/{stem}"\n'
+            f'recordings_directory = "recordings/{stem}"\n{districts[district].shared_keys}'
         )
-        yield f"{stem}.toml", own_text + shared_texts[sensor.district]
+        files.append((f"{stem}.toml".encode(), text.encode()))
+        rows.append((name, districts[district].name, index, f"{stem}.toml"))
+    write_table(index_file, ("sensor_id", "district_id", "index", "file"), rows)
+    return files, index_file.getvalue().encode()
 
 
-def _format_shared_keys(topology: Topology, district: District, budget: RadioBudget) -> str:
+def _format_district(topology: Topology, district: District, budget: RadioBudget) -> _DistrictTexts:
+    """The TOML writer is slow, so it runs once per district."""
     gateways = [
         GatewayAddress(index, topology.gateways[index].client_address, topology.gateways[index].generation)
         for index in district.get_gateways()
     ]
-    return tomli_w.dumps(msgspec.structs.asdict(budget) | {"gateways": msgspec.to_builtins(gateways)})
-
-
-def _write_archive(path: Path, files: Iterable[tuple[str, str]]) -> None:
-    write_private_file(path, b"")
-    timestamp = time.localtime()[:6]
-    with zipfile.ZipFile(path, "w") as archive:
-        for file_name, text in files:
-            member = zipfile.ZipInfo(file_name, timestamp)
-            member.external_attr = (stat.S_IFREG | 0o600) << 16
-            archive.writestr(member, text)
+    shared_keys = msgspec.structs.asdict(budget) | {"gateways": msgspec.to_builtins(gateways)}
+    return _DistrictTexts(district.name, tomli_w.dumps(shared_keys))

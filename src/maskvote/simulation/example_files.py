@@ -6,7 +6,6 @@ from pathlib import Path
 import numpy as np
 import soundfile
 
-from maskvote.provisioning.files import create_private_directory
 from maskvote.recordings.manifests import LABEL_NAMES
 from maskvote.recordings.tables import write_table
 from maskvote.sensor.local_clips import LABELS_FILE_NAME
@@ -27,7 +26,6 @@ def write_example(directory: Path, seed: int, sensor_count: int, district_count:
     districts = [f"district-{index + 1}" for index, size in enumerate(sizes) for _ in range(size)]
     order = np.random.default_rng(seed).permutation(sensor_count)
     tampered = sorted(order[: int(TAMPERED_SHARE * sensor_count)].tolist())
-    create_private_directory(directory)
     _write_csv(directory / "fleet.csv", ("sensor_id", "district_id"), zip(names, districts, strict=True))
     _write_csv(directory / "tampered.csv", ("sensor_id",), ([names[index]] for index in tampered))
     trusted_rows = []

@@ -13,9 +13,9 @@ from numpy.typing import NDArray
 
 from maskvote.model.clips import LabelledClips, concatenate_clips, decode_clips, encode_clips
 from maskvote.model.features import ClipAnalysis, extract_features
+from maskvote.runtime.process_pool import map_in_processes, start_jobs
 from maskvote.simulation import scenario
 from maskvote.simulation.clip_cache import ClipCache, open_clip_cache
-from maskvote.simulation.process_pool import map_in_processes, start_jobs
 from maskvote.simulation.signals import get_family
 from maskvote.simulation.signals.family import (
     AnnotatedSite,

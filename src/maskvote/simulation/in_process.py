@@ -23,6 +23,7 @@ from maskvote.protocol.cohorts import plan_cohort
 from maskvote.protocol.registry import get_quorum_size
 from maskvote.provisioning.cluster import create_ring_districts
 from maskvote.runtime.allocator import retain_freed_memory
+from maskvote.runtime.process_pool import map_in_processes
 from maskvote.simulation.attacks.crafting import craft_round_attack
 from maskvote.simulation.attacks.lying_gateway import GatewayForgery
 from maskvote.simulation.attacks.placement import Adversary, create_adversary
@@ -33,7 +34,6 @@ from maskvote.simulation.availability import (
     find_abstaining_sensors,
 )
 from maskvote.simulation.fleet_data import FleetData, OnDemandClips
-from maskvote.simulation.process_pool import map_in_processes
 from maskvote.simulation.round_runner import RoundVotes, run_round
 from maskvote.simulation.scenario import Scenario
 from maskvote.simulation.training_setup import create_registry, create_scenario_settings, plan_scenario

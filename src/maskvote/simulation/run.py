@@ -12,7 +12,7 @@ from threadpoolctl import threadpool_limits
 
 from maskvote.errors import InputError, StalledError
 from maskvote.runtime.allocator import retain_freed_memory
-from maskvote.simulation.process_pool import start_call
+from maskvote.runtime.process_pool import start_call
 from maskvote.simulation.progress import ProgressDisplay
 from maskvote.simulation.recorded_fleet import read_recorded_fleet
 from maskvote.simulation.run_plan import RunPlan, plan_load_test, plan_training_run

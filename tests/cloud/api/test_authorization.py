@@ -181,6 +181,6 @@ def test_malformed_requests_are_refused_and_stop_no_node(cluster):
     ):
         with pytest.raises(InputError, match=str(next(iter(query.values())))):
             cluster.client.get_json(path, query)
-    with pytest.raises(InputError, match="not a maskvote backup"):
+    with pytest.raises(InputError, match="no restore is needed"):
         cluster.client.send_request(Request("POST", "/v1/recovery", body=b"text"))
     assert all(process.is_alive() for process in cluster.processes.values())

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import msgspec
 
 from maskvote.protocol.config import CloudConfig, GatewayConfig
-from maskvote.simulation.process_pool import count_usable_cores
+from maskvote.runtime.process_pool import count_usable_cores
 from maskvote.simulation.scenario import Scenario
 
 CLOUD_KEYS = ("link_timeout_s", "election_timeout_s", "hedge_delay_s", "report_timeout_s")

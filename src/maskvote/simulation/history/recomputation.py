@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from maskvote.aggregation import rounds
 from maskvote.errors import InputError
 from maskvote.protocol.bitmaps import decode_bitmap
+from maskvote.runtime.process_pool import map_in_processes
 from maskvote.simulation.history import records
 from maskvote.simulation.history.loading import (
     History,
@@ -22,7 +23,6 @@ from maskvote.simulation.history.loading import (
     read_payloads,
 )
 from maskvote.simulation.history.round_checks import CommittedRound
-from maskvote.simulation.process_pool import map_in_processes
 from maskvote.simulation.round_runner import RoundVotes, run_passes
 
 MAX_WORKER_COUNT = 16

@@ -13,6 +13,7 @@ from functools import partial
 import numpy as np
 
 from maskvote.model.clips import LabelledClips
+from maskvote.runtime.process_pool import count_usable_cores
 from maskvote.sensor.budget import get_burst_length
 from maskvote.sensor.config import create_enrollment
 from maskvote.simulation.cluster.fork_server import (
@@ -25,7 +26,6 @@ from maskvote.simulation.cluster.local_cluster import LocalCluster
 from maskvote.simulation.cluster.node_handle import describe_crash
 from maskvote.simulation.fleet_data import OnDemandClips
 from maskvote.simulation.output_directory import RunDirectory
-from maskvote.simulation.process_pool import count_usable_cores
 from maskvote.simulation.radio.relay import create_radio_socket
 from maskvote.simulation.run_plan import RunPlan
 from maskvote.simulation.scenario import Scenario

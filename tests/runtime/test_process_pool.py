@@ -5,7 +5,7 @@ import time
 import pytest
 
 from maskvote.errors import InputError, StalledError
-from maskvote.simulation.process_pool import start_call
+from maskvote.runtime.process_pool import start_call
 
 
 def test_call_runs_in_another_process():
