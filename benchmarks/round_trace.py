@@ -16,11 +16,12 @@ import pkgutil
 import struct
 import tempfile
 import time
+import tomllib
 from pathlib import Path
 
 import numpy as np
+import tomli_w
 
-from benchmarks.headline_figures import FULL_SIZE
 from maskvote.simulation import cluster_run, run
 from maskvote.simulation.cluster import node_process
 
@@ -32,15 +33,15 @@ STEPS = {
     "maskvote.runtime.links:Links.send": ("send", 2),
     "maskvote.runtime.links:Links.deliver_message": ("handle", 3),
     "maskvote.runtime.store:SqliteStore.sync": ("sync", None),
-    "maskvote.cloud.collection:build_probes": ("build_probes", None),
-    "maskvote.cloud.collection:Collection._create_decoder": ("create_decoder", None),
+    "maskvote.aggregation.robust:RobustRule.fit_probes": ("fit_probes", None),
+    "maskvote.aggregation.robust:RobustRule.combine_tallies": ("combine_tallies", None),
+    "maskvote.cloud.proposer:encode_change": ("encode_change", None),
     "maskvote.cloud.collection:Collection.build_change": ("build_change", None),
     "maskvote.consensus.log:QuorumLog.propose": ("propose", None),
-    "maskvote.cloud.publisher:encode_deltas": ("encode_deltas", None),
     "maskvote.cloud.publisher:Publisher.publish_state": ("publish_state", None),
 }
 MIN_WALL_MS = 0.5
-MILESTONES = ("send SummaryRequest", "build_probes", "build_change", "send WitnessAccept", "send RoundUpdate")
+MILESTONES = ("send SummaryRequest", "fit_probes", "build_change", "send WitnessAccept", "send RoundUpdate")
 
 
 class SpanFile:
@@ -141,10 +142,10 @@ def main():
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--rounds", type=int, default=6)
-    parser.add_argument("--scenario", type=Path, help="in place of the full-size scenario")
+    parser.add_argument("--scenario", type=Path, default=Path("scenarios/load/full_size.toml"))
     parser.add_argument("--trace", nargs="*", default=[], metavar="MODULE:FUNCTION", help="more steps")
     options = parser.parse_args()
-    text = options.scenario.read_text() if options.scenario else f"rounds = {options.rounds}\n{FULL_SIZE}"
+    text = tomli_w.dumps(tomllib.loads(options.scenario.read_text()) | {"rounds": options.rounds})
     targets = STEPS | {target: (target.split(":")[1][-40:], None) for target in options.trace}
     with tempfile.TemporaryDirectory() as directory:
         summary, windows_s = run_traced(Path(directory), text, targets)
