@@ -1,11 +1,14 @@
 import pytest
 
 from maskvote.cloud import commands
+from maskvote.consensus.witness import WITNESS_TABLE
 from maskvote.gateway.radio_meter import RadioMeter
 from maskvote.protocol.backhaul_messages import MAX_CHANNEL_OCCUPANCY
 from maskvote.protocol.bitmaps import is_bit_set
+from maskvote.protocol.entries import decode_record
 from maskvote.protocol.sensor_messages import Vote
-from maskvote.protocol.votes import VoteStatus
+from maskvote.protocol.votes import Outcome, UncountedVote, VoteStatus
+from maskvote.simulation.deterministic.deployment import get_sensor_name
 from maskvote.simulation.deterministic.operator_client import OperatorClient
 from tests.simulation.deterministic.scenarios import (
     ROUND_PERIOD_S,
@@ -74,6 +77,37 @@ def test_vote_that_only_a_revoked_gateway_received_is_not_counted():
     state = cluster.find_leader().node.state
     record = state.find_version_record(state.version.number).round
     assert not is_bit_set(record.counted, 0) and primary.node.intake.certified.version == state.version
+
+
+def test_revoked_sensors_vote_that_both_gateways_lost_gets_an_outcome():
+    cluster = create_cluster(gateway_count=6, round_period_s=10.0)
+    cluster.boot_machines()
+    commit_rounds(cluster, 1)
+    intake = cluster.gateways[0].node.intake
+    wait_until(cluster, lambda: intake.get_vote_status(0) is VoteStatus.SAVED, "a saved vote")
+    cluster.scheduler.run_for(0.2)
+    expected = UncountedVote(intake.vote_log.round_number, 0, Outcome.LOST)
+    for gateway in cluster.gateways[:2]:
+        gateway.restore_disk({})
+    commit_command(cluster, commands.RevokeSensors([get_sensor_name(0)]))
+    commit_command(cluster, commands.RollBack(0))
+    held_version = cluster.sensors[0].node.version
+    cluster.boot_machines()
+    commit_rounds(cluster, 3)
+    records = [decode_record(entry.record) for entry in cluster.log.entries.values()]
+    assert {vote for record in records for vote in record.uncounted if vote.sensor_index == 0} == {expected}
+    assert (cluster.sensors[0].node.version, cluster.sensors[0].node.release) == (held_version, None)
+
+
+def test_damaged_witness_row_is_rewritten():
+    cluster = start_cluster()
+    commit_command(cluster, commands.Pause())
+    cluster.scheduler.run_for(5)
+    disk = cluster.gateways[0].disk
+    expected = disk.get(WITNESS_TABLE)
+    disk.damage_row(WITNESS_TABLE, 0)
+    cluster.scheduler.run_for(60)
+    assert disk.get(WITNESS_TABLE) == expected
 
 
 def commit_command(cluster, command):

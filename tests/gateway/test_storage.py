@@ -1,9 +1,10 @@
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from maskvote.errors import StorageError
 from maskvote.gateway import storage
-from maskvote.gateway.held_version import HeldVersion
+from maskvote.gateway.held_version import RETAINED_VERSION_COUNT, HeldVersion
 from maskvote.gateway.vote_log import VoteLog, get_vote_key
 from maskvote.protocol.keys import TrustAnchor
 from maskvote.protocol.votes import Outcome, UncountedVote
@@ -106,3 +107,15 @@ def test_rows_of_format_1_are_migrated_once():
     storage.prepare_store(host, ANCHOR)
     assert HeldVersion(host, ANCHOR).round == storage.HeldRound(7, certified, b"digest")
     assert VoteLog(host, 1).payloads == {0: b"new"}
+
+
+def test_sensor_whose_version_is_no_longer_retained_gets_a_delta_from_version_0():
+    network = RadioNetwork()
+    build_assignment, genesis_levels = network._build_assignment, network.version.publication.levels
+    network._build_assignment = lambda index: replace(build_assignment(index), genesis_levels=genesis_levels)
+    network.commit_round()
+    agent = network.boot_sensor()
+    network.run_wake(agent)
+    network.run_rounds(RETAINED_VERSION_COUNT + 2, changed_share=0.001)
+    assert network.run_wake(agent) is WakeResult.VOTE_SAVED
+    assert agent.version == network.version and not agent.host.counters["rejected_certificate"]

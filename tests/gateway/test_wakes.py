@@ -122,7 +122,11 @@ def test_an_abstainer_answers_in_each_round_of_its_invitation():
     for _ in range(5):
         invitations = district.node.intake.districts.get_district(0).invitations
         assert not district.run_for(PERIOD_S, is_abstaining=True)
-        assert sorted(invitations.abstainers) == np.flatnonzero(invitations.mark_invited(0)).tolist() != []
+        assert (
+            sorted(district.node.intake.abstainers)
+            == np.flatnonzero(invitations.mark_invited(0)).tolist()
+            != []
+        )
         district.network.commit_round(counted=[])
 
 

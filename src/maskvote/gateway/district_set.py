@@ -2,11 +2,14 @@
 
 from collections.abc import Iterator
 
+import numpy as np
+
 from maskvote.gateway.districts import ServedDistrict
 from maskvote.gateway.replication import Replicator
 from maskvote.gateway.vote_log import VoteLog
 from maskvote.protocol.backhaul_messages import Assignment
 from maskvote.protocol.keys import parse_node_name
+from maskvote.protocol.sealed_keys import KEY_TYPE
 from maskvote.runtime.host import Host
 
 
@@ -42,6 +45,9 @@ class DistrictSet:
         }
         self.sensor_districts = {index: district for district in self for index in district.positions}
         self.pair_keys = {index: key for district in self for index, key in district.pair_keys.items()}
+        revoked_indexes = np.frombuffer(assignment.revoked.sensor_indexes, "<u4").tolist()
+        revoked_keys = np.frombuffer(assignment.revoked.pair_keys, KEY_TYPE).tolist()
+        self.pair_keys.update(zip(revoked_indexes, revoked_keys, strict=True))
         self.replicators = {
             district.index: Replicator(
                 self._host, district, self._vote_log, vote_size_bytes, self._replication_timeout_s

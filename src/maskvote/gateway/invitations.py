@@ -39,7 +39,6 @@ class RoundInvitations:
 
     def __init__(self, cohort: Cohort, roster: Indexes, strata: NDArray[np.uint8]) -> None:
         self.cohort, self._roster, self._strata = cohort, roster, strata
-        self.abstainers: set[int] = set()
         self._invited: tuple[int, NDArray[np.bool_]] | None = None
         self._sleep_periods: dict[bool, tuple[int, Indexes]] = {}
 

@@ -6,7 +6,7 @@ from typing import Any
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from maskvote.consensus.witness import Witness
+from maskvote.consensus.witness import WITNESS_TABLE, Witness
 from maskvote.gateway import storage
 from maskvote.gateway.held_version import HeldVersion
 from maskvote.gateway.pair_keys import decrypt_assignment
@@ -237,6 +237,8 @@ class GatewayNode:
                 self._vote_log.rewrite_votes()
             case storage.RECENT_TABLE | storage.PENDING_TABLE:
                 self.intake.outcomes.rewrite_rows()
+            case _ if table == WITNESS_TABLE:
+                self._witness.repair_row()
 
     def _set_dial_targets(self) -> None:
         cloud_targets = dict(zip(CLOUD_NAMES, self._cloud_directory.addresses, strict=True))

@@ -77,14 +77,12 @@ class Reporter:
 
     def _count_abstentions(self, district: ServedDistrict, request: Request) -> int:
         """A sensor that has abstained and then voted counts as a voter."""
-        is_invited, stored = (
-            district.invitations.mark_invited(request.attempt),
-            self._intake.vote_log.payloads,
+        if not self._intake.abstainers:
+            return 0
+        positions = _find_members(
+            district.roster, self._intake.abstainers.difference(self._intake.vote_log.payloads)
         )
-        return sum(
-            is_invited.item(position) and district.roster.item(position) not in stored
-            for position in district.invitations.abstainers
-        )
+        return int(district.invitations.mark_invited(request.attempt)[positions].sum())
 
     def _select_votes(self, district: ServedDistrict, request: Request) -> tuple[bytes, DistrictVotes] | None:
         """Return the stored votes that `request` allows, and their bitmap.
@@ -115,7 +113,9 @@ class Reporter:
 
 def _find_members(ascending: NDArray[np.int64], values: Collection[int]) -> NDArray[np.int64]:
     """Return the indexes of the elements of `ascending` that are in `values`."""
-    return np.flatnonzero(_mark_members(ascending, np.fromiter(values, np.int64, len(values))))
+    sorted_values = np.sort(np.fromiter(values, np.int64, len(values)))
+    indexes = ascending.searchsorted(sorted_values)
+    return indexes[ascending.searchsorted(sorted_values, "right") > indexes]
 
 
 def _mark_members(ascending: NDArray[np.int64], values: NDArray[np.int64]) -> NDArray[np.bool_]:

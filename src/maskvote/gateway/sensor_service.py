@@ -1,6 +1,7 @@
 """The gateway's CoAP and OSCORE server, without I/O: a datagram in, at most one burst of datagrams out."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -148,9 +149,18 @@ class SensorService:
             return self._refuse(datagram, address, "unauthenticated", coap.BAD_REQUEST)
         session.highest_sequence_number = sequence_number
         self._sessions[sensor_index] = session
+        if self._intake.is_revoked(sensor_index):
+            return self._refuse_revoked(sensor_index, plaintext, datagram, address)
         self._handle_request(
             _Exchange(sensor_index, session, option.partial_iv, data, datagram, address), plaintext
         )
+
+    def _refuse_revoked(self, sensor_index: int, plaintext: bytes, datagram: Datagram, address: Any) -> None:
+        if plaintext[0] in _FETCH_CODES:
+            with suppress(ValueError):
+                payload = coap.decode_message(plaintext[0], plaintext, 1).payload
+                self._intake.log_revoked_votes(sensor_index, messages.decode_fetch_request(payload))
+        self._refuse(datagram, address, "unknown_sensor", coap.FORBIDDEN)
 
     def _create_session(
         self, sensor_index: int, pair_key: bytes, id_context: bytes | None

@@ -16,6 +16,7 @@ from maskvote.protocol.versions import CertifiedVersion
 from maskvote.protocol.votes import Outcome
 
 MAX_PINNED_UPDATE_COUNT = 1024
+_UNKNOWN_BASE = -1
 
 
 @dataclass(frozen=True)
@@ -118,8 +119,8 @@ class UpdateCache:
         if (data := self._versions.get(base_number)) is not None:
             return data
         base_levels, delta = intake.get_levels(base_number), intake.get_encoded_delta(base_number)
-        if base_number and base_levels is None and delta is None:
-            return self._encode_version(0)  # so that the retained versions bound this cache
+        if base_number != _UNKNOWN_BASE and base_levels is None and delta is None:
+            return self._encode_version(_UNKNOWN_BASE)  # so that the retained versions bound this cache
         bases = intake.get_levels(0), base_levels
         data = updates.encode_version(intake.certified, intake.parameters.settings, bases, delta)
         return self._versions.setdefault(base_number, data)

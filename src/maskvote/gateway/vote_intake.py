@@ -13,7 +13,7 @@ from maskvote.protocol.config import GatewayConfig
 from maskvote.protocol.keys import Identity, parse_node_name
 from maskvote.protocol.registry import ClusterParameters
 from maskvote.protocol.releases import CertifiedRelease
-from maskvote.protocol.sensor_messages import Vote
+from maskvote.protocol.sensor_messages import FetchRequest, Vote
 from maskvote.protocol.versions import CertifiedVersion
 from maskvote.protocol.votes import Outcome, VoteStatus
 from maskvote.runtime.host import Host
@@ -30,7 +30,9 @@ class VoteIntake:
         self.host, self.generation, self._held = host, identity.generation, held
         self.is_serving = False
         self.attempt = 0
+        self.abstainers: set[int] = set()  # of the open round
         self.schedule: RoundSchedule | None = None
+        self._declared_revoked: set[int] = set()
         self.leader: str | None = None
         self.vote_log = VoteLog(host, held.key.round_number)
         self.outcomes = OutcomeLedger(host)
@@ -48,6 +50,7 @@ class VoteIntake:
         self.vote_size_bytes = self.parameters.settings.vote_size_bytes
         for district in self.districts:
             district.set_cohort(self._held.key.round_number, update.cohorts[district.index])
+        self._declared_revoked = set(filter(self.is_revoked, self._declared_revoked))
         self.outcomes.record_counted_votes(update.counted_votes)
         self.apply_schedule(update.schedule)
 
@@ -57,6 +60,7 @@ class VoteIntake:
             self._deadline_s = self.host.duration_clock.get_time_s() + schedule.remaining_s
 
     def open_round(self) -> None:
+        self.abstainers.clear()
         self.outcomes.record_late_votes(self.vote_log.round_number, self.vote_log.payloads)
         self.vote_log.open_round(self._held.key.round_number)
         if not self.certified.version.is_training:  # No first vote will come to delete them.
@@ -94,7 +98,23 @@ class VoteIntake:
         return self._deadline_s - self.host.duration_clock.get_time_s()
 
     def get_pair_key(self, sensor_index: int) -> bytes | None:
+        """A revoked sensor has one too, but only for `log_revoked_votes`."""
         return self.districts.pair_keys.get(sensor_index)
+
+    def is_revoked(self, sensor_index: int) -> bool:
+        return sensor_index not in self.districts.sensor_districts
+
+    def log_revoked_votes(self, sensor_index: int, request: FetchRequest) -> None:
+        """Give an outcome to the votes that a revoked sensor declares, since both gateways may have lost
+        them.
+
+        Only its first declaration counts, so that it cannot go on adding to the log.
+        """
+        if sensor_index not in self._declared_revoked:
+            self._declared_revoked.add(sensor_index)
+            for round_number in (request.acknowledged_round, request.unlogged_round):
+                if 1 <= round_number < self.vote_log.round_number:
+                    self.outcomes.resolve_outcome(sensor_index, round_number)
 
     def is_invited(self, sensor_index: int) -> bool:
         district = self.districts.sensor_districts[sensor_index]

@@ -14,6 +14,8 @@ from maskvote.training.plan_radio import estimate_airtimes
 
 # In round periods. Wake times start after the commit is expected, and leave time for retries and failover.
 WAKE_WINDOW_START, WAKE_WINDOW_LENGTH = 0.1, 0.6
+# Sensors cannot hear each other, so a poll in that window would often destroy a vote (journal/radio-plan.md).
+POLL_WINDOW_START, POLL_WINDOW_LENGTH = -0.2, 0.26
 MIN_OVERDUE_SLEEP = 0.125
 # A sensor that waits for a pause to end, or for an overdue release, sleeps this fraction of its wait so far.
 BACKOFF_FACTOR = 0.125
@@ -50,7 +52,7 @@ class WakePlanner:
         participation = Participation.NOT_INVITED if status is None else _PARTICIPATIONS[status]
         if status is None and intake.is_invited(sensor_index):
             if is_abstaining:
-                district.invitations.abstainers.add(position)
+                intake.abstainers.add(sensor_index)
             else:
                 participation = Participation.VOTE_NEEDED
         now_s, period_s = intake.host.duration_clock.get_time_s(), intake.parameters.round_period_s
@@ -120,7 +122,11 @@ class WakePlanner:
             backoff_s = max(BACKOFF_FACTOR * waited_s, period_s * WAKE_WINDOW_LENGTH / 2) * (1 + phase)
             if max(slot_s, backoff_s) <= plan.max_sleep_s and (slot_s > 0 or not schedule.is_paused):
                 return max(slot_s, backoff_s)
-        return (slot_s - min_sleep_s) % plan.poll_interval_s + min_sleep_s
+        sleep_s = (slot_s - min_sleep_s) % plan.poll_interval_s + min_sleep_s
+        if version.is_training and not schedule.is_paused and min_sleep_s > period_s:
+            periods, offset = divmod((sleep_s - remaining_s) / period_s, 1)
+            return remaining_s + period_s * (periods + POLL_WINDOW_START + POLL_WINDOW_LENGTH * offset)
+        return sleep_s
 
 
 def compute_vote_sleep(skipped_periods: int, remaining: float, phase: float) -> float:

@@ -19,9 +19,9 @@ from maskvote.training.plan_radio import (
 )
 
 # (sensors, rounds, cohort size) at which accuracy was measured. Other fleets are interpolated on log scales.
-MEASURED_SCHEDULES = ((1000, 30, 210), (200_000, 200, 700))
+MEASURED_SCHEDULES = ((200, 30, 200), (1000, 30, 130), (200_000, 200, 700))
 # From this fleet size on, a sensor votes so rarely that it can afford votes on more weights.
-LARGE_FLEET_SIZE, LARGE_FLEET_VOTED_LAYERS = 20_000, (0, 1, 5)
+LARGE_FLEET_SIZE, LARGE_FLEET_VOTED_LAYERS = 20_000, (0, 2, 5)
 # A period that leaves less than this share of the default cohort is refused.
 MIN_COHORT_SHARE = 0.5
 # Unless the channels need more, the period is the longest up to the default that trains within this time.
