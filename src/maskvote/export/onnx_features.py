@@ -7,6 +7,7 @@ from maskvote.export.frame_lengths import list_frame_lengths
 from maskvote.export.onnx_graph import Value
 from maskvote.model import features
 from maskvote.model.features import COARSE_BAND_COUNT, DENSITY_FLOOR, FINE_BAND_COUNT
+from maskvote.model.views import FULL_VIEW, STEADY_VIEW
 
 
 def _add_frame_length(sample_rate_hz: Value) -> Value:
@@ -34,11 +35,16 @@ class _Analyzer:
         starts, ends = (value.clip_to(edges[:-1], edges[1:]) for value in (lower_hz, lower_hz + bin_width_hz))
         return (ends - starts) / np.diff(edges)
 
-    def _add_densities(self, samples: Value, frame_length: Value) -> Value:
+    def _add_densities(self, samples: Value, frame_length: Value, is_spread: bool = False) -> Value:
         """Return [frame_count, bin_count]; `samples` are repeated to fill one long frame."""
-        offsets, count = frame_length.get_range(), samples.get_size()
-        frame_count = count.apply_operator("Max", self._long_length) * 2.0 // frame_length - 1.0
-        indexes = (frame_count.get_range().insert_axis(1) * frame_length / 2.0 + offsets).cast_to(np.int64)
+        offsets, count, step = frame_length.get_range(), samples.get_size(), frame_length / 2.0
+        last_start = count.apply_operator("Max", self._long_length) - frame_length
+        if is_spread:
+            step_count = (last_start + step - 1.0) // step
+            starts = (step_count + 1.0).get_range() * last_start // step_count.apply_operator("Max", 1.0)
+        else:
+            starts = (last_start // step + 1.0).get_range() * step
+        indexes = (starts.insert_axis(1) + offsets).cast_to(np.int64)
         frames = samples.take_indexes(indexes.apply_operator("Mod", count.cast_to(np.int64)))
         sines = (offsets * np.pi / frame_length).apply_operator("Sin")
         window = sines * sines
@@ -46,12 +52,12 @@ class _Analyzer:
         power = windowed.insert_axis(2).apply_operator("DFT", axis=1, onesided=1).reduce_axis("SumSquare", 2)
         return power / (self._rate * window.reduce_axis("SumSquare") / 2.0)
 
-    def add_view(self, samples: Value, is_steady: bool = False) -> Value:
-        """Return [1, FEATURE_COUNT]."""
+    def add_view(self, samples: Value, view: int | None = None) -> Value:
+        """Return [1, FEATURE_COUNT]; `view` is None in specification 1."""
         to_coarse, to_window = features.build_merge_matrices(FINE_BAND_COUNT)
-        fine = self._add_densities(samples, self._long_length) @ self._fine_bands
+        fine = self._add_densities(samples, self._long_length, view is not None) @ self._fine_bands
         mean, coarse = fine.reduce_axis("Mean"), fine @ to_coarse + DENSITY_FLOOR
-        if is_steady:
+        if view == STEADY_VIEW:
             window = samples.graph.add_node("Identity", to_window.astype(np.bool_)).cast_to(np.float64)
             weights = (fine @ window + DENSITY_FLOOR).apply_operator("Reciprocal")
             mean = (weights * fine).reduce_axis("Sum") / weights.reduce_axis("Sum")
@@ -84,7 +90,9 @@ class _Analyzer:
             full, background = onnx_filters.repair_block(block - block.reduce_axis("Mean"), hop)
             steady = onnx_filters.limit_transients(full, hop)
             steady = onnx_filters.limit_tones(steady, frame_length, features.BLOCK_FRAME_COUNT)
-            views = self.add_view(full).apply_operator("Concat", self.add_view(steady, True), axis=0)
+            views = self.add_view(full, FULL_VIEW).apply_operator(
+                "Concat", self.add_view(steady, STEADY_VIEW), axis=0
+            )
             weight = full.get_size() * background
             return [views * weight, weight, length - full.get_size()]
 

@@ -23,7 +23,7 @@ from numpy.typing import NDArray
 
 from maskvote.model import filters
 from maskvote.model.blocks import remove_digital_silence, split_blocks
-from maskvote.model.views import FEATURE_VERSION, VIEW_COUNTS
+from maskvote.model.views import FEATURE_VERSION, FULL_VIEW, STEADY_VIEW, VIEW_COUNTS
 
 FINE_BAND_COUNT = 128
 COARSE_BAND_COUNT = 32
@@ -102,11 +102,18 @@ def build_merge_matrices(fine_count: int) -> tuple[Doubles, Doubles]:
     return (coarse / coarse.sum(0))[:fine_count], (distances <= QUIET_WINDOW_BANDS // 2).astype(np.float64)
 
 
-def _iterate_densities(samples: Floats, window: Floats, bands: Floats) -> Iterator[Floats]:
-    """Yield float32[n, frames in the batch, band count] for frames that overlap by half."""
+def _spread_frames(samples: Floats, length: int) -> Floats:
+    """Return the fewest evenly spaced frames that cover every sample and overlap by at least half."""
+    last_start = samples.shape[1] - length
+    step_count = -(-2 * last_start // length)
+    starts = np.arange(step_count + 1) * last_start // max(1, step_count)
+    return filters.slice_frames(samples, length, 1)[:, starts]
+
+
+def _iterate_densities(frames: Floats, window: Floats, bands: Floats) -> Iterator[Floats]:
+    """Map frames float32[n, frame_count, length] to batches [n, frames in the batch, band count]."""
     from scipy.fft import rfft  # deferred: gateways and cloud nodes import this module only for its constants
 
-    frames = filters.slice_frames(samples, len(window), len(window) // 2)
     batch_size = max(1, _BATCH_SAMPLE_COUNT // len(window))
     for start in range(0, frames.shape[1], batch_size):
         batch = frames[:, start : start + batch_size].copy()
@@ -120,7 +127,7 @@ def _iterate_densities(samples: Floats, window: Floats, bands: Floats) -> Iterat
 def compute_frame_densities(frames: Floats, sample_rate_hz: float) -> Floats:
     """Map long frames float32[n, frame length] to float32[n, fine bands below the Nyquist frequency]."""
     window, bands = _build_frame_tables(sample_rate_hz, frames.shape[1], FINE_BAND_COUNT)
-    return next(_iterate_densities(frames, window, bands))[:, 0]
+    return next(_iterate_densities(frames[:, None], window, bands))[:, 0]
 
 
 def _sum_frames(values: NDArray[np.floating]) -> NDArray[np.floating]:
@@ -128,12 +135,12 @@ def _sum_frames(values: NDArray[np.floating]) -> NDArray[np.floating]:
     return np.asarray(np.ones(values.shape[1], values.dtype) @ values)
 
 
-def _compute_long_frame_features(samples: Floats, sample_rate_hz: float, is_steady: bool) -> list[Doubles]:
+def _compute_long_frame_features(frames: Floats, sample_rate_hz: float, is_steady: bool) -> list[Doubles]:
     window, bands = _build_frame_tables(sample_rate_hz, get_frame_length(sample_rate_hz), FINE_BAND_COUNT)
     to_coarse, to_window = build_merge_matrices(bands.shape[1])
-    total, weighted_total, weight_total = np.zeros((3, len(samples), bands.shape[1]))
-    reciprocal_total, frame_count = np.zeros((len(samples), COARSE_BAND_COUNT)), 0
-    for densities in _iterate_densities(samples, window, bands):
+    total, weighted_total, weight_total = np.zeros((3, len(frames), bands.shape[1]))
+    reciprocal_total, frame_count = np.zeros((len(frames), COARSE_BAND_COUNT)), 0
+    for densities in _iterate_densities(frames, window, bands):
         fine = densities.astype(np.float64)
         total += _sum_frames(fine)
         reciprocal_total += _sum_frames(1 / (fine @ to_coarse + DENSITY_FLOOR))
@@ -142,7 +149,7 @@ def _compute_long_frame_features(samples: Floats, sample_rate_hz: float, is_stea
             weights = 1 / (fine @ to_window + DENSITY_FLOOR)
             weight_total += _sum_frames(weights)
             weighted_total += _sum_frames(weights * fine)
-    mean, levels = total / frame_count, np.zeros((len(samples), FINE_BAND_COUNT))
+    mean, levels = total / frame_count, np.zeros((len(frames), FINE_BAND_COUNT))
     levels[:, : bands.shape[1]] = weighted_total / weight_total if is_steady else mean
     coarse_mean = (mean[:, None] @ to_coarse)[:, 0] + DENSITY_FLOOR
     return [np.log(levels + DENSITY_FLOOR), np.log(coarse_mean * reciprocal_total / frame_count)]
@@ -154,7 +161,8 @@ def _compute_short_frame_features(samples: Floats, sample_rate_hz: float) -> lis
     totals = np.zeros((3, len(samples), COARSE_BAND_COUNT))
     total, square_total, change_total = totals[:, :, : bands.shape[1]]
     first, previous, frame_count = None, np.zeros(1, np.float32), 0
-    for densities in _iterate_densities(samples, window, bands):
+    frames = filters.slice_frames(samples, frame_length, frame_length // 2)
+    for densities in _iterate_densities(frames, window, bands):
         levels = np.log(densities + np.float32(DENSITY_FLOOR))
         first = levels[:, :1].copy() if first is None else first
         levels -= first  # keeps the variance accurate in float32
@@ -166,15 +174,20 @@ def _compute_short_frame_features(samples: Floats, sample_rate_hz: float) -> lis
     return [np.sqrt(variance), totals[2] / (frame_count - 1)]
 
 
-def _compute_view(samples: Floats, sample_rate_hz: float, is_steady: bool = False) -> Doubles:
+def _compute_view(samples: Floats, sample_rate_hz: float, view: int | None = None) -> Doubles:
     """Map float32[n, sample_count] to float64[n, FEATURE_COUNT].
 
-    Rows shorter than one long frame are repeated to fill it. Samples after the last whole frame are unused.
+    Rows shorter than one long frame are repeated to fill it. Without a `view`, as in specification 1, long
+    frames overlap by exactly half, and the samples after the last one are unused.
     """
     frame_length = get_frame_length(sample_rate_hz)
     if samples.shape[1] < frame_length:
         samples = np.array([np.resize(row, frame_length) for row in samples])
-    parts = _compute_long_frame_features(samples, sample_rate_hz, is_steady)
+    if view is None:
+        frames = filters.slice_frames(samples, frame_length, frame_length // 2)
+    else:
+        frames = _spread_frames(samples, frame_length)
+    parts = _compute_long_frame_features(frames, sample_rate_hz, view == STEADY_VIEW)
     return np.concatenate(parts + _compute_short_frame_features(samples, sample_rate_hz), axis=1)
 
 
@@ -194,8 +207,8 @@ def _analyze_blocks(blocks: Floats, sample_rate_hz: float) -> tuple[Doubles, Dou
         original = filters.compute_spectrogram(blocks, get_hop_length(sample_rate_hz))
         for rows, repaired, spectrogram in filters.repair_blocks(blocks, original):
             steady = filters.limit_tones(filters.limit_transients(spectrogram), frame_length)
-            features[rows, 0] = _compute_view(repaired, sample_rate_hz)
-            features[rows, 1] = _compute_view(steady, sample_rate_hz, is_steady=True)
+            features[rows, FULL_VIEW] = _compute_view(repaired, sample_rate_hz, FULL_VIEW)
+            features[rows, STEADY_VIEW] = _compute_view(steady, sample_rate_hz, STEADY_VIEW)
             lengths[rows] = repaired.shape[1]
     backgrounds = np.exp(np.log(original.get_percentile(50)[:, :, 0], dtype=np.float64).mean(1) / 2)
     return features, lengths * backgrounds, blocks.shape[1] - lengths

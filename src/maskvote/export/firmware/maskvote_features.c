@@ -42,8 +42,9 @@ static void add_view(maskvote_clip *clip, int view, uint32_t count, float share)
     for (uint32_t index = 0; count < length; index++) /* repeat a short block */
         samples[count++] = samples[index];
     memset(&clip->view.statistics, 0, sizeof clip->view.statistics);
-    for (uint32_t start = 0; start + length <= count; start += length / 2)
-        maskvote_add_long_frame(clip, samples + start, view > 0);
+    const uint32_t step_count = (2 * count - length - 1) / length; /* the long frames cover every sample */
+    for (uint32_t step = 0; step <= step_count; step++)
+        maskvote_add_long_frame(clip, samples + (step ? step * (count - length) / step_count : 0), view > 0);
     for (uint32_t start = 0; start + 2 * hop <= count; start += hop)
         maskvote_add_short_frame(clip, samples + start);
     for (int index = 0; index < MASKVOTE_VIEW_SIZE; index++)
