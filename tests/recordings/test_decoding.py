@@ -110,6 +110,7 @@ def generate_dead_channels():
     return {
         "pop": dither + 0.9 * np.exp(-times_s / 0.2),
         "clicks": dither + (rng.random(len(SAMPLES)) < 2e-4),
+        "hiss": 0.05 * SAMPLES.std() * rng.standard_normal(len(SAMPLES)),
         "drift": dither + 0.4 * times_s,
         "step": 0.9 * (times_s > 1),
         "hum": dither + sum(0.5 / order * np.sin(2 * np.pi * 50 * order * times_s) for order in (1, 3, 5)),

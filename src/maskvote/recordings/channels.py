@@ -3,14 +3,23 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.model.features import DENSITY_FLOOR, compute_frame_densities, get_frame_length
+from maskvote.model.features import (
+    DENSITY_FLOOR,
+    FINE_BAND_COUNT,
+    compute_frame_densities,
+    get_band_edges,
+    get_frame_length,
+)
 
 Floats = NDArray[np.float32]
 
 MAX_FRAME_COUNT = 16  # evenly spaced frames that estimate each channel's spectrum
 MAX_DEFICIT_DB = 10  # in one band; limits what hum on an open input can weigh
-# A channel is dead if it is this far below the reference channel in more than this share of the bands.
-DEAD_DEFICIT_DB, DEAD_BAND_SHARE = 20, 0.2
+TONE_WIDTH_BANDS = 7  # a channel's noise is the minimum of this many neighboring bands, which excludes tones
+# A channel is dead if its noise power is this far below the highest, or if it is this far below the reference
+# channel in more than this share of the bands.
+DEAD_DEFICIT_DB, DEAD_BAND_SHARE = 20, 0.4
+_BAND_WIDTHS_HZ = np.diff(get_band_edges(FINE_BAND_COUNT))
 
 
 def _find_live_channels(channels: Floats, sample_rate_hz: int) -> NDArray[np.bool_]:
@@ -27,9 +36,13 @@ def _find_live_channels(channels: Floats, sample_rate_hz: int) -> NDArray[np.boo
     densities = densities[:, densities.max((0, 2)) > DENSITY_FLOOR]
     if not densities.size:
         return np.asarray(np.ptp(channels, axis=0) == np.ptp(channels, axis=0).max())
-    levels_db = 10 * np.log10(np.sort(densities, axis=1)[:, densities.shape[1] // 3] + DENSITY_FLOOR)
-    reference = np.minimum(levels_db.max(0) - levels_db, MAX_DEFICIT_DB).mean(1).argmin()
-    return np.asarray((levels_db[reference] - levels_db > DEAD_DEFICIT_DB).mean(1) <= DEAD_BAND_SHARE)
+    spectra = np.sort(densities, axis=1)[:, densities.shape[1] // 3] + np.float64(DENSITY_FLOOR)
+    noise = np.lib.stride_tricks.sliding_window_view(spectra, TONE_WIDTH_BANDS, axis=1).min(2)
+    noise_db = 10 * np.log10(noise @ _BAND_WIDTHS_HZ[: noise.shape[1]])
+    is_audible, levels_db = noise_db >= noise_db.max() - DEAD_DEFICIT_DB, 10 * np.log10(spectra)
+    candidates = levels_db[is_audible]
+    reference = candidates[np.minimum(candidates.max(0) - candidates, MAX_DEFICIT_DB).mean(1).argmin()]
+    return np.asarray(is_audible & ((reference - levels_db > DEAD_DEFICIT_DB).mean(1) <= DEAD_BAND_SHARE))
 
 
 def compute_channel_weights(channels: Floats, sample_rate_hz: int) -> Floats:
