@@ -48,10 +48,10 @@ def main() -> None:
             while list_versions(client)[-1].counted_votes != options.sensors:
                 time.sleep(0.5)
             first_version = list_versions(client)[-1].version
-            for index, (node, job) in enumerate(node_jobs.items()):
-                local_cluster.stop_processes([processes[index]])
+            for node, job in node_jobs.items():
+                local_cluster.stop_processes([processes[node]])
                 time.sleep(options.downtime_s)
-                processes[index] = local_cluster.start_process(node, job, cluster / "run")
+                processes[node] = local_cluster.start_process(node, job, cluster / "run")
                 wait_for_nodes(client)
             time.sleep(2 * options.round_period_s)
             rounds = list_versions(client)[first_version + 1 :]

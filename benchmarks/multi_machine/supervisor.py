@@ -7,15 +7,13 @@ import re
 import sched
 import shutil
 import signal
-import sys
 import time
-import traceback
 from pathlib import Path
 
 from benchmarks.multi_machine.deployment import load_deployment
 from benchmarks.multi_machine.event_log import EventLog
 from benchmarks.multi_machine.node_process import NodeProcess
-from maskvote.cli.main import EXIT_STATUSES
+from maskvote.runtime.launcher import Process
 from maskvote.simulation.history.files import HistoryWriter
 from maskvote.simulation.history.records import FaultChanged
 
@@ -24,27 +22,6 @@ OLD_DISK_AGE_PERIODS = 2.5
 # The cloud nodes take turns at disk faults, with an idle turn between any two, since no design keeps an
 # entry whose copies are all destroyed.
 CLOUD_DISK_TURN_S = 15
-
-
-def fork_process(log_path, run_child):
-    """Return the ID of a child that exits as `maskvote` would, with its output in `log_path`."""
-    if process_id := os.fork():
-        return process_id
-    status = 0
-    try:
-        signal.signal(signal.SIGTERM, signal.SIG_DFL)
-        with log_path.open("ab") as log_file:
-            for stream in (sys.stdout, sys.stderr):
-                os.dup2(log_file.fileno(), stream.fileno())
-        run_child()
-    except tuple(EXIT_STATUSES) as error:
-        print(f"maskvote: {error}", file=sys.stderr)
-        status = next(status for kind, status in EXIT_STATUSES.items() if isinstance(error, kind))
-    except BaseException:
-        traceback.print_exc()
-        status = 1
-    sys.stderr.flush()
-    os._exit(status)
 
 
 def copy_state_directory(source, target):
@@ -91,9 +68,8 @@ class Supervisor:
         if (action := self._disk_faults.pop(name, None)) is not None:
             self._replace_disk(name, action)
             self._busy_names.remove(name)
-        self._process_ids[name] = fork_process(
-            self._arguments.records / f"{name}.log", lambda: NodeProcess(name, self._arguments).run_node()
-        )
+        log_file = self._arguments.records / f"{name}.log"
+        self._process_ids[name] = Process(lambda: NodeProcess(name, self._arguments).run_node(), log_file).pid
 
     def _send_signal(self, name, signal_number):
         if name in self._process_ids:

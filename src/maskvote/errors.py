@@ -1,5 +1,9 @@
 """Exceptions that the command line maps to exit statuses."""
 
+import os
+import sys
+import traceback
+
 
 class InputError(ValueError):
     """Invalid user input (exit status 2). The message names the file, the field and the value."""
@@ -25,3 +29,13 @@ class DamagedRowError(StorageError):
 
 
 EXIT_STATUSES: dict[type[Exception], int] = {InputError: 2, StalledError: 3, StorageError: 4}
+
+
+def report_error(error: BaseException) -> int:
+    """Print `error`, and return its exit status. An unexpected one must not give 1, a broken promise."""
+    for error_type, status in EXIT_STATUSES.items():
+        if isinstance(error, error_type):
+            print(f"maskvote: {error}", file=sys.stderr)
+            return status
+    traceback.print_exception(error)
+    return os.EX_SOFTWARE

@@ -86,10 +86,13 @@ def test_training_goes_on_after_a_crash_at_each_step_of_the_migrations(cluster):
 
     def restart_crashed_processes():
         for name, job in jobs.items():
-            exit_status = cluster.processes[name].exitcode if name in cluster.processes else CRASH_EXIT_STATUS
-            if exit_status is not None:
-                assert exit_status == CRASH_EXIT_STATUS, (cluster.directory / f"run/{name}.log").read_text()
-                cluster.start_node(name, partial(run_until_commit, job, commit_numbers[name].pop(0)))
+            if (process := cluster.processes.get(name)) is not None:
+                if process.is_alive():
+                    continue
+                assert process.get_exit().status == CRASH_EXIT_STATUS, (
+                    cluster.directory / f"run/{name}.log"
+                ).read_text()
+            cluster.start_node(name, partial(run_until_commit, job, commit_numbers[name].pop(0)))
         return not any(commit_numbers.values())
 
     wait_until(restart_crashed_processes, "the last crash")

@@ -3,13 +3,12 @@
 import io
 import os
 import sys
-import traceback
 from collections.abc import Callable
 from typing import Annotated
 
 import typer
 
-from maskvote.errors import EXIT_STATUSES
+from maskvote.errors import report_error
 
 
 def _print_version(is_requested: bool) -> None:
@@ -62,11 +61,5 @@ def run_cli() -> None:
         sys.stdout.reconfigure(errors="backslashreplace")
     try:
         create_app()(prog_name="maskvote")
-    except tuple(EXIT_STATUSES) as error:
-        print(f"maskvote: {error}", file=sys.stderr)
-        sys.exit(
-            next(status for error_type, status in EXIT_STATUSES.items() if isinstance(error, error_type))
-        )
-    except Exception:  # The interpreter would exit with status 1, which means a broken promise.
-        traceback.print_exc()
-        sys.exit(os.EX_SOFTWARE)
+    except Exception as error:
+        sys.exit(report_error(error))

@@ -3,14 +3,16 @@
 import fcntl
 import os
 import signal
+import time
 from contextlib import suppress
-from multiprocessing.connection import wait
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from maskvote.errors import InputError, StalledError
+
+POLL_INTERVAL_S = 0.1
 
 
 def run_start_command(
@@ -34,12 +36,14 @@ def run_start_command(
     with suppress(KeyboardInterrupt), run_processes(jobs, run_directory) as processes:
         print(f"Started {len(processes)} processes; their logs and process IDs are in {run_directory}.")
         print(f"Watch with: maskvote status -c {cluster_directory}\nStop with Ctrl-C.", flush=True)
-        running = {process.sentinel: process for process in processes}
-        while running:
-            ended = wait(list(running))
-            for process in [running.pop(sentinel) for sentinel in list(running) if sentinel in ended]:
-                process.join()
-                (run_directory / f"{process.name}.pid").unlink(missing_ok=True)
-                log_file = run_directory / f"{process.name}.log"
-                print(f"{process.name} exited with status {process.exitcode}; see {log_file}", flush=True)
+        while processes:
+            time.sleep(POLL_INTERVAL_S)
+            for name, process in list(processes.items()):
+                if (result := process.get_exit()) is not None:
+                    del processes[name]
+                    (run_directory / f"{name}.pid").unlink(missing_ok=True)
+                    print(
+                        f"{name} exited with status {result.status}; see {run_directory / name}.log",
+                        flush=True,
+                    )
         raise StalledError("every process has exited")

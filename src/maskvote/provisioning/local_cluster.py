@@ -1,16 +1,10 @@
 """Runs a provisioned cluster on this machine: one process per node, and the sensors in a few more."""
 
 import asyncio
-import multiprocessing
 import os
-import signal
-import sys
-import threading
-import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
-from multiprocessing.process import BaseProcess
 from pathlib import Path
 
 import msgspec
@@ -18,13 +12,14 @@ import uvloop
 from cryptography import x509
 
 from maskvote.cloud.main import run_cloud
-from maskvote.errors import InputError, StorageError
+from maskvote.errors import InputError
 from maskvote.gateway.main import run_gateway
 from maskvote.protocol.config import CloudConfig, GatewayConfig, load_config
 from maskvote.protocol.keys import read_identity
 from maskvote.provisioning.bundles import NODE_CONFIG_FILE_NAME
 from maskvote.recordings.tables import sort_naturally
 from maskvote.runtime.credentials import read_file
+from maskvote.runtime.launcher import Job, Process, stop_processes
 from maskvote.runtime.logs import configure_logging
 from maskvote.runtime.store import SqliteStore
 from maskvote.sensor.config import SensorConfig, load_enrollment
@@ -33,10 +28,6 @@ from maskvote.sensor.process import SensorProcess
 
 MAX_LOCAL_SENSOR_COUNT = 2000
 SENSORS_PER_PROCESS = 50
-STOP_TIMEOUT_S = 5.0
-PARENT_POLL_INTERVAL_S = 0.2
-
-Job = Callable[[], None]
 
 
 def list_node_jobs(cluster_directory: Path) -> dict[str, Job]:
@@ -100,53 +91,28 @@ def run_sensors(bundle_files: Sequence[Path], recordings_directory: Path) -> Non
     uvloop.run(serve())
 
 
-def start_process(name: str, job: Job, run_directory: Path) -> BaseProcess:
-    """Fork `job`. Its output goes to NAME.log and its process ID to NAME.pid; it ends with this process."""
+def start_process(name: str, job: Job, run_directory: Path) -> Process:
+    """Fork `job`. Its output goes to NAME.log and its process ID to NAME.pid."""
+
+    def run_job() -> None:
+        os.setpgid(0, 0)  # Ctrl-C reaches the parent alone, which then stops the children in order.
+        configure_logging()
+        job()
+
     run_directory.mkdir(exist_ok=True)
-    arguments = (job, run_directory / f"{name}.log", os.getpid())
-    process = multiprocessing.get_context("fork").Process(target=_run_job, args=arguments, name=name)
-    process.start()
+    process = Process(run_job, run_directory / f"{name}.log")
     (run_directory / f"{name}.pid").write_text(f"{process.pid}\n")
     return process
 
 
-def stop_processes(processes: Sequence[BaseProcess]) -> None:
-    deadline_s = time.monotonic() + STOP_TIMEOUT_S
-    for process in processes:
-        process.terminate()
-    for process in processes:
-        process.join(max(0.0, deadline_s - time.monotonic()))
-        process.kill()
-        process.join()
-
-
 @contextmanager
-def run_processes(jobs: dict[str, Job], run_directory: Path) -> Iterator[list[BaseProcess]]:
-    processes: list[BaseProcess] = []
+def run_processes(jobs: dict[str, Job], run_directory: Path) -> Iterator[dict[str, Process]]:
+    processes: dict[str, Process] = {}
     try:
         for name, job in jobs.items():
-            processes.append(start_process(name, job, run_directory))
+            processes[name] = start_process(name, job, run_directory)
         yield processes
     finally:
-        stop_processes(processes)
-        for process in processes:
-            (run_directory / f"{process.name}.pid").unlink(missing_ok=True)
-
-
-def _run_job(job: Job, log_file: Path, parent_id: int) -> None:
-    def exit_with_parent() -> None:
-        while os.getppid() == parent_id:
-            time.sleep(PARENT_POLL_INTERVAL_S)
-        os._exit(1)
-
-    os.setpgid(0, 0)  # Ctrl-C reaches the parent alone, which then stops the children in order.
-    signal.signal(signal.SIGTERM, signal.SIG_DFL)
-    sys.stdout = sys.stderr = log_file.open("a", buffering=1)
-    for descriptor in (1, 2):
-        os.dup2(sys.stderr.fileno(), descriptor)
-    threading.Thread(target=exit_with_parent, daemon=True).start()
-    configure_logging()
-    try:
-        job()
-    except (InputError, StorageError) as error:
-        sys.exit(f"maskvote: {error}")
+        stop_processes(processes.values())
+        for name in processes:
+            (run_directory / f"{name}.pid").unlink(missing_ok=True)

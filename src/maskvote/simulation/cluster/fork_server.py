@@ -1,4 +1,4 @@
-"""Starts processes by forking a preloaded, single-threaded parent, and ends them when the simulator ends.
+"""Runs the launcher in a preloaded, single-threaded parent, so that the simulator need not fork itself.
 
 multiprocessing's fork server would import the user's `__main__` module again, reports no resource usage, and
 leaves stopped children behind when the simulator is killed.
@@ -6,34 +6,32 @@ leaves stopped children behind when the simulator is killed.
 
 import asyncio
 import contextlib
-import ctypes
 import gc
 import importlib
 import logging
 import os
 import signal
 import sys
-import traceback
 from collections.abc import Callable
 from dataclasses import dataclass
 from multiprocessing import Pipe, reduction
 from multiprocessing.connection import Connection
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import Any
 
 from threadpoolctl import threadpool_limits
 
 from maskvote.errors import StalledError
 from maskvote.runtime.allocator import retain_freed_memory
+from maskvote.runtime.launcher import Process, redirect_output, run_and_exit
+from maskvote.runtime.launcher import ProcessExit as ProcessExit
 from maskvote.runtime.shell import raise_descriptor_limit
 
-PR_SET_PDEATHSIG = 1
 START_REQUEST = "start"  # Any other request is the ID of a process to end.
 MAX_SPARE_COUNT = 512
 DEFAULT_COLLECTION_THRESHOLD = 700  # CPython 3.11's, which the `simulate` command raises for itself
 # Each child would otherwise import these on first use, in the middle of its first round.
 LAZY_MODULES = ("numpy.ma", "numpy.random", "encodings.idna")
-MAXRSS_UNIT_BYTES = 1 if sys.platform == "darwin" else 1024
 
 Target = Callable[[Connection], None]
 
@@ -46,15 +44,6 @@ class ChildProcess:
     def send_signal(self, signal_number: int) -> None:
         with contextlib.suppress(ProcessLookupError):
             os.kill(self.pid, signal_number)
-
-
-@dataclass(frozen=True)
-class ProcessExit:
-    """`status` is negative for a signal."""
-
-    status: int
-    cpu_s: float
-    peak_memory_bytes: int
 
 
 def watch_channel(channel: Connection, on_readable: Callable[[], None]) -> None:
@@ -76,7 +65,7 @@ class ForkServer:
         sys.stderr.flush()
         self._pid = os.fork()
         if self._pid == 0:
-            _run_and_exit(lambda: _serve_requests(server_end, min(spare_count, MAX_SPARE_COUNT)))
+            run_and_exit(lambda: _serve_requests(server_end, min(spare_count, MAX_SPARE_COUNT)))
         server_end.close()
 
     def start_process(self, target: Target, log_file: Path) -> ChildProcess:
@@ -113,17 +102,6 @@ class ForkServer:
             raise StalledError(f"the fork server (process {self._pid}) has ended") from error
 
 
-def _run_and_exit(function: Callable[[], None]) -> NoReturn:
-    status = 1
-    try:
-        function()
-        status = 0
-    except BaseException:
-        traceback.print_exc()
-    finally:
-        os._exit(status)
-
-
 def _release_inherited_files(kept_descriptor: int) -> None:
     """Point the inherited descriptors at /dev/null, so that the simulator's peers see it exit.
 
@@ -146,12 +124,13 @@ def _serve_requests(requests: Connection, spare_count: int) -> None:
     logging.getLogger().handlers.clear()
     threadpool_limits(1)
     retain_freed_memory()
-    children: set[int] = set()
+    children: dict[int, Process] = {}
     spares: list[ChildProcess] = []
 
     def add_spare() -> None:
-        spares.append(_fork_child([requests, *(spare.channel for spare in spares)]))
-        children.add(spares[-1].pid)
+        process, channel = _fork_child([requests, *(spare.channel for spare in spares)])
+        children[process.pid] = process
+        spares.append(ChildProcess(process.pid, channel))
 
     try:
         while len(spares) < spare_count and not requests.poll():
@@ -165,39 +144,25 @@ def _serve_requests(requests: Connection, spare_count: int) -> None:
                     requests.send(child.pid)
                     reduction.send_handle(requests, child.channel.fileno(), os.getppid())
             else:
-                os.kill(request, signal.SIGKILL)
-                _, status, usage = os.wait4(request, 0)
-                children.remove(request)
-                cpu_s, memory_bytes = usage.ru_utime + usage.ru_stime, usage.ru_maxrss * MAXRSS_UNIT_BYTES
-                requests.send(ProcessExit(os.waitstatus_to_exitcode(status), cpu_s, memory_bytes))
+                requests.send(children.pop(request).kill())
     except (EOFError, ConnectionError):
         pass
     finally:
-        for pid in children:
-            os.kill(pid, signal.SIGKILL)
-        for pid in children:
-            os.waitpid(pid, 0)
+        for process in children.values():
+            process.send_signal(signal.SIGKILL)
+        for process in children.values():
+            process.kill()
 
 
-def _fork_child(server_channels: list[Connection]) -> ChildProcess:
+def _fork_child(server_channels: list[Connection]) -> tuple[Process, Connection]:
     """The child closes `server_channels`, and waits for its log file and its target."""
-    server_pid, (parent_end, channel) = os.getpid(), Pipe()
+    parent_end, channel = Pipe()
 
     def run_child() -> None:
         for inherited in (*server_channels, parent_end):
             inherited.close()
-        if sys.platform == "linux":  # Covers a SIGKILL of the fork server itself.
-            ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
-        if os.getppid() != server_pid:
-            return
-        signal.signal(signal.SIGTERM, signal.SIG_DFL)
-        log_descriptor = os.open(channel.recv(), os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
-        os.dup2(log_descriptor, 1)
-        os.dup2(log_descriptor, 2)
+        redirect_output(channel.recv())
         channel.recv()(channel)
 
-    pid = os.fork()
-    if pid == 0:
-        _run_and_exit(run_child)
-    channel.close()
-    return ChildProcess(pid, parent_end)
+    with channel:
+        return Process(run_child), parent_end
