@@ -33,7 +33,7 @@ groups:
         expr: max(maskvote_is_released) == 0
         for: 2h
         labels: {severity: ticket}
-        annotations: {summary: "No new version is released. `maskvote rounds` says why."}
+        annotations: {summary: "A release is withheld or awaits approval. `maskvote status` says which."}
       - alert: MaskvoteSuspects
         expr: max(maskvote_suspect_sensors) > 0.01 * max(maskvote_active_sensors)
         for: 1h
@@ -57,4 +57,30 @@ groups:
       - alert: MaskvoteCertificateExpires
         expr: maskvote_certificate_expiry_timestamp_seconds - time() < 90 * 86400
         labels: {severity: ticket}
-        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 90 days."}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 90 days. Run `maskvote renew`."}
+      - alert: MaskvoteDamagedData
+        # Damage that is found at the start precedes the first scrape.
+        expr: >-
+          increase(maskvote_damaged_rows_total[1h]) > 0
+          or (maskvote_damaged_rows_total > 0 and time() - process_start_time_seconds < 3600)
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} found damaged rows. It repairs them; check its disk."}
+      - alert: MaskvoteComputationFailed
+        expr: increase(maskvote_release_failures_total[1h]) + increase(maskvote_aggregation_failures_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A round or release failed on {{ $labels.instance }}. Its log has the error."}
+      - alert: MaskvoteIncompatibleRelease
+        expr: increase(maskvote_rejected_total{reason=~"incompatible_release|specification"}[15m]) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} refuses a node or sensor that runs another release."}
+      - alert: MaskvoteSensorKeysMissing
+        expr: min(maskvote_gateways_without_keys) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "A gateway lacks its sensors' keys. `maskvote status` names it."}
+      - alert: MaskvoteFleetSecretOnCloudNode
+        expr: maskvote_holds_fleet_secret == 1 and maskvote_gateways_without_keys == 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "Delete fleet.secret from {{ $labels.instance }}, and restart it."}

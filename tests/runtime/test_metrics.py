@@ -12,10 +12,30 @@ import aiohttp
 import pytest
 from aiohttp import web
 
+from maskvote.runtime.counters import list_counter_names
 from maskvote.runtime.metrics import serve_application
 from tests.provisioning.running_cluster import RunningCluster, wait_until
 
 PROMETHEUS_DIRECTORY = Path(__file__).parents[2] / "deploy/prometheus"
+SOURCE_DIRECTORY = Path(__file__).parents[2] / "src/maskvote"
+
+
+def list_source_counters(*packages):
+    """Return the counters that `packages` name: as `counters["NAME"]`, or as the reason of a rejection."""
+    names = set()
+    for path in (path for package in packages for path in (SOURCE_DIRECTORY / package).rglob("*.py")):
+        text = path.read_text()
+        names.update(re.findall(r'counters\["(\w+)"\]', text))
+        reasons = re.findall(r'(?:reject|refuse)\([\w\s,]*"(\w+)"', text)
+        names.update(f"rejected_{reason}" for reason in reasons)
+    return names
+
+
+def test_every_counter_is_listed_in_counters_py():
+    cloud, gateway = set(list_counter_names("cloud")), set(list_counter_names("gateway"))
+    assert list_source_counters("cloud", "runtime") - cloud == set()
+    assert list_source_counters("gateway", "runtime") - gateway == set()
+    assert list_source_counters("consensus") - cloud - gateway == set()
 
 
 def test_running_nodes_export_every_metric_of_the_alert_rules(tmp_path):
@@ -37,6 +57,9 @@ def test_running_nodes_export_every_metric_of_the_alert_rules(tmp_path):
     used_names = set(re.findall(r"maskvote_\w+", (PROMETHEUS_DIRECTORY / "alerts.yml").read_text()))
     assert used_names - cloud.keys() - gateway.keys() == {"maskvote_rejected_total"}
     assert "# TYPE maskvote_rejected_total counter" in text
+    assert (
+        cloud["api_forbidden"] == gateway["unauthorized_peer"] == gateway["maskvote_damaged_rows_total"] == 0
+    )
     assert cloud["maskvote_version"] >= 1 and cloud["maskvote_active_sensors"] == 2
     assert (
         cloud["maskvote_radio_hourly_max_seconds"] > 0
@@ -47,13 +70,16 @@ def test_running_nodes_export_every_metric_of_the_alert_rules(tmp_path):
 
 
 @pytest.mark.skipif(shutil.which("promtool") is None, reason="no promtool on PATH")
-def test_prometheus_accepts_the_configuration_and_rules():
-    result = subprocess.run(
-        ["promtool", "check", "config", PROMETHEUS_DIRECTORY / "prometheus.yml"],
-        capture_output=True,
-        text=True,
-    )
-    assert result.returncode == 0 and "11 rules found" in result.stdout
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ("check", "config", PROMETHEUS_DIRECTORY / "prometheus.yml"),
+        ("test", "rules", Path(__file__).with_name("alert_tests.yml")),
+    ],
+)
+def test_prometheus_accepts_the_configuration_and_fires_the_alerts(arguments):
+    result = subprocess.run(["promtool", *arguments], capture_output=True, text=True)
+    assert result.returncode == 0 and "SUCCESS" in result.stdout, result.stderr
 
 
 def test_compressed_request_body_is_not_inflated():

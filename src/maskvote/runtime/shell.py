@@ -18,6 +18,7 @@ from maskvote.errors import StorageError
 from maskvote.protocol.config import NodeConfig
 from maskvote.protocol.keys import Role
 from maskvote.runtime.allocator import retain_freed_memory
+from maskvote.runtime.counters import list_counter_names
 from maskvote.runtime.host import Callback, Clock, Host, Observer, StateMachine, Timer
 from maskvote.runtime.links import Links
 from maskvote.runtime.logs import log_event
@@ -85,6 +86,7 @@ def run_node(
             duration_clock=hooks.schedule_clock or clock,
             worker=ProcessWorker(),
         )
+        host.counters.update(dict.fromkeys(list_counter_names(role), 0))
         node = create_node(host)
         await links.start(host, node)
         node.start()

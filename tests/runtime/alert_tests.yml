@@ -1,0 +1,28 @@
+# Input for `promtool test rules`.
+rule_files: [../../deploy/prometheus/alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'maskvote_is_stalled{instance="a"}', values: 0x200}
+      - {series: 'maskvote_damaged_rows_total{instance="scrubbed"}', values: 0x70 1x130}
+      - {series: 'maskvote_damaged_rows_total{instance="at_start"}', values: _x70 1x130}
+      - {series: 'process_start_time_seconds{instance="at_start"}', values: _x70 4200x130}
+      - {series: 'maskvote_release_failures_total{instance="a"}', values: 0x70 1x130}
+      - {series: 'maskvote_aggregation_failures_total{instance="a"}', values: 0x200}
+      - {series: 'maskvote_rejected_total{instance="a",reason="api_forbidden"}', values: 0x70 1x130}
+      - {series: 'maskvote_rejected_total{instance="a",reason="incompatible_release"}', values: 0+1x90 90x110}
+      - {series: 'maskvote_gateways_without_keys{instance="a"}', values: 1x90 0x110}
+      - {series: 'maskvote_holds_fleet_secret{instance="a"}', values: 1x200}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples:
+          - {labels: '{alertname="MaskvoteComputationFailed"}', value: 1}
+          - {labels: '{alertname="MaskvoteDamagedData"}', value: 2}
+          - {labels: '{alertname="MaskvoteIncompatibleRelease"}', value: 1}
+          - {labels: '{alertname="MaskvoteRefusedCredentials"}', value: 1}
+          - {labels: '{alertname="MaskvoteSensorKeysMissing"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 190m
+        exp_samples:
+          - {labels: '{alertname="MaskvoteFleetSecretOnCloudNode"}', value: 1}
