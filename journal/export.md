@@ -69,3 +69,22 @@ Frames were first the largest power of two within 128 ms, for a plain radix-2 FF
 96.1 and 94.7% of their labels. With exactly 128 ms they kept 98.1, 98.8, 99.0 and 99.9%. Zero-padding to a power of two would
 need over 64 kB of RAM at 48 kHz, so the length is rounded to 4 significant bits and the C code has one more FFT stage of odd
 radix. At 48 kHz that costs 18 kB of RAM and 38% more instructions; 4, 8 and 16 kHz are unchanged.
+
+## Two views and the vote
+
+The block filters need an FFT of a whole second in place, so the C transform leaves its bins in bit-reversed order and
+computes their positions, and takes each root as a product of two small tables. A table for the block would add 7 kB.
+The network's activations reuse the sample buffer, which saves 14 kB of stack. ONNX loops over clips and blocks, because
+cuts give each its own length.
+
+Firmware written from the prose description of the vote inverted a singular matrix. The export now contains the
+whitening matrices, as triangles in flash, and the whole computation.
+
+| Weights for the vote | RAM | Verdict |
+|---|---|---|
+| float32 in RAM | 60 kB more | Over the 64 kB goal |
+| int8 in RAM | 15 kB more | Inference could not share the code within 48 kB |
+| One column at a time from the levels and a table of signs | 0.9 kB | Chosen: 71 million instructions for 32 clips, shared with inference |
+
+The first two rows are calculated. Clusters from 0.1.0 have no fixed whitening; their export fixes it at the exported
+mask.

@@ -50,3 +50,33 @@ sensor indexes, and with them the public randomness of every vote, so test rows 
 
 Withheld clips are balanced by label because the threshold and the filter's probes need both classes and leaks
 are rare. This was reasoned, not measured against a proportional draw.
+
+## Wrong lengths
+
+Recorders that lose power or stream their output leave a length of 0, a stale one or a placeholder. The reader refused
+complete audio of that kind, and saw truncation only in plain WAV. Earlier tests wrote every file with the library that
+read it. No decoder library handles all cases:
+
+| File | libsndfile 1.2.2 | PyAV 19 (FFmpeg) | miniaudio 1.73 |
+|---|---|---|---|
+| WAV, size 0 | empty | whole | empty |
+| WAV, half the true size | half | half | half |
+| Streamed RF64 | empty | empty | empty |
+| FLAC, length 0 or too small | error, or half | whole | whole |
+| Truncated WAV | only in its log | not reported | not reported |
+| Streamed AIFF | whole | error | error |
+| Time for a 2 s file | 0.3 ms | 3.9 ms, and 106 MB installed | |
+
+libsndfile stays, and reads WAV and FLAC through a view in which the length field is replaced. Its FLAC error came from
+soundfile's seek after each read. For other containers its log shows truncation; those in which it does not are refused.
+
+Two cases are ambiguous. A length that is too large is a wrong header or a truncated file: the audio is scored, and is
+uncertain below half. Bytes after the declared end are audio or garbage: they count if they are no chunk or tag, and
+continue at a level within 12 dB.
+
+## Dead channels, again
+
+The strongest channel by variance can be the dead one: a single pop, a drift or hum on an open input exceeds a quiet pipe
+by 20 dB, and the live channel was dropped. Channels are now compared by a low quantile over time and a minimum over
+neighboring bands. Counting the bands in which each channel is louder was not enough, since faint white noise can win
+most high bands against a steep spectrum.

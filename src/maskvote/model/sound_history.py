@@ -16,7 +16,7 @@ from maskvote.model.scaling import FeatureScaling
 MIN_HISTORY_CLIP_COUNT = 12  # no clip is marked before the history has this many
 HISTORY_LENGTH = 64  # the time constant, in clips
 # A band has risen if it exceeds its mean by RISE_DEVIATIONS deviations plus MIN_RISE (1 is 4.3 dB).
-RISE_DEVIATIONS, MIN_RISE = 4.0, 1.0
+RISE_DEVIATIONS, MIN_RISE = 4.0, 1.4
 
 
 def mark_changed_clips(
