@@ -29,6 +29,7 @@ from maskvote.provisioning import fleet_files
 from maskvote.provisioning.deployment import build_districts
 from maskvote.recordings import manifests, tables
 from maskvote.recordings.audio import load_clip_features
+from maskvote.recordings.label_files import read_label_file
 from maskvote.sensor.config import ENROLLMENT_FORMAT, SensorConfig, load_enrollment
 from maskvote.simulation.deterministic.deployment import ANCHOR, create_deployment
 from maskvote.simulation.history import files, records
@@ -140,6 +141,20 @@ def build_fleet_seeds():
     return [fleet, "".join(["node,address,client_address,bind_address\n", *rows]).encode()]
 
 
+def check_label_file(data):
+    with suppress(InputError):
+        rows = read_label_file(write_file("labels.csv", b"sensor_id;start;end;label\n" + data), 100)
+        assert all(
+            0 <= start_s < end_s < 2**32 for start_s, end_s in zip(rows.starts_s, rows.ends_s, strict=True)
+        )
+
+
+LABEL_SEEDS = [
+    b"a;1970-01-01;2105-12-31T23:59:59.5-23:00;leak\nb;2.3.2031 14:30;14. 3. 2031;unknown",
+    b"a;3/14/31 2:30 PM;Mon, March 17th, 2031;no leak\nb;47909,5;1931299200000;leak",
+]
+
+
 def check_clips(data):
     with suppress(InputError):
         assert encode_clips(decode_clips(data)) == data
@@ -212,6 +227,7 @@ TARGETS = {
     "model": Target(check_model, lambda: MUTATION_SEEDS, 16),
     "enrollment": Target(check_enrollment, lambda: MUTATION_SEEDS, 16),
     "fleet_files": Target(check_fleet_files, build_fleet_seeds, 512),
+    "label_file": Target(check_label_file, lambda: LABEL_SEEDS, 256),
     "clips": Target(check_clips, build_clip_seeds),
     "genesis": Target(check_genesis, lambda: MUTATION_SEEDS, 16),
     "backup": Target(check_backup, lambda: MUTATION_SEEDS, 16),

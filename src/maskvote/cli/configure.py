@@ -29,15 +29,26 @@ def run_configure_command(
     release_interval_rounds: Annotated[
         int | None, typer.Option(min=1, max=1_000_000, help="Rounds between the releases of a long schedule.")
     ] = None,
+    false_alarms_per_1000: Annotated[
+        float | None, typer.Option(help="False leak alarms per 1,000 sensors and night, 0.001 to 100.")
+    ] = None,
 ) -> None:
-    """Change the period, schedule, cohort or release settings. Without any of these options, show them."""
+    """Change the period, schedule, cohort, releases or false-alarm rate. Without options, show them."""
     from maskvote.cloud.api.views import Configuration
     from maskvote.cloud.commands import Configure
 
     if round_period_s is not None and not 1 <= round_period_s <= 86400:  # Typer's range check passes NaN.
         raise InputError(f"--round-period-s {round_period_s}: expected 1 to 86400")
+    if false_alarms_per_1000 is not None and not 0.001 <= false_alarms_per_1000 <= 100:
+        raise InputError(f"--false-alarms-per-1000 {false_alarms_per_1000}: expected 0.001 to 100")
     command = Configure(
-        round_period_s, rounds, cohort_size, is_fitted, requires_approval, release_interval_rounds
+        round_period_s,
+        rounds,
+        cohort_size,
+        is_fitted,
+        requires_approval,
+        release_interval_rounds,
+        false_alarms_per_1000,
     )
     if command != Configure():
         session.commit_command(command, "`maskvote configure` without options shows the new plan.")
@@ -54,6 +65,7 @@ def format_configuration(configuration: "Configuration") -> str:
         *["This plan takes effect with the next version."] * configuration.has_pending_change,
         f"Releases: at the end of a schedule and every "
         f"{configuration.release_interval_rounds:,} rounds, {approval}",
+        f"False alarms: {configuration.false_alarms_per_1000:g} per 1,000 sensors and night",
         f"Trusted clips: {configuration.trusted_clips:,}, of which {configuration.secret_clips:,} are secret",
     ]
     return "\n".join(lines)

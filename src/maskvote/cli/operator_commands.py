@@ -5,6 +5,7 @@ from collections.abc import Callable
 import typer
 
 from maskvote.cli import (
+    alarms,
     backup,
     configure,
     control,
@@ -14,6 +15,7 @@ from maskvote.cli import (
     fleet,
     history,
     init,
+    labels,
     membership,
     start,
     status,
@@ -29,6 +31,8 @@ COMMANDS: Commands = {
     "renew": credentials.run_renew_command,
     "status": status.run_status_command,
     "dashboard": dashboard.run_dashboard_command,
+    "alarms": alarms.run_alarms_command,
+    "evaluate": alarms.run_evaluate_command,
     "rounds": history.run_rounds_command,
     "suspects": history.run_suspects_command,
     "votes": history.run_votes_command,
@@ -54,6 +58,11 @@ GROUPS: dict[tuple[str, str], Commands] = {
         "bundle": fleet.run_bundle_command,
     },
     ("trusted", "Extend the utility's own labelled clips."): Commands(add=control.run_trusted_add_command),
+    ("labels", "Import labels for the sensors' clips, and follow their delivery."): {
+        "import": labels.run_import_command,
+        "status": labels.run_status_command,
+        "list": labels.run_list_command,
+    },
     ("districts", "List districts, and assign their gateways."): {
         "list": districts.run_list_command,
         "assign": districts.run_assign_command,

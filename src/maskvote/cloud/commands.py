@@ -15,6 +15,7 @@ MAX_SENSOR_COUNT = 2_000_000
 MAX_DISTRICT_COUNT = 10_000
 MAX_GATEWAY_COUNT = 10_000
 MAX_TRUSTED_CLIP_COUNT = 10_000
+MAX_IMPORTED_LABEL_COUNT = 1_000_000
 MAX_NAME_LENGTH = 200
 
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f]")
@@ -27,6 +28,7 @@ Reason = Annotated[str, msgspec.Meta(max_length=500)]
 PublicKey = Annotated[bytes, msgspec.Meta(max_length=32)]
 RoundCount = Annotated[int, msgspec.Meta(ge=1, le=1_000_000)]
 Generation = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
+UnixTime = Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
 
 
 class BaseCommand(msgspec.Struct, frozen=True, forbid_unknown_fields=True, tag_field="action"):
@@ -72,6 +74,7 @@ class Configure(BaseCommand, frozen=True, tag="configure"):
     is_fitted: bool = False
     requires_approval: bool | None = None
     release_interval_rounds: RoundCount | None = None
+    false_alarms_per_1000: Annotated[float, msgspec.Meta(ge=0.001, le=100)] | None = None
 
 
 class Restore(BaseCommand, frozen=True, tag="restore"):
@@ -121,6 +124,21 @@ class RotateSensorKeys(BaseCommand, frozen=True, tag="rotate_sensor_keys"):
 class MoveSensors(BaseCommand, frozen=True, tag="move_sensors"):
     sensors: SensorNames
     district: Name
+
+
+class LabelRanges(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """An end is exclusive. A value is 2 for a leak, 1 for none, or 0 to withdraw earlier labels."""
+
+    starts_s: Annotated[list[UnixTime], msgspec.Meta(max_length=MAX_IMPORTED_LABEL_COUNT)]
+    ends_s: list[UnixTime]
+    values: list[Annotated[int, msgspec.Meta(ge=0, le=2)]]
+
+
+class ImportLabels(BaseCommand, frozen=True, tag="import_labels"):
+    """Range i belongs to `sensors[i]`. A later range overrides an earlier one."""
+
+    sensors: SensorNames
+    ranges: LabelRanges
 
 
 class AssignDistrict(BaseCommand, frozen=True, tag="assign_district"):
@@ -175,6 +193,7 @@ Command = (
     | ReinstateSensors
     | RotateSensorKeys
     | MoveSensors
+    | ImportLabels
     | AssignDistrict
     | EnrollNode
     | RevokeGateways

@@ -8,6 +8,8 @@ import numpy as np
 
 from maskvote.aggregation.rounds import LearningState
 from maskvote.cloud import commands, commands_fleet, commands_nodes, commands_training
+from maskvote.cloud.field.label_import import import_labels
+from maskvote.cloud.field.tables import set_false_alarm_rate
 from maskvote.cloud.operators import OPERATIONS_PART, CloudRegistry, Operations, Operator
 from maskvote.cloud.pair_keys import replace_gateway_keys
 from maskvote.cloud.state import Change, ClusterState, build_version_change
@@ -126,7 +128,9 @@ def _build_parts(state: ClusterState, anchor: TrustAnchor, command: commands.Com
         case commands.AddTrusted():
             return change_trusted_clips(state, command.trusted, True, command.are_labels_confirmed)[1]
         case commands.Configure():
-            return commands_training.configure_cluster(state, command)
+            return commands_training.configure_cluster(state, command) | set_false_alarm_rate(
+                state, command.false_alarms_per_1000
+            )
         case commands.Restore():
             return _restore_training(state, command)
         case commands.EnrollSensors():
@@ -137,6 +141,8 @@ def _build_parts(state: ClusterState, anchor: TrustAnchor, command: commands.Com
             )
         case commands.RotateSensorKeys():
             return commands_fleet.rotate_sensor_keys(state, command.sensors)
+        case commands.ImportLabels():
+            return import_labels(state, command)
         case commands.MoveSensors():
             return commands_fleet.move_sensors(state, command)
         case commands.AssignDistrict():

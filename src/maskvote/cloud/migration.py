@@ -102,9 +102,15 @@ def upgrade_parts(parts: Parts, read_records: RecordReader) -> Parts:
                 f"part {name!r} of the log has format {number}, and this release of maskvote reads at most "
                 f"{supported}; install the release that wrote it"
             )
-    return {FORMATS_PART: encode_part(PART_FORMATS)} | {
-        name: parts[name]
-        if formats.get(name) == number
-        else encode_part(_UPGRADES[name](parts, read_records))
-        for name, number in PART_FORMATS.items()
-    }
+    # These appear only once they have content, as the labels do, and are kept as they are.
+    optional = {name: data for name, data in parts.items() if name not in formats}
+    return (
+        optional
+        | {FORMATS_PART: encode_part(PART_FORMATS)}
+        | {
+            name: parts[name]
+            if formats.get(name) == number
+            else encode_part(_UPGRADES[name](parts, read_records))
+            for name, number in PART_FORMATS.items()
+        }
+    )

@@ -11,6 +11,7 @@ import msgspec
 from maskvote.cloud.certifier import Certifier
 from maskvote.cloud.coordinator import Coordinator, Phase
 from maskvote.cloud.fan_out import FanOut
+from maskvote.cloud.field.service import FieldCoordinator
 from maskvote.cloud.gateway_session import GatewaySession
 from maskvote.cloud.gateway_watchdog import GatewayWatchdog
 from maskvote.cloud.migration import upgrade_parts
@@ -28,6 +29,7 @@ from maskvote.model.specification import compute_specification_hash
 from maskvote.protocol import backhaul_messages as messages
 from maskvote.protocol.config import CloudConfig
 from maskvote.protocol.entries import decode_record
+from maskvote.protocol.field_backhaul import AlarmReport, FieldRequest, StatusReport
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Identity, get_cloud_name, parse_node_name
 from maskvote.protocol.log_messages import Accept, StagePart, WitnessAccepted
 from maskvote.protocol.registry import CloudDirectory
@@ -98,6 +100,9 @@ class CloudNode:
             host, config, self.state, self._publisher, lambda: self._proposer.advance_log()
         )
         self._proposer: Proposer = Proposer(host, self.state, self._coordinator, self._publisher)
+        self.field = FieldCoordinator(
+            host, self.state, self._proposer, lambda: self._coordinator.get_phase() in ("report", "commit")
+        )
         self.releaser = Releaser(host, self.state, self._proposer)
         self._watchdog = GatewayWatchdog(
             host, config.election_timeout_s, self.state, self._publisher, self._coordinator
@@ -146,6 +151,7 @@ class CloudNode:
         role, index = parse_node_name(peer)
         if role == "gateway" and self._publisher.sessions.pop(index, None) is not None:
             self._coordinator.handle_disconnect(index)
+            self.field.handle_disconnect(index)
 
     def handle_message(self, peer: str, message: Any, is_relayed: bool = False) -> None:
         if peer not in self._peers:
@@ -164,6 +170,8 @@ class CloudNode:
                 self._set_dial_targets()
             case messages.GatewayState():
                 self._publisher.handle_state(index, message)
+            case FieldRequest() | AlarmReport() | StatusReport():
+                self.field.handle_message(index, message)
             case messages.UncountedVotes():
                 self._proposer.add_uncounted_votes(peer, message.votes)
             case messages.VersionSignature():
@@ -283,6 +291,7 @@ class CloudNode:
         self._coordinator.reset_round()
         self._publisher.publish_state()
         self.releaser.update_job()
+        self.field.handle_log_change()
         self._proposer.advance_log()
 
     def _announce_entry(self, index: int, record: bytes) -> None:

@@ -111,6 +111,7 @@ def _create_gateway_state(
         generation=0,
         is_serving=True,
         is_stale=False,
+        is_revoked=lambda sensor_index: False,
         certified=certified,
         release=release,
         vote_size_bytes=model.settings.vote_size_bytes,

@@ -8,12 +8,14 @@ from msgspec.structs import replace
 
 from maskvote.consensus.witness import WITNESS_TABLE, Witness
 from maskvote.gateway import storage
+from maskvote.gateway.field_service import FIELD_TABLES
 from maskvote.gateway.held_version import HeldVersion
 from maskvote.gateway.pair_keys import decrypt_assignment
 from maskvote.gateway.reporter import Reporter, Request
 from maskvote.gateway.vote_intake import VoteIntake
 from maskvote.protocol import backhaul_messages as messages
 from maskvote.protocol.config import GatewayConfig
+from maskvote.protocol.field_backhaul import FieldUpdate, StatusReceipt
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Identity, TrustAnchor, get_cloud_name, parse_node_name
 from maskvote.protocol.log_messages import WitnessAccept
 from maskvote.protocol.registry import CloudDirectory
@@ -68,12 +70,14 @@ class GatewayNode:
         self._peers[identity.name] = identity
         if identity.name in CLOUD_NAMES:
             self._send_state((identity.name,))
+            self.intake.field.statuses.handle_connect(identity.name)
         self._districts.start_exchanges(identity.name, is_new_session=True)
 
     def handle_disconnect(self, peer: str) -> None:
         self._peers.pop(peer, None)
         if peer == self.intake.leader:
             self.intake.set_leader(None)
+        self.intake.field.statuses.handle_disconnect(peer)
         self._districts.stop_exchanges(peer)
         self._check_catch_up()
 
@@ -100,6 +104,10 @@ class GatewayNode:
                 self._handle_request(peer, message)
             case messages.UncountedVotesReceipt():
                 self.intake.outcomes.handle_receipt(message.votes)
+            case FieldUpdate():
+                self.intake.field.handle_update(peer, message)
+            case StatusReceipt():
+                self.intake.field.statuses.handle_receipt(peer, message)
             case messages.RelayedRequest():
                 self._handle_relayed_request(peer, message.leader, message.request)
             case _:
@@ -218,6 +226,7 @@ class GatewayNode:
         if (assignment := self._held.assignment) is not None:
             self._cloud_directory.update_addresses(assignment.clouds)
             self._districts.apply_assignment(assignment)
+            self.intake.field.retain_sensors(self._districts.sensor_districts)
         self._set_dial_targets()
         for name, identity in self._peers.items():
             if self.is_authorized(identity):
@@ -237,6 +246,8 @@ class GatewayNode:
                 self._vote_log.rewrite_votes()
             case storage.RECENT_TABLE | storage.PENDING_TABLE:
                 self.intake.outcomes.rewrite_rows()
+            case _ if table in FIELD_TABLES:
+                self.intake.field.repair_row(table, key)
             case _ if table == WITNESS_TABLE:
                 self._witness.repair_row()
 

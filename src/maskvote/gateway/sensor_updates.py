@@ -47,9 +47,11 @@ class UpdateCache:
         """Return the encoded reply and the update in it."""
         intake = self._intake
         lacks_release = intake.release is not None and intake.release.release.number > request.held_release
-        plan = self._planner.plan_wake(sensor_index, request.is_abstaining, lacks_release)
+        field_sections = intake.field.handle_fetch(sensor_index, request)
+        is_abstaining = request.is_abstaining and Section.LABELS not in field_sections  # They may suffice.
+        plan = self._planner.plan_wake(sensor_index, is_abstaining, lacks_release)
         is_invited = plan.participation is not Participation.NOT_INVITED
-        sections = self.build_model_sections(request, is_invited, plan.includes_release)
+        sections = self.build_model_sections(request, is_invited, plan.includes_release) | field_sections
         if request.needs_clock:
             reading = messages.ClockReading(
                 self._clock_id, int(intake.host.duration_clock.get_time_s()) % 2**32

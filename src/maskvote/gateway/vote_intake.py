@@ -3,6 +3,7 @@
 from functools import partial
 
 from maskvote.gateway.district_set import DistrictSet
+from maskvote.gateway.field_service import FieldService
 from maskvote.gateway.held_version import HeldVersion
 from maskvote.gateway.outcomes import OutcomeLedger
 from maskvote.gateway.radio_meter import RadioMeter
@@ -35,7 +36,7 @@ class VoteIntake:
         self._declared_revoked: set[int] = set()
         self.leader: str | None = None
         self.vote_log = VoteLog(host, held.key.round_number)
-        self.outcomes = OutcomeLedger(host)
+        self.outcomes, self.field = OutcomeLedger(host), FieldService(host)
         gateway_index = parse_node_name(identity.name)[1]
         self.districts = DistrictSet(host, gateway_index, self.vote_log, config.replication_timeout_s)
         self.radio_meter = RadioMeter(config.radio_bits_per_second)
@@ -76,6 +77,7 @@ class VoteIntake:
     def set_leader(self, leader: str | None) -> None:
         self.leader = leader
         self.outcomes.set_leader(leader)
+        self.field.set_leader(leader)
 
     # Requests from sensors
 

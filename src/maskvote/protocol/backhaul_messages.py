@@ -4,6 +4,13 @@ from typing import Annotated, Any
 
 import msgspec
 
+from maskvote.protocol.field_backhaul import (
+    AlarmReport,
+    FieldRequest,
+    FieldUpdate,
+    StatusReceipt,
+    StatusReport,
+)
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Role
 from maskvote.protocol.log_messages import (
     CloudLogMessage,
@@ -302,8 +309,19 @@ CloudToGatewayMessage = (
     | TallyRequest
     | UncountedVotesReceipt
     | RelayedRequest
+    | FieldUpdate
+    | StatusReceipt
 )
-GatewayToCloudMessage = WitnessReply | GatewayState | SummaryReport | TallyReport | UncountedVotes
+GatewayToCloudMessage = (
+    WitnessReply
+    | GatewayState
+    | SummaryReport
+    | TallyReport
+    | UncountedVotes
+    | FieldRequest
+    | AlarmReport
+    | StatusReport
+)
 GatewayToGatewayMessage = VoteInventory | VoteCopies | VoteCopiesReceipt | HeldVotes
 
 # By (sender role, receiver role). Any other type fails to decode, so a gateway cannot speak as a cloud node.

@@ -21,6 +21,7 @@ from maskvote.errors import InputError
 from maskvote.model.assessment import Assessment, assess_clips, concatenate_assessments
 from maskvote.model.features import FEATURE_COUNT, ClipAnalysis
 from maskvote.model.model_file import Model
+from maskvote.model.sound_history import mark_changed_clips
 from maskvote.model.views import VIEW_COUNTS
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.recordings.audio import analyze_file
@@ -195,7 +196,7 @@ def score_clips(model: Model, clips: ClipSet) -> Generator[None, None, Assessmen
         )
         parts.append(assess_clips(model, batch))
         yield
-    return concatenate_assessments(parts)
+    return mark_changed_clips(model.settings.scaling, analysis.features, concatenate_assessments(parts))
 
 
 def write_scores(path: Path, clips: ClipSet, result: Assessment, release_number: int) -> None:

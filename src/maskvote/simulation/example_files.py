@@ -1,22 +1,34 @@
 """Writes a small synthetic fleet as the files that a utility would have, to rehearse a deployment."""
 
+import os
+import time
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import numpy as np
 import soundfile
 
+from maskvote.protocol.field_messages import NIGHT_LENGTH_S
 from maskvote.recordings.manifests import LABEL_NAMES
 from maskvote.recordings.tables import write_table
 from maskvote.sensor.local_clips import LABELS_FILE_NAME
-from maskvote.simulation.fleet_data import FleetSource, Split, draw_district_sizes, generate_waveforms
+from maskvote.simulation.fleet_data import (
+    FleetSource,
+    Split,
+    create_site,
+    draw_district_sizes,
+    generate_waveforms,
+)
 from maskvote.simulation.signals import DEFAULT_FAMILY
 
-TAMPERED_SHARE = 0.08
+TAMPERED_SHARE, LEAKING_SHARE = 0.08, 0.05
+RECENT_NIGHT_COUNT, LABELLED_CLIP_AGE_NIGHTS = 4, 30
 
 
 def write_example(directory: Path, seed: int, sensor_count: int, district_count: int) -> None:
     """Write fleet.csv, trusted/labels.csv, recordings/SENSOR/labels.csv, their clips, and tampered.csv.
+
+    Each sensor also has an unlabelled clip of each recent night. orders.csv has those nights' true labels.
 
     The sensors in tampered.csv collude: each holds the clips of the first one, with every label inverted.
     """
@@ -28,7 +40,8 @@ def write_example(directory: Path, seed: int, sensor_count: int, district_count:
     tampered = sorted(order[: int(TAMPERED_SHARE * sensor_count)].tolist())
     _write_csv(directory / "fleet.csv", ("sensor_id", "district_id"), zip(names, districts, strict=True))
     _write_csv(directory / "tampered.csv", ("sensor_id",), ([names[index]] for index in tampered))
-    trusted_rows = []
+    trusted_rows, order_rows = [], []
+    leaking = order[-1 - int(LEAKING_SHARE * sensor_count) :].tolist()
     for index, name in enumerate(names):
         sensor_directory = directory / "recordings" / name
         is_tampered = index in tampered
@@ -36,8 +49,10 @@ def write_example(directory: Path, seed: int, sensor_count: int, district_count:
             source, tampered[0] if is_tampered else index, "train", sensor_directory, is_tampered
         )
         _write_csv(sensor_directory / LABELS_FILE_NAME, ("path", "label"), rows)
+        order_rows.append((name, *_write_recent_nights(source, index, sensor_directory, index in leaking)))
         trusted_rows += _write_clips(source, index, "trusted", directory / "trusted", False)
     _write_csv(directory / "trusted" / LABELS_FILE_NAME, ("path", "label"), trusted_rows)
+    _write_csv(directory / "orders.csv", ("sensor_id", "start", "end", "label"), order_rows)
 
 
 def _write_clips(
@@ -51,7 +66,28 @@ def _write_clips(
     ]
     for (file_name, _), waveform in zip(rows, waveforms, strict=True):
         soundfile.write(directory / file_name, waveform, source.sample_rate_hz, "FLOAT")
+        time_s = time.time() - LABELLED_CLIP_AGE_NIGHTS * NIGHT_LENGTH_S
+        os.utime(directory / file_name, (time_s, time_s))
     return rows
+
+
+def _write_recent_nights(
+    source: FleetSource, sensor_index: int, directory: Path, is_leak: bool
+) -> tuple[str, ...]:
+    """Return the times of the first and the last clip, and their label."""
+    rng, labels = np.random.default_rng([source.seed, 0, sensor_index]), np.full(RECENT_NIGHT_COUNT, is_leak)
+    times = [time.gmtime(time.time() - age * NIGHT_LENGTH_S) for age in reversed(range(RECENT_NIGHT_COUNT))]
+    for night, waveform in zip(
+        times, create_site(source, sensor_index).generate_clips(rng, labels), strict=True
+    ):
+        soundfile.write(
+            directory / time.strftime("%Y%m%dT%H0000Z.wav", night), waveform, source.sample_rate_hz, "FLOAT"
+        )
+    return (
+        time.strftime("%Y-%m-%d %H:00Z", times[0]),
+        time.strftime("%Y-%m-%d %H:30Z", times[-1]),
+        LABEL_NAMES[is_leak],
+    )
 
 
 def _write_csv(path: Path, header: Sequence[str], rows: Iterable[Sequence[str]]) -> None:

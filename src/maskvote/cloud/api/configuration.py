@@ -1,6 +1,7 @@
 """The settings that an operator can change, as the API reports them."""
 
 from maskvote.cloud.api import views
+from maskvote.cloud.field.tables import get_alarm_policy
 from maskvote.cloud.state import ClusterState
 from maskvote.model.clips import list_training_rows
 from maskvote.model.specification import compute_specification_hash
@@ -20,6 +21,7 @@ def describe_configuration(state: ClusterState) -> views.Configuration:
         plan=describe_plan(planner, schedule),
         requires_approval=state.control.requires_approval,
         release_interval_rounds=state.control.get_release_interval(schedule.round_period_s),
+        false_alarms_per_1000=get_alarm_policy(state).false_alarms_per_1000,
         specification_hash=compute_specification_hash(parameters.settings).hex(),
         feature_version=state.parameters.settings.scaling.feature_version,
         trusted_clips=len(trusted),

@@ -11,12 +11,14 @@ from aiohttp import web
 from maskvote.cloud.api import queries, views
 from maskvote.cloud.api.barrier import pass_read_barrier
 from maskvote.cloud.api.configuration import describe_configuration
+from maskvote.cloud.api.parameters import MAX_ROW_COUNT, parse_integer, parse_limit
 from maskvote.cloud.api.registry_view import Registry
 from maskvote.cloud.api.status import build_gauges, build_status
 from maskvote.cloud.commands import MAX_GATEWAY_COUNT
 from maskvote.cloud.commands_apply import get_operations
 from maskvote.cloud.commands_training import find_release, find_version
 from maskvote.cloud.dashboard.page import PAGE_HEADERS, render_dashboard
+from maskvote.cloud.field.reads import FieldReader
 from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.cloud.operators import CLOUD_SERVER_NAME
 from maskvote.cloud.pair_keys import get_missing_keys, get_required_keys, list_gateways_without_keys
@@ -25,7 +27,6 @@ from maskvote.model.clips import encode_clips
 from maskvote.model.model_file import Model
 from maskvote.model.settings import select_enrollment_clips
 
-DEFAULT_ROW_COUNT, MAX_ROW_COUNT = 50, 2_000_000
 OVERVIEW_VERSION_COUNT, OVERVIEW_SUSPECT_COUNT = 200, 25
 LEADER_TIMEOUT_S, STATUS_BARRIER_TIMEOUT_S = 0.5, 1.5
 RELEASE_POLL_INTERVAL_S, RELEASE_POLL_COUNT = 0.05, 30
@@ -34,23 +35,13 @@ UNCONFIRMED_NOTE = "no quorum has confirmed this view, so it may be old"
 OverviewData = tuple[list[views.VersionRow], list[views.DistrictRow], views.Suspects]
 
 
-def parse_integer(request: web.Request, name: str, default: int, minimum: int, maximum: int) -> int:
-    text = request.query.get(name, str(default))
-    if not (text.isascii() and text.isdigit() and len(text) < 20 and minimum <= int(text) <= maximum):
-        raise InputError(f"{name} = {text!r}: expected an integer from {minimum} to {maximum}")
-    return int(text)
-
-
-def parse_limit(request: web.Request, default: int = DEFAULT_ROW_COUNT) -> int:
-    return parse_integer(request, "limit", default, 1, MAX_ROW_COUNT)
-
-
 class Reader:
     """Each `get_*` handler returns a response, bytes, or a value that is sent as JSON."""
 
     def __init__(self, node: CloudNode, client_context: ssl.SSLContext) -> None:
         self._node, self._state, self._client_context = node, node.state, client_context
         self._overview: tuple[int, asyncio.Task[OverviewData]] | None = None
+        self.field = FieldReader(node)
         self._latest_data: OverviewData | None = None
 
     def get_leader_address(self) -> str | None:
@@ -168,7 +159,7 @@ class Reader:
 
     def get_gauges(self) -> dict[str, float]:
         """The last round's figures may be one scrape old, so that no scrape waits for them."""
-        gauges = build_gauges(build_status(self._node))
+        gauges = build_gauges(build_status(self._node)) | self.field.get_gauges()
         gauges["holds_fleet_secret"] = self._node.fleet_secret is not None
         if self._node.log.is_caught_up:
             gauges["gateways_without_keys"] = len(list_gateways_without_keys(self._state))

@@ -87,6 +87,7 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
     plan: str
     requires_approval: bool
     release_interval_rounds: int
+    false_alarms_per_1000: float
     specification_hash: str
     feature_version: int
     trusted_clips: int

@@ -1,0 +1,1 @@
+"""Labels, alarms and drift over many nights, and at full size (docs/field.md)."""

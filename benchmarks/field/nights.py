@@ -1,0 +1,299 @@
+"""A month in the field, on real cloud and gateway processes that fail, with the operator's own commands.
+
+Usage: python -m benchmarks.field.nights [--seed 901] [--sensors 4000] [--liar-share 0.1] ...
+
+A survey labels some sensors, and the first release is trained. Leaks start. Crews inspect each alarm on the
+next day, and their findings are imported. The season changes, and after the drift alert the fleet retrains.
+"""
+
+import argparse
+import asyncio
+import json
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.field.nodes import TIMEOUT_S, Nodes
+from benchmarks.field.sensors import Sensors
+from benchmarks.field.soundscape import assess_features, generate_soundscape, generate_test_clips
+from maskvote.cli.output import format_time
+from maskvote.cloud.field.views import Alarms, Evaluation
+from maskvote.cloud.operators import RadioBudget
+from maskvote.errors import StalledError
+from maskvote.model.model_file import Model
+from maskvote.protocol.field_messages import NIGHT_LENGTH_S, LabelValue
+from maskvote.provisioning.deployment import build_cluster_plan, provision_deployment
+from maskvote.provisioning.fleet_files import FleetFile
+from maskvote.provisioning.planning import plan_parameters
+from maskvote.runtime.shell import raise_descriptor_limit
+from maskvote.simulation.fleet_data import draw_district_sizes, generate_fleet_data
+from maskvote.training.plan_radio import RadioSettings
+
+HISTORY_NIGHT_COUNT = 16  # recorded before the cluster starts
+SURVEY_SHARE, CONTROL_SHARE = 0.1, 0.05
+IDLE_STEP_S, FAULT_DURATION_S = 3600, 6 * 3600
+RETRAINING_DELAY_NIGHTS = 4  # after the drift alert, for labels of the new season to arrive
+MUTED_SENSOR_COUNT = 3
+FAULTS = (("leader", False), ("gateway", True), ("follower", True), ("gateway", False), ("leader", True))
+
+
+class Month:
+    def __init__(self, options: argparse.Namespace, directory: Path) -> None:
+        self._options, self._directory, self._rng = options, directory, np.random.default_rng(options.seed)
+        sizes = draw_district_sizes(options.seed, options.sensors, options.districts)
+        data = generate_fleet_data(
+            options.family,
+            options.seed,
+            sizes,
+            train_clips_per_sensor=1,
+            test_clips_per_sensor=1,
+            worker_count=options.workers,
+        )
+        self._source, night_count = data.source, HISTORY_NIGHT_COUNT + options.nights
+        self._season_night = HISTORY_NIGHT_COUNT + options.season_night
+        self._soundscape = generate_soundscape(
+            data.source, night_count, HISTORY_NIGHT_COUNT // 2, self._season_night, options.workers
+        )
+        self._names = [f"S{index}" for index in range(options.sensors)]
+        fleet = FleetFile(directory, self._names, [f"d{index}" for index in data.sensor_districts], {})
+        parameters, _ = plan_parameters(
+            fleet,
+            data.trusted,
+            RadioSettings(),
+            options.seed,
+            options.rounds,
+            600,
+            None,
+            mask_bits_per_weight=1,
+            width=options.width,
+        )
+        provision_deployment(
+            build_cluster_plan(fleet, None, parameters, data.trusted, RadioBudget()), directory / "cluster"
+        )
+        self._nodes, self._runner = Nodes(directory / "cluster"), asyncio.Runner()
+        today = int(self._nodes.time_s[0]) // NIGHT_LENGTH_S
+        self._clip_times_s = (
+            NIGHT_LENGTH_S * (today + 1 + np.arange(night_count) - HISTORY_NIGHT_COUNT) + 7200
+        )
+        self._labels = np.zeros((options.sensors, night_count), np.uint8)
+        self._repair_nights = np.full(options.sensors, night_count)
+        self._alarm_nights: dict[tuple[int, int], int] = {}  # by sensor and first night: when it was listed
+        self._uncertain_alarms: dict[tuple[int, int], int] = {}
+        self._idle_bytes, self._drift_nights, self._faults, self._releases = [], [], [], []
+
+    def run_nights(self) -> dict[str, object]:
+        nodes = self._nodes
+        try:
+            nodes.start_stopped_nodes()
+            nodes.run_command("status", "--wait")
+            nodes.run_command("configure", "--false-alarms-per-1000", self._options.false_alarms_per_1000)
+            self._install_sensors()
+            for night in range(HISTORY_NIGHT_COUNT, len(self._clip_times_s)):
+                self._run_night(night)
+            self._advance_time(nodes.time_s[0] + NIGHT_LENGTH_S * 0.9)
+            return self._summarize_run()
+        finally:
+            nodes.kill_all_nodes()
+            self._runner.close()
+
+    def _install_sensors(self) -> None:
+        async def create_sensors() -> Sensors:
+            files = [self._directory / "cluster" / "sensors" / f"{name}.toml" for name in self._names]
+            return Sensors(
+                files, self._nodes.time_s, self._soundscape, self._clip_times_s, self._options.seed
+            )
+
+        self._sensors = sensors = self._runner.run(create_sensors())
+        shares = np.cumsum([self._options.liar_share, CONTROL_SHARE])
+        liars, controls, self._honest = np.split(
+            self._rng.permutation(len(self._names)), (shares * len(self._names)).astype(int)
+        )
+        sensors.liars, sensors.unreporting = set(liars.tolist()), set(controls.tolist())
+        for night in range(HISTORY_NIGHT_COUNT):
+            self._runner.run(sensors.record_night(self._list_leaking_sensors(night)))
+        rows = []
+        for sensor in np.flatnonzero(self._rng.random(len(self._names)) < SURVEY_SHARE).tolist():
+            rows += self._inspect_sensor(sensor, HISTORY_NIGHT_COUNT - 1)
+        self._import_labels(rows)
+        self._advance_time(self._clip_times_s[HISTORY_NIGHT_COUNT])
+
+    def _run_night(self, night: int) -> None:
+        nodes, sensors, start_s = self._nodes, self._sensors, self._clip_times_s[night]
+        start_bytes, start_counts = sensors.metered_bytes.copy(), sensors.counts.copy()
+        self._runner.run(sensors.record_night(self._list_leaking_sensors(night)))
+        if night == len(self._clip_times_s) - 3:
+            sensors.muted = set(self._honest[:MUTED_SENSOR_COUNT].tolist())
+        inspected = {sensor for (sensor, _), listed in self._alarm_nights.items() if listed == night - 1}
+        self._import_labels(
+            [row for sensor in inspected - sensors.liars for row in self._inspect_sensor(sensor, night)]
+        )
+        if has_fault := night % 2:  # just after the import's acknowledgment, and before the night's alarms
+            self._kill_node(*FAULTS[len(self._faults) % len(FAULTS)])
+        if self._drift_nights and night == self._drift_nights[0] + RETRAINING_DELAY_NIGHTS:
+            nodes.run_command("retrain")
+        self._advance_time(start_s + FAULT_DURATION_S)
+        nodes.start_stopped_nodes()
+        nodes.run_command("status", "--wait")
+        self._advance_time(start_s + NIGHT_LENGTH_S)
+        time.sleep(self._options.pause_s)  # Statuses and the alarm rule follow real timers of a few seconds.
+        if not has_fault and not (sensors.counts - start_counts).keys() & {"vote_sent", "release_accepted"}:
+            self._idle_bytes.append(sensors.metered_bytes - start_bytes)
+        self._read_views(night)
+
+    def _read_views(self, night: int) -> None:
+        alarms, evaluation = (
+            self._nodes.client.get_view("alarms", Alarms),
+            self._nodes.client.get_view("evaluation", Evaluation),
+        )
+        for row in alarms.alarms:
+            if row.state != "silent":
+                key = int(row.sensor_id[1:]), round((row.start_s - self._clip_times_s[0]) / NIGHT_LENGTH_S)
+                (self._alarm_nights if row.state == "leak" else self._uncertain_alarms).setdefault(key, night)
+        self._drift_nights += [night] * bool(evaluation.fleet.drift)
+        self._releases += [evaluation.release] * (evaluation.release not in (None, *self._releases))
+        point, fleet = evaluation.operating_point, evaluation.fleet
+        print(
+            f"night {night - HISTORY_NIGHT_COUNT + 1}: release {evaluation.release} "
+            f"at {fleet.release_share}%, "
+            f"{alarms.leak_count} leak, {alarms.uncertain_count} uncertain, {alarms.silent_count} silent; "
+            f"rule {point.night_count} x {point.threshold_margin:+}, estimate {point.estimated_per_1000}; "
+            f"{sum(bool(row.drift) for row in evaluation.districts)} districts drift. {fleet.drift}",
+            flush=True,
+        )
+
+    def _list_leaking_sensors(self, night: int) -> list[int]:
+        return np.flatnonzero((self._soundscape.onsets <= night) & (night <= self._repair_nights)).tolist()
+
+    def _inspect_sensor(self, sensor: int, night: int) -> list[tuple[int, int, int, LabelValue]]:
+        """Repair any leak, and return (sensor, first night, last night, label) for the last two weeks."""
+        onset = self._soundscape.onsets[sensor]
+        rows = [(sensor, night - 13, night, LabelValue.NO_LEAK)]
+        if onset <= night:
+            self._repair_nights[sensor] = min(self._repair_nights[sensor], night)
+            rows.append((sensor, onset, self._repair_nights[sensor], LabelValue.LEAK))
+        return rows
+
+    def _import_labels(self, rows: list[tuple[int, int, int, LabelValue]]) -> None:
+        lines, path = ["sensor_id,start,end,label"], self._directory / "orders.csv"
+        for sensor, first, last, value in rows:
+            self._labels[sensor, first : last + 1] = value
+            start, end = (format_time(self._clip_times_s[night])[:10] for night in (first, last))
+            lines.append(f"{self._names[sensor]},{start},{end},{value.name}")
+        if rows:
+            path.write_text("\n".join(lines))
+            self._nodes.run_command("labels", "import", path, "--time-zone", "UTC")
+
+    def _kill_node(self, role: str, is_disk_lost: bool) -> None:
+        leader = self._nodes.client.get_status().node
+        names = [name for name in self._nodes.names if name.startswith("gateway") == (role == "gateway")]
+        name = str(self._rng.choice([name for name in names if (name == leader) == (role == "leader")]))
+        self._nodes.kill_node(name, is_disk_lost)
+        self._faults.append(f"{role} {'wiped' if is_disk_lost else 'killed'}")
+
+    def _advance_time(self, end_s: float) -> None:
+        time_s = self._nodes.time_s
+        while time_s[0] < end_s:
+            status = self._wait_for_leader()
+            self._runner.run(self._sensors.run_due_wakes())
+            step_s = IDLE_STEP_S
+            if status.progress.phase != "finished":  # Reach each deadline through the end of the wake window.
+                remaining_s = status.progress.remaining_s
+                step_s = min(step_s, remaining_s - 120 if remaining_s > 121 else max(remaining_s, 0) + 1)
+            time_s[0] = min(time_s[0] + step_s, end_s)
+
+    def _wait_for_leader(self) -> object:
+        """Return the status once no round is being closed, and no release computed."""
+        deadline_s = time.monotonic() + 5 * TIMEOUT_S
+        while time.monotonic() < deadline_s:
+            time.sleep(0.03)
+            status = self._nodes.client.get_status()
+            progress = status.progress if status.is_from_leader else None
+            if (
+                progress
+                and progress.phase not in ("report", "commit")
+                and "being computed" not in progress.release_note
+            ):
+                return status
+        raise StalledError(f"the cluster is stalled: {status}")
+
+    def _summarize_run(self) -> dict[str, object]:
+        nodes, sensors, honest = self._nodes, self._sensors, self._honest
+        onsets, nights = self._soundscape.onsets, range(HISTORY_NIGHT_COUNT + 3, self._season_night)
+        is_honest, found, false_count = np.isin(np.arange(len(onsets)), honest), set(), 0
+        for (sensor, _), night in self._alarm_nights.items():
+            if not onsets[sensor] <= night <= self._repair_nights[sensor]:
+                false_count += bool(is_honest[sensor]) and night in nights
+            elif night < onsets[sensor] + 3:
+                found.add(sensor)
+        leaks = [sensor for sensor in honest.tolist() if onsets[sensor] in nights[:-2]]
+        history = nodes.run_command("alarms", "--history")
+        logged = {(int(row["sensor_id"][1:]), row["sequence"], row["state"]) for row in history}
+        held = np.array([agent.field.get_label_values(self._clip_times_s) for agent in sensors.agents])
+        time.sleep(self._options.pause_s)
+        progress, alarms = nodes.run_command("labels", "status")["fleet"], nodes.run_command("alarms")
+        idle_s = np.mean(self._idle_bytes, axis=0) * 8 / RadioSettings().bits_per_second
+        scale = 1000 / max(1, len(honest) * len(nights))
+        return {
+            "false_alarms": false_count,
+            "false_alarms_per_1000": round(false_count * scale, 2),
+            "uncertain_alarms_per_1000": round(
+                sum(night in nights for night in self._uncertain_alarms.values()) * scale, 2
+            ),
+            "leaks": len(leaks),
+            "leaks_found_in_3_nights": len(found.intersection(leaks)),
+            "drift_alert_nights": [night - HISTORY_NIGHT_COUNT + 1 for night in self._drift_nights],
+            "accuracy_by_release": self._measure_releases(),
+            "faults": self._faults,
+            "acknowledged_alarms": len(sensors.acknowledged_alarms),
+            "lost_alarms": len(sensors.acknowledged_alarms - logged),
+            "stored_labels": progress["label_count"],
+            "confirmed_labels": progress["delivered_count"],
+            "received_labels": sensors.counts["labels_received"],
+            "sensors_with_wrong_labels": len(
+                set(np.flatnonzero((held != self._labels).any(axis=1))) - sensors.muted
+            ),
+            "are_muted_sensors_listed": {int(row["sensor_id"][1:]) for row in alarms if row["note"]}
+            == sensors.muted,
+            "idle_radio_s_per_day": round(idle_s[honest].mean(), 3),
+            "without_status": round(idle_s[list(sensors.unreporting)].mean(), 3),
+        }
+
+    def _measure_releases(self) -> dict[int, list[float]]:
+        """Return each release's balanced accuracy in the old and the new season."""
+        tests = [generate_test_clips(self._source, self._options.test_clips, flag) for flag in (False, True)]
+        models = [
+            self._nodes.client.get_view("model", Model, {"version": number}) for number in self._releases
+        ]
+        return {
+            model.version: [
+                round(100 * np.mean(assess_features(model, features).is_leak == labels), 1)
+                for features, labels in tests
+            ]
+            for model in models
+        }
+
+
+def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    integers = {
+        "seed": 901,
+        "sensors": 4000,
+        "districts": 8,
+        "nights": 30,
+        "season-night": 20,
+        "rounds": None,
+    }
+    for name, default in (integers | {"width": None, "workers": 2, "test-clips": 4000}).items():
+        parser.add_argument(f"--{name}", type=int, default=default)
+    for name, default in {"liar-share": 0, "false-alarms-per-1000": 1, "pause-s": 2}.items():
+        parser.add_argument(f"--{name}", type=float, default=default)
+    parser.add_argument("--family", default="builtin")
+    return parser.parse_args(arguments)
+
+
+if __name__ == "__main__":
+    raise_descriptor_limit()
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        print(json.dumps(Month(parse_options(), Path(temporary_directory)).run_nights()))

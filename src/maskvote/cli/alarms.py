@@ -1,0 +1,92 @@
+"""`maskvote alarms` and `maskvote evaluate`."""
+
+import sys
+from typing import Annotated
+
+import typer
+from msgspec.structs import astuple
+
+from maskvote.cli.operator_options import CsvOption, LimitOption, Session
+from maskvote.cli.output import format_cell, format_time, print_rows, print_structs, print_table
+
+_EVALUATION_HEADER = (
+    *(
+        "district",
+        "sensors",
+        "release_%",
+        "reporting",
+        "clips",
+        "accuracy_%",
+        "recall_%",
+        "false_positives_%",
+    ),
+    *("alarms_%", "new_per_1000", "uncertain_%", "silent", "drift"),
+)
+
+
+def run_alarms_command(
+    session: Session,
+    limit: LimitOption = 2_000_000,
+    is_history: Annotated[
+        bool, typer.Option("--history", help="List each start and end of an alarm.")
+    ] = False,
+    is_csv: CsvOption = False,
+) -> None:
+    """List the sensors with a persistent leak or uncertain sound, and the silent ones, most urgent first."""
+    from maskvote.cloud.field.views import AlarmEventRow, Alarms
+
+    if is_history:
+        events = [
+            (row.sensor_id, row.sequence, row.state, format_time(row.start_s), format_time(row.logged_s))
+            for row in session.client.get_view("alarm-events", list[AlarmEventRow], {"limit": limit})
+        ]
+        print_rows(("sensor_id", "sequence", "state", "start", "logged"), events, session.is_json, is_csv)
+        return
+    view = session.client.get_view("alarms", Alarms, {"limit": limit})
+    rows = [(*row[:3], row[3] and format_time(row[3]), *row[4:]) for row in map(astuple, view.alarms)]
+    if not (session.is_json or is_csv):
+        print(
+            f"Leaks: {view.leak_count:,}; uncertain: {view.uncertain_count:,}; silent: {view.silent_count:,}"
+        )
+        if not rows:
+            return
+        print()
+    header = ("sensor_id", "district_id", "state", "start", "nights", "score", "label", "note")
+    print_rows(header, rows, session.is_json, is_csv)
+
+
+def run_evaluate_command(session: Session, is_csv: CsvOption = False) -> None:
+    """Show, per district, the release's accuracy in the field, its alarm rates and its rollout, and any
+    drift."""
+    from maskvote.cloud.field.views import Evaluation, EvaluationRow
+
+    view = session.client.get_view("evaluation", Evaluation)
+    point, is_table = view.operating_point, not (session.is_json or is_csv)
+    if is_table:
+        estimate = "" if point.estimated_per_1000 is None else f", estimated {point.estimated_per_1000:g}"
+        print(f"Release:       {'none yet' if view.release is None else view.release}")
+        print(f"False alarms:  set to {point.false_alarms_per_1000:g} per 1,000 sensors and night{estimate}")
+        print(
+            f"Alarm rule:    {point.night_count} consecutive nights with a score above "
+            f"{point.threshold_margin:+.2f}" + (f" ({point.note})\n" if point.note else "\n")
+        )
+        print_table(
+            _EVALUATION_HEADER,
+            [(*astuple(row)[:-1], bool(row.drift)) for row in (*view.districts, view.fleet)],
+        )
+    else:
+        print_structs(EvaluationRow, view.districts, session.is_json, is_csv)
+    alerts = [f"Drift in the whole fleet: {view.fleet.drift}."] * bool(view.fleet.drift)
+    alerts += [
+        f"Drift in {format_cell(row.district_id)}: {row.drift}." for row in view.districts if row.drift
+    ]
+    if alerts:
+        alerts.append(
+            "Import recent labels, add recent clips with `maskvote trusted add`, and run `maskvote retrain`."
+        )
+    if view.unreported_districts:
+        alerts.append(
+            f"{len(view.unreported_districts)} districts have not reported since this cloud node started."
+        )
+    if alerts:
+        print("", *alerts, sep="\n", file=sys.stdout if is_table else sys.stderr)

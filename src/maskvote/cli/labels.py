@@ -1,0 +1,75 @@
+"""`maskvote labels`."""
+
+from datetime import tzinfo
+from pathlib import Path
+from typing import Annotated
+from zoneinfo import ZoneInfo
+
+import typer
+
+from maskvote.cli.operator_options import ChangeSession, CsvOption, LimitOption, Session
+from maskvote.cli.output import format_time, print_json, print_rows, print_structs
+from maskvote.errors import InputError
+from maskvote.recordings.dates import DateOrder
+
+
+def run_import_command(
+    session: ChangeSession,
+    file: Annotated[Path, typer.Argument(help="CSV with the columns sensor_id, start, end and label.")],
+    date_order: Annotated[
+        DateOrder | None, typer.Option(help="How to read 03/04/2031, if no date in the file settles it.")
+    ] = None,
+    time_zone: Annotated[
+        str | None,
+        typer.Option(help="Of times without an offset, such as Europe/Oslo. Default: this machine's."),
+    ] = None,
+) -> None:
+    """Import repair orders and surveys. A later row or import overrides an earlier one; `unknown`
+    withdraws."""
+    from maskvote.cloud.commands import MAX_IMPORTED_LABEL_COUNT, ImportLabels, LabelRanges
+    from maskvote.recordings.label_files import read_label_file
+
+    rows = read_label_file(file, MAX_IMPORTED_LABEL_COUNT, date_order, _load_time_zone(time_zone))
+    session.commit_command(
+        ImportLabels(rows.sensors, LabelRanges(rows.starts_s, rows.ends_s, list(map(int, rows.values)))),
+        f"Imported {len(rows.sensors):,} rows for {len(set(rows.sensors)):,} sensors; "
+        "`maskvote labels status` shows how many have arrived.",
+    )
+
+
+def run_status_command(session: Session, is_csv: CsvOption = False) -> None:
+    """Show, per district, how many labels have reached their sensors, and the sensors in each stratum."""
+    from maskvote.cloud.field.views import LabelProgress, LabelProgressRow
+
+    progress = session.client.get_view("label-progress", LabelProgress)
+    if session.is_json and not is_csv:
+        print_json(progress)
+        return
+    if not is_csv:
+        print(f"{progress.fleet.delivered_count:,} of {progress.fleet.label_count:,} labels have arrived.\n")
+    print_structs(LabelProgressRow, progress.districts, session.is_json, is_csv)
+
+
+def run_list_command(
+    session: Session,
+    sensor: Annotated[str | None, typer.Argument(help="A sensor's ID. Default: all sensors.")] = None,
+    limit: LimitOption = 2_000_000,
+    is_csv: CsvOption = False,
+) -> None:
+    """List the labels in force, after all corrections. `labels import` reads the CSV."""
+    from maskvote.cloud.field.views import LabelRow
+    from maskvote.recordings.tables import normalize_identifier
+
+    query = {"sensor": None if sensor is None else normalize_identifier(sensor), "limit": str(limit)}
+    rows = [
+        (row.sensor_id, format_time(row.start_s), format_time(row.end_s), row.label)
+        for row in session.client.get_view("labels", list[LabelRow], query)
+    ]
+    print_rows(("sensor_id", "start", "end", "label"), rows, session.is_json, is_csv)
+
+
+def _load_time_zone(name: str | None) -> tzinfo | None:
+    try:
+        return None if name is None else ZoneInfo(name)
+    except (KeyError, ValueError, OSError) as error:
+        raise InputError(f"--time-zone {name!r}: expected an IANA name such as Europe/Oslo or UTC") from error

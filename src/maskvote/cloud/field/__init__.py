@@ -1,0 +1,1 @@
+"""Labels, alarms, statuses and the operating point in the cloud (docs/field.md)."""

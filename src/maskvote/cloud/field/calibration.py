@@ -1,0 +1,113 @@
+"""The leader derives the alarm rule from the statuses in the worker process, and commits it if it changes."""
+
+import logging
+import math
+from functools import partial
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from maskvote.cloud.field.alarm_log import NoChangeError
+from maskvote.cloud.field.statuses import StatusTable, select_current_statuses
+from maskvote.cloud.field.tables import LABELS, POLICY_PART, AlarmPolicy, get_alarm_policy
+from maskvote.cloud.proposer import Proposer
+from maskvote.cloud.state import Change, ClusterState
+from maskvote.field.labels import get_night_labels
+from maskvote.field.nights import compute_score_bins
+from maskvote.field.operating_point import NightHistory, derive_operating_point
+from maskvote.model.model_file import Model, predict_clips
+from maskvote.protocol.field_messages import NIGHT_LENGTH_S, STATUS_NIGHT_COUNT, Rows
+from maskvote.runtime.host import Host
+
+CALIBRATION_INTERVAL_S = NIGHT_LENGTH_S / 4
+SETTLING_DELAY_S = 3.0  # for the statuses that other gateways send at the same time
+LIMIT_NOTE = "a stricter rule would hide leaks; retrain, or check the sensors that raise the alarms"
+
+logger = logging.getLogger(__name__)
+
+
+def derive_policy(
+    policy: AlarmPolicy, statuses: Rows, labels: Rows, model: Model, trusted_leaks: NDArray[np.float32]
+) -> AlarmPolicy:
+    """Runs in the worker process. `trusted_leaks` are the features of the trusted leak clips."""
+    ages = np.arange(STATUS_NIGHT_COUNT)
+    is_uncertain = (statuses["uncertain_nights"][:, None] >> ages & 1).astype(np.bool_)
+    label_values = get_night_labels(labels, statuses["sensor"][:, None], statuses["night"][:, None] - ages)
+    history = NightHistory(statuses["night_bins"], is_uncertain, label_values)
+    leak_bins = compute_score_bins(predict_clips(model, trusted_leaks)[0], model.publication.threshold)
+    point = derive_operating_point(history, leak_bins, policy.false_alarms_per_1000, policy.rule)
+    if point is None:
+        return policy
+    note = LIMIT_NOTE if point.is_limited else ""
+    return replace(
+        policy, rule=point.rule, estimated_per_1000=float(f"{point.estimated_per_1000:.2g}"), note=note
+    )
+
+
+class Calibrator:
+    def __init__(self, host: Host, state: ClusterState, proposer: Proposer, statuses: StatusTable) -> None:
+        self._host, self._state, self._proposer, self._statuses = host, state, proposer, statuses
+        self._inputs: tuple[float, int] | None = None  # (setting, release number) of the last derivation
+        self._due_s, self._status_count = -math.inf, 0
+        self._is_running = False
+
+    def schedule_derivation(self) -> None:
+        """Call after new statuses and commits. A derivation runs if its inputs have changed enough."""
+        state = self._state
+        if not self._is_running and state.log.is_leader and state.release and self._statuses.has_statuses:
+            self._is_running = True
+            self._host.clock.call_later(SETTLING_DELAY_S, self._start_job)
+
+    def _start_job(self) -> None:
+        state, release, self._is_running = self._state, self._state.release, False
+        if release is None or not state.log.is_leader:
+            return
+        policy, now_s, rows = (
+            get_alarm_policy(state),
+            self._host.duration_clock.get_time_s(),
+            self._statuses.get_rows(),
+        )
+        is_current = select_current_statuses(rows, release.number, self._host.schedule_clock.get_time_s())
+        indexes = np.flatnonzero(is_current & (state.sensor_districts >= 0))
+        inputs = policy.false_alarms_per_1000, release.number
+        if inputs == self._inputs and now_s < self._due_s and len(indexes) <= 2 * self._status_count:
+            return
+        self._inputs, self._due_s, self._status_count = inputs, now_s + CALIBRATION_INTERVAL_S, len(indexes)
+        model, self._is_running = Model(state.parameters.settings, release.publication, release.number), True
+        self._host.worker.submit_job(
+            derive_policy,
+            (
+                policy,
+                rows[indexes],
+                LABELS.read_rows(state),
+                model,
+                state.trusted.features[state.trusted.labels],
+            ),
+            partial(self._propose_policy, policy, release.number),
+            self._handle_error,
+        )
+
+    def _propose_policy(self, previous: AlarmPolicy, release_number: int, policy: AlarmPolicy) -> None:
+        def build_change(state: ClusterState) -> Change:
+            if (
+                get_alarm_policy(state) != previous
+                or not state.release
+                or state.release.number != release_number
+            ):
+                raise NoChangeError
+            return Change({POLICY_PART: policy})
+
+        self._is_running = False
+        if policy != previous:
+            self._proposer.submit_change(build_change, self._handle_outcome)
+        self.schedule_derivation()
+
+    def _handle_outcome(self, outcome: int | Exception) -> None:
+        if isinstance(outcome, Exception):
+            self._inputs = None
+
+    def _handle_error(self, error: Exception) -> None:
+        logger.error("the derivation of the alarm rule failed", exc_info=error)
+        self._host.counters["alarm_rule_failures"] += 1
+        self._is_running = False

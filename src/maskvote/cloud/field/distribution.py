@@ -1,0 +1,116 @@
+"""The leader's answers to FieldRequests: each gateway's labels and alarm marks, a page at a time."""
+
+import hashlib
+
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.cloud.assignments import list_gateway_districts
+from maskvote.cloud.field.tables import ALARMS, LABELS, POLICY_PART, ChunkedTable, get_alarm_policy
+from maskvote.cloud.state import ClusterState
+from maskvote.protocol.field_backhaul import FieldPosition, FieldUpdate, get_row_keys
+from maskvote.protocol.keys import get_gateway_name
+from maskvote.runtime.host import Host
+
+PAGE_ROW_COUNT = 128  # 2 kB, which delays a round on a slow backhaul by under a second
+GATEWAYS_PER_STEP = 32
+ROSTER_PARTS = ("fleet", "topology")
+
+
+def list_gateway_sensors(state: ClusterState, gateway: int) -> NDArray[np.int64]:
+    rosters = [state.rosters[district] for district in list_gateway_districts(state, gateway)]
+    return np.concatenate([np.zeros(0, np.int64), *rosters])
+
+
+class Distributor:
+    def __init__(self, host: Host, state: ClusterState) -> None:
+        self._host, self._state = host, state
+        self._requests: dict[int, FieldPosition] = {}
+        self._unchecked: dict[int, None] = {}  # an ordered set of gateways
+        self._part_hashes: tuple[bytes, ...] = ()
+
+    def add_request(self, gateway: int, position: FieldPosition) -> None:
+        self._requests[gateway] = position
+        self._schedule_checks([gateway])
+
+    def remove_request(self, gateway: int) -> None:
+        self._requests.pop(gateway, None)
+
+    def handle_log_change(self) -> None:
+        state, hashes = self._state, tuple[bytes, ...]()
+        if state.log.is_leader:
+            names = [*ROSTER_PARTS, *LABELS.list_parts(state), *ALARMS.list_parts(state), POLICY_PART]
+            hashes = state.get_part_hashes(list(filter(state.log.has_part, names)))
+        if hashes != self._part_hashes:
+            self._part_hashes = hashes
+            self._schedule_checks(list(self._requests))
+
+    def _schedule_checks(self, gateways: list[int]) -> None:
+        if gateways and not self._unchecked:
+            self._host.clock.call_later(0, self._answer_requests)
+        self._unchecked |= dict.fromkeys(gateways)
+
+    def _answer_requests(self) -> None:
+        gateways, self._unchecked = list(self._unchecked), {}
+        if not self._state.log.is_leader:
+            return
+        for gateway in gateways[:GATEWAYS_PER_STEP]:
+            if gateway in self._requests and (update := self._build_update(gateway)).end != update.request:
+                del self._requests[gateway]
+                self._host.send(get_gateway_name(gateway), update)
+        self._schedule_checks(gateways[GATEWAYS_PER_STEP:])
+
+    def _build_update(self, gateway: int) -> FieldUpdate:
+        state, request = self._state, self._requests[gateway]
+        digests: dict[int, bytes] = state.compute_cached("roster_digests", ROSTER_PARTS, dict)
+        if gateway not in digests:
+            digests[gateway] = hashlib.sha256(list_gateway_sensors(state, gateway).tobytes()).digest()[:8]
+        held = request if request.roster_digest == digests[gateway] else FieldPosition()
+        label_start, label_end, labels, has_more_labels = self._read_page(LABELS, gateway, held.label_key)
+        alarm_start, alarm_end, alarms, has_more_alarms = self._read_page(ALARMS, gateway, held.alarm_key)
+        return FieldUpdate(
+            request,
+            FieldPosition(label_key=label_start, alarm_key=alarm_start),
+            FieldPosition(digests[gateway], label_end, alarm_end, get_alarm_policy(state).rule),
+            not (has_more_labels or has_more_alarms),
+            self._host.schedule_clock.get_time_s(),
+            labels,
+            alarms,
+        )
+
+    def _read_page(self, table: ChunkedTable, gateway: int, key: int) -> tuple[int, int, bytes, bool]:
+        """Return (first key, last key, rows, whether more follow). An unknown `key` starts over at 0.
+
+        A page ends between keys, so a gateway never holds only some of a sensor's rows of one entry.
+        """
+        positions, keys = self._get_gateway_rows(table, gateway)
+        start = int(np.searchsorted(keys, key, "right"))
+        if not start or keys[start - 1] != key:
+            start = key = 0
+        if start == len(keys):
+            return key, key, b"", False
+        last_key = int(keys[min(start + PAGE_ROW_COUNT, len(keys)) - 1])
+        stop = int(np.searchsorted(keys, last_key, "right"))
+        return key, last_key, table.read_rows(self._state)[positions[start:stop]].tobytes(), stop < len(keys)
+
+    def _get_gateway_rows(
+        self, table: ChunkedTable, gateway: int
+    ) -> tuple[NDArray[np.intp], NDArray[np.int64]]:
+        """Return the positions in `table` of the rows of the gateway's sensors, and their keys."""
+        state, rows = self._state, table.read_rows(self._state)
+        parts = [*ROSTER_PARTS, *table.list_parts(state)]
+
+        def group_by_district() -> list[NDArray[np.intp]]:
+            districts = state.sensor_districts.astype(np.int16)  # NumPy sorts 16-bit keys in linear time.
+            row_districts = np.append(districts, np.int16(-1)).take(rows["sensor"], mode="clip")
+            order = np.argsort(row_districts, kind="stable")
+            return np.split(order, np.searchsorted(row_districts[order], range(len(state.rosters))))[1:]
+
+        cache: dict[int, tuple[NDArray[np.intp], NDArray[np.int64]]]
+        cache = state.compute_cached(f"gateway_{table.name}", parts, dict)
+        if gateway not in cache:
+            groups = state.compute_cached(f"district_{table.name}", parts, group_by_district)
+            selected = [groups[district] for district in list_gateway_districts(state, gateway)]
+            positions = np.sort(np.concatenate([np.zeros(0, np.intp), *selected]))
+            cache[gateway] = positions, get_row_keys(rows[positions])
+        return cache[gateway]

@@ -1,0 +1,246 @@
+"""Builds the field views from a snapshot, so that a thread can do it while the node goes on."""
+
+import math
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.cloud.field import views
+from maskvote.cloud.field.statuses import MAX_NIGHT_AGE, StatusTable, select_current_statuses
+from maskvote.cloud.field.tables import ALARMS, LABELS, AlarmPolicy, get_alarm_policy, get_latest_alarms
+from maskvote.cloud.state import ClusterState
+from maskvote.field.drift import compute_accuracy, compute_score_shifts, list_drift_reasons
+from maskvote.field.labels import resolve_labels
+from maskvote.field.nights import THRESHOLD_BIN, get_score_margin
+from maskvote.protocol.field_messages import NIGHT_LENGTH_S, AlarmState, LabelValue, Rows
+from maskvote.protocol.sensor_messages import MAX_SLEEP_S
+
+SILENCE_TIMEOUT_S = 2 * MAX_SLEEP_S
+RATE_NIGHT_COUNT = 7
+FLEET_NAME = "(all)"
+
+Flags = NDArray[np.bool_]
+
+
+@dataclass(frozen=True)
+class FieldSnapshot:
+    """The arrays other than `alarms`, `labels` and `reported_districts` are by sensor index."""
+
+    time_s: float
+    cluster_age_s: float
+    sensor_names: list[str]
+    district_names: list[str]
+    rosters: list[NDArray[np.int64]]
+    districts: NDArray[np.int64]
+    strata: NDArray[np.uint8]
+    statuses: Rows
+    latest_alarms: Rows
+    alarms: Rows
+    labels: Rows
+    reported_districts: Flags
+    release_number: int | None
+    policy: AlarmPolicy
+
+    @cached_property
+    def is_unreachable(self) -> Flags:
+        contact_s = self.statuses["contact_s"]
+        is_old_cluster = self.cluster_age_s > SILENCE_TIMEOUT_S
+        is_overdue = np.where(contact_s > 0, contact_s < self.time_s - SILENCE_TIMEOUT_S, is_old_cluster)
+        return np.asarray(is_overdue & (self.districts >= 0) & self.reported_districts[self.districts])
+
+    @cached_property
+    def is_silent(self) -> Flags:
+        """A sensor is also silent if it reports, but has stopped recording."""
+        rows = self.statuses
+        is_mute = (rows["status_s"] > 0) & (rows["night"] < self.time_s // NIGHT_LENGTH_S - MAX_NIGHT_AGE)
+        return np.asarray(
+            self.is_unreachable | (is_mute & (self.districts >= 0) & self.reported_districts[self.districts])
+        )
+
+    @cached_property
+    def alarm_states(self) -> NDArray[np.uint8]:
+        return np.asarray(self.latest_alarms["state"] * (self.districts >= 0), np.uint8)
+
+
+def take_snapshot(state: ClusterState, statuses: StatusTable, now_s: float) -> FieldSnapshot:
+    sensor_count, genesis = state.fleet.sensor_count, state.get_record(0)
+    return FieldSnapshot(
+        now_s,
+        math.inf if genesis is None else now_s - genesis.time_s,
+        state.sensor_names,
+        [district.name for district in state.topology.districts],
+        state.rosters,
+        state.sensor_districts,
+        state.next_fleet.get_strata()[:sensor_count],
+        statuses.get_rows().copy(),
+        get_latest_alarms(state)[:sensor_count],
+        ALARMS.read_rows(state),
+        LABELS.read_rows(state),
+        statuses.list_reported_districts(),
+        None if state.release is None else state.release.number,
+        get_alarm_policy(state),
+    )
+
+
+def list_alarms(snapshot: FieldSnapshot, limit: int) -> views.Alarms:
+    """Leaks come first, then uncertain and silent sensors; among each, the unlabelled, loud and old ones."""
+    states, is_silent = snapshot.alarm_states, snapshot.is_silent
+    sensors = np.flatnonzero((states > 0) | is_silent)
+    kinds = np.where(states[sensors] > 0, states[sensors] - 1, 2)
+    events, statuses, is_unreachable = (
+        snapshot.latest_alarms[sensors],
+        snapshot.statuses[sensors],
+        snapshot.is_unreachable[sensors],
+    )
+    mute_s = (statuses["night"].astype(np.int64) + 1) * NIGHT_LENGTH_S * (statuses["night"] > 0)
+    starts_s = np.where(kinds < 2, events["start_s"], np.where(is_unreachable, statuses["contact_s"], mute_s))
+    is_newer = (statuses["night"] >= events["start_s"] // NIGHT_LENGTH_S) & (statuses["night_bins"][:, 0] > 0)
+    bins = np.where(is_newer, statuses["night_bins"][:, 0], events["score_bin"]).astype(np.int64) * (
+        kinds < 2
+    )
+    labels = _find_latest_labels(snapshot.labels, sensors, starts_s) * (kinds < 2)
+    notes = is_silent[sensors].astype(np.int64) + is_unreachable
+    order = np.lexsort((starts_s, -bins, labels > 0, kinds))[:limit]
+    columns = (sensors, snapshot.districts[sensors], kinds, starts_s, bins, labels, notes)
+    rows = [
+        views.AlarmRow(
+            snapshot.sensor_names[sensor],
+            snapshot.district_names[district],
+            ("leak", "uncertain", "silent")[kind],
+            start_s or None,
+            max(1, math.ceil((snapshot.time_s - start_s) / NIGHT_LENGTH_S)) if start_s else None,
+            get_score_margin(score_bin) if score_bin else None,
+            (None, "no_leak", "leak")[label],
+            ("", "no recent recordings", "no radio contact")[note],
+        )
+        for sensor, district, kind, start_s, score_bin, label, note in np.column_stack(columns)[
+            order
+        ].tolist()
+    ]
+    return views.Alarms(
+        snapshot.time_s, int((kinds == 0).sum()), int((kinds == 1).sum()), int(is_silent.sum()), rows
+    )
+
+
+def list_alarm_events(snapshot: FieldSnapshot, limit: int) -> list[views.AlarmEventRow]:
+    state_names = [state.name.lower() for state in AlarmState]
+    return [
+        views.AlarmEventRow(snapshot.sensor_names[sensor], sequence, state_names[state], start_s, logged_s)
+        for _, sensor, sequence, state, _, start_s, logged_s in snapshot.alarms[-limit:].tolist()
+    ]
+
+
+def evaluate_release(snapshot: FieldSnapshot) -> views.Evaluation:
+    statuses, number, policy = snapshot.statuses, snapshot.release_number, snapshot.policy
+    is_reporting = select_current_statuses(statuses, number or -1, snapshot.time_s)
+    evaluations = statuses["evaluation"] * (statuses["status_release"] == (number or -1))[:, None]
+    # Imported labels say which sensors can have clips of a class, so no other sensor can invent them.
+    for is_leak, can_have_clips in enumerate((snapshot.strata > 0, snapshot.strata == LabelValue.LEAK)):
+        if can_have_clips.any():
+            evaluations[~can_have_clips, is_leak::2] = 0
+    holds_release, is_uncertain = statuses["release"] == number, (statuses["uncertain_nights"] & 1) > 0
+    is_suspect = is_uncertain | (statuses["night_bins"][:, 0] > THRESHOLD_BIN)
+    shifts, alarms = compute_score_shifts(statuses["night_bins"]), snapshot.alarms
+    is_new = (alarms["state"] == AlarmState.LEAK) & (
+        alarms["logged_s"] > snapshot.time_s - RATE_NIGHT_COUNT * NIGHT_LENGTH_S
+    )
+    night_count = min(max(snapshot.cluster_age_s / NIGHT_LENGTH_S, 1), RATE_NIGHT_COUNT)
+    nightly_alarms = np.bincount(alarms["sensor"][is_new], minlength=len(statuses)) / night_count
+
+    def build_row(name: str, sensors: NDArray[np.int64]) -> views.EvaluationRow:
+        reporting, accuracy = sensors[is_reporting[sensors]], compute_accuracy(evaluations[sensors])
+        return views.EvaluationRow(
+            name,
+            len(sensors),
+            None if number is None else _scale_mean(holds_release[sensors]),
+            len(reporting),
+            int(evaluations[sensors].sum()),
+            _scale_share(accuracy.balanced_accuracy),
+            _scale_share(accuracy.recall),
+            _scale_share(accuracy.false_positive_rate),
+            _scale_mean(snapshot.alarm_states[sensors] == AlarmState.LEAK),
+            _scale_mean(nightly_alarms[sensors], 1000),
+            _scale_mean(is_uncertain[reporting]),
+            int(snapshot.is_silent[sensors].sum()),
+            "; ".join(list_drift_reasons(shifts[reporting], is_suspect[reporting], accuracy)),
+        )
+
+    districts = list(zip(snapshot.district_names, snapshot.rosters, snapshot.reported_districts, strict=True))
+    return views.Evaluation(
+        snapshot.time_s,
+        number,
+        views.OperatingPointView(
+            policy.false_alarms_per_1000,
+            policy.estimated_per_1000,
+            get_score_margin(policy.rule.threshold_bin),
+            policy.rule.night_count,
+            policy.note,
+        ),
+        build_row(FLEET_NAME, np.flatnonzero(snapshot.districts >= 0)),
+        [build_row(name, roster) for name, roster, _ in districts],
+        [name for name, roster, is_reported in districts if len(roster) and not is_reported],
+    )
+
+
+def count_labels(snapshot: FieldSnapshot) -> views.LabelProgress:
+    labels = snapshot.labels[snapshot.labels["sensor"] < len(snapshot.statuses)]
+    is_delivered = labels["entry"] <= snapshot.statuses["label_cursor"][labels["sensor"]]
+    columns = [
+        np.bincount(sensors, minlength=len(snapshot.statuses))
+        for sensors in (labels["sensor"], labels["sensor"][is_delivered])
+    ]
+    counts = np.column_stack([*columns, *(snapshot.strata == value for value in reversed(LabelValue))])
+    rows = [
+        views.LabelProgressRow(name, *counts[roster].sum(axis=0).tolist())
+        for name, roster in zip(snapshot.district_names, snapshot.rosters, strict=True)
+    ]
+    totals = counts[snapshot.districts >= 0].sum(axis=0).tolist()
+    return views.LabelProgress(views.LabelProgressRow(FLEET_NAME, *totals), rows)
+
+
+def list_labels(snapshot: FieldSnapshot, sensor_index: int | None, limit: int) -> list[views.LabelRow]:
+    """Return the labels in force, after all corrections."""
+    rows = (
+        snapshot.labels
+        if sensor_index is None
+        else snapshot.labels[snapshot.labels["sensor"] == sensor_index]
+    )
+    value_names = [value.name.lower() for value in LabelValue]
+    return [
+        views.LabelRow(snapshot.sensor_names[sensor], start_s, end_s, value_names[value])
+        for _, sensor, start_s, end_s, value in resolve_labels(rows)[:limit].tolist()
+    ]
+
+
+def build_field_gauges(snapshot: FieldSnapshot) -> dict[str, float]:
+    evaluation = evaluate_release(snapshot)
+    return {
+        "leak_alarms": int((snapshot.alarm_states == AlarmState.LEAK).sum()),
+        "uncertain_alarms": int((snapshot.alarm_states == AlarmState.UNCERTAIN).sum()),
+        "silent_sensors": evaluation.fleet.silent_count,
+        "drift_alerts": sum(bool(row.drift) for row in (evaluation.fleet, *evaluation.districts)),
+    }
+
+
+def _find_latest_labels(
+    labels: Rows, sensors: NDArray[np.intp], starts_s: NDArray[np.integer]
+) -> NDArray[np.uint8]:
+    """Return the value of each sensor's latest label if that ends after its start. `sensors` ascend."""
+    rows, values = (
+        resolve_labels(labels[np.isin(labels["sensor"], sensors)]),
+        np.zeros(len(sensors), np.uint8),
+    )
+    rows = rows[np.diff(rows["sensor"].astype(np.int64), append=-1) != 0]
+    positions = np.searchsorted(sensors, rows["sensor"])
+    values[positions] = rows["value"] * (rows["end_s"] > starts_s[positions])
+    return values
+
+
+def _scale_mean(values: NDArray[np.bool_] | NDArray[np.float64], scale: int = 100) -> float | None:
+    return _scale_share(float(values.mean()), scale) if len(values) else None
+
+
+def _scale_share(share: float, scale: int = 100) -> float | None:
+    return None if math.isnan(share) else round(scale * share, 2)

@@ -1,0 +1,39 @@
+"""Routes a cloud node's field messages and log changes to the parts of this package."""
+
+from collections.abc import Callable
+
+from maskvote.cloud.field.alarm_log import AlarmLogger
+from maskvote.cloud.field.calibration import Calibrator
+from maskvote.cloud.field.distribution import Distributor
+from maskvote.cloud.field.statuses import StatusTable
+from maskvote.cloud.proposer import Proposer
+from maskvote.cloud.state import ClusterState
+from maskvote.protocol.field_backhaul import ALARM_ROW, AlarmReport, FieldRequest, StatusReport, decode_rows
+from maskvote.runtime.host import Host
+
+
+class FieldCoordinator:
+    def __init__(
+        self, host: Host, state: ClusterState, proposer: Proposer, is_closing_round: Callable[[], bool]
+    ) -> None:
+        self.statuses, self._distributor = StatusTable(host, state), Distributor(host, state)
+        self._alarms = AlarmLogger(host, state, proposer, is_closing_round)
+        self._calibrator = Calibrator(host, state, proposer, self.statuses)
+
+    def handle_message(self, gateway: int, message: FieldRequest | AlarmReport | StatusReport) -> None:
+        match message:
+            case FieldRequest():
+                self._distributor.add_request(gateway, message.position)
+            case AlarmReport():
+                self._alarms.add_report(gateway, decode_rows(message.alarms, ALARM_ROW))
+            case StatusReport():
+                self.statuses.handle_report(gateway, message)
+                self._calibrator.schedule_derivation()
+
+    def handle_disconnect(self, gateway: int) -> None:
+        self._distributor.remove_request(gateway)
+
+    def handle_log_change(self) -> None:
+        self._distributor.handle_log_change()
+        self._alarms.schedule_entry()
+        self._calibrator.schedule_derivation()

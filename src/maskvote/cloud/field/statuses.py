@@ -1,0 +1,77 @@
+"""Each sensor's last contact and status, in the memory of every cloud node. The gateways store them."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.cloud.assignments import list_gateway_districts
+from maskvote.cloud.state import ClusterState
+from maskvote.protocol.field_backhaul import (
+    CONTACT_SIZE_BYTES,
+    STATUS_ROW,
+    StatusReceipt,
+    StatusReport,
+    decode_rows,
+)
+from maskvote.protocol.field_messages import MAX_TIME_S, NIGHT_LENGTH_S, Rows
+from maskvote.protocol.keys import get_gateway_name
+from maskvote.runtime.host import Host
+
+BOOT_ID_SIZE_BYTES = 8
+MAX_NIGHT_AGE = 3  # of a status that still counts, in nights
+
+
+class StatusTable:
+    def __init__(self, host: Host, state: ClusterState) -> None:
+        self._host, self._state = host, state
+        self._boot_id = host.get_random_bytes(BOOT_ID_SIZE_BYTES)
+        self._rows = np.zeros(0, STATUS_ROW)
+        self._complete_gateways: set[int] = set()
+        self._boot_s = host.duration_clock.get_time_s()
+        self.has_statuses = False
+
+    def get_rows(self) -> Rows:
+        """Return one row for each sensor of the open round, by index."""
+        if (missing_count := self._state.fleet.sensor_count - len(self._rows)) > 0:
+            self._rows = np.concatenate([self._rows, np.zeros(missing_count, STATUS_ROW)])
+        return self._rows[: self._state.fleet.sensor_count]
+
+    def list_reported_districts(self) -> NDArray[np.bool_]:
+        """Return for each district whether a missing row means that nobody hears the sensor.
+
+        That is so once one of its gateways has sent all of its rows, or has failed to for a day.
+        """
+        is_overdue = self._host.duration_clock.get_time_s() - self._boot_s > NIGHT_LENGTH_S
+        gateways = (district.get_gateways() for district in self._state.topology.districts)
+        return np.array([is_overdue or not self._complete_gateways.isdisjoint(pair) for pair in gateways])
+
+    def handle_report(self, gateway: int, report: StatusReport) -> None:
+        """A node with an old registry would discard valid rows, so its receipt asks for them again."""
+        is_accepted = self._state.log.is_caught_up
+        if is_accepted:
+            self._merge_rows(gateway, decode_rows(report.statuses, STATUS_ROW))
+            if report.is_complete and report.boot_id == self._boot_id:
+                self._complete_gateways.add(gateway)
+        self._host.send(get_gateway_name(gateway), StatusReceipt(self._boot_id if is_accepted else b""))
+
+    def _merge_rows(self, gateway: int, rows: Rows) -> None:
+        held, state = self.get_rows(), self._state
+        rows = rows[rows["sensor"] < len(held)]
+        rows = rows[np.isin(state.sensor_districts[rows["sensor"]], list_gateway_districts(state, gateway))]
+        now_s = min(max(int(self._host.schedule_clock.get_time_s()), 0), MAX_TIME_S)
+        held_bytes, row_bytes = (
+            table.view(np.uint8).reshape(-1, STATUS_ROW.itemsize) for table in (held, rows)
+        )
+        for name, columns in (
+            ("contact_s", np.s_[:CONTACT_SIZE_BYTES]),
+            ("status_s", np.s_[CONTACT_SIZE_BYTES:]),
+        ):
+            rows[name] = np.minimum(rows[name], now_s)
+            is_newer = (rows[name] > 0) & (rows[name] >= np.minimum(held[name][rows["sensor"]], now_s))
+            held_bytes[rows["sensor"][is_newer], columns] = row_bytes[is_newer, columns]
+        self.has_statuses |= bool(rows["status_s"].any())
+
+
+def select_current_statuses(rows: Rows, release_number: int, now_s: float) -> NDArray[np.bool_]:
+    """Return for each row whether it has recent nights that this release has scored."""
+    is_recent = rows["night"] >= max(1, now_s // NIGHT_LENGTH_S - MAX_NIGHT_AGE)
+    return np.asarray(is_recent & (rows["status_release"] == release_number))

@@ -1,0 +1,94 @@
+"""The log's parts for labels, alarms and the alarm policy.
+
+Witnesses store only an entry's header, so these rows cost the gateways nothing, and get the log's
+replication, repair and backup. Each entry names every part, so a table has few chunks (journal/field.md).
+"""
+
+from dataclasses import dataclass
+from itertools import count, takewhile
+
+import msgspec
+import numpy as np
+
+from maskvote.cloud.state import ClusterState
+from maskvote.field.nights import DEFAULT_RULE
+from maskvote.field.operating_point import DEFAULT_FALSE_ALARMS_PER_1000
+from maskvote.protocol.field_backhaul import ALARM_ROW
+from maskvote.protocol.field_messages import LABEL_ROW, AlarmRule, Rows
+
+POLICY_PART = "alarm_policy"
+# New rows absorb the chunks before them, except a sealed one or one that is this much larger.
+CHUNK_GROWTH_FACTOR = 8
+SEALED_CHUNK_SIZE_BYTES = 8 * 2**20
+
+
+class AlarmPolicy(msgspec.Struct, frozen=True):
+    """The operator's setting, and the rule that the cloud has derived from it."""
+
+    false_alarms_per_1000: float = DEFAULT_FALSE_ALARMS_PER_1000
+    rule: AlarmRule = DEFAULT_RULE
+    estimated_per_1000: float | None = None
+    note: str = "the default rule applies until sensors have reported enough nights"
+
+
+@dataclass(frozen=True)
+class ChunkedTable:
+    """Rows in the parts NAME_0, NAME_1, ..., by entry and then by sensor. `name` ends in the format
+    number."""
+
+    name: str
+    row_type: np.dtype[np.void]
+
+    def list_parts(self, state: ClusterState) -> list[str]:
+        return list(takewhile(state.log.has_part, (f"{self.name}_{index}" for index in count())))
+
+    def read_rows(self, state: ClusterState) -> Rows:
+        parts = self.list_parts(state)
+        return state.compute_cached(
+            self.name, parts, lambda: np.frombuffer(b"".join(map(state.log.get_part, parts)), self.row_type)
+        )
+
+    def append_rows(self, state: ClusterState, rows: Rows, kept: Rows | None = None) -> dict[str, object]:
+        """Return the parts with which the next entry adds `rows`. `kept` replaces all earlier rows."""
+        rows = rows[np.argsort(rows["sensor"], kind="stable")]
+        rows["entry"] = state.log.next_index
+        names, data = [name for name in self.list_parts(state) if state.log.get_part(name)], rows.tobytes()
+        index = len(names)
+        if kept is not None:
+            index, data = 0, kept.tobytes() + data
+        while index and len(chunk := state.log.get_part(names[index - 1])) < min(
+            CHUNK_GROWTH_FACTOR * len(data), SEALED_CHUNK_SIZE_BYTES
+        ):
+            index, data = index - 1, chunk + data
+        return {**dict.fromkeys(names[index:], b""), f"{self.name}_{index}": data}
+
+
+LABELS, ALARMS = ChunkedTable("labels1", LABEL_ROW), ChunkedTable("alarms1", ALARM_ROW)
+
+
+def get_alarm_policy(state: ClusterState) -> AlarmPolicy:
+    return state.read_part(POLICY_PART, AlarmPolicy) if state.log.has_part(POLICY_PART) else AlarmPolicy()
+
+
+def set_false_alarm_rate(state: ClusterState, false_alarms_per_1000: float | None) -> dict[str, object]:
+    """Return the changed parts. The rule follows with the next derivation."""
+    if false_alarms_per_1000 is None:
+        return {}
+    return {
+        POLICY_PART: msgspec.structs.replace(
+            get_alarm_policy(state), false_alarms_per_1000=false_alarms_per_1000
+        )
+    }
+
+
+def get_latest_alarms(state: ClusterState) -> Rows:
+    """Return each sensor's latest event, by sensor index; all zeros if it has none."""
+
+    def select_rows() -> Rows:
+        rows, sensor_count = ALARMS.read_rows(state), state.next_fleet.sensor_count
+        positions, latest = np.full(sensor_count, -1), np.zeros(sensor_count, ALARM_ROW)
+        np.maximum.at(positions, rows["sensor"], np.arange(len(rows)))
+        latest[positions >= 0] = rows[positions[positions >= 0]]
+        return latest
+
+    return state.compute_cached("latest_alarms", ["next_fleet", *ALARMS.list_parts(state)], select_rows)

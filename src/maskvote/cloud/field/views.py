@@ -1,0 +1,107 @@
+"""The JSON of the API's field routes. Clients import this without NumPy. Shares and rates are in percent."""
+
+from typing import Literal
+
+import msgspec
+
+
+class AlarmRow(msgspec.Struct, frozen=True, gc=False):
+    """`start_s` is None for a sensor that was never heard.
+
+    `score` is the latest night's margin over the release's per-clip threshold. `label` is the latest imported
+    label since the start: what a crew has found.
+    """
+
+    sensor_id: str
+    district_id: str
+    state: Literal["leak", "uncertain", "silent"]
+    start_s: int | None
+    night_count: int | None
+    score: float | None
+    label: str | None
+    note: str
+
+
+class Alarms(msgspec.Struct, frozen=True):
+    """The counts cover all alarms, also those beyond the request's limit."""
+
+    time_s: float
+    leak_count: int
+    uncertain_count: int
+    silent_count: int
+    alarms: list[AlarmRow]
+
+
+class AlarmEventRow(msgspec.Struct, frozen=True, gc=False):
+    sensor_id: str
+    sequence: int
+    state: str
+    start_s: int
+    logged_s: int
+
+
+class EvaluationRow(msgspec.Struct, frozen=True):
+    """`reporting_count` sensors have recent nights that the current release has scored.
+
+    The accuracy is on their `clip_count` labelled clips that no vote has used. `alarm_rate` is the share of
+    sensors with an open leak alarm, and `new_alarms_per_1000` the last week's new ones per night, true or
+    false. `uncertain_rate` is the share of reporting sensors whose latest night is uncertain.
+    """
+
+    district_id: str
+    sensor_count: int
+    release_share: float | None
+    reporting_count: int
+    clip_count: int
+    balanced_accuracy: float | None
+    leak_recall: float | None
+    false_positive_rate: float | None
+    alarm_rate: float | None
+    new_alarms_per_1000: float | None
+    uncertain_rate: float | None
+    silent_count: int
+    drift: str
+
+
+class OperatingPointView(msgspec.Struct, frozen=True):
+    """An alarm starts after `night_count` nights whose margin exceeds `threshold_margin`."""
+
+    false_alarms_per_1000: float
+    estimated_per_1000: float | None
+    threshold_margin: float
+    night_count: int
+    note: str
+
+
+class Evaluation(msgspec.Struct, frozen=True):
+    """`fleet` covers all districts. `unreported_districts` have sent no statuses since this node started."""
+
+    time_s: float
+    release: int | None
+    operating_point: OperatingPointView
+    fleet: EvaluationRow
+    districts: list[EvaluationRow]
+    unreported_districts: list[str]
+
+
+class LabelProgressRow(msgspec.Struct, frozen=True):
+    """`label_count` stored ranges, of which sensors have confirmed `delivered_count`; and the strata."""
+
+    district_id: str
+    label_count: int
+    delivered_count: int
+    leak_sensor_count: int
+    no_leak_sensor_count: int
+    unlabelled_sensor_count: int
+
+
+class LabelProgress(msgspec.Struct, frozen=True):
+    fleet: LabelProgressRow
+    districts: list[LabelProgressRow]
+
+
+class LabelRow(msgspec.Struct, frozen=True, gc=False):
+    sensor_id: str
+    start_s: int
+    end_s: int
+    label: str

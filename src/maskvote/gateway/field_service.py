@@ -1,0 +1,193 @@
+"""Delivers labels and the alarm rule to sensors, and keeps their alarms until the log has them."""
+
+from collections.abc import Container
+from itertools import islice
+
+import msgspec
+import numpy as np
+
+from maskvote.gateway.field_statuses import STATUS_TABLE, StatusForwarder
+from maskvote.protocol import field_messages as messages
+from maskvote.protocol.field_backhaul import (
+    ALARM_ROW,
+    MAX_ALARM_BATCH_SIZE,
+    AlarmReport,
+    FieldPosition,
+    FieldRequest,
+    FieldUpdate,
+    decode_rows,
+)
+from maskvote.protocol.field_messages import LABEL_ROW, AlarmMark, AlarmState, LabelDelivery, Status
+from maskvote.protocol.sensor_messages import FetchRequest, Section
+from maskvote.runtime.host import Host, Timer
+from maskvote.runtime.migrations import migrate_table
+from maskvote.runtime.store import scan_intact_rows
+
+ALARM_TABLE = "pending_alarms"
+FIELD_TABLES = (ALARM_TABLE, STATUS_TABLE)
+ALARM_BATCH_DELAY_S, ALARM_RETRY_DELAY_S = 0.25, 60.0
+CLOCK_REFRESH_INTERVAL_S = 6 * 3600
+
+
+class _PendingAlarm(msgspec.Struct, frozen=True, array_like=True):
+    mark: AlarmMark
+    score_bin: int
+    start_s: int
+
+
+class FieldService:
+    """Labels, the rule and the log's alarm marks are in memory; the leader sends them again after a boot."""
+
+    def __init__(self, host: Host) -> None:
+        self._host, self.statuses = host, StatusForwarder(host)
+        migrate_table(host.store, ALARM_TABLE)
+        decode = msgspec.msgpack.Decoder(list[_PendingAlarm]).decode
+        self._pending = {key: decode(value) for key, value in scan_intact_rows(host.store, ALARM_TABLE)[0]}
+        self._leader: str | None = None
+        self._position, self._is_complete, self._update_count = FieldPosition(), False, 0
+        self._labels: dict[int, bytes] = {}
+        self._marks: dict[int, AlarmMark] = {}
+        self._unknown_cursors: dict[int, tuple[int, int]] = {}  # (cursor, update count when first seen)
+        self._clock_reading: tuple[float, float] | None = None  # (the cloud's time, own duration_clock)
+        self._is_refreshing = self._has_new_alarms = False
+        self._alarm_timer: Timer | None = None
+
+    def set_leader(self, leader: str | None) -> None:
+        if leader != self._leader:
+            self._leader, self._is_refreshing = leader, False
+            self._send_request(self._position)
+            self._schedule_alarms()
+
+    def retain_sensors(self, sensor_indexes: Container[int]) -> None:
+        self.statuses.retain_sensors(sensor_indexes)
+        for sensor_index in [index for index in self._pending if index not in sensor_indexes]:
+            self._store_alarms(sensor_index, [])
+
+    def repair_row(self, table: str, sensor_index: int) -> None:
+        if table == STATUS_TABLE:
+            self.statuses.rewrite_row(sensor_index)
+        else:
+            self._store_alarms(sensor_index, self._pending.get(sensor_index, []))
+
+    def handle_update(self, peer: str, update: FieldUpdate) -> None:
+        """An answer to an earlier position is ignored; the answer that replaced it has renewed the
+        request."""
+        if peer != self._leader or update.request not in (self._position, self._get_refresh_position()):
+            return
+        self._labels = self._labels if update.start.label_key else {}
+        self._marks = self._marks if update.start.alarm_key else {}
+        labels, alarms = decode_rows(update.labels, LABEL_ROW), decode_rows(update.alarms, ALARM_ROW)
+        for rows in np.split(labels, np.flatnonzero(np.diff(labels["sensor"])) + 1) if len(labels) else ():
+            sensor_index = int(rows["sensor"][0])
+            self._labels[sensor_index] = self._labels.get(sensor_index, b"") + rows.tobytes()
+        for _, sensor_index, sequence, state, *_ in alarms.tolist():
+            mark = self._marks[sensor_index] = AlarmMark(sequence, AlarmState(state))
+            if pending := self._pending.get(sensor_index):
+                self._store_alarms(sensor_index, [alarm for alarm in pending if alarm.mark.is_after(mark)])
+                self._schedule_alarms()
+        if update.is_complete and update.end.label_key != self._position.label_key:
+            self._host.record_event("labels_held", entry_index=update.end.label_key >> 32)
+        self._position, self._is_complete, self._is_refreshing = update.end, update.is_complete, False
+        self._clock_reading = update.time_s, self._host.duration_clock.get_time_s()
+        self._update_count += 1
+        self._send_request(self._position)
+
+    def handle_fetch(self, sensor_index: int, request: FetchRequest) -> dict[Section, bytes]:
+        """Record the sensor's status, and return the sections of its reply."""
+        now_s, sections = self._get_cloud_time_s(), {}
+        self.statuses.record_fetch(sensor_index, request, now_s)
+        if (delivery := self._select_labels(sensor_index, request.label_cursor, now_s)) is not None:
+            sections[Section.LABELS] = messages.encode_labels(delivery)
+        if (status := request.status) is not None:
+            mark = self._marks.get(sensor_index, AlarmMark())
+            self._add_alarms(sensor_index, status, mark, now_s)
+            needs_receipt = not status.events[0].mark.is_after(mark) if status.events else status.mark != mark
+            if needs_receipt and self._is_complete:
+                sections[Section.ALARM_RECEIPT] = messages.encode_mark(mark)
+            if self._position.rule not in (None, status.rule):
+                sections[Section.ALARM_RULE] = messages.encode_rule(self._position.rule or status.rule)
+        return sections
+
+    def _select_labels(self, sensor_index: int, cursor: int, now_s: int) -> LabelDelivery | None:
+        data = self._labels.get(sensor_index, b"")
+        latest_entry = int.from_bytes(data[-LABEL_ROW.itemsize :][:4], "little")
+        if cursor == latest_entry:
+            return None
+        rows = decode_rows(data, LABEL_ROW).tolist()
+        is_reset = cursor > 0 and all(row[0] != cursor for row in rows)
+        if is_reset and not self._is_cursor_invalid(sensor_index, cursor):
+            return None
+        return LabelDelivery(
+            latest_entry, is_reset, now_s, [row[2:] for row in rows if is_reset or row[0] > cursor]
+        )
+
+    def _is_cursor_invalid(self, sensor_index: int, cursor: int) -> bool:
+        """An unknown cursor may be from a partner that is ahead, so it is invalid only after another
+        update."""
+        if self._unknown_cursors.get(sensor_index, (None,))[0] != cursor:
+            self._unknown_cursors[sensor_index] = cursor, self._update_count
+            self._refresh_position()
+        return self._is_complete and self._unknown_cursors[sensor_index][1] < self._update_count
+
+    def _add_alarms(self, sensor_index: int, status: Status, mark: AlarmMark, now_s: int) -> None:
+        pending = held = self._pending.get(sensor_index, [])
+        for event in status.events:
+            if event.mark.is_after(pending[-1].mark if pending else mark):
+                pending = [*pending, _PendingAlarm(event.mark, event.score_bin, max(0, now_s - event.age_s))]
+        if pending is not held:
+            self._store_alarms(sensor_index, pending[-messages.MAX_PENDING_ALARM_COUNT :])
+            self._schedule_alarms()
+
+    def _store_alarms(self, sensor_index: int, pending: list[_PendingAlarm]) -> None:
+        if pending:
+            self._pending[sensor_index] = pending
+            self._host.store.put(ALARM_TABLE, sensor_index, msgspec.msgpack.encode(pending))
+        else:
+            self._pending.pop(sensor_index, None)
+            self._host.store.delete(ALARM_TABLE, sensor_index, sensor_index + 1)
+
+    def _schedule_alarms(self) -> None:
+        if self._pending and not self._has_new_alarms:
+            if self._alarm_timer is not None:
+                self._alarm_timer.cancel()
+            self._has_new_alarms = True
+            self._alarm_timer = self._host.clock.call_later(ALARM_BATCH_DELAY_S, self._send_alarms)
+
+    def _send_alarms(self) -> None:
+        """The reported sensors move to the end, so that those whom the cloud defers cannot block the rest."""
+        self._has_new_alarms, self._alarm_timer = False, None
+        if not self._pending or self._leader is None:
+            return
+        rows: list[tuple[int, ...]] = []
+        for sensor_index in list(islice(self._pending, MAX_ALARM_BATCH_SIZE)):
+            if len(rows) + len(self._pending[sensor_index]) > MAX_ALARM_BATCH_SIZE:
+                break
+            pending = self._pending[sensor_index] = self._pending.pop(sensor_index)
+            rows += [
+                (0, sensor_index, alarm.mark.sequence, alarm.mark.state, alarm.score_bin, alarm.start_s, 0)
+                for alarm in pending
+            ]
+        self._host.send(self._leader, AlarmReport(np.array(rows, ALARM_ROW).tobytes()))
+        self._alarm_timer = self._host.clock.call_later(ALARM_RETRY_DELAY_S, self._send_alarms)
+
+    def _get_cloud_time_s(self) -> int:
+        time_s = self._host.schedule_clock.get_time_s()
+        if self._clock_reading is not None:
+            age_s = self._host.duration_clock.get_time_s() - self._clock_reading[1]
+            time_s = self._clock_reading[0] + age_s
+            if age_s > CLOCK_REFRESH_INTERVAL_S:
+                self._refresh_position()
+        return min(max(int(time_s), 0), messages.MAX_TIME_S)
+
+    def _get_refresh_position(self) -> FieldPosition:
+        """The leader answers a position without a rule at once."""
+        return msgspec.structs.replace(self._position, rule=None)
+
+    def _refresh_position(self) -> None:
+        if not self._is_refreshing:
+            self._is_refreshing = True
+            self._send_request(self._get_refresh_position())
+
+    def _send_request(self, position: FieldPosition) -> None:
+        if self._leader is not None:
+            self._host.send(self._leader, FieldRequest(position))

@@ -1,0 +1,139 @@
+"""Keeps each sensor's last contact and status, and forwards them to all cloud nodes in the background."""
+
+import struct
+from collections.abc import Container
+from dataclasses import dataclass, field
+from functools import partial
+from itertools import islice
+
+from maskvote.protocol.field_backhaul import (
+    CONTACT_SIZE_BYTES,
+    MAX_STATUS_BATCH_SIZE,
+    STATUS_ROW,
+    StatusReceipt,
+    StatusReport,
+)
+from maskvote.protocol.field_messages import NIGHT_LENGTH_S, STATUS_NIGHT_COUNT
+from maskvote.protocol.sensor_messages import FetchRequest
+from maskvote.runtime.host import Host, Timer
+from maskvote.runtime.migrations import migrate_table
+from maskvote.runtime.store import scan_intact_rows
+
+STATUS_TABLE = "sensor_statuses"
+CONTACT_RESOLUTION_S = NIGHT_LENGTH_S // 4
+# A batch waits for this many round trips, so that rounds keep most of a slow backhaul.
+MIN_BATCH_INTERVAL_S, BATCH_INTERVAL_ROUND_TRIPS = 1.0, 10
+MAX_BATCH_INTERVAL_S = 30.0
+SLOW_BATCH_SIZE, SLOW_ROUND_TRIP_S = 16, 0.25
+
+_CONTACT, _STATUS = struct.Struct("<IIII"), struct.Struct(f"<IIHH4H{STATUS_NIGHT_COUNT}s")  # one STATUS_ROW
+
+
+@dataclass
+class _CloudLink:
+    """`unsent` is an ordered set of sensors. `in_flight` is None unless a report awaits its receipt."""
+
+    boot_id: bytes = b""
+    is_connected: bool = False
+    unsent: dict[int, None] = field(default_factory=dict)
+    in_flight: list[int] | None = None
+    sent_s: float = 0.0
+    round_trip_s: float = SLOW_ROUND_TRIP_S
+    timer: Timer | None = None
+
+
+class StatusForwarder:
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        migrate_table(host.store, STATUS_TABLE)
+        self._rows = dict(scan_intact_rows(host.store, STATUS_TABLE)[0])
+        self._unsaved: set[int] = set()
+        self._links: dict[str, _CloudLink] = {}
+
+    def record_fetch(self, sensor_index: int, request: FetchRequest, now_s: int) -> None:
+        row = self._rows.get(sensor_index) or bytes(STATUS_ROW.itemsize)
+        _, contact_s, *progress = _CONTACT.unpack_from(row)
+        encoded_status = row[CONTACT_SIZE_BYTES:]
+        if (status := request.status) is not None:
+            night = max(0, now_s // NIGHT_LENGTH_S - status.night_age) if status.night_bins else 0
+            encoded_status = _STATUS.pack(
+                now_s,
+                request.held_release,
+                night,
+                status.uncertain_nights,
+                *status.evaluation,
+                status.night_bins,
+            )
+        elif progress == [request.held_release, request.label_cursor] and (
+            0 <= now_s - contact_s < CONTACT_RESOLUTION_S and sensor_index in self._rows
+        ):
+            return
+        contact = _CONTACT.pack(sensor_index, now_s, request.held_release, request.label_cursor)
+        self._rows[sensor_index] = contact + encoded_status
+        if not self._unsaved:  # The sensor sends a lost status again, so its reply need not wait for a sync.
+            self._host.clock.call_later(MIN_BATCH_INTERVAL_S, self._save_rows)
+        self._unsaved.add(sensor_index)
+        for name, link in self._links.items():
+            link.unsent[sensor_index] = None
+            self._schedule_report(name, MIN_BATCH_INTERVAL_S)
+
+    def retain_sensors(self, sensor_indexes: Container[int]) -> None:
+        for sensor_index in [index for index in self._rows if index not in sensor_indexes]:
+            del self._rows[sensor_index]
+            self.rewrite_row(sensor_index)
+
+    def rewrite_row(self, sensor_index: int) -> None:
+        if sensor_index in self._rows:
+            self._host.store.put(STATUS_TABLE, sensor_index, self._rows[sensor_index])
+        else:
+            self._host.store.delete(STATUS_TABLE, sensor_index, sensor_index + 1)
+
+    def handle_connect(self, name: str) -> None:
+        self.handle_disconnect(name)
+        self._links.setdefault(name, _CloudLink()).is_connected = True
+        self._schedule_report(name, MIN_BATCH_INTERVAL_S)
+
+    def handle_disconnect(self, name: str) -> None:
+        if (link := self._links.get(name)) is not None:
+            link.unsent |= dict.fromkeys(link.in_flight or ())
+            link.is_connected, link.in_flight = False, None
+
+    def handle_receipt(self, name: str, receipt: StatusReceipt) -> None:
+        link = self._links.get(name)
+        if link is None or link.in_flight is None:
+            return
+        if not receipt.boot_id:
+            self.handle_connect(name)
+            return
+        round_trip_s = self._host.clock.get_time_s() - link.sent_s
+        if len(link.in_flight) >= SLOW_BATCH_SIZE:
+            link.round_trip_s = round_trip_s
+        link.in_flight, is_restarted = None, receipt.boot_id != link.boot_id
+        if is_restarted:
+            link.boot_id, link.unsent = receipt.boot_id, dict.fromkeys(self._rows)
+        if link.unsent or is_restarted:
+            self._schedule_report(name, min(BATCH_INTERVAL_ROUND_TRIPS * round_trip_s, MAX_BATCH_INTERVAL_S))
+
+    def _schedule_report(self, name: str, delay_s: float) -> None:
+        link = self._links[name]
+        if link.is_connected and link.in_flight is None and link.timer is None:
+            link.timer = self._host.clock.call_later(delay_s, partial(self._send_report, name))
+
+    def _send_report(self, name: str) -> None:
+        link = self._links[name]
+        link.timer = None
+        if not link.is_connected:
+            return
+        batch_size = MAX_STATUS_BATCH_SIZE if link.round_trip_s < SLOW_ROUND_TRIP_S else SLOW_BATCH_SIZE
+        link.in_flight = list(islice(link.unsent, batch_size if link.boot_id else 0))
+        link.sent_s = self._host.clock.get_time_s()
+        for sensor_index in link.in_flight:
+            del link.unsent[sensor_index]
+        rows = b"".join(self._rows.get(sensor_index, b"") for sensor_index in link.in_flight)
+        self._host.send(name, StatusReport(rows, not link.unsent, link.boot_id))
+
+    def _save_rows(self) -> None:
+        for sensor_index in sorted(self._unsaved):
+            self.rewrite_row(sensor_index)
+        self._unsaved = set()
+        self._host.call_after_sync(lambda: None)

@@ -1,0 +1,110 @@
+"""Dates and times as spreadsheets, databases and people write them."""
+
+import re
+from collections.abc import Sequence
+from datetime import UTC, date, datetime, timedelta, timezone, tzinfo
+from enum import StrEnum
+from functools import lru_cache
+
+from maskvote.recordings.tables import Table
+
+
+class DateOrder(StrEnum):
+    DAY_FIRST = "day-first"
+    MONTH_FIRST = "month-first"
+
+
+_MONTH_NAMES = "january february march april may june july august september october november december"
+_MONTHS = {name[:size]: number for number, name in enumerate(_MONTH_NAMES.split(), 1) for size in (3, 4, 9)}
+_WEEKDAY = re.compile(r"^(mon|tue|wed|thu|fri|sat|sun)[a-z]*\.?,? ")
+_YEAR_FIRST = re.compile(r"(\d{4})([-/.])(\d\d?)\2(\d\d?)|(\d{4})()(\d\d)(\d\d)", re.ASCII)
+_YEAR_LAST = re.compile(r"(\d\d?)([-/]|\. ?)(\d\d?)\2(\d{4}|\d\d)(?!\d)", re.ASCII)
+_DAY, _MONTH = r"(?P<day>\d\d?)(?:st|nd|rd|th|\.)?", r"(?P<month>[a-z]{3,9})\.?"
+_NAMED_MONTH = [
+    re.compile(rf"{first}[-/ ]{second},?[-/ ](?P<year>\d{{4}}|\d\d)(?![\d:])", re.ASCII)
+    for first, second in ((_DAY, _MONTH), (_MONTH, _DAY))
+]
+_TIME = re.compile(
+    r"(?:t|,? )(\d\d?)[:.]?(\d\d)(?:[:.]?(\d\d)(?:[.,]\d+)?)?(?: ?([ap])\.?m\.?)?"
+    r" ?(z|utc|gmt)?(?:([+-])(\d\d)(?::?([0-5]\d))?)?",
+    re.ASCII,
+)
+_UNIX_TIME = re.compile(r"(\d{10})(?:\d{3})?(?:\.\d+)?", re.ASCII)  # in seconds or milliseconds
+_SERIAL_DAY = re.compile(r"[3-7]\d{4}(?:[.,]\d+)?", re.ASCII)  # a spreadsheet's date without its format
+_SERIAL_ORIGIN = datetime(1899, 12, 30)
+MIN_YEAR, MAX_YEAR = 1970, 2105  # Times are 32-bit Unix seconds.
+MAX_DATE_LENGTH = 64
+
+
+def parse_dates(table: Table, columns: Sequence[str], order: DateOrder | None) -> dict[str, datetime]:
+    """Return the time of each distinct cell. It is naive unless the cell states its offset.
+
+    Without `order`, any day above 12 settles whether 03/04/2031 starts with the day; dates with dots do.
+    """
+    texts = {
+        cell: _WEEKDAY.sub("", " ".join(cell[: MAX_DATE_LENGTH + 1].lower().split()))
+        for column in columns
+        for cell in dict.fromkeys(table.columns[column])
+    }
+    order, times = order or _infer_order(list(texts.values())), {}
+    for cell, text in texts.items():
+        try:
+            times[cell] = _parse_date(text, order)
+            if not MIN_YEAR <= times[cell].year <= MAX_YEAR or len(cell) > MAX_DATE_LENGTH:
+                raise ValueError(f"expected a date in the years {MIN_YEAR} to {MAX_YEAR}")
+        except ValueError as error:
+            column = next(name for name in columns if cell in table.columns[name])
+            row_index = table.columns[column].index(cell)
+            raise table.create_error(row_index, column, f"is not a usable date: {error}") from error
+    return times
+
+
+def _infer_order(texts: list[str]) -> DateOrder | None:
+    for match in filter(None, map(_YEAR_LAST.match, texts)):
+        if (int(match[1]) > 12) != (int(match[3]) > 12):
+            return DateOrder.DAY_FIRST if int(match[1]) > 12 else DateOrder.MONTH_FIRST
+    return None
+
+
+def _parse_date(text: str, order: DateOrder | None) -> datetime:
+    if match := _UNIX_TIME.fullmatch(text):
+        return datetime.fromtimestamp(int(match[1]), UTC)
+    if _SERIAL_DAY.fullmatch(text):
+        return _SERIAL_ORIGIN + timedelta(seconds=round(86400 * float(text.replace(",", "."))))
+    day, rest = _parse_day(text, order)
+    if not rest:
+        return datetime(day.year, day.month, day.day)
+    if not (match := _TIME.fullmatch(rest)):
+        raise ValueError(f"expected a time such as 14:30:00+01:00 in place of {rest.strip()!r}")
+    hour, minute, second, half_of_day, utc_name, sign, offset_hours, offset_minutes = match.groups()
+    if half_of_day and not 1 <= int(hour) <= 12:
+        raise ValueError(f"hour {hour} does not go with AM or PM")
+    hours = int(hour) % 12 + 12 * (half_of_day == "p") if half_of_day else int(hour)
+    zone = _get_zone(sign, offset_hours, offset_minutes) if sign else UTC if utc_name else None
+    return datetime(day.year, day.month, day.day, hours, int(minute), int(second or 0), tzinfo=zone)
+
+
+def _parse_day(text: str, order: DateOrder | None) -> tuple[date, str]:
+    """Return the date that `text` starts with, and the rest."""
+    if match := _YEAR_FIRST.match(text):
+        year, _, month, day = match.groups()[:4] if match[1] else match.groups()[4:]
+    elif match := _YEAR_LAST.match(text):
+        day, separator, month, year = match.groups()
+        if order is None and not separator.startswith(".") and int(day) != int(month):
+            raise ValueError("day and month are ambiguous; pass --date-order day-first or month-first")
+        if order is DateOrder.MONTH_FIRST:
+            day, month = month, day
+        if int(month) > 12:
+            raise ValueError(
+                f"the file's dates are {order or DateOrder.DAY_FIRST}, and there is no month {month}"
+            )
+    elif (match := _NAMED_MONTH[0].match(text) or _NAMED_MONTH[1].match(text)) and match["month"] in _MONTHS:
+        year, month, day = match["year"], _MONTHS[match["month"]], match["day"]
+    else:
+        raise ValueError("expected a form such as 2031-03-02, 02.03.2031 14:30 or 2 Mar 2031")
+    return date(int(year) + 2000 * (len(year) == 2), int(month), int(day)), text[match.end() :]
+
+
+@lru_cache(maxsize=64)
+def _get_zone(sign: str, hours: str, minutes: str | None) -> tzinfo:
+    return timezone(int(f"{sign}1") * timedelta(hours=int(hours), minutes=int(minutes or 0)))

@@ -1,0 +1,194 @@
+"""Labels, alarms and statuses between production sensors, gateways and cloud nodes, in simulated time."""
+
+import numpy as np
+import pytest
+
+from maskvote.cloud import commands
+from maskvote.cloud.field import alarm_log, distribution, queries, tables
+from maskvote.protocol import field_messages
+from maskvote.protocol.field_backhaul import ALARM_ROW
+from maskvote.protocol.field_messages import NIGHT_LENGTH_S, AlarmMark, AlarmState, LabelDelivery
+from maskvote.protocol.sensor_messages import Section
+from maskvote.simulation.deterministic.machine import START_TIME_S
+from maskvote.simulation.deterministic.operator_client import OperatorClient
+from tests.simulation.deterministic.scenarios import start_cluster, wait_until
+
+CLIP_TIMES_S = int(START_TIME_S) + NIGHT_LENGTH_S * np.arange(-7, 1)
+
+
+class FieldCluster:
+    def __init__(self, seed=0):
+        self.cluster, self.events = start_cluster(seed=seed), []
+        self.cluster.event_sinks.append(lambda _, kind, fields: self.events.append((kind, fields)))
+        self.operator, self.sensors = OperatorClient(self.cluster), self.cluster.sensors
+        self.run_command(commands.RollBack(1))
+        self.wait_until(lambda: all(sensor.node.release for sensor in self.sensors))
+
+    def wait_until(self, condition):
+        wait_until(self.cluster, lambda: self.cluster.find_leader() and condition(), "the test's condition")
+
+    def run_command(self, command):
+        self.operator.submit_command(command)
+        self.wait_until(lambda: not self.operator.pending)
+
+    def import_labels(self, *rows):
+        """Each row is (sensor, first night, last night, value)."""
+        sensors, firsts, lasts, values = map(list, zip(*rows, strict=True))
+        ranges = commands.LabelRanges(
+            (CLIP_TIMES_S[firsts] - 600).tolist(), (CLIP_TIMES_S[lasts] + 600).tolist(), values
+        )
+        self.run_command(commands.ImportLabels([self.sensors[index].name for index in sensors], ranges))
+
+    def get_labels(self, sensor, clock_offset_s=0):
+        return self.sensors[sensor].node.field.get_label_values(CLIP_TIMES_S + clock_offset_s).tolist()
+
+    def hear_nights(self, sensor, is_leak):
+        agent = self.sensors[sensor].node
+        scores = agent.release.publication.threshold + np.float32([-2] * 4 + [3 if is_leak else -2] * 4)
+        agent.field.record_scores(
+            agent.release, CLIP_TIMES_S, scores, np.zeros(8, bool), agent.field.get_label_values(CLIP_TIMES_S)
+        )
+
+    def take_snapshot(self, delay_s=0):
+        node = self.cluster.find_leader().node
+        return queries.take_snapshot(
+            node.state, node.field.statuses, node.host.schedule_clock.get_time_s() + delay_s
+        )
+
+    def list_alarm_states(self):
+        return self.take_snapshot().alarm_states.tolist()
+
+    def list_events(self, kind):
+        return [fields for name, fields in self.events if name == kind]
+
+
+def test_labels_arrive_once_set_the_strata_and_can_be_corrected(monkeypatch):
+    monkeypatch.setattr(distribution, "PAGE_ROW_COUNT", 1)
+    field, rows = FieldCluster(), [(0, 0, 3, 2), (0, 6, 7, 1), (1, 0, 7, 1)]
+    field.sensors[1].set_clock_offset(-1e6)
+    for _ in range(2):
+        field.import_labels(*rows)
+        field.wait_until(lambda: queries.count_labels(field.take_snapshot()).fleet.delivered_count == 3)
+    assert (field.get_labels(0), field.get_labels(1, -(10**6))) == ([2, 2, 2, 2, 0, 0, 1, 1], [1] * 8)
+    assert field.take_snapshot().strata.tolist() == [2, 1, 0, 0]
+    field.import_labels((0, 0, 3, 0), (0, 2, 2, 1))
+    field.wait_until(lambda: field.get_labels(0) == [0, 0, 1, 0, 0, 0, 1, 1])
+    assert field.take_snapshot().strata.tolist() == [1, 1, 0, 0]
+    assert sum(event["label_count"] for event in field.list_events("labels_received")) == len(
+        field.take_snapshot().labels
+    )
+
+
+def test_an_import_with_an_unknown_sensor_has_no_effect():
+    field = FieldCluster()
+    field.run_command(
+        commands.ImportLabels([field.sensors[0].name, "none"], commands.LabelRanges([1, 1], [9, 9], [2, 2]))
+    )
+    assert not len(field.take_snapshot().labels)
+
+
+def test_many_imports_need_few_parts():
+    field = FieldCluster()
+    for count in range(100):
+        field.import_labels((0, 0, 7, 1 + count % 2))
+    assert len(field.take_snapshot().labels) == 100
+    assert len(tables.LABELS.list_parts(field.cluster.find_leader().node.state)) <= 3
+
+
+def test_alarms_evaluation_and_silence():
+    field = FieldCluster()
+    field.import_labels((2, 0, 2, 1), (2, 3, 7, 2))
+    field.wait_until(lambda: any(field.get_labels(2)))
+    field.sensors[2].node.field.record_voted_clips(CLIP_TIMES_S[7:])
+    for sensor in range(4):
+        field.hear_nights(sensor, sensor == 2)
+    field.wait_until(
+        lambda: field.list_events("alarm_acknowledged") and field.take_snapshot().statuses["status_s"].all()
+    )
+    (alarm,) = queries.list_alarms(field.take_snapshot(), 9).alarms
+    assert (alarm.sensor_id, alarm.state, alarm.score, alarm.label) == (
+        field.sensors[2].name,
+        "leak",
+        3,
+        "leak",
+    )
+    assert alarm.start_s == pytest.approx(CLIP_TIMES_S[4], abs=3)
+    fleet = queries.evaluate_release(field.take_snapshot()).fleet
+    assert (fleet.release_share, fleet.clip_count, fleet.leak_recall, fleet.alarm_rate) == (100, 7, 75, 25)
+    later = queries.list_alarms(field.take_snapshot(3 * NIGHT_LENGTH_S), 9)
+    assert [row.state for row in later.alarms] == ["leak"] + ["silent"] * 3
+    assert {row.note for row in later.alarms} == {"no radio contact"}
+
+
+def test_a_gateway_that_drops_alarms_cannot_hide_one(monkeypatch):
+    field = FieldCluster()
+    receipt = {Section.ALARM_RECEIPT: field_messages.encode_mark(AlarmMark(1, AlarmState.LEAK))}
+    field.hear_nights(0, True)
+    monkeypatch.setattr(field.cluster.gateways[0].node.intake.field, "handle_fetch", lambda *_: receipt)
+    field.wait_until(lambda: field.list_alarm_states() == [1, 0, 0, 0])
+
+
+def test_a_gateway_can_log_only_a_few_alarms_of_its_own_sensors():
+    state = FieldCluster().cluster.find_leader().node.state
+    rows = [
+        (0, sensor, sequence, sequence % 4, 0, 0, 0) for sequence in range(1, 50) for sensor in (0, 1, 99)
+    ]
+    (data,) = alarm_log.build_alarm_change(state, {0: np.array(rows, ALARM_ROW)}, START_TIME_S).parts.values()
+    logged = np.frombuffer(data, ALARM_ROW)
+    assert logged["sensor"].tolist() == [0] * alarm_log.MAX_DAILY_EVENT_COUNT and logged["state"].max() == 2
+
+
+def test_a_forged_label_cursor_is_undone():
+    field = FieldCluster()
+    forged = field_messages.encode_labels(LabelDelivery(10**6, False, int(START_TIME_S), [(0, 2**32 - 1, 1)]))
+    field.sensors[0].node.field.apply_sections({Section.LABELS: forged}, True)
+    field.import_labels((0, 6, 7, 2))
+    field.wait_until(lambda: field.get_labels(0) == [0] * 6 + [2, 2])
+
+
+@pytest.mark.parametrize("is_leak_after", [True, False])
+def test_a_sensor_that_loses_its_alarm_state_agrees_with_the_log_again(is_leak_after):
+    field = FieldCluster()
+    for is_leak in (True, False, not is_leak_after):
+        field.hear_nights(0, is_leak)
+        field.wait_until(lambda is_leak=is_leak: field.list_alarm_states()[0] == is_leak)
+    field.sensors[0].kill()
+    field.sensors[0].disk.delete("alarms")
+    field.sensors[0].boot()
+    field.hear_nights(0, is_leak_after)
+    field.wait_until(lambda: field.list_alarm_states()[0] == is_leak_after)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_no_acknowledged_label_or_alarm_is_lost_while_nodes_fail(seed, monkeypatch):
+    monkeypatch.setattr(alarm_log, "MAX_DAILY_EVENT_COUNT", 99)
+    field, expected_labels, expected_states = FieldCluster(seed), np.zeros((4, 8), int), [0] * 4
+    cluster, random = field.cluster, field.cluster.random
+    for _ in range(14):
+        sensor, (first, last), value = (
+            random.randrange(4),
+            sorted(random.choices(range(8), k=2)),
+            random.randrange(3),
+        )
+        field.import_labels((sensor, first, last, value))
+        expected_labels[sensor, first : last + 1], expected_states[sensor] = (
+            value,
+            1 - expected_states[sensor],
+        )
+        field.hear_nights(sensor, expected_states[sensor])
+        cluster.scheduler.run_for(random.uniform(0, 3))
+        machine = random.choice([cluster.find_leader(), *cluster.servers])
+        random.choice([machine.cut_power, lambda machine=machine: machine.restore_disk({})])()
+        cluster.scheduler.run_for(random.uniform(0, 3))
+        machine.boot()
+        field.wait_until(lambda: all(cloud.node.log.is_caught_up for cloud in cluster.clouds))
+    field.wait_until(lambda: len(field.list_events("alarm_acknowledged")) == 14)
+    field.wait_until(lambda: [field.get_labels(sensor) for sensor in range(4)] == expected_labels.tolist())
+    acknowledged = {
+        (event["sensor_index"], event["sequence"]) for event in field.list_events("alarm_acknowledged")
+    }
+    assert sorted(field.take_snapshot().alarms[["sensor", "sequence"]].tolist()) == sorted(acknowledged)
+    assert field.list_alarm_states() == expected_states
+    assert sum(event["label_count"] for event in field.list_events("labels_received")) == len(
+        field.take_snapshot().labels
+    )

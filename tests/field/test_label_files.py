@@ -1,0 +1,77 @@
+from datetime import UTC, datetime
+from zoneinfo import ZoneInfo
+
+import pytest
+
+from maskvote.errors import InputError
+from maskvote.recordings.dates import DateOrder
+from maskvote.recordings.label_files import read_label_file
+
+
+def read_ranges(tmp_path, *ranges, order=None, zone=UTC):
+    lines = ["Sensor ID;Start;End;Label", *(f"S1;{start};{end};Leak" for start, end in ranges)]
+    (tmp_path / "labels.csv").write_text("\n".join(lines))
+    rows = read_label_file(tmp_path / "labels.csv", 5, order, zone)
+    return [
+        " to ".join(f"{datetime.fromtimestamp(time_s, UTC):%F %T}" for time_s in pair)
+        for pair in zip(rows.starts_s, rows.ends_s, strict=True)
+    ]
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        ("2031-03-02", "2031-03-14"),
+        ("2031/3/2", "2031/3/14"),
+        ("20310302", "20310314"),
+        ("02.03.2031", "14.03.2031"),
+        ("2. 3. 2031", "14. 3. 2031"),
+        ("02/03/2031", "14/03/2031"),
+        ("3/2/31", "3/14/31"),
+        ("02-Mar-31", "14-MAR-2031"),
+        ("Sunday, March 2nd, 2031", "Mar. 14, 2031"),
+        ("2031-03-02 00:00:00.000", "2031-03-14T00:00:00"),
+        ("3/2/2031 12:00:00\u202fAM", "3/14/2031 0:00"),
+        ("47909", "47921"),
+        ("2031-03-02T01:00:00+01:00", "2031-03-15 00:00:00Z"),
+        ("1930176000", "1931299200000"),
+    ],
+)
+def test_the_same_days_in_each_usual_form(tmp_path, cells):
+    assert read_ranges(tmp_path, cells) == ["2031-03-02 00:00:00 to 2031-03-15 00:00:00"]
+
+
+def test_times_zones_and_single_instants(tmp_path):
+    ranges = [
+        ("2031-03-30", "2031-03-30"),
+        ("2031-07-01 2:30 PM", "2031-07-02 00:00"),
+        ("2031-01-01 02:00",) * 2,
+    ]
+    assert read_ranges(tmp_path, *ranges, zone=ZoneInfo("Europe/Oslo")) == [
+        "2031-03-29 23:00:00 to 2031-03-30 22:00:00",
+        "2031-07-01 12:30:00 to 2031-07-01 22:00:00",
+        "2031-01-01 01:00:00 to 2031-01-01 01:00:01",
+    ]
+    assert read_ranges(tmp_path, ("03/04/2031",) * 2, order=DateOrder.MONTH_FIRST)[0].startswith("2031-03-04")
+
+
+@pytest.mark.parametrize(
+    ("ranges", "message"),
+    [
+        ([("02/03/2031", "04/03/2031")], "line 2: column 'start': value '02/03/2031' .* pass --date-order"),
+        (
+            [("14/03/2031", "15/03/2031"), ("03/01/2031", "03/15/2031")],
+            "line 3: column 'end'.* are day-first",
+        ),
+        ([("2031-02-30", "2031-03-14")], "day is out of range"),
+        ([("2031-03-14", "2031-03-13")], "is before the start"),
+        ([("2031-03-02 14:00 CET", "2031-03-14")], "in place of '14:00 cet'"),
+        ([("2031", "2032")], "expected a form such as"),
+        ([("2031-03-02", "9999-12-31")], "years 1970 to 2105"),
+        ([("2031-03-02", "")], "column 'end': value '' is empty"),
+        ([("2031-03-02", "2031-03-02")] * 6, "line 7: .* past the limit of 5 rows"),
+    ],
+)
+def test_an_unclear_date_is_refused_with_its_cell(tmp_path, ranges, message):
+    with pytest.raises(InputError, match=message):
+        read_ranges(tmp_path, *ranges)
