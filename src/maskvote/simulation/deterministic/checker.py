@@ -5,7 +5,7 @@ the wire, and raises at the first violating event, so that the trace ends at the
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any
 
@@ -21,8 +21,10 @@ from maskvote.protocol.keys import get_gateway_name
 from maskvote.protocol.log_messages import Accept, Ballot, Entry, Header, StagePart, WitnessAccepted
 from maskvote.protocol.votes import Outcome, VoteStatus
 from maskvote.runtime.store import Store, scan_intact_rows
+from maskvote.simulation import invariants
 from maskvote.simulation.deterministic.committed_log import CommittedLog, VoteKey, list_counted_sensors
 from maskvote.simulation.deterministic.recomputation import compare_round
+from maskvote.simulation.history.round_checks import decode_registry
 
 
 class ViolationError(AssertionError):
@@ -32,6 +34,11 @@ class ViolationError(AssertionError):
 def require(condition: object, describe: Callable[[], str]) -> None:
     if not condition:
         raise ViolationError(describe())
+
+
+def raise_violation(violations: Iterable[invariants.Violation]) -> None:
+    for violation in violations:
+        raise ViolationError(str(violation))
 
 
 class Checker:
@@ -189,10 +196,7 @@ class Checker:
             index > log.last.index and (entry.parent_hash == log.last.hash or is_restore),
             lambda: f"P1: entry {index} of {name} does not follow the committed entry {log.last.index}",
         )
-        require(
-            len(holders) >= 2,
-            lambda: f"P1: {name} committed entry {index}, durable only on {sorted(holders)}",
-        )
+        raise_violation(invariants.check_copies(index, holders))
         record = decode_record(entry.record)
         self._check_record(entry, record)
         if record.round is not None:
@@ -208,19 +212,15 @@ class Checker:
         self.on_commit()
 
     def _check_record(self, entry: Entry, record: EntryRecord) -> None:
-        index, previous = entry.index, self.log.version_number
-        expected = index if entry.parent_index + 1 < index else previous + (record.version is not None)
-        require(
-            record.version_number == expected >= previous,
-            lambda: f"P2: entry {index} has version {record.version_number} after version {previous}",
+        history = {index: self.log.records[index] for index in self.log.list_chain(entry.parent_index)}
+        raise_violation(invariants.check_sequence(history | {entry.index: record}))
+        raise_violation(
+            invariants.check_increase(
+                "the log", "version", self.log.version_number, record.version_number, record.version is None
+            )
         )
         if record.command is not None:
             command_id = record.command.command_id
-            earlier = (self.log.records[index].command for index in self.log.list_chain(entry.parent_index))
-            require(
-                all(command.command_id != command_id for command in earlier if command),
-                lambda: f"P8: command {command_id} was applied twice",
-            )
             require(
                 command_id not in self.refused_command_ids,
                 lambda: f"P8: {command_id} was refused, and then applied",
@@ -230,19 +230,17 @@ class Checker:
 
     def _check_round(self, number: int, record: RoundRecord, counted: list[int]) -> None:
         topology = self.log.topology
-        enrolled = set(topology.list_enrolled_gateways())
-        signers = enrolled & set(record.list_reporting_gateways())
-        require(
-            10 * len(signers) >= 6 * len(enrolled),
-            lambda: (
-                f"P4: round {number} committed with reports from {len(signers)} of {len(enrolled)} gateways"
-            ),
+        cohort = decode_registry(self.log.get_part).cohort
+        raise_violation(
+            invariants.check_round(
+                number, record, topology, self.log.fleet, cohort, record.reporters.values()
+            )
         )
         unsent = [index for index in counted if (number, index) not in self._sent_votes]
         require(
             not unsent, lambda: f"P3: round {number} counted the sensors {unsent}, which sent no vote for it"
         )
-        rosters, reported_count = self.log.fleet.build_rosters(len(topology.districts)), 0
+        rosters = self.log.fleet.build_rosters(len(topology.districts))
         for district, gateway in record.reporters.items():
             voters = sorted(set(rosters[district].tolist()).intersection(counted))
             bitmaps = self._tally_voters[get_gateway_name(gateway), number, district]
@@ -250,10 +248,6 @@ class Checker:
                 raise ViolationError(
                     f"P3: round {number} counted {voters}, which gateway {gateway} never tallied"
                 )
-            reported_count += len(voters)
-        require(
-            reported_count == len(counted), lambda: f"P3: round {number} counted a sensor without a report"
-        )
 
     def _check_version(self, name: str, kind: str, number: int, version_hash: bytes) -> None:
         require(
@@ -262,9 +256,9 @@ class Checker:
         )
         if kind != "version_certified":
             highest = self.highest_versions.get(name, -1)
-            # A gateway announces its version again after each boot.
-            is_in_order = number > highest or (number == highest and kind == "version_held")
-            require(is_in_order, lambda: f"P2: {name} went from version {highest} to version {number}")
+            raise_violation(
+                invariants.check_increase(name, "version", highest, number, kind == "version_held")
+            )
             self.highest_versions[name] = number
 
     def _check_release(self, name: str, kind: str, number: int, release_hash: bytes | None) -> None:
@@ -274,9 +268,8 @@ class Checker:
         )
         if kind != "release_certified":
             highest = self._highest_releases.get(name, -1)
-            require(
-                number >= highest + (kind == "release_accepted"),
-                lambda: f"P2: {name} went from release {highest} to {number}",
+            raise_violation(
+                invariants.check_increase(name, "release", highest, number, kind == "release_held")
             )
             self._highest_releases[name] = number
 

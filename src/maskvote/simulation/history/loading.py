@@ -13,22 +13,12 @@ from numpy.typing import NDArray
 from maskvote.errors import InputError
 from maskvote.protocol.entries import EntryRecord, decode_record
 from maskvote.simulation.history import files, records
+from maskvote.simulation.invariants import Violation as Violation
 
 RecordT = TypeVar("RecordT", bound=records.Record)
 Rows = NDArray[np.void]
 Keys = NDArray[np.uint64]
 Location = tuple[Path, int]  # of a record: its file and offset
-
-
-@dataclass(frozen=True)
-class Violation:
-    """`promise` is a key of checker.PROMISES."""
-
-    promise: str
-    description: str
-
-    def __str__(self) -> str:
-        return f"{self.promise}: {self.description}"
 
 
 @dataclass(frozen=True)

@@ -3,15 +3,13 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
 
 import numpy as np
 
 from maskvote.protocol.versions import compute_version_hash
 from maskvote.simulation.history import records
 from maskvote.simulation.history.loading import History, Rows, Source, Violation
-
-REQUIRED_COPY_COUNT = 2
+from maskvote.simulation.invariants import check_copies, check_increase, check_sequence
 
 
 def find_commit_times(history: History) -> dict[int, float]:
@@ -47,19 +45,8 @@ def check_log(history: History, clock_skew_s: float) -> Iterator[Violation]:
             for name, accept in accepts[index]
             if accept.time_s <= time_s + clock_skew_s and (accept.hash in hashes[index] or not hashes[index])
         }
-        if index > 0 and len(holders) < REQUIRED_COPY_COUNT:
-            yield Violation(
-                "P1", f"entry {index} was committed while {len(holders)} of 3 cloud nodes had stored it"
-            )
-    for (previous_index, previous), (index, current) in pairwise(history.entries.items()):
-        is_restore = current.command is not None and current.version_number == index
-        if index != previous_index + 1 and not is_restore:
-            yield Violation("P1", f"the entries between index {previous_index} and index {index} are lost")
-        elif current.version_number - previous.version_number < (current.version is not None):
-            description = (
-                f"entry {index} has version {current.version_number} after version {previous.version_number}"
-            )
-            yield Violation("P1", description)
+        yield from check_copies(index, holders)
+    yield from check_sequence(history.entries)
     finished = history.find_record(records.RunFinished)
     last_number = max((entry.version_number for entry in history.entries.values()), default=0)
     if finished is not None and finished.version_number > last_number:
@@ -89,12 +76,10 @@ def check_versions(history: History, clock_skew_s: float) -> Iterator[Violation]
         if seen.version_hash != version_hash or seen.time_s + clock_skew_s < time_s:
             yield Violation("P2", f"{source.name} had a version {seen.version_number} that was not committed")
         if isinstance(seen, records.VersionHeld):
-            # After a restart, a gateway may start with the version that it had.
             previous_source, previous_number = latest.get(source.name, (source, -1))
-            if seen.version_number < previous_number + (previous_source == source):
-                yield Violation(
-                    "P2", f"{source.name} went from version {previous_number} to {seen.version_number}"
-                )
+            yield from check_increase(
+                source.name, "version", previous_number, seen.version_number, previous_source != source
+            )
             latest[source.name] = source, seen.version_number
     yield from check_accepted_models(
         history.tables["versions"], {number: value[0] for number, value in committed.items()}, "version"

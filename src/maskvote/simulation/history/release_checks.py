@@ -21,8 +21,6 @@ def check_releases(history: History, clock_skew_s: float) -> Iterator[Violation]
     )
     for index, entry in history.entries.items():
         if (release := entry.release) is not None:
-            if release.number <= max(hashes, default=-1):
-                yield Violation("P2", f"entry {index} has release {release.number} after {max(hashes)}")
             hashes[release.number] = compute_release_hash(release)
             release_times_s[release.number] = commit_times_s.get(index, 0.0) if index else 0.0
     for source, held in history.iterate_records(records.ReleaseHeld):

@@ -1,10 +1,10 @@
 """The committed rounds with the registry that each was based on, and P4."""
 
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 
 import msgspec
-import numpy as np
 
 from maskvote.aggregation import rounds
 from maskvote.cloud.cohort_parts import PLAN_PART, PROGRESS_PART, StoredPlan, compute_inputs_digest
@@ -14,10 +14,11 @@ from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.protocol.cohorts import plan_cohort
 from maskvote.protocol.entries import RoundRecord
 from maskvote.protocol.keys import get_gateway_name
-from maskvote.protocol.registry import ClusterParameters, Fleet, Topology, get_quorum_size
+from maskvote.protocol.registry import ClusterParameters, Fleet, Topology
 from maskvote.protocol.versions import Version
 from maskvote.simulation.history import records
 from maskvote.simulation.history.loading import History, Source, Violation
+from maskvote.simulation.invariants import check_round
 from maskvote.training.cohort import Cohort, CohortProgress, advance_cohort, continue_cohort
 
 
@@ -103,29 +104,13 @@ def list_committed_rounds(history: History) -> list[CommittedRound]:
 
 
 def check_quorums(history: History, committed_rounds: list[CommittedRound]) -> Iterator[Violation]:
-    """P4: 60% of the gateways, each asked and entitled to report, gave the votes that the round counted."""
-    asked = {
-        (source.name, record.round_number)
-        for source, record in history.iterate_records(records.ReportRequested)
-        if record.pass_number == 2
-    }
+    asked_gateways = defaultdict(set)
+    for source, request in history.iterate_records(records.ReportRequested):
+        if request.pass_number == 2:
+            asked_gateways[request.round_number].add(source.name)
     for committed in committed_rounds:
-        number, reporters = committed.version.number, committed.record.reporters
-        topology, districts = committed.registry.topology, committed.registry.fleet.get_active_districts()
-        counted = decode_bitmap(committed.record.counted)
-        voting_districts = set(np.unique(districts[counted[counted < len(districts)]]).tolist())
-        if counted.max(initial=0) >= len(districts) or not voting_districts <= reporters.keys():
-            yield Violation("P3", f"round {number} counted a sensor that is in none of its reports")
-        enrolled = set(topology.list_enrolled_gateways())
-        signers = enrolled & {
-            gateway
-            for district, gateway in reporters.items()
-            if district in voting_districts
-            and 0 <= district < len(topology.districts)
-            and gateway in topology.districts[district].get_gateways()
-            and (get_gateway_name(gateway), number) in asked
+        number, record, registry = committed.version.number, committed.record, committed.registry
+        asked = {
+            index for index in record.reporters.values() if get_gateway_name(index) in asked_gateways[number]
         }
-        signers |= enrolled & set(committed.record.empty_reporters.values())
-        if len(signers) < (quorum_size := get_quorum_size(len(enrolled))):
-            reports = f"reports from {len(signers)} of {len(enrolled)} gateways"
-            yield Violation("P4", f"round {number} was committed with {reports}; {quorum_size} are required")
+        yield from check_round(number, record, registry.topology, registry.fleet, registry.cohort, asked)
