@@ -60,7 +60,7 @@ class RunRecord:
 
 def compute_specified_hash(version):
     """Return a version's hash as docs/protocol.md specifies it."""
-    publication, flags = version.publication, version.is_released + 2 * version.is_training
+    publication, flags = version.publication, 2 * version.is_training
     header = struct.pack(">IeB", publication.step, publication.threshold, flags)
     return hashlib.sha256(header + publication.levels).digest()
 

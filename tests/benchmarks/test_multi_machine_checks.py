@@ -15,7 +15,7 @@ from maskvote.simulation.history.records import SENSOR_ROW_TYPES
 
 ALL_CHECKS = [check for group in checks.CHECKS.values() for check in group]
 VERSIONS = [
-    Version(number, 0, 10 * number + 10, Publication(bytes([number] * 8), number, 0.5), False, True)
+    Version(number, 0, 10 * number + 10, Publication(bytes([number] * 8), number, 0.5), True)
     for number in range(3)
 ]
 

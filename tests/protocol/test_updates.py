@@ -48,12 +48,12 @@ def test_versions_and_releases_round_trip_whichever_bases_the_gateway_has(
     genesis, held, levels = draw_levels(number)
     gateway_bases = genesis if known_bases & 1 else None, held if known_bases & 2 else None
     version = certify_version(
-        Version(number, epoch, deadline_s, Publication(levels, epoch, threshold), False, flag), KEY_SET
+        Version(number, epoch, deadline_s, Publication(levels, epoch, threshold), flag), KEY_SET
     )
     data = updates.encode_version(version, SETTINGS, gateway_bases)
     assert updates.decode_version(data, SETTINGS, (genesis, held), KEY_SET) == version
     publication = Publication(draw_mask(levels) if flag else levels, epoch, threshold)
-    release = certify_release(Release(number, number, publication, levels[: number % 5]), KEY_SET)
+    release = certify_release(Release(number, publication, levels[: number % 5]), KEY_SET)
     data = updates.encode_release(release, SETTINGS, gateway_bases)
     assert updates.decode_release(data, SETTINGS, (genesis, held), KEY_SET) == release
 
@@ -62,12 +62,10 @@ def test_versions_and_releases_round_trip_whichever_bases_the_gateway_has(
 def test_no_altered_or_truncated_update_verifies_with_other_content(kind):
     *bases, levels = draw_levels(1)
     if kind == "version":
-        certified = certify_version(Version(3, 1, 1800, Publication(levels, 3, 0.5), False, True), KEY_SET)
+        certified = certify_version(Version(3, 1, 1800, Publication(levels, 3, 0.5), True), KEY_SET)
         encode, decode, is_valid = updates.encode_version, updates.decode_version, is_certificate_valid
     else:
-        certified = certify_release(
-            Release(3, 3, Publication(draw_mask(levels), 3, 0.5), b"novelty"), KEY_SET
-        )
+        certified = certify_release(Release(3, Publication(draw_mask(levels), 3, 0.5), b"novelty"), KEY_SET)
         encode, decode, is_valid = (
             updates.encode_release,
             updates.decode_release,

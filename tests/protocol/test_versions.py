@@ -15,7 +15,7 @@ from maskvote.protocol.versions import (
 ROOT_KEY, *CLOUD_KEYS = (Ed25519PrivateKey.from_private_bytes(bytes([seed]) * 32) for seed in range(4))
 PUBLIC_KEYS = tuple(key.public_key().public_bytes_raw() for key in CLOUD_KEYS)
 ANCHOR = TrustAnchor(b"c" * 16, ROOT_KEY.public_key().public_bytes_raw())
-VERSION = Version(7, 2, 4200, Publication(bytes([0, 1, 2]), 7, 0.5), True, True)
+VERSION = Version(7, 2, 4200, Publication(bytes([0, 1, 2]), 7, 0.5), True)
 
 
 def certify_version(signers=(0, 2), root_key=ROOT_KEY):

@@ -209,7 +209,7 @@ class RadioNetwork:
         self.roster, self.generations = list(range(sensor_count)), [0, 0]
         self.key_set, self.counted_rounds, self.log_index = create_key_set(0), defaultdict(int), 0
         levels = bytes(self.random.randrange(LEVEL_COUNT) for _ in range(settings.weight_count))
-        self.version = Version(0, 0, period_s, Publication(levels, 0, 0.25), False, True)
+        self.version = Version(0, 0, period_s, Publication(levels, 0, 0.25), True)
         self.enrollment = Enrollment(
             ANCHOR.cluster_id, ANCHOR.root_public_key, self.key_set, self.parameters, self.version, b""
         )
@@ -281,7 +281,7 @@ class RadioNetwork:
         self.publish_state()
 
     def publish_release(self):
-        self.release = Release(self.version.number, self.version.number, self.version.publication)
+        self.release = Release(self.version.number, self.version.publication)
         self.publish_state()
 
     def publish_state(self, attempt=0, extension_s=0.0):

@@ -49,7 +49,7 @@ def test_a_gateway_that_forges_every_field_delays_a_release_by_at_most_two_days(
 @pytest.mark.parametrize(("rounds_per_period", "is_lag_expected"), [(1, False), (0.5, True), (0, True)])
 def test_old_versions_served_one_by_one_count_as_lag(rounds_per_period, is_lag_expected):
     def create_version(number):
-        return Version(number, 0, 10**9 + 600 * number, Publication(b"", number, 0), False, True)
+        return Version(number, 0, 10**9 + 600 * number, Publication(b"", number, 0), True)
 
     monitor = VersionLagMonitor(create_version(0), 0)
     periods = [2, 4, 6, 8, 10, 30, 32]

@@ -28,9 +28,7 @@ class StaleResultError(Exception):
 def build_verdict_change(state: ClusterState, result: ReleaseResult) -> Change:
     job, *later_jobs = state.release_jobs
     number, releases = job.version_number, state.releases
-    candidate = Candidate(
-        Release(number, number, result.publication, result.novelty), job.publication, result.gate
-    )
+    candidate = Candidate(Release(number, result.publication, result.novelty), job.publication, result.gate)
     note, unapproved = "" if job.is_forced else result.note, releases.unapproved
     if not note and state.control.requires_approval and not job.is_forced:
         note, unapproved = APPROVAL_NOTE, candidate

@@ -226,7 +226,6 @@ def _build_version(number: int, learning: LearningState, fleet: Fleet, deadline_
         fleet.epoch,
         max(0, math.ceil(deadline_s)),
         learning.publication,
-        False,
         not learning.is_finished,
     )
 

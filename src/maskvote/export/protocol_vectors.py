@@ -56,8 +56,8 @@ def _certify_version(
     first, second, third = (key.public_key().public_bytes_raw() for key in cloud_keys)
     key_set = keys.sign_key_set(root_key, cluster_id, 1, (first, second, third))
     number, levels = max(1, model.version), round_to_release(model.settings, model.publication.levels)
-    version = versions.Version(number, EPOCH, _DEADLINE_S, model.publication, False, True)
-    release = releases.Release(number, number, replace(model.publication, levels=levels), model.novelty)
+    version = versions.Version(number, EPOCH, _DEADLINE_S, model.publication, True)
+    release = releases.Release(number, replace(model.publication, levels=levels), model.novelty)
 
     def sign_content(content: bytes) -> versions.Certificate:
         return versions.Certificate(1, (0, 2), (cloud_keys[0].sign(content), cloud_keys[2].sign(content)))

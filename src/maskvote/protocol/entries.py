@@ -105,9 +105,7 @@ def decode_record(data: bytes) -> EntryRecord:
         return _convert_bitmaps(record, _decompress_bitmap)
     version = record.version
     if version and msgspec.msgpack.decode(data, type=_FirstFormatRecord).version.is_released:
-        return msgspec.structs.replace(
-            record, release=Release(version.number, version.number, version.publication)
-        )
+        return msgspec.structs.replace(record, release=Release(version.number, version.publication))
     return record
 
 

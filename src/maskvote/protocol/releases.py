@@ -11,13 +11,10 @@ from maskvote.protocol.versions import Certificate, is_content_certified
 
 
 class Release(msgspec.Struct, frozen=True):
-    """Numbers start at 1 and only rise, so a rollback is a new release with an earlier mask.
-
-    `publication` and `novelty` are those of a Model, and `version_number` is the version that they came from.
-    """
+    """`number` is that of the version it was computed from. It only rises, since a rollback adds a
+    version."""
 
     number: int
-    version_number: int
     publication: Publication
     novelty: bytes = b""
 
@@ -36,8 +33,9 @@ def compute_release_hash(release: Release) -> bytes:
 
 
 def get_signed_release_content(cluster_id: bytes, release: Release) -> bytes:
-    fields = struct.pack(">II", release.number, release.version_number)
-    return b"maskvote release 1" + cluster_id + fields + compute_release_hash(release)
+    return (
+        b"maskvote release 1" + cluster_id + struct.pack(">I", release.number) + compute_release_hash(release)
+    )
 
 
 def is_release_certificate_valid(anchor: TrustAnchor, certified: CertifiedRelease) -> bool:

@@ -65,7 +65,7 @@ def decode_version(
     publication = Publication(
         model_codec.decode_version_levels(settings, reader.read_rest(), base), step, threshold
     )
-    version = Version(number, epoch, deadline_s, publication, False, bool(flags & _TRAINING_FLAG))
+    version = Version(number, epoch, deadline_s, publication, bool(flags & _TRAINING_FLAG))
     return CertifiedVersion(version, certificate, key_set)
 
 
@@ -98,7 +98,7 @@ def decode_release(
     publication = Publication(
         model_codec.decode_release_levels(settings, reader.read_rest(), base), step, threshold
     )
-    return CertifiedRelease(Release(number, number, publication, novelty), certificate, key_set)
+    return CertifiedRelease(Release(number, publication, novelty), certificate, key_set)
 
 
 def _encode_certificate(certificate: Certificate, flags: int) -> bytes:

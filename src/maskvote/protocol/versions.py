@@ -18,7 +18,6 @@ class Version(msgspec.Struct, frozen=True):
     epoch: int
     deadline_s: int
     publication: Publication
-    is_released: bool
     is_training: bool
 
 

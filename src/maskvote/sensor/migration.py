@@ -29,7 +29,7 @@ def migrate_state(store: Store, config: SensorConfig, enrollment: Enrollment) ->
 
     def encode_release(version: _FlaggedVersion) -> bytes:
         """The row had no checksum, so the sensor detects with it only until it has downloaded it again."""
-        release = Release(version.number, version.number, version.publication)
+        release = Release(version.number, version.publication)
         return encode_row(state.HeldRelease(enrollment.cluster_id, release, enrollment.key_set, False))
 
     def convert_release(_: int, value: bytes) -> bytes:
@@ -40,10 +40,7 @@ def migrate_state(store: Store, config: SensorConfig, enrollment: Enrollment) ->
         require_same_cluster(config, enrollment, row.cluster_id)
         if (version := row.version).is_released:
             store.put(state.RELEASE_TABLE, sensor_index, encode_release(version))
-        held = decode_row(value, state.HeldVersion)
-        return encode_row(
-            msgspec.structs.replace(held, version=msgspec.structs.replace(held.version, is_released=False))
-        )
+        return encode_row(decode_row(value, state.HeldVersion))
 
     def drop_kept_vote(_: int, value: bytes) -> bytes:
         """The vote's format has changed. The sensor still asks for that round's outcome."""
