@@ -139,7 +139,8 @@ def read_layout(descriptor: int, size_bytes: int) -> Layout | None:
         return None
     field = int.from_bytes(header[_FLAC_LENGTH_OFFSET : _FLAC_LENGTH_OFFSET + 5])
     frame_count = field % 2**_FLAC_LENGTH_BITS
-    is_placeholder = frame_count >= MIN_PLACEHOLDER_SIZE_BYTES // 8  # converted from a streamed WAV file
+    # An encoder may copy a streamed WAV file's placeholder. No noise compresses to half a bit per sample.
+    is_placeholder = frame_count >= max(MIN_PLACEHOLDER_SIZE_BYTES // 8, 16 * size_bytes)
     return Layout(
         start + _FLAC_LENGTH_OFFSET, (field - frame_count).to_bytes(5), 0 if is_placeholder else frame_count
     )
