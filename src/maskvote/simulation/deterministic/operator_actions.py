@@ -32,6 +32,8 @@ class OperatorActions:
         actions = [
             self._roll_back,
             self._retrain_model,
+            self._configure_training,
+            self._configure_training,
             self._pause_rounds,
             self._change_fleet,
             self._change_standby,
@@ -49,9 +51,30 @@ class OperatorActions:
             command, self._random.random() < 0.5, max_attempt_count=max_attempt_count
         )
 
+    def assign_unserved_districts(self) -> None:
+        """Give each district that lost both gateways a remaining one, as the status advises."""
+        topology = self._cluster.log.topology
+        enrolled = topology.list_enrolled_gateways()
+        idle = [
+            index
+            for index in enrolled
+            if all(index not in entry.get_gateways() for entry in topology.districts)
+        ]
+        for district in topology.districts:
+            if not set(enrolled).intersection(district.get_gateways()):
+                primary = idle.pop() if idle else self._random.choice(enrolled)
+                self.operator.submit_command(
+                    commands.AssignDistrict(commands.DistrictAssignment(district.name, primary, None))
+                )
+
     def _repeat_command(self) -> None:
         if self.operator.history:
             self.operator.repeat_command(self._random.choice(self.operator.history))
+
+    def _configure_training(self) -> None:
+        """Make releases frequent, and invite only some of the sensors."""
+        interval, cohort_size = self._random.randint(1, 3), self._random.choice([None, self._gateway_count])
+        self._submit_command(commands.Configure(release_interval_rounds=interval, cohort_size=cohort_size))
 
     def _retrain_model(self) -> None:
         self._submit_command(commands.Retrain())

@@ -78,6 +78,8 @@ class Schedule:
         # Its commit also settles every abandoned command.
         self._actions.operator.submit_command(commands.Resume())
         cluster.wait_until(self._find_pending_command, CONVERGENCE_TIMEOUT_S)
+        self._actions.assign_unserved_districts()
+        cluster.wait_until(self._find_pending_command, CONVERGENCE_TIMEOUT_S)
         convergence = Convergence(cluster, self._reader, self._actions.revoked_sensors)
         cluster.wait_until(convergence.find_blocker, CONVERGENCE_TIMEOUT_S)
         cluster.check_airtime()
