@@ -31,7 +31,7 @@ from maskvote.protocol.config import CloudConfig
 from maskvote.protocol.entries import decode_record
 from maskvote.protocol.field_backhaul import AlarmReport, FieldRequest, StatusReport
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Identity, get_cloud_name, parse_node_name
-from maskvote.protocol.log_messages import Accept, StagePart, WitnessAccepted
+from maskvote.protocol.log_messages import Accept, WitnessAccepted
 from maskvote.protocol.registry import CloudDirectory
 from maskvote.runtime.credentials import Credentials
 from maskvote.runtime.host import Host
@@ -40,6 +40,9 @@ from maskvote.runtime.scrubbing import start_scrubbing
 __all__ = ["CloudNode", "NotLeaderError", "RoundStatus"]
 
 logger = logging.getLogger(__name__)
+
+# A follower first relays the new version to the gateways.
+FAILOVER_PREPARATION_DELAY_S = 1.0
 
 
 class RoundStatus(msgspec.Struct, frozen=True):
@@ -180,9 +183,6 @@ class CloudNode:
             case Accept():
                 self.log.handle_message(peer, message)
                 self._certifier.sign_proposal(peer, message.entry)
-            case StagePart():
-                self.log.handle_message(peer, message)
-                self.host.call_after_sync(self._prepare_failover)
             case messages.RelayRequests():
                 self._relay.forward_requests(peer, message)
             case messages.RelayReplies():
@@ -230,7 +230,7 @@ class CloudNode:
         )
 
     def _prepare_failover(self) -> None:
-        """In a large fleet a follower prepares the round when the leader does, which shortens a failover."""
+        """In a large fleet a follower prepares the round too, which shortens a failover."""
         is_large = len(self._publisher.sessions) >= self._config.relay_min_gateway_count
         if is_large and self.log.is_caught_up and self.state.version.is_training:
             precompute_round(self.state)
@@ -281,6 +281,8 @@ class CloudNode:
         for index in indexes[bisect.bisect(indexes, self._announced_index) :]:
             if (record := self.log.get_intact_record(index)) is not None:
                 self._announce_entry(index, record)
+        if self._announced_index < self.log.commit_index and not self.log.is_leader:
+            self.host.clock.call_later(FAILOVER_PREPARATION_DELAY_S, self._prepare_failover)
         self._announced_index = self.log.commit_index
         if self.log.is_leader and not self._was_leader:
             self.host.record_event("leader_ready", index=self.index)

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 
 import msgspec
 
-from maskvote.protocol.log_messages import Entry, StagePart
+from maskvote.protocol.log_messages import Entry
 
 
 def compute_hash(data: bytes) -> bytes:
@@ -28,7 +28,6 @@ def create_entry(
     index: int,
     record: bytes,
     parts: Mapping[str, bytes | None],
-    staged: StagePart | None = None,
 ) -> tuple[Entry, dict[bytes, bytes]]:
     """Return the entry that changes `parts` after `parent` (None for entry 0), and those parts by hash.
 
@@ -39,7 +38,7 @@ def create_entry(
         if data is None:
             part_hashes.pop(name, None)
             continue
-        part_hash = staged.part_hash if staged is not None and data is staged.data else compute_hash(data)
+        part_hash = compute_hash(data)
         part_hashes[name], changed[part_hash] = part_hash, data
     link = (-1, bytes(32)) if parent is None else (parent.index, parent.hash)
     entry = Entry(index, *link, record, part_hashes, b"")

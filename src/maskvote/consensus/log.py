@@ -147,11 +147,6 @@ class QuorumLog(LogReader):
         self._host.call_after_sync(self._advance)
         return index
 
-    def stage_part(self, data: bytes) -> None:
-        """Replicate a part that the next entry will probably have, so that its commit moves fewer bytes."""
-        if self._proposer is not None:
-            self._proposer.stage_part(data)
-
     def check_reachability(self) -> None:
         """Make every cloud node ping the witnesses. This one resigns if only a peer reaches a quorum."""
         self._ping_count += 1
@@ -256,8 +251,6 @@ class QuorumLog(LogReader):
                 self._acceptor.learn_commit(message.commit_hash)
             case messages.Accept():
                 self._handle_accept(peer, message)
-            case messages.StagePart():
-                self._storage.stage_part(message.part_hash, message.data)
             case messages.ReadIndex():
                 if message.boot_id == self._boot_id:
                     self._reads.set_read_index(message.sequence, message.commit_index)

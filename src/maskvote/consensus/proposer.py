@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from maskvote.consensus.chain import compute_hash, create_entry
+from maskvote.consensus.chain import create_entry
 from maskvote.consensus.storage import LogStorage
 from maskvote.consensus.transfer import Fetcher
 from maskvote.consensus.witness_set import WitnessSet, encode_members, read_membership
@@ -16,7 +16,6 @@ from maskvote.protocol.log_messages import (
     Entry,
     Header,
     SignedHeader,
-    StagePart,
     Status,
     WitnessAccept,
     WitnessAccepted,
@@ -62,7 +61,6 @@ class Proposer:
         self.confirm_sequence = self.age_ticks = 0
         self.read_sequences: dict[bytes, int] = {}  # The latest read of each boot ID that has a check.
         self._base = self._storage.committed
-        self._staged: StagePart | None = None
         self._is_prepared = self._is_confirmation_paced = False
         self._named: Header | None = None
         self._missing: Header | None = None
@@ -100,9 +98,8 @@ class Proposer:
         self._context.send_header(tuple(filter(self.is_witness, self._witnesses.sessions)), self._request)
 
     def handle_peer_connect(self, name: str) -> None:
-        for message in (self._staged, self.in_flight):
-            if message is not None:
-                self._host.send(name, message)
+        if self.in_flight is not None:
+            self._host.send(name, self.in_flight)
 
     def handle_witness_connect(self, name: str) -> None:
         """Repeat the open requests. The header also restores a witness that lost its disk."""
@@ -212,18 +209,9 @@ class Proposer:
         self._base = self._storage.committed
         return True
 
-    def stage_part(self, data: bytes) -> None:
-        if self._staged is None or self._staged.data is not data:
-            self._staged = StagePart(compute_hash(data), data)
-            # A part that the previous leader staged here is probably at the peers too.
-            if self._staged.part_hash not in self._storage.parts:
-                # Like an Accept it bypasses the sync, so the two stay in order.
-                self._host.transport.send(self._context.peer_names, self._staged)
-            self._storage.stage_part(self._staged.part_hash, data)
-
     def propose(self, record: bytes, parts: Mapping[str, bytes | None]) -> int:
         committed = self._storage.committed
-        entry, new_parts = create_entry(committed, committed.index + 1, record, parts, self._staged)
+        entry, new_parts = create_entry(committed, committed.index + 1, record, parts)
         self._start_slot(entry, new_parts)
         return entry.index
 
@@ -232,12 +220,10 @@ class Proposer:
         changed = {digest: parts[digest] for digest in entry.part_hashes.values() if digest not in unchanged}
         self._send_accept(entry, changed)
 
-    def _send_accept(self, entry: Entry, changed: Mapping[bytes, bytes], is_restore: bool = False) -> None:
+    def _send_accept(self, entry: Entry, changed: dict[bytes, bytes], is_restore: bool = False) -> None:
         self._base = self._storage.committed
-        staged_hash = None if self._staged is None else self._staged.part_hash
-        carried = {digest: data for digest, data in changed.items() if digest != staged_hash}
         self._holders.clear()
-        self.in_flight = Accept(self.ballot, entry, carried, is_restore)
+        self.in_flight = Accept(self.ballot, entry, changed, is_restore)
         self._waiting_ticks = 0
         # An Accept promises nothing, so it bypasses the sync and the peers write while this node does.
         self._host.transport.send(self._context.peer_names, self.in_flight)

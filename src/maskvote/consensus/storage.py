@@ -69,7 +69,6 @@ class LogStorage:
         self._host, self._store, self._genesis = host, host.store, genesis
         for table in LOG_TABLES:
             migrate_table(self._store, table)
-        self._staged_hash: bytes | None = None
         self.parts = {compute_hash(data): data for _, data in scan_intact_rows(self._store, PART_TABLE)[0]}
         self.links: dict[int, Link] = {}
         for index, row in scan_intact_rows(self._store, ENTRY_TABLE)[0]:
@@ -197,12 +196,6 @@ class LogStorage:
                 self.parts[part_hash] = data
                 self._store.put(PART_TABLE, _get_part_key(part_hash), data)
 
-    def stage_part(self, part_hash: bytes, data: bytes) -> None:
-        """Keep a part that no entry names yet, until the next one is staged."""
-        self._staged_hash = part_hash
-        self.add_parts({part_hash: data})
-        self._schedule_sync()  # Otherwise the entry's own sync would have to write it.
-
     def promise(self, ballot: Ballot) -> None:
         self.promised = ballot
         self._store.put(STATE_TABLE, PROMISED_KEY, _encode(ballot))
@@ -238,7 +231,7 @@ class LogStorage:
             set(self.committed.part_hashes.values())
         ):
             return
-        unused = {part_hash: None for part_hash in self.parts if part_hash != self._staged_hash}
+        unused = dict.fromkeys(self.parts)
         for entry in (self.committed, self.accepted, *pending_entries):
             for part_hash in entry.part_hashes.values() if entry is not None else ():
                 unused.pop(part_hash, None)

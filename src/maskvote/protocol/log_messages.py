@@ -130,7 +130,7 @@ class Status(msgspec.Struct, frozen=True, array_like=True, tag=1):
 
 
 class Accept(msgspec.Struct, frozen=True, array_like=True, tag=2):
-    """Phase 2 between cloud nodes. `parts` holds, by hash, the changed parts that were not staged.
+    """Phase 2 between cloud nodes. `parts` holds, by hash, the changed parts.
 
     With `is_restore`, the entry follows a backup instead of the committed entry.
     """
@@ -175,13 +175,6 @@ class PartChunk(msgspec.Struct, frozen=True, array_like=True, tag=7):
     is_last: bool
 
 
-class StagePart(msgspec.Struct, frozen=True, array_like=True, tag=8):
-    """A part that the next Accept will probably name without carrying it."""
-
-    part_hash: Digest
-    data: bytes
-
-
 class WitnessAccept(msgspec.Struct, frozen=True, array_like=True, tag=10):
     """Both phases: phase 1 sends the header of the last committed entry, phase 2 that of the new one."""
 
@@ -216,6 +209,6 @@ class WitnessPing(msgspec.Struct, frozen=True, array_like=True, tag=15):
     """Any cloud node may send it, and the witness sends it back. Safety does not depend on it."""
 
 
-CloudLogMessage = Status | Accept | StagePart | ReadIndex | FetchEntries | Entries | FetchPart | PartChunk
+CloudLogMessage = Status | Accept | ReadIndex | FetchEntries | Entries | FetchPart | PartChunk
 WitnessRequest = WitnessAccept | WitnessConfirm | WitnessPing
 WitnessReply = WitnessAccepted | WitnessConfirmed | WitnessRefused | WitnessPing

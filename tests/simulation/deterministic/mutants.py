@@ -1,20 +1,31 @@
 """Each function removes one guard from the production code, through a pytest MonkeyPatch."""
 
 import random
+from contextlib import suppress
 from functools import partial
 from types import SimpleNamespace
 
-from maskvote.cloud import collection
-from maskvote.consensus import log, recovery, witness_set
+from msgspec.structs import replace
+
+from maskvote.cloud import collection, commands_apply
+from maskvote.cloud import node as cloud_node
+from maskvote.cloud import proposer as cloud_proposer
+from maskvote.cloud.releaser import Releaser
+from maskvote.cloud.version_lookup import CompactedVersionError, read_version_entry
+from maskvote.consensus import log, recovery, storage, witness_set
 from maskvote.consensus.proposer import Proposer
+from maskvote.consensus.read_barrier import ReadBarrier
 from maskvote.consensus.recovery import RecoveryProposer
+from maskvote.consensus.repair import Repairer
 from maskvote.consensus.snapshot import Snapshot
 from maskvote.consensus.witness import Witness
 from maskvote.gateway import held_version
 from maskvote.gateway.vote_log import VoteLog
+from maskvote.protocol import round_quorum
+from maskvote.protocol.entries import EntryRecord
 from maskvote.protocol.log_messages import Ballot, Header
 from maskvote.runtime.host import Host
-from maskvote.sensor import agent
+from maskvote.sensor import held_models
 from maskvote.sensor.budget import AirtimeBudget
 
 
@@ -70,11 +81,12 @@ def remove_boot_id(monkeypatch):
 
 
 def remove_60_percent_rule(monkeypatch):
-    monkeypatch.setattr(collection, "get_quorum_size", lambda gateway_count: (gateway_count + 1) // 2)
+    for module in (collection, round_quorum):
+        monkeypatch.setattr(module, "get_quorum_size", lambda gateway_count: (gateway_count + 1) // 2)
 
 
 def remove_sensor_certificate_check(monkeypatch):
-    monkeypatch.setattr(agent, "is_certificate_valid", lambda anchor, certified: True)
+    monkeypatch.setattr(held_models, "is_certificate_valid", lambda anchor, certified: True)
 
 
 def remove_gateway_certificate_check(monkeypatch):
@@ -132,12 +144,77 @@ def remove_session_randomness(monkeypatch):
 
 def count_reports_twice(monkeypatch):
     """The cloud uses one district's tally twice, in place of another's, and leaves the bitmaps intact."""
-    decide_round = collection.decide_round
+    complete_round = collection.complete_round
 
-    def decide_with_repeated_tally(settings, state, plan, probes, tallies, voters, *arguments):
+    def complete_with_repeated_tally(settings, state, first_pass, tallies, voters):
         first, last = min(tallies), max(tallies)
-        if len(voters[first]) == len(voters[last]):
+        if len(voters[first].sensor_indexes) == len(voters[last].sensor_indexes):
             tallies = tallies | {last: tallies[first]}
-        return decide_round(settings, state, plan, probes, tallies, voters, *arguments)
+        return complete_round(settings, state, first_pass, tallies, voters)
 
-    monkeypatch.setattr(collection, "decide_round", decide_with_repeated_tally)
+    monkeypatch.setattr(collection, "complete_round", complete_with_repeated_tally)
+
+
+def remove_sensor_release_check(monkeypatch):
+    monkeypatch.setattr(held_models, "is_release_certificate_valid", lambda anchor, certified: True)
+
+
+def remove_gateway_release_check(monkeypatch):
+    monkeypatch.setattr(held_version, "is_release_certificate_valid", lambda anchor, certified: True)
+
+
+def remove_turnout_rule(monkeypatch):
+    monkeypatch.setattr(round_quorum, "MIN_TURNOUT", 0)
+
+
+def remove_read_barrier(monkeypatch):
+    monkeypatch.setattr(
+        log.QuorumLog, "request_read_barrier", lambda quorum_log, _, on_done: on_done(quorum_log.is_caught_up)
+    )
+
+
+def remove_read_index(monkeypatch):
+    """A read waits for the leadership check, but not for the entries that the leader had."""
+    release_reads = ReadBarrier.release_reads
+    monkeypatch.setattr(ReadBarrier, "release_reads", lambda barrier, _: release_reads(barrier, 2**62))
+
+
+def remove_entry_verification(monkeypatch):
+    monkeypatch.setattr(storage, "_verify_entry", lambda entry, index: entry)
+
+
+def remove_repair(monkeypatch):
+    monkeypatch.setattr(Repairer, "handle_tick", lambda repairer: None)
+
+
+def remove_scrubbing(monkeypatch):
+    monkeypatch.setattr(cloud_node, "start_scrubbing", lambda *arguments: None)
+
+
+def compact_permanent_entries(monkeypatch):
+    monkeypatch.setattr(EntryRecord, "is_permanent", lambda record: False)
+
+
+def remove_unknown_outcome(monkeypatch):
+    """A compacted or damaged round is taken for one that counted no vote."""
+
+    def read_or_ignore(reader, number):
+        with suppress(CompactedVersionError, storage.DamagedEntryError):
+            return read_version_entry(reader, number)
+
+    monkeypatch.setattr(cloud_proposer, "read_version_entry", read_or_ignore)
+
+
+def remove_command_deduplication(monkeypatch):
+    get_operations = commands_apply.get_operations
+    monkeypatch.setattr(
+        commands_apply, "get_operations", lambda state: replace(get_operations(state), command_indexes={})
+    )
+
+
+def reuse_version_after_restore(monkeypatch):
+    monkeypatch.setattr(log.QuorumLog, "needs_new_version", False)
+
+
+def remove_release_computation(monkeypatch):
+    monkeypatch.setattr(Releaser, "update_job", lambda releaser: None)

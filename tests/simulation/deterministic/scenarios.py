@@ -3,9 +3,14 @@
 import pytest
 
 from maskvote.cloud import commands
+from maskvote.consensus.storage import ENTRY_TABLE, PROMISED_KEY, STATE_TABLE
+from maskvote.protocol.votes import Outcome
 from maskvote.simulation.deterministic.cluster import SimulatedCluster
+from maskvote.simulation.deterministic.convergence import Convergence
 from maskvote.simulation.deterministic.deployment import create_deployment
+from maskvote.simulation.deterministic.forgery import create_forging_gateway, forge_message
 from maskvote.simulation.deterministic.operator_client import OperatorClient
+from maskvote.simulation.deterministic.reads import Reader
 
 ROUND_PERIOD_S = 2.0
 TIMEOUT_S = 60.0
@@ -105,3 +110,77 @@ def run_repeated_ballot_counter(is_relayed, seed=0):
     third.boot()
     wait_until(cluster, lambda: not operator.pending, "an answer to the command")
     heal_and_check_agreement(cluster)
+
+
+def run_read_at_lagging_follower(is_relayed):
+    """The follower needs several round trips to catch up, and the leadership check needs only one."""
+    cluster = start_cluster(is_relayed=is_relayed)
+    reader, follower = Reader(cluster), cluster.clouds[2]
+    follower.kill()
+    commit_rounds(cluster, 2)
+    cluster.backhaul.extra_delays_s = {follower.name: 0.05}
+    follower.boot()
+    reader.start_read(follower)
+    wait_until(cluster, lambda: reader.counts["reads"], "a successful read")
+
+
+def run_read_of_altered_entry(is_relayed):
+    cluster = start_cluster(is_relayed=is_relayed)
+    reader, cloud = Reader(cluster), cluster.clouds[1]
+    rows, record = cloud.disk.durable[ENTRY_TABLE], cluster.log.entries[1].record
+    rows[1] = rows[1].replace(record, record[:-1] + bytes([record[-1] ^ 1]))
+    cloud.damage_row(STATE_TABLE, PROMISED_KEY)
+    reader.start_read(cloud)
+    cluster.wait_until(Convergence(cluster, reader, set()).find_blocker, 10)
+
+
+def run_vote_of_compacted_round(is_relayed):
+    """A sensor asks for the outcome of a counted vote that its gateways and the log have forgotten."""
+    cluster = start_cluster(is_relayed=is_relayed)
+    vote = cluster.log.version_number + 1, 0
+    for cloud in cluster.clouds:
+        cloud.node.log.retained_entry_count = 1
+    assert cluster.scheduler.run_for(10, lambda: vote in cluster.checker.acknowledged)
+    cluster.sensors[0].kill()
+    commit_rounds(cluster, 4)
+    for gateway in cluster.gateways[:2]:
+        gateway.restore_disk({})
+    cluster.boot_machines()
+    wait_until(cluster, lambda: vote in cluster.checker.outcomes, "an outcome")
+    assert vote in cluster.log.counted and cluster.checker.outcomes[vote] is Outcome.UNKNOWN
+
+
+def run_forgeries(is_relayed):
+    """The leader and a gateway offer forged versions, and after a rollback forged releases."""
+    cluster = start_cluster(is_relayed=is_relayed)
+    cluster.backhaul.transports[cluster.find_leader().name].derive_extra_message = forge_message
+    cluster.serve_sensors(cluster.gateways[0], create_forging_gateway(cluster.gateways[0].node.intake))
+    commit_rounds(cluster, 2)
+    OperatorClient(cluster).submit_command(commands.RollBack(0))
+    cluster.serve_sensors(cluster.gateways[1], create_forging_gateway(cluster.gateways[1].node.intake))
+    cluster.scheduler.run_for(3 * ROUND_PERIOD_S)
+
+
+def run_reboot_loop(is_relayed):
+    cluster = create_cluster(is_relayed=is_relayed)
+    sensor = cluster.sensors[0]
+    cluster.airtime_limits_s[sensor.name] = 0.8
+    cluster.boot_machines()
+    for _ in range(30):
+        cluster.scheduler.run_for(ROUND_PERIOD_S / 2)
+        sensor.cut_power()
+        sensor.boot()
+    cluster.check_airtime()
+
+
+def run_round_with_absent_sensors(is_relayed):
+    """Every gateway has a vote, but 4 sensors are fewer than a third of the 13 that are enrolled."""
+    cluster = start_cluster(is_relayed=is_relayed)
+    names = [f"absent-{index}" for index in range(9)]
+    OperatorClient(cluster).submit_command(
+        commands.EnrollSensors(names, ["district-0"] * 9), is_immediate=True
+    )
+    cluster.scheduler.run_for(1)
+    cluster.reconfigure_sensors()
+    cluster.scheduler.run_for(3 * ROUND_PERIOD_S)
+    assert cluster.find_leader().node.get_status().wait_reason.startswith("4 of 13 invited sensors answered")

@@ -4,7 +4,7 @@ import pytest
 
 from maskvote.simulation.deterministic.checker import ViolationError
 from maskvote.simulation.deterministic.sweep import check_seed
-from tests.simulation.deterministic import mutants
+from tests.simulation.deterministic import mutants, scenarios
 from tests.simulation.deterministic.scenarios import (
     parametrize_relay_mode,
     run_repeated_ballot_counter,
@@ -26,10 +26,12 @@ MAX_SEED_COUNT = 1000
         (mutants.remove_witness_headers, "P1"),
         (mutants.remove_second_copy, "P1"),
         (mutants.remove_60_percent_rule, "P4"),
-        (mutants.remove_sensor_certificate_check, "P2"),
-        (mutants.remove_gateway_certificate_check, "P2"),
-        (mutants.remove_airtime_ledger, "P6"),
         (mutants.remove_session_randomness, "nonce"),
+        (mutants.remove_read_barrier, "P11"),
+        (mutants.compact_permanent_entries, "P1"),
+        (mutants.remove_command_deduplication, "P8"),
+        (mutants.reuse_version_after_restore, "P1"),
+        (mutants.remove_release_computation, "liveness"),
     ],
 )
 def test_random_schedules_catch_a_removed_guard(monkeypatch, remove_guard, promise):
@@ -48,12 +50,32 @@ def test_random_schedules_catch_a_removed_guard(monkeypatch, remove_guard, promi
         (mutants.remove_boot_id, run_repeated_ballot_counter, "Paxos: .* proposed two entries for slot 1"),
         (mutants.remove_leadership_confirmation, run_waking_leader, "P2: gateway-0 went from version"),
         (mutants.remove_witness_quorum, run_waking_leader, "P[12]: "),
+        (mutants.remove_sensor_certificate_check, scenarios.run_forgeries, "P2: sensor-. has a version"),
+        (mutants.remove_gateway_certificate_check, scenarios.run_forgeries, "P2: gateway-. has a version"),
+        (mutants.remove_sensor_release_check, scenarios.run_forgeries, "P2: sensor-. has a release"),
+        (mutants.remove_gateway_release_check, scenarios.run_forgeries, "P2: gateway-. has a release"),
+        (mutants.remove_airtime_ledger, scenarios.run_reboot_loop, "P6: "),
+        (mutants.remove_read_index, scenarios.run_read_at_lagging_follower, "P11: "),
+        (
+            mutants.remove_entry_verification,
+            scenarios.run_read_of_altered_entry,
+            "P9: .* served another record",
+        ),
+        (mutants.remove_repair, scenarios.run_read_of_altered_entry, "P9 is broken: .* not repaired entry 1"),
+        (mutants.remove_scrubbing, scenarios.run_read_of_altered_entry, "P9 is broken: .* damaged rows"),
+        (
+            mutants.remove_unknown_outcome,
+            scenarios.run_vote_of_compacted_round,
+            "P3: .* counted and uncounted",
+        ),
+        (mutants.remove_turnout_rule, scenarios.run_round_with_absent_sensors, "P4: .* 4 of 13 invited"),
     ],
 )
 @parametrize_relay_mode
 def test_directed_scenario_catches_a_removed_guard(
     monkeypatch, remove_guard, run_scenario, message, is_relayed
 ):
+    run_scenario(is_relayed)
     remove_guard(monkeypatch)
     with pytest.raises(ViolationError, match=message):
         run_scenario(is_relayed)

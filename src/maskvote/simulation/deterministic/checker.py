@@ -18,7 +18,7 @@ from maskvote.protocol.backhaul_messages import TallyReport, UncountedVotesRecei
 from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.protocol.entries import EntryRecord, RoundRecord, decode_record
 from maskvote.protocol.keys import get_gateway_name
-from maskvote.protocol.log_messages import Accept, Ballot, Entry, Header, StagePart, WitnessAccepted
+from maskvote.protocol.log_messages import Accept, Ballot, Entry, Header, WitnessAccepted
 from maskvote.protocol.votes import Outcome, VoteStatus
 from maskvote.runtime.store import Store, scan_intact_rows
 from maskvote.simulation import invariants
@@ -27,8 +27,11 @@ from maskvote.simulation.deterministic.recomputation import compare_round
 from maskvote.simulation.history.round_checks import decode_registry
 
 
-class ViolationError(AssertionError):
-    """The message starts with the broken promise: P1 to P11, nonce, Paxos or liveness."""
+class ViolationError(BaseException):
+    """The message starts with the broken promise: P1 to P11, nonce, Paxos or liveness.
+
+    It is not an Exception, which a node may catch so that a lying peer cannot stop it.
+    """
 
 
 def require(condition: object, describe: Callable[[], str]) -> None:
@@ -111,9 +114,7 @@ class Checker:
             self._entry_holders[msgspec.msgpack.decode(new, type=tuple[Header, Entry])[1].hash].add(name)
 
     def observe_message(self, name: str, message: object) -> None:
-        if isinstance(message, StagePart):
-            self.log.parts[message.part_hash] = message.data
-        elif isinstance(message, Accept):
+        if isinstance(message, Accept):
             self.log.add_proposal(message)
             entry_hash = self._proposed_hashes.setdefault(
                 (message.ballot, message.entry.index), message.entry.hash

@@ -6,14 +6,13 @@ from functools import partial
 from typing import Any
 
 from maskvote.consensus.storage import ENTRY_TABLE
-from maskvote.protocol.backhaul_messages import RoundUpdate
 from maskvote.runtime.host import Callback
 from maskvote.runtime.migrations import FORMAT_COPY_COUNT, FORMAT_TABLE
 from maskvote.sensor.state import LEDGER_TABLE
 from maskvote.simulation.deterministic.cluster import SimulatedCluster
 from maskvote.simulation.deterministic.disk import Tables
 from maskvote.simulation.deterministic.durable_log import has_other_log_copy
-from maskvote.simulation.deterministic.forgery import create_forging_gateway, forge_update
+from maskvote.simulation.deterministic.forgery import create_forging_gateway, forge_message
 from maskvote.simulation.deterministic.machine import Machine
 
 # Half of the faults wait for one of these events, since a random time rarely hits a critical section.
@@ -311,9 +310,7 @@ class FaultInjector:
             )
         elif machine.is_running:
             transport = cluster.backhaul.transports[machine.name]
-            transport.derive_extra_message = lambda message: (
-                forge_update(message) if isinstance(message, RoundUpdate) else None
-            )
+            transport.derive_extra_message = forge_message
             self._schedule_repair(partial(setattr, transport, "derive_extra_message", None))
 
     def degrade_radio(self, _: Machine[Any]) -> None:

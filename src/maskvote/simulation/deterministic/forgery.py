@@ -1,4 +1,4 @@
-"""A cloud node or a gateway that offers a version that was never committed."""
+"""A cloud node or a gateway that offers a version and a release that were never committed."""
 
 from typing import Any, cast
 
@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from maskvote.gateway.vote_intake import VoteIntake
 from maskvote.protocol.backhaul_messages import RoundUpdate
+from maskvote.protocol.releases import CertifiedRelease
 from maskvote.protocol.versions import CertifiedVersion
 
 
@@ -16,7 +17,17 @@ def forge_version(certified: CertifiedVersion) -> CertifiedVersion:
     return replace(certified, version=replace(version, number=version.number + 2, publication=publication))
 
 
-def forge_update(update: RoundUpdate) -> RoundUpdate:
+def forge_release(certified: CertifiedRelease | None) -> CertifiedRelease | None:
+    if certified is None:
+        return None
+    return replace(certified, release=replace(certified.release, number=certified.release.number + 2))
+
+
+def forge_message(update: object) -> RoundUpdate | None:
+    if not isinstance(update, RoundUpdate):
+        return None
+    if update.release is not None:
+        return replace(update, release=forge_release(update.release))
     return replace(update, log_index=update.log_index + 2, certified=forge_version(update.certified))
 
 
@@ -25,9 +36,11 @@ class _ForgingGateway:
         self._intake = intake
 
     def __getattr__(self, name: str) -> Any:
+        if self._intake.release is not None:
+            return forge_release(self._intake.release) if name == "release" else getattr(self._intake, name)
         return forge_version(self._intake.certified) if name == "certified" else getattr(self._intake, name)
 
 
 def create_forging_gateway(intake: VoteIntake) -> VoteIntake:
-    """Return a view of `intake` for its sensor service, with a forged version."""
+    """Return a view of `intake` for its sensor service, with a forged release, or else version."""
     return cast(VoteIntake, _ForgingGateway(intake))

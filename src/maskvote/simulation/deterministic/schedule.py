@@ -1,5 +1,6 @@
 """One seeded schedule: random faults and operator commands, then a healed phase that must converge."""
 
+import logging
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
@@ -8,6 +9,7 @@ from typing import Any
 from maskvote.cloud import commands
 from maskvote.consensus.snapshot import RETAINED_ENTRY_COUNT
 from maskvote.protocol.registry import get_quorum_size
+from maskvote.simulation.deterministic.checker import ViolationError
 from maskvote.simulation.deterministic.cluster import SimulatedCluster
 from maskvote.simulation.deterministic.convergence import Convergence
 from maskvote.simulation.deterministic.deployment import (
@@ -34,7 +36,20 @@ def run_schedule(
     seed: int, write_trace: Callable[[str], None] | None = None, is_relayed: bool | None = None
 ) -> Counter[str]:
     """Return counts of what the schedule covered. Raise ViolationError, or whatever a node raises."""
-    return Schedule(seed, write_trace, is_relayed).run_phases()
+    logger, handler = logging.getLogger("maskvote"), _FailureHandler(logging.ERROR)
+    logger.addHandler(handler)
+    try:
+        return Schedule(seed, write_trace, is_relayed).run_phases()
+    finally:
+        logger.removeHandler(handler)
+
+
+class _FailureHandler(logging.Handler):
+    """No fault of a schedule justifies an exception, even one that a node survives."""
+
+    def emit(self, record: logging.LogRecord) -> None:
+        if record.exc_info:
+            raise ViolationError(f"exception: {record.getMessage()}: {record.exc_info[1]!r}")
 
 
 def compute_witness_tolerance(gateway_count: int) -> int:

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from threadpoolctl import threadpool_limits
 
+from maskvote.simulation.deterministic.checker import ViolationError
 from maskvote.simulation.deterministic.schedule import run_schedule
 
 SEEDS_PER_TASK = 10
@@ -25,7 +26,7 @@ class ScheduleResult:
 def check_seed(seed: int) -> ScheduleResult:
     try:
         return ScheduleResult(seed, run_schedule(seed), None)
-    except Exception as error:
+    except (ViolationError, Exception) as error:
         return ScheduleResult(seed, Counter(), f"{type(error).__name__}: {error}")
 
 
