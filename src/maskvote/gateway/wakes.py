@@ -19,8 +19,9 @@ POLL_WINDOW_START, POLL_WINDOW_LENGTH = -0.2, 0.26
 MIN_OVERDUE_SLEEP = 0.125
 # A sensor that waits for a pause to end, or for an overdue release, sleeps this fraction of its wait so far.
 BACKOFF_FACTOR = 0.125
-# A failed poll is repeated at most this often during a rollout, so that a whole district's retries fit.
-POLL_RETRY_COUNT, MAX_RETRY_PERIODS = 4, 255
+# A failed poll is repeated at most this often per rollout, so that a whole district's retries fit its
+# channel, and per poll interval, so that an outage costs an idle sensor little.
+RETRIES_PER_ROLLOUT, RETRIES_PER_POLL_INTERVAL, MAX_RETRY_PERIODS = 4, 16, 255
 
 _PARTICIPATIONS = {VoteStatus.RECEIVED: Participation.RECEIVED, VoteStatus.SAVED: Participation.SAVED}
 
@@ -64,7 +65,10 @@ class WakePlanner:
         sleep_s, retry_periods = self._find_vote_sleep_s(district, position, is_voting, remaining_s), 1
         if sleep_s is None:
             sleep_s = self._compute_poll_sleep_s(district, position, remaining_s)
-            retry_s = self._slots.get_delay_s(district, len(district.roster)) / POLL_RETRY_COUNT
+            retry_s = max(
+                self._slots.get_delay_s(district, len(district.roster)) / RETRIES_PER_ROLLOUT,
+                district.invitations.cohort.plan.poll_interval_s / RETRIES_PER_POLL_INTERVAL,
+            )
             retry_periods = min(math.ceil(retry_s / period_s), MAX_RETRY_PERIODS)
         self._admission.observe_channel(now_s, now_s + period_s - -remaining_s % period_s, busy_s)
         if lacks_release:

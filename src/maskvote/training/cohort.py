@@ -213,6 +213,8 @@ class CohortIndex:
     def list_invited(self, cohort: Cohort, attempt: int) -> Indexes:
         """Return the ascending indexes of the sensors that may vote in the open round."""
         cells = cohort.plan.get_cells()
+        if (cells["rate"] == RING_SIZE).all() and not cohort.progress.used_votes:
+            return np.flatnonzero(self._sensor_cells >= 0)
         rates, extension = cells["rate"].astype(np.int64), count_extension_rounds(attempt)
         widths = np.minimum(rates * cells["length"] + rates * extension, RING_SIZE)
         ends = (_compute_cursors(cohort) + rates * extension) % RING_SIZE + 1
