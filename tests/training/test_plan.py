@@ -13,14 +13,14 @@ def create_planner(district_sizes, **radio_fields):
     radio, count = RadioSettings(**radio_fields), len(district_sizes)
     gateways = [(index, (index + 1) % count)[:count] for index in range(count)]
     cell_sizes = np.array([[size, 0, 0] for size in district_sizes])
-    return Planner(cell_sizes, gateways, radio, estimate_airtimes(radio, 7700, 15_000))
+    return Planner(cell_sizes, gateways, radio, estimate_airtimes(radio, 4642, 15_074))
 
 
 def test_the_default_plan_for_the_target_fleet_is_within_its_limits():
     planner = create_planner(FULL_SIZE)
     estimate = planner.estimate_cost(planner.choose_valid_schedule(None, None, None))
-    assert estimate.duration_s < 20 * 3600
-    assert estimate.radio_seconds_mean < 2.2 and estimate.radio_seconds_max < 20
+    assert estimate.duration_s < 8 * 3600
+    assert estimate.radio_seconds_mean < 1.5 and estimate.radio_seconds_max < 20
     assert max(estimate.vote_occupancy, estimate.rollout_occupancy) < 0.4
 
 
@@ -78,9 +78,9 @@ def test_a_slightly_short_period_shrinks_the_cohort():
 def test_settings_that_cannot_fit_are_refused_with_a_period_that_fits(sizes, period_s, cohort_size, message):
     planner = create_planner(sizes)
     with pytest.raises(InputError, match=message) as refusal:
-        planner.choose_valid_schedule(None, period_s, cohort_size)
+        planner.choose_valid_schedule(100, period_s, cohort_size)
     suggested_s = float(str(refusal.value).partition("period (")[2].partition(" s fits")[0])
-    assert planner.choose_valid_schedule(None, suggested_s, cohort_size).round_period_s > period_s
+    assert planner.choose_valid_schedule(100, suggested_s, cohort_size).round_period_s > period_s
 
 
 def test_a_radio_that_cannot_carry_one_vote_per_hour_is_refused():

@@ -16,7 +16,7 @@ from maskvote.protocol.registry import ClusterParameters, create_fleet
 from maskvote.provisioning.deployment import build_districts
 from maskvote.provisioning.fleet_files import FleetFile
 from maskvote.release.gate import validate_trusted_labels
-from maskvote.training.plan import choose_voted_layers, describe_plan
+from maskvote.training.plan import describe_plan
 from maskvote.training.plan_radio import RadioSettings
 from maskvote.training.pretraining import create_pretrained_settings
 
@@ -36,16 +36,14 @@ def plan_parameters(
     districts = build_districts(fleet)
     district_indexes = {district.name: index for index, district in enumerate(districts)}
     registry = create_fleet(np.array([district_indexes[name] for name in fleet.districts]))
-    voted_layers = choose_voted_layers(registry.sensor_count, model_options["mask_bits_per_weight"])
-    options: dict[str, Any] = model_options | {"voted_layers": voted_layers}
     if start_model is None:
-        settings = create_settings(trusted, seed, **options)
+        settings = create_settings(trusted, seed, **model_options)
     else:
-        settings = _adopt_model(start_model, trusted, voted_layers, options.get("min_vote_clip_count"))
+        settings = _adopt_model(start_model, trusted, model_options.get("min_vote_clip_count"))
     planner = create_planner(settings, radio, registry, districts)
     schedule = planner.choose_valid_schedule(round_count, round_period_s, cohort_size)
     if start_model is None:
-        settings = create_pretrained_settings(trusted, seed, **options)
+        settings = create_pretrained_settings(trusted, seed, **model_options)
     settings = msgspec.structs.replace(settings, round_count=schedule.round_count)
     parameters = ClusterParameters(
         settings, schedule.round_period_s, schedule.cohort_size, secrets.randbits(63), radio
@@ -61,7 +59,6 @@ def create_restarted_state(settings: TrainingSettings, trusted: LabelledClips, m
 def _adopt_model(
     model: Model,
     trusted: LabelledClips,
-    voted_layers: tuple[int, ...] | None,
     min_vote_clip_count: int | None,
 ) -> TrainingSettings:
     """Keep all that decides the model's scores. A simulation's model may have been trained without
@@ -72,7 +69,6 @@ def _adopt_model(
         settings,
         rule="robust",
         stops_on_convergence=True,
-        voted_layers=voted_layers or settings.voted_layers,
         min_vote_clip_count=min_vote_clip_count or DEFAULT_MIN_VOTE_CLIP_COUNT,
         initial_levels=model.publication.levels,
         scoring_hash=compute_scoring_hash(settings.scaling.feature_version),

@@ -13,7 +13,7 @@ from maskvote.simulation.fleet_data import FleetData, generate_fleet_data
 from maskvote.simulation.scenario import Scenario
 from maskvote.simulation.signals import DEFAULT_FAMILY
 from maskvote.training.cohort import LEAK_STRATUM, NO_LEAK_STRATUM, UNCONFIRMED_STRATUM
-from maskvote.training.plan import Planner, choose_voted_layers
+from maskvote.training.plan import Planner
 from maskvote.training.plan_radio import RadioSettings
 from maskvote.training.pretraining import create_pretrained_settings
 
@@ -39,7 +39,7 @@ def load_fleet_data(
 
 
 def create_scenario_settings(scenario: Scenario, trusted: LabelledClips) -> TrainingSettings:
-    sensor_count, model = sum(scenario.get_district_sizes()), scenario.model
+    model = scenario.model
     return create_pretrained_settings(
         trusted,
         scenario.seed,
@@ -48,7 +48,6 @@ def create_scenario_settings(scenario: Scenario, trusted: LabelledClips) -> Trai
         mask_bits_per_weight=model.mask_bits_per_weight,
         width=model.width,
         min_vote_clip_count=model.min_vote_clips,
-        voted_layers=choose_voted_layers(sensor_count, model.mask_bits_per_weight),
         stops_on_convergence=scenario.rounds is None,
     )
 

@@ -12,8 +12,8 @@ from maskvote.training.cohort import LEAK_STRATUM, STRATUM_COUNT, UNCONFIRMED_ST
 UNCONFIRMED_PREFERENCE = 0.1
 # Per schedule. The rule needs this many votes to judge a district, but must not exhaust a tiny one for them.
 MIN_VOTES_PER_DISTRICT, MAX_EXTRA_VOTES_PER_SENSOR = 80, 8
-# Bounds those extra invitations, as a fraction of the cohort.
-MAX_EXTRA_SHARE = 0.1
+# Bounds those extra invitations, as a fraction of the others.
+MAX_EXTRA_SHARE = 0.35
 
 Shares = NDArray[np.float64]
 

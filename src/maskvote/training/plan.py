@@ -18,14 +18,11 @@ from maskvote.training.plan_radio import (
     RadioSettings,
 )
 
-# (sensors, rounds, cohort size) at which accuracy was measured. Other fleets are interpolated on log scales.
-MEASURED_SCHEDULES = ((200, 30, 200), (1000, 30, 130), (200_000, 200, 700))
-# From this fleet size on, a sensor votes so rarely that it can afford votes on more weights.
-LARGE_FLEET_SIZE, LARGE_FLEET_VOTED_LAYERS = 20_000, (0, 2, 5)
+# (sensors, rounds, cohort size, shortest period in seconds), from journal/radio-plan.md. Other fleets are
+# interpolated on logarithmic scales.
+MEASURED_SCHEDULES = ((200, 30, 200, 600), (1000, 30, 130, 600), (200_000, 70, 800, 90))
 # A period that leaves less than this share of the default cohort is refused.
 MIN_COHORT_SHARE = 0.5
-# Unless the channels need more, the period is the longest up to the default that trains within this time.
-DEFAULT_PERIOD_S, TRAINING_DURATION_S = 600.0, 5 * 3600.0
 MAX_DEFAULT_PERIOD_S = 3600.0
 # Unless the rollout needs more, a sensor polls once in the shorter of these times.
 POLL_INTERVAL_PERIODS, POLL_INTERVAL_S = 44, 6 * 3600.0
@@ -82,13 +79,6 @@ def choose_cohort_size(sensor_count: int) -> int:
     return _interpolate_schedule(sensor_count, 2)
 
 
-def choose_voted_layers(sensor_count: int, mask_bits_per_weight: int) -> tuple[int, ...] | None:
-    """Return None for the default of create_settings."""
-    return (
-        LARGE_FLEET_VOTED_LAYERS if mask_bits_per_weight == 1 and sensor_count >= LARGE_FLEET_SIZE else None
-    )
-
-
 @dataclass(frozen=True)
 class Planner:
     """`cell_sizes` int[D, STRATUM_COUNT] counts the active sensors. A district lists its primary first."""
@@ -117,15 +107,11 @@ class Planner:
         """Choose the settings that are None."""
         round_count = round_count or choose_round_count(self.sensor_count)
         size = cohort_size or choose_cohort_size(self.sensor_count)
-        # The period at which every sensor could be invited, also after a gateway's failure.
-        channel_s = float(self._channel_sizes[1].max()) / self._count_channel_votes(1.0)
-        full_period_s = max(channel_s, 1 / self._compute_affordable_share(1.0))
         if round_period_s is None:
-            needed_s = math.ceil(full_period_s * min(1.0, size / self.sensor_count) / 10) * 10.0
+            needed_s = math.ceil(self._compute_needed_period_s(round_count, size) / 10) * 10.0
             needed_s = needed_s if cohort_size else min(needed_s, MAX_DEFAULT_PERIOD_S)
-            preferred_s = min(DEFAULT_PERIOD_S, TRAINING_DURATION_S // choose_round_count(self.sensor_count))
-            round_period_s = max(needed_s, preferred_s)
-        if cohort_size is None and round_period_s < full_period_s:
+            round_period_s = max(needed_s, round(float(_interpolate_schedule(self.sensor_count, 3)), -1))
+        if cohort_size is None and round_period_s < self._compute_needed_period_s(round_count, size):
             limits = np.minimum(self._compute_district_limits(round_period_s), self.cell_sizes.sum(1))
             affordable_count = self._compute_affordable_share(round_period_s) * self.sensor_count
             size = max(1, int(min(size, limits.sum(), affordable_count)))
@@ -208,6 +194,18 @@ class Planner:
     def _compute_busiest_airtime_s(self, airtime_per_sensor_s: float) -> float:
         return airtime_per_sensor_s * float(self._channel_sizes[0].max()) / self.radio.channel_count
 
+    def _compute_needed_period_s(self, round_count: int, cohort_size: int) -> float:
+        """Return the shortest period at which no channel limits the cohort, even after a gateway's
+        failure."""
+        max_share, limits = self._compute_preferred_share(round_count), np.full(len(self.cell_sizes), np.inf)
+        shares = allocate_shares(self.cell_sizes, cohort_size, round_count, max_share, limits)
+        loads = sum_channel_loads((shares * self.cell_sizes).sum(1), self.district_gateways)[1]
+        budget_s = min(1.0, cohort_size / self.sensor_count) / self._compute_affordable_share(1.0)
+        return max(float(loads.max()) / self._count_channel_votes(1.0), budget_s)
+
+    def _compute_preferred_share(self, round_count: int) -> float:
+        return MAX_PREFERRED_AIRTIME_S / self.airtimes.vote_s / round_count
+
     def _count_channel_votes(self, round_period_s: float) -> float:
         """Return how many votes one gateway's channels can be invited to carry per round."""
         capacity_s = VOTE_OCCUPANCY * self.radio.channel_count * round_period_s
@@ -224,7 +222,7 @@ class Planner:
 
     def _allocate_shares(self, schedule: Schedule) -> Shares:
         max_share = min(
-            MAX_PREFERRED_AIRTIME_S / self.airtimes.vote_s / schedule.round_count,
+            self._compute_preferred_share(schedule.round_count),
             self._compute_affordable_share(schedule.round_period_s),
         )
         limits = self._compute_district_limits(schedule.round_period_s)
