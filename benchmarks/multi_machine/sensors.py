@@ -95,7 +95,7 @@ class UnreliableSensor(SensorAgent):
         submit = partial(super().submit_vote, payload, on_done)
         if random.random() >= self.late_share:
             return submit()
-        delay_s = self.deadline_s - time.monotonic() + random.uniform(*DEADLINE_BURST_S)
+        delay_s = self.timing.deadline_s - time.monotonic() + random.uniform(*DEADLINE_BURST_S)
         return self.host.clock.call_later(delay_s, submit)
 
 

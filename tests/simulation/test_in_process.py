@@ -62,6 +62,15 @@ SCENARIOS = {
         kind = "bit_flip"
         districts = [3]
     """,
+    "sparse_labels": """
+        rounds = 3
+        [fleet]
+        district_sizes = [1, 20, 30]
+        [signals]
+        unlabelled_share = 0.6
+        wrong_label_share = 0.05
+        [[attack]]
+    """,
     "cohorts": """
         seed = 6
         rounds = 3
@@ -136,5 +145,5 @@ def test_filter_removes_most_of_an_attack_that_breaks_the_mean():
 def test_fleet_without_a_quorum_is_an_error():
     availability = AvailabilityTable(district_miss_rates=(0.0, 1.0, 1.0))
     scenario = Scenario(rounds=2, fleet=FleetTable(district_sizes=(2, 2, 2)), availability=availability)
-    with pytest.raises(NoQuorumError, match="quorum_size is 2"):
+    with pytest.raises(NoQuorumError, match="2 are required"):
         run_in_process(scenario, load_fleet_data(scenario))

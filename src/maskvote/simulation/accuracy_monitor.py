@@ -23,7 +23,8 @@ from maskvote.simulation.cluster.node_handle import describe_crash
 from maskvote.simulation.run_plan import RunPlan
 
 NICENESS = 5
-MAX_CLIP_COUNT = 10_000  # The release is scored on all test clips, and the versions on a sample.
+# The release is scored on all test clips, and the versions on one sample of them.
+MAX_CLIP_COUNT, MIN_CLIP_COUNT, MAX_CLIPS_PER_RUN = 10_000, 2000, 800_000
 
 
 def _evaluate_versions(settings: TrainingSettings, test: LabelledClips, channel: Connection) -> None:
@@ -53,7 +54,8 @@ class AccuracyMonitor:
         self.accuracies: dict[int, float | None] = {}
         if plan.has_test_clips:
             test = plan.fleet.test
-            rows = sample_balanced_rows(np.arange(len(test)), test.labels, MAX_CLIP_COUNT, 0)
+            count = max(MIN_CLIP_COUNT, MAX_CLIPS_PER_RUN // plan.parameters.settings.round_count)
+            rows = sample_balanced_rows(np.arange(len(test)), test.labels, min(count, MAX_CLIP_COUNT), 0)
             target = partial(_evaluate_versions, plan.parameters.settings, test.select_rows(rows))
             self._process = fork_server.start_process(target, self._log_file)
             watch_channel(self._process.channel, self._read_accuracy)

@@ -218,6 +218,7 @@ async def _run_rounds(cluster: LocalCluster, driver: RoundDriver, monitor: Accur
     """Return why the run stalled, or None."""
     try:
         await driver.wait_for_start()
+        await driver.import_labels()
         await driver.run_rounds(monitor.submit_new_versions)
         await driver.heal_cluster()
         await driver.wait_for_release()

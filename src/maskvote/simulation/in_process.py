@@ -20,7 +20,7 @@ from maskvote.model.settings import (
     select_substitute_clips,
 )
 from maskvote.protocol.cohorts import plan_cohort
-from maskvote.protocol.registry import get_quorum_size
+from maskvote.protocol.round_quorum import Turnout
 from maskvote.provisioning.cluster import create_ring_districts
 from maskvote.runtime.allocator import retain_freed_memory
 from maskvote.runtime.process_pool import map_in_processes
@@ -46,7 +46,7 @@ MIN_VOTES_PER_WORKER = 50
 
 
 class NoQuorumError(RuntimeError):
-    """Too few districts can ever vote."""
+    """Too few districts or sensors can ever vote."""
 
 
 @dataclass(frozen=True)
@@ -89,7 +89,7 @@ class _VoteCollector:
         settings, fleet, adversary = self.settings, self.fleet, self.availability.adversary
         voters, payloads = np.empty(0, np.int64), np.empty((0, settings.vote_size_bytes), np.uint8)
         forgeries: dict[int, GatewayForgery] = {}
-        quorum_size = get_quorum_size(len(fleet.district_materials))
+        abstainers, district_count = voters, len(fleet.district_materials)
         for attempt in range(MAX_ATTEMPT_COUNT):
             invited = list_invited(attempt)
             online = invited[draw_online_sensors(self.availability, round_number, attempt)[invited]]
@@ -101,11 +101,18 @@ class _VoteCollector:
             expected[np.searchsorted(indexes, attack.sensor_indexes)] = attack.expected
             voters, forgeries = np.concatenate([voters, indexes]), attack.forgeries | forgeries
             payloads = np.concatenate([payloads, encode_votes(settings, round_number, indexes, expected)])
-            if len(np.unique(fleet.sensor_districts[voters])) >= quorum_size:
+            abstainers = np.union1d(abstainers, online[self.is_abstaining[online]])
+            districts = fleet.sensor_districts
+            silent_count = len(
+                np.setdiff1d(districts[invited], districts[np.concatenate([voters, abstainers])])
+            )
+            turnout = Turnout(
+                district_count, district_count - silent_count, len(invited), len(voters), len(abstainers)
+            )
+            if turnout.is_sufficient():
                 return RoundVotes(np.sort(voters), payloads[np.argsort(voters)], forgeries)
         raise NoQuorumError(
-            f"round {round_number} has votes from {len(np.unique(fleet.sensor_districts[voters]))} districts "
-            f"after {MAX_ATTEMPT_COUNT} attempts; quorum_size is {quorum_size}"
+            f"after {MAX_ATTEMPT_COUNT} attempts, {turnout.describe_shortfall(round_number, (), ())}"
         )
 
     def _train_sensors(self, publication: Publication, indexes: NDArray[np.int64]) -> NDArray[np.float32]:

@@ -5,14 +5,17 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 
+from maskvote.cloud.api.client import ApiClient
 from maskvote.errors import StalledError
 from maskvote.simulation.availability import draw_online_sensors
 from maskvote.simulation.cluster.faults import FaultInjector
 from maskvote.simulation.cluster.local_cluster import LocalCluster
 from maskvote.simulation.cluster.messages import PrepareRound
+from maskvote.simulation.labels import build_label_imports
 from maskvote.simulation.run_plan import RunPlan
 from maskvote.simulation.sensor_driver import SensorDriver
 
@@ -56,6 +59,25 @@ class RoundDriver:
             lambda: len(self._observed.live_gateways) == gateway_count,
             "the cluster waits for its gateways to start",
         )
+
+    async def import_labels(self) -> None:
+        """Commit the fleet's labels as an operator does, and wait until the gateways can deliver them."""
+        if self._plan.is_load_test:
+            return
+        plan, cluster, held_indexes = self._plan, self._cluster, self._observed.label_indexes
+        client = ApiClient(cluster.provisioned.operator_config_file, cluster.timeouts.stall_timeout_s)
+        districts = cluster.provisioned.topology.districts
+
+        def has_labels(gateway: int, entry_index: int) -> bool:
+            return held_indexes.get(gateway, 0) >= entry_index
+
+        for command, sensors in build_label_imports(plan.sensor_names, plan.fleet.label_counts):
+            index = (await asyncio.to_thread(client.run_command, command)).entry_index
+            for district in np.unique(plan.fleet.sensor_districts[sensors]).tolist():
+                for gateway in districts[district].get_gateways():
+                    await self._wait_until(
+                        partial(has_labels, gateway, index), f"gateway {gateway} waits for its labels"
+                    )
 
     async def run_rounds(self, on_commit: Callable[[], None]) -> None:
         """`on_commit` runs after each round."""
@@ -152,6 +174,18 @@ class RoundDriver:
         if self._faults.has_quorum(includes_healing=False):
             await self._wait_at_most(self._cluster.are_answering_gateways_live, REJOIN_TIMEOUT_S)
 
+        async def run_early_pass(time_s: float) -> None:
+            observed, count = self._observed, self._observed.early_pass_count
+            self._faults.end_phase("collect")
+            self._cluster.advance_time(time_s)
+            await self._wait_at_most(
+                lambda: observed.early_pass_count > count or observed.version.number >= round_number,
+                deadline_s - time_s if self._plan.scenario.faults else CATCH_UP_TIMEOUT_S,
+            )
+            # The gateways have their requests for the second pass once they have answered.
+            await asyncio.sleep(self._plan.scenario.backhaul.round_trip_ms / 1000)
+            await self._cluster.fetch_statuses(self._cluster.gateways)
+
         async def pass_deadline() -> None:
             await self._cluster.fetch_statuses(leaders)  # The answer follows the preparation.
             if self._cluster.time_s < deadline_s and self._observed.version.number < round_number:
@@ -159,7 +193,7 @@ class RoundDriver:
                 self.timings[round_number].deadline_s = time.monotonic()
             self._cluster.advance_time(deadline_s)
 
-        await self._sensors.run_attempt(round_number, attempt, deadline_s, pass_deadline)
+        await self._sensors.run_attempt(round_number, attempt, deadline_s, run_early_pass, pass_deadline)
 
     async def _wait_for_gateway_quorum(self, round_number: int) -> None:
         """Sensors do not spend their budget on attempts that cannot commit while a fault lasts."""

@@ -9,15 +9,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.aggregation.rounds import LearningState
+from maskvote.cloud.coordinator import get_early_pass_lead_s
 from maskvote.simulation.attacks.crafting import craft_round_attack
 from maskvote.simulation.availability import (
     draw_late_sensors,
     draw_online_sensors,
     draw_polling_sensors,
-    find_abstaining_sensors,
 )
-from maskvote.simulation.cluster.local_cluster import START_TIME_S, LocalCluster
+from maskvote.simulation.cluster.local_cluster import LocalCluster
 from maskvote.simulation.cluster.messages import SetForgery
+from maskvote.simulation.cluster.shared_state import START_TIME_S
 from maskvote.simulation.history.files import HistoryWriter
 from maskvote.simulation.history.records import RolloutEnded
 from maskvote.simulation.history.release_checks import MAX_RELEASE_DELAY_S
@@ -46,7 +47,6 @@ class SensorDriver:
         self._plan, self._cluster, self._sensors = plan, cluster, sensors
         self._observed, self._adversary = cluster.observed, plan.availability.adversary
         self._history = history
-        self._is_abstaining = find_abstaining_sensors(plan.parameters.settings, plan.fleet, self._adversary)
         self._forgeries: set[tuple[int, int]] = set()  # (round number, district)
         self._finish_times_s: list[float] = []
         self.periods: list[Period] = []
@@ -57,21 +57,37 @@ class SensorDriver:
         return sorted(self._finish_times_s)[rank] - START_TIME_S if rank < len(self._finish_times_s) else None
 
     async def run_attempt(
-        self, round_number: int, attempt: int, deadline_s: float, pass_deadline: Callable[[], Awaitable[None]]
+        self,
+        round_number: int,
+        attempt: int,
+        deadline_s: float,
+        run_early_pass: Callable[[float], Awaitable[None]],
+        pass_deadline: Callable[[], Awaitable[None]],
     ) -> None:
-        """Run the sensors up to `deadline_s`, then call `pass_deadline` while the late votes are sent."""
-        availability, start_s = self._plan.availability, self._cluster.time_s
-        is_online = draw_online_sensors(availability, round_number, attempt)
-        flags = is_online * messages.CAN_WAKE | self._is_abstaining * messages.IS_ABSTAINING
+        """Run the sensors up to `deadline_s`, stopping at the time of the cloud's early pass.
+
+        `pass_deadline` is called while the late votes are sent.
+        """
+        availability, start_s, period_s = (
+            self._plan.availability,
+            self._cluster.time_s,
+            self._plan.parameters.round_period_s,
+        )
+        flags = self._adversary.is_attacker * messages.IS_ATTACKER
         flags |= self._find_tampered_sensors(round_number) * messages.IS_TAMPERED
-        # A round that wakes the fleet lasts many periods. A sensor that misses it can still poll in them.
-        period_count = max(1, int((deadline_s - start_s) / self._plan.parameters.round_period_s))
+        # A round that wakes the fleet lasts many periods, each with its own misses.
+        period_count = max(1, int((deadline_s - start_s) / period_s))
         for end_s in np.linspace(start_s, deadline_s, period_count + 1)[1:-1].tolist():
-            is_polling = draw_polling_sensors(availability, len(self.periods))
-            await self._run_period(round_number, end_s, flags | is_polling * messages.CAN_WAKE)
+            is_polling = draw_polling_sensors(availability, self._open_period(round_number, end_s))
+            await self._run_until(end_s, flags | is_polling * messages.CAN_WAKE)
             self._cluster.advance_time(end_s)
-        flags |= draw_late_sensors(self._plan.scenario, len(flags), len(self.periods)) * messages.IS_LATE
-        results = await self._run_period(round_number, max(start_s, deadline_s), flags)
+        period_index = self._open_period(round_number, max(start_s, deadline_s))
+        flags |= draw_online_sensors(availability, round_number, attempt) * messages.CAN_WAKE
+        flags |= draw_late_sensors(self._plan.scenario, len(flags), period_index) * messages.IS_LATE
+        if (early_s := deadline_s - get_early_pass_lead_s(period_s)) > self._cluster.time_s:
+            await self._run_until(early_s, flags)
+            await run_early_pass(early_s)
+        results = await self._run_until(deadline_s, flags) if deadline_s > self._cluster.time_s else []
         if not any(result.held_count for result in results):
             await pass_deadline()
         while any(result.held_count for result in results):
@@ -92,9 +108,8 @@ class SensorDriver:
                 len(self._finish_times_s) >= ROLLOUT_SHARE * len(is_polling)
             )
             end_s = cluster.time_s + period_s
-            results = await self._run_period(
-                version_number + 1, end_s, is_polling * messages.CAN_WAKE, target
-            )
+            self._open_period(version_number + 1, end_s)
+            results = await self._run_until(end_s, is_polling * messages.CAN_WAKE, target)
             if not can_advance_time or not any(result.unfinished_count for result in results):
                 break
             progress_s = max([progress_s, *self._finish_times_s[-1:]])
@@ -108,16 +123,17 @@ class SensorDriver:
             is_tampered[team.select_active_sensors(round_number)] = True
         return is_tampered
 
-    async def _run_period(
-        self,
-        round_number: int,
-        end_s: float,
-        flags: NDArray[np.int_],
-        target: messages.RolloutTarget | None = None,
+    def _open_period(self, round_number: int, end_s: float) -> int:
+        """Return the period's index."""
+        self.periods.append(Period(round_number, self._cluster.time_s, end_s))
+        return len(self.periods) - 1
+
+    async def _run_until(
+        self, end_s: float, flags: NDArray[np.int_], target: messages.RolloutTarget | None = None
     ) -> list[messages.StepResult]:
-        """The attackers' votes are held until they have seen all honest ones. Return the last results."""
-        await self._cluster.run_gateway_timers()
-        self.periods.append(period := Period(round_number, self._cluster.time_s, end_s))
+        """Continue the open period, and return the last results. Attackers see all honest votes first."""
+        period = self.periods[-1]._replace(end_s=end_s)
+        round_number = period.round_number
         is_attacked = target is None and (
             bool((flags & messages.IS_TAMPERED).any())
             or any(

@@ -235,4 +235,6 @@ def test_no_gateway_table_grows_with_the_rounds(tmp_path):
 
     row_counts = count_rows(40)
     assert max(row_counts.values()) == RETAINED_VERSION_COUNT + 1
-    assert count_rows(60) == row_counts
+    later_counts = count_rows(60)
+    assert max(row_counts.pop("release"), later_counts.pop("release")) <= 1  # The gate can withhold it.
+    assert later_counts == row_counts

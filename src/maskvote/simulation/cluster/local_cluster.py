@@ -28,12 +28,11 @@ from maskvote.simulation.cluster.fork_server import ForkServer
 from maskvote.simulation.cluster.node_handle import NodeHandle
 from maskvote.simulation.cluster.node_process import NodeLaunch
 from maskvote.simulation.cluster.observed_state import ObservedState
-from maskvote.simulation.cluster.shared_state import RadioState, SharedState
+from maskvote.simulation.cluster.shared_state import START_TIME_S, RadioState, SharedState
 from maskvote.simulation.cluster.timeouts import select_timeouts
 from maskvote.simulation.output_directory import RunDirectory
 from maskvote.simulation.run_plan import RunPlan
 
-START_TIME_S = 1_800_000_000.0
 STATUS_TIMEOUT_S = 20.0
 # The cloud nodes stand for machines of their own, so they must not queue behind hundreds of gateways.
 LOAD_TEST_GATEWAY_NICENESS = 5
@@ -102,11 +101,7 @@ class LocalCluster:
 
     def advance_time(self, time_s: float) -> None:
         self._shared.time_s[0] = max(time_s, self.time_s)
-        self._run_due_timers(self.clouds)
-
-    async def run_gateway_timers(self) -> None:
-        """Call between periods: at a deadline, waking all gateways would delay the commit being measured."""
-        await self.fetch_statuses(self._run_due_timers(self.gateways))
+        self._run_due_timers(self.nodes)
 
     def are_answering_gateways_live(self) -> bool:
         states = self._shared.radio_states[: len(self.gateways)]
@@ -181,19 +176,17 @@ class LocalCluster:
         self._shared.radio_states[node.index] = RadioState.UNREACHABLE if is_unreachable else state
         self.observed.update_gateway(node.index, node.is_reachable)
 
-    def _run_due_timers(self, nodes: Iterable[NodeHandle]) -> list[NodeHandle]:
-        """Return those of `nodes` that had any."""
-        due_nodes = [node for node in nodes if self._wakeup_times_s.get(node, math.inf) <= self.time_s]
-        for node in due_nodes:
-            del self._wakeup_times_s[node]
-            node.send(messages.RunTimers())
-        return due_nodes
+    def _run_due_timers(self, nodes: Iterable[NodeHandle]) -> None:
+        for node in nodes:
+            if self._wakeup_times_s.get(node, math.inf) <= self.time_s:
+                del self._wakeup_times_s[node]
+                node.send(messages.RunTimers())
 
     def _handle_message(self, node: NodeHandle, message: object) -> None:
         match message:
             case messages.WakeupRequest():
                 self._wakeup_times_s[node] = message.due_s
-                self._run_due_timers(self.clouds)
+                self._run_due_timers([node])
             case messages.BreakpointHit():
                 self.on_breakpoint(node, message.breakpoint)
             case messages.NodeEvent() if node.role == "cloud":

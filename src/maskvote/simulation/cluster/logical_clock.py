@@ -6,6 +6,9 @@ from dataclasses import dataclass
 
 from maskvote.runtime.host import Callback
 
+# A deadline that nodes pass on as a duration is rounded, and must still be due when the clock stops there.
+ROUNDING_TOLERANCE_S = 1e-5
+
 
 @dataclass
 class LogicalTimer:
@@ -27,7 +30,7 @@ class LogicalClock:
         return self._get_time_s()
 
     def call_later(self, delay_s: float, callback: Callback) -> LogicalTimer:
-        timer = LogicalTimer(self.get_time_s() + delay_s, callback)
+        timer = LogicalTimer(self.get_time_s() + delay_s - ROUNDING_TOLERANCE_S, callback)
         self._timers.append(timer)
         asyncio.get_running_loop().call_soon(self.run_due_timers)
         return timer

@@ -32,7 +32,9 @@ from maskvote.simulation.history.records import ReportForged
 FORWARDED_KINDS = frozenset(
     {
         "collection_started",
+        "early_pass_ended",
         "entry_committed",
+        "labels_held",
         "leader_ready",
         "radio_listening",
         "release_held",

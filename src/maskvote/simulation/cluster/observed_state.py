@@ -27,7 +27,8 @@ class ObservedState:
         self.verdict: GateRecord | None = None  # the latest
         self._due_release_number = 0
         self._held_releases: dict[int, int] = {}
-        self.leader_index = 0
+        self.leader_index = self.early_pass_count = 0
+        self.label_indexes: dict[int, int] = {}  # by gateway, the entry of the last import that it holds
         self.delays: dict[int, Delay] = {}  # by round, the latest
         self.commit_indexes: dict[int, int] = {}  # by cloud node
         self.live_gateways: set[int] = set()
@@ -54,6 +55,8 @@ class ObservedState:
         match event.kind:
             case "leader_ready":
                 self.leader_index = cloud
+            case "early_pass_ended":
+                self.early_pass_count += 1
             case "round_delayed":
                 self.delays[fields["round_number"]] = Delay(
                     fields["attempt"], fields["deadline_s"], fields["reason"]
@@ -74,6 +77,8 @@ class ObservedState:
                 self._held_versions[gateway] = event.fields["version_number"]
                 if gateway in self.live_gateways:
                     self.held_times_s[event.fields["version_number"]].append(event.time_s)
+            case "labels_held":
+                self.label_indexes[gateway] = event.fields["entry_index"]
             case "release_held":
                 self._held_releases[gateway] = event.fields["release_number"]
             case "votes_uncounted":

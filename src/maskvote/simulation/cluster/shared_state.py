@@ -6,6 +6,8 @@ from functools import cache
 
 from maskvote.simulation.scenario import MAX_DISTRICT_COUNT
 
+START_TIME_S = 1_800_000_000.0
+
 
 class RadioState(IntEnum):
     """A STOPPED gateway queues datagrams but does not answer. Datagrams to an UNREACHABLE one are lost."""

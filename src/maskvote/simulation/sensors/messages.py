@@ -14,8 +14,8 @@ from maskvote.simulation.scenario import Scenario
 
 Indexes = NDArray[np.int64]
 
-# A sensor's flags in one period. The vote of a tampered or late sensor waits for SubmitVotes.
-CAN_WAKE, IS_ABSTAINING, IS_TAMPERED, IS_LATE = 1, 2, 4, 8
+# A sensor's flags in one period. A vote that is tampered with or late waits for SubmitVotes.
+CAN_WAKE, IS_ATTACKER, IS_TAMPERED, IS_LATE = 1, 2, 4, 8
 
 
 @dataclass(frozen=True)
@@ -37,6 +37,7 @@ class WorkerLaunch:
     sensor_districts: Indexes
     clip_indexes: Indexes
     clips: dict[int, LabelledClips] | OnDemandClips
+    label_counts: Indexes | None  # int[n, 2] as in FleetData; None if the clips carry their own labels
     boot_window_s: tuple[float, float]
     state_directory: Path | None
     history_directory: Path

@@ -129,6 +129,7 @@ class SensorPool:
                 sensor_districts=plan.fleet.sensor_districts[indexes],
                 clip_indexes=plan.clip_indexes[indexes],
                 clips=_select_clips(plan, plan.clip_indexes[indexes]),
+                label_counts=None if plan.is_load_test else plan.fleet.label_counts[indexes],
                 boot_window_s=(start_s, last_boot_s),
                 state_directory=self._directory.cluster / "sensors" / name if needs_disk else None,
                 history_directory=self._directory.history,

@@ -77,7 +77,7 @@ class SimulatedSensor:
 
     def start_fetch(self, on_done: DoneCallback) -> None:
         """A sensor that misses a wake sends nothing, and wakes one period later."""
-        self.agent.is_abstaining = self.has_flag(messages.IS_ABSTAINING)
+        self.agent.is_abstaining = self._is_abstaining()
         if not self.has_flag(messages.CAN_WAKE):
             self.clock.call_later(self._context.period.round_period_s, partial(self.start_fetch, on_done))
         elif self._context.reboot_rate:
@@ -123,10 +123,16 @@ class SimulatedSensor:
             self._reboot_count = 0
             on_done(result)
 
+    def _is_abstaining(self) -> bool:
+        return not (
+            self.has_flag(messages.IS_ATTACKER)
+            or self._context.trainer.has_enough_labels(self.position, self.agent.field)
+        )
+
     def _compute_vote(self, version: Version) -> bytes | None:
-        if self.has_flag(messages.IS_ABSTAINING):
+        if self._is_abstaining():
             return None
-        return self._context.trainer.compute_vote(self.position, version)
+        return self._context.trainer.compute_vote(self.position, version, self.agent.field)
 
     def _handle_wake_end(self, result: WakeResult) -> None:
         if result not in (WakeResult.UNREACHABLE, WakeResult.OVER_BUDGET):

@@ -6,6 +6,8 @@ from numpy.typing import NDArray
 from maskvote.model.clips import decode_clips
 from maskvote.model.settings import select_substitute_clips
 from maskvote.protocol.versions import Version
+from maskvote.sensor.field_state import FieldState
+from maskvote.simulation.labels import apply_delivered_labels, count_labelled_clips
 from maskvote.simulation.sensors import messages
 from maskvote.training.local_training import compute_expected_vote
 from maskvote.training.vote import encode_votes
@@ -20,7 +22,14 @@ class VoteTrainer:
         self._expected: dict[tuple[int, int], NDArray[np.float32]] = {}  # by (round number, clip index)
         self._voters: dict[tuple[int, int], int] = {}  # clip index by (round number, sensor index)
 
-    def compute_vote(self, position: int, version: Version) -> bytes:
+    def has_enough_labels(self, position: int, field: FieldState) -> bool:
+        counts = self._launch.label_counts
+        return (
+            counts is None
+            or count_labelled_clips(field, counts[position]) >= self._settings.min_vote_clip_count
+        )
+
+    def compute_vote(self, position: int, version: Version, field: FieldState) -> bytes:
         """Return the payload of the sensor at `position` in the process."""
         launch, round_number = self._launch, version.number + 1
         indexes, clip_index = (
@@ -28,10 +37,10 @@ class VoteTrainer:
             int(launch.clip_indexes[position]),
         )
         if (expected := self._expected.get((round_number, clip_index))) is None:
+            clips = launch.clips[clip_index]
+            clips = clips if launch.label_counts is None else apply_delivered_labels(field, clips)
             substitutes = select_substitute_clips(self._enrollment_clips, clip_index)
-            expected = compute_expected_vote(
-                self._settings, version.publication, launch.clips[clip_index], substitutes
-            )
+            expected = compute_expected_vote(self._settings, version.publication, clips, substitutes)
             self._expected[round_number, clip_index] = expected
         self._voters[round_number, int(indexes[0])] = clip_index
         return bytes(encode_votes(self._settings, round_number, indexes, expected[None])[0])
