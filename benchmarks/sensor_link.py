@@ -1,4 +1,4 @@
-"""Gateway CPU per sensor exchange, and radio bytes per training run.
+"""Gateway CPU per sensor exchange, and radio bytes per kind of wake.
 
 Run from the repository root: python -m benchmarks.sensor_link
 
@@ -6,24 +6,15 @@ Real gateway nodes and clients run on an in-memory store and radio, so sockets a
 """
 
 import gc
-import itertools
-import random
 import statistics
 import time
 import tracemalloc
-from functools import partial
-
-from msgspec.structs import replace
 
 from maskvote.protocol import mask_codec
 from maskvote.protocol.sensor_messages import FetchRequest, Vote
 from maskvote.protocol.versions import compute_version_hash
-from maskvote.sensor.agent import WakeResult
 from maskvote.sensor.client import GatewayClient
-from maskvote.simulation.in_process import run_in_process
-from maskvote.simulation.scenario import Scenario
-from maskvote.simulation.training_setup import load_fleet_data
-from tests.sensor.radio_harness import LATENCY_S, RadioNetwork, get_secret
+from tests.sensor.radio_harness import RadioNetwork, get_secret
 
 SENSOR_COUNT, REPEAT_COUNT = 2000, 7
 
@@ -62,7 +53,7 @@ def measure_gateway_cpu():
                 if name.startswith("vote"):
                     client.start_vote(vote)
                 else:
-                    client.start_fetch(FetchRequest(version.number - 1, version.number - 1))
+                    client.start_fetch(FetchRequest(version.number - 1))
             values.append(time_exchanges(network, clients))
     for name, values in samples.items():
         print(f"{name}: median {statistics.median(values):.1f} us, worst {max(values):.1f} us")
@@ -86,63 +77,30 @@ def measure_session_memory():
     )
 
 
-def set_loss_rate(network, loss_rate):
-    """Datagrams stay in order, as on one radio channel."""
-    network.get_delays = lambda _: [None if network.random.random() < loss_rate else LATENCY_S]
+def measure_wake_bytes():
+    """Print what a wake costs besides the levels of a version or release, and the vote's bits."""
+    network = RadioNetwork(70_001)
+    agent = network.boot_sensor(70_000)
 
+    def measure_wake(name, content_bytes=0):
+        network.transmissions.clear()
+        network.run_wake(agent)
+        print(
+            f"{name}: {network.get_total_bytes() - content_bytes} B in {len(network.transmissions)} datagrams"
+        )
 
-def measure_radio_bytes(
-    run, max_datagram_bytes, loss_rate, max_burst_length, miss_rate=0.4, sensor_count=100
-):
-    """Replay the versions of a training run to sensors that miss rounds at random; all get the last one."""
-    network = RadioNetwork(sensor_count, max_datagram_bytes, settings=run.settings)
-    set_loss_rate(network, loss_rate)
-    network.commit_round(publication=run.publications[0])
-    network.enrollment = replace(network.enrollment, genesis=network.version)
-    agents = [network.boot_sensor(index, max_burst_length=max_burst_length) for index in range(sensor_count)]
-    attendance, attended_count, delta_bytes = random.Random(1), 0, 0
-
-    def submit_vote(agent, result):
-        if result is WakeResult.VOTE_NEEDED:
-            agent.submit_vote(network.create_payload(), lambda _: None)
-
-    for publication in [*run.publications[1:], None]:
-        for agent in agents:
-            if publication is None or attendance.random() >= miss_rate:
-                attended_count += publication is not None
-                if agent.version != network.version:
-                    levels = (network.version.publication.levels, agent.version.publication.levels)
-                    delta_bytes += len(mask_codec.encode_levels(*levels))
-                agent.fetch(partial(submit_vote, agent))
-        if publication is not None:
-            network.run_rounds(
-                1, publication=publication, is_training=publication is not run.publications[-1]
-            )
-    network.clock.advance_time(300)
-    total_bytes, vote_bytes = network.get_total_bytes(), attended_count * run.settings.vote_size_bytes
-    shares = {
-        "levels": delta_bytes,
-        "votes": vote_bytes,
-        "IP and UDP": 48 * len(network.transmissions),
-        "signatures": 128 * len(network.events["version_accepted"]),
-    }
-    shares["other"] = total_bytes - sum(shares.values())
-    print(
-        f"max_datagram_bytes {max_datagram_bytes}, loss {loss_rate:.0%}, bursts of {max_burst_length}: "
-        f"{total_bytes / sensor_count:.0f} B per sensor in {attended_count / sensor_count:.1f} rounds; "
-        + ", ".join(f"{name} {size_bytes / sensor_count:.0f}" for name, size_bytes in shares.items())
-    )
+    agent.is_abstaining = True
+    measure_wake("first contact")
+    measure_wake("idle poll")
+    network.run_rounds(1, changed_share=0)
+    agent.is_abstaining = False
+    measure_wake("version and vote", network.parameters.settings.vote_size_bytes)
+    network.run_rounds(1, changed_share=0, is_training=False)
+    network.publish_release()
+    measure_wake("release")
 
 
 if __name__ == "__main__":
+    measure_wake_bytes()
     measure_gateway_cpu()
     measure_session_memory()
-    training_run = run_in_process(Scenario(), load_fleet_data(Scenario(), worker_count=2))
-    print(f"{len(training_run.diagnostics)} rounds, {training_run.settings.weight_count} weights")
-    for case in (
-        (1024, 0, 4),
-        (1024, 0.02, 4),
-        (1024, 0.3, 4),
-        *itertools.product([222], (0, 0.1, 0.3), (4, 1)),
-    ):
-        measure_radio_bytes(training_run, *case)

@@ -33,8 +33,7 @@ from maskvote.training.plan_radio import RadioSettings
 
 HISTORY_NIGHT_COUNT = 16  # recorded before the cluster starts
 SURVEY_SHARE, CONTROL_SHARE = 0.1, 0.05
-IDLE_STEP_S, FAULT_DURATION_S = 3600, 6 * 3600
-RETRAINING_DELAY_NIGHTS = 4  # after the drift alert, for labels of the new season to arrive
+FAULT_DURATION_S = 6 * 3600
 MUTED_SENSOR_COUNT = 3
 FAULTS = (("leader", False), ("gateway", True), ("follower", True), ("gateway", False), ("leader", True))
 
@@ -131,7 +130,7 @@ class Month:
         )
         if has_fault := night % 2:  # just after the import's acknowledgment, and before the night's alarms
             self._kill_node(*FAULTS[len(self._faults) % len(FAULTS)])
-        if self._drift_nights and night == self._drift_nights[0] + RETRAINING_DELAY_NIGHTS:
+        if self._drift_nights and night == self._drift_nights[0] + self._options.retraining_delay_nights:
             nodes.run_command("retrain")
         self._advance_time(start_s + FAULT_DURATION_S)
         nodes.start_stopped_nodes()
@@ -197,7 +196,7 @@ class Month:
         while time_s[0] < end_s:
             status = self._wait_for_leader()
             self._runner.run(self._sensors.run_due_wakes())
-            step_s = IDLE_STEP_S
+            step_s = self._options.step_s
             if status.progress.phase != "finished":  # Reach each deadline through the end of the wake window.
                 remaining_s = status.progress.remaining_s
                 step_s = min(step_s, remaining_s - 120 if remaining_s > 121 else max(remaining_s, 0) + 1)
@@ -285,9 +284,11 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
         "season-night": 20,
         "rounds": None,
     }
-    for name, default in (integers | {"width": None, "workers": 2, "test-clips": 4000}).items():
+    for name, default in (
+        integers | {"width": None, "workers": 2, "test-clips": 4000, "retraining-delay-nights": 4}
+    ).items():
         parser.add_argument(f"--{name}", type=int, default=default)
-    for name, default in {"liar-share": 0, "false-alarms-per-1000": 1, "pause-s": 2}.items():
+    for name, default in {"liar-share": 0, "false-alarms-per-1000": 1, "pause-s": 2, "step-s": 3600}.items():
         parser.add_argument(f"--{name}", type=float, default=default)
     parser.add_argument("--family", default="builtin")
     return parser.parse_args(arguments)

@@ -40,9 +40,7 @@ class Nodes:
                 self._processes[name] = local_cluster.start_process(name, job, self._directory / "run")
 
     def kill_node(self, name: str, is_disk_lost: bool = False) -> None:
-        process = self._processes.pop(name)
-        process.kill()
-        process.join()
+        self._processes.pop(name).kill()
         if is_disk_lost:
             shutil.rmtree(self._directory / "nodes" / name / "state")
 

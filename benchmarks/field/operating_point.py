@@ -12,7 +12,6 @@ from pathlib import Path
 from unittest import mock
 
 import numpy as np
-from maskvote.simulation.process_pool import map_in_processes
 
 from benchmarks.field.soundscape import assess_features, forge_margins, generate_soundscape
 from maskvote.field import operating_point
@@ -20,6 +19,7 @@ from maskvote.field.nights import DEFAULT_RULE, Night, compute_score_bins, find_
 from maskvote.model.model_file import Model, load_model, predict_clips
 from maskvote.model.sound_history import mark_changed_clips
 from maskvote.protocol.field_messages import STATUS_NIGHT_COUNT, AlarmRule, AlarmState
+from maskvote.runtime.process_pool import map_in_processes
 from maskvote.simulation.fleet_data import draw_district_sizes, generate_fleet_data
 
 NIGHT_COUNT, DISTRICT_COUNT = STATUS_NIGHT_COUNT + 20, 20

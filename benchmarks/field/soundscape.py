@@ -8,12 +8,12 @@ from dataclasses import dataclass
 from functools import partial
 
 import numpy as np
-from maskvote.simulation.process_pool import map_in_processes
 from scipy.fft import irfft, rfft, rfftfreq
 
 from maskvote.model.assessment import Assessment, assess_clips
 from maskvote.model.features import ClipAnalysis, extract_features
 from maskvote.model.model_file import Model
+from maskvote.runtime.process_pool import map_in_processes
 from maskvote.simulation.fleet_data import FleetSource, create_site
 
 BACKGROUND_CHANGE_PROBABILITY = 0.5

@@ -84,3 +84,13 @@ groups:
         for: 1h
         labels: {severity: ticket}
         annotations: {summary: "Delete fleet.secret from {{ $labels.instance }}, and restart it."}
+      - alert: MaskvoteDrift
+        expr: max(maskvote_drift_alerts) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "The release no longer fits what the sensors hear; run `maskvote evaluate`."}
+      - alert: MaskvoteSilentSensors
+        expr: min(maskvote_silent_sensors) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} sensors are silent; run `maskvote alarms`."}

@@ -48,9 +48,11 @@ def measure_sensor(levels, layers, versions):
 
 if __name__ == "__main__":
     run = run_in_process(Scenario(), load_fleet_data(Scenario(), worker_count=2))
-    all_levels = np.array([list(publication.levels) for publication in run.publications])
+    all_levels = np.array([list(publication.levels) for publication in run.publications])[
+        :, run.settings.voted_indexes
+    ]
     layer_sizes = [rows * columns for rows, columns in run.settings.layer_shapes]
-    layer_indexes = np.repeat(np.arange(len(layer_sizes)), layer_sizes)
+    layer_indexes = np.repeat(np.arange(len(layer_sizes)), layer_sizes)[run.settings.voted_indexes]
     is_attended = np.random.default_rng(0).random((SENSOR_COUNT, len(all_levels))) < ATTENDANCE
     is_attended[:, [0, -1]] = True
     totals = sum(

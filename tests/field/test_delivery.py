@@ -66,6 +66,8 @@ def test_labels_arrive_once_set_the_strata_and_can_be_corrected(monkeypatch):
     monkeypatch.setattr(distribution, "PAGE_ROW_COUNT", 1)
     field, rows = FieldCluster(), [(0, 0, 3, 2), (0, 6, 7, 1), (1, 0, 7, 1)]
     field.sensors[1].set_clock_offset(-1e6)
+    field.cluster.find_leader().set_clock_offset(-2e5)
+    field.cluster.gateways[0].set_clock_offset(3e5)
     for _ in range(2):
         field.import_labels(*rows)
         field.wait_until(lambda: queries.count_labels(field.take_snapshot()).fleet.delivered_count == 3)

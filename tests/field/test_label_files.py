@@ -52,6 +52,7 @@ def test_times_zones_and_single_instants(tmp_path):
         "2031-07-01 12:30:00 to 2031-07-01 22:00:00",
         "2031-01-01 01:00:00 to 2031-01-01 01:00:01",
     ]
+    assert read_ranges(tmp_path, ("47909.5", "47910")) == ["2031-03-02 12:00:00 to 2031-03-03 00:00:00"]
     assert read_ranges(tmp_path, ("03/04/2031",) * 2, order=DateOrder.MONTH_FIRST)[0].startswith("2031-03-04")
 
 

@@ -41,6 +41,9 @@ def test_sensor_votes_on_its_recordings_scores_them_and_survives_outages(tmp_pat
     )
     scores_path = tmp_path / "state" / "scores.csv"
 
+    def list_scoring_versions():
+        return [line.split(",")[3] for line in scores_path.read_text().splitlines()[1:]]
+
     async def expect_vote(labels):
         await wait_until(
             lambda: network.version.number + 1 in network.list_event_values("vote_stored", "round_number")
@@ -72,13 +75,13 @@ def test_sensor_votes_on_its_recordings_scores_them_and_survives_outages(tmp_pat
             process = await start_sensor()
             while (line := json.loads(await process.stderr.readline()))["message"] != "wake_ended":
                 pass
-            assert line["is_abstaining"] and not network.events["vote_stored"] and not scores_path.exists()
+            assert line["is_abstaining"] and not network.events["vote_stored"]
+            assert list_scoring_versions() == ["0"] * 4
             (tmp_path / "recordings" / "labels.csv").write_text("path,label\n0.wav,leak\n1.wav,no_leak\n")
             network.commit_round()
             network.publish_release()
             await expect_vote([True, False])
-            await wait_until(scores_path.exists)
-            assert [line.split(",")[3] for line in scores_path.read_text().splitlines()[1:]] == ["1"] * 4
+            await wait_until(lambda: list_scoring_versions() == ["1"] * 4)
         await asyncio.sleep(3)  # A wake finds both ports closed.
         network.commit_round()
         async with serve_udp(network, ports):
@@ -96,7 +99,7 @@ def test_sensor_votes_on_its_recordings_scores_them_and_survives_outages(tmp_pat
             scores_path.unlink()
             process = await start_sensor("--once")
             assert 0 < float((await process.communicate())[0]) < 10 and process.returncode == 0
-            assert scores_path.read_text().split(",")[-2] == "1"
+            assert list_scoring_versions() == ["1"] * 4
             shutil.rmtree(tmp_path / "state")
             (tmp_path / "old-state").rename(tmp_path / "state")
             process = await start_sensor()

@@ -20,9 +20,9 @@ def run_import_command(
         DateOrder | None, typer.Option(help="How to read 03/04/2031, if no date in the file settles it.")
     ] = None,
     time_zone: Annotated[
-        str | None,
-        typer.Option(help="Of times without an offset, such as Europe/Oslo. Default: this machine's."),
-    ] = None,
+        str,
+        typer.Option(envvar="MASKVOTE_TIME_ZONE", help="Of times without an offset, such as Europe/Oslo."),
+    ] = "UTC",
 ) -> None:
     """Import repair orders and surveys. A later row or import overrides an earlier one; `unknown`
     withdraws."""
@@ -32,7 +32,8 @@ def run_import_command(
     rows = read_label_file(file, MAX_IMPORTED_LABEL_COUNT, date_order, _load_time_zone(time_zone))
     session.commit_command(
         ImportLabels(rows.sensors, LabelRanges(rows.starts_s, rows.ends_s, list(map(int, rows.values)))),
-        f"Imported {len(rows.sensors):,} rows for {len(set(rows.sensors)):,} sensors; "
+        f"Imported {len(rows.sensors):,} rows for {len(set(rows.sensors)):,} sensors, "
+        f"in time zone {time_zone}; "
         "`maskvote labels status` shows how many have arrived.",
     )
 
@@ -68,8 +69,8 @@ def run_list_command(
     print_rows(("sensor_id", "start", "end", "label"), rows, session.is_json, is_csv)
 
 
-def _load_time_zone(name: str | None) -> tzinfo | None:
+def _load_time_zone(name: str) -> tzinfo:
     try:
-        return None if name is None else ZoneInfo(name)
+        return ZoneInfo(name)
     except (KeyError, ValueError, OSError) as error:
         raise InputError(f"--time-zone {name!r}: expected an IANA name such as Europe/Oslo or UTC") from error

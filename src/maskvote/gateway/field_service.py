@@ -6,6 +6,7 @@ from itertools import islice
 import msgspec
 import numpy as np
 
+from maskvote.gateway.field_clock import CloudClock
 from maskvote.gateway.field_statuses import STATUS_TABLE, StatusForwarder
 from maskvote.protocol import field_messages as messages
 from maskvote.protocol.field_backhaul import (
@@ -26,7 +27,6 @@ from maskvote.runtime.store import scan_intact_rows
 ALARM_TABLE = "pending_alarms"
 FIELD_TABLES = (ALARM_TABLE, STATUS_TABLE)
 ALARM_BATCH_DELAY_S, ALARM_RETRY_DELAY_S = 0.25, 60.0
-CLOCK_REFRESH_INTERVAL_S = 6 * 3600
 
 
 class _PendingAlarm(msgspec.Struct, frozen=True, array_like=True):
@@ -39,7 +39,8 @@ class FieldService:
     """Labels, the rule and the log's alarm marks are in memory; the leader sends them again after a boot."""
 
     def __init__(self, host: Host) -> None:
-        self._host, self.statuses = host, StatusForwarder(host)
+        self._host, self._cloud_clock = host, CloudClock(host)
+        self.statuses = StatusForwarder(host, self._cloud_clock)
         migrate_table(host.store, ALARM_TABLE)
         decode = msgspec.msgpack.Decoder(list[_PendingAlarm]).decode
         self._pending = {key: decode(value) for key, value in scan_intact_rows(host.store, ALARM_TABLE)[0]}
@@ -48,7 +49,6 @@ class FieldService:
         self._labels: dict[int, bytes] = {}
         self._marks: dict[int, AlarmMark] = {}
         self._unknown_cursors: dict[int, tuple[int, int]] = {}  # (cursor, update count when first seen)
-        self._clock_reading: tuple[float, float] | None = None  # (the cloud's time, own duration_clock)
         self._is_refreshing = self._has_new_alarms = False
         self._alarm_timer: Timer | None = None
 
@@ -88,13 +88,13 @@ class FieldService:
         if update.is_complete and update.end.label_key != self._position.label_key:
             self._host.record_event("labels_held", entry_index=update.end.label_key >> 32)
         self._position, self._is_complete, self._is_refreshing = update.end, update.is_complete, False
-        self._clock_reading = update.time_s, self._host.duration_clock.get_time_s()
+        self._cloud_clock.add_reading(peer, update.time_s)
         self._update_count += 1
         self._send_request(self._position)
 
     def handle_fetch(self, sensor_index: int, request: FetchRequest) -> dict[Section, bytes]:
         """Record the sensor's status, and return the sections of its reply."""
-        now_s, sections = self._get_cloud_time_s(), {}
+        now_s, sections = self._cloud_clock.get_time_s(), {}
         self.statuses.record_fetch(sensor_index, request, now_s)
         if (delivery := self._select_labels(sensor_index, request.label_cursor, now_s)) is not None:
             sections[Section.LABELS] = messages.encode_labels(delivery)
@@ -169,15 +169,6 @@ class FieldService:
             ]
         self._host.send(self._leader, AlarmReport(np.array(rows, ALARM_ROW).tobytes()))
         self._alarm_timer = self._host.clock.call_later(ALARM_RETRY_DELAY_S, self._send_alarms)
-
-    def _get_cloud_time_s(self) -> int:
-        time_s = self._host.schedule_clock.get_time_s()
-        if self._clock_reading is not None:
-            age_s = self._host.duration_clock.get_time_s() - self._clock_reading[1]
-            time_s = self._clock_reading[0] + age_s
-            if age_s > CLOCK_REFRESH_INTERVAL_S:
-                self._refresh_position()
-        return min(max(int(time_s), 0), messages.MAX_TIME_S)
 
     def _get_refresh_position(self) -> FieldPosition:
         """The leader answers a position without a rule at once."""

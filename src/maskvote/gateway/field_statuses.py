@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from itertools import islice
 
+from maskvote.gateway.field_clock import CloudClock
 from maskvote.protocol.field_backhaul import (
     CONTACT_SIZE_BYTES,
     MAX_STATUS_BATCH_SIZE,
@@ -43,8 +44,8 @@ class _CloudLink:
 
 
 class StatusForwarder:
-    def __init__(self, host: Host) -> None:
-        self._host = host
+    def __init__(self, host: Host, cloud_clock: CloudClock) -> None:
+        self._host, self._cloud_clock = host, cloud_clock
         migrate_table(host.store, STATUS_TABLE)
         self._rows = dict(scan_intact_rows(host.store, STATUS_TABLE)[0])
         self._unsaved: set[int] = set()
@@ -99,6 +100,7 @@ class StatusForwarder:
             link.is_connected, link.in_flight = False, None
 
     def handle_receipt(self, name: str, receipt: StatusReceipt) -> None:
+        self._cloud_clock.add_reading(name, receipt.time_s)
         link = self._links.get(name)
         if link is None or link.in_flight is None:
             return

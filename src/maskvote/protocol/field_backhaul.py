@@ -94,6 +94,7 @@ class StatusReceipt(msgspec.Struct, frozen=True, array_like=True, tag=94):
     """
 
     boot_id: Digest
+    time_s: float
 
 
 def get_row_keys(rows: Rows) -> NDArray[np.int64]:

@@ -30,7 +30,7 @@ _TIME = re.compile(
     re.ASCII,
 )
 _UNIX_TIME = re.compile(r"(\d{10})(?:\d{3})?(?:\.\d+)?", re.ASCII)  # in seconds or milliseconds
-_SERIAL_DAY = re.compile(r"[3-7]\d{4}(?:[.,]\d+)?", re.ASCII)  # a spreadsheet's date without its format
+SERIAL_DAY = re.compile(r"[3-7]\d{4}(?:[.,]\d+)?", re.ASCII)  # a spreadsheet's date without its format
 _SERIAL_ORIGIN = datetime(1899, 12, 30)
 MIN_YEAR, MAX_YEAR = 1970, 2105  # Times are 32-bit Unix seconds.
 MAX_DATE_LENGTH = 64
@@ -69,7 +69,7 @@ def _infer_order(texts: list[str]) -> DateOrder | None:
 def _parse_date(text: str, order: DateOrder | None) -> datetime:
     if match := _UNIX_TIME.fullmatch(text):
         return datetime.fromtimestamp(int(match[1]), UTC)
-    if _SERIAL_DAY.fullmatch(text):
+    if SERIAL_DAY.fullmatch(text):
         return _SERIAL_ORIGIN + timedelta(seconds=round(86400 * float(text.replace(",", "."))))
     day, rest = _parse_day(text, order)
     if not rest:

@@ -1,11 +1,11 @@
 """Label files: repair orders and surveys as rows of a sensor, a time range and a label (docs/field.md)."""
 
-from datetime import datetime, time, timedelta, tzinfo
+from datetime import UTC, datetime, time, timedelta, tzinfo
 from pathlib import Path
 from typing import NamedTuple
 
 from maskvote.protocol.field_messages import LabelValue
-from maskvote.recordings.dates import DateOrder, parse_dates
+from maskvote.recordings.dates import SERIAL_DAY, DateOrder, parse_dates
 from maskvote.recordings.tables import read_table
 
 LABEL_CHOICES = {value.name.lower(): value for value in reversed(LabelValue)}
@@ -21,9 +21,9 @@ class LabelFile(NamedTuple):
 
 
 def read_label_file(
-    path: Path, max_row_count: int, order: DateOrder | None = None, zone: tzinfo | None = None
+    path: Path, max_row_count: int, order: DateOrder | None = None, zone: tzinfo = UTC
 ) -> LabelFile:
-    """`zone` applies to the times without an offset; None is the local one. An end date includes that day."""
+    """`zone` applies to the times without an offset. An end date includes that day."""
     table = read_table(path, ["sensor_id", "start", "end", "label"])
     if len(table) > max_row_count:
         raise table.create_error(
@@ -39,7 +39,8 @@ def read_label_file(
 
     def convert_end(cell: str) -> int:
         value = times[cell]
-        is_date = value.tzinfo is None and value.time() == time.min and (has_only_dates or ":" not in cell)
+        has_no_time = has_only_dates or not (":" in cell or SERIAL_DAY.fullmatch(cell))
+        is_date = value.tzinfo is None and value.time() == time.min and has_no_time
         return convert_time(value + timedelta(days=1) if is_date else value)
 
     starts = {cell: convert_time(times[cell]) for cell in dict.fromkeys(table.columns["start"])}

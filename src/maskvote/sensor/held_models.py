@@ -1,7 +1,7 @@
 """The version that a sensor trains on and the release that it detects with, verified and stored."""
 
 from maskvote.protocol import updates
-from maskvote.protocol.releases import compute_release_hash, is_release_certificate_valid
+from maskvote.protocol.releases import Release, compute_release_hash, is_release_certificate_valid
 from maskvote.protocol.sensor_messages import Section
 from maskvote.protocol.versions import compute_version_hash, is_certificate_valid
 from maskvote.sensor.config import Enrollment, SensorConfig, require_same_cluster
@@ -28,6 +28,12 @@ class HeldModels:
     @property
     def verified_release_number(self) -> int:
         return self.release.number if self.release is not None and self._is_release_verified else 0
+
+    def get_scoring_model(self) -> Release | None:
+        """Return the release, or version 0 if the sensor has never held one."""
+        if self.release is None and not self._min_release:
+            return Release(0, self._enrollment.genesis.publication)
+        return self.release
 
     def set_minimum_numbers(self, version_number: int, release_number: int) -> None:
         """The sensor has held these before its disk was restored. An earlier release may be withdrawn."""

@@ -172,8 +172,8 @@ class SensorProcess:
         clips = self._files.clips
         agent.is_abstaining = not can_vote(self._settings, self._select_vote_clips()[0])
         self._start_scheduler()
-        while (release := agent.release) is not None and (
-            self._scored is None or self._scored[0] is not release or self._scored[1] is not clips
+        while (release := agent.models.get_scoring_model()) is not None and (
+            self._scored is None or self._scored[0] != release or self._scored[1] is not clips
         ):
             model = Model(self._settings, release.publication, release.number, release.novelty)
             result = yield from score_clips(model, clips)
@@ -183,7 +183,7 @@ class SensorProcess:
             except InputError as error:
                 raise StorageError(str(error)) from error
             self._scored, self._reported_cursor = (release, clips, result), None
-        if self._scored is not None and self._reported_cursor != agent.field.label_cursor:
+        if self._scored is not None and agent.release and self._reported_cursor != agent.field.label_cursor:
             (release, _, result), self._reported_cursor = self._scored, agent.field.label_cursor
             label_values = self._get_label_values(clips)
             agent.field.record_scores(

@@ -51,7 +51,10 @@ class StatusTable:
             self._merge_rows(gateway, decode_rows(report.statuses, STATUS_ROW))
             if report.is_complete and report.boot_id == self._boot_id:
                 self._complete_gateways.add(gateway)
-        self._host.send(get_gateway_name(gateway), StatusReceipt(self._boot_id if is_accepted else b""))
+        self._host.send(
+            get_gateway_name(gateway),
+            StatusReceipt(self._boot_id if is_accepted else b"", self._host.schedule_clock.get_time_s()),
+        )
 
     def _merge_rows(self, gateway: int, rows: Rows) -> None:
         held, state = self.get_rows(), self._state

@@ -1,0 +1,45 @@
+"""The field commands against real nodes, and sensor processes that read their clips from files."""
+
+import csv
+import io
+import time
+
+import pytest
+
+from maskvote.errors import InputError
+from tests.provisioning.running_cluster import RunningCluster, wait_until
+from tests.recordings.clip_files import generate_samples, write_clip
+
+
+def test_labels_go_in_and_alarms_come_out(tmp_path):
+    days = [time.strftime("%Y-%m-%d", time.localtime(time.time() - age * 86400)) for age in (3, 2, 1, 0)]
+    orders = tmp_path / "orders.csv"
+    with RunningCluster(tmp_path / "cluster", districts=("=d0", "d1")) as cluster:
+        assert cluster.run("alarms") == "Leaks: 0; uncertain: 0; silent: 0\n"
+        assert "none yet" in cluster.run("evaluate")
+        for day in days:  # The cluster's trusted clips are random numbers, so any real sound is uncertain.
+            write_clip(cluster.directory / "recordings" / "s0-1" / f"{day}.wav", generate_samples(1))
+        cluster.start_sensors()
+        cluster.run("rollback", 0)
+        orders.write_text(
+            f"Orders\nSensor ID;Start;End;Label\nS0-1;{days[0]};{days[1]};No leak\nx;{days[0]};{days[1]};leak"
+        )
+        with pytest.raises(InputError, match="sensor 'x' is not in the registry"):
+            cluster.run("labels", "import", orders)
+        orders.write_text(orders.read_text().rpartition("\n")[0])
+        assert "Imported 1 rows for 1 sensors" in cluster.run("labels", "import", orders)
+        wait_until(lambda: "1 of 1 labels have arrived" in cluster.run("labels", "status"), "the label")
+        orders.write_text(cluster.run("labels", "list", "s0-1", "--csv"))
+        cluster.run("labels", "import", orders)
+        assert cluster.run_json("labels", "status")["fleet"]["label_count"] == 1
+
+        (alarm,) = wait_until(
+            lambda: [row for row in cluster.run_json("alarms") if row["state"] != "silent"], "an alarm"
+        )
+        assert (alarm["sensor_id"], alarm["district_id"], alarm["state"]) == ("s0-1", "=d0", "uncertain")
+        assert alarm["label"] == "no_leak" and "s0-1" in cluster.run("alarms", "--history")
+        rows = list(csv.DictReader(io.StringIO(cluster.run("evaluate", "--csv"))))
+        assert [row["district_id"] for row in rows] == ["'=d0", "d1"]
+        cluster.run("configure", "--false-alarms-per-1000", 2.5)
+        assert "set to 2.5 per 1,000" in cluster.run("evaluate")
+        wait_until(lambda: cluster.get_metrics("cloud-2").get("maskvote_uncertain_alarms") == 1, "the gauge")
