@@ -154,7 +154,7 @@ def score_recipe(
     )
 
 
-def list_jobs(fleet: FleetData, includes_small_sets: bool) -> list[tuple]:
+def list_jobs(fleet: FleetData) -> list[tuple]:
     """Return (baseline, *arguments of score_recipe). The two small-data baselines also get the validation
     sensors for selecting their recipe and threshold, which favors them."""
     stride = max(1, len(fleet.train) // MAX_POOLED_SENSOR_COUNT)
@@ -165,7 +165,7 @@ def list_jobs(fleet: FleetData, includes_small_sets: bool) -> list[tuple]:
     pooled = concatenate_clips([*others, fleet.trusted])
     recipes = FULL_SIZE_RECIPES if stride > 1 else POOLED_RECIPES
     jobs = [(f"pooled {recipe.kind}", recipe, pooled) for recipe in recipes]
-    if includes_small_sets:
+    if stride == 1:
         jobs += [("trusted clips alone", recipe, fleet.trusted) for recipe in SMALL_SET_RECIPES]
         with_leaks = [clips for clips in others if 0 < clips.labels.sum() < len(clips)]
         lone_sensors = with_leaks[:: max(1, len(with_leaks) // LONE_SENSOR_COUNT)][:LONE_SENSOR_COUNT]
@@ -179,7 +179,9 @@ def select_accuracies(results: list[tuple[str, tuple[float, float]]]) -> dict[st
     best = {name: test for name, (_, test) in sorted(results, key=lambda result: result[1][0])}
     if lone := [best.pop(name) for name in list(best) if name.startswith("sensor ")]:
         best["one sensor alone"] = float(np.mean(lone))
-    return dict(sorted(best.items())) | {"target": max(best["pooled cnn"], best.get("pooled mlp", 0)) - 3}
+    return dict(sorted(best.items())) | {
+        "target": max(best.get("pooled cnn", 0), best.get("pooled mlp", 0)) - 3
+    }
 
 
 def run_benchmark() -> None:
@@ -188,7 +190,7 @@ def run_benchmark() -> None:
     parser.add_argument("--seeds", type=int, nargs="+", default=[901, 902, 903])
     parser.add_argument("--workers", type=int, default=8)
     parser.add_argument("--full-size", action="store_true")
-    parser.add_argument("--pooled-only", action="store_true")
+    parser.add_argument("--only", default="", help="the start of the baselines' names, such as 'pooled cnn'")
     arguments = parser.parse_args()
     pending = {}
     with multiprocessing.get_context("spawn").Pool(arguments.workers) as pool:
@@ -198,8 +200,12 @@ def run_benchmark() -> None:
             sizes = draw_district_sizes(
                 seed, *((200_000, 400, 1.8, 7000) if arguments.full_size else (1000, 20, 0.6))
             )
-            jobs = list_jobs(generate_fleet_data(family, seed, sizes, **shares), not arguments.pooled_only)
-            pending[text, seed] = [(name, pool.apply_async(score_recipe, job)) for name, *job in jobs]
+            jobs = list_jobs(generate_fleet_data(family, seed, sizes, **shares))
+            pending[text, seed] = [
+                (name, pool.apply_async(score_recipe, job))
+                for name, *job in jobs
+                if name.startswith(arguments.only)
+            ]
         for (text, seed), results in pending.items():
             accuracies = select_accuracies([(name, result.get()) for name, result in results])
             cells = ", ".join(f"{name} {accuracy:.1f}" for name, accuracy in accuracies.items())
