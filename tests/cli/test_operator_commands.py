@@ -11,9 +11,11 @@ import pytest
 from maskvote.cloud import commands
 from maskvote.cloud.api.client import ApiClient
 from maskvote.errors import InputError, StalledError
+from maskvote.model.clips import decode_clips
 from maskvote.model.model_file import load_model
 from maskvote.protocol.sensor_messages import MAX_IDLE_SLEEP_PERIODS
 from maskvote.provisioning.addresses import allocate_local_addresses
+from maskvote.sensor.config import load_enrollment
 from tests.provisioning.running_cluster import CLOUDS, RunningCluster, wait_until
 from tests.recordings.clip_files import write_manifest
 
@@ -290,3 +292,24 @@ def test_status_names_the_cause_of_each_stall(tmp_path):
         cluster.kill_nodes("cloud-2")
         with pytest.raises(StalledError, match="no cloud node answers"):
             cluster.run("status")
+
+
+def test_configure_trusted_add_and_repeated_rotation(cluster, tmp_path):
+    cluster.run("configure", "--round-period-s", 2, "--rounds", 500, "--require-approval", "--now")
+    rows = [(f"{index}.wav", "", "", "leak", "validation") for index in range(6)]
+    before = cluster.run_json("configure")
+    cluster.run("trusted", "add", write_manifest(tmp_path, rows))
+    after = cluster.run_json("configure")
+    assert (after["round_period_s"], after["rounds"], after["requires_approval"]) == (2, 500, True)
+    assert [after[key] - before[key] for key in ("trusted_clips", "secret_clips")] == [6, 3]
+    assert "500 rounds of 2 s" in cluster.run("configure")
+    with pytest.raises(InputError, match="--round-period-s nan"):
+        cluster.run("configure", "--round-period-s", "nan")
+
+    rotate = ("sensors", "rotate", "s0-0", "-o", tmp_path / "bundles", "--command-id", "rotate-once")
+    assert cluster.run_json(*rotate) == cluster.run_json(*rotate)
+    clip_counts = [
+        len(decode_clips(load_enrollment(directory / "enrollment.bin").shared_clips))
+        for directory in (cluster.directory / "sensors", tmp_path / "bundles")
+    ]
+    assert clip_counts[1] == clip_counts[0] + 3

@@ -8,7 +8,9 @@ import msgspec
 from maskvote.cloud import commands
 from maskvote.cloud.commands_apply import build_command_change
 from maskvote.errors import InputError
+from maskvote.model.clips import LabelledClips, encode_clips
 from maskvote.protocol import backhaul_messages as messages
+from maskvote.protocol.level_diffs import decode_level_diff, encode_level_diff
 from maskvote.provisioning.cluster import FIRST_OPERATOR
 from maskvote.runtime.framing import FrameReader, encode_frame
 from maskvote.runtime.links import MALFORMED_FRAME_ERRORS
@@ -103,6 +105,9 @@ def list_commands(state):
         commands.EnrollNode(f"gateway-{GATEWAY_COUNT}", 0, "a:1", "a:2"),
         commands.RevokeGateways((1,)),
         commands.EnrollOperator("second", "read-only", 0),
+        commands.AddTrusted(encode_clips(LabelledClips(2 * state.trusted.features, state.trusted.labels))),
+        commands.Configure(None, 5, 4, False, True, 2),
+        commands.ApproveRelease(1),
     ]
 
 
@@ -129,13 +134,20 @@ def check_command(data):
     cluster.wait_until(lambda: None if results else "the command has no result", TIMEOUT_S)
     if not isinstance(results[0], int | InputError):
         raise results[0]
-    wait_for_version(cluster, node.state.version.number + 2)
+    if node.state.next_parameters.round_period_s == ROUND_PERIOD_S:
+        wait_for_version(cluster, node.state.version.number + 2)
+
+
+def check_level_diff(data):
+    with suppress(ValueError):
+        assert len(decode_level_diff(data, bytes(64))) == 64
 
 
 TARGETS = {
+    "level_diff": Target(check_level_diff, lambda: [encode_level_diff(bytes(range(64)), bytes(64))]),
     "frames": Target(check_frames, build_frame_seeds, MAX_FRAME_SIZE_BYTES),
     "lying_gateway": Target(
         check_lying_gateway, lambda: [random.Random(seed).randbytes(500) for seed in range(4)], 500
     ),
-    "command": Target(check_command, lambda: [bytes([index]) for index in range(11)], 10),
+    "command": Target(check_command, lambda: [bytes([index]) for index in range(14)], 10),
 }

@@ -27,7 +27,7 @@ def test_oversized_frame_is_refused_at_its_prefix():
 @settings(derandomize=True, deadline=None, max_examples=300)
 @given(st.lists(st.tuples(st.integers(0, 60), st.integers(0, 255)), max_size=4))
 def test_mutated_frames_decode_to_a_message_or_are_rejected(mutations):
-    frame = encode_frame(GatewayState(3, bytes(32), bytes(16), True, False, RadioUse()))
+    frame = encode_frame(GatewayState(3, bytes(32), bytes(16), True, RadioUse()))
     for index, value in mutations:
         frame[index] = value
     with contextlib.suppress(ValueError, msgspec.DecodeError):

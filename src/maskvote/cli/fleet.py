@@ -159,6 +159,9 @@ def _commit_with_bundles(
 ) -> None:
     issuer, is_committed = session.load_authority(authority), False
     message = f"{summary}: {len(command.sensors):,}. Install their bundles from {output_directory}."
+    if _is_completed(session, output_directory):
+        session.commit_command(command, message)
+        return
     try:
         with create_directory(output_directory, is_private=True) as staged:
             try:
@@ -172,6 +175,15 @@ def _commit_with_bundles(
             raise
         advice = "The command is committed. Write the bundles with `maskvote sensors bundle`."
         raise type(error)(f"{error}\n{advice}") from error
+
+
+def _is_completed(session: FleetSession, output_directory: Path) -> bool:
+    """Whether an earlier run with this command ID has committed, and has written its bundles."""
+    from maskvote.provisioning.sensor_bundles import INDEX_FILE_NAME
+
+    if session.command_id is None or not (output_directory / INDEX_FILE_NAME).is_file():
+        return False
+    return bool(session.client.get_json("audit", {"command_id": session.command_id}))
 
 
 def _write_bundles(session: Session, authority: "Authority", names: list[str], directory: Path) -> None:

@@ -101,25 +101,27 @@ class Collection:
         elif not self.current_pass.is_awaited(message.district, gateway):
             self._host.counters["rejected_unrequested_report"] += 1
         else:
-            report = self._call_rule(partial(self._accept_report, gateway, message))
-            if self.failure is None:
-                self.current_pass.add_report(message.district, gateway, report)
+            # A failure may be due to this report alone, so the other reports may still close the round.
+            report = self._call_rule(partial(self._accept_report, gateway, message), is_required=False)
+            self.current_pass.add_report(message.district, gateway, report)
 
     def build_change(self, was_delayed: bool) -> Change | None:
         """Aggregate the tallies into the next version, or return None after a failure."""
         return self._call_rule(partial(self._aggregate_tallies, was_delayed))
 
-    def _call_rule(self, compute: Callable[[], ResultT]) -> ResultT | None:
+    def _call_rule(self, compute: Callable[[], ResultT], is_required: bool = True) -> ResultT | None:
         """A defect or a lack of memory here delays the round; it must not stop the leader or blame a peer."""
         try:
             return compute()
         except StorageError:
             raise
         except Exception as error:
-            logger.exception("cannot aggregate round %d", self._key.round_number)
+            if self.failure is None:
+                logger.exception("cannot aggregate round %d", self._key.round_number)
             self._host.counters["aggregation_failures"] += 1
             self.failure = f"{type(error).__name__}: {error}"
-        self._abort()
+        if is_required:
+            self._abort()
         return None
 
     def _abort(self) -> None:

@@ -112,12 +112,11 @@ class Coordinator:
             self.collection.handle_report(gateway, report)
 
     def handle_available(self, gateway: int) -> None:
-        gateway_state = self._publisher.sessions[gateway].state
         if self.collection is not None and not self.collection.is_complete:
             self.collection.current_pass.handle_available(
                 gateway, list_gateway_districts(self._state, gateway)
             )
-        if self.get_phase() == "delayed" and gateway_state is not None and gateway_state.has_votes:
+        if self.get_phase() == "delayed" and len(self._publisher.sessions) >= self._state.quorum_size:
             self._schedule_retry()
 
     def handle_disconnect(self, gateway: int) -> None:

@@ -299,7 +299,14 @@ class CloudNode:
     def _announce_entry(self, index: int, record: bytes) -> None:
         """Every node logs each command, since its leader may fail before it learns of the commit."""
         self.host.record_event("entry_committed", index=index, record=record)
-        if (command := decode_record(record).command) is not None:
+        entry = decode_record(record)
+        if entry.release is not None:
+            self.host.record_event("release_committed", release_number=entry.release.number)
+        elif entry.gate is not None:
+            self.host.record_event(
+                "release_withheld", version_number=entry.gate.version_number, reason=entry.gate.note
+            )
+        if (command := entry.command) is not None:
             self.host.record_event(
                 "command_committed", index=index, operator=command.operator, action=command.action
             )

@@ -275,7 +275,7 @@ class Publisher:
                 is_whole = is_measurement or session.state.nonce is not None
                 update = shared if is_whole else self._shorten_update(shared, session.state.version_number)
                 self._send_update(gateway, session.state, update, is_redundant)
-            if self.is_available(gateway):
+            if not is_measurement and self.is_available(gateway):
                 self._on_available(gateway)
 
     def _shorten_update(self, update: RoundUpdate, base_number: int) -> RoundUpdate:

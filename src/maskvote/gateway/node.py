@@ -283,7 +283,6 @@ class GatewayNode:
             self._held.assignment_digest,
             self._nonce,
             self.is_serving,
-            bool(self._vote_log.payloads),
             self.intake.radio_meter.last_round,
             messages.get_release_key(self._held.release),
             None if schedule is None else replace(schedule, remaining_s=self.intake.get_remaining_s()),

@@ -108,7 +108,6 @@ class GatewayState(Message, frozen=True, tag=50):
     assignment_digest: Digest
     nonce: Digest | None
     is_serving: bool
-    has_votes: bool
     radio_use: RadioUse
     release_key: tuple[int, int] | None = None
     schedule: "RoundSchedule | None" = None

@@ -194,10 +194,15 @@ def list_sensors(state: ClusterState) -> views.SensorTable:
     )
 
 
-async def list_commands(state: ClusterState, limit: int) -> list[views.AuditRow]:
+async def list_commands(
+    state: ClusterState, limit: int, command_id: str | None = None
+) -> list[views.AuditRow]:
     """Return the latest `limit` lines of the audit trail, oldest first."""
     rows = []
-    for index in list(get_operations(state).command_indexes.values())[-limit:]:
+    indexes = [
+        index for key, index in get_operations(state).command_indexes.items() if command_id in (None, key)
+    ]
+    for index in indexes[-limit:]:
         record = await read_record(state, index)
         if record is not None and (command := record.command) is not None:
             fields = (command.operator, command.action, command.arguments, command.command_id)

@@ -112,7 +112,7 @@ class Reader:
         return queries.list_sensors(self._state)
 
     async def get_audit(self, request: web.Request) -> object:
-        return await queries.list_commands(self._state, parse_limit(request))
+        return await queries.list_commands(self._state, parse_limit(request), request.query.get("command_id"))
 
     async def get_operators(self, _: web.Request) -> object:
         return list(get_operations(self._state).operators.values())

@@ -105,9 +105,7 @@ def _assess_health(
     if (log_reason := node.log.get_wait_reason()) is not None:
         return "stalled", log_reason + absence
     if status.wait_reason is not None:
-        is_restarted = state.version.number > 0 and state.version.publication.step == 0
-        hint = "; after a finished schedule, sensors sleep for up to 48 periods" if is_restarted else ""
-        return "stalled", status.wait_reason + (hint if status.is_delayed else absence)
+        return "stalled", status.wait_reason + ("" if status.is_delayed else absence)
     if not node.log.is_caught_up:
         return "stalled", f"{get_cloud_name(node.index)} is catching up with the log{absence}"
     if status.phase == "no_leader":
@@ -125,8 +123,10 @@ def _assess_health(
         return health, f"the release of version {job.version_number} is being computed{absence}"
     if not state.version.is_training:
         return health, f"the schedule is finished; `maskvote retrain` starts another{absence}"
-    overdue_s = node.host.schedule_clock.get_time_s() - state.version.deadline_s
+    overdue_s = node.host.schedule_clock.get_time_s() - status.deadline_s
     activity = PHASE_REASONS.get(status.phase, "collects votes" if overdue_s < 0 else "waits for the leader")
+    if overdue_s < 0 and state.open_round.is_waking:
+        activity += " and waits for sleeping sensors"
     if overdue_s > min(MAX_OVERDUE_S, max(MIN_OVERDUE_S, state.parameters.round_period_s / 2)):
         return "stalled", f"{name} is {overdue_s:.0f} s past its deadline and {activity}{absence}"
     return health, f"{name} {activity}{absence}"
@@ -147,8 +147,10 @@ def _list_clouds(node: CloudNode, status: RoundStatus) -> list[NodeRow]:
 
 def _list_gateways(node: CloudNode, status: RoundStatus) -> list[NodeRow]:
     states: dict[int, NodeState] = dict.fromkeys(status.connected_gateways, "catching_up")
-    version, period_s = node.state.version, node.state.parameters.round_period_s
-    age_s = node.host.schedule_clock.get_time_s() - (version.deadline_s - period_s)
+    version, duration_s = node.state.version, node.state.parameters.round_period_s
+    if version.is_training:
+        duration_s = node.state.open_round.get_duration_s((1 + status.attempt) * duration_s)
+    age_s = node.host.schedule_clock.get_time_s() - (status.deadline_s - duration_s)
     oldest_version = version.number - (MAX_GATEWAY_LAG_VERSIONS if age_s < MAX_GATEWAY_LAG_S else 0)
     for index in status.ready_gateways:
         if status.gateway_versions[index] >= oldest_version:
