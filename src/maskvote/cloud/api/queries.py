@@ -88,10 +88,11 @@ def _describe_version(
         record.time_s,
         record.command.action if record.command else source,
         release is not None,
-        compute_mask_hash((release or version).publication),
+        compute_mask_hash(version.publication),
     )
+    release_hash = compute_mask_hash(release.publication) if release else ""
     if record.round is None:
-        return views.VersionRow(*fields)
+        return views.VersionRow(*fields, release_sha256=release_hash)
     reporters = record.round.reporters
     audited = {reporters[district] for district in record.round.diagnostics.failed_audit_districts}
     return views.VersionRow(
@@ -103,6 +104,8 @@ def _describe_version(
         trusted_accuracy=round((verdict or record.round.diagnostics).trusted_accuracy, 2),
         note=verdict.note if verdict and not release else "",
         failed_audit_gateways=" ".join(map(get_gateway_name, sorted(audited))),
+        invited_sensors=record.round.invited_count or None,
+        release_sha256=release_hash,
     )
 
 

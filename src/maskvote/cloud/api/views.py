@@ -98,7 +98,8 @@ class VersionRow(msgspec.Struct, frozen=True):
     """`source` is "round", "genesis", "recovery" or a command's action. Only rounds have the counts.
 
     `note` says why the version is not released. `failed_audit_gateways` names, separated by spaces, the
-    gateways whose tally contradicted their own first pass.
+    gateways whose tally contradicted their own first pass. `release_sha256` is the hash of the version's
+    release, if it has one.
     """
 
     version: int
@@ -113,6 +114,8 @@ class VersionRow(msgspec.Struct, frozen=True):
     trusted_accuracy: float | None = None
     note: str = ""
     failed_audit_gateways: str = ""
+    invited_sensors: int | None = None
+    release_sha256: str = ""
 
 
 class DistrictRow(msgspec.Struct, frozen=True):
