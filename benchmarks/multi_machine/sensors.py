@@ -19,11 +19,12 @@ import uvloop
 from benchmarks.multi_machine.deployment import get_template_index, load_deployment
 from benchmarks.multi_machine.event_log import EventLog
 from benchmarks.multi_machine.run_record import LEDGER_KINDS
-from benchmarks.multi_machine.supervisor import copy_state_directory, fork_process
+from benchmarks.multi_machine.supervisor import copy_state_directory
 from maskvote.model.clips import decode_clips
 from maskvote.model.settings import select_substitute_clips
 from maskvote.protocol.config import split_address
 from maskvote.protocol.keys import derive_sensor_secret
+from maskvote.runtime.launcher import Process
 from maskvote.runtime.shell import LoopClock
 from maskvote.runtime.store import SqliteStore
 from maskvote.sensor.agent import SensorAgent, WakeResult
@@ -261,10 +262,10 @@ def run_sensors(arguments):
         await SensorWorker(deployment, arguments, sensors).run_until_drained()
 
     process_ids = [
-        fork_process(
-            arguments.records / f"sensors-{start}.log",
+        Process(
             lambda start=start, stop=stop: uvloop.run(run_worker(range(start, stop))),
-        )
+            arguments.records / f"sensors-{start}.log",
+        ).pid
         for start, stop in zip(bounds[:-1].tolist(), bounds[1:].tolist(), strict=True)
     ]
 

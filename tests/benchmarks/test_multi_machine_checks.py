@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.multi_machine import checks
+from benchmarks.multi_machine.__main__ import create_parser
 from benchmarks.multi_machine.latency import NO_FAULT_LABEL, measure_latencies
 from benchmarks.multi_machine.run_record import RunRecord, compute_specified_hash
 from maskvote.model.mask import Publication
@@ -203,3 +204,9 @@ def test_latency_leaves_out_only_the_struck_gateway():
     fault = create_event("peak_fault", 20, action="kill", label="kill", round_number=2)
     record.events["gateway-3"].append(fault)
     assert measure_latencies(record, 1, 2) == {NO_FAULT_LABEL: {1: [0.5] * 5}, "kill": {2: [0.5] * 4}}
+
+
+def test_peak_fault_option_is_parsed():
+    options = "nodes --deployment d --records r --state s --host h --peak-fault cloud-*:kill:deadline:4,7"
+    (fault,) = create_parser().parse_args(options.split()).peak_fault
+    assert (fault.pattern, fault.action, fault.kind, fault.rounds) == ("cloud-*", "kill", "deadline", {4, 7})
