@@ -1,9 +1,9 @@
 """Times enrollment, `status` and the dashboard on a running cluster of the target size.
 
-Usage: python benchmarks/operator_scale.py [--sensors 200000] [--districts 400] [--rounds 10]
+Usage: python benchmarks/operator_scale.py [--sensors 200000] [--districts 400] [--repeats 10]
 
-Three cloud nodes and one gateway per district run as processes. One real sensor per district votes, so rounds
-commit; the registry, the score histories and each round's bitmap have their full size.
+Three cloud nodes and one gateway per district run as processes. No sensor runs; a command precedes each
+repeat, so that the first request finds no cached data.
 """
 
 import argparse
@@ -19,7 +19,7 @@ from pathlib import Path
 import numpy as np
 
 from maskvote.cloud.api.client import ApiClient, Request
-from maskvote.errors import StalledError
+from maskvote.cloud.commands import Pause
 from maskvote.simulation.example_files import write_example
 from maskvote.simulation.fleet_data import draw_district_sizes
 
@@ -53,33 +53,20 @@ def write_fleet(path: Path, prefix: str, sizes: list[int]) -> Path:
     return path
 
 
-def wait_for_next_version(client: ApiClient) -> None:
-    def get_version() -> int:
-        try:
-            progress = client.get_status().progress
-        except StalledError:
-            return -1
-        return -1 if progress is None else progress.version
-
-    start_version = get_version()
-    while get_version() <= start_version:
-        time.sleep(0.05)
-
-
-def measure_running_cluster(cluster: Path, fleet: Path, round_count: int) -> dict[str, list[float]]:
+def measure_running_cluster(cluster: Path, fleet: Path, repeat_count: int) -> dict[str, list[float]]:
     client = ApiClient(cluster / "operators/admin/operator.toml", timeout_s=120)
     run_maskvote("status", "--wait", "--timeout-s", 300, "-c", cluster)
-    wait_for_next_version(client)
     enroll = ("sensors", "enroll", fleet, "-o", cluster / "enrolled", "-c", cluster, "--timeout-s", 120)
     timings = {"maskvote sensors enroll": [measure_s(lambda: run_maskvote(*enroll))]}
     actions = {  # In this order, the first dashboard request after each commit finds no cached data.
         "GET /dashboard, first after a commit": lambda: client.send_request(Request("GET", "/dashboard")),
         "GET /dashboard, again": lambda: client.send_request(Request("GET", "/dashboard")),
         "GET /v1/status": client.get_status,
+        "GET /v1/configuration": lambda: client.get_json("configuration"),
         "maskvote status": lambda: run_maskvote("status", "-c", cluster),
     }
-    for _ in range(round_count):
-        wait_for_next_version(client)
+    for _ in range(repeat_count):
+        client.run_command(Pause())
         for name, action in actions.items():
             start_cpu_s = get_cloud_cpu_s(cluster)
             timings.setdefault(name, []).append(measure_s(action))
@@ -94,7 +81,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--sensors", type=int, default=200_000)
     parser.add_argument("--districts", type=int, default=400)
-    parser.add_argument("--rounds", type=int, default=10)
+    parser.add_argument("--repeats", type=int, default=10)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
@@ -116,14 +103,10 @@ def main() -> None:
             "--radio-bits-per-second",
             1e9,
         )
-        for index in range(options.districts):
-            (directory / f"recordings/voter{index}").mkdir(parents=True)
-        with subprocess.Popen(
-            [*MASKVOTE, "start", cluster, "--recordings", directory / "recordings"]
-        ) as start:
+        with subprocess.Popen([*MASKVOTE, "start", cluster]) as start:
             try:
                 timings = {"maskvote init": [init_s]} | measure_running_cluster(
-                    cluster, fleet, options.rounds
+                    cluster, fleet, options.repeats
                 )
             finally:
                 start.terminate()

@@ -36,6 +36,7 @@ def main() -> None:
         write_example(example, 1, options.sensors, options.districts)
         files = [example / "fleet.csv", example / "trusted/labels.csv"]
         settings = ["--round-period-s", str(options.round_period_s), "--rounds", "1000"]
+        settings += ["--cohort-size", str(options.sensors)]
         # The budget is scaled with the period; otherwise sensors would skip rounds to save airtime.
         settings += ["--radio-bits-per-second", str(20_000 * 600 / options.round_period_s)]
         subprocess.run(
