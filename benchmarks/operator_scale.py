@@ -85,6 +85,7 @@ def main() -> None:
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
+        (directory / "example").mkdir()
         write_example(directory / "example", 1, 10, 1)
         trusted, cluster = directory / "example/trusted/labels.csv", directory / "cluster"
         sizes = draw_district_sizes(1, options.sensors, options.districts)

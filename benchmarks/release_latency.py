@@ -82,6 +82,7 @@ def main() -> None:
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         example, cluster = Path(name) / "example", Path(name) / "cluster"
+        example.mkdir()
         write_example(example, 1, SENSOR_COUNT, DISTRICT_COUNT)
         manifest = example / "trusted/labels.csv"
         settings = ("--round-period-s", 1, "--rounds", options.rounds, "--radio-bits-per-second", 1e9)

@@ -33,6 +33,7 @@ def main() -> None:
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         example, cluster = Path(name) / "example", Path(name) / "cluster"
+        example.mkdir()
         write_example(example, 1, options.sensors, options.districts)
         files = [example / "fleet.csv", example / "trusted/labels.csv"]
         settings = ["--round-period-s", str(options.round_period_s), "--rounds", "1000"]
