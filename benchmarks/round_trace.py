@@ -22,7 +22,7 @@ from pathlib import Path
 import numpy as np
 import tomli_w
 
-from maskvote.simulation import cluster_run, run
+from maskvote.simulation import execution, run
 from maskvote.simulation.cluster import node_process
 
 SPAN = struct.Struct("<40sddd")
@@ -78,7 +78,7 @@ def run_traced(directory, scenario_text, targets):
     spans, windows_s = SpanFile(), []
     for target, step in targets.items():
         spans.trace_function(target, *step)
-    create_agent, build_summary = node_process.NodeAgent.__init__, cluster_run.summaries.build_summary
+    create_agent, build_summary = node_process.NodeAgent.__init__, execution.summaries.build_summary
 
     def create_traced_agent(agent, launch, *arguments):
         spans.open_file(directory / f"{launch.name}.{os.getpid()}.spans")
@@ -89,7 +89,7 @@ def run_traced(directory, scenario_text, targets):
             windows_s.append((timing.deadline_s, max(measurements.observed.held_times_s[number])))
         return build_summary(plan, verdict, measurements)
 
-    node_process.NodeAgent.__init__, cluster_run.summaries.build_summary = create_traced_agent, record_windows
+    node_process.NodeAgent.__init__, execution.summaries.build_summary = create_traced_agent, record_windows
     (directory / "scenario.toml").write_text(scenario_text)
     result = run.run_scenario(
         directory / "scenario.toml", output_directory=directory / "run", is_load_test=True, is_quiet=True

@@ -10,7 +10,7 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from maskvote.simulation import cluster_run, run
+from maskvote.simulation import execution, run
 from maskvote.simulation.cluster.local_cluster import LocalCluster
 from maskvote.simulation.round_driver import RoundDriver
 from maskvote.simulation.sensor_driver import SensorDriver
@@ -18,7 +18,7 @@ from maskvote.simulation.sensors.pool import SensorPool
 from maskvote.simulation.sensors.worker import SensorWorker
 
 STEPS = {
-    cluster_run: ("fetch_overview", "check_history", "_write_results"),
+    execution: ("fetch_overview", "check_history", "_write_results"),
     LocalCluster: ("__init__", "start", "fetch_statuses", "stop"),
     SensorPool: ("start", "run_steps", "stop"),
     RoundDriver: ("wait_for_start", "run_rounds", "roll_out_release"),

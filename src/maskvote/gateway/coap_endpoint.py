@@ -26,6 +26,7 @@ class CoapEndpoint:
         self._intake, self._listener, self._counters = intake, listener, intake.host.counters
         self._read_size_bytes = config.max_datagram_bytes + 1  # One more byte shows an oversized datagram.
         self._service = SensorService(intake, config.max_datagram_bytes, self._send_datagram)
+        self.handle_datagram = self._service.handle_datagram
         self._loop = asyncio.get_running_loop()
         self._batch: list[tuple[bytes, ReplyRoute]] = []
         self._add_readers()
@@ -52,7 +53,7 @@ class CoapEndpoint:
     def _start_batch(self) -> None:
         if not self._can_datagrams_share_batch():
             for data, address in self._listener.read_datagrams(self._read_size_bytes, MAX_BATCH_SIZE):
-                self._service.handle_datagram(data, address)
+                self.handle_datagram(data, address)
             return
         for udp_socket in self._listener.sockets:
             self._loop.remove_reader(udp_socket)
@@ -69,7 +70,7 @@ class CoapEndpoint:
         self._batch = []
         self._add_readers()
         for data, address in batch:
-            self._service.handle_datagram(data, address)
+            self.handle_datagram(data, address)
 
     def _send_datagram(self, data: bytes, route: ReplyRoute) -> None:
         try:

@@ -24,6 +24,9 @@ def run_gateway(config: GatewayConfig, hooks: ShellHooks = ShellHooks()) -> None
                 lambda: node.is_serving and not node.intake.is_stale,
                 config.certificate_file,
             )
-        return await start_coap_endpoint(node.intake, config)
+        endpoint = await start_coap_endpoint(node.intake, config)
+        if hooks.wrap_datagram_handler is not None:
+            endpoint.handle_datagram = hooks.wrap_datagram_handler(endpoint.handle_datagram)
+        return endpoint
 
     run_node(config, "gateway", hooks, create_node, start_services)

@@ -40,6 +40,7 @@ class ShellHooks:
     route_address: Callable[[str, str], str] | None = None
     filter_message: Callable[[str, Any], Any] | None = None
     on_start: Callable[[Any], None] | None = None
+    wrap_datagram_handler: Callable[[Callable[..., None]], Callable[..., None]] | None = None
 
 
 @dataclass(frozen=True)

@@ -41,10 +41,10 @@ class ProgressDisplay:
     def print_round(self, entry: EntryRecord, accuracy: float | None) -> None:
         assert entry.round is not None
         vote_count, diagnostics = len(decode_bitmap(entry.round.counted)), entry.round.diagnostics
-        gateway_count = len(entry.round.list_reporting_gateways())
+        district_count = len(entry.round.reporters)
         line = (
-            f"round {entry.version_number:>3}: {vote_count:>6,} votes from {gateway_count:>3} "
-            f"gateways, {diagnostics.distrusted_vote_count:>4,} distrusted"
+            f"round {entry.version_number:>3}: {vote_count:>6,} votes from {district_count:>3} "
+            f"districts, {diagnostics.distrusted_vote_count:>4,} distrusted"
         )
         line += "" if accuracy is None else f", test accuracy {accuracy:.1f}%"
         self.print_message(line + (" (delayed)" if entry.round.was_delayed else ""))

@@ -62,7 +62,7 @@ def run_scenario(
                 start_call(partial(plan_training_run, scenario, source, recordings))
             )
         # This import takes half a second, during which the clips are being prepared.
-        from maskvote.simulation.cluster_run import run_plan_on_cluster
+        from maskvote.simulation.execution import run_plan_on_cluster
 
         directory, summary = run_plan_on_cluster(
             scenario,

@@ -1,6 +1,6 @@
 """Builds summary.json. docs/simulation.md describes each key."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -11,11 +11,12 @@ from maskvote.cloud.api.views import Suspects
 from maskvote.model.mask import compute_mask_hash
 from maskvote.model.model_file import Model
 from maskvote.protocol.bitmaps import decode_bitmap
+from maskvote.protocol.keys import parse_node_name
 from maskvote.protocol.versions import compute_version_hash
 from maskvote.simulation.cluster.fork_server import ProcessExit
 from maskvote.simulation.cluster.observed_state import ObservedState
 from maskvote.simulation.history.checker import PROMISES, Verdict
-from maskvote.simulation.history.records import FaultChanged
+from maskvote.simulation.history.records import FaultChanged, ReportRequested
 from maskvote.simulation.radio_use import RadioUse, measure_radio_use
 from maskvote.simulation.round_driver import RoundTiming
 from maskvote.simulation.run_plan import RunPlan
@@ -139,14 +140,24 @@ def _list_rounds(
     plan: RunPlan, verdict: Verdict, measurements: Measurements, radio: RadioUse
 ) -> list[dict[str, Any]]:
     rows, released = [], {entry.release.number for entry in verdict.history.entries.values() if entry.release}
+    asked = defaultdict(set)
+    for source, request in verdict.history.iterate_records(ReportRequested):
+        asked[request.round_number].add(parse_node_name(source.name)[1])
     for entry in verdict.rounds:
+        # A district's primary and standby both report, and the round uses whichever answers first.
+        used, districts = set(entry.record.list_reporting_gateways()), entry.registry.topology.districts
+        primaries = {
+            districts[index].primary for index in entry.record.reporters | entry.record.empty_reporters
+        }
+        live = primaries & measurements.observed.commit_gateways.get(entry.version.number, frozenset())
         version, record = entry.version, entry.record
         latencies = _list_commit_latencies(measurements, version.number)
         row = {
             "version": version.number,
             "mask_sha256": compute_mask_hash(version.publication),
             "version_sha256": compute_version_hash(version).hex(),
-            "reporting_gateways": len(record.list_reporting_gateways()),
+            "reporting_gateways": len(asked[version.number] & live | used),
+            "used_gateways": len(used),
             "balanced_accuracy": measurements.accuracies.get(version.number),
             "radio_seconds_mean": float(radio.cumulative_s[version.number]),
             "listening_seconds_mean": float(radio.cumulative_listening_s[version.number]),

@@ -4,8 +4,9 @@ import asyncio
 import os
 import time
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from functools import partial
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
@@ -18,7 +19,6 @@ from maskvote.gateway.main import run_gateway
 from maskvote.gateway.node import GatewayNode
 from maskvote.protocol.backhaul_messages import SummaryReport, TallyReport
 from maskvote.protocol.config import CloudConfig, GatewayConfig
-from maskvote.protocol.keys import parse_node_name
 from maskvote.runtime.logs import configure_logging
 from maskvote.runtime.shell import ShellHooks
 from maskvote.simulation.attacks.lying_gateway import forge_report
@@ -67,6 +67,7 @@ def run_node_process(launch: NodeLaunch, channel: Connection) -> None:
         observer=agent.handle_event,
         route_address=launch.routes.get,
         filter_message=agent.forge_report if isinstance(launch.config, GatewayConfig) else None,
+        wrap_datagram_handler=lambda handler: partial(agent.handle_at_arrival_time, handler),
         on_start=agent.attach_node,
     )
     if isinstance(launch.config, CloudConfig):
@@ -84,10 +85,18 @@ class NodeAgent:
         self._breakpoints: tuple[messages.Breakpoint, ...] = ()
         self._hit_counts: Counter[messages.Breakpoint] = Counter()
         self._forgery: messages.SetForgery | None = None
-        shared, (role, index) = get_shared_state(), parse_node_name(launch.name)
-        time_s = shared.time_s
-        own_time_s = time_s if role == "cloud" else shared.gateway_times_s[index : index + 1]
-        self.clock = LogicalClock(lambda: max(time_s[0], own_time_s[0]), self._request_wakeup)
+        self._time_s = get_shared_state().time_s
+        self.clock = LogicalClock(lambda: self._time_s[0], self._request_wakeup)
+
+    def handle_at_arrival_time(self, handle_datagram: Callable[..., None], *arguments: object) -> None:
+        """Within a period the cloud's clock stands still, so a gateway's advances only for sensors."""
+        shared = get_shared_state()
+        arrival_s = shared.gateway_times_s[self._node.index : self._node.index + 1]
+        self._time_s = arrival_s if arrival_s[0] > shared.time_s[0] else shared.time_s
+        try:
+            handle_datagram(*arguments)
+        finally:
+            self._time_s = shared.time_s
 
     def attach_node(self, node: CloudNode | GatewayNode) -> None:
         self._node = node

@@ -35,6 +35,7 @@ class ObservedState:
         self.lagging_gateways: set[int] = set()  # live, but without the latest version
         self.milestone_times_s: defaultdict[int, dict[str, float]] = defaultdict(dict)  # by round
         self.held_times_s: defaultdict[int, list[float]] = defaultdict(list)  # by version, of live gateways
+        self.commit_gateways: dict[int, frozenset[int]] = {}  # by version, those live at its commit
         self._held_versions: dict[int, int] = {}
         self._serving_gateways: set[int] = set()
         self._seen_indexes: set[int] = set()
@@ -122,6 +123,7 @@ class ObservedState:
             return
         number = entry.version.number
         self.version_entries[number] = entry
+        self.commit_gateways[number] = frozenset(self.live_gateways)
         self.milestone_times_s[number]["entry_committed"] = time_s
         if number > self.version.number:
             self.version = entry.version
