@@ -16,7 +16,7 @@ VOTE_COUNT, BIT_COUNT = 300, 2000
 def fit_votes(votes, basis):
     ones, zeros = np.ones(VOTE_COUNT, np.float32), np.zeros(BIT_COUNT, np.float32)
     sample = Sample(np.arange(VOTE_COUNT), np.zeros(VOTE_COUNT, np.int64), ones, 0 * ones, votes)
-    return fit_probes(RuleConfig(), sample, ReferenceVectors(basis, zeros, np.inf), zeros, 0)
+    return fit_probes(RuleConfig(), sample, ReferenceVectors(basis, zeros, np.inf), zeros, 0.0, 0)
 
 
 def test_basis_reveals_a_group_that_honest_variance_hides():

@@ -54,7 +54,9 @@ def test_colluders_are_removed_in_their_first_round(monkeypatch, attackers, samp
 @pytest.mark.parametrize(("sign", "is_kept"), [(1, True), (-1, False)])
 def test_deviating_group_keeps_its_weight_only_if_the_trusted_clips_agree_with_it(sign, is_kept):
     fleet, members = SyntheticFleet([50] * 8), np.arange(50)
-    trust = run_shifted_rounds(fleet, members, lambda: sign * 0.04 * compute_trusted_direction(fleet), 10)
+    trust = run_shifted_rounds(
+        fleet, members, lambda: sign * 0.04 * compute_trusted_direction(fleet), 10, fleet.sensor_districts < 5
+    )
     assert trust[members].mean() > 0.9 if is_kept else trust[members].mean() < 0.3
 
 
@@ -64,13 +66,13 @@ def test_copying_the_trusted_vote_does_not_silence_the_other_sensors():
     assert np.delete(trust, members).mean() > 0.6
 
 
-@pytest.mark.parametrize(("reporting_count", "max_trust"), [(10, 0.5), (5, 0.2)])
-def test_weak_persistent_push_loses_its_weight(reporting_count, max_trust):
+@pytest.mark.parametrize(("reporting_count", "floor"), [(10, 0.5), (8, 0.8**4), (6, 0.6**4)])
+def test_weak_persistent_push_loses_more_weight_while_districts_are_silent(reporting_count, floor):
     fleet, members = SyntheticFleet([50] * 10), np.arange(0, 250, 5)
     fleet.signal *= 0
     direction, is_online = fleet.draw_direction(), fleet.sensor_districts < reporting_count
     trust = run_shifted_rounds(fleet, members, lambda: 0.08 * direction, 10, is_online)
-    assert np.median(trust[members]) < max_trust
+    assert np.median(trust[members]) == pytest.approx(floor, abs=0.01)
     assert np.delete(trust[is_online], members).mean() > 0.8
 
 

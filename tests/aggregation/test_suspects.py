@@ -21,6 +21,18 @@ def test_suspects_are_the_attackers_and_their_district():
     assert (len(limited.sensors), limited.sensor_suspect_count) == (5, 19)
 
 
+def test_district_that_keeps_pulling_its_own_way_is_uncovered_and_no_suspect():
+    fleet = SyntheticFleet([40] * 8)
+    fleet.signal, direction = 0, fleet.draw_direction()
+    for _ in range(6):
+        expected = fleet.draw_expected_votes()
+        expected[80:120] += 0.06 * direction
+        fleet.run_round(expected)
+    suspects = fleet.list_suspects()
+    assert [entry.district for entry in suspects.uncovered_districts] == [2]
+    assert (suspects.districts, suspects.sensors) == ([], [])
+
+
 def test_records_are_bounded_and_suspects_outlast_other_voters(monkeypatch):
     monkeypatch.setattr(rule_state, "MAX_RECENT_SENSOR_COUNT", 150)
     fleet = SyntheticFleet([100] * 5)

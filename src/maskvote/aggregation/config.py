@@ -21,6 +21,10 @@ class RuleConfig(msgspec.Struct, frozen=True):
     reputation_memory: float = 0.9
     max_reputation: float = 5.0  # reputation that was earned earlier covers only a few harmful votes
     reputation_rate: float = 0.2
+    # A low reputation leaves participation ** floor_exponent of the weight. Honest districts that the trusted
+    # clips do not cover have one too, and need about half of their weight to be learned.
+    floor_exponent: float = 4.0
+    max_floor: float = 0.5
 
     # The drift.
     drift_memory: float = 0.7
@@ -34,3 +38,4 @@ class RuleConfig(msgspec.Struct, frozen=True):
     evidence_vote_count: int = 100  # the length of the moving averages
     suspect_share: float = 0.15
     min_suspect_vote_count: int = 3
+    district_score: float = 1.0  # a mean of the benefit or of the drift

@@ -93,7 +93,12 @@ def _list_stratum_weights(config: RuleConfig, strata: Indexes, weights: Floats) 
 
 
 def fit_probes(
-    config: RuleConfig, sample: Sample, references: ReferenceVectors, drift: Floats, secret: int
+    config: RuleConfig,
+    sample: Sample,
+    references: ReferenceVectors,
+    drift: Floats,
+    participation: float,
+    secret: int,
 ) -> ProbeFit:
     """Find the outliers first, and calibrate the benefit and the drift on the other votes."""
     (vote_count, bit_count), probe_count = sample.votes.shape, FIXED_PROBE_COUNT + config.component_count
@@ -102,7 +107,8 @@ def fit_probes(
     centers, gains = np.zeros((2, STRATUM_COUNT, probe_count), np.float32)
     self_terms = np.zeros((vote_count, probe_count), np.float32)
     priors = RowPriors(np.eye(STRATUM_COUNT, dtype=np.float32)[sample.strata], self_terms, sample.reputations)
-    probes = Probes(directions, centers, gains, references.benefit_weight, np.inf)
+    min_trust = min(config.max_floor, participation**config.floor_exponent)
+    probes = Probes(directions, centers, gains, references.benefit_weight, np.inf, min_trust)
     if not vote_count:
         return ProbeFit(sample, probes, priors, compute_trust(config, probes, sample.votes, priors))
 
@@ -145,7 +151,7 @@ def fit_probes(
 def update_drift(
     config: RuleConfig, references: ReferenceVectors, drift: Floats, fit: ProbeFit, mean_vote: Floats
 ) -> Floats:
-    """Decay drift[V], and add the accepted mean_vote[V] and the shift of the votes that follow the drift.
+    """Decay drift[V], and add the gateways' mean_vote[V] and the shift of the votes that follow the drift.
 
     The second term is a power iteration across rounds. Outliers are left out, so that they are no decoys.
     """

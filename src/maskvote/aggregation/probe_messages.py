@@ -18,13 +18,21 @@ class _SharedProbes(msgspec.Struct, frozen=True, array_like=True):
     calibration: bytes  # float32[2, STRATUM_COUNT, P]: the centers and the gains
     benefit_weight: float
     max_mean_square: float
+    min_trust: float
 
 
 def encode_shared_probes(sample_plan: SamplePlan, probes: Probes) -> bytes:
     calibration = np.array([probes.centers, probes.gains], "<f4").tobytes()
     directions = encode_directions(probes.directions)
     return msgspec.msgpack.encode(
-        _SharedProbes(sample_plan, directions, calibration, probes.benefit_weight, probes.max_mean_square)
+        _SharedProbes(
+            sample_plan,
+            directions,
+            calibration,
+            probes.benefit_weight,
+            probes.max_mean_square,
+            probes.min_trust,
+        )
     )
 
 
@@ -32,7 +40,9 @@ def decode_shared_probes(data: bytes, vote_bit_count: int) -> tuple[SamplePlan, 
     message = msgspec.msgpack.decode(data, type=_SharedProbes)
     directions = decode_directions(message.directions, vote_bit_count)
     centers, gains = np.frombuffer(message.calibration, "<f4").reshape(2, STRATUM_COUNT, len(directions))
-    probes = Probes(directions, centers, gains, message.benefit_weight, message.max_mean_square)
+    probes = Probes(
+        directions, centers, gains, message.benefit_weight, message.max_mean_square, message.min_trust
+    )
     return message.sample_plan, probes
 
 

@@ -4,7 +4,9 @@ A probe is a direction, and a row's score on it is in standard deviations of its
 
     benefit    The vote of the secret trusted clips. A high score helps them.
     drift      Where earlier rounds pushed outside the main directions of honest votes.
-    others     Where this round's votes agree outside those directions. A large score removes the row.
+    others     Where this round's votes agree outside those directions.
+
+A large score on any probe but the first removes the row.
 
 Benefit adds to a row's reputation and drift subtracts from it. Weight falls exponentially with a negative
 reputation, as in Hedge (Freund and Schapire, 1997). That works against a majority, and spares a group that
@@ -27,6 +29,7 @@ class Probes:
 
     `benefit_weight` is 1 while the errors on the trusted clips are unrelated, and rises when they share a
     cause. A vote whose mean square exceeds `max_mean_square` has bits that were chosen and not sampled.
+    No reputation lowers the trust below `min_trust`.
     """
 
     directions: Floats
@@ -34,6 +37,7 @@ class Probes:
     gains: Floats
     benefit_weight: float
     max_mean_square: float
+    min_trust: float
 
 
 @dataclass(frozen=True)
@@ -70,13 +74,13 @@ def compute_trust(config: RuleConfig, probes: Probes, rows: Floats, priors: RowP
     """Assess `rows` float32[n, V]."""
     scores = rows @ probes.directions.T - priors.self_terms - priors.stratum_shares @ probes.centers
     scores *= priors.stratum_shares @ probes.gains
-    deviations = np.abs(scores[:, FIXED_PROBE_COUNT:]).max(axis=1, initial=0)
+    deviations = np.abs(scores[:, DRIFT_PROBE:]).max(axis=1, initial=0)
     is_chosen = np.vecdot(rows, rows) > probes.max_mean_square * rows.shape[1]
     # The cap keeps one extreme vote from dominating a sensor's moving average.
-    deviations = np.clip(deviations, config.rejection_score * is_chosen, 2 * config.rejection_score)
+    deviations = np.clip(deviations, 2 * config.rejection_score * is_chosen, 2 * config.rejection_score)
     benefits, drifts = np.clip(scores[:, :FIXED_PROBE_COUNT], -config.max_step, config.max_step).T
     steps = probes.benefit_weight * benefits - config.drift_penalty * drifts
     reputations = np.minimum(config.reputation_memory * priors.reputations + steps, config.max_reputation)
-    trust = np.exp(config.reputation_rate * np.minimum(reputations, 0))
+    trust = np.clip(np.exp(config.reputation_rate * reputations), probes.min_trust, 1)
     trust *= compute_outlier_trust(config, deviations)
     return Assessment(trust, reputations, deviations.astype(np.float32), benefits, drifts)

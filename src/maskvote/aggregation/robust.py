@@ -144,9 +144,13 @@ class RobustRule:
 
         records["reputation"][districts] = assessment.reputations
         is_refused = reports.has_failed | (assessment.deviations > config.outlier_score)
-        suspects.record_reports(config, records, districts, is_refused)
+        suspects.record_reports(records, districts, is_refused)
         suspects.record_district_votes(config, records, cells[is_revealed] // STRATUM_COUNT, fit.assessment)
-        state, mean_vote = preparation.state, pseudo_counts.compute_mean_vote()
+        # A removed district stays in the drift, or its gateway could forge again as soon as that has decayed.
+        state, mean_vote = (
+            preparation.state,
+            count_votes(reports.mean_votes, reports.masses).compute_mean_vote(),
+        )
         sensors = suspects.record_sensor_votes(config, state, fit.sample.sensor_indexes, fit.assessment)
         drift = update_drift(config, preparation.references, state.drift, fit, mean_vote)
         district_trust = np.ones_like(weights.masses)
@@ -189,16 +193,20 @@ class RobustRule:
             state.find_sensors(indexes)["reputation"].astype(np.float32),
             decode_votes(self.settings, context.round_number, indexes, payloads),
         )
-        return fit_probes(self.config, sample, plan.private.references, state.drift, context.secret)
+        return fit_probes(
+            self.config, sample, plan.private.references, state.drift, weights.participation, context.secret
+        )
 
     def _refit_sample(
         self, first_pass: FirstPass, weights: VoteWeights, indexes: Indexes, late_payloads: NDArray[np.uint8]
     ) -> ProbeFit:
         """Fit again if the voters have changed, so that a vote gains nothing by missing the first pass."""
         first: _FirstFit = first_pass.private
-        sample = first.fit.sample
-        sample_weights = weights.cells.ravel()[first_pass.plan.context.sensor_cells[indexes]]
-        if np.array_equal(sample.sensor_indexes, indexes) and np.array_equal(sample.weights, sample_weights):
+        has_same_weights = (
+            np.array_equal(first.weights.cells, weights.cells)
+            and first.weights.participation == weights.participation
+        )
+        if has_same_weights and np.array_equal(first.fit.sample.sensor_indexes, indexes):
             return first.fit
         rows = first.find_rows(indexes)
         rows[rows < 0] = len(first.payloads) + np.arange(len(late_payloads))

@@ -13,6 +13,10 @@ from maskvote.aggregation.rule_state import Records, RuleState, add_observations
 from maskvote.training.cohort import Indexes
 
 SENSOR_WINDOW, REPORT_WINDOW = 20, 20  # in votes and in reports
+UNCOVERED_EVIDENCE = (
+    "its sensors keep voting for a change that the trusted clips cannot confirm; "
+    "add clips from this district with `maskvote trusted add`"
+)
 
 
 class SensorSuspect(msgspec.Struct, frozen=True):
@@ -47,9 +51,10 @@ class Suspects(msgspec.Struct, frozen=True):
 
 
 def _mark_suspect_sensors(config: RuleConfig, records: Records) -> NDArray[np.bool_]:
-    """One vote must be rejected outright. The mean of many need only be an outlier."""
+    """An honest sensor with unusual clips can be an outlier, so its votes must also be rejected outright,
+    with a margin that shrinks with their number."""
     margins = (config.rejection_score - config.outlier_score) / np.maximum(records["vote_count"], 1)
-    return np.asarray(records["deviation"] >= config.outlier_score + margins)
+    return np.asarray(records["deviation"] >= config.rejection_score + margins)
 
 
 def record_sensor_votes(
@@ -78,9 +83,7 @@ def record_district_votes(
     add_observations(records, "vote_count", counts, config.evidence_vote_count, **sums)
 
 
-def record_reports(
-    config: RuleConfig, records: Records, districts: Indexes, is_refused: NDArray[np.bool_]
-) -> None:
+def record_reports(records: Records, districts: Indexes, is_refused: NDArray[np.bool_]) -> None:
     """Add one report of each of `districts` to the district `records`, in place."""
     counts, failures = (
         np.bincount(rows, minlength=len(records)) for rows in (districts, districts[is_refused])
@@ -105,6 +108,13 @@ def _list_districts(
         ):
             evidence = f"{outlier_share:.0%} of its sensors' recent votes were outliers"
             suspects.append(DistrictFinding(district, round(record["distrust"], 3), evidence))
+        elif record["vote_count"] < config.evidence_vote_count / 4:
+            continue
+        elif record["benefit"] <= -config.district_score:
+            evidence = f"its recent votes harm the trusted clips (mean score {record['benefit']:.1f})"
+            suspects.append(DistrictFinding(district, round(record["distrust"], 3), evidence))
+        elif record["drift"] >= config.district_score:
+            uncovered.append(DistrictFinding(district, round(record["distrust"], 3), UNCOVERED_EVIDENCE))
     for findings in (suspects, uncovered):
         findings.sort(key=lambda finding: -finding.distrust)
     return suspects, uncovered

@@ -18,11 +18,16 @@ from maskvote.training.cohort import RING_SIZE, STRATUM_COUNT, UNCONFIRMED_STRAT
 @dataclass(frozen=True)
 class VoteWeights:
     """`cells` float32[D, STRATUM_COUNT] averages 1 over the votes. `masses` float32[D] is its sum over each
-    district's votes, and `districts` a copy of the district records that includes this round's shortfall."""
+    district's votes, and `districts` a copy of the district records that includes this round's shortfall.
+
+    `participation` is the share of the fleet that the votes represent. The attackers' share of the votes is
+    inversely proportional to it.
+    """
 
     cells: Floats
     masses: Floats
     districts: Records
+    participation: float
 
 
 def count_invited_votes(context: RoundContext) -> NDArray[np.float64]:
@@ -53,10 +58,15 @@ def compute_vote_weights(
     # Honest sensors without labels abstain, so the few unconfirmed sensors that vote may all be attackers.
     response_share = min(1.0, response_rates[UNCONFIRMED_STRATUM] / config.full_response_rate)
     weights[:, UNCONFIRMED_STRATUM] *= max(response_share**2, 1e-4)
+    participation = 0.0
     if counts.any():
         weights *= counts.sum() / (weights * counts).sum()
+        sizes = invited @ response_rates
+        coverage = (sizes @ rates) ** 2 / (sizes.sum() * (sizes @ rates**2))  # Kish's effective share
+        response_rate = np.average(response_rates, weights=(weights * counts).sum(axis=0))
+        participation = float(min(coverage, response_rate))
     districts = records.copy()
     districts["shortfall"] = 1 - rates
     return VoteWeights(
-        weights.astype(np.float32), (weights * counts).sum(axis=1, dtype=np.float32), districts
+        weights.astype(np.float32), (weights * counts).sum(axis=1, dtype=np.float32), districts, participation
     )

@@ -78,7 +78,7 @@ def normalize_direction(direction: Votes) -> Votes:
 
 
 def _take_signs(direction: Votes) -> Votes:
-    return np.asarray(np.sign(direction), np.float32)
+    return np.where(direction > 0, np.float32(1), np.float32(-1))
 
 
 def _flip_labels(clips: LabelledClips) -> LabelledClips:
