@@ -1,4 +1,4 @@
-"""Trains the tuned baselines with every voter, and saves accuracy against bytes for the report.
+"""Trains the tuned baselines, and saves accuracy against bytes for the report.
 
 python -m benchmarks.radio_baselines.baseline_runs RESULTS
 
@@ -29,9 +29,7 @@ def list_variants(method_name):
 
 def run_baseline(arguments, job):
     (name, recipe), family, seed = job
-    curve = trace_baseline(
-        get_fleet(family, seed, arguments.workers), recipe, cohort_share=arguments.cohort_share
-    )
+    curve = trace_baseline(get_fleet(family, seed, arguments.workers), recipe)
     values = dict(zip(("mean_bytes", "accuracies"), zip(*curve, strict=True), strict=True))
     save_result(arguments.results, name, family, seed, values)
 
@@ -39,7 +37,6 @@ def run_baseline(arguments, job):
 if __name__ == "__main__":
     parser = create_parser(__doc__)
     parser.add_argument("--methods", nargs="+", default=list(TUNED_RECIPES), choices=list(TUNED_RECIPES))
-    parser.add_argument("--cohort-share", type=float, default=1.0, help="share of sensors invited per round")
     parser.add_argument("--workers", type=int, default=5)
     arguments = parser.parse_args()
     for fleet_key in product(arguments.families, arguments.seeds):

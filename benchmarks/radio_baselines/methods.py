@@ -32,12 +32,11 @@ CANDIDATE_TABLE_COUNT = 10  # sensors that share a table of candidates have corr
 
 @dataclass(frozen=True)
 class Voters:
-    """A round's sensors. Tuning trains a sample of them, and lets each vote `repeat_count` times."""
+    """A round's sensors."""
 
     indexes: np.ndarray
     held_versions: np.ndarray
     clips: list
-    repeat_count: int = 1
 
 
 def compute_entropy_bytes(bits):
@@ -75,7 +74,7 @@ class Server:
     def run_sign_round(self, voters):
         """The downlink is the sign of the tally's momentum, coded as its flips since the last version."""
         changes = self._train_weights(voters)
-        changes = np.repeat(changes / (changes.std(1, keepdims=True) + 1e-12), voters.repeat_count, 0)
+        changes = changes / (changes.std(1, keepdims=True) + 1e-12)
         thresholds = self.rng.uniform(-1, 1, changes.shape) if self.recipe.is_stochastic else 0
         tally = (SIGN_VOTE_RMS * changes > thresholds).mean(0, dtype=np.float32) - 0.5
         tally += self.recipe.attacker_share * (-0.5 * np.sign(tally) - tally)
@@ -90,7 +89,7 @@ class Server:
         """The downlink has 8 bits per probability, where the paper sends 32."""
         prior = clip_probabilities(np.rint(255 * self.mask) / 255)
         posteriors = self._train_probabilities(voters, [prior] * len(voters.clips))
-        samples = self._draw_samples(posteriors, voters.repeat_count)
+        samples = self._draw_samples(posteriors)
         mean = samples.mean(0, dtype=np.float32)
         self._apply_samples((mean + self.recipe.attacker_share * ((mean < prior) - mean))[None], prior)
         return len(self.mask), compute_entropy_bytes(samples).mean()
@@ -100,7 +99,7 @@ class Server:
         prior, bits = self.shared_estimate, self.recipe.block_divergence_bits
         posteriors = self._train_probabilities(voters, [prior] * len(voters.clips))
         posteriors = self._add_attacking_posteriors(posteriors, prior, prior)
-        tables = np.array_split(np.tile(posteriors, (voters.repeat_count, 1)), CANDIDATE_TABLE_COUNT)
+        tables = np.array_split(posteriors, min(len(posteriors), CANDIDATE_TABLE_COUNT))
         uploads = [transmit_samples(rows, prior, bits, self.rng) for rows in tables]
         self._apply_samples(np.concatenate([samples for samples, _ in uploads]), prior)
         download_bytes = self._get_catch_up_bytes(voters)
@@ -123,7 +122,7 @@ class Server:
         self._private_estimates.update(zip(voters.indexes, priors, strict=True))
         posteriors = self._train_probabilities(voters, priors)
         received = self._add_attacking_posteriors(posteriors, priors, priors.mean(0))
-        self._apply_samples(self._draw_samples(received, voters.repeat_count), priors.mean(0))
+        self._apply_samples(self._draw_samples(received), priors.mean(0))
         return download_bytes, compute_divergence_bits(posteriors, priors) / 8
 
     def _add_attackers(self, changes):
@@ -149,9 +148,8 @@ class Server:
             ]
         )
 
-    def _draw_samples(self, posteriors, repeat_count):
-        draws = self.rng.random((repeat_count, *posteriors.shape), np.float32)
-        return (draws < posteriors).reshape(-1, posteriors.shape[1])
+    def _draw_samples(self, posteriors):
+        return self.rng.random(posteriors.shape, np.float32) < posteriors
 
     def _apply_samples(self, samples, prior):
         """With a rate of 1 and no momentum, this is FedPM's mean of the masks."""

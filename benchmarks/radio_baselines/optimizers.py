@@ -3,16 +3,16 @@
 import numpy as np
 
 from benchmarks.radio_baselines.random_coding import compute_logits
-from maskvote.model.mask import LEVELS_PER_WEIGHT, ZERO_LEVEL
+from maskvote.model.mask import TOP_LEVEL, ZERO_LEVELS
 from maskvote.model.network import compute_mask_gradient, compute_probabilities
-from maskvote.training.local_training import get_clip_weights
 
 PROBABILITY_MARGIN = 0.01
-LOWEST_SHARE = -ZERO_LEVEL / LEVELS_PER_WEIGHT
+LOWEST_SHARE = -ZERO_LEVELS[3] / (TOP_LEVEL - ZERO_LEVELS[3])
 
 
 def convert_to_shares(probabilities):
-    """FedPM's bit selects the lowest or the highest of maskvote's levels, so both have the same range."""
+    """FedPM's bit selects the lowest or the highest of the 3-bit mask's levels, so both have the same
+    range."""
     return LOWEST_SHARE + (1 - LOWEST_SHARE) * np.asarray(probabilities, np.float32)
 
 
@@ -43,7 +43,7 @@ class Optimizer:
 
 
 def _compute_gradient(settings, mask, clips):
-    weights = get_clip_weights(clips.labels) / len(clips)
+    weights = np.full(len(clips), 1 / len(clips), np.float32)
     return compute_mask_gradient(settings, mask, clips.features, clips.labels, weights)
 
 

@@ -9,7 +9,7 @@ class Recipe:
 
     method: str  # a key of methods.METHODS
     round_count: int = 40
-    width: float = 1.0  # multiplies every layer's channel count in maskvote's network
+    width: float = 1.0  # multiplies every layer's channel count in maskvote's 3-bit network
     local_step_count: int = 1
     local_rate: float = 0.3
     local_optimizer: str = "sgd"  # sgd | adam
@@ -17,6 +17,7 @@ class Recipe:
     server_momentum: float = 0.6
     server_optimizer: str = "sgd"  # sgd | adam
     final_rate_share: float = 0.15  # the server's rate decays linearly to this share
+    cohort_size: int = 65  # invited sensors per round
     samples_masks: bool = False  # FedPM trains at sampled masks; False trains at the probabilities
     is_stochastic: bool = True  # sign voting: unbiased random signs; False sends the plain sign
     attacker_share: float = 0.0  # share of the messages that oppose the honest mean
@@ -27,8 +28,8 @@ class Recipe:
 
 
 _ADAM = {"server_optimizer": "adam"}
-# 100 attackers that never miss a round, among 900 honest sensors of which 60% vote.
-_ATTACK = {"attacker_share": 100 / 640, "loss_rate": 0.02}
+# A tenth of the sensors attack and use every invitation; the others use 86% of theirs.
+_ATTACK = {"attacker_share": 0.115, "loss_rate": 0.02}
 TUNED_RECIPES = {
     "sign_voting": Recipe("sign_voting", 24, 0.64, 2, 0.75, server_rate=0.031, server_momentum=0.8),
     "fedadam": Recipe("fedavg", 24, 0.64, 4, 1.0, server_rate=0.06, final_rate_share=0.5, **_ADAM),

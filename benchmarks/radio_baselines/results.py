@@ -8,7 +8,7 @@ from pathlib import Path
 from maskvote.simulation.signals import FAMILY_NAMES
 
 RESULT_FORMAT = 1
-REPORT_SEEDS = (301, 302, 303)
+REPORT_SEEDS = (901, 902, 903)
 
 
 def create_parser(description):

@@ -3,7 +3,7 @@
     python -m benchmarks.radio_baselines.tune fedavg sign_voting --minutes 10
 
 It starts from recipes.TUNED_RECIPES, and minimizes log2(bytes) plus a charge for the final accuracy's
-distance from REFERENCE_ACCURACY. Runs are estimates that train a tenth of the voters.
+distance from REFERENCE_ACCURACY.
 """
 
 import argparse
@@ -18,10 +18,10 @@ from benchmarks.radio_baselines.training_run import load_fleet, trace_baseline
 from maskvote.runtime.process_pool import map_in_processes
 
 TUNING_FLEETS = (("builtin", 1), ("independent_a", 2), ("builtin", 2), ("independent_a", 1))
-REFERENCE_ACCURACY = 92.2  # the mean target accuracy of the tuning families
+REFERENCE_ACCURACY = 92.4  # the mean target accuracy of the tuning families
 POINTS_PER_DOUBLING_BELOW, POINTS_PER_DOUBLING_ABOVE = 0.25, 2.0
 MIN_GAIN = 0.02
-FACTORS = {"server_rate": 1.5, "local_rate": 2.5, "width": 1.25, "round_count": 1.4}
+FACTORS = {"cohort_size": 1.5, "server_rate": 1.5, "local_rate": 2.5, "width": 1.25, "round_count": 1.4}
 CODING_FACTORS = {"downlink_sample_count": 2, "block_divergence_bits": 1.6}
 CHOICES = {
     "server_momentum": (0.0, 0.3, 0.6, 0.8, 0.9),
@@ -60,7 +60,7 @@ def list_fields(recipe):
 
 
 def score_recipe(fleets, recipe):
-    ends = np.array([next(trace_baseline(fleet, recipe, 1, repeat_count=10)) for fleet in fleets])
+    ends = np.array([next(trace_baseline(fleet, recipe, 1)) for fleet in fleets])
     size_bytes, accuracy = ends.mean(0)
     slope = POINTS_PER_DOUBLING_BELOW if accuracy < REFERENCE_ACCURACY else POINTS_PER_DOUBLING_ABOVE
     cost = np.log2(size_bytes) + (REFERENCE_ACCURACY - accuracy) / slope

@@ -1,48 +1,90 @@
 import numpy as np
+import pytest
 
+from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips
+from maskvote.model.mask import Publication
 from maskvote.release.gate import (
-    Metrics,
+    BEST_NAME,
+    DEPLOYED_NAME,
+    TEACHER_NAME,
     ReleaseState,
     apply_gate,
-    decide_release,
     split_trusted_clips,
+    validate_trusted_labels,
 )
-from tests.aggregation.round_harness import load_trusted_clips
+from tests.aggregation.fleet_harness import load_fleet, load_genesis
+
+LABELS = np.arange(200) < 100
 
 
-def decide_sequence(accuracies):
-    state, decisions = ReleaseState(), []
+def create_predictions(recall, specificity):
+    return np.append(np.arange(100) < recall, np.arange(100) >= specificity)
+
+
+def explain_candidate(predictions, references):
+    return apply_gate(ReleaseState(), Publication(b"", 0, 0.0), LABELS, predictions, references)[0]
+
+
+def list_notes(accuracies):
+    """Return the gate's note for each of consecutive releases; a publication's step holds its accuracy."""
+    state, deployed, notes = ReleaseState(), None, []
     for accuracy in accuracies:
-        decisions.append(decide_release(state, Metrics(accuracy, 85.0), 200))
-        state = decisions[-1].state
-    return decisions
+        candidate, earlier = Publication(b"", accuracy, 0.0), {DEPLOYED_NAME: deployed, BEST_NAME: state.best}
+        references = {
+            name: create_predictions(item.step, item.step) for name, item in earlier.items() if item
+        }
+        note, state = apply_gate(state, candidate, LABELS, create_predictions(accuracy, accuracy), references)
+        deployed = deployed if note else candidate
+        notes.append(note)
+    return notes
 
 
 def test_regression_is_withheld_with_a_reason_and_recovery_is_released():
-    decisions = decide_sequence([88.0, 80.0, 87.5])
-    assert [decision.is_released for decision in decisions] == [True, False, True]
-    assert "80.0% from 88.0%" in decisions[1].note
+    assert list_notes([88, 80, 87]) == [
+        "",
+        f"trusted accuracy fell to 80.0% from 88.0% of {DEPLOYED_NAME}",
+        "",
+    ]
 
 
 def test_small_regressions_do_not_add_up():
-    decisions = decide_sequence([90.0, 88.0, 86.0, 84.0, 82.0])
-    assert [decision.is_released for decision in decisions] == [True, True, True, False, False]
+    *passed, withheld = list_notes([86, 90, 88, 86, 84])
+    assert not any(passed)
+    assert f"84.0% from 90.0% of {BEST_NAME}" in withheld
 
 
-def test_one_lucky_version_does_not_block_its_successors():
-    assert all(decision.is_released for decision in decide_sequence([86.0, 86.0, 93.0, 86.0, 85.0]))
+def test_mask_that_is_worse_than_its_teacher_is_withheld():
+    assert TEACHER_NAME in explain_candidate(
+        create_predictions(85, 85), {TEACHER_NAME: create_predictions(92, 92)}
+    )
 
 
 def test_hidden_leaks_are_withheld_even_at_equal_accuracy():
-    state = decide_sequence([88.0])[0].state
-    assert "recall" in decide_release(state, Metrics(88.0, 70.0), 200).note
+    assert "recall" in explain_candidate(
+        create_predictions(73, 99), {DEPLOYED_NAME: create_predictions(86, 86)}
+    )
 
 
 def test_mask_that_never_reports_a_leak_is_not_released():
-    labels = load_trusted_clips().labels
-    decision = apply_gate(ReleaseState(), labels, np.zeros_like(labels), np.zeros_like(labels))
-    assert (decision.accuracy, decision.is_released) == (50.0, False)
+    assert "50.0% is below the minimum" in explain_candidate(create_predictions(0, 100), {})
+
+
+def test_one_error_among_few_leak_clips_is_no_regression():
+    labels = np.arange(2000) < 10
+    predictions = labels & (np.arange(2000) > 0)
+    assert not apply_gate(
+        ReleaseState(), Publication(b"", 0, 0.0), labels, predictions, {DEPLOYED_NAME: labels}
+    )[0]
+
+
+def test_swapped_labels_are_refused_but_missed_leaks_are_accepted():
+    (settings, _, publication), clips = load_genesis(), load_fleet().trusted
+    validate_trusted_labels(settings, publication, clips)
+    quiet = clips.features[~clips.labels]
+    validate_trusted_labels(settings, publication, LabelledClips(quiet, np.arange(len(quiet)) % 2 == 0))
+    with pytest.raises(InputError, match="swapped"):
+        validate_trusted_labels(settings, publication, LabelledClips(clips.features, ~clips.labels))
 
 
 def test_gate_clips_are_held_out_except_the_only_clip_of_a_class():

@@ -8,13 +8,11 @@ from maskvote.model.features import DENSITY_FLOOR, FEATURE_COUNT
 from maskvote.model.mask import get_kept_shares
 from maskvote.model.network import compute_mask_gradient
 from maskvote.model.settings import TrainingSettings, create_settings, select_shared_clips
-from maskvote.model.views import select_views
 from maskvote.training.local_training import (
     can_vote,
     compute_clip_votes,
     compute_expected_vote,
     compute_expected_votes,
-    get_clip_weights,
     select_voted_weights,
 )
 from maskvote.training.optimizer import create_publication, initialize_optimizer
@@ -28,7 +26,7 @@ def test_every_vote_is_a_bounded_descent_direction():
     for clips in load_fleet().train[:20]:
         vote = compute_expected_vote(settings, publication, clips)
         gradient = compute_mask_gradient(
-            settings, mask, select_views(clips.features, 0), clips.labels, get_clip_weights(clips.labels)
+            settings, mask, clips.features, clips.labels, np.ones(len(clips), np.float32)
         )
         assert np.abs(vote).max() <= 1
         gradient = select_voted_weights(settings, gradient)

@@ -1,6 +1,5 @@
 """Changes to the trusted clips. A clip that sensors may hold never becomes one of the secret clips."""
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 from scipy.spatial import KDTree
@@ -17,7 +16,7 @@ from maskvote.model.clips import (
     subsample_clips,
 )
 from maskvote.model.views import as_views
-from maskvote.release.gate import ReleaseState, validate_trusted_labels
+from maskvote.release.gate import validate_trusted_labels
 
 # The fingerprints of the shared clips that are no longer trusted. Sensors may still hold them.
 RETIRED_PART = "retired_shared_clips"
@@ -99,14 +98,7 @@ def change_trusted_clips(
     if is_addition and was_trusted.all():
         raise InputError(f"all {len(offered)} clips are already trusted")
     trusted = LabelledClips(clips.features, clips.labels, assign_roles(clips.labels, was_shared, was_trusted))
-    # Accuracies on different clips are not comparable. The gate goes on comparing with the deployed release.
-    candidates = {
-        name: msgspec.structs.replace(candidate, gate_state=ReleaseState())
-        for name in ("deployed", "unapproved")
-        if (candidate := getattr(state.releases, name)) is not None
-    }
     return trusted, {
         "trusted": encode_clips(trusted),
         RETIRED_PART: exposed[~mark_known(exposed, fingerprints)].astype("<f4").tobytes(),
-        "releases": msgspec.structs.replace(state.releases, **candidates),
     }

@@ -8,12 +8,12 @@ from maskvote.model.clips import LabelledClips, encode_clips
 from maskvote.model.features import FEATURE_COUNT
 from maskvote.model.mask import LEVEL_COUNT, Publication, get_kept_shares
 from maskvote.model.model_file import Model
-from maskvote.model.network import apply_mask, compute_cross_entropy_gradient, compute_logits
+from maskvote.model.network import apply_mask, compute_cross_entropy_gradient, run_highest_view
 from maskvote.model.public_random import generate_words
 from maskvote.model.settings import TrainingSettings, select_substitute_clips
-from maskvote.model.views import VIEW_COUNTS, select_views
+from maskvote.model.views import VIEW_COUNTS
 from maskvote.training import local_training
-from maskvote.training.augmentation import shift_frequencies
+from maskvote.training.augmentation import shift_views
 from maskvote.training.vote import encode_vote
 from maskvote.training.whitening import get_whiteners
 
@@ -38,10 +38,10 @@ def _describe_vote(
 ) -> dict[str, Any]:
     """`views`, `logits` and `gradient` are those of the sensor's own clips, before any substitute clip."""
     network = apply_mask(settings, get_kept_shares(settings, version.levels))
-    views = select_views(clips.features, version.step)
-    views = shift_frequencies(settings.scaling, views, version.step, local_training.MAX_SHIFT)
-    clip_weights = local_training.get_clip_weights(clips.labels)
-    gradient, _ = compute_cross_entropy_gradient(network, views, clips.labels, clip_weights)
+    views = shift_views(settings.scaling, clips.features, version.step, local_training.MAX_SHIFT)
+    gradient, _ = compute_cross_entropy_gradient(
+        network, views, clips.labels, np.ones(len(clips), np.float32)
+    )
     substitutes = select_substitute_clips(shared, sensor_index)
     expected = local_training.compute_expected_vote(settings, version, clips, substitutes)
     return {
@@ -51,7 +51,7 @@ def _describe_vote(
         "features": clips.features,
         "is_leak": clips.labels.tolist(),
         "views": views,
-        "logits": compute_logits(network, views),
+        "logits": run_highest_view(network, views).logits,
         "gradient": local_training.select_voted_weights(settings, gradient),
         "expected_vote": expected,
         "payload": encode_vote(settings, version.step + 1, sensor_index, expected),

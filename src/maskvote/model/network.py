@@ -130,6 +130,16 @@ def run_forward(network: MaskedNetwork, features: Floats) -> ForwardPass:
     return result
 
 
+def run_highest_view(network: MaskedNetwork, features: Floats) -> ForwardPass:
+    """Return the forward pass of each clip's view with the highest logit, which is the clip's score."""
+    views = as_views(features)
+    forward = run_forward(network, flatten_views(views))
+    rows = views.shape[1] * np.arange(len(views)) + forward.logits.reshape(views.shape[:2]).argmax(axis=1)
+    return ForwardPass(
+        *([layer.take(rows, axis=1) for layer in part] for part in (forward.inputs, forward.outputs))
+    )
+
+
 def run_backward(network: MaskedNetwork, forward: ForwardPass, logit_errors: Floats) -> list[Floats]:
     """Return the derivatives of logit_errors[n] @ logits with respect to each of forward.outputs."""
     hidden_index = len(network.matrices) - 2
@@ -193,7 +203,7 @@ def compute_cross_entropy_gradient(
     gradient = np.zeros(network.settings.weight_count, np.float32)
     logit_errors = np.empty(len(labels), np.float32)
     for block in _list_blocks(len(labels)):
-        forward = run_forward(network, features[block])
+        forward = run_highest_view(network, features[block])
         logit_errors[block] = (compute_probabilities(forward.logits) - labels[block]) * clip_weights[block]
         layers = compute_weight_gradients(forward, run_backward(network, forward, logit_errors[block]))
         gradient += np.concatenate([layer.ravel() for layer in layers])

@@ -25,7 +25,7 @@ DEFAULT_WIDTHS, PATCH_WIDTH_FACTORS = {1: 32, 3: 16}, {1: 2.0, 3: 1.5}
 MAX_WIDTH = 64  # the mask codec takes at most 65,536 weights
 DEFAULT_VOTED_LAYERS = (0, 2, 5)
 # The step counts grow with the width, up to this width.
-FULL_STEP_COUNT_WIDTH, PRETRAINING_STEP_COUNT, DISTILLATION_STEP_COUNT = 32, 1600, 2000
+FULL_STEP_COUNT_WIDTH, PRETRAINING_STEP_COUNT, DISTILLATION_STEP_COUNT = 32, 800, 3000
 # Overrides for create_settings that give a network of a few dozen weights, for protocol tests.
 TINY_NETWORK: dict[str, Any] = {
     "channel_counts": (2,),
@@ -122,8 +122,8 @@ def get_network_fields(mask_bits_per_weight: int = 1, width: int | None = None) 
         "hidden_count": width,
         "voted_layers": DEFAULT_VOTED_LAYERS if mask_bits_per_weight == 1 else (),
         "learning_rate": 0.08 if mask_bits_per_weight == 1 else 0.065,
-        "pretraining_step_count": round(step_share * PRETRAINING_STEP_COUNT),
-        "distillation_step_count": round(step_share * DISTILLATION_STEP_COUNT),
+        "pretraining_step_count": round(step_share**0.5 * PRETRAINING_STEP_COUNT),
+        "distillation_step_count": round(step_share**2 * DISTILLATION_STEP_COUNT),
     }
 
 

@@ -1,16 +1,26 @@
 """Computes a release from a version. The cloud's worker process calls this; it does no I/O."""
 
+import hashlib
+
 import msgspec
 import numpy as np
 
-from maskvote.model.clips import decode_clips
-from maskvote.model.evaluation import select_threshold
+from maskvote.model.clips import LabelledClips, decode_clips
+from maskvote.model.evaluation import Flags, compute_balanced_accuracy, select_threshold
 from maskvote.model.mask import Publication, get_kept_shares, round_to_levels
-from maskvote.model.network import compute_scores
+from maskvote.model.network import Floats, apply_mask, compute_scores
 from maskvote.model.novelty import fit_novelty
 from maskvote.model.settings import TrainingSettings
-from maskvote.release.gate import ReleaseState, apply_gate, split_trusted_clips
-from maskvote.training.distillation import distill_mask, draw_teacher_batches
+from maskvote.release.gate import (
+    BEST_NAME,
+    DEPLOYED_NAME,
+    TEACHER_NAME,
+    ReleaseState,
+    apply_gate,
+    split_trusted_clips,
+)
+from maskvote.release.trigger_search import draw_trigger_batches
+from maskvote.training.distillation import distill_mask, draw_teacher_batches, join_batches
 from maskvote.training.optimizer import OptimizerState, get_positions, is_schedule_finished
 
 # Every sensor downloads every release, which costs about as much radio time as one vote with its version.
@@ -50,32 +60,54 @@ def is_release_due(
     return is_schedule_finished(settings, optimizer) or (is_interval_end and not is_near_end)
 
 
+def distill_release(
+    settings: TrainingSettings,
+    teacher: Floats,
+    threshold: float,
+    clips: LabelledClips,
+    rng: np.random.Generator,
+) -> bytes:
+    """Return the levels uint8[W] of a mask that scores like the shares `teacher`, without its backdoors."""
+    network, step_count = apply_mask(settings, teacher), settings.distillation_step_count
+    batches = map(
+        join_batches,
+        draw_teacher_batches(network, clips, step_count, rng),
+        draw_trigger_batches(network, threshold, clips, step_count, rng),
+    )
+    layers = list(range(len(settings.layer_shapes)))
+    return round_to_levels(settings, distill_mask(settings, teacher, batches, step_count, layers))
+
+
 def compute_release(inputs: ReleaseInputs) -> ReleaseResult:
     """Distill the binary mask, select its threshold, and apply the gate."""
-    settings, trusted, teacher = (
-        inputs.settings,
-        decode_clips(inputs.trusted),
-        get_positions(inputs.optimizer),
-    )
-    shared, secret = split_trusted_clips(trusted)
-    rng = np.random.default_rng([settings.seed, inputs.optimizer.step])
-    batches = draw_teacher_batches(settings, teacher, shared, rng)
-    student = distill_mask(settings, teacher, batches, list(range(len(settings.layer_shapes))))
-    levels = round_to_levels(settings, student)
-    masks = [get_kept_shares(settings, levels), teacher]
-    thresholds = [
-        select_threshold(compute_scores(settings, mask, trusted.features), trusted.labels) for mask in masks
-    ]
-    if inputs.deployed is not None:
-        masks.append(get_kept_shares(settings, inputs.deployed.levels))
-        thresholds.append(inputs.deployed.threshold)
-    predictions = [
-        compute_scores(settings, mask, secret.features) > threshold
-        for mask, threshold in zip(masks, thresholds, strict=True)
-    ]
-    decision = apply_gate(inputs.gate, secret.labels, *predictions)
-    publication = Publication(levels, inputs.optimizer.step, thresholds[0])
-    novelty = fit_novelty(settings.scaling, trusted.features)
+    settings, trusted = inputs.settings, decode_clips(inputs.trusted)
+    (shared, secret), teacher = split_trusted_clips(trusted), get_positions(inputs.optimizer)
+
+    def fit_threshold(shares: Floats) -> float:
+        return select_threshold(compute_scores(settings, shares, trusted.features), trusted.labels)
+
+    def predict_secret_clips(shares: Floats, threshold: float) -> Flags:
+        return compute_scores(settings, shares, secret.features) > threshold
+
+    # No sensor knows the unrounded shares, so attackers cannot tell which sounds will be drawn.
+    rng = np.random.default_rng(list(hashlib.sha256(inputs.optimizer.positions).digest()))
+    teacher_threshold = fit_threshold(teacher)
+    levels = distill_release(settings, teacher, teacher_threshold, shared, rng)
+    student = get_kept_shares(settings, levels)
+    publication = Publication(levels, inputs.optimizer.step, fit_threshold(student))
+    references = {TEACHER_NAME: predict_secret_clips(teacher, teacher_threshold)}
+    for name, earlier in ((DEPLOYED_NAME, inputs.deployed), (BEST_NAME, inputs.gate.best)):
+        if earlier is not None:
+            references[name] = predict_secret_clips(
+                get_kept_shares(settings, earlier.levels), earlier.threshold
+            )
+    predictions = predict_secret_clips(student, publication.threshold)
+    note, gate = apply_gate(inputs.gate, publication, secret.labels, predictions, references)
     return ReleaseResult(
-        publication, novelty, decision.accuracy, decision.teacher_accuracy, decision.note, decision.state
+        publication,
+        fit_novelty(settings.scaling, trusted.features),
+        compute_balanced_accuracy(predictions, secret.labels),
+        compute_balanced_accuracy(references[TEACHER_NAME], secret.labels),
+        note,
+        gate,
     )

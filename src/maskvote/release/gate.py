@@ -1,7 +1,10 @@
-"""The release gate: a version is marked for deployment unless it regresses on held-out trusted clips."""
+"""The release gate: a release is withheld if it regresses on the secret trusted clips.
+
+Every reference is scored again on the current clips, so the comparison stays valid when they are replaced.
+"""
 
 import math
-from dataclasses import dataclass
+from collections.abc import Mapping
 
 import msgspec
 import numpy as np
@@ -17,42 +20,17 @@ MIN_ACCURACY = 55.0
 # Two equally good versions disagree on about a tenth of the clips, so their accuracies on n clips differ with
 # a standard deviation of 32 / sqrt(n) points. The tolerance is twice that: 4.5 points for 200 clips.
 TOLERANCE_SCALE = 64.0
-# Recall also moves with the threshold, at no cost in balanced accuracy.
-RECALL_TOLERANCE_FACTOR = 2.5
-AVERAGE_MEMORY = 0.7
+# Recall also moves with the threshold, at no cost in balanced accuracy: 11.3 points for 100 leak clips.
+RECALL_TOLERANCE_SCALE = 113.0
 SWAPPED_LABEL_DEVIATIONS = 2.5
-
-
-class Metrics(msgspec.Struct, frozen=True):
-    """Balanced accuracy and leak recall, in percent."""
-
-    accuracy: float
-    recall: float
+TEACHER_NAME, DEPLOYED_NAME, BEST_NAME = "the unrounded version", "the deployed release", "an earlier release"
 
 
 class ReleaseState(msgspec.Struct, frozen=True):
-    """`average` is a moving average over the released versions, and `reference` its most accurate value so
-    far.
+    """`best` is the most accurate release that has passed, in any schedule, so that small regressions cannot
+    add up."""
 
-    One lucky version thus does not block its successors, and small regressions cannot add up.
-    """
-
-    average: Metrics | None = None
-    reference: Metrics = Metrics(0.0, 0.0)
-
-
-@dataclass(frozen=True)
-class ReleaseDecision:
-    """`note` tells the operator why the version is withheld; it is empty for a released version."""
-
-    state: ReleaseState
-    accuracy: float
-    note: str
-    teacher_accuracy: float = 0.0
-
-    @property
-    def is_released(self) -> bool:
-        return not self.note
+    best: Publication | None = None
 
 
 def split_trusted_clips(trusted: LabelledClips) -> tuple[LabelledClips, LabelledClips]:
@@ -66,46 +44,40 @@ def split_trusted_clips(trusted: LabelledClips) -> tuple[LabelledClips, Labelled
     return trusted.select_rows(shared_rows), trusted.select_rows(is_secret)
 
 
-def _explain_regression(metrics: Metrics, reference: Metrics, clip_count: int) -> str:
-    tolerance = TOLERANCE_SCALE / math.sqrt(clip_count)
-    if metrics.accuracy < MIN_ACCURACY:
-        return f"trusted accuracy {metrics.accuracy:.1f}% is below the minimum of {MIN_ACCURACY:.0f}%"
-    if metrics.accuracy < reference.accuracy - tolerance:
-        return f"trusted accuracy fell to {metrics.accuracy:.1f}% from {reference.accuracy:.1f}%"
-    if metrics.recall < reference.recall - RECALL_TOLERANCE_FACTOR * tolerance:
-        return f"trusted leak recall fell to {metrics.recall:.1f}% from {reference.recall:.1f}%"
+def _explain_regression(labels: Flags, predictions: Flags, references: Mapping[str, Flags]) -> str:
+    if (accuracy := compute_balanced_accuracy(predictions, labels)) < MIN_ACCURACY:
+        return f"trusted accuracy {accuracy:.1f}% is below the minimum of {MIN_ACCURACY:.0f}%"
+    leak_count, no_leak_count = (max(1, int((labels == label).sum())) for label in (True, False))
+    for metric, compute_metric, tolerance in (
+        (
+            "accuracy",
+            compute_balanced_accuracy,
+            TOLERANCE_SCALE * math.sqrt(1 / leak_count + 1 / no_leak_count) / 2,
+        ),
+        ("leak recall", compute_recall, RECALL_TOLERANCE_SCALE / math.sqrt(leak_count)),
+    ):
+        value = compute_metric(predictions, labels)
+        for name, reference in references.items():
+            if value < (expected := compute_metric(reference, labels)) - tolerance:
+                return f"trusted {metric} fell to {value:.1f}% from {expected:.1f}% of {name}"
     return ""
 
 
-def decide_release(state: ReleaseState, metrics: Metrics, clip_count: int) -> ReleaseDecision:
-    """Compare a version's `metrics` on `clip_count` held-out clips with the released versions."""
-    if note := _explain_regression(metrics, state.reference, clip_count):
-        return ReleaseDecision(state, metrics.accuracy, note)
-    previous = state.average or metrics
-    average = Metrics(
-        AVERAGE_MEMORY * previous.accuracy + (1 - AVERAGE_MEMORY) * metrics.accuracy,
-        AVERAGE_MEMORY * previous.recall + (1 - AVERAGE_MEMORY) * metrics.recall,
-    )
-    reference = average if average.accuracy > state.reference.accuracy else state.reference
-    return ReleaseDecision(ReleaseState(average, reference), metrics.accuracy, "")
-
-
-def _compute_metrics(is_leak: Flags, labels: Flags) -> Metrics:
-    return Metrics(compute_balanced_accuracy(is_leak, labels), compute_recall(is_leak, labels))
-
-
 def apply_gate(
-    state: ReleaseState, labels: Flags, candidate: Flags, teacher: Flags, deployed: Flags | None = None
-) -> ReleaseDecision:
-    """Compare the predictions bool[n] of a `candidate` with those of its teacher and the deployed release."""
-    metrics, teacher_metrics = _compute_metrics(candidate, labels), _compute_metrics(teacher, labels)
-    decision = decide_release(state, metrics, len(labels))
-    note = decision.note or _explain_regression(metrics, teacher_metrics, len(labels))
-    if deployed is not None:
-        note = note or _explain_regression(metrics, _compute_metrics(deployed, labels), len(labels))
-    return ReleaseDecision(
-        state if note else decision.state, metrics.accuracy, note, teacher_metrics.accuracy
+    state: ReleaseState,
+    candidate: Publication,
+    labels: Flags,
+    predictions: Flags,
+    references: Mapping[str, Flags],
+) -> tuple[str, ReleaseState]:
+    """Return (why `candidate` is withheld, or ""; the next state). `predictions` bool[n] are its own, and
+    `references` those of other masks by name, with BEST_NAME for `state.best`."""
+    note = _explain_regression(labels, predictions, references)
+    accuracy, best_accuracy = (
+        compute_balanced_accuracy(flags, labels)
+        for flags in (predictions, references.get(BEST_NAME, predictions))
     )
+    return note, state if note or accuracy < best_accuracy else ReleaseState(candidate)
 
 
 def measure_accuracy(settings: TrainingSettings, publication: Publication, trusted: LabelledClips) -> float:

@@ -13,7 +13,7 @@ from maskvote.model.scaling import (
     are_bands_covered,
     count_covered_bands,
 )
-from maskvote.model.views import flatten_views
+from maskvote.model.views import as_views, flatten_views
 
 Floats = NDArray[np.float32]
 
@@ -22,8 +22,25 @@ MIXED_SHARE = 0.7
 BACKGROUND_QUANTILE = 0.15  # of a clip's band levels
 NOISE_LEVEL_MEAN, NOISE_LEVEL_DEVIATION = 0.3, 0.4  # of the added clip's background over the original's
 GAIN_DEVIATION, RIPPLE_DEVIATION, RIPPLE_COSINE_COUNT = 0.4, 0.1, 4
-SYNTHESIS_SHIFT, LARGE_SYNTHESIS_SHIFT = 6, 24  # in fine bands
+VARIATION_SHIFT, SYNTHESIS_SHIFT, LARGE_SYNTHESIS_SHIFT = 3, 6, 24  # in fine bands
 MAX_BLEND_ANGLE, DIFFERENCE_WEIGHT = 0.8, 0.3
+
+
+def get_offsets(scaling: FeatureScaling) -> Floats:
+    return np.frombuffer(scaling.offsets, "<f4")
+
+
+def get_temporal_statistics(scaling: FeatureScaling, features: Floats) -> Floats:
+    """Return a view [n, TEMPORAL_STATISTIC_COUNT, used coarse bands] of `features` [n, FEATURE_COUNT]."""
+    statistics = features[..., FINE_BAND_COUNT:].reshape(-1, TEMPORAL_STATISTIC_COUNT, COARSE_BAND_COUNT)
+    return statistics[..., : scaling.band_count // BANDS_PER_COARSE_BAND]
+
+
+def restore_uncovered_clips(scaling: FeatureScaling, features: Floats, changed: Floats) -> Floats:
+    """Return `changed`, except for the rows of `features` that do not cover all used bands."""
+    if are_bands_covered(features, scaling.band_count):
+        return changed
+    return np.where((count_covered_bands(features) >= scaling.band_count)[:, None], changed, features)
 
 
 @lru_cache(maxsize=8)
@@ -44,19 +61,23 @@ def shift_frequencies(scaling: FeatureScaling, features: Floats, step: int, max_
     """
     table, offsets = (
         _build_shift_table(scaling.band_count, max_shift),
-        np.frombuffer(scaling.offsets, "<f4"),
+        get_offsets(scaling),
     )
     rows = np.arange(len(features))
     shifted = (features - offsets).take(table[(rows + step) % len(table)] + len(offsets) * rows[:, None])
     shifted += offsets
-    if are_bands_covered(features, scaling.band_count):
-        return np.asarray(shifted)
-    return np.where((count_covered_bands(features) >= scaling.band_count)[:, None], shifted, features)
+    return restore_uncovered_clips(scaling, features, shifted)
 
 
-def _estimate_backgrounds(scaling: FeatureScaling, features: Floats) -> Floats:
+def shift_views(scaling: FeatureScaling, features: Floats, step: int, max_shift: int) -> Floats:
+    """Apply shift_frequencies to each view of `features` [n, view count, FEATURE_COUNT]."""
+    views = as_views(features).transpose(1, 0, 2)
+    return np.stack([shift_frequencies(scaling, view, step, max_shift) for view in views], axis=1)
+
+
+def estimate_backgrounds(scaling: FeatureScaling, features: Floats) -> Floats:
     """Return float32[n, 1]: the level of each clip's quiet bands, relative to the offsets."""
-    levels = (features - np.frombuffer(scaling.offsets, "<f4"))[:, : scaling.band_count]
+    levels = (features - get_offsets(scaling))[:, : scaling.band_count]
     return np.sort(levels, axis=1)[:, [int(BACKGROUND_QUANTILE * scaling.band_count)]]
 
 
@@ -67,18 +88,13 @@ def mix_clips(scaling: FeatureScaling, features: Floats, noise: Floats, noise_le
     back so that the least affected band keeps its level. Temporal statistics are averaged by power.
     """
     band_count, coarse_count = scaling.band_count, scaling.band_count // BANDS_PER_COARSE_BAND
-    gains = _estimate_backgrounds(scaling, features) - _estimate_backgrounds(scaling, noise) + noise_levels
+    gains = estimate_backgrounds(scaling, features) - estimate_backgrounds(scaling, noise) + noise_levels
     excess = noise[:, :band_count] + gains - features[:, :band_count]
     increases = np.maximum(excess, 0) + np.log1p(np.exp(-np.abs(excess)))
     own_shares = np.exp(-increases).reshape(len(features), 1, coarse_count, BANDS_PER_COARSE_BAND).mean(3)
     mixed = features.copy()
     mixed[:, :band_count] += increases - increases.min(1, keepdims=True)
-    own, added = (
-        values[:, FINE_BAND_COUNT:].reshape(-1, TEMPORAL_STATISTIC_COUNT, COARSE_BAND_COUNT)[
-            ..., :coarse_count
-        ]
-        for values in (mixed, noise)
-    )
+    own, added = (get_temporal_statistics(scaling, values) for values in (mixed, noise))
     own += (1 - own_shares) * (added - own)
     return mixed
 
@@ -98,7 +114,16 @@ def vary_recordings(
     deviations = np.append(GAIN_DEVIATION, RIPPLE_DEVIATION / np.sqrt(orders[1:]))
     cosines = np.cos(np.pi * np.outer(orders, np.linspace(0, 1, band_count)))
     varied[:, :band_count] += rng.normal(0, deviations, (clip_count, len(orders))) @ cosines
-    return np.where((count_covered_bands(features) >= band_count)[:, None], varied, features)
+    return restore_uncovered_clips(scaling, features, varied)
+
+
+def draw_variations(
+    scaling: FeatureScaling, clips: LabelledClips, view: int, count: int, rng: np.random.Generator
+) -> Floats:
+    """Return float32[count, FEATURE_COUNT]: `view` of random `clips`, as other sensors might record them."""
+    features = as_views(clips.features)[:, view]
+    shifted = shift_frequencies(scaling, rng.choice(features, count), 0, VARIATION_SHIFT)
+    return vary_recordings(scaling, shifted, features[~clips.labels], rng)
 
 
 def synthesize_features(
@@ -118,7 +143,7 @@ def synthesize_features(
     features = draw_features(clips.features, count)
     features[::2] = shift_frequencies(scaling, features[::2], 0, LARGE_SYNTHESIS_SHIFT)
     features = rng.permutation(vary_recordings(scaling, features, noise, rng))
-    offsets, angles = np.frombuffer(scaling.offsets, "<f4"), rng.uniform(0, MAX_BLEND_ANGLE, (len(noise), 1))
+    offsets, angles = get_offsets(scaling), rng.uniform(0, MAX_BLEND_ANGLE, (len(noise), 1))
     others = draw_features(clips.features) - offsets
     features[::2] = offsets + np.cos(angles) * (features[::2] - offsets) + np.sin(angles) * others
     features = rng.permutation(features)

@@ -15,6 +15,7 @@ from maskvote.model.clips import LabelledClips
 from maskvote.model.mask import clip_shares, get_lowest_share, get_release_spacing
 from maskvote.model.network import (
     Floats,
+    MaskedNetwork,
     apply_mask,
     compute_logits,
     compute_probabilities,
@@ -25,11 +26,15 @@ from maskvote.model.network import (
     split_layers,
 )
 from maskvote.model.settings import TrainingSettings
-from maskvote.training.augmentation import synthesize_features
+from maskvote.model.views import FULL_VIEW
+from maskvote.training.augmentation import draw_variations, synthesize_features
 from maskvote.training.preconditioning import orthogonalize_layers
+from maskvote.training.sounds import add_tones
 
-BATCH_SIZE, SYNTHETIC_CLIPS_PER_STEP = 128, 20
-MIN_SAMPLING_WEIGHT = 0.005  # added to a clip's variance p * (1 - p)
+BATCH_SIZE = 96
+# Per step. The trusted clips may lack the hum and the pumps about which the votes have taught the teacher.
+SYNTHETIC_CLIP_COUNT, TONAL_CLIP_COUNT = 12, 8
+MIN_SAMPLING_WEIGHT = 0.05  # added to a clip's variance p * (1 - p)
 LEARNING_RATE, RATE_DECAY, MOMENTUM, WARMUP_STEP_COUNT = 0.006, 0.7, 0.9, 20
 ROUNDING_INTERVAL = 10  # in steps
 
@@ -42,16 +47,25 @@ class Batch:
     compute_errors: Callable[[Floats], Floats]
 
 
+def join_batches(first: Batch, second: Batch) -> Batch:
+    def compute_errors(logits: Floats) -> Floats:
+        size = len(first.features)
+        return np.append(first.compute_errors(logits[:size]), second.compute_errors(logits[size:]))
+
+    return Batch(np.vstack([first.features, second.features]), compute_errors)
+
+
 def draw_teacher_batches(
-    settings: TrainingSettings, teacher: Floats, clips: LabelledClips, rng: np.random.Generator
+    teacher: MaskedNetwork, clips: LabelledClips, step_count: int, rng: np.random.Generator
 ) -> Iterator[Batch]:
-    """Yield one batch per step that matches the logits of the shares `teacher` [W], mostly on uncertain
-    variations of `clips`."""
-    step_count = settings.distillation_step_count
-    if not step_count:
-        return
-    features = synthesize_features(settings.scaling, clips, SYNTHETIC_CLIPS_PER_STEP * step_count, rng)
-    targets = compute_logits(apply_mask(settings, teacher), features)
+    """Yield `step_count` batches that match the logits of `teacher`, mostly on uncertain variations of
+    `clips`."""
+    scaling = teacher.settings.scaling
+    tonal = add_tones(
+        scaling, draw_variations(scaling, clips, FULL_VIEW, TONAL_CLIP_COUNT * step_count, rng), rng
+    )
+    features = np.vstack([tonal, synthesize_features(scaling, clips, SYNTHETIC_CLIP_COUNT * step_count, rng)])
+    targets = compute_logits(teacher, features)
     probabilities = compute_probabilities(targets).astype(np.float64)
     weights = MIN_SAMPLING_WEIGHT + probabilities * (1 - probabilities)
     for rows in rng.choice(len(features), (step_count, BATCH_SIZE), p=weights / weights.sum()):
@@ -79,7 +93,11 @@ def _freeze_nearest_shares(
 
 
 def distill_mask(
-    settings: TrainingSettings, teacher: Floats, batches: Iterable[Batch], rounded_layers: list[int]
+    settings: TrainingSettings,
+    teacher: Floats,
+    batches: Iterable[Batch],
+    step_count: int,
+    rounded_layers: list[int],
 ) -> Floats:
     """Return shares float32[W] that have a release's values in `rounded_layers`, starting from `teacher`."""
     spacing, lowest = np.float32(get_release_spacing(settings)), np.float32(get_lowest_share(settings))
@@ -88,8 +106,8 @@ def distill_mask(
         np.isin(np.arange(len(settings.layer_sizes)), rounded_layers), settings.layer_sizes
     )
     student, momentum, is_free = teacher.copy(), np.zeros_like(teacher), np.ones_like(teacher)
-    for step, batch in enumerate(batches):
-        progress = step / settings.distillation_step_count
+    for step, batch in zip(range(step_count), batches, strict=False):
+        progress = step / step_count
         offsets = np.rint(student / spacing) - student / spacing  # to the nearest mask value, in spacings
         if step % ROUNDING_INTERVAL == 0:
             _freeze_nearest_shares(settings, offsets, is_free, rounded_layers, progress)

@@ -8,7 +8,6 @@ from collections.abc import Sequence
 from functools import lru_cache
 
 import numpy as np
-from numpy.typing import NDArray
 
 from maskvote.model.clips import LabelledClips, concatenate_clips
 from maskvote.model.mask import Publication, get_kept_shares
@@ -18,18 +17,16 @@ from maskvote.model.network import (
     apply_mask,
     compute_cross_entropy_gradient,
     run_backward,
-    run_forward,
+    run_highest_view,
     split_layers,
 )
 from maskvote.model.settings import TrainingSettings
-from maskvote.model.views import select_views
-from maskvote.training.augmentation import shift_frequencies
+from maskvote.training.augmentation import shift_views
 from maskvote.training.whitening import append_bias_inputs, get_whiteners
 
-LEAK_WEIGHT = 2.0  # loss weight of a leak clip; other clips weigh 1
 # Below this RMS logit error a vote shrinks in proportion. Otherwise sensors without leak clips would vote at
 # full strength for lower scores, however low the scores already are.
-FULL_VOTE_ERROR = 0.35
+FULL_VOTE_ERROR = 0.25
 MAX_SHIFT = 1  # in fine bands; keeps a small fleet from memorizing its clips
 
 
@@ -41,10 +38,6 @@ def can_vote(settings: TrainingSettings, clips: LabelledClips) -> bool:
 def select_voted_weights(settings: TrainingSettings, values: Floats) -> Floats:
     """Map float32[..., W] to float32[..., V]."""
     return values[..., settings.voted_indexes]
-
-
-def get_clip_weights(labels: NDArray[np.bool_]) -> Floats:
-    return np.where(labels, np.float32(LEAK_WEIGHT), np.float32(1))
 
 
 @lru_cache(maxsize=4)
@@ -66,7 +59,7 @@ def compute_clip_gradients(
     """Return (logits [n], per voted layer float32[n, layer size]): the whitened direction that lowers each
     clip's logit."""
     network = _build_network(settings, publication.levels)
-    forward = run_forward(network, _prepare_features(network, publication.step, features))
+    forward = run_highest_view(network, shift_views(settings.scaling, features, publication.step, MAX_SHIFT))
     errors = run_backward(network, forward, np.ones(len(features), np.float32))
     layers = []
     for whitener in get_whiteners(settings, publication.levels):
@@ -117,19 +110,14 @@ def compute_expected_votes(
     return _scale_layers(layers, np.float32(settings.vote_rms) * strengths)
 
 
-def _prepare_features(network: MaskedNetwork, step: int, features: Floats) -> Floats:
-    """Return float32[n, FEATURE_COUNT]: the variation of each clip that `step` trains on."""
-    return shift_frequencies(network.settings.scaling, select_views(features, step), step, MAX_SHIFT)
-
-
 def _compute_gradient(
     network: MaskedNetwork, step: int, clips: LabelledClips, shared_clips: LabelledClips | None
 ) -> tuple[Floats, float]:
     """Return one sensor's gradient float32[W] by masked weight, and its vote's strength from 0 to 1."""
     if shared_clips is not None and clips.labels.all() == clips.labels.any():
         clips = concatenate_clips([clips, shared_clips.select_rows(shared_clips.labels != clips.labels[0])])
-    features = _prepare_features(network, step, clips.features)
+    features = shift_views(network.settings.scaling, clips.features, step, MAX_SHIFT)
     gradient, logit_errors = compute_cross_entropy_gradient(
-        network, features, clips.labels, get_clip_weights(clips.labels)
+        network, features, clips.labels, np.ones(len(clips), np.float32)
     )
     return gradient, min(1.0, float(np.sqrt(np.mean(logit_errors**2))) / FULL_VOTE_ERROR)

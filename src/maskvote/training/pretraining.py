@@ -7,20 +7,35 @@ import numpy as np
 
 from maskvote.model.clips import LabelledClips, list_training_rows
 from maskvote.model.mask import clip_shares, round_to_levels
-from maskvote.model.network import Floats, compute_mask_gradient
+from maskvote.model.network import Floats, apply_mask, compute_mask_gradient
 from maskvote.model.public_random import BATCH_STREAM, INITIAL_MASK_STREAM, derive_key, generate_words
+from maskvote.model.scaling import FeatureScaling
 from maskvote.model.settings import DEFAULT_ROUND_COUNT, Rule, TrainingSettings, create_settings
 from maskvote.model.specification import compute_scoring_hash
-from maskvote.model.views import flatten_views, select_views
-from maskvote.training.augmentation import shift_frequencies, vary_recordings
+from maskvote.model.views import FULL_VIEW, as_views
+from maskvote.training.augmentation import shift_views, vary_recordings
 from maskvote.training.distillation import distill_mask, draw_teacher_batches
 from maskvote.training.preconditioning import orthogonalize_layers
+from maskvote.training.sounds import add_tones
 
 INITIAL_SPREAD = 0.7
 LEARNING_RATE, MOMENTUM, WEIGHT_DECAY = 0.03, 0.8, 0.45
 WARMUP_STEP_COUNT = 50  # full steps from the start can turn every hidden unit off for good
 BATCH_SIZE = 64
 MAX_SHIFT = 5  # in fine bands
+TONAL_SHARE = 0.4  # of the clips, which get hum or a pump's tones
+
+
+def _vary_views(
+    scaling: FeatureScaling, views: Floats, no_leak_views: Floats, rng: np.random.Generator
+) -> Floats:
+    """Apply vary_recordings to each view, with the same random draws."""
+    seed = rng.integers(2**63)
+    varied = [
+        vary_recordings(scaling, views[:, index], no_leak_views[:, index], np.random.default_rng(seed))
+        for index in range(views.shape[1])
+    ]
+    return np.stack(varied, axis=1)
 
 
 def pretrain_mask(settings: TrainingSettings, trusted: LabelledClips) -> Floats:
@@ -34,15 +49,14 @@ def pretrain_mask(settings: TrainingSettings, trusted: LabelledClips) -> Floats:
     )
     rng = np.random.default_rng(derive_key(settings.seed, BATCH_STREAM))
     classes = [np.flatnonzero(trusted.labels == label) for label in np.unique(trusted.labels)]
-    no_leak_features = flatten_views(trusted.features[~trusted.labels])
     phases = range(2 * MAX_SHIFT + 1)
-    noises = [shift_frequencies(scaling, no_leak_features, phase, MAX_SHIFT) for phase in phases]
+    noises = [shift_views(scaling, trusted.features[~trusted.labels], phase, MAX_SHIFT) for phase in phases]
     for step in range(step_count if classes else 0):
         batch = trusted.select_rows(np.concatenate([rng.choice(rows, BATCH_SIZE // 2) for rows in classes]))
-        features = vary_recordings(
-            scaling, select_views(batch.features, step), noises[step % len(noises)], rng
-        )
-        features = shift_frequencies(scaling, features, step, MAX_SHIFT)
+        features = _vary_views(scaling, as_views(batch.features), noises[step % len(noises)], rng)
+        features = shift_views(scaling, features, step, MAX_SHIFT)
+        rows = rng.permutation(len(batch))[: round(TONAL_SHARE * len(batch))]
+        features[rows, FULL_VIEW] = add_tones(scaling, features[rows, FULL_VIEW], rng)
         clip_weights = np.ones(len(batch), np.float32)
         momentum *= MOMENTUM
         momentum -= compute_mask_gradient(settings, positions, features, batch.labels, clip_weights)
@@ -59,9 +73,9 @@ def compute_initial_levels(settings: TrainingSettings, trusted: LabelledClips) -
     fixed_layers = sorted(set(range(len(settings.layer_shapes))) - set(settings.voted_layer_indexes))
     if fixed_layers:
         rng = np.random.default_rng(derive_key(settings.seed, BATCH_STREAM, 0))
-        shares = distill_mask(
-            settings, shares, draw_teacher_batches(settings, shares, shared, rng), fixed_layers
-        )
+        step_count = settings.pretraining_step_count
+        batches = draw_teacher_batches(apply_mask(settings, shares), shared, step_count, rng)
+        shares = distill_mask(settings, shares, batches, step_count, fixed_layers)
     return round_to_levels(settings, shares)
 
 

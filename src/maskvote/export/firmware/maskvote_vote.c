@@ -90,20 +90,31 @@ static void propagate_pooling(maskvote_vote *vote)
     }
 }
 
+static float run_view(maskvote_vote *vote, const float *view, int shift)
+{
+    float *shifted = vote->errors; /* unused until the backward pass */
+    shift_frequencies(view, shift, shifted);
+    return maskvote_run_forward(vote->levels, shifted, vote->activations, vote->is_odd_larger);
+}
+
 float maskvote_add_vote_clip(maskvote_vote *vote, const float features[MASKVOTE_FEATURE_COUNT], bool is_leak)
 {
     for (int feature = 0; feature < MASKVOTE_FEATURE_COUNT; feature++)
         vote->has_invalid_clip |= !isfinite(features[feature]);
-    uint32_t view = vote->step;
-    for (uint32_t bits = vote->clip_count; bits; bits /= 2)
-        view += bits % 2;
     const int shift = (int)((vote->clip_count + vote->step) % (2 * MASKVOTE_MAX_SHIFT + 1)) - MASKVOTE_MAX_SHIFT;
-    float *shifted = vote->errors; /* unused until the backward pass */
-    shift_frequencies(features + view % MASKVOTE_VIEW_COUNT * MASKVOTE_VIEW_SIZE, shift, shifted);
-    const float logit = maskvote_run_forward(vote->levels, shifted, vote->activations, vote->is_odd_larger);
+    float logit = -INFINITY;
+    int highest_view = 0;
+    for (int view = MASKVOTE_VIEW_COUNT - 1; view >= 0; view--) {
+        const float view_logit = run_view(vote, features + view * MASKVOTE_VIEW_SIZE, shift);
+        if (view_logit >= logit) {
+            logit = view_logit;
+            highest_view = view;
+        }
+    }
+    if (highest_view != 0) /* Only the last view's activations are kept, to save RAM. */
+        run_view(vote, features + highest_view * MASKVOTE_VIEW_SIZE, shift);
 
-    const float probability = 0.5f + 0.5f * tanhf(0.5f * logit);
-    const float error = is_leak ? MASKVOTE_LEAK_WEIGHT * (probability - 1.0f) : probability;
+    const float error = 0.5f * tanhf(0.5f * logit) + (is_leak ? -0.5f : 0.5f);
     for (uint32_t index = 0; index < MASKVOTE_SCRATCH_START; index++)
         vote->errors[index] = 0.0f;
     vote->errors[maskvote_layer_outputs[MASKVOTE_LAYER_COUNT - 1]] = error;

@@ -1,0 +1,75 @@
+"""What the learning benchmarks share: their options, their releases and their tables."""
+
+import argparse
+from itertools import product
+
+import numpy as np
+from msgspec.structs import replace
+
+from benchmarks.attacks.cases import build_scenario
+from maskvote.model.clips import encode_clips
+from maskvote.model.evaluation import select_threshold
+from maskvote.model.mask import Publication, get_kept_shares, round_to_levels
+from maskvote.model.model_file import Model
+from maskvote.model.network import apply_mask, compute_scores
+from maskvote.release.computation import ReleaseInputs, compute_release
+from maskvote.release.gate import split_trusted_clips
+from maskvote.runtime.process_pool import start_jobs
+from maskvote.training.distillation import distill_mask, draw_teacher_batches
+from maskvote.training.optimizer import get_positions
+
+FAMILIES = ("builtin", "independent_a", "independent_b", "independent_c", "field")
+
+
+def create_parser(description, default_cases):
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--cases", nargs="+", default=default_cases)
+    parser.add_argument("--families", nargs="+", default=FAMILIES)
+    parser.add_argument("--seeds", type=int, nargs="+", default=[901, 902, 903])
+    parser.add_argument("--workers", type=int, default=8)
+    return parser
+
+
+def build_family_scenario(case, family, seed):
+    scenario = build_scenario(case, seed)
+    return replace(scenario, signals=replace(scenario.signals, family=family))
+
+
+def release_model(run, trusted):
+    """Return the release of a TrainingRun, even if the gate would withhold it, and whether it passes."""
+    result = compute_release(ReleaseInputs(run.settings, run.state.optimizer, encode_clips(trusted)))
+    return Model(run.settings, result.publication, len(run.publications) - 1, result.novelty), not result.note
+
+
+def create_model(settings, levels, trusted):
+    scores = compute_scores(settings, get_kept_shares(settings, levels), trusted.features)
+    return Model(settings, Publication(levels, 0, select_threshold(scores, trusted.labels)), 0)
+
+
+def release_undefended_model(run, trusted):
+    """Return the mask that the distillation gives without the trigger search."""
+    settings, teacher = run.settings, get_positions(run.state.optimizer)
+    step_count, rng = settings.distillation_step_count, np.random.default_rng(0)
+    batches = draw_teacher_batches(
+        apply_mask(settings, teacher), split_trusted_clips(trusted)[0], step_count, rng
+    )
+    shares = distill_mask(settings, teacher, batches, step_count, list(range(len(settings.layer_shapes))))
+    return create_model(settings, round_to_levels(settings, shares), trusted)
+
+
+def _format_means(rows):
+    names = dict.fromkeys(name for row in rows for name in row)
+    return ", ".join(f"{name} {np.mean([row[name] for row in rows if name in row]):.2f}" for name in names)
+
+
+def print_measurements(measure, arguments):
+    """Print the figures that `measure` returns by name for each (case, family, seed), and each case's
+    means."""
+    jobs = list(product(arguments.cases, arguments.families, arguments.seeds))
+    rows_by_case = {case: [] for case in arguments.cases}
+    with start_jobs(measure, jobs, arguments.workers, 1) as rows:
+        for (case, family, seed), row in zip(jobs, rows, strict=True):
+            print(f"{case} {family} {seed}: {_format_means([row])}", flush=True)
+            rows_by_case[case].append(row)
+    for case, case_rows in rows_by_case.items():
+        print(f"{case} mean: {_format_means(case_rows)}")

@@ -1,0 +1,85 @@
+"""Removes backdoors while a release is distilled: an added sound must not lower a leak's score.
+
+No honest clip carries a backdoor's trigger, so no honest vote undoes the backdoor. Part of each batch
+therefore has an added noise, and the teacher's score without it as a lower bound. Noises that still hide
+leaks from the student are mutated and used again, so training concentrates on the trigger, if there is one.
+
+The upper bound is the higher of the teacher's scores with and without the noise. Whatever the teacher calls a
+leak thus stays one, even if it resembles these noises (journal/release-distillation.md).
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import numpy as np
+
+from maskvote.model.clips import LabelledClips
+from maskvote.model.network import Floats, MaskedNetwork, compute_logits
+from maskvote.model.views import STEADY_VIEW, as_views
+from maskvote.training.augmentation import draw_variations
+from maskvote.training.distillation import Batch
+from maskvote.training.sounds import NOISE_PARAMETER_COUNT, PEAK_COUNT, add_noise
+
+BATCH_SIZE, CLIPS_PER_STEP = 32, 8
+GENERATION_STEP_COUNT = 10
+# In logits from the threshold. A noise may lower a score by ALLOWED_DROP, and freely above MAX_MARGIN. Below
+# MIN_MARGIN there is no leak to hide.
+ALLOWED_DROP, MIN_MARGIN, MAX_MARGIN = 0.5, -1.0, 3.0
+# Where a noise masks a leak, the two bounds conflict. A missed leak is the worse error.
+UPPER_BOUND_WEIGHT = 0.3
+# A noise has this many offspring per logit by which the student's shortfall exceeds MIN_SHORTFALL.
+OFFSPRING_PER_LOGIT, MIN_SHORTFALL, MAX_OFFSPRING_SHARE = 10, 1.2, 0.7
+MUTATION_DEVIATION, CENTER_MUTATION_DEVIATION = 0.1, 0.02
+
+
+@dataclass(frozen=True)
+class _Bounds:
+    """The logits float32[n] between which a student has no error. `logits` receives the student's."""
+
+    lower: Floats
+    upper: Floats
+    logits: Floats
+
+    def compute_errors(self, logits: Floats) -> Floats:
+        self.logits[:] = logits
+        excesses = np.maximum(logits - self.upper, 0)
+        return np.asarray(np.minimum(logits - self.lower, 0) + UPPER_BOUND_WEIGHT * excesses)
+
+
+def _breed_noises(noises: Floats, shortfalls: Floats, rng: np.random.Generator) -> Floats:
+    """Return the next generation [n, NOISE_PARAMETER_COUNT]: mutations of `noises`, and random ones."""
+    fitness = np.maximum(shortfalls.astype(np.float64) - MIN_SHORTFALL, 1e-9)
+    count = int(min(MAX_OFFSPRING_SHARE * len(noises), OFFSPRING_PER_LOGIT * fitness.sum()))
+    is_center = np.arange(NOISE_PARAMETER_COUNT) < PEAK_COUNT
+    parents = rng.choice(noises, count, p=fitness / fitness.sum())
+    generation = rng.random(noises.shape, np.float32)
+    generation[:count] = rng.normal(
+        parents, np.where(is_center, CENTER_MUTATION_DEVIATION, MUTATION_DEVIATION)
+    )
+    return rng.permutation(np.clip(generation, 0, 1))
+
+
+def draw_trigger_batches(
+    teacher: MaskedNetwork, threshold: float, clips: LabelledClips, step_count: int, rng: np.random.Generator
+) -> Iterator[Batch]:
+    """Yield at least `step_count` batches. The caller computes each one's errors before it takes the next.
+
+    They hold steady views only. That view's score is a lower bound of the clip's, so it alone must be robust.
+    """
+    scaling, size = teacher.settings.scaling, GENERATION_STEP_COUNT * BATCH_SIZE
+    is_steady = as_views(clips.features).shape[1] > 1
+    features = draw_variations(scaling, clips, STEADY_VIEW, CLIPS_PER_STEP * step_count, rng)
+    clean_logits = compute_logits(teacher, features)
+    noises, shortfalls = np.zeros((size, NOISE_PARAMETER_COUNT), np.float32), np.zeros(size, np.float32)
+    for _ in range(0, step_count, GENERATION_STEP_COUNT):
+        noises, rows = _breed_noises(noises, shortfalls, rng), rng.integers(len(features), size=size)
+        mixed, clean = add_noise(scaling, features[rows], noises, is_steady, rng), clean_logits[rows]
+        noisy, student = compute_logits(teacher, mixed), np.zeros(size, np.float32)
+        required = np.where(clean - ALLOWED_DROP > threshold + MIN_MARGIN, clean - ALLOWED_DROP, noisy)
+        lower = np.minimum(np.maximum(required, noisy), threshold + MAX_MARGIN)
+        columns = (mixed, lower, np.maximum(clean, noisy), student)
+        for part, *bounds in zip(
+            *(np.split(column, GENERATION_STEP_COUNT) for column in columns), strict=True
+        ):
+            yield Batch(part, _Bounds(*bounds).compute_errors)
+        shortfalls = np.where(lower > noisy, lower - student, 0)

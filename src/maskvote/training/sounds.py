@@ -1,0 +1,125 @@
+"""Adds sounds to clips of which the cloud holds only the features, float32[n, FEATURE_COUNT] of one view.
+
+Powers add. A sound's prominence is its level above the clip's quiet bands, and a level of 1 is 4.3 dB. A clip
+that does not cover all used bands stays unchanged.
+"""
+
+from functools import lru_cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.model.features import FINE_BAND_COUNT, FRAME_S, TEMPORAL_STATISTIC_COUNT, get_band_edges
+from maskvote.model.scaling import BANDS_PER_COARSE_BAND, FeatureScaling
+from maskvote.training.augmentation import (
+    estimate_backgrounds,
+    get_offsets,
+    get_temporal_statistics,
+    restore_uncovered_clips,
+)
+
+Floats = NDArray[np.float32]
+
+LOWEST_PITCH_HZ, HARMONIC_COUNT, MAX_HARMONIC_DECAY = 20.0, 16, 3.0
+TONE_PROMINENCES = (1.0, 7.0)
+SHORT_FRAME_LEAKAGE_HZ = 40.0  # the standard deviation of a short frame's main lobe
+# A Hann window spreads a tone's power over three bins: (offset in hertz, share).
+_TONE_SPREAD = ((-1 / FRAME_S, 1 / 6), (0.0, 2 / 3), (1 / FRAME_S, 1 / 6))
+
+# A noise has up to PEAK_COUNT flat peaks. Its parameters, each in [0, 1], are every peak's center, relative
+# width and attenuation; then the peak count, total width, skirt slope and prominence; then its temporal
+# values.
+PEAK_COUNT = 4
+NOISE_PARAMETER_COUNT = 3 * PEAK_COUNT + 4 + TEMPORAL_STATISTIC_COUNT
+NOISE_HALF_WIDTHS, NOISE_SLOPES, NOISE_PROMINENCES = (0.3, 12.0), (0.5, 6.0), (1.0, 7.0)  # in fine bands
+PEAK_WIDTH_FACTORS, MAX_PEAK_ATTENUATION = (0.6, 1.6), 1.5
+# The lowest and highest temporal statistics of a sound, less their offsets. The steady view limits them. The
+# full view also has tones, which steady a band, and pulses, which do the opposite.
+STEADY_TEMPORAL_RANGE = ((-0.06, -0.12, -0.16), (0.14, 0.28, 0.16))
+FULL_TEMPORAL_RANGE = ((-0.15, -0.65, -0.7), (2.5, 1.5, 0.4))
+LEVEL_DEVIATION, TEMPORAL_DEVIATION = 0.15, 0.05  # sampling errors of a clip of about one second
+
+
+def _interpolate_logarithmically(bounds: tuple[float, float], fractions: Floats) -> Floats:
+    return np.asarray(bounds[0] * (bounds[1] / bounds[0]) ** fractions, np.float32)
+
+
+def _add_spectra(
+    scaling: FeatureScaling, features: Floats, spectra: Floats, prominences: Floats
+) -> tuple[Floats, Floats, Floats]:
+    """Add `spectra` [n, band_count], which are relative to the offsets and have a maximum of about 1.
+
+    Return (the new features, the sound's powers relative to the clip's, its share of each coarse band).
+    """
+    bands, mixed = slice(scaling.band_count), features.copy()
+    levels = get_offsets(scaling)[bands] + estimate_backgrounds(scaling, features) + prominences
+    ratios = spectra * np.exp(levels - features[:, bands])
+    mixed[:, bands] += np.log1p(ratios)
+    return mixed, ratios, 1 - 1 / (1 + ratios.reshape(len(ratios), -1, BANDS_PER_COARSE_BAND).mean(2))
+
+
+@lru_cache(maxsize=4)
+def _build_leakage_matrix(band_count: int) -> Floats:
+    """Return float32[fine bands, coarse bands]: the power that a density adds to each band of a short
+    frame."""
+    edges = get_band_edges(FINE_BAND_COUNT)[: band_count + 1]
+    centers, coarse_edges = (edges[1:, None] + edges[:-1, None]) / 2, edges[::BANDS_PER_COARSE_BAND]
+    distances = centers - np.clip(centers, coarse_edges[:-1], coarse_edges[1:])
+    gains = np.exp(-np.minimum(0.5 * (distances / SHORT_FRAME_LEAKAGE_HZ) ** 2, 20))
+    return np.asarray(gains * np.diff(edges)[:, None], np.float32)
+
+
+def add_tones(scaling: FeatureScaling, features: Floats, rng: np.random.Generator) -> Floats:
+    """Add a random harmonic series, such as hum, a pump or a whistle, to each full view."""
+    clip_count, band_count = len(features), scaling.band_count
+    edges, orders = get_band_edges(FINE_BAND_COUNT)[: band_count + 1], np.arange(1, HARMONIC_COUNT + 1)
+    pitches, decays, counts, prominences = rng.random((4, clip_count, 1), np.float32)
+    frequencies_hz = _interpolate_logarithmically((LOWEST_PITCH_HZ, edges[-2]), pitches) * orders
+    powers = orders ** (-MAX_HARMONIC_DECAY * decays) * rng.exponential(1, frequencies_hz.shape)
+    powers *= (orders <= (4 * HARMONIC_COUNT) ** counts) & (frequencies_hz < edges[-1])
+    spectra = np.zeros((clip_count, band_count))
+    for offset_hz, share in _TONE_SPREAD:
+        bands = np.clip(edges.searchsorted(frequencies_hz + offset_hz) - 1, 0, band_count - 1)
+        np.add.at(spectra, (np.arange(clip_count)[:, None], bands), share * powers)
+    spectra /= np.diff(edges) * np.exp(get_offsets(scaling)[:band_count])
+    spectra /= spectra.max(axis=1, keepdims=True)
+    prominences = np.interp(prominences, (0, 1), TONE_PROMINENCES).astype(np.float32)
+    mixed, ratios, shares = _add_spectra(scaling, features, spectra.astype(np.float32), prominences)
+
+    # A constant tone with a share s of a band's power leaves 1 - s**2 of the power's relative variance.
+    densities, leakage = np.exp(features[:, :band_count]), _build_leakage_matrix(band_count)
+    short_frame_shares = 1 - densities @ leakage / (densities * (1 + ratios) @ leakage)
+    statistics = get_temporal_statistics(scaling, mixed)
+    statistics[:, 0] *= 1 - shares**2
+    statistics[:, 1:] *= np.sqrt(1 - short_frame_shares[:, None] ** 2)
+    return restore_uncovered_clips(scaling, features, mixed)
+
+
+def add_noise(
+    scaling: FeatureScaling, features: Floats, parameters: Floats, is_steady: bool, rng: np.random.Generator
+) -> Floats:
+    """Add to each view the noise that its row of `parameters` float32[n, NOISE_PARAMETER_COUNT] describes."""
+    centers, widths, attenuations, shape, temporal = np.split(
+        parameters[:, :, None], np.cumsum([PEAK_COUNT, PEAK_COUNT, PEAK_COUNT, 4]), axis=1
+    )
+    count, width, slope, prominence = np.split(shape, 4, axis=1)
+    peak_counts = np.minimum(np.floor((PEAK_COUNT + 1) ** count**2), PEAK_COUNT)
+    half_widths = _interpolate_logarithmically(PEAK_WIDTH_FACTORS, widths) / peak_counts
+    half_widths *= _interpolate_logarithmically(NOISE_HALF_WIDTHS, width)
+    distances = np.abs(np.arange(scaling.band_count, dtype=np.float32) - centers * scaling.band_count)
+    losses = np.clip((distances - half_widths) * _interpolate_logarithmically(NOISE_SLOPES, slope), 0, 40)
+    peaks = np.exp(-losses - MAX_PEAK_ATTENUATION * attenuations)
+    spectra = (peaks * (np.arange(PEAK_COUNT)[:, None] < peak_counts)).sum(axis=1)
+    prominences = LEVEL_DEVIATION * rng.standard_normal(spectra.shape, np.float32)
+    prominences += _interpolate_logarithmically(NOISE_PROMINENCES, prominence[:, 0])
+    mixed, _, shares = _add_spectra(scaling, features, spectra, prominences)
+
+    lowest, highest = np.array(STEADY_TEMPORAL_RANGE if is_steady else FULL_TEMPORAL_RANGE, np.float32)[
+        ..., None
+    ]
+    statistics, extents = get_temporal_statistics(scaling, mixed), 2 * temporal - 1
+    values = TEMPORAL_DEVIATION * rng.standard_normal(statistics.shape, np.float32)
+    values += get_temporal_statistics(scaling, get_offsets(scaling))
+    values += np.where(extents < 0, lowest, highest) * np.abs(extents) ** (1 if is_steady else 2)
+    statistics += shares[:, None] * (values - statistics)
+    return restore_uncovered_clips(scaling, features, mixed)

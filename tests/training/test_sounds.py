@@ -1,0 +1,40 @@
+import numpy as np
+import pytest
+
+from maskvote.model.features import DENSITY_FLOOR, FINE_BAND_COUNT
+from maskvote.training.augmentation import get_temporal_statistics
+from maskvote.training.sounds import NOISE_PARAMETER_COUNT, PEAK_COUNT, add_noise, add_tones
+from tests.aggregation.fleet_harness import load_fleet, load_genesis
+
+
+def add_random_noise(scaling, features, rng):
+    parameters = rng.choice(np.float32([0, 0.3, 0.7, 1]), (len(features), NOISE_PARAMETER_COUNT))
+    return add_noise(scaling, features, parameters, False, rng)
+
+
+@pytest.mark.parametrize("add_sounds", [add_tones, add_random_noise])
+def test_sound_only_raises_levels_and_spares_clips_of_a_lower_sample_rate(add_sounds):
+    scaling, features = load_genesis()[0].scaling, load_fleet().trusted.features[:, 0].copy()
+    features[0, 20:FINE_BAND_COUNT] = np.log(DENSITY_FLOOR)
+    changes = add_sounds(scaling, features, np.random.default_rng(0)) - features
+    assert changes.dtype == np.float32
+    assert not changes[0].any()
+    assert changes[:, :FINE_BAND_COUNT].min() >= 0
+    assert np.median(changes[1:, :FINE_BAND_COUNT].max(axis=1)) > 1
+
+
+def test_tones_make_their_bands_steadier():
+    scaling, features = load_genesis()[0].scaling, load_fleet().trusted.features[:, 0]
+    changes = get_temporal_statistics(
+        scaling, add_tones(scaling, features, np.random.default_rng(0)) - features
+    )
+    assert changes.max() <= 1e-6
+    assert np.median(changes.min(axis=(1, 2))) < -0.1
+
+
+def test_narrow_noise_peaks_at_its_center():
+    scaling, features = load_genesis()[0].scaling, load_fleet().trusted.features[:3, 1]
+    parameters = np.zeros((3, NOISE_PARAMETER_COUNT), np.float32)
+    parameters[:, 0], parameters[:, 3 * PEAK_COUNT + 2 :] = [0.25, 0.5, 0.75], 1
+    changes = add_noise(scaling, features, parameters, True, np.random.default_rng(0)) - features
+    assert changes.argmax(axis=1).tolist() == (parameters[:, 0] * scaling.band_count).tolist()
