@@ -7,8 +7,8 @@ import numpy as np
 
 from maskvote.model.clips import LabelledClips, list_training_rows
 from maskvote.model.mask import clip_shares, round_to_levels
-from maskvote.model.network import Floats, apply_mask, compute_mask_gradient
-from maskvote.model.public_random import BATCH_STREAM, INITIAL_MASK_STREAM, derive_key, generate_words
+from maskvote.model.network import Floats, apply_mask, compute_mask_gradient, run_highest_view
+from maskvote.model.public_random import BATCH_STREAM, derive_key
 from maskvote.model.scaling import FeatureScaling
 from maskvote.model.settings import DEFAULT_ROUND_COUNT, Rule, TrainingSettings, create_settings
 from maskvote.model.specification import compute_scoring_hash
@@ -21,6 +21,7 @@ from maskvote.training.sounds import add_tones
 INITIAL_SPREAD = 0.7
 LEARNING_RATE, MOMENTUM, WEIGHT_DECAY = 0.03, 0.8, 0.45
 WARMUP_STEP_COUNT = 50  # full steps from the start can turn every hidden unit off for good
+MIN_ACTIVE_SHARE, MAX_ATTEMPT_COUNT = 0.05, 5
 BATCH_SIZE = 64
 MAX_SHIFT = 5  # in fine bands
 TONAL_SHARE = 0.4  # of the clips, which get hum or a pump's tones
@@ -38,16 +39,13 @@ def _vary_views(
     return np.stack(varied, axis=1)
 
 
-def pretrain_mask(settings: TrainingSettings, trusted: LabelledClips) -> Floats:
-    """Return unrounded kept shares float32[W] trained on class-balanced batches of `trusted`."""
-    words = generate_words(derive_key(settings.seed, INITIAL_MASK_STREAM), np.arange(settings.weight_count))
-    positions = (0.5 + INITIAL_SPREAD * (words / 2.0**64 - 0.5)).astype(np.float32)
+def _train_shares(settings: TrainingSettings, trusted: LabelledClips, rng: np.random.Generator) -> Floats:
+    positions = (0.5 + INITIAL_SPREAD * (rng.random(settings.weight_count) - 0.5)).astype(np.float32)
     momentum, scaling, step_count = (
         np.zeros_like(positions),
         settings.scaling,
         settings.pretraining_step_count,
     )
-    rng = np.random.default_rng(derive_key(settings.seed, BATCH_STREAM))
     classes = [np.flatnonzero(trusted.labels == label) for label in np.unique(trusted.labels)]
     phases = range(2 * MAX_SHIFT + 1)
     noises = [shift_views(scaling, trusted.features[~trusted.labels], phase, MAX_SHIFT) for phase in phases]
@@ -64,6 +62,20 @@ def pretrain_mask(settings: TrainingSettings, trusted: LabelledClips) -> Floats:
         positions *= 1 - rate * WEIGHT_DECAY
         positions = clip_shares(settings, positions + rate * orthogonalize_layers(settings, momentum))
     return positions
+
+
+def pretrain_mask(settings: TrainingSettings, trusted: LabelledClips) -> Floats:
+    """Return unrounded kept shares float32[W] trained on class-balanced batches of `trusted`.
+
+    A narrow layer can end with all of its units off, which no vote would repair. Training then starts again.
+    """
+    rng = np.random.default_rng(derive_key(settings.seed, BATCH_STREAM))
+    for _ in range(MAX_ATTEMPT_COUNT):
+        shares = _train_shares(settings, trusted, rng)
+        forward = run_highest_view(apply_mask(settings, shares), rng.choice(trusted.features, BATCH_SIZE))
+        if min(np.mean(outputs > 0) for outputs in forward.outputs[:-1]) >= MIN_ACTIVE_SHARE:
+            break
+    return shares
 
 
 def compute_initial_levels(settings: TrainingSettings, trusted: LabelledClips) -> bytes:
