@@ -7,6 +7,7 @@ threshold; 0.001 is practically none.
 """
 
 import argparse
+from functools import partial
 from itertools import product
 from pathlib import Path
 from unittest import mock
@@ -23,6 +24,13 @@ from maskvote.runtime.process_pool import map_in_processes
 from maskvote.simulation.fleet_data import draw_district_sizes, generate_fleet_data
 
 NIGHT_COUNT, DISTRICT_COUNT = STATUS_NIGHT_COUNT + 20, 20
+
+
+def score_sensor(model: Model, features: np.ndarray) -> np.ndarray:
+    result = mark_changed_clips(
+        model.settings.scaling, features.astype(np.float32), assess_features(model, features)
+    )
+    return np.array([compute_score_bins(result.scores, model.publication.threshold), result.is_uncertain])
 
 
 def score_nights(model: Model, options: argparse.Namespace) -> tuple[np.ndarray, ...]:
@@ -42,13 +50,9 @@ def score_nights(model: Model, options: argparse.Namespace) -> tuple[np.ndarray,
     soundscape = generate_soundscape(data.source, NIGHT_COUNT, 0, NIGHT_COUNT, options.workers)
     for sensor, features in soundscape.leaks.items():
         soundscape.quiet[sensor, soundscape.onsets[sensor] :] = features[soundscape.onsets[sensor] :]
-
-    def score_sensor(sensor: int) -> np.ndarray:
-        features = soundscape.quiet[sensor].astype(np.float32)
-        result = mark_changed_clips(model.settings.scaling, features, assess_features(model, features))
-        return np.array([compute_score_bins(result.scores, threshold), result.is_uncertain])
-
-    rows = np.array(map_in_processes(score_sensor, range(options.sensors), options.workers, 64))
+    rows = np.array(
+        map_in_processes(partial(score_sensor, model), list(soundscape.quiet), options.workers, 64)
+    )
     trusted_scores = predict_clips(model, data.trusted.features[data.trusted.labels])[0]
     return rows[:, 0], rows[:, 1] > 0, soundscape.onsets, compute_score_bins(trusted_scores, threshold)
 

@@ -8,11 +8,12 @@ from maskvote.cloud.field.distribution import list_gateway_sensors
 from maskvote.cloud.field.tables import ALARMS, get_latest_alarms
 from maskvote.cloud.proposer import Proposer
 from maskvote.cloud.state import Change, ClusterState
-from maskvote.protocol.field_backhaul import ALARM_ROW
+from maskvote.protocol.field_backhaul import ALARM_ROW, MAX_ALARM_BATCH_SIZE
 from maskvote.protocol.field_messages import MAX_TIME_S, NIGHT_LENGTH_S, AlarmMark, AlarmState, Rows
 from maskvote.runtime.host import Host
 
-# Each entry costs every gateway a sync, so the next one waits for this share of a round period.
+# Each entry costs every gateway a sync, so the next one waits for this share of a round period,
+# unless more events are queued.
 MIN_BATCH_DELAY_S, BATCH_INTERVAL_PERIODS = 0.25, 0.1
 MAX_DAILY_EVENT_COUNT = 8  # per sensor; an honest one has about one per night at most
 MAX_ENTRY_EVENT_COUNT = 16384
@@ -90,7 +91,11 @@ class AlarmLogger:
 
         def handle_outcome(outcome: int | Exception) -> None:
             if isinstance(outcome, int):
-                self._next_entry_s = now_s + BATCH_INTERVAL_PERIODS * self._state.parameters.round_period_s
+                logged_count = np.count_nonzero(ALARMS.read_rows(self._state)["entry"] == outcome)
+                has_backlog = logged_count > MAX_ALARM_BATCH_SIZE / 2
+                self._next_entry_s = (
+                    now_s + (not has_backlog) * BATCH_INTERVAL_PERIODS * self._state.parameters.round_period_s
+                )
             elif not isinstance(outcome, NoChangeError):  # This node may lead again in the same sessions.
                 self._reports = reports | self._reports
             self._is_scheduled = False
