@@ -1,5 +1,7 @@
 """The commands that choose what is trained and released. A "learning" part is published as a new version."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import astuple
 
 import msgspec
@@ -11,6 +13,7 @@ from maskvote.cloud.operators import OPERATIONS_PART, Operations
 from maskvote.cloud.release_state import Candidate, ReleaseJob
 from maskvote.cloud.state import Change, ClusterState, build_version_change
 from maskvote.cloud.version_lookup import read_version_entry
+from maskvote.consensus.storage import DamagedEntryError
 from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips
 from maskvote.model.mask import Publication
@@ -23,8 +26,22 @@ from maskvote.training.plan_radio import RadioSettings
 Parts = dict[str, object]
 
 
+@contextmanager
+def _refuse_lost_entry(state: ClusterState, version_number: int) -> Iterator[None]:
+    """A retry helps only while another node may still have the entry."""
+    try:
+        yield
+    except DamagedEntryError as error:
+        if state.log.is_entry_lost(error.index):
+            raise InputError(
+                f"version {version_number}: entry {error.index} is damaged on every reachable cloud node"
+            ) from error
+        raise
+
+
 def find_version(state: ClusterState, number: int) -> Version:
-    data = read_version_entry(state.log, number)
+    with _refuse_lost_entry(state, number):
+        data = read_version_entry(state.log, number)
     record = None if data is None else decode_record(data)
     if record is None or record.version is None:
         raise InputError(f"version {number} is not in the log; the latest is {state.version.number}")
@@ -37,14 +54,15 @@ def find_release(state: ClusterState, version_number: int) -> Release | None:
     if releases.unapproved is not None and releases.unapproved.release.number == version_number:
         return releases.unapproved.release
     index = releases.entry_indexes.get(version_number)
-    record = state.find_version_record(version_number) if index is None else state.get_record(index)
+    with _refuse_lost_entry(state, version_number):
+        record = state.find_version_record(version_number) if index is None else state.get_record(index)
     is_found = record is not None and record.release is not None and record.release.number == version_number
     return record.release if record and is_found else None
 
 
 def release_again(state: ClusterState, release: Release, source: Publication, version_number: int) -> Parts:
     """Deploy the mask of `release` under a new number, since sensors accept only higher ones."""
-    renumbered = msgspec.structs.replace(release, number=version_number, version_number=version_number)
+    renumbered = msgspec.structs.replace(release, number=version_number)
     releases = state.releases.deploy_candidate(Candidate(renumbered, source), state.log.next_index)
     return {"releases": releases, "release_jobs": []}
 

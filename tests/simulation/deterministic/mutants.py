@@ -10,6 +10,8 @@ from msgspec.structs import replace
 from maskvote.cloud import collection, commands_apply
 from maskvote.cloud import node as cloud_node
 from maskvote.cloud import proposer as cloud_proposer
+from maskvote.cloud.field.distribution import Distributor
+from maskvote.cloud.field.tables import LABELS
 from maskvote.cloud.releaser import Releaser
 from maskvote.cloud.version_lookup import CompactedVersionError, read_version_entry
 from maskvote.consensus import log, recovery, storage, witness_set
@@ -27,6 +29,7 @@ from maskvote.protocol.log_messages import Ballot, Header
 from maskvote.runtime.host import Host
 from maskvote.sensor import held_models
 from maskvote.sensor.budget import AirtimeBudget
+from maskvote.sensor.field_state import FieldState
 
 
 def _remove_sync(monkeypatch, role):
@@ -35,7 +38,7 @@ def _remove_sync(monkeypatch, role):
 
     def initialize_with_cached_store(host, store, transport, clock, *arguments):
         if transport.name.startswith(role):
-            methods = {name: getattr(store, name) for name in ("get", "put", "scan", "delete")}
+            methods = {name: getattr(store, name) for name in ("get", "put", "scan", "delete", "verify_rows")}
             store = SimpleNamespace(sync=partial(clock.call_later, 0.5, store.sync), **methods)
         initialize(host, store, transport, clock, *arguments)
 
@@ -148,7 +151,7 @@ def count_reports_twice(monkeypatch):
 
     def complete_with_repeated_tally(settings, state, first_pass, tallies, voters):
         first, last = min(tallies), max(tallies)
-        if len(voters[first].sensor_indexes) == len(voters[last].sensor_indexes):
+        if len(voters[first]) == len(voters[last]):
             tallies = tallies | {last: tallies[first]}
         return complete_round(settings, state, first_pass, tallies, voters)
 
@@ -214,6 +217,22 @@ def remove_command_deduplication(monkeypatch):
 
 def reuse_version_after_restore(monkeypatch):
     monkeypatch.setattr(log.QuorumLog, "needs_new_version", False)
+
+
+def remove_label_distribution(monkeypatch):
+    read_page = Distributor._read_page
+
+    def read_without_labels(distributor, table, gateway, key):
+        return (0, 0, b"", False) if table is LABELS else read_page(distributor, table, gateway, key)
+
+    monkeypatch.setattr(Distributor, "_read_page", read_without_labels)
+
+
+def acknowledge_unlogged_alarms(monkeypatch):
+    """A sensor takes any gateway's reply for the log's receipt."""
+    monkeypatch.setattr(
+        FieldState, "record_delivery", lambda field, _, __, status: field._handle_receipt(status.mark)
+    )
 
 
 def remove_release_computation(monkeypatch):

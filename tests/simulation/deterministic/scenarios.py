@@ -151,9 +151,10 @@ def run_vote_of_compacted_round(is_relayed):
 
 
 def run_forgeries(is_relayed):
-    """The leader and a gateway offer forged versions, and after a rollback forged releases."""
+    """The cloud nodes and a gateway offer forged versions, and after a rollback forged releases."""
     cluster = start_cluster(is_relayed=is_relayed)
-    cluster.backhaul.transports[cluster.find_leader().name].derive_extra_message = forge_message
+    for cloud in cluster.clouds:
+        cluster.backhaul.transports[cloud.name].derive_extra_message = forge_message
     cluster.serve_sensors(cluster.gateways[0], create_forging_gateway(cluster.gateways[0].node.intake))
     commit_rounds(cluster, 2)
     OperatorClient(cluster).submit_command(commands.RollBack(0))

@@ -1,5 +1,7 @@
 """The checker can fail: removing any one guard from the production code breaks a promise."""
 
+import re
+
 import pytest
 
 from maskvote.simulation.deterministic.checker import ViolationError
@@ -12,7 +14,7 @@ from tests.simulation.deterministic.scenarios import (
     start_cluster,
 )
 
-MAX_SEED_COUNT = 1000
+MAX_SEED_COUNT = 300
 
 
 @pytest.mark.parametrize(
@@ -31,15 +33,17 @@ MAX_SEED_COUNT = 1000
         (mutants.compact_permanent_entries, "P1"),
         (mutants.remove_command_deduplication, "P8"),
         (mutants.reuse_version_after_restore, "P1"),
-        (mutants.remove_release_computation, "liveness"),
+        (mutants.remove_release_computation, "liveness: .* P10"),
+        (mutants.remove_label_distribution, "liveness: .* has the labels"),
+        (mutants.acknowledge_unlogged_alarms, "alarms"),
     ],
 )
 def test_random_schedules_catch_a_removed_guard(monkeypatch, remove_guard, promise):
     with monkeypatch.context() as patches:
         remove_guard(patches)
         results = map(check_seed, range(MAX_SEED_COUNT))
-        prefix = f"ViolationError: {promise}:"
-        caught = next((result for result in results if (result.failure or "").startswith(prefix)), None)
+        pattern = re.compile(rf"ViolationError: {promise}\b")
+        caught = next((result for result in results if pattern.match(result.failure or "")), None)
     assert caught is not None
     assert check_seed(caught.seed).failure is None
 

@@ -134,12 +134,12 @@ class SimulatedTransport:
         self._decoded: dict[str, object] = {}
 
     def send(self, peers: Sequence[str], message: object) -> None:
-        self._send_message(peers, message)
         if (
             self.derive_extra_message is not None
             and (extra := self.derive_extra_message(message)) is not None
         ):
             self._send_message(peers, extra)
+        self._send_message(peers, message)
 
     def _send_message(self, peers: Sequence[str], message: object) -> None:
         if message is not self._last_message:

@@ -28,7 +28,7 @@ from maskvote.simulation.history.round_checks import decode_registry
 
 
 class ViolationError(BaseException):
-    """The message starts with the broken promise: P1 to P11, nonce, Paxos or liveness.
+    """The message starts with the broken promise: P1 to P11, alarms, nonce, Paxos or liveness.
 
     It is not an Exception, which a node may catch so that a lying peer cannot stop it.
     """

@@ -5,16 +5,14 @@ from typing import Any, cast
 from msgspec.structs import replace
 
 from maskvote.gateway.vote_intake import VoteIntake
-from maskvote.protocol.backhaul_messages import RoundUpdate
+from maskvote.protocol.backhaul_messages import RelayedRequest, RoundUpdate
 from maskvote.protocol.releases import CertifiedRelease
 from maskvote.protocol.versions import CertifiedVersion
 
 
 def forge_version(certified: CertifiedVersion) -> CertifiedVersion:
-    """Return a later version with other levels, under the certificate of `certified`."""
-    version = certified.version
-    publication = replace(version.publication, levels=version.publication.levels[::-1])
-    return replace(certified, version=replace(version, number=version.number + 2, publication=publication))
+    """Return a later version under the certificate of `certified`."""
+    return replace(certified, version=replace(certified.version, number=certified.version.number + 2))
 
 
 def forge_release(certified: CertifiedRelease | None) -> CertifiedRelease | None:
@@ -24,6 +22,7 @@ def forge_release(certified: CertifiedRelease | None) -> CertifiedRelease | None
 
 
 def forge_message(update: object) -> RoundUpdate | None:
+    update = update.request if isinstance(update, RelayedRequest) else update
     if not isinstance(update, RoundUpdate):
         return None
     if update.release is not None:

@@ -7,9 +7,10 @@ from functools import partial
 
 from maskvote.cloud.commands import Command, CommandRequest, RevokeGateways
 from maskvote.cloud.commands_apply import RepeatedCommandError, build_command_change
-from maskvote.cloud.node import CloudNode
+from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.consensus.backup import VerifiedBackup
-from maskvote.errors import InputError
+from maskvote.consensus.storage import DamagedEntryError
+from maskvote.errors import InputError, StalledError
 from maskvote.provisioning.cluster import FIRST_OPERATOR
 from maskvote.simulation.deterministic.checker import require
 from maskvote.simulation.deterministic.cluster import SimulatedCluster
@@ -105,6 +106,8 @@ class OperatorClient:
         command_id, checker = command.request.command_id, self._cluster.checker
         if isinstance(result, RepeatedCommandError):
             result = result.entry_index
+        if not isinstance(result, int | InputError | NotLeaderError | StalledError | DamagedEntryError):
+            raise result
         if isinstance(result, int):
             record = self._cluster.log.records.get(result)
             require(

@@ -18,6 +18,7 @@ from maskvote.simulation.deterministic.deployment import (
 )
 from maskvote.simulation.deterministic.disasters import MAX_REACTION_DELAY_S, Disasters
 from maskvote.simulation.deterministic.faults import FaultInjector
+from maskvote.simulation.deterministic.field import FieldActivity
 from maskvote.simulation.deterministic.operator_actions import EXTRA_SENSOR_COUNT, OperatorActions
 from maskvote.simulation.deterministic.reads import Reader
 
@@ -73,6 +74,7 @@ class Schedule:
         self._injector.on_fault = lambda action, name: self._record_event(name, "FAULT", {"action": action})
         self._actions, self._reader = OperatorActions(cluster, gateway_change), Reader(cluster)
         self._disasters = Disasters(cluster, self._injector, self._reader)
+        self._field = FieldActivity(cluster, self._actions.operator)
         self._event_counts: Counter[str] = Counter()
         cluster.event_sinks.append(self._record_event)
 
@@ -97,6 +99,7 @@ class Schedule:
         cluster.wait_until(self._find_pending_command, CONVERGENCE_TIMEOUT_S)
         convergence = Convergence(cluster, self._reader, self._actions.revoked_sensors)
         cluster.wait_until(convergence.find_blocker, CONVERGENCE_TIMEOUT_S)
+        cluster.wait_until(self._field.find_blocker, CONVERGENCE_TIMEOUT_S)
         cluster.check_airtime()
         return self._count_coverage(convergence)
 
@@ -128,6 +131,7 @@ class Schedule:
             start_read = partial(self._reader.start_read, random.choice(self.cluster.clouds))
             scheduler.call_later(random.uniform(0, FAULT_PHASE_S), start_read)
         self._actions.schedule_actions(FAULT_PHASE_S - 2)
+        self._field.schedule_actions(FAULT_PHASE_S)
         if self._disaster is not None:
             disasters, start_s = self._disasters, random.uniform(2, FAULT_PHASE_S - 2 * MAX_REACTION_DELAY_S)
             scheduler.call_later(
@@ -156,7 +160,14 @@ class Schedule:
         counts.update(
             {
                 kind: self._event_counts[kind]
-                for kind in ("ballot_started", "round_delayed", "vote_conflict", "entry_repaired")
+                for kind in (
+                    "ballot_started",
+                    "round_delayed",
+                    "vote_conflict",
+                    "entry_repaired",
+                    "labels_received",
+                    "alarm_acknowledged",
+                )
             }
         )
         audit_trail = [record.command for record in log.records.values() if record.command is not None]
