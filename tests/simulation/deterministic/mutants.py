@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 from msgspec.structs import replace
 
+from maskvote.aggregation.rule import DistrictVotes
 from maskvote.cloud import collection, commands_apply
 from maskvote.cloud import node as cloud_node
 from maskvote.cloud import proposer as cloud_proposer
@@ -21,7 +22,7 @@ from maskvote.consensus.recovery import RecoveryProposer
 from maskvote.consensus.repair import Repairer
 from maskvote.consensus.snapshot import Snapshot
 from maskvote.consensus.witness import Witness
-from maskvote.gateway import held_version
+from maskvote.gateway import held_version, reporter
 from maskvote.gateway.vote_log import VoteLog
 from maskvote.protocol import round_quorum
 from maskvote.protocol.entries import EntryRecord
@@ -156,6 +157,15 @@ def count_reports_twice(monkeypatch):
         return complete_round(settings, state, first_pass, tallies, voters)
 
     monkeypatch.setattr(collection, "complete_round", complete_with_repeated_tally)
+
+
+def count_vote_twice(monkeypatch):
+    """A gateway reports its first sensor's vote in place of every other, in both passes."""
+
+    def create_votes(round_number, sensor_indexes, strata, payloads):
+        return DistrictVotes(round_number, sensor_indexes, strata, payloads[[0] * len(payloads)])
+
+    monkeypatch.setattr(reporter, "DistrictVotes", create_votes)
 
 
 def remove_sensor_release_check(monkeypatch):

@@ -24,6 +24,7 @@ MAX_SEED_COUNT = 300
         (mutants.remove_cloud_fsync, "P1"),
         (mutants.remove_deduplication, "P3"),
         (mutants.count_reports_twice, "P3"),
+        (mutants.count_vote_twice, "P3"),
         (mutants.remove_witness_promise, "Paxos"),
         (mutants.remove_witness_headers, "P1"),
         (mutants.remove_second_copy, "P1"),

@@ -34,4 +34,6 @@ def compare_round(
     )
     committed = CommittedRound(entry.index, record.version, record.round, registry, previous)
     expected = recompute_round(committed, previous, senders, payloads, {})
-    return (expected.optimizer, expected.publication) == (actual.optimizer, record.version.publication)
+    is_equal = (expected.optimizer, expected.publication) == (actual.optimizer, record.version.publication)
+    # The audit corrects a wrong tally, but no gateway of a schedule sends one.
+    return is_equal and not record.round.diagnostics.failed_audit_districts
