@@ -88,7 +88,7 @@ def _list_constants(model: Model) -> dict[str, object]:
     settings, layout = model.settings, _plan_activations(model.settings)
     fitted, view_count = settings.scaling, VIEW_COUNTS[settings.scaling.feature_version]
     specified = get_recorded_specification(FEATURE_VERSION).constants
-    scratch_size = max(features.FEATURE_COUNT, *(rows for rows, _ in settings.layer_shapes))
+    scratch_size = max(features.FEATURE_COUNT, *(2 * rows for rows, _ in settings.layer_shapes))
     return {
         **{
             key.partition(".")[2]: value for key, value in specified.items() if isinstance(value, int | float)

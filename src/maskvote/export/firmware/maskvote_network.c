@@ -82,27 +82,52 @@ float maskvote_get_inactive_output(int layer)
     return -(MASKVOTE_ACTIVATION_OFFSET + (layer == 0 ? MASKVOTE_PAIR_OFFSET : 0.0f));
 }
 
-/* The patch layer keeps the larger output of each pair of positions. The last layer has no activation function. */
+/* Add the products of two input rows with two columns to sums[2 * column + row]; each load serves two products. */
+static void multiply_block(const float *row, uint32_t row_step, const float *column, uint32_t count, float *sums)
+{
+    const float *end = row + count, *next_row = row + row_step;
+    const float *next_column = column + count + MASKVOTE_BIAS_ROW_COUNT;
+    float first = sums[0], second = sums[1], third = sums[2], fourth = sums[3];
+    do {
+        const float input = *row++, next_input = *next_row++, weight = *column++, next_weight = *next_column++;
+        first += input * weight, second += next_input * weight;
+        third += input * next_weight, fourth += next_input * next_weight;
+    } while (row < end);
+    sums[0] = first, sums[1] = second, sums[2] = third, sums[3] = fourth;
+}
+
+/* Columns go in pairs, and so do positions; an odd last one is paired with itself. The patch layer keeps the larger
+ * output of each pair of positions. The last layer has no activation function. */
 static void apply_layer(const uint8_t *levels, int layer, float *activations, bool *is_odd_larger)
 {
-    const uint32_t input_count = maskvote_layer_rows[layer] - MASKVOTE_BIAS_ROW_COUNT;
+    const uint32_t row_count = maskvote_layer_rows[layer], input_count = row_count - MASKVOTE_BIAS_ROW_COUNT;
     const uint32_t column_count = maskvote_layer_columns[layer], stride = maskvote_layer_strides[layer];
-    const uint32_t output_count = maskvote_layer_positions[layer] * column_count;
-    const float inactive_output = maskvote_get_inactive_output(layer);
+    const uint32_t position_count = maskvote_layer_positions[layer];
+    const bool is_last = layer == MASKVOTE_LAYER_COUNT - 1;
+    const float lowest = is_last ? -INFINITY : 0.0f, offset = is_last ? 0.0f : maskvote_get_inactive_output(layer);
     float *weights = activations + MASKVOTE_SCRATCH_START, *outputs = activations + maskvote_layer_outputs[layer];
-    for (uint32_t column = 0; column < column_count; column++) {
-        maskvote_generate_column(levels, layer, column, weights);
-        const float bias = MASKVOTE_BIAS_ROW_COUNT * compute_mean(weights + input_count, MASKVOTE_BIAS_ROW_COUNT);
-        const float *inputs = activations + maskvote_layer_inputs[layer];
-        for (uint32_t output = column; output < output_count; output += column_count, inputs += stride) {
-            float sum = bias + maskvote_compute_dot_product(inputs, weights, input_count);
-            if (layer == 0) {
-                const float odd = bias + maskvote_compute_dot_product(inputs + input_count, weights, input_count);
-                if (is_odd_larger)
-                    is_odd_larger[output] = odd > sum;
-                sum = get_maximum(sum, odd);
+    for (uint32_t column = 0; column < column_count; column += 2) {
+        const uint32_t columns[2] = {column, column + (column + 1 < column_count)};
+        float biases[2];
+        for (int member = 0; member < 2; member++) {
+            float *values = weights + member * row_count;
+            maskvote_generate_column(levels, layer, columns[member], values);
+            biases[member] = MASKVOTE_BIAS_ROW_COUNT * compute_mean(values + input_count, MASKVOTE_BIAS_ROW_COUNT);
+        }
+        for (uint32_t position = 0; position < position_count; position += layer == 0 ? 1 : 2) {
+            const bool has_next = layer > 0 && position + 1 < position_count;
+            const float *inputs = activations + maskvote_layer_inputs[layer] + position * stride;
+            float sums[4] = {biases[0], biases[0], biases[1], biases[1]};
+            multiply_block(inputs, layer == 0 ? input_count : has_next * stride, weights, input_count, sums);
+            for (int member = 0; member < 2; member++) {
+                const uint32_t output = position * column_count + columns[member];
+                const bool is_odd_kept = layer == 0 && sums[2 * member + 1] > sums[2 * member];
+                outputs[output] = get_maximum(sums[2 * member + is_odd_kept], lowest) + offset;
+                if (has_next)
+                    outputs[output + column_count] = get_maximum(sums[2 * member + 1], lowest) + offset;
+                else if (layer == 0 && is_odd_larger)
+                    is_odd_larger[output] = is_odd_kept;
             }
-            outputs[output] = layer == MASKVOTE_LAYER_COUNT - 1 ? sum : get_maximum(sum, 0.0f) + inactive_output;
         }
     }
 }

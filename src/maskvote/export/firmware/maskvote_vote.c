@@ -41,6 +41,11 @@ static void add_multiple(float *targets, uint32_t stride, const float *values, f
         targets[index] += factor * *values++;
 }
 
+static float *locate_error(maskvote_vote *vote, uint32_t activation_index)
+{
+    return vote->errors + (activation_index - MASKVOTE_FIRST_ERROR);
+}
+
 /* Add the layer's gradient to the vote if it is voted, and pass the errors of its outputs to its inputs. */
 static void propagate_layer(maskvote_vote *vote, int layer)
 {
@@ -49,7 +54,7 @@ static void propagate_layer(maskvote_vote *vote, int layer)
     const bool is_voted = maskvote_vote_starts[layer] < maskvote_vote_starts[layer + 1];
     const float inactive_output = layer == MASKVOTE_LAYER_COUNT - 1 ? -INFINITY : maskvote_get_inactive_output(layer);
     const float *outputs = vote->activations + maskvote_layer_outputs[layer];
-    const float *errors = vote->errors + maskvote_layer_outputs[layer];
+    const float *errors = locate_error(vote, maskvote_layer_outputs[layer]);
     float *weights = vote->activations + MASKVOTE_SCRATCH_START;
     for (uint32_t column = 0; column < column_count; column++) {
         bool has_weights = false;
@@ -64,7 +69,7 @@ static void propagate_layer(maskvote_vote *vote, int layer)
                 if (!has_weights)
                     maskvote_generate_column(vote->levels, layer, column, weights);
                 has_weights = true;
-                add_multiple(vote->errors + input, 1, weights, errors[output], input_count);
+                add_multiple(locate_error(vote, input), 1, weights, errors[output], input_count);
             }
             if (is_voted) {
                 float *gradient = vote->values + maskvote_vote_starts[layer] + column;
@@ -86,7 +91,7 @@ static void propagate_pooling(maskvote_vote *vote)
         uint32_t highest = start + channel;
         for (uint32_t index = highest; index < end; index += channel_count)
             highest = vote->activations[index] > vote->activations[highest] ? index : highest;
-        vote->errors[highest] = vote->errors[maskvote_layer_inputs[MASKVOTE_HIDDEN_LAYER] + channel];
+        *locate_error(vote, highest) = *locate_error(vote, maskvote_layer_inputs[MASKVOTE_HIDDEN_LAYER] + channel);
     }
 }
 
@@ -115,9 +120,9 @@ float maskvote_add_vote_clip(maskvote_vote *vote, const float features[MASKVOTE_
         run_view(vote, features + highest_view * MASKVOTE_VIEW_SIZE, shift);
 
     const float error = 0.5f * tanhf(0.5f * logit) + (is_leak ? -0.5f : 0.5f);
-    for (uint32_t index = 0; index < MASKVOTE_SCRATCH_START; index++)
+    for (uint32_t index = 0; index < MASKVOTE_ERROR_COUNT; index++)
         vote->errors[index] = 0.0f;
-    vote->errors[maskvote_layer_outputs[MASKVOTE_LAYER_COUNT - 1]] = error;
+    *locate_error(vote, maskvote_layer_outputs[MASKVOTE_LAYER_COUNT - 1]) = error;
     for (int layer = MASKVOTE_LAYER_COUNT - 1; layer >= 0; layer--) {
         propagate_layer(vote, layer);
         if (layer == MASKVOTE_HIDDEN_LAYER)

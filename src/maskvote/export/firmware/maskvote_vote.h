@@ -15,6 +15,10 @@
 extern "C" {
 #endif
 
+/* Each activation has an error, except the network's inputs. */
+#define MASKVOTE_FIRST_ERROR (MASKVOTE_POSITION_COUNT * MASKVOTE_INPUT_COUNT)
+#define MASKVOTE_ERROR_COUNT (MASKVOTE_SCRATCH_START - MASKVOTE_FIRST_ERROR)
+
 typedef struct {
     /* One per voted weight: the gradient, which maskvote_finish_vote turns into the expected vote. */
     float values[MASKVOTE_VOTE_BIT_COUNT];
@@ -23,7 +27,7 @@ typedef struct {
     uint32_t step, clip_count, leak_count;
     float squared_errors;
     float activations[MASKVOTE_ACTIVATION_COUNT];
-    float errors[MASKVOTE_SCRATCH_START > MASKVOTE_VIEW_SIZE ? MASKVOTE_SCRATCH_START : MASKVOTE_VIEW_SIZE];
+    float errors[MASKVOTE_ERROR_COUNT > MASKVOTE_VIEW_SIZE ? MASKVOTE_ERROR_COUNT : MASKVOTE_VIEW_SIZE];
     bool is_odd_larger[MASKVOTE_PAIR_OUTPUT_COUNT], has_invalid_clip;
 } maskvote_vote;
 
