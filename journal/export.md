@@ -84,7 +84,11 @@ whitening matrices, as triangles in flash, and the whole computation.
 |---|---|---|
 | float32 in RAM | 60 kB more | Over the 64 kB goal |
 | int8 in RAM | 15 kB more | Inference could not share the code within 48 kB |
-| One column at a time from the levels and a table of signs | 0.9 kB | Chosen: 71 million instructions for 32 clips, shared with inference |
+| Two columns at a time from the levels and a table of signs | 1.6 kB | Chosen, and shared with inference |
 
-The first two rows are calculated. Clusters from 0.1.0 have no fixed whitening; their export fixes it at the exported
+The first two rows are calculated. A vote on 32 clips took 71 million instructions with one view per clip, and 130 million
+once it trained on each clip's higher view. Multiplying two positions by two columns at once gave 105 million, against a
+goal of 90. Keeping both views' activations would save a repeated forward pass, for 14 kB.
+
+Clusters from 0.1.0 have no fixed whitening; their export fixes it at the exported
 mask.

@@ -39,6 +39,7 @@ from tests.fuzz.backhaul_targets import create_unchecked_cluster
 from tests.fuzz.mutation import encode_examples, mutate_msgpack
 from tests.fuzz.target import Target
 from tests.recordings.clip_files import HEADER, create_model, generate_samples
+from tests.recordings.test_decoding import ID3V1_TAG, LIST_CHUNK, encode_samples
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
 SECRET = "5e" * 32
@@ -98,7 +99,11 @@ def build_audio_seeds():
     for container, subtype in (("WAV", "PCM_16"), ("WAVEX", "FLOAT"), ("RF64", "PCM_24"), ("FLAC", "PCM_16")):
         file = io.BytesIO()
         soundfile.write(file, np.stack([samples, -samples], 1), 2000, subtype, format=container)
-        seeds.append(file.getvalue())
+        seeds += [
+            file.getvalue() + trailer for trailer in (b"", LIST_CHUNK, ID3V1_TAG, file.getvalue()[-300:])
+        ]
+    for container, subtype in (("WAV", "IMA_ADPCM"), ("W64", None), ("AIFF", None), ("AU", None)):
+        seeds.append(bytes(encode_samples(container, subtype, generate_samples(0, 8000, 0.06))))
     return seeds
 
 

@@ -1,0 +1,73 @@
+# Two views of a clip
+
+Problem: a level was the log of a band's mean power, and intermittency contains its harmonic mean. One loud sample
+dominates the first, and one silent frame the second. A 40 ms gap, a gain ramp, leading zeros or a click took the
+balanced accuracy from 93 to between 52 and 69, without a warning. No test had such a clip, because every signal family
+made ideal recordings.
+
+## Which filters
+
+A prototype on whole clips, with one seed of four families and the 3-bit mask. The middle columns are the recall with an
+added sound:
+
+| Features | Accuracy | Transient sounds | Steady sounds | Worst artifact |
+|---|---|---|---|---|
+| Mean power | 93.2 | 77 | 82 | 52 |
+| Only the transient limiter | 93.2 | 84 | 83 | |
+| Only the tone limiter | 93.3 | 82 | 91 | |
+| Only frames weighted by inverse power | 93.2 | 87 | 82 | |
+| Only a geometric mean | 93.1 | 83 | 81 | |
+| Both limiters, the weights, and dropouts cut out | 93.1 | 89 | 91 | 92 |
+
+The last row alone fails: a whistling leak is a tone, and its recall fell from 98 to 12. Scoring both versions with one
+mask and taking the maximum restored 95. Two masks were worse under poisoning (72 and 81 against 82 and 85 recall).
+
+## From the prototype to a specification
+
+C must compute the same in bounded RAM, and ONNX without data-dependent Python.
+
+| Choice | Rejected | Why |
+|---|---|---|
+| Blocks of 1.024 s, features averaged | Quantiles of the whole clip; a last block that overlaps the previous one | One buffer, filtered in place: 48 kB at 8 kHz. An overlap needs a second buffer of 33 kB |
+| A block weighs its length times its background's amplitude | Equal weights | A block that is mostly muted has silence as its median, so it cannot find its own dropout |
+| Runs of equal samples are dropped first | Treating zeros as dropouts | Padding then changes no feature at all, whatever its length |
+| The full view limits clicks above 5 times the 85th percentile | Leaving clicks to the steady view | Under a maximum, one view is enough for a false alarm. The cost is that sparse knocks shrink in both views |
+| Ramps are levelled above -10 dB | Cutting only | A fade of 0.5 s would otherwise leave a long ramp |
+| Limiters have a continuous curve | Replacing a peak above a threshold | A step lets float32 and float64 decide differently. Only the cut of a dropout remains a step |
+| Triangular cells every 4 bins; a median every 8 bins | Sliding filters | A quarter and an eighth of the sorting |
+| Long frames are spread over the block | A fixed hop | A cut left up to 56 ms in no frame. The loss to 0.2 s of zeros over a 1 s `builtin` clip fell from 1.5 to 1.1 |
+
+What an artifact still costs is the audio that it destroyed. On 4,000 `builtin` clips, a ramp from -60 dB over 0.1 s
+costs 0.5 points, and deleting its first 0.09 s from the clean clip costs 0.3.
+
+The constants sit on a plateau. One change at a time, with the 3-bit network trained on 7,000 pooled clips of each of
+five families (seed 1, no augmentation):
+
+| Change | Clean accuracy | Mean loss to an added sound |
+|---|---|---|
+| Specification 1 | 92.9 | 10.1 |
+| Specification 2 | 93.5 | 7.2 |
+| Taper of a quarter of the block | 93.4 | 7.0 |
+| Tone median of 40 bins | 93.6 | 7.1 |
+| Transient ratio 4 | 93.0 | 6.9 |
+| Transient ratio 8 on the 15th percentile | 93.5 | 7.0 |
+| Quiet window of 3 bands | 93.4 | 7.2 |
+
+## Speed
+
+Two views need 14 FFT passes over the samples where one needed 4, and take 0.85 ms instead of 0.29 ms per second of
+audio at 8 kHz. `predict` is no slower all the same, because it had analyzed one clip per call, and now batches blocks
+across clips and scores in its workers. Three alternating runs on 100,000 clips and 32 idle cores:
+
+| | Command | API | CPU of the command | 10,000 clips on 2 cores | One clip |
+|---|---|---|---|---|---|
+| Before | 6.2 to 7.2 s | 7.0 to 7.3 s | 124 s | 5.1 to 5.2 s | 0.54 to 0.66 s |
+| After | 6.1 to 6.4 s | 7.2 to 7.4 s | 141 to 144 s | 4.9 to 5.4 s | 0.70 to 0.86 s |
+
+A reported gap between the command and the API (29 s against 13 s, on shared cores) did not appear on idle ones. One
+real loss did: glibc returned each batch's arrays to the kernel, and the page faults raised the CPU time for 5,000 clips
+from 6.3 to 9.5 s. Batches of 2^17 samples were fastest (2^15: 27% slower, 2^18: 36%). A native module was not built:
+FFTs are a third of the time, and installing must not need a compiler.
+
+On a microcontroller the cost is real: 48 million instructions per second of audio instead of 10, and at 48 kHz 262 kB
+of RAM instead of 62.
