@@ -184,6 +184,39 @@ def test_no_file_of_a_cloud_node_or_backup_holds_a_sensors_key(cluster, tmp_path
     assert find_secrets(cluster.directory.glob("nodes/gateway-2/**/*")) == [False, False, True]
 
 
+def test_restore_enrolls_its_caller_and_names_a_gateway_that_is_newer_than_the_backup(cluster, tmp_path):
+    revoked, later = tmp_path / "revoked", tmp_path / "later"
+    cluster.run("operators", "issue", "revoked", "-o", revoked, *ADMINISTRATOR)
+    cluster.run("operators", "revoke", "revoked")
+    cluster.run("backup", tmp_path / "backup")
+    cluster.run("operators", "issue", "later", "-o", later, *ADMINISTRATOR)
+    cluster.run("nodes", "replace", "gateway-1")
+    cluster.stop_nodes("gateway-1")
+    cluster.start_node("gateway-1")
+    cluster.wait_for_nodes()
+    cluster.kill_nodes(*CLOUDS)
+    for name in CLOUDS:
+        shutil.rmtree(cluster.directory / "nodes" / name / "state")
+        cluster.start_node(name)
+    arguments = ("restore", tmp_path / "backup", "--after-disk-loss")
+    with pytest.raises(InputError, match="'revoked' is revoked"):
+        wait_until(lambda: cluster.run(*arguments, credentials=revoked), "a refusal")
+    wait_until(lambda: cluster.run(*arguments, credentials=later), "a restore")
+    assert is_accepted(cluster, later)
+    cluster.wait_for_nodes()
+    cluster.wait_for_status(lambda status: "`nodes replace`): gateway-1" in status.reason)
+    wait_until(lambda: cluster.is_sensor_served(cluster.directory / "sensors/s1-0.toml"), "the held keys")
+    cluster.run("nodes", "replace", "gateway-1")
+    assert "lack sensor keys" not in cluster.client.get_status().reason
+
+
+def test_damaged_fleet_secret_issues_no_keys(tmp_path):
+    authority.create_authority(tmp_path, {}, {})
+    (tmp_path / "fleet.secret").write_bytes(bytes(32))
+    with pytest.raises(InputError, match="does not match fleet_secret_sha256"):
+        authority.load_authority(tmp_path)
+
+
 def test_gateway_with_an_empty_disk_learns_a_cloud_nodes_new_address_without_a_leader(cluster):
     (addresses,) = allocate_local_addresses(1)
     cluster.kill_nodes("cloud-0", "gateway-2")

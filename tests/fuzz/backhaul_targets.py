@@ -2,20 +2,23 @@
 
 import random
 from contextlib import suppress
+from functools import cache
 
 import msgspec
 
 from maskvote.cloud import commands
 from maskvote.cloud.commands_apply import build_command_change
+from maskvote.cloud.pair_keys import PAIR_KEYS_PART, add_keys, get_key_table, replace_gateway_keys
 from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips, encode_clips
 from maskvote.protocol import backhaul_messages as messages
 from maskvote.protocol.level_diffs import decode_level_diff, encode_level_diff
+from maskvote.protocol.sealed_keys import SealedKeys, unseal_secret
 from maskvote.provisioning.cluster import FIRST_OPERATOR
 from maskvote.runtime.framing import FrameReader, encode_frame
 from maskvote.runtime.links import MALFORMED_FRAME_ERRORS
 from maskvote.simulation.deterministic.cluster import SimulatedCluster
-from maskvote.simulation.deterministic.deployment import ANCHOR, create_deployment
+from maskvote.simulation.deterministic.deployment import ANCHOR, create_deployment, derive_key
 from tests.fuzz.mutation import MUTATION_SIZE_BYTES, encode_examples, mutate_msgpack
 from tests.fuzz.target import Target
 
@@ -138,6 +141,30 @@ def check_command(data):
         wait_for_version(cluster, node.state.version.number + 2)
 
 
+@cache
+def get_key_state():
+    cluster = create_unchecked_cluster()
+    cluster.boot_machines()
+    return cluster.clouds[0].node.state
+
+
+def check_sealed_keys(data):
+    state = get_key_state()
+    with suppress(InputError):
+        replace_gateway_keys(state, commands.EnrollNode("gateway-0", 0, "a:1", "a:2", pair_keys=data))
+    try:
+        keys = msgspec.msgpack.decode(data, type=SealedKeys)
+    except (msgspec.DecodeError, ValueError, RecursionError):
+        return
+    unseal_secret(keys.sealed_secret, derive_key("gateway-0"))
+    with suppress(InputError):  # No key is missing, so no addition may change the table.
+        assert add_keys(state, [keys]).parts[PAIR_KEYS_PART] == get_key_table(state)
+
+
+def build_sealed_key_seeds():
+    return [msgspec.msgpack.encode(keys) for keys in get_key_table(get_key_state()).values()]
+
+
 def check_level_diff(data):
     with suppress(ValueError):
         assert len(decode_level_diff(data, bytes(64))) == 64
@@ -145,6 +172,7 @@ def check_level_diff(data):
 
 TARGETS = {
     "level_diff": Target(check_level_diff, lambda: [encode_level_diff(bytes(range(64)), bytes(64))]),
+    "sealed_keys": Target(check_sealed_keys, build_sealed_key_seeds),
     "frames": Target(check_frames, build_frame_seeds, MAX_FRAME_SIZE_BYTES),
     "lying_gateway": Target(
         check_lying_gateway, lambda: [random.Random(seed).randbytes(500) for seed in range(4)], 500

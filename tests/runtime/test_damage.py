@@ -1,6 +1,8 @@
 """Checksums, scrubbing and migrations of stored rows."""
 
+import random
 import sqlite3
+from collections import Counter
 from contextlib import closing
 
 import pytest
@@ -9,7 +11,13 @@ from maskvote.errors import DamagedRowError, StorageError
 from maskvote.runtime.host import SCRUB_INTERVAL_S, Host
 from maskvote.runtime.migrations import FORMAT_TABLE, migrate_table
 from maskvote.runtime.scrubbing import start_scrubbing
-from maskvote.runtime.store import STORE_FILE_NAME, SqliteStore, find_damaged_rows, scan_intact_rows
+from maskvote.runtime.store import (
+    SMALL_PAGE_SIZE_BYTES,
+    STORE_FILE_NAME,
+    SqliteStore,
+    find_damaged_rows,
+    scan_intact_rows,
+)
 from tests.runtime.fakes import ManualClock, RecordingTransport
 
 ROWS = [(key, bytes([key, 255])) for key in range(5)]
@@ -75,10 +83,35 @@ def test_scrubbing_finds_old_and_new_damage_across_batches(store):
     assert found == [("large", 7), ("rows", 1)]
 
 
+def test_no_flipped_bit_of_the_file_changes_or_hides_a_row_silently(store):
+    store.close()
+    content, outcomes, rng = store.path.read_bytes(), Counter(), random.Random(0)
+    for offset in (offset for offset, value in enumerate(content) if value):
+        store.path.write_bytes(
+            content[:offset] + bytes([content[offset] ^ 1 << rng.randrange(8)]) + content[offset + 1 :]
+        )
+        try:
+            with closing(SqliteStore(store.path.parent)) as reopened:
+                assert find_damaged_rows(reopened) or reopened.scan("rows") == ROWS
+                outcomes["row" if find_damaged_rows(reopened) else "harmless"] += 1
+        except StorageError:
+            outcomes["file"] += 1
+    assert outcomes.keys() == {"row", "file", "harmless"}
+
+
+def test_page_that_hides_its_last_row_is_refused(store):
+    store.close()
+    content = bytearray(store.path.read_bytes())
+    content[SMALL_PAGE_SIZE_BYTES + 4] ^= 1  # The cell count of the table's page falls from 5 to 4.
+    store.path.write_bytes(content)
+    with pytest.raises(StorageError, match="move the state directory away"):
+        SqliteStore(store.path.parent)
+
+
 def test_store_of_format_1_gets_checksums(tmp_path):
     execute_script(
         tmp_path / STORE_FILE_NAME,
-        "CREATE TABLE rows (key INTEGER PRIMARY KEY, value BLOB NOT NULL);"
+        'CREATE TABLE "rows" (key INTEGER PRIMARY KEY, value BLOB NOT NULL);'
         "INSERT INTO rows VALUES (3, x'0102'); PRAGMA user_version=1",
     )
     assert reopen_store(SqliteStore(tmp_path)).scan("rows") == [(3, b"\1\2")]

@@ -15,7 +15,7 @@ from maskvote.cloud.field.service import FieldCoordinator
 from maskvote.cloud.gateway_session import GatewaySession
 from maskvote.cloud.gateway_watchdog import GatewayWatchdog
 from maskvote.cloud.migration import upgrade_parts
-from maskvote.cloud.pair_keys import start_key_migration
+from maskvote.cloud.pair_keys import get_sealed_keys, list_gateways_without_keys, start_key_migration
 from maskvote.cloud.proposer import ChangeBuilder, DoneCallback, NotLeaderError, Proposer
 from maskvote.cloud.publisher import Publisher, precompute_round
 from maskvote.cloud.recovery import Recoverer
@@ -203,6 +203,19 @@ class CloudNode:
     def prepare_round(self) -> None:
         """Prepare the open round now, for a simulator whose clock reaches the deadline before the timer."""
         self._publisher.prepare_round()
+
+    def list_keyless_gateways(self) -> list[int]:
+        """Return the gateways that lack sensor keys, also because their own key is newer than a restored
+        log."""
+        if not self.log.is_caught_up:
+            return []
+        sessions = self._publisher.sessions.items()
+        unknown = [
+            index
+            for index, session in sessions
+            if not get_sealed_keys(self.state, index, session.generation).sealed_secret
+        ]
+        return sorted({*unknown, *list_gateways_without_keys(self.state)})
 
     def get_status(self) -> RoundStatus:
         coordinator, version, sessions = self._coordinator, self.state.version, self._publisher.sessions

@@ -2,6 +2,7 @@
 
 import dataclasses
 import datetime
+import hashlib
 import os
 from dataclasses import dataclass
 from pathlib import Path
@@ -44,6 +45,7 @@ class AuthorityConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     cluster_id: str
     cloud: dict[str, Any] = {}
     gateway: dict[str, Any] = {}
+    fleet_secret_sha256: str | None = None  # Release 0.1.0 wrote none.
 
 
 @dataclass(frozen=True)
@@ -68,7 +70,9 @@ def create_authority(
     directory: Path, cloud_overrides: dict[str, Any], gateway_overrides: dict[str, Any]
 ) -> Authority:
     create_private_directory(directory)
-    config = AuthorityConfig(1, os.urandom(CLUSTER_ID_SIZE_BYTES).hex(), cloud_overrides, gateway_overrides)
+    cluster_id, fleet_secret = os.urandom(CLUSTER_ID_SIZE_BYTES).hex(), os.urandom(FLEET_SECRET_SIZE_BYTES)
+    digest = hashlib.sha256(fleet_secret).hexdigest()
+    config = AuthorityConfig(1, cluster_id, cloud_overrides, gateway_overrides, digest)
     key = Ed25519PrivateKey.generate()
     subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"maskvote root {config.cluster_id}")])
     certificate = (
@@ -77,7 +81,7 @@ def create_authority(
         .add_extension(_build_key_usage(is_authority=True), critical=True)
         .sign(key, None)
     )
-    authority = Authority(directory, config, key, certificate, os.urandom(FLEET_SECRET_SIZE_BYTES))
+    authority = Authority(directory, config, key, certificate, fleet_secret)
     write_private_file(directory / "authority.toml", encode_toml(msgspec.structs.asdict(config)))
     write_private_file(directory / "root.key", _encode_private_key(key))
     write_private_file(directory / "root.crt", certificate.public_bytes(Encoding.PEM))
@@ -97,6 +101,8 @@ def load_authority(directory: Path) -> Authority:
         raise InputError(f"{directory}: root.key does not match root.crt")
     if len(fleet_secret) != FLEET_SECRET_SIZE_BYTES:
         raise InputError(f"{directory}: fleet.secret is not {FLEET_SECRET_SIZE_BYTES} bytes long")
+    if config.fleet_secret_sha256 not in (None, hashlib.sha256(fleet_secret).hexdigest()):
+        raise InputError(f"{directory}: fleet.secret does not match fleet_secret_sha256 in authority.toml")
     return Authority(directory, config, key, certificate, fleet_secret)
 
 

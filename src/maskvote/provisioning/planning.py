@@ -39,7 +39,7 @@ def plan_parameters(
     if start_model is None:
         settings = create_settings(trusted, seed, **model_options)
     else:
-        settings = _adopt_model(start_model, trusted, model_options.get("min_vote_clip_count"))
+        settings = adopt_model(start_model, trusted, model_options.get("min_vote_clip_count"))
     planner = create_planner(settings, radio, registry, districts)
     schedule = planner.choose_valid_schedule(round_count, round_period_s, cohort_size)
     if start_model is None:
@@ -56,7 +56,7 @@ def create_restarted_state(settings: TrainingSettings, trusted: LabelledClips, m
     return restart_schedule(settings, initialize_state(settings, trusted), model.publication)
 
 
-def _adopt_model(
+def adopt_model(
     model: Model,
     trusted: LabelledClips,
     min_vote_clip_count: int | None,

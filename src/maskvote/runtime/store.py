@@ -22,6 +22,9 @@ SMALL_WAL_PAGE_COUNT = 128
 # before the deadline (journal/serving-performance.md).
 LARGE_WAL_PAGE_COUNT = 80
 ROW_COST_BYTES = 2048  # Reading a row takes about as long as checksumming this much.
+SQLITE_ERRORS = (sqlite3.Error, UnicodeDecodeError)  # An error's message can quote a damaged schema.
+DAMAGE_ADVICE = "move the state directory away and restart, to copy the state from the other nodes"
+COLUMNS = "key INTEGER PRIMARY KEY, value BLOB NOT NULL, checksum INTEGER"
 
 RowId = tuple[str, int]  # (table, key)
 FIRST_ROW: RowId = ("", -MAX_KEY - 1)
@@ -142,7 +145,7 @@ class SqliteStore:
                             return damaged_rows, (table, key)
                         else:
                             max_size_bytes -= ROW_COST_BYTES + len(value)
-            except sqlite3.Error as error:
+            except SQLITE_ERRORS as error:
                 raise self._record_failure(error) from error
         return damaged_rows, None
 
@@ -167,6 +170,9 @@ class SqliteStore:
         self._execute(
             f"PRAGMA wal_autocheckpoint={SMALL_WAL_PAGE_COUNT if is_small else LARGE_WAL_PAGE_COUNT}"
         )
+        # Checksums cannot show a row that a damaged page header hides.
+        if (result := self._execute("PRAGMA quick_check(1)")[0][0]) != "ok":
+            raise StorageError(f"{self.path} is damaged ({result.splitlines()[-1]}); {DAMAGE_ADVICE}")
         stored_format = self._execute("PRAGMA user_version")[0][0]
         if stored_format == 0:
             self._execute(f"PRAGMA user_version={STORE_FORMAT}")
@@ -174,6 +180,10 @@ class SqliteStore:
             self._add_checksums()
         elif stored_format != STORE_FORMAT:
             raise StorageError(f"{self.path} has format {stored_format}; this release reads {STORE_FORMAT}")
+        # With a damaged "PRIMARY KEY" the schema is still valid, and its table seems empty.
+        for table, statement in self._execute("SELECT name, sql FROM sqlite_master"):
+            if statement != f'CREATE TABLE "{table}" ({COLUMNS})':
+                raise StorageError(f"{self.path} is damaged (the schema of {table!r}); {DAMAGE_ADVICE}")
 
     def _add_checksums(self) -> None:
         """Migrate from format 1 in one transaction, which also covers user_version."""
@@ -187,7 +197,7 @@ class SqliteStore:
         self._execute("COMMIT")
 
     def _list_tables(self) -> list[str]:
-        rows = self._execute("SELECT name FROM sqlite_master WHERE type = 'table' ORDER BY name")
+        rows = self._execute("SELECT CAST(name AS TEXT) FROM sqlite_master WHERE type = 'table' ORDER BY 1")
         return [name for (name,) in rows if not name.startswith("sqlite_")]
 
     def _read_rows(self, table: str, condition: str, parameters: Sequence[int]) -> list[tuple[int, bytes]]:
@@ -203,8 +213,7 @@ class SqliteStore:
         if table not in self._tables:
             if not table.isidentifier():
                 raise ValueError(f"table name {table!r} is not an identifier")
-            columns = "key INTEGER PRIMARY KEY, value BLOB NOT NULL, checksum INTEGER"
-            self._execute(f'CREATE TABLE IF NOT EXISTS "{table}" ({columns})')
+            self._execute(f'CREATE TABLE IF NOT EXISTS "{table}" ({COLUMNS})')
             self._tables.add(table)
         return f'"{table}"'
 
@@ -218,9 +227,11 @@ class SqliteStore:
             raise self._failure
         try:
             return self._connection.execute(statement, parameters).fetchall()
-        except sqlite3.Error as error:
+        except SQLITE_ERRORS as error:
             raise self._record_failure(error) from error
 
     def _record_failure(self, error: Exception) -> StorageError:
-        self._failure = StorageError(f"cannot use {self.path}: {error}")
+        is_damaged = type(error) in (sqlite3.DatabaseError, UnicodeDecodeError)
+        advice = f"; {DAMAGE_ADVICE}" if is_damaged else ""
+        self._failure = StorageError(f"cannot use {self.path}: {error}{advice}")
         return self._failure

@@ -38,6 +38,7 @@ def write_example(directory: Path, seed: int, sensor_count: int, district_count:
     districts = [f"district-{index + 1}" for index, size in enumerate(sizes) for _ in range(size)]
     order = np.random.default_rng(seed).permutation(sensor_count)
     tampered = sorted(order[: int(TAMPERED_SHARE * sensor_count)].tolist())
+    directory.mkdir(parents=True, exist_ok=True)
     _write_csv(directory / "fleet.csv", ("sensor_id", "district_id"), zip(names, districts, strict=True))
     _write_csv(directory / "tampered.csv", ("sensor_id",), ([names[index]] for index in tampered))
     trusted_rows, order_rows = [], []

@@ -21,7 +21,7 @@ from maskvote.cloud.dashboard.page import PAGE_HEADERS, render_dashboard
 from maskvote.cloud.field.reads import FieldReader
 from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.cloud.operators import CLOUD_SERVER_NAME
-from maskvote.cloud.pair_keys import get_missing_keys, get_required_keys, list_gateways_without_keys
+from maskvote.cloud.pair_keys import get_missing_keys, get_required_keys
 from maskvote.errors import InputError
 from maskvote.model.clips import encode_clips
 from maskvote.model.model_file import Model
@@ -162,7 +162,7 @@ class Reader:
         gauges = build_gauges(build_status(self._node)) | self.field.get_gauges()
         gauges["holds_fleet_secret"] = self._node.fleet_secret is not None
         if self._node.log.is_caught_up:
-            gauges["gateways_without_keys"] = len(list_gateways_without_keys(self._state))
+            gauges["gateways_without_keys"] = len(self._node.list_keyless_gateways())
             self._refresh_overview_data()
         if self._latest_data is not None:
             versions, _, suspects = self._latest_data

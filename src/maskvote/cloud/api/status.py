@@ -7,7 +7,6 @@ import numpy as np
 from maskvote.cloud.api.views import Health, NodeRow, NodeState, RadioSummary, RoundProgress, Status
 from maskvote.cloud.node import CloudNode, RoundStatus
 from maskvote.cloud.operators import OPERATIONS_PART, CloudRecord, CloudRegistry, Operations
-from maskvote.cloud.pair_keys import list_gateways_without_keys
 from maskvote.protocol.keys import get_cloud_name, get_gateway_name
 from maskvote.protocol.registry import NodeRecord, Topology, get_quorum_size
 
@@ -26,9 +25,13 @@ def build_status(node: CloudNode) -> Status:
     round_status, log = node.get_status(), node.log
     clouds, gateways = _list_clouds(node, round_status), _list_gateways(node, round_status)
     absence = _describe_absence(node.state.topology, [*clouds, *gateways]) + _describe_damage(node)
-    keyless = list(map(get_gateway_name, list_gateways_without_keys(node.state) if log.is_caught_up else ()))
-    absence += _format_names("gateways that lack sensor keys (see `maskvote sensors bundle`)", keyless)
-    health, reason = _assess_health(node, round_status, gateways, absence)
+    keyless = _format_names(
+        "gateways that lack sensor keys (run `sensors bundle`, or else `nodes replace`)",
+        list(map(get_gateway_name, node.list_keyless_gateways())),
+    )
+    health, reason = _assess_health(node, round_status, gateways, absence + keyless)
+    if keyless not in reason:  # It may be why the round is delayed.
+        reason += keyless
     if node.fleet_secret is not None and log.is_caught_up and not keyless:
         reason += "; the sensor keys are sealed: delete fleet.secret from each cloud node, and restart it"
     return Status(
