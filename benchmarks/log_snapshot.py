@@ -4,12 +4,19 @@ python -m benchmarks.log_snapshot --entries 6000 --record-bytes 31000
 """
 
 import argparse
+import asyncio
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
+from urllib.request import urlopen
 
 import numpy as np
+from aiohttp.test_utils import RawTestServer
 
+from maskvote.cloud.api.backup import BACKUP_FORMAT
+from maskvote.cloud.api.recovery import get_backup
 from maskvote.consensus.backup import decode_snapshot, encode_snapshot
 from maskvote.consensus.chain import create_entry
 from maskvote.consensus.part_view import keep_parts
@@ -50,12 +57,32 @@ def run_benchmark(directory, entry_count, record_size_bytes):
         print(f"{label}: median {median_ms:.1f} ms, p99 {p99_ms:.1f} ms")
     print(f"{len(storage.links)} entries retained, in a file of {store.path.stat().st_size / 1e6:.0f} MB")
     print(f"start: {time_call(lambda: LogStorage(host, *genesis))[1]:.0f} ms")
-    iterator, steps = encode_snapshot(storage, lambda index: False), []
-    while (step := time_call(lambda: next(iterator, None)))[0] is not None:
-        steps.append(step)
-    pieces, durations_ms = zip(*steps, strict=True)
-    print(f"backup: {sum(durations_ms):.0f} ms, longest step {max(durations_ms):.1f} ms")
-    print(f"verification of the backup: {time_call(lambda: decode_snapshot(b''.join(pieces)))[1]:.0f} ms")
+    data, duration_ms, gap_ms = asyncio.run(download_backup(storage, clock))
+    print(f"backup over HTTP: {duration_ms:.0f} ms; longest pause of the event loop {gap_ms:.0f} ms")
+    duration_ms = time_call(lambda: decode_snapshot(BACKUP_FORMAT.decode_body(data, "backup").log))[1]
+    print(f"verification of the backup: {duration_ms:.0f} ms")
+
+
+async def download_backup(storage, clock):
+    """Serve the production handler on a local port. Return the file, the time, and the loop's longest
+    pause."""
+    log = SimpleNamespace(
+        get_part=lambda name: b"", export_snapshot=lambda: encode_snapshot(storage, lambda index: False)
+    )
+    state = SimpleNamespace(learning=None, version=SimpleNamespace(number=0))
+    node = SimpleNamespace(
+        log=log,
+        state=state,
+        host=SimpleNamespace(schedule_clock=clock),
+        anchor=SimpleNamespace(cluster_id=b""),
+    )
+    async with RawTestServer(partial(get_backup, node)) as server:
+        download = asyncio.create_task(asyncio.to_thread(lambda: urlopen(str(server.make_url("/"))).read()))
+        times_s = [time.perf_counter()]
+        while not download.done():
+            await asyncio.sleep(0.001)
+            times_s.append(time.perf_counter())
+    return download.result(), 1000 * (times_s[-1] - times_s[0]), 1000 * np.diff(times_s).max()
 
 
 if __name__ == "__main__":

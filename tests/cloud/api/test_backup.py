@@ -1,6 +1,6 @@
 import pytest
 
-from maskvote.cloud.api.backup import BACKUP_FORMAT, Backup
+from maskvote.cloud.api.backup import BACKUP_FORMAT, Backup, encode_backup
 from maskvote.errors import InputError
 
 BACKUP = Backup(bytes(16), 1.5, 7, b"learning", b"trusted", b"log")
@@ -18,3 +18,12 @@ def test_every_truncated_or_changed_backup_is_refused(is_truncated):
         for suffix in [b""] if is_truncated else suffixes:
             with pytest.raises(InputError, match=r"^file: "):
                 BACKUP_FORMAT.decode_body(DATA[:index] + suffix, "file")
+
+
+def test_streamed_backup_has_the_announced_size_and_decodes():
+    size_bytes, pieces = encode_backup(
+        Backup(b"cluster", 1.5, 2, b"a", b"b", b""), [b"first", b"", bytes(70_000)]
+    )
+    data = b"".join(pieces)
+    assert len(data) == size_bytes
+    assert data == BACKUP_FORMAT.encode_body(Backup(b"cluster", 1.5, 2, b"a", b"b", b"first" + bytes(70_000)))

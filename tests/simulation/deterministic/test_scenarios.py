@@ -1,7 +1,11 @@
 import pytest
 
 from maskvote.cloud import commands
+from maskvote.cloud.api.status import build_status
+from maskvote.cloud.commands_training import find_version
 from maskvote.consensus.backup import decode_snapshot
+from maskvote.consensus.storage import ENTRY_TABLE
+from maskvote.errors import InputError
 from maskvote.protocol.votes import Outcome
 from maskvote.simulation.deterministic.operator_client import OperatorClient
 from tests.simulation.deterministic.scenarios import (
@@ -132,6 +136,49 @@ def test_override_lets_the_operator_revoke_a_lost_majority_of_gateways(is_relaye
     OperatorClient(cluster).submit_command(commands.RevokeGateways((2, 3, 4), is_override=True))
     commit_rounds(cluster, 2)
     assert cluster.log.topology.list_enrolled_gateways() == [0, 1]
+
+
+def test_override_completes_a_restore_that_lacked_gateways(is_relayed):
+    cluster = start_cluster(5, is_relayed=is_relayed)
+    backup = decode_snapshot(b"".join(cluster.find_leader().node.log.export_snapshot()))
+    commit_rounds(cluster, 1)
+    last_index, operator = cluster.log.last.index, OperatorClient(cluster)
+    for machine in cluster.clouds + cluster.gateways[2:]:
+        machine.restore_disk({})
+    for cloud in cluster.clouds:
+        cloud.boot()
+    cluster.scheduler.run_for(2)
+    operator.submit_command(commands.RecordRecovery(2), backup=backup, max_attempt_count=1)
+    cluster.scheduler.run_for(10)
+    assert cluster.log.last.index == last_index
+    operator.submit_command(commands.RevokeGateways((2, 3, 4), is_override=True))
+    commit_rounds(cluster, 1)
+    assert cluster.log.records[last_index + 1].command.arguments["restored_version"] == 2
+
+
+def test_entry_that_is_damaged_on_every_node_is_in_the_status_and_refuses_a_rollback(is_relayed):
+    cluster = start_cluster(is_relayed=is_relayed)
+    for cloud in cluster.clouds:
+        cloud.damage_row(ENTRY_TABLE, 1)
+    commit_rounds(cluster, 3)
+    node = cluster.find_leader().node
+    status = build_status(node)
+    assert status.health == "degraded" and "damaged log entries on cloud-2: 1" in status.reason
+    with pytest.raises(InputError, match="version 1: entry 1 is damaged on every"):
+        find_version(node.state, 1)
+    assert find_version(node.state, 2).number == 2
+
+
+def test_compacted_version_is_refused_with_the_reason(is_relayed):
+    cluster = start_cluster(is_relayed=is_relayed)
+    node = cluster.find_leader().node
+    node.log.retained_entry_count = 2
+    commit_rounds(cluster, 3)
+    with pytest.raises(
+        InputError, match="version 1 is no longer in the log, which keeps its latest 2 entries"
+    ):
+        find_version(node.state, 1)
+    assert [find_version(node.state, number).number for number in (0, 4, 5)] == [0, 4, 5]
 
 
 def test_new_leader_waits_for_a_district_whose_gateways_are_still_redialing(is_relayed):
