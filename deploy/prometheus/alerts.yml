@@ -66,7 +66,10 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} found damaged rows. It repairs them; check its disk."}
       - alert: MaskvoteComputationFailed
-        expr: increase(maskvote_release_failures_total[1h]) + increase(maskvote_aggregation_failures_total[1h]) > 0
+        expr: >-
+          increase(maskvote_release_failures_total[1h]) > 0
+          or increase(maskvote_aggregation_failures_total[1h]) > 0
+          or increase(maskvote_alarm_rule_failures_total[1h]) > 0
         labels: {severity: ticket}
         annotations: {summary: "A round or release failed on {{ $labels.instance }}. Its log has the error."}
       - alert: MaskvoteIncompatibleRelease
