@@ -61,3 +61,47 @@ lost, the leader's receipt marks it as counted if the round's bitmap has it, and
 Two other checks had become weaker. Once votes were written in batches, a vote replaced before the sync never reached the disk, so the
 checker now also compares at `add_vote`. And when even seeds began to relay, the directed scenarios of seed 0 no longer covered direct
 requests; they now run in both modes.
+
+## What 25,000 clean schedules of release 0.1 missed
+
+An independent check then found a dozen faults. Each lay outside the generator or the checks, not deep in the state space.
+
+| Missed | Because | Now |
+|---|---|---|
+| Forks and reused versions in recoveries | See [recovery-ballot.md](recovery-ballot.md) | A third of the schedules have a disaster |
+| Stale reads; bad backups | Nothing read | 12 reads per schedule, each with a verified backup |
+| Damaged rows | Disks lost data, but never changed it | Any row of any role |
+| A timed-out command with a late effect | The operator never gave up | A quarter of the commands are abandoned, and some repeated |
+| Attackers decide a thin round | The check restated the code's rule, 60% of the gateways | The turnout is checked against the invitations |
+| Sensors keep a withdrawn model | Convergence asked for the latest version, not the latest release | It asks for both |
+| Stalls in partial partitions | Every fault was healed before progress was required | Directed tests require progress during each partition |
+
+## What the extension found
+
+| Finding | Frequency | Fix |
+|---|---|---|
+| The leader raised an exception when a recent round's entry was damaged | 6 of 150 | Lookups that only save traffic skip it, and outcomes wait for the repair |
+| A rollback to a released version failed on a renamed field, and the client retried forever | 3 of 400 | Fixed; an unexpected error in a command is now a failure |
+| The leader caught the checker's own violation when it followed a relayed reply | Two mutants, only when relayed | A violation is not an `Exception`, and a logged exception is a violation |
+| The mutant that repeats a tally survived 300 seeds | | The new rule's audit corrects it from the revealed votes. A failed audit is now a violation, and a second mutant alters both passes |
+| With 1 to 3 of 8 sensors invited, rounds have nobody to invite for many periods | About 25 of 300 | None: a delayed round's cohort grows only with the logarithm of the delay. The schedules invite two thirds |
+
+One defect passed all schedules and was found by the independent check's clients: a gateway that lacked a sensor's version sent a
+delta with the wrong base. The production sensor recovers by asking again from version 0, so it converged. Tolerant production code hides faults
+from a convergence check.
+
+Rare mutants now have directed scenarios, since a search over seeds took minutes and changed with every commit.
+
+## The 25,000 schedules of release 0.1
+
+`python -m maskvote.simulation.deterministic --seed 1000000 --count 25000`, at commit f107847, on seeds that were not used in
+development. It took 26 minutes on 12 to 26 loaded cores of an AMD EPYC VM.
+
+| Measure | Total |
+|---|---|
+| Schedules with a violation, an exception or no convergence | **0 of 25,000** |
+| Faults injected | 231,933 |
+| Disks rolled back or wiped: cloud, gateway, sensor | 38,704; 15,281; 5,085 |
+| Ballots; committed entries; operator commands | 112,228; 190,183; 56,997 |
+| Rounds committed; of those, recomputed | 105,395; 94,324 |
+| Votes acknowledged; logged as late or lost; exempt under the first limit | 664,471; 48,852; 28 |

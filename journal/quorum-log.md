@@ -111,3 +111,25 @@ An independent check cut every subset of the links between the three cloud nodes
 
 My first draft made only the resigning leader abstain. With two badly connected nodes they would have alternated, so every node keeps
 the sum. All cut sets with a connected quorum are now tests, two-way and one-way, and each must also stop electing.
+
+## Reads
+
+A node that had caught up once answered reads forever, also when it was cut off. The schedules had no reader, and the documentation
+described the staleness instead of promising against it.
+
+| Option | Why not, or result |
+|---|---|
+| A leader's lease | Depends on clocks, and a paused leader does not notice that it has expired |
+| Read only at the leader | It needs the same leadership check, and a backup or scan then loads the busiest node |
+| A read index, on any node | Chosen. A booting node already asked for one, so its boot became read number 1 |
+
+## The certificate and staged parts
+
+A follower signed a version after it learned of the commit, which put a round trip between cloud nodes and two syncs before every
+publication. It now signs when the entry is proposed, for the leader alone. With a simulated 100 ms round trip, the time from commit to
+certificate falls from over 100 ms to under 10 (`tests/cloud/test_certifier.py`). Such a signature proves no less than before, since a
+follower takes the commit on the leader's word. It is kept apart from the current version's signatures, because its entry may never commit.
+
+The log's remaining share is one round trip between cloud nodes and one to 60% of the gateways. Overlapping the two lets a single crash
+stop the log (see above), and [skipping the witnesses](log-fast-path.md) breaks P1. Staging a part ahead of its entry was removed once no
+part of a round grew with the fleet.

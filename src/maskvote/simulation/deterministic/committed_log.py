@@ -57,6 +57,7 @@ class CommittedLog:
         self.fleet = msgspec.msgpack.decode(self.get_part("fleet"), type=Fleet)
         self.version_number = record.version_number
         if entry.hash in self.restore_hashes:
+            self.release_number = 0  # The entry repeats the backup's release, if that has one.
             discarded = [self.records[index] for index in self.records.keys() - self.list_chain(entry.index)]
             self.discarded_rounds.update(other.version_number for other in discarded if other.version)
         if record.release is not None:
