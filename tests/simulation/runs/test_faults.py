@@ -34,6 +34,12 @@ LARGE_DISTRICT = {
     "aggregation": {"cohort_size": 516},
 }
 
+# Without the large district, the others must still be a third of the invited sensors (P4).
+DISPENSABLE_DISTRICT = LARGE_DISTRICT | {
+    "fleet": {"district_sizes": [500, 66, 66, 66, 66]},
+    "aggregation": {"cohort_size": 764},
+}
+
 
 @pytest.fixture(scope="module")
 def fault_free(tmp_path_factory):
@@ -132,8 +138,8 @@ def test_gateway_wiped_with_votes_in_flight_loses_none(tmp_path):
 
 def test_destroying_both_copies_reports_each_vote_as_lost(tmp_path):
     faults = [create_fault(2, "report", f"gateway:{index}", "wipe_disk", end_round=3) for index in (0, 1)]
-    summary = run_scenario_keys(tmp_path, **LARGE_DISTRICT, fault=faults)
-    assert summary["rounds"][1]["votes_counted"] == 16
+    summary = run_scenario_keys(tmp_path, **DISPENSABLE_DISTRICT, fault=faults)
+    assert summary["rounds"][1]["votes_counted"] == 264
     history = load_history(tmp_path / "run")
     lost = {
         (vote.round_number, vote.sensor_index)
@@ -147,7 +153,7 @@ def test_destroying_both_copies_reports_each_vote_as_lost(tmp_path):
 
 def test_district_whose_gateways_stay_dead_is_reported_by_its_missing_report(tmp_path):
     faults = [create_fault(2, "report", f"gateway:{index}", "kill") for index in (0, 1)]
-    summary = run_scenario_keys(tmp_path, **LARGE_DISTRICT, fault=faults)
+    summary = run_scenario_keys(tmp_path, **DISPENSABLE_DISTRICT, fault=faults)
     assert summary["votes_reported_uncounted"] == 500
     assert 0 not in check_history(tmp_path / "run").rounds[1].record.reporters
 
