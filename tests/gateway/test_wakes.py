@@ -158,3 +158,27 @@ def test_only_the_leaders_resignation_makes_an_overdue_gateway_stale():
     assert not district.node.intake.is_stale
     district.node.handle_message(CLOUD, Resignation())
     assert district.node.intake.is_stale
+
+
+def test_the_gateways_meter_includes_lost_requests():
+    network = RadioNetwork()
+    agent, meter = network.boot_sensor(), network.gateways[0].node.intake.radio_meter
+    network.run_wake(agent)
+    unmetered_bytes, delays = network.get_total_bytes() - meter.total_bytes, iter([[], []])
+    network.get_delays = lambda _: next(delays, [0.01])
+    network.run_wake(agent)
+    assert agent.host.counters["retries"] == 2
+    assert network.get_total_bytes() - meter.total_bytes == unmetered_bytes
+
+
+def test_deferred_downloads_wait_until_the_slots_have_passed():
+    district = District()
+    district.network.commit_round(is_training=False)
+    district.network.publish_release()
+    district.network.clock.advance_time(11)
+    plans = []
+    for index in range(100):
+        plans.append(district.planner.plan_wake(index, False, True))
+        district.node.intake.record_radio_use(index, round(AIRTIMES.release_s * RADIO.bits_per_second / 8))
+    assert sum(plan.includes_release for plan in plans) <= 20
+    assert min(plan.sleep_s for plan in plans) > 1000 * AIRTIMES.release_s / 0.36

@@ -19,6 +19,8 @@ from maskvote.protocol.votes import VoteStatus
 REPLY_OVERHEAD_BYTES = 8 + oscore.TAG_SIZE_BYTES
 BLOCK2_OVERHEAD_BYTES = 1 + messages.ETAG_SIZE_BYTES + 5
 MAX_BURST_PARTIAL_IV_BYTES = 2  # bounds the partial IVs of leading replies, and so their overhead
+# A gap in a session's sequence numbers shows requests that were lost, but occupied the channel.
+MAX_METERED_LOSS_COUNT = 3
 
 _HELLO_OPTIONS = frozenset({coap.URI_HOST, coap.URI_PORT, coap.URI_PATH})
 # Outer copies of inner options are discarded (RFC 8613, 8.2). Outer block transfer is not supported.
@@ -147,6 +149,10 @@ class SensorService:
         plaintext = session.context.decrypt(option.partial_iv, datagram.message.payload)
         if not plaintext:
             return self._refuse(datagram, address, "unauthenticated", coap.BAD_REQUEST)
+        if lost_count := min(sequence_number - session.highest_sequence_number - 1, MAX_METERED_LOSS_COUNT):
+            self._intake.record_radio_use(
+                sensor_index, lost_count * (len(data) + coap.DATAGRAM_OVERHEAD_BYTES)
+            )
         session.highest_sequence_number = sequence_number
         self._sessions[sensor_index] = session
         if self._intake.is_revoked(sensor_index):

@@ -71,12 +71,17 @@ class WakePlanner:
             )
             retry_periods = min(math.ceil(retry_s / period_s), MAX_RETRY_PERIODS)
         self._admission.observe_channel(now_s, now_s + period_s - -remaining_s % period_s, busy_s)
-        if lacks_release:
-            deferred_s = self._admission.reserve_download(busy_s, self._download_s, period_s)
-            if deferred_s is not None:
-                intake.host.counters["releases_deferred"] += 1
-                return WakePlan(participation, min(sleep_s, deferred_s - now_s), retry_periods, False)
-        return WakePlan(participation, sleep_s, retry_periods, lacks_release)
+        if not lacks_release or self._admission.admit_download(now_s, busy_s, self._download_s, period_s):
+            return WakePlan(participation, sleep_s, retry_periods, lacks_release)
+        intake.host.counters["releases_deferred"] += 1
+        # The queue starts after the last slot, so that it does not compete with the slots.
+        elapsed_s = (
+            -self._compute_first_slot_s(remaining_s) % district.invitations.cohort.plan.poll_interval_s
+        )
+        deferred_s = self._admission.queue_download(
+            now_s + self._slots.duration_s - elapsed_s, self._download_s
+        )
+        return WakePlan(participation, min(sleep_s, deferred_s - now_s), retry_periods, False)
 
     def _apply_assignment(self) -> None:
         parameters = self._parameters = self._intake.parameters
@@ -91,6 +96,11 @@ class WakePlanner:
         """Return how many rounds follow the open one, or -1 after the schedule."""
         version, round_count = self._intake.certified.version, self._intake.parameters.settings.round_count
         return max(0, round_count - version.publication.step - 1) if version.is_training else -1
+
+    def _compute_first_slot_s(self, remaining_s: float) -> float:
+        """Return the time to the rollout's start. After a schedule, the deadline is a period past its end."""
+        period_count = self._count_later_rounds() + WAKE_WINDOW_START
+        return remaining_s + period_count * self._intake.parameters.round_period_s
 
     def _find_vote_sleep_s(
         self, district: ServedDistrict, position: int, is_voting: bool, remaining_s: float
@@ -115,11 +125,9 @@ class WakePlanner:
             intake.parameters.round_period_s,
         )
         assert schedule is not None
-        phase, later_round_count = district.get_wake_phase(position), self._count_later_rounds()
-        # Polls recur around the sensor's rollout slot. After a schedule, the deadline is a period past its
-        # end.
-        slot_s = remaining_s + (later_round_count + WAKE_WINDOW_START) * period_s
-        slot_s += self._slots.get_delay_s(district, position)
+        phase = district.get_wake_phase(position)
+        # Polls recur before and after the sensor's rollout slot.
+        slot_s = self._compute_first_slot_s(remaining_s) + self._slots.get_delay_s(district, position)
         min_sleep_s = plan.max_sleep_s - plan.poll_interval_s
         if version.is_training or schedule.is_release_pending:  # The slot itself must not be skipped.
             waited_s = max(0.0, (schedule.attempt + 1) * period_s - remaining_s)
