@@ -221,8 +221,10 @@ def test_a_gateway_that_has_not_caught_up_is_unavailable():
 
 def test_mutated_requests_store_nothing_and_leave_the_session_working():
     network, generator = RadioNetwork(), random.Random(1)
-    client, rows = RawClient(network), dict(network.gateways[0].store.rows)
+    client = RawClient(network)
     client.send_request(Message(coap.FETCH))
+    network.clock.advance_time(120)  # The gateway stores that the sensor has made contact.
+    rows = dict(network.gateways[0].store.rows)
     valid, mutated_count = (
         client.protect_plaintext(coap.encode_message(Message(coap.PUT, {}, build_vote(network)))),
         0,

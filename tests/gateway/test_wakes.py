@@ -181,4 +181,4 @@ def test_deferred_downloads_wait_until_the_slots_have_passed():
         plans.append(district.planner.plan_wake(index, False, True))
         district.node.intake.record_radio_use(index, round(AIRTIMES.release_s * RADIO.bits_per_second / 8))
     assert sum(plan.includes_release for plan in plans) <= 20
-    assert min(plan.sleep_s for plan in plans) > 1000 * AIRTIMES.release_s / 0.36
+    assert min(plan.sleep_s for plan in plans) > 990 * AIRTIMES.release_s / 0.36

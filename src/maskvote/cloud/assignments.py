@@ -94,4 +94,5 @@ def _get_genesis_levels(state: ClusterState) -> bytes:
         assert record is not None and record.version is not None
         return record.version.publication.levels
 
-    return state.compute_cached("genesis_levels", [], read_levels)
+    levels = state.compute_cached("genesis_levels", [], read_levels)
+    return b"" if levels == state.parameters.settings.initial_levels else levels  # The assignment has those.

@@ -41,6 +41,8 @@ UPDATE_PARTS = (PAIR_KEYS_PART, "version", "topology", "parameters")
 PLAN_PARTS = ("version", "learning", "trusted", "parameters")
 # The preparation waits until the version has reached the gateways, which is the latency that counts.
 PREPARATION_DELAY_S = 0.2
+# A gateway's deadline is late by its update's transfer time, so a slower update is followed by the schedule.
+MAX_DEADLINE_ERROR_S = 5.0
 # At a 40% miss rate, 99.9% of fetches are from one of this many versions.
 SHARED_DELTA_COUNT = 8
 # A gateway with fewer invited sensors would not use most of those deltas.
@@ -166,8 +168,10 @@ class Publisher:
         session, was_available = self.sessions[gateway], self.is_available(gateway)
         session.state, session.deadline = state, read_deadline(self._host, state.schedule)
         if session.update_sent_s is not None and self.is_responsive(gateway) and state.nonce is None:
-            session.confirm_update(self._host.clock.get_time_s() - session.update_sent_s)
+            session.confirm_update(duration_s := self._host.clock.get_time_s() - session.update_sent_s)
             self._fan_out.confirm_update(session.name)
+            if duration_s > MAX_DEADLINE_ERROR_S:
+                self._fan_out.send_directly(session.name, self._get_schedule())
         if session.sent_update is None or session.assignment_digest is None:
             session.assignment_digest = state.assignment_digest
         if not was_available:

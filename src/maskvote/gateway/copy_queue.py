@@ -8,8 +8,9 @@ from collections import deque
 from itertools import islice
 from typing import NamedTuple
 
-# In votes. 16 of the default size take 1.5 s at 20 kbit/s. On a fast line the first receipt lifts the window.
-MIN_WINDOW_SIZE = 16
+# The initial window, in votes and at most in bytes, which take 1.5 s at 20 kbit/s. On a fast line the first
+# receipt lifts it.
+MIN_WINDOW_SIZE, MIN_WINDOW_BYTES = 16, 3750
 MIN_ROUND_TRIP_S = 1e-3
 
 
@@ -25,7 +26,8 @@ class SentBatch(NamedTuple):
 class CopyQueue:
     """`window_size` limits the unacknowledged copies to what the line delivers in `max_delay_s`."""
 
-    def __init__(self, max_delay_s: float) -> None:
+    def __init__(self, max_delay_s: float, vote_size_bytes: int = 1) -> None:
+        self._min_window_size = max(1, min(MIN_WINDOW_SIZE, MIN_WINDOW_BYTES // vote_size_bytes))
         self._max_delay_s = max_delay_s
         self.batch_number = 0  # of the last batch
         self.reset([])
@@ -33,7 +35,7 @@ class CopyQueue:
     def reset(self, sensor_indexes: list[int]) -> None:
         """Replace the queue, and ignore the receipts of earlier batches."""
         self.queued = dict.fromkeys(sensor_indexes)
-        self.window_size = MIN_WINDOW_SIZE
+        self.window_size = self._min_window_size
         self._in_flight: deque[SentBatch] = deque()
         self._in_flight_count = 0
 
@@ -56,7 +58,7 @@ class CopyQueue:
             self._in_flight_count -= batch.vote_count
             round_trip_s = max(now_s - batch.sent_s, MIN_ROUND_TRIP_S)
             # A timely receipt gives only a lower bound on the rate, since the line may have been idle.
-            min_size = self.window_size if round_trip_s <= self._max_delay_s else MIN_WINDOW_SIZE
+            min_size = self.window_size if round_trip_s <= self._max_delay_s else self._min_window_size
             self.window_size = max(min_size, int(batch.in_flight_count * self._max_delay_s / round_trip_s))
 
     def estimate_transfer_s(self, vote_count: float) -> float:

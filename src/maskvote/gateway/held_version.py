@@ -83,8 +83,11 @@ class HeldVersion:
     def get_levels(self, version_number: int) -> bytes | None:
         if self.round is not None and version_number == self.round.certified.version.number:
             return self.round.certified.version.publication.levels
-        if version_number == 0 and self.assignment is not None and self.assignment.genesis_levels:
-            return self.assignment.genesis_levels
+        assignment = self.assignment
+        if version_number == 0 and assignment is not None:
+            levels = assignment.genesis_levels or assignment.parameters.settings.initial_levels
+            if levels:
+                return levels
         is_held = 0 <= version_number < self.key.round_number
         return storage.read_row(self._host, LEVELS_TABLE, version_number) if is_held else None
 

@@ -60,7 +60,7 @@ class Replicator:
         self._waiters: dict[int, list[StatusCallback]] = {}
         self._expiries: deque[tuple[float, int]] = deque()
         self._timer: Timer | None = None
-        self._queue = CopyQueue(MAX_DELAY_FACTOR * timeout_s)
+        self._queue = CopyQueue(MAX_DELAY_FACTOR * timeout_s, vote_size_bytes)
         self._is_batch_scheduled = False
         self._announcement_timer: Timer | None = None
         self._resume_timer: Timer | None = None
