@@ -10,9 +10,9 @@ import sys
 from unittest.mock import patch
 
 import numpy as np
+from maskvote.aggregation.history import REPUTATION_PROBE
 
 from maskvote.aggregation import rounds
-from maskvote.aggregation.history import REPUTATION_PROBE
 from maskvote.aggregation.quantization import decode_directions
 from maskvote.model.evaluation import compute_balanced_accuracy
 from maskvote.model.model_file import Model, predict_clips

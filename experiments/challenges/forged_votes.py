@@ -4,11 +4,11 @@ from dataclasses import replace
 from functools import partial
 
 import numpy as np
+from maskvote.aggregation.drift import decode_drift
+from maskvote.aggregation.whitening import whiten_rows
 
 from experiments.challenges.backdoors import compute_backdoor_target, select_marginal_clips
 from experiments.challenges.challenge import BACKDOOR_KINDS, Challenge
-from maskvote.aggregation.drift import decode_drift
-from maskvote.aggregation.whitening import whiten_rows
 from maskvote.simulation.attacks.kinds import KINDS, POOLED_SENSOR_COUNT, AttackView, _compute_logit_gradient
 from maskvote.simulation.attacks.orthogonal_votes import _craft_group
 from maskvote.simulation.scenario import Attack

@@ -20,6 +20,7 @@ from unittest import mock
 
 import msgspec
 import numpy as np
+from maskvote.aggregation.history import decode_history
 from threadpoolctl import threadpool_limits
 
 from benchmarks.attacks.measure import FALSE_POSITIVE_RATES, load_cached_fleet, score_run
@@ -30,7 +31,6 @@ from experiments.challenges.challenge import Challenge, build_challenge_scenario
 from experiments.challenges.forged_votes import compute_target, craft_payloads, rotate_target
 from experiments.challenges.sounds import CHALLENGE_TRIGGERS
 from experiments.challenges.strongest import STRONGEST_CASES
-from maskvote.aggregation.history import decode_history
 from maskvote.aggregation.quantization import quantize_vector
 from maskvote.aggregation.reference_vectors import (
     _find_anchors,

@@ -25,6 +25,7 @@ class RuleConfig(msgspec.Struct, frozen=True):
     # clips do not cover have one too, and need about half of their weight to be learned.
     floor_exponent: float = 4.0
     max_floor: float = 0.5
+    harm_score: float = 1.0  # the floor falls to 0 as a row's benefit falls from -1 to -2 times this
 
     # The drift.
     drift_memory: float = 0.7
@@ -38,4 +39,4 @@ class RuleConfig(msgspec.Struct, frozen=True):
     evidence_vote_count: int = 100  # the length of the moving averages
     suspect_share: float = 0.15
     min_suspect_vote_count: int = 3
-    district_score: float = 1.0  # a mean of the benefit or of the drift
+    uncovered_drift: float = 1.0  # a district's mean score

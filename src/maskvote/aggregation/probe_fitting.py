@@ -12,7 +12,6 @@ import numpy as np
 
 from maskvote.aggregation.config import RuleConfig
 from maskvote.aggregation.probes import (
-    BENEFIT_PROBE,
     FIXED_PROBE_COUNT,
     Assessment,
     Probes,
@@ -141,10 +140,6 @@ def fit_probes(
         offsets = projections[:, fixed] - centers[stratum, fixed]
         scales = np.maximum(_estimate_scales(offsets, weights, 0.5), noise_scale)
         gains[stratum, fixed] = confidence[fixed] / scales
-        # The median benefit would lie among the attackers when they cast a third of the votes.
-        bound = config.max_step * scales[BENEFIT_PROBE]
-        benefits = np.clip(offsets[:, BENEFIT_PROBE], -bound, bound)
-        centers[stratum, BENEFIT_PROBE] += np.average(benefits, weights=weights)
     return ProbeFit(sample, probes, priors, compute_trust(config, probes, sample.votes, priors))
 
 

@@ -29,7 +29,7 @@ class Probes:
 
     `benefit_weight` is 1 while the errors on the trusted clips are unrelated, and rises when they share a
     cause. A vote whose mean square exceeds `max_mean_square` has bits that were chosen and not sampled.
-    No reputation lowers the trust below `min_trust`.
+    No reputation lowers the trust below `min_trust`, unless the row harms the trusted clips.
     """
 
     directions: Floats
@@ -81,6 +81,7 @@ def compute_trust(config: RuleConfig, probes: Probes, rows: Floats, priors: RowP
     benefits, drifts = np.clip(scores[:, :FIXED_PROBE_COUNT], -config.max_step, config.max_step).T
     steps = probes.benefit_weight * benefits - config.drift_penalty * drifts
     reputations = np.minimum(config.reputation_memory * priors.reputations + steps, config.max_reputation)
-    trust = np.clip(np.exp(config.reputation_rate * reputations), probes.min_trust, 1)
+    floors = probes.min_trust * np.clip(2 + benefits / config.harm_score, 0, 1)
+    trust = np.clip(np.exp(config.reputation_rate * reputations), floors, 1)
     trust *= compute_outlier_trust(config, deviations)
     return Assessment(trust, reputations, deviations.astype(np.float32), benefits, drifts)
