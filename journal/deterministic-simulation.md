@@ -84,11 +84,13 @@ An independent check then found a dozen faults. Each lay outside the generator o
 | A rollback to a released version failed on a renamed field, and the client retried forever | 3 of 400 | Fixed; an unexpected error in a command is now a failure |
 | The leader caught the checker's own violation when it followed a relayed reply | Two mutants, only when relayed | A violation is not an `Exception`, and a logged exception is a violation |
 | The mutant that repeats a tally survived 300 seeds | | The new rule's audit corrects it from the revealed votes. A failed audit is now a violation, and a second mutant alters both passes |
+| A sensor kept labels that a restore had discarded, because its gateway forgot a pending request when the leader changed | 1 of 1,500 | The request is repeated |
+| A row that failed its hash at start was never deleted by compaction | 2 of 1,500 | It is deleted at start |
 | With 1 to 3 of 8 sensors invited, rounds have nobody to invite for many periods | About 25 of 300 | None: a delayed round's cohort grows only with the logarithm of the delay. The schedules invite two thirds |
 
 One defect passed all schedules and was found by the independent check's clients: a gateway that lacked a sensor's version sent a
 delta with the wrong base. The production sensor recovers by asking again from version 0, so it converged. Tolerant production code hides faults
-from a convergence check.
+from a convergence check, so an invalid update in a schedule without forgeries is now a violation.
 
 Rare mutants now have directed scenarios, since a search over seeds took minutes and changed with every commit.
 

@@ -74,6 +74,9 @@ class LogStorage:
         for index, row in scan_intact_rows(self._store, ENTRY_TABLE)[0]:
             if (entry := _verify_entry(_decode_row(row, Entry), index)) is not None:
                 self.links[index] = get_link(entry)
+            else:
+                self._store.delete(ENTRY_TABLE, index, index + 1)
+                host.record_event("entry_damaged", index=index)
         if 0 not in self.links:
             self._write_entry(genesis)
         elif self.links[0].hash != genesis.hash:

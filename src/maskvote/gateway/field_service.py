@@ -54,8 +54,8 @@ class FieldService:
 
     def set_leader(self, leader: str | None) -> None:
         if leader != self._leader:
-            self._leader, self._is_refreshing = leader, False
-            self._send_request(self._position)
+            self._leader = leader
+            self._send_request(self._get_refresh_position() if self._is_refreshing else self._position)
             self._schedule_alarms()
 
     def retain_sensors(self, sensor_indexes: Container[int]) -> None:

@@ -101,10 +101,22 @@ class Schedule:
         cluster.wait_until(convergence.find_blocker, CONVERGENCE_TIMEOUT_S)
         cluster.wait_until(self._field.find_blocker, CONVERGENCE_TIMEOUT_S)
         cluster.check_airtime()
+        self._check_rejections()
         return self._count_coverage(convergence)
+
+    def _check_rejections(self) -> None:
+        """A sensor recovers from an invalid update, so convergence would not show that a gateway sent one."""
+        for sensor in [] if self._injector.counts["forge_versions"] else self.cluster.sensors:
+            if (
+                sensor.host.counters["rejected_certificate"]
+                or sensor.host.counters["rejected_malformed_update"]
+            ):
+                raise ViolationError(f"P2: {sensor.name} got an invalid update from an honest gateway")
 
     def _record_event(self, name: str, kind: str, fields: dict[str, Any]) -> None:
         self._event_counts[kind] += 1
+        if kind == "crashed":
+            self._check_rejections()
         if (
             kind == "booted"
             and name in CLOUD_NAMES
