@@ -55,11 +55,7 @@ POOLED_RECIPES = [
     Recipe("linear", 0, 2500, 0.01),
     Recipe("linear", 0, 2500, 0.01, component_count=64),
 ]
-FULL_SIZE_RECIPES = [
-    Recipe("cnn", 32, 15000, 0.1, batch_size=1024),
-    Recipe("cnn", 48, 15000, 0.3, batch_size=1024),
-    Recipe("cnn", 48, 5000, 0.3, batch_size=1024),
-]
+FULL_SIZE_RECIPES = [Recipe("cnn", 40, 16000, 0.1, batch_size=512)]
 SMALL_SET_RECIPES = [
     Recipe("cnn", 24, 150, 0.5),
     Recipe("cnn", 24, 400, 0.5, noise=0.2),
