@@ -88,7 +88,7 @@ class UnreliableSensor(SensorAgent):
     def fetch(self, on_done):
         if random.random() >= self.miss_rate:
             return super().fetch(on_done)
-        now_s, period_s = time.monotonic(), self.timing.round_period_s
+        now_s, period_s = self.host.duration_clock.get_time_s(), self.timing.round_period_s
         self.next_wake_s = now_s + period_s
         return on_done(WakeResult.NOT_INVITED)
 
@@ -96,7 +96,9 @@ class UnreliableSensor(SensorAgent):
         submit = partial(super().submit_vote, payload, on_done)
         if random.random() >= self.late_share:
             return submit()
-        delay_s = self.timing.deadline_s - time.monotonic() + random.uniform(*DEADLINE_BURST_S)
+        delay_s = (
+            self.timing.deadline_s - self.host.duration_clock.get_time_s() + random.uniform(*DEADLINE_BURST_S)
+        )
         return self.host.clock.call_later(delay_s, submit)
 
 
@@ -118,7 +120,7 @@ class SensorWorker:
         self._recorder = SensorRecorder(arguments.records, name)
         store = DiscardingStore() if arguments.state is None else self._open_store(arguments.state / name)
         clock = LoopClock(time.monotonic)
-        self._host = create_sensor_host(store, clock, LoopClock(time.time), self._record_event)
+        self._host = create_sensor_host(store, clock, LoopClock(self._events.get_time_s), self._record_event)
         self._agents, self._results, self._undrained = {}, Counter(), None
         self._radio = SharedRadio(deployment.topology, self._agents, self._meter_datagram)
         self._round_number, self._pending = 1, defaultdict(set)  # By sensor, the rounds without an outcome.

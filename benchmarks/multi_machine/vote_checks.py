@@ -150,6 +150,10 @@ def check_report_quorum(record):
             continue
         reporters, voting = entry.round.reporters, set(record.sensor_districts[list_counted_sensors(entry)])
         signers = {gateway for district, gateway in reporters.items() if district in voting}
+        signers |= set(entry.round.empty_reporters.values())
+        vote_count, invited_count = len(list_counted_sensors(entry)), entry.round.invited_count
+        if not 0 < vote_count <= invited_count <= 3 * (vote_count + entry.round.abstention_count):
+            violations.append(f"round {number} has {vote_count} votes for {invited_count} invitations")
         if 10 * len(signers) < 6 * record.gateway_count:
             violations.append(
                 f"round {number} has votes from {len(signers)} of {record.gateway_count} gateways"

@@ -34,10 +34,20 @@ def create_record():
     """Five districts of one sensor. Sensor 4 is late in round 1, and every other vote is counted."""
     entries = [
         EntryRecord(0, 0, VERSIONS[0]),
-        EntryRecord(10, 1, VERSIONS[1], RoundRecord(0, False, b"\x0f", None, {i: i for i in range(4)}, None)),
+        EntryRecord(
+            10,
+            1,
+            VERSIONS[1],
+            RoundRecord(0, False, b"\x0f", None, {i: i for i in range(4)}, None, invited_count=5),
+        ),
         EntryRecord(11, 1, uncounted=(UncountedVote(1, 4, Outcome.LATE),)),
         EntryRecord(12, 1, command=CommandRecord("command-1", "admin", "resume", {})),
-        EntryRecord(20, 2, VERSIONS[2], RoundRecord(0, False, b"\x1f", None, {i: i for i in range(5)}, None)),
+        EntryRecord(
+            20,
+            2,
+            VERSIONS[2],
+            RoundRecord(0, False, b"\x1f", None, {i: i for i in range(5)}, None, invited_count=5),
+        ),
     ]
     votes = [(sensor, number) for number in (1, 2) for sensor in range(5)]
     prefixes = [int.from_bytes(compute_version_hash(version)[:8], "little") for version in VERSIONS]
@@ -141,6 +151,7 @@ MUTATIONS = [
         ),
     ),
     ("check_report_quorum", set_round(1, reporters={0: 1, 1: 1, 2: 3, 3: 3})),
+    ("check_report_quorum", set_round(1, invited_count=13)),
     ("check_report_quorum", set_round(1, counted=b"\x03")),
     ("check_radio_budget", set_cell("datagrams", "time_s", 5, 7200.0)),
     ("check_sensor_disk_faults", add_events("sensors-0", create_event("ledger_outdated", 5000))),
