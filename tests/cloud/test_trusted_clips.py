@@ -49,6 +49,14 @@ def test_rounds_commit_with_5000_added_clips_and_the_old_ones_keep_their_roles()
     assert list_identities(split_trusted_clips(sample)[1]) < list_identities(split_trusted_clips(trusted)[1])
 
 
+def test_copies_of_a_clip_are_added_once():
+    cluster = Cluster()
+    clip_count, copies = len(cluster.state.trusted), create_clips(cluster, 2).select_rows(np.arange(100) % 2)
+    copies.features[:] += 1e-3 * np.random.default_rng(0).normal(size=copies.features.shape)
+    cluster.run_command(commands.AddTrusted(encode_clips(copies), are_labels_confirmed=True))
+    assert len(cluster.state.trusted) == clip_count + 2
+
+
 def test_invalid_changes_are_refused_and_change_nothing():
     cluster = Cluster()
     cluster.run_command(commands.Pause())

@@ -23,6 +23,7 @@ RETIRED_PART = "retired_shared_clips"
 # A fingerprint is the shape of the spectrum in these bands (70 to 620 Hz), which a change of gain, container
 # or processor leaves within the tolerance. Its unit is the natural logarithm of the power.
 FINGERPRINT_START, FINGERPRINT_SIZE, FINGERPRINT_TOLERANCE = 8, 32, 0.02
+MAX_NEIGHBOR_COUNT = 16
 LABEL_CHECK_CLIP_COUNT = 200
 
 Flags = NDArray[np.bool_]
@@ -45,8 +46,13 @@ def remove_copies(clips: LabelledClips) -> LabelledClips:
     fingerprints, first_rows, groups = np.unique(
         compute_fingerprints(clips), axis=0, return_index=True, return_inverse=True
     )
-    pairs = KDTree(fingerprints).query_pairs(FINGERPRINT_TOLERANCE, p=np.inf, output_type="ndarray")
-    np.minimum.at(first_rows, pairs.ravel(), first_rows[pairs[:, ::-1].ravel()])
+    # A bounded query prunes far better than query_pairs, which takes a second for 10,000 clips.
+    neighbors = KDTree(fingerprints).query(
+        fingerprints, MAX_NEIGHBOR_COUNT, p=np.inf, distance_upper_bound=FINGERPRINT_TOLERANCE
+    )[1]
+    first_rows = np.append(first_rows, len(clips))  # The last row stands for a missing neighbor.
+    while ((lowest_rows := first_rows[neighbors].min(axis=1)) < first_rows[:-1]).any():
+        first_rows[:-1] = lowest_rows
     originals = first_rows[groups.ravel()]
     if conflict_count := np.count_nonzero(clips.labels != clips.labels[originals]):
         raise InputError(
