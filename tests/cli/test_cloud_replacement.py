@@ -50,7 +50,7 @@ def test_client_refuses_a_replaced_certificate_and_learns_the_new_address(cluste
 
 def test_backup_from_before_a_replacement_restores_training(cluster, tmp_path):
     cluster.run("backup", tmp_path / "backup")
-    replace_node(cluster, "cloud-1")
+    replace_node(cluster, "cloud-2")  # It dials no other node, so none with an empty disk can find it.
     cluster.run("sensors", "revoke", "s0-0")
     cluster.wait_for_round(counted_votes=5)
     lose_cloud_disks(cluster)
@@ -62,7 +62,7 @@ def test_backup_from_before_a_replacement_restores_training(cluster, tmp_path):
     cluster.start_node("cloud-0")
     wait_until(lambda: cluster.run("restore", tmp_path / "backup", "--after-disk-loss"), "a restore")
     cluster.wait_for_nodes()
-    assert [row["generation"] for row in cluster.run_json("nodes", "list")[:3]] == [0, 1, 0]
+    assert [row["generation"] for row in cluster.run_json("nodes", "list")[:3]] == [0, 0, 1]
     cluster.kill_nodes("cloud-0")  # From here on, every certificate needs the new key.
     cluster.wait_for_round(counted_votes=6)
 

@@ -346,13 +346,13 @@ class QuorumLog(LogReader):
         if proposer is None:
             if self.leader_index is not None or not self._can_campaign() or not election.should_campaign():
                 return False
-            self._start_ballot()
+            self._start_ballot(Proposer)
             return True
         if election.should_resign() or not self._is_key_enrolled():
             self._proposer = None
             return True
         if proposer.members is not self._witnesses.members:
-            self._start_ballot()
+            self._start_ballot(Proposer)
             return True
         reads = [(peer, status.boot_id, status.read_sequence) for peer, status in election.live.items()]
         for node, boot_id, sequence in (
@@ -376,9 +376,7 @@ class QuorumLog(LogReader):
                 self._proposer = None
         return has_stepped or attempt.is_finished
 
-    def _start_ballot(
-        self, create_proposer: Callable[[ProposerContext, Ballot], Proposer] = Proposer
-    ) -> None:
+    def _start_ballot(self, create_proposer: Callable[[ProposerContext, Ballot], Proposer]) -> None:
         ballot = Ballot(self._storage.promised.counter + 1, self._node_index, self._boot_id)
         self._observe_ballot(ballot)
         self._proposer = create_proposer(self._context, ballot)
