@@ -2,8 +2,8 @@
 
 Usage: python -m benchmarks.field.operating_point MODEL [--seed 901] [--sensors 20000] [--family builtin]
 
-MODEL comes from `maskvote simulate` with the same seed and family. `--kept-shares` compares limits on the
-threshold; 0.001 is practically none.
+MODEL comes from `maskvote simulate` with the same seed and family. `--kept-shares` and `--support-shares`
+compare limits on the threshold; a support share of 1 leaves only the trusted clips' limit.
 """
 
 import argparse
@@ -16,7 +16,14 @@ import numpy as np
 
 from benchmarks.field.soundscape import assess_features, forge_margins, generate_soundscape
 from maskvote.field import operating_point
-from maskvote.field.nights import DEFAULT_RULE, Night, compute_score_bins, find_alarm_change, get_score_margin
+from maskvote.field.nights import (
+    BACKSTOP_NIGHT_COUNT,
+    DEFAULT_RULE,
+    Night,
+    compute_score_bins,
+    find_alarm_change,
+    get_score_margin,
+)
 from maskvote.model.model_file import Model, load_model, predict_clips
 from maskvote.model.sound_history import mark_changed_clips
 from maskvote.protocol.field_messages import STATUS_NIGHT_COUNT, AlarmRule, AlarmState
@@ -58,7 +65,7 @@ def score_nights(model: Model, options: argparse.Namespace) -> tuple[np.ndarray,
 
 
 def replay_rule(rule: AlarmRule, bins: np.ndarray, is_uncertain: np.ndarray, onsets: np.ndarray) -> str:
-    false_counts, found = dict.fromkeys(AlarmState, 0), set()
+    false_counts, delays = dict.fromkeys(AlarmState, 0), np.full(len(onsets), NIGHT_COUNT)
     for sensor, onset in enumerate(onsets.tolist()):
         state, nights = AlarmState.CLEAR, []
         for night, pair in enumerate(zip(bins[sensor].tolist(), is_uncertain[sensor].tolist(), strict=True)):
@@ -66,14 +73,15 @@ def replay_rule(rule: AlarmRule, bins: np.ndarray, is_uncertain: np.ndarray, ons
             if change := find_alarm_change(state, nights, rule):
                 state = change[0]
                 false_counts[state] += STATUS_NIGHT_COUNT <= night < onset
-            if state and onset <= night < onset + 3:
-                found.add(sensor)
-    leaks = np.flatnonzero((onsets >= STATUS_NIGHT_COUNT) & (onsets <= NIGHT_COUNT - 3)).tolist()
+            if state and onset <= night:
+                delays[sensor] = min(delays[sensor], night - onset)
+    delays = delays[(onsets >= 3) & (onsets <= NIGHT_COUNT - BACKSTOP_NIGHT_COUNT)]
     scale = 1000 / (np.clip(onsets, STATUS_NIGHT_COUNT, NIGHT_COUNT) - STATUS_NIGHT_COUNT).sum()
     return (
         f"{scale * false_counts[AlarmState.LEAK]:.2f} false and "
         f"{scale * false_counts[AlarmState.UNCERTAIN]:.2f} "
-        f"uncertain alarms per 1,000; {len(found.intersection(leaks)) / len(leaks):.0%} of {len(leaks)} leaks"
+        f"uncertain alarms per 1,000; of {len(delays)} leaks, {np.mean(delays < 3):.0%} in 3 nights, "
+        f"{np.mean(delays < BACKSTOP_NIGHT_COUNT):.0%} in {BACKSTOP_NIGHT_COUNT}"
     )
 
 
@@ -85,7 +93,9 @@ def print_results(
     leak_bins: np.ndarray,
 ) -> None:
     outcomes, first_nights = {}, np.arange(STATUS_NIGHT_COUNT)[::-1]
-    for kept_share, setting, liar_share in product(options.kept_shares, options.settings, (0, 0.1)):
+    for kept_share, support_share, setting, liar_share in product(
+        options.kept_shares, options.support_shares, options.settings, (0, 0.1)
+    ):
         reported, flags = bins[:, first_nights], is_uncertain[:, first_nights]
         for sensor in range(int(liar_share * len(bins))):
             reported[sensor], flags[sensor] = (
@@ -93,12 +103,16 @@ def print_results(
                 False,
             )
         history = operating_point.NightHistory(reported, flags, np.zeros_like(reported))
-        with mock.patch.object(operating_point, "MIN_KEPT_LEAK_SHARE", kept_share):
+        with mock.patch.multiple(
+            operating_point,
+            KEPT_LEAK_SHARES=(kept_share, min(kept_share, operating_point.KEPT_LEAK_SHARES[1])),
+            MIN_SUPPORT_SHARE=support_share,
+        ):
             point = operating_point.derive_operating_point(history, leak_bins, setting, DEFAULT_RULE)
         rule = DEFAULT_RULE if point is None else point.rule
         outcomes[rule] = outcomes.get(rule) or replay_rule(rule, bins, is_uncertain, onsets)
         print(
-            f"{kept_share=} {setting=} {liar_share=}: "
+            f"{kept_share=} {support_share=} {setting=} {liar_share=}: "
             f"{rule.night_count} x {get_score_margin(rule.threshold_bin):+}: {outcomes[rule]}"
         )
 
@@ -109,7 +123,10 @@ def run_benchmark() -> None:
     for name, default in {"seed": 901, "sensors": 20_000, "workers": 2, "family": "builtin"}.items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
     parser.add_argument("--settings", type=float, nargs="+", default=[0.1, 1, 5])
-    parser.add_argument("--kept-shares", type=float, nargs="+", default=[operating_point.MIN_KEPT_LEAK_SHARE])
+    parser.add_argument("--kept-shares", type=float, nargs="+", default=operating_point.KEPT_LEAK_SHARES[:1])
+    parser.add_argument(
+        "--support-shares", type=float, nargs="+", default=[operating_point.MIN_SUPPORT_SHARE]
+    )
     options = parser.parse_args()
     print_results(options, *score_nights(load_model(options.model), options))
 

@@ -93,7 +93,17 @@ def test_lying_sensors_cannot_raise_the_threshold_above_most_trusted_leaks():
     bins = draw_bins(4, 5000)
     bins[:500, 4:10] = 255
     point = derive_operating_point(create_history(bins), LEAK_BINS, 1, nights.DEFAULT_RULE)
-    assert point.is_limited and np.mean(point.rule.threshold_bin < LEAK_BINS) >= 0.8
+    assert point.is_limited and np.mean(point.rule.threshold_bin < LEAK_BINS) >= 0.85
+
+
+def test_a_fleet_that_is_noisy_throughout_may_raise_it_further():
+    point = derive_operating_point(create_history(draw_bins(4, 5000) + 30), LEAK_BINS, 1, nights.DEFAULT_RULE)
+    assert 0.7 <= np.mean(point.rule.threshold_bin < LEAK_BINS) < 0.75
+
+
+def test_no_rule_hides_a_leak_that_the_release_hears_for_two_weeks():
+    states = list_states([129] * 20 + [100] * 2, [False] * 22, AlarmRule(255, 3))
+    assert states == [AlarmState.CLEAR] * 13 + [AlarmState.LEAK] * 7 + [AlarmState.CLEAR] * 2
 
 
 def test_a_small_fleet_keeps_its_rule():

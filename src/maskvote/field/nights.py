@@ -12,6 +12,8 @@ from maskvote.protocol.field_messages import MAX_RULE_NIGHT_COUNT, NIGHT_LENGTH_
 BINS_PER_SCORE_UNIT = 8
 THRESHOLD_BIN = 128  # the highest bin of a score that the release does not call a leak
 QUIET_NIGHT_COUNT = 2  # consecutive quiet nights that end an alarm
+# So many nights that the release calls a leak start an alarm under any rule, so a forged one only delays it.
+BACKSTOP_NIGHT_COUNT = 14
 # Applies until the fleet has reported enough nights for the cloud to derive a rule.
 DEFAULT_RULE = AlarmRule(THRESHOLD_BIN, MAX_RULE_NIGHT_COUNT)
 
@@ -62,6 +64,9 @@ def find_alarm_change(
 
     def list_latest_run(condition: Callable[[Night], bool]) -> list[Night]:
         return list(takewhile(condition, reversed(nights)))
+
+    if len(list_latest_run(lambda night: night.score_bin > THRESHOLD_BIN)) >= BACKSTOP_NIGHT_COUNT:
+        rule = DEFAULT_RULE
 
     def is_quiet(night: Night) -> bool:
         return night.score_bin <= rule.threshold_bin and not night.is_uncertain

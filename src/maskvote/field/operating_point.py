@@ -2,7 +2,7 @@
 
 Each candidate rule is replayed on the nights that the sensors report. A leak does not stop by itself, so an
 alarm counts as false if it ended without a leak label, or has a no-leak label. Reports may be forged, so the
-threshold stays below a limit that only the trusted clips determine.
+threshold stays below a limit that 10% of the sensors cannot raise far.
 """
 
 from typing import NamedTuple
@@ -15,8 +15,10 @@ from maskvote.protocol.field_messages import MAX_RULE_NIGHT_COUNT, AlarmRule, La
 
 DEFAULT_FALSE_ALARMS_PER_1000 = 0.1  # sensors and night: 20 a night from 200,000 sensors
 MIN_THRESHOLD_BIN = THRESHOLD_BIN - 2 * BINS_PER_SCORE_UNIT
-# Of the trusted leak clips that the release detects, this share stays above the threshold.
-MIN_KEPT_LEAK_SHARE = 0.8
+# Of the trusted leak clips that the release detects, the first share stays above the threshold. It may fall
+# to the second only at scores that MIN_SUPPORT_SHARE of the sensors reach: more than can be lying.
+KEPT_LEAK_SHARES = 0.9, 0.7
+MIN_SUPPORT_SHARE = 0.16
 MIN_EXPECTED_ALARM_COUNT = 5  # at the set rate, for the reports to tell one rule from another
 RATE_TOLERANCE = 1.3  # A rule within this factor of the setting is not replaced.
 
@@ -48,6 +50,14 @@ class NightHistory:
         """Return the nights on which an alarm can start after quiet nights, and still be seen to end."""
         return int(np.maximum(self._night_counts - (2 * QUIET_NIGHT_COUNT + rule_night_count - 1), 0).sum())
 
+    def get_supported_bin(self) -> int:
+        """Return the highest bin that MIN_SUPPORT_SHARE of the sensors have reached in any night."""
+        return (
+            int(np.quantile(self._highest_bins, 1 - MIN_SUPPORT_SHARE, method="lower"))
+            if self._bins.size
+            else 0
+        )
+
     def estimate_rate(self, rule: AlarmRule) -> float:
         """Return the false leak alarms per 1,000 sensors and night, as nights.find_alarm_change raises
         them."""
@@ -69,18 +79,19 @@ class NightHistory:
         return 1000 * false_count / max(1, self.count_sensor_nights(rule.night_count))
 
 
-def get_threshold_limit(trusted_leak_bins: Bins) -> int:
+def get_threshold_limit(history: NightHistory, trusted_leak_bins: Bins) -> int:
     detected = np.sort(trusted_leak_bins[trusted_leak_bins > THRESHOLD_BIN])
     if not len(detected):
         return THRESHOLD_BIN
-    return int(detected[int((1 - MIN_KEPT_LEAK_SHARE) * len(detected))]) - 1
+    lowest, highest = (int(detected[int((1 - share) * len(detected))]) - 1 for share in KEPT_LEAK_SHARES)
+    return min(max(lowest, history.get_supported_bin()), highest)
 
 
 def derive_operating_point(
     history: NightHistory, trusted_leak_bins: Bins, false_alarms_per_1000: float, current: AlarmRule
 ) -> OperatingPoint | None:
     """Return the rule that finds most leaks at the set rate, or None if the reports cannot tell."""
-    limit_bin = get_threshold_limit(trusted_leak_bins)
+    limit_bin = get_threshold_limit(history, trusted_leak_bins)
     sensor_nights = history.count_sensor_nights(MAX_RULE_NIGHT_COUNT)
     # A small fleet can show that a rule is too lax, but not that a laxer one would do.
     is_resolvable = false_alarms_per_1000 * sensor_nights >= 1000 * MIN_EXPECTED_ALARM_COUNT
