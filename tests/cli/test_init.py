@@ -13,12 +13,13 @@ import psutil
 import pytest
 
 from maskvote.errors import InputError
+from maskvote.model.mask import round_to_release
 from maskvote.model.model_file import load_model
 from maskvote.protocol.config import CloudConfig, GatewayConfig, load_config
 from maskvote.protocol.keys import derive_sensor_secret
 from maskvote.provisioning import sensor_bundles
 from maskvote.sensor.config import SensorConfig, load_enrollment
-from tests.provisioning.running_cluster import run_cli, wait_until
+from tests.provisioning.running_cluster import RunningCluster, run_cli, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -165,3 +166,14 @@ def is_running(process):
         return process.status() != psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return False
+
+
+def test_rollback_releases_version_0_before_any_training(tmp_path):
+    with RunningCluster(tmp_path / "cluster") as cluster:
+        cluster.run("rollback", 0)
+        cluster.run("download", tmp_path / "released.maskvote")
+    initial, released = (
+        load_model(tmp_path / "cluster/model.maskvote"),
+        load_model(tmp_path / "released.maskvote"),
+    )
+    assert released.publication.levels == round_to_release(initial.settings, initial.publication.levels)
