@@ -15,6 +15,7 @@ import numpy as np
 
 from maskvote.cloud import coordinator, gateway_session, publisher
 from maskvote.protocol.config import CloudConfig, GatewayConfig
+from maskvote.simulation.deterministic import cluster as cluster_module
 from maskvote.simulation.deterministic import deployment
 from maskvote.simulation.deterministic.backhaul import Backhaul, Signal
 from maskvote.simulation.deterministic.cluster import SimulatedCluster
@@ -45,6 +46,7 @@ def create_cluster(variant, gateway_count):
     if "diff" not in variant:
         publisher.get_level_diff = lambda *_: None
     deployment.TINY_NETWORK, deployment.MAX_DATAGRAM_BYTES = {"pretraining_step_count": 0}, 1024
+    cluster_module.REPLY_TIMEOUT_S = 3.0
     for name, config_type in (("CLOUD_CONFIG", CloudConfig), ("GATEWAY_CONFIG", GatewayConfig)):
         fields = msgspec.structs.fields(config_type)
         timeouts = {field.name: field.default for field in fields if field.name.endswith("_s")}

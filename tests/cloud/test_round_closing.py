@@ -1,9 +1,16 @@
 """Closing a round: turnout (P4), clock steps, the early first pass and failures of the rule."""
 
+from itertools import product
+
+import numpy as np
 import pytest
 
 from maskvote.aggregation.robust import RobustRule
+from maskvote.aggregation.rule import DistrictVotes, PartialTally
+from maskvote.aggregation.tally import build_tally
 from maskvote.cloud import commands
+from maskvote.model.settings import create_settings
+from maskvote.protocol.backhaul_messages import SummaryRequest, TallyRequest
 from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.protocol.round_quorum import Turnout
 from maskvote.simulation.deterministic.deployment import get_sensor_name
@@ -110,3 +117,55 @@ def test_failure_of_the_rule_delays_the_round_and_spares_commands_and_gateways(m
         assert not [name for name, count in leader.host.counters.items() if count and "rejected" in name]
     commit_rounds(cluster, 1)
     assert cluster.leader is leader
+
+
+def start_distant_cluster():
+    """Return a cluster on a latency-bound backhaul at a deadline, and the list of all later messages."""
+    cluster, sent = Cluster(5, 10, round_period_s=20.0, max_delay_s=0.1, is_relayed=True), []
+    event_count = len(cluster.events["collection_started"])
+    assert cluster.scheduler.run_for(30, lambda: len(cluster.events["collection_started"]) > event_count)
+    observe_message = cluster.backhaul.on_send
+    cluster.backhaul.on_send = lambda sender, message: (
+        observe_message(sender, message),
+        sent.append(message),
+    )
+    return cluster, sent
+
+
+def test_successor_of_a_leader_that_fails_at_the_deadline_repeats_no_pass():
+    cluster, sent = start_distant_cluster()
+    cluster.find_leader().pause()
+    cluster.gateways[1].kill()
+    commit_rounds(cluster, 1)
+    record = cluster.list_rounds()[-1]
+    assert (len(decode_bitmap(record.counted)), record.was_delayed) == (10, False)
+    assert not [message for message in sent if isinstance(message, SummaryRequest | TallyRequest)]
+
+
+def test_round_keeps_its_first_pass_and_its_deadline_when_all_gateways_reconnect():
+    cluster, sent = start_distant_cluster()
+    for gateway, cloud in product(cluster.gateways, cluster.clouds):
+        gateway.host.transport.disconnect(cloud.name)
+    commit_rounds(cluster, 1)
+    record = cluster.list_rounds()[-1]
+    assert (len(decode_bitmap(record.counted)), record.was_delayed) == (10, False)
+    assert not [message for message in sent if isinstance(message, SummaryRequest)]
+
+
+@pytest.mark.parametrize("changes_payload", [False, True])
+def test_tally_that_was_begun_early_equals_one_counted_at_once(changes_payload):
+    rng, trusted = np.random.default_rng(0), Cluster(round_count=0).state.trusted
+    settings = create_settings(trusted, 0, pretraining_step_count=0)
+    payloads = rng.integers(0, 256, (300, settings.vote_size_bytes), np.uint8)
+    columns, partial_tally = (np.arange(300), rng.integers(0, 3, 300, np.uint8), payloads), PartialTally()
+
+    def count_votes(rows, partial_tally):
+        votes = DistrictVotes(1, *(column[rows] for column in columns), partial_tally)
+        return build_tally(
+            settings, votes, np.float32([0.7, 1.1, 3.3]), lambda _, rows: np.abs(rows[:, 0]) / 2
+        )
+
+    count_votes(rng.random(300) < 0.9, partial_tally)
+    payloads[:5] ^= changes_payload
+    assert count_votes(slice(None), partial_tally) == count_votes(slice(None), fresh := PartialTally())
+    assert np.array_equal(partial_tally.sums, fresh.sums)

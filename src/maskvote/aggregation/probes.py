@@ -72,7 +72,9 @@ def compute_outlier_trust(config: RuleConfig, deviations: Floats) -> Floats:
 
 def compute_trust(config: RuleConfig, probes: Probes, rows: Floats, priors: RowPriors) -> Assessment:
     """Assess `rows` float32[n, V]."""
-    scores = rows @ probes.directions.T - priors.self_terms - priors.stratum_shares @ probes.centers
+    # Unlike a matrix product, vecdot rounds a row's result the same way in any batch.
+    projections = np.vecdot(rows[:, None], probes.directions)
+    scores = projections - priors.self_terms - priors.stratum_shares @ probes.centers
     scores *= priors.stratum_shares @ probes.gains
     deviations = np.abs(scores[:, DRIFT_PROBE:]).max(axis=1, initial=0)
     is_chosen = np.vecdot(rows, rows) > probes.max_mean_square * rows.shape[1]

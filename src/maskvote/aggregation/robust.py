@@ -106,7 +106,7 @@ class RobustRule:
         is_late[rows] = False
         shares = np.eye(STRATUM_COUNT, dtype=np.float32)[votes.strata]
 
-        def get_trust(chunk: slice, values: Floats) -> Floats:
+        def get_trust(chunk: Indexes, values: Floats) -> Floats:
             chunk_priors = RowPriors(shares[chunk], priors["self_terms"][chunk], priors["reputation"][chunk])
             return compute_trust(self.config, probes, values, chunk_priors).trust
 

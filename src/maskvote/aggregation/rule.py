@@ -7,7 +7,7 @@ Every step is deterministic and independent of the order in which reports arrive
 """
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Protocol
 
 import numpy as np
@@ -47,6 +47,18 @@ class RoundPlan:
     private: Any = None
 
 
+@dataclass
+class PartialTally:
+    """What one call of tally_district leaves for a later one with the same probes and more votes.
+
+    `sums` float64[STRATUM_COUNT, V] has the `votes` of each stratum, times their `trust` uint8[n].
+    """
+
+    votes: "DistrictVotes | None" = None
+    trust: NDArray[np.uint8] = field(default_factory=lambda: np.empty(0, np.uint8))
+    sums: NDArray[np.float64] = field(default_factory=lambda: np.empty(0))
+
+
 @dataclass(frozen=True)
 class DistrictVotes:
     """`sensor_indexes` int64[n] ascending, `strata` uint8[n] and `payloads` uint8[n, vote_size_bytes]."""
@@ -55,6 +67,7 @@ class DistrictVotes:
     sensor_indexes: Indexes
     strata: NDArray[np.uint8]
     payloads: NDArray[np.uint8]
+    partial_tally: PartialTally | None = None
 
 
 @dataclass(frozen=True)

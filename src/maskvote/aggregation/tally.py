@@ -1,15 +1,17 @@
 """A district's Beta pseudo-counts, as its gateway sends them in the second pass."""
 
 from collections.abc import Callable
+from dataclasses import replace
 
 import msgspec
 import numpy as np
 
-from maskvote.aggregation.pseudo_counts import PseudoCounts, count_votes
+from maskvote.aggregation.pseudo_counts import PseudoCounts
 from maskvote.aggregation.quantization import QuantizedVector, quantize_vector
-from maskvote.aggregation.rule import DistrictVotes
+from maskvote.aggregation.rule import DistrictVotes, PartialTally
 from maskvote.model.network import Floats
 from maskvote.model.settings import TrainingSettings
+from maskvote.training.cohort import STRATUM_COUNT, Indexes
 from maskvote.training.vote import MAX_VALUE, decode_votes
 
 FULL_TRUST = 255
@@ -56,17 +58,27 @@ def build_tally(
     settings: TrainingSettings,
     votes: DistrictVotes,
     stratum_weights: Floats,
-    get_trust: Callable[[slice, Floats], Floats],
+    get_trust: Callable[[Indexes, Floats], Floats],
     late_payloads: bytes = b"",
 ) -> bytes:
-    """Count `votes`. `get_trust` maps a slice of them and its decoded rows [k, V] to float32[k]."""
-    counts = PseudoCounts(np.zeros(settings.vote_bit_count, np.float32), 0.0)
-    weights = stratum_weights[votes.strata] / np.float32(FULL_TRUST)
-    trust = np.empty(len(weights), np.uint8)
-    for start in range(0, len(weights), CHUNK_ROW_COUNT):
-        chunk = slice(start, start + CHUNK_ROW_COUNT)
+    """Count `votes`. `get_trust` maps k of their positions, and those decoded rows [k, V], to float32[k].
+
+    A chunk's sum of integer trust times a vote is exact in float32, so the order of counting has no effect.
+    """
+    trust, is_new = np.zeros(len(votes.strata), np.uint8), np.ones(len(votes.strata), np.bool_)
+    sums, partial = np.zeros((STRATUM_COUNT, settings.vote_bit_count)), votes.partial_tally or PartialTally()
+    if partial.votes is not None:
+        is_counted = np.isin(votes.sensor_indexes, partial.votes.sensor_indexes, assume_unique=True)
+        if np.array_equal(votes.payloads[is_counted], partial.votes.payloads):
+            trust[is_counted], is_new, sums = partial.trust, ~is_counted, partial.sums
+    positions, strata = np.flatnonzero(is_new), np.arange(STRATUM_COUNT)[:, None]
+    for start in range(0, len(positions), CHUNK_ROW_COUNT):
+        chunk = positions[start : start + CHUNK_ROW_COUNT]
         rows = decode_votes(settings, votes.round_number, votes.sensor_indexes[chunk], votes.payloads[chunk])
         trust[chunk] = np.rint(FULL_TRUST * get_trust(chunk, rows))
-        counts += count_votes(rows, weights[chunk] * trust[chunk])
+        sums += np.multiply(votes.strata[chunk] == strata, trust[chunk], dtype=np.float32) @ rows
+    partial.votes, partial.trust, partial.sums = replace(votes, partial_tally=None), trust, sums
+    weights = stratum_weights.astype(np.float64) / FULL_TRUST
+    counts = PseudoCounts((weights @ sums).astype(np.float32), float(weights[votes.strata] @ trust))
     tally = DistrictTally(quantize_vector(counts.compute_mean_vote()), trust.tobytes(), late_payloads)
     return msgspec.msgpack.encode(tally)

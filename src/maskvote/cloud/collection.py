@@ -14,16 +14,24 @@ from maskvote.aggregation.rounds import complete_round, get_rule
 from maskvote.aggregation.rule import FirstPass
 from maskvote.aggregation.weights import concatenate_voters
 from maskvote.cloud.assignments import get_district_gateways
+from maskvote.cloud.handover import Handover
 from maskvote.cloud.invitations import get_invited_sensors
 from maskvote.cloud.publisher import Publisher, get_round_plan
 from maskvote.cloud.report_pass import DistrictReport, ReportPass
 from maskvote.cloud.state import Change, ClusterState, build_version_change
 from maskvote.cloud.transfer_estimator import TransferEstimator
 from maskvote.errors import StorageError
-from maskvote.protocol.backhaul_messages import SummaryReport, SummaryRequest, TallyReport, TallyRequest
+from maskvote.protocol.backhaul_messages import (
+    EarlySummaries,
+    SummaryReport,
+    SummaryRequest,
+    TallyReport,
+    TallyRequest,
+)
 from maskvote.protocol.bitmaps import decode_bitmap, encode_bitmap
 from maskvote.protocol.config import CloudConfig
 from maskvote.protocol.entries import RoundRecord
+from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name
 from maskvote.protocol.registry import get_quorum_size
 from maskvote.protocol.round_quorum import Turnout, get_required_turnout
 from maskvote.runtime.host import Callback, Host
@@ -66,6 +74,8 @@ class Collection:
         self.failure: str | None = None
         self._rule = get_rule(state.parameters.settings)
         self._first_pass: FirstPass | None = None
+        self._is_broadcast = False
+        self._received_tallies: dict[tuple[int, int], TallyReport] = {}
         self._summaries: dict[int, Report] = {}
         self._abstention_counts: dict[int, int] = {}
         self._voters: dict[tuple[int, bytes], NDArray[np.int64]] = {}
@@ -80,6 +90,13 @@ class Collection:
     def start(self) -> None:
         if self._call_rule(partial(get_round_plan, self._state)) is not None:
             self.current_pass.start()
+
+    def continue_handover(self, handover: Handover) -> None:
+        """Start from the previous leader's early pass, and ask only for the tallies that are missing."""
+        self._id, self._received_tallies = handover.summaries.collection_id, handover.tallies
+        for gateway, message in handover.summaries.reports:
+            self.current_pass.set_report(message.district, self._convert_report(gateway, message))
+        self._request_tallies(handover.first_pass)
 
     def is_awaiting_reports(self) -> bool:
         return not self.is_complete and not self.current_pass.is_suspended
@@ -98,7 +115,7 @@ class Collection:
         is_current = (message.key, message.collection_id) == (self._key, self._id)
         if not is_current or isinstance(message, TallyReport) != (self._first_pass is not None):
             self._host.counters["stale_reports"] += 1
-        elif not self.current_pass.is_awaited(message.district, gateway):
+        elif not (self.current_pass.is_awaited(message.district, gateway) or self._is_held_tally(message)):
             self._host.counters["rejected_unrequested_report"] += 1
         else:
             # A failure may be due to this report alone, so the other reports may still close the round.
@@ -178,7 +195,7 @@ class Collection:
             on_stall,
             on_finish,
             {index for index in candidates if not self._invited_counts[index]},
-            self._publisher.measure_backhaul().is_latency_bound,
+            self._publisher.is_redundant(),
             get_required_turnout(len(self._invited.indexes)),
         )
 
@@ -192,14 +209,14 @@ class Collection:
             request = TallyRequest(*fields, self._summaries[district].voters, *probes)
         else:
             delay_s = max(0.0, self._early_deadline_s - self._host.duration_clock.get_time_s())
-            request = TallyRequest(*fields, None, *probes, delay_s)
+            request = TallyRequest(*fields, None, *probes, delay_s, self._is_broadcast and delay_s > 0)
         self._publisher.send_request(gateway, request)
 
     def _accept_report(self, gateway: int, message: SummaryReport | TallyReport) -> Report | None:
         if message.voters is None:
             return None
-        district, voter_count = message.district, int.from_bytes(message.voters).bit_count()
-        current, is_merged = self.current_pass.reports.get(district), message.is_merged
+        district = message.district
+        current = self.current_pass.reports.get(district)
         try:
             if current is None or (current.voters, current.content) != (message.voters, message.content):
                 self._validate_report(district, message.voters, message.content)
@@ -207,6 +224,18 @@ class Collection:
             self._host.counters["rejected_malformed_report"] += 1
             self._host.record_event("report_rejected", gateway=gateway, reason=str(error))
             return None
+        return self._convert_report(gateway, message)
+
+    def _is_held_tally(self, message: SummaryReport | TallyReport) -> bool:
+        """It may answer a request of an earlier session or leader."""
+        return (
+            self.is_early and isinstance(message, TallyReport) and self._invited_counts[message.district] > 0
+        )
+
+    def _convert_report(self, gateway: int, message: SummaryReport | TallyReport) -> Report:
+        assert message.voters is not None
+        district, is_merged = message.district, message.is_merged
+        voter_count = int.from_bytes(message.voters).bit_count()
         if message.abstention_count > self._abstention_counts.get(district, 0):  # Partners do not share them.
             self._abstention_counts[district] = message.abstention_count
         if self._first_pass is not None and not self.is_early:
@@ -254,11 +283,27 @@ class Collection:
         if not self.measure_turnout().is_sufficient():
             self._on_finish()
             return
-        summaries = self._summaries = self.current_pass.reports
+        summaries = self.current_pass.reports
         inputs = get_round_plan(self._state), _get_contents(summaries), self._get_voters(summaries)
-        self._first_pass = self._call_rule(partial(self._rule.fit_probes, *inputs))
-        if self._first_pass is None:
+        if (first_pass := self._call_rule(partial(self._rule.fit_probes, *inputs))) is None:
             return
+        if self.is_early and self._publisher.is_redundant():
+            self._share_summaries(summaries)
+        self._request_tallies(first_pass)
+        if self.is_early:
+            self._host.record_event("early_pass_ended", round_number=self._key.round_number, has_probes=True)
+
+    def _share_summaries(self, summaries: Mapping[int, Report]) -> None:
+        self._is_broadcast, reports = True, []
+        for index, report in sorted(summaries.items()):
+            fields = report.voters, report.is_merged, report.content, report.abstention_count
+            reports.append((report.gateway, SummaryReport(self._key, self._id, index, *fields)))
+        clouds = [get_cloud_name(index) for index in range(CLOUD_NODE_COUNT)]
+        self._host.broadcast(clouds, EarlySummaries(self._key, self._attempt, self._id, reports))
+
+    def _request_tallies(self, first_pass: FirstPass) -> None:
+        self._first_pass = first_pass
+        summaries = self._summaries = self.current_pass.reports
         candidates: dict[int, Sequence[int]] = {}
         for index, gateways in get_district_gateways(self._state).items():
             summary = summaries.get(index)
@@ -268,9 +313,11 @@ class Collection:
         self.current_pass = self._create_pass(candidates, self._on_stall, self._finish_second_pass)
         for index in summaries.keys() - candidates:
             self.current_pass.set_report(index, summaries[index])
+        for (index, gateway), message in self._received_tallies.items():
+            report = self._call_rule(partial(self._accept_report, gateway, message), is_required=False)
+            if index in candidates and report is not None:
+                self.current_pass.add_earlier_report(index, report)
         self.current_pass.start(is_suspended=self.is_early)
-        if self.is_early:
-            self._host.record_event("early_pass_ended", round_number=self._key.round_number, has_probes=True)
 
     def _finish_second_pass(self) -> None:
         self.is_complete = self.measure_turnout().is_sufficient()

@@ -4,10 +4,11 @@ from typing import Literal
 
 from maskvote.cloud.assignments import list_gateway_districts
 from maskvote.cloud.collection import Collection
+from maskvote.cloud.handover import Handover, create_handover
 from maskvote.cloud.publisher import UPDATE_PARTS, Publisher
 from maskvote.cloud.round_deadline import correct_deadline, find_announced_deadline, get_published_deadline
 from maskvote.cloud.state import Change, ClusterState
-from maskvote.protocol.backhaul_messages import RoundSchedule, SummaryReport, TallyReport
+from maskvote.protocol.backhaul_messages import EarlySummaries, RoundSchedule, SummaryReport, TallyReport
 from maskvote.protocol.config import CloudConfig
 from maskvote.runtime.host import Callback, Host, Timer
 
@@ -41,6 +42,7 @@ class Coordinator:
         self.attempt, self.deadline_s = 0, 0.0
         self.delay_reason: str | None = None
         self.collection: Collection | None = None
+        self._handover: Handover | None = None
         self._round_hashes: tuple[bytes, ...] | None = None
         self._round_number: int | None = None
         self._is_proposed = self._has_awaited_redial = False
@@ -103,6 +105,17 @@ class Coordinator:
         self._host.record_event("round_proposed", round_number=self._round_number)
         return change
 
+    def handle_summaries(self, summaries: EarlySummaries) -> None:
+        self._handover = create_handover(self._state, summaries, self._state.get_part_hashes(ROUND_PARTS))
+
+    def keep_tally(self, gateway: int, report: TallyReport) -> bool:
+        """Store a tally that was sent for a failover, and return whether it was one."""
+        if self._handover is None or report.collection_id != self._handover.summaries.collection_id:
+            return False
+        if report.district in list_gateway_districts(self._state, gateway):
+            self._handover.tallies[report.district, gateway] = report
+        return True
+
     def handle_report(self, gateway: int, report: SummaryReport | TallyReport) -> None:
         if report.district not in list_gateway_districts(self._state, gateway):
             self._host.counters["rejected_foreign_district"] += 1
@@ -125,7 +138,10 @@ class Coordinator:
         if is_quorum_lost and is_open and not self._has_awaited_redial:
             # They are probably redialing, so the round waits briefly instead of being delayed by a period.
             self._has_awaited_redial, self._redial_start_s = True, self._host.clock.get_time_s()
-            self._stop_attempt()
+            if self.collection is not None and self.collection.pass_number == 2:
+                self.collection.current_pass.suspend()
+            else:
+                self._stop_attempt()
             self._start_deadline_timer()
         if self.collection is not None and not self.collection.is_complete:
             self.collection.current_pass.handle_disconnect(
@@ -156,6 +172,8 @@ class Coordinator:
                 timer.cancel()
         clock, remaining_s = self._host.duration_clock, self.get_remaining_s()
         self._deadline_timer = clock.call_later(max(0.0, remaining_s), self._handle_deadline)
+        if self.collection is not None and self.collection.is_early:
+            return
         lead_s = get_early_pass_lead_s(self._state.parameters.round_period_s)
         self._early_timer = clock.call_later(max(0.0, remaining_s - lead_s), self._start_early_collection)
 
@@ -177,17 +195,17 @@ class Coordinator:
 
     def _handle_deadline(self) -> None:
         self._deadline_timer = None
-        if self.collection is not None and self.collection.is_early:
-            if self.collection.current_pass.is_suspended:
-                self._record_collection_start()
-                self.collection.current_pass.resume()
-                return
-            self.collection.current_pass.cancel()
-            self.collection = None
+        collection = self.collection
+        if collection is not None and collection.is_early and not collection.current_pass.is_suspended:
+            collection.current_pass.cancel()
+            collection = self.collection = None
         # A new leader cannot ask for reports until a second cloud node has signed the version.
         if not self._publisher.is_published() or self._is_awaiting_gateways():
             self._deadline_timer = self._host.clock.call_later(RETRY_DELAY_S / 20, self._handle_deadline)
-        elif self.collection is None or self.delay_reason is not None:
+        elif collection is not None and collection.current_pass.is_suspended:
+            self._record_collection_start()
+            collection.current_pass.resume()
+        elif collection is None or self.delay_reason is not None:
             self._start_collection()
 
     def _is_awaiting_gateways(self) -> bool:
@@ -196,8 +214,10 @@ class Coordinator:
             return False
         districts = zip(self._state.topology.districts, self._state.rosters, strict=True)
         is_available = self._publisher.is_available
+        reported = () if self.collection is None else self.collection.current_pass.reports
         return any(
-            len(roster) and not any(map(is_available, entry.get_gateways())) for entry, roster in districts
+            len(roster) and index not in reported and not any(map(is_available, entry.get_gateways()))
+            for index, (entry, roster) in enumerate(districts)
         )
 
     def _record_collection_start(self) -> None:
@@ -208,6 +228,12 @@ class Coordinator:
             self.collection.current_pass.cancel()
         if early_deadline_s is None:
             self._record_collection_start()
+        handover, self._handover = self._handover, None
+        if handover and (handover.part_hashes, handover.summaries.attempt) != (
+            self._round_hashes,
+            self.attempt,
+        ):
+            handover = None
         self.collection = Collection(
             self._host,
             self._config,
@@ -216,9 +242,14 @@ class Coordinator:
             self.attempt,
             self._delay_round,
             self._handle_finish,
-            early_deadline_s,
+            self.deadline_s if handover else early_deadline_s,
         )
-        self.collection.start()
+        if handover is None or early_deadline_s is not None:
+            self.collection.start()
+        else:
+            self._host.counters["round_handovers"] += 1
+            self.collection.continue_handover(handover)
+            self.collection.current_pass.resume()
 
     def _handle_finish(self) -> None:
         assert self.collection is not None

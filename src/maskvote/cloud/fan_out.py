@@ -105,6 +105,9 @@ class FanOut:
         else:
             route.pending.setdefault(gateway, {})[_get_key(request)] = request
 
+    def is_fleet_large(self, gateway_count: int) -> bool:
+        return gateway_count >= self._config.relay_min_gateway_count
+
     def broadcast_request(self, gateways: Iterable[str], request: RelayableRequest) -> None:
         for gateway in gateways:
             self.send_request(gateway, request)

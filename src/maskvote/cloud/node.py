@@ -161,7 +161,10 @@ class CloudNode:
             return
         role, index = parse_node_name(peer)
         if role == "gateway":
-            if self._is_reply_for_peer(message) and self._relay.forward_reply(peer, message):
+            is_kept = isinstance(message, messages.TallyReport) and self._coordinator.keep_tally(
+                index, message
+            )
+            if (self._is_reply_for_peer(message) and self._relay.forward_reply(peer, message)) or is_kept:
                 return
             if not is_relayed:
                 self._watchdog.record_message(message)
@@ -171,6 +174,9 @@ class CloudNode:
             case messages.CloudAddresses():
                 self._cloud_directory.update_addresses(message.clouds)
                 self._set_dial_targets()
+            case messages.EarlySummaries():
+                self._coordinator.handle_summaries(message)
+                self._publisher.prepare_succession()
             case messages.GatewayState():
                 self._publisher.handle_state(index, message)
             case FieldRequest() | AlarmReport() | StatusReport():

@@ -41,6 +41,7 @@ UPDATE_PARTS = (PAIR_KEYS_PART, "version", "topology", "parameters")
 PLAN_PARTS = ("version", "learning", "trusted", "parameters")
 # The preparation waits until the version has reached the gateways, which is the latency that counts.
 PREPARATION_DELAY_S = 0.2
+MEASUREMENT_BATCH_SIZE, MEASUREMENT_INTERVAL_S = 8, 0.01
 # A gateway's deadline is late by its update's transfer time, so a slower update is followed by the schedule.
 MAX_DEADLINE_ERROR_S = 5.0
 # At a 40% miss rate, 99.9% of fetches are from one of this many versions.
@@ -164,6 +165,17 @@ class Publisher:
     def measure_backhaul(self) -> Backhaul:
         return measure_backhaul(self.sessions.values(), self._state.quorum_size)
 
+    def is_redundant(self) -> bool:
+        """Whether to send messages twice, because one of many distant links always loses a packet."""
+        return self._fan_out.is_fleet_large(len(self.sessions)) and self.measure_backhaul().is_latency_bound
+
+    def prepare_succession(self) -> None:
+        """On a follower, fill the caches that a new leader needs first."""
+        if precompute_round(self._state):
+            get_district_cohorts(self._state)
+            for gateway, session in self.sessions.items():
+                get_assignment_digest(self._state, gateway, session.generation)
+
     def handle_state(self, gateway: int, state: GatewayState) -> None:
         session, was_available = self.sessions[gateway], self.is_available(gateway)
         session.state, session.deadline = state, read_deadline(self._host, state.schedule)
@@ -205,8 +217,9 @@ class Publisher:
         for gateway, session in self.sessions.items():
             if session.sent_update == self._published:
                 self._send_preparation(gateway, has_deltas=True)
-        if self._get_schedule().remaining_s > state.parameters.round_period_s / 2:
-            self._measure_lines()
+        if self._measured_version != state.version.number:
+            self._measured_version = state.version.number
+            self._measure_lines(list(self.sessions))
 
     def send_request(self, gateway: int, request: SummaryRequest | TallyRequest) -> None:
         """A request that the gateway holds until the deadline is not relayed, since a relay times out."""
@@ -237,15 +250,24 @@ class Publisher:
             preparation = RoundPreparation(state.round_key, get_round_plan(state).message, deltas)
             self._fan_out.send_directly(session.name, preparation)
 
-    def _measure_lines(self) -> None:
-        """Once per version, repeat the update with its whole levels where the line's rate is in doubt."""
-        if self._measured_version != self._state.version.number:
-            self._measured_version, sessions = self._state.version.number, self.sessions.items()
-            idle = [gateway for gateway, session in sessions if session.update_sent_s is None]
-            self._update_gateways(
-                [gateway for gateway in idle if self.sessions[gateway].needs_measurement()],
-                is_measurement=True,
-            )
+    def _measure_lines(self, gateways: list[int]) -> None:
+        """Repeat the update with its whole levels where a line's rate is in doubt.
+
+        The batches are small, so that the times do not include a wait for this node's CPU.
+        """
+        state, sessions = self._state, self.sessions
+        is_current = self._published is not None and self._measured_version == state.version.number
+        if not is_current or self._get_schedule().remaining_s < state.parameters.round_period_s / 2:
+            return
+        gateways = [
+            gateway for gateway in gateways if gateway in sessions and sessions[gateway].needs_measurement()
+        ]
+        batch, others = gateways[:MEASUREMENT_BATCH_SIZE], gateways[MEASUREMENT_BATCH_SIZE:]
+        self._update_gateways(
+            [gateway for gateway in batch if sessions[gateway].update_sent_s is None], is_measurement=True
+        )
+        if others:
+            self._host.clock.call_later(MEASUREMENT_INTERVAL_S, partial(self._measure_lines, others))
 
     def _forget_sent_state(self) -> None:
         self._published = None
@@ -261,7 +283,7 @@ class Publisher:
         # A confirmation can arrive between a commit and the `publish_state` that follows it.
         if certified is None or self._published != state.get_part_hashes(UPDATE_PARTS):
             return
-        is_redundant = len(gateways) > 1 and self.measure_backhaul().is_latency_bound
+        is_redundant = len(gateways) > 1 and not is_measurement and self.is_redundant()
         shared = RoundUpdate(
             state.log.commit_index, None, certified, {}, b"", None, {}, None, self._get_schedule()
         )
@@ -326,5 +348,7 @@ class Publisher:
             self._update_gateways([gateway])
 
     def _handle_preparation_timer(self) -> None:
+        """After the deadline, only the gateways that get a request need the preparation."""
         self._preparation_timer = None
-        self.prepare_round()
+        if self._published is not None and self._get_schedule().remaining_s > 0:
+            self.prepare_round()

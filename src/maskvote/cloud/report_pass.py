@@ -113,6 +113,12 @@ class ReportPass(Generic[ContentT]):
             self._advance_district(district)
         self._check_progress()
 
+    def suspend(self) -> None:
+        self._cancel_timers()
+        self._extended.clear()
+        self.is_suspended, self._has_quorum_timers = True, False
+        self._is_hedged = self._is_timed_out = False
+
     def resume(self) -> None:
         self.is_suspended, self._started_s = False, self._clock.get_time_s()
         self._asked = dict.fromkeys(self._asked, 0.0)
@@ -124,13 +130,16 @@ class ReportPass(Generic[ContentT]):
         self._is_finished = True
         self._cancel_timers()
 
+    def add_earlier_report(self, district: int, report: DistrictReport[ContentT]) -> None:
+        """Before `start`, take a report that makes a request unnecessary."""
+        self._asked[district, report.gateway] = 0.0
+        if self._is_better(district, report):
+            self.set_report(district, report)
+
     def add_report(self, district: int, gateway: int, report: DistrictReport[ContentT] | None) -> None:
         """Take the answer to a request; None means that the gateway could not report."""
         self._outstanding.discard((district, gateway))
-        current = self.reports.get(district)
-        if report is not None and (
-            current is None or self._rank(district, report) > self._rank(district, current)
-        ):
+        if report is not None and self._is_better(district, report):
             self.set_report(district, report)
             if report.content is not None and not self._has_quorum_timers:
                 if not self._has_votes:
@@ -145,7 +154,13 @@ class ReportPass(Generic[ContentT]):
 
     def handle_available(self, gateway: int, districts: Sequence[int]) -> None:
         for district in districts:
-            if district in self._candidates and (district, gateway) not in self._outstanding:
+            report = self.reports.get(district)
+            is_answered = report is not None and report.is_merged and report.gateway == gateway
+            if (
+                district in self._candidates
+                and (district, gateway) not in self._outstanding
+                and not is_answered
+            ):
                 self._asked.pop((district, gateway), None)
                 self._advance_district(district)
 
@@ -155,6 +170,10 @@ class ReportPass(Generic[ContentT]):
                 self._outstanding.remove((district, gateway))
                 self._advance_district(district)
         self._check_progress()
+
+    def _is_better(self, district: int, report: DistrictReport[ContentT]) -> bool:
+        current = self.reports.get(district)
+        return current is None or self._rank(district, report) > self._rank(district, current)
 
     def _rank(self, district: int, report: DistrictReport[ContentT]) -> tuple[bool, int, int]:
         """A complete report of the first candidate wins, whatever the other one claims."""

@@ -111,6 +111,8 @@ class GatewayNode:
             case messages.RelayedRequest():
                 self._handle_relayed_request(peer, message.leader, message.request)
             case _:
+                if peer in self._uninformed_clouds:  # It may be about to lead, and then needs the deadline.
+                    self._finish_update()
                 self._witness.handle_message(peer, message)
 
     def get_gauges(self) -> dict[str, float]:
@@ -155,6 +157,7 @@ class GatewayNode:
             delay_s = (
                 min(request.delay_s, self.intake.get_remaining_s()) if is_same_attempt else request.delay_s
             )
+            self._reporter.prepare_tally(request)
             answer_request = partial(self._handle_request, peer, replace(request, delay_s=0.0))
             self.host.duration_clock.call_later(max(0.0, delay_s), answer_request)
             return
@@ -166,7 +169,9 @@ class GatewayNode:
             pass_number=pass_number,
         )
         report = self._reporter.build_report(request)
-        self.host.send(peer, report)
+        is_broadcast = isinstance(request, messages.TallyRequest) and request.is_broadcast
+        others = [name for name in CLOUD_NAMES if is_broadcast and name != peer]
+        self.host.broadcast([peer, *others], report)
         for replicator in self._districts.replicators.values():
             replicator.suspend_backlog(report)
 

@@ -1,12 +1,13 @@
 """A gateway's half of the two aggregation passes."""
 
 from collections.abc import Collection
+from dataclasses import replace
 
 import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.aggregation.rounds import get_rule
-from maskvote.aggregation.rule import DistrictVotes
+from maskvote.aggregation.rule import DistrictVotes, PartialTally
 from maskvote.gateway.districts import ServedDistrict
 from maskvote.gateway.held_version import HeldVersion
 from maskvote.gateway.vote_intake import VoteIntake
@@ -42,6 +43,8 @@ class Reporter:
         self._preparation: RoundPreparation | None = None
         # By district, the last report's bitmap and votes. The second pass usually asks for the same.
         self._selections: dict[int, tuple[bytes, DistrictVotes]] = {}
+        # By district, a held request's collection ID and the part of its tally that is already counted.
+        self._partial_tallies: dict[int, tuple[int, PartialTally]] = {}
 
     def handle_preparation(self, preparation: RoundPreparation) -> None:
         if preparation.key != self._held.key:
@@ -50,6 +53,11 @@ class Reporter:
             reserve_memory(PASS_MEMORY_BYTES)  # The page faults of first use then precede the deadline.
         self._preparation, self._selections, self._held.deltas = preparation, {}, preparation.deltas
         get_layout(self._intake.parameters.settings, preparation.key.round_number)  # Fills its cache.
+
+    def prepare_tally(self, request: TallyRequest) -> None:
+        """Count the stored votes now, so that only later ones remain for the deadline."""
+        self._partial_tallies[request.district] = request.collection_id, PartialTally()
+        self.build_report(request)
 
     def build_report(self, request: Request) -> Report:
         intake, preparation = self._intake, self._preparation
@@ -72,6 +80,10 @@ class Reporter:
         if isinstance(request, SummaryRequest):
             content = rule.summarize_district(preparation.plan, votes)
         else:
+            collection_id, partial_tally = self._partial_tallies.get(district.index, (None, None))
+            votes = replace(
+                votes, partial_tally=partial_tally if collection_id == request.collection_id else None
+            )
             content = rule.tally_district(request.shared_probes, request.district_probes, votes)
         return _build_report(request, voters, is_merged, content, abstention_count)
 

@@ -186,7 +186,10 @@ class SummaryReport(Message, frozen=True, tag=55):
 
 
 class TallyRequest(Message, frozen=True, tag=56):
-    """The gateway answers after `delay_s`, with the first pass's `voters`, or all votes if it is None."""
+    """The gateway answers after `delay_s`, with the first pass's `voters`, or all votes if it is None.
+
+    `is_broadcast`: the answer goes to every cloud node, so that the leader's successor has it too.
+    """
 
     key: RoundKey
     attempt: int
@@ -196,6 +199,7 @@ class TallyRequest(Message, frozen=True, tag=56):
     shared_probes: bytes
     district_probes: bytes
     delay_s: float = 0.0
+    is_broadcast: bool = False
 
 
 class TallyReport(Message, frozen=True, tag=57):
@@ -208,6 +212,15 @@ class TallyReport(Message, frozen=True, tag=57):
     is_merged: bool
     content: bytes | None
     abstention_count: Count = 0
+
+
+class EarlySummaries(Message, frozen=True, tag=68):
+    """The reports of a first pass before the deadline, each with its gateway, for the leader's successor."""
+
+    key: RoundKey
+    attempt: int
+    collection_id: int
+    reports: list[tuple[int, SummaryReport]]
 
 
 class UncountedVotes(Message, frozen=True, tag=58):
@@ -296,7 +309,9 @@ class RelayReplies(Message, frozen=True, tag=66):
     failed_gateways: list[str]
 
 
-CloudToCloudMessage = CloudLogMessage | CloudAddresses | VersionSignature | RelayRequests | RelayReplies
+CloudToCloudMessage = (
+    CloudLogMessage | CloudAddresses | VersionSignature | EarlySummaries | RelayRequests | RelayReplies
+)
 CloudToGatewayMessage = (
     WitnessRequest
     | CloudAddresses

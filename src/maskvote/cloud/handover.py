@@ -1,0 +1,44 @@
+"""A follower's copy of the round that the leader is closing. With it, a failover repeats neither pass."""
+
+import logging
+from dataclasses import dataclass, field
+
+from maskvote.aggregation.rounds import get_rule
+from maskvote.aggregation.rule import FirstPass
+from maskvote.cloud.publisher import get_round_plan
+from maskvote.cloud.state import ClusterState
+from maskvote.protocol.backhaul_messages import EarlySummaries, TallyReport
+from maskvote.protocol.bitmaps import decode_bitmap
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Handover:
+    """Valid while the round's parts have `part_hashes`. `tallies` are by (district, gateway), unchecked."""
+
+    summaries: EarlySummaries
+    first_pass: FirstPass
+    part_hashes: tuple[bytes, ...]
+    tallies: dict[tuple[int, int], TallyReport] = field(default_factory=dict)
+
+
+def create_handover(
+    state: ClusterState, summaries: EarlySummaries, part_hashes: tuple[bytes, ...]
+) -> Handover | None:
+    """Fit the probes as the leader did. Return None if this node is on another round, or the rule fails."""
+    if summaries.key != state.round_key:
+        return None
+    reports = [report for _, report in summaries.reports]
+    contents = {report.district: report.content for report in reports if report.content is not None}
+    try:
+        voters = {
+            report.district: state.rosters[report.district].take(decode_bitmap(report.voters or b""))
+            for report in reports
+            if report.district in contents
+        }
+        first_pass = get_rule(state.parameters.settings).fit_probes(get_round_plan(state), contents, voters)
+    except Exception:  # A failover then runs both passes.
+        logger.exception("cannot fit the probes of round %d", summaries.key.round_number)
+        return None
+    return Handover(summaries, first_pass, part_hashes)
