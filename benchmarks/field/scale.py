@@ -64,6 +64,10 @@ def write_labels(path: Path, row_count: int, sensor_count: int, seed: int) -> No
     path.write_text("sensor_id,start,end,label\n" + "".join("S{},{},{},{}\n".format(*row) for row in rows))
 
 
+def count_elections(directory: Path) -> int:
+    return sum(path.read_text().count("leader_ready") for path in directory.glob("run/cloud-*.log"))
+
+
 def measure_cluster(directory: Path, sensor_count: int, row_count: int) -> dict[str, list[float]]:
     options = ("-c", directory, "--timeout-s", 300)
     client = ApiClient(directory / "operators/admin/operator.toml", 300)
@@ -75,6 +79,7 @@ def measure_cluster(directory: Path, sensor_count: int, row_count: int) -> dict[
     ):
         time.sleep(1)
     timings: dict[str, list[float]] = {}
+    election_count = count_elections(directory)
     for seed in range(REPEAT_COUNT):
         write_labels(directory / "labels.csv", row_count, sensor_count, seed)
         timings.setdefault("labels import", []).append(
@@ -86,6 +91,7 @@ def measure_cluster(directory: Path, sensor_count: int, row_count: int) -> dict[
         start_s = time.perf_counter()
         client.send_request(Request("GET", "/dashboard"))
         timings.setdefault("GET /dashboard", []).append(time.perf_counter() - start_s)
+    print("elections meanwhile:", count_elections(directory) - election_count)
     return timings
 
 
@@ -111,10 +117,6 @@ def run_benchmark() -> None:
             )
         with local_cluster.run_processes(local_cluster.list_node_jobs(cluster), cluster / "run"):
             timings = measure_cluster(cluster, options.sensors, options.rows)
-        print(
-            "elections:",
-            sum(path.read_text().count("leader_ready") for path in cluster.glob("run/cloud-*.log")),
-        )
     for name, values in timings.items():
         print(f"{name}: median {np.median(values):.2f} s, worst {max(values):.2f} s")
 

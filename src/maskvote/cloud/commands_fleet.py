@@ -25,7 +25,7 @@ def get_sensor_indexes(state: ClusterState) -> dict[str, int]:
 
 
 def find_sensors(state: ClusterState, names: Sequence[str]) -> NDArray[np.int64]:
-    return _find_indexes(get_sensor_indexes(state), names, "sensor")
+    return find_indexes(get_sensor_indexes(state), names, "sensor")
 
 
 def enroll_sensors(state: ClusterState, command: commands.EnrollSensors) -> dict[str, object]:
@@ -85,10 +85,10 @@ def _replace_fields(fleet: Fleet, **fields: bytes) -> dict[str, object]:
 
 def _find_districts(topology: Topology, names: Sequence[str]) -> NDArray[np.int64]:
     indexes = {district.name.casefold(): index for index, district in enumerate(topology.districts)}
-    return _find_indexes(indexes, names, "district")
+    return find_indexes(indexes, names, "district")
 
 
-def _find_indexes(indexes: dict[str, int], names: Sequence[str], noun: str) -> NDArray[np.int64]:
+def find_indexes(indexes: dict[str, int], names: Sequence[str], noun: str) -> NDArray[np.int64]:
     found = np.array([indexes.get(name.casefold(), -1) for name in names], np.int64)
     if len(missing := np.flatnonzero(found < 0)):
         others = f" (nor are {len(missing) - 1} more names)" if len(missing) > 1 else ""

@@ -119,7 +119,9 @@ class FieldState:
         nights = summarize_nights(times_s[rows], bins[rows], is_uncertain[rows], messages.STATUS_NIGHT_COUNT)
         # A recorder may delete its older clips.
         earlier = [night for night in row.nights if not nights or night.index < nights[0].index]
-        if (nights := (earlier + nights)[-messages.STATUS_NIGHT_COUNT :]) != row.nights:
+        nights = earlier + nights
+        nights = [night for night in nights if nights[-1].index - night.index < messages.STATUS_NIGHT_COUNT]
+        if nights != row.nights:
             row.nights = nights
             self._update_alarm()
 

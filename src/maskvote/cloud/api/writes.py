@@ -6,8 +6,9 @@ from typing import TypeVar
 import msgspec
 from aiohttp import web
 
-from maskvote.cloud.commands import CommandRequest, CommandResult
+from maskvote.cloud.commands import CommandRequest, CommandResult, ImportLabels
 from maskvote.cloud.commands_apply import RepeatedCommandError, build_command_change, build_command_record
+from maskvote.cloud.field.label_import import prepare_import
 from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.cloud.operators import Operator
 from maskvote.cloud.pair_keys import add_keys
@@ -69,6 +70,8 @@ async def add_pair_keys(node: CloudNode, request: web.Request, _: Operator) -> N
 async def run_command(node: CloudNode, request: web.Request, operator: Operator) -> CommandResult:
     await require_leadership(node, request)
     body = await decode_body(request, CommandRequest, MAX_COMMAND_SIZE_BYTES)
+    if isinstance(body.command, ImportLabels):
+        await prepare_import(node.state, body.command)
 
     def build_change(state: ClusterState) -> Change:
         return build_command_change(state, node.anchor, operator, body, node.host.schedule_clock.get_time_s())
