@@ -32,3 +32,18 @@ Unrequested datagrams are not charged. Charging them would let anyone in range s
   round with the fetch before it. One probe makes that 195.
 - Removing the sync before a send passed every budget test, because the simulated reboots never fell between the
   send and the sync. A test now checks the disk at the moment of each send.
+
+## Resets and powering off
+
+Counting only running time, up to the last save, silenced a sensor that was reset every two minutes, and would silence one that
+powers off between wakes. Its wall clock knows the missing time, but may step. The earlier tests checked only that a reboot loop
+stays within the budget, never that it goes on voting.
+
+| Attempt | Result |
+|---|---|
+| A gateway's monotonic clock, asked for above 25% use | Exact and kept. It ages only the charges before the previous reading; advancing the whole ledger would expire new ones. It needs a gateway, so an outage still fills the ledger |
+| A reserve of 10% that two idle hours on the wall clock free | Safe, but a sensor was still over budget 3 hours after a 20-hour outage, and every sensor lost 10% |
+| Up to 4 minutes per jump of the wall clock, with charges 4 minutes longer | Returns at once, and is safe for one step. With a step at every boot it used 6.9 of 4 s, and 13.4 of 12 s |
+| The same, once per request, and not for two hours after a step is seen | Kept: both tests hold. A step shows as a jump back, or against a gateway's clock |
+
+What remains is a clock that leaps forward at each of hundreds of boots an hour while no gateway answers.

@@ -49,3 +49,24 @@ probability per bit plane and codes 8 bits per step. Mean over that run's versio
 About 1 ms of the decoder's gain is that it no longer re-encodes its result to refuse other encodings; it checks the
 final interval and each plane's probability. Golomb-coded run lengths would vectorize fully, but by calculation lose
 about 1% in bytes, which rank above latency.
+
+## One-bit versions and releases
+
+Bytes on one default run (`builtin`, seed 1; 4,642 voted of 15,074 weights). The other columns are entropies without their
+parameters, except the last, which pays for a class per column:
+
+| Versions | Codec | By base level | and layer | Two classes of columns |
+|---|---|---|---|---|
+| 0 to 10 | 1,390 | 1,376 | 1,363 | 1,399 |
+| 5 to 6 | 679 | 671 | 667 | 699 |
+| 22 to 23 | 364 | 358 | 355 | 385 |
+
+A context per column seemed to save 70 bytes, but that was 776 contexts overfitting. Rows gain nothing either, so versions keep
+the codec, on the voted layers only.
+
+| Release, 1,885 bytes as plain bits | From version 0 | From version 20 |
+|---|---|---|
+| A delta from the rounded base | 1,200 | 1,063 |
+| **One plane per layer and base level** | 1,131 | 1,004 |
+| Its entropy | 1,110 | 983 |
+| With two classes of columns, or of rows | 1,152; 1,183 | |
