@@ -50,11 +50,10 @@ class Suspects(msgspec.Struct, frozen=True):
     uncovered_districts: list[DistrictFinding]
 
 
-def _mark_suspect_sensors(config: RuleConfig, records: Records) -> NDArray[np.bool_]:
-    """An honest sensor with unusual clips can be an outlier, so its votes must also be rejected outright,
-    with a margin that shrinks with their number."""
+def _mark_deviating_sensors(config: RuleConfig, records: Records, limit: float) -> NDArray[np.bool_]:
+    """The mean deviation must exceed `limit` by a margin that shrinks with the number of votes."""
     margins = (config.rejection_score - config.outlier_score) / np.maximum(records["vote_count"], 1)
-    return np.asarray(records["deviation"] >= config.rejection_score + margins)
+    return np.asarray(records["deviation"] >= limit + margins)
 
 
 def record_sensor_votes(
@@ -65,7 +64,8 @@ def record_sensor_votes(
     records["reputation"], records["last_trust"] = assessment.reputations, assessment.trust
     sums = {"distrust": 1 - assessment.trust, "deviation": assessment.deviations}
     add_observations(records, "vote_count", np.ones(len(records)), SENSOR_WINDOW, **sums)
-    return merge_sensors(state.sensors, _mark_suspect_sensors(config, state.sensors), records)
+    is_outlier = _mark_deviating_sensors(config, state.sensors, config.outlier_score)
+    return merge_sensors(state.sensors, is_outlier, records)
 
 
 def record_district_votes(
@@ -125,10 +125,15 @@ def list_suspects(
 ) -> Suspects:
     sensor_counts = np.bincount(sensor_districts[sensor_districts >= 0], minlength=len(state.districts))
     districts, uncovered = _list_districts(config, state.districts, sensor_counts)
-    records = state.sensors[_mark_suspect_sensors(config, state.sensors)]
+    records = state.sensors[_mark_deviating_sensors(config, state.sensors, config.outlier_score)]
     records = records[records["index"] < len(sensor_districts)]
-    excluded = [-1, *(finding.district for finding in uncovered)]
-    records = records[~np.isin(sensor_districts[records["index"]], excluded)]
+    record_districts = sensor_districts[records["index"]]
+    # An honest sensor with unusual clips can be an outlier. Outside a suspect district, it takes more.
+    is_listed = np.isin(record_districts, [finding.district for finding in districts])
+    is_listed |= _mark_deviating_sensors(config, records, config.rejection_score)
+    records = records[
+        is_listed & ~np.isin(record_districts, [-1, *(finding.district for finding in uncovered)])
+    ]
     records = records[np.lexsort((records["index"], -records["deviation"], -records["distrust"]))]
     sensors = [
         SensorSuspect(index, int(sensor_districts[index]), round(distrust, 3), round(deviation, 1), count)
