@@ -13,6 +13,7 @@ import pytest
 from maskvote.model.mask import compute_mask_hash
 from maskvote.model.model_file import load_model
 from maskvote.protocol.bitmaps import decode_bitmap
+from maskvote.simulation import fleet_data
 from maskvote.simulation.history.checker import check_history
 from maskvote.simulation.sensors import pool
 from tests.provisioning.running_cluster import run_cli
@@ -110,6 +111,29 @@ def test_result_does_not_depend_on_the_core_count(tmp_path, monkeypatch):
         ]
 
     assert [(digest, seconds.expected) for digest, seconds in run_with_cores(1)] == run_with_cores(4)
+
+
+def test_overloaded_channel_loses_the_votes_that_more_channels_carry(tmp_path):
+    keys = {
+        "rounds": 2,
+        "round_period_s": 30,
+        "fleet": {"district_sizes": [150]},
+        "availability": {"miss_rate": 0.0},
+        "aggregation": {"cohort_size": 150},
+    }
+    overloaded, spread = (
+        run_scenario_keys(tmp_path, **keys, radio={"channel_count": count}) for count in (1, 64)
+    )
+    assert overloaded["rounds"][1]["votes_counted"] < 130 < spread["rounds"][1]["votes_counted"]
+    assert overloaded["channel_occupancy_max"] > 0.9 > 0.2 > spread["channel_occupancy_max"]
+    assert overloaded["listening_seconds_mean"] > 1.5 * spread["listening_seconds_mean"]
+
+
+def test_clips_on_demand_train_the_same_masks(tmp_path, monkeypatch):
+    resident = run_scenario_keys(tmp_path, is_load_test=False, **SMALL)
+    monkeypatch.setattr(fleet_data, "MAX_RESIDENT_SENSOR_COUNT", 10)
+    on_demand = run_scenario_keys(tmp_path, is_load_test=False, **SMALL)
+    assert list_version_hashes(on_demand) == list_version_hashes(resident)
 
 
 def test_recordings_define_the_fleet(tmp_path):
