@@ -27,7 +27,7 @@
 #if defined(WITHOUT_HEADER_WITNESSES)
 #define REQUIRED_SETS next_witnesses[backup]
 #elif defined(WITHOUT_NEXT_WITNESSES)
-#define REQUIRED_SETS (witnesses[highest] -> (witnesses[highest]) : next_witnesses[highest])
+#define REQUIRED_SETS (witnesses[highest] + (witnesses[highest] == 0) * next_witnesses[highest])
 #elif defined(WITHOUT_SLOT_WITNESSES)
 #define REQUIRED_SETS next_witnesses[highest]
 #else
@@ -111,7 +111,7 @@ active proctype cloud() {
         :: HAS(committed, backup) && ARE_QUORUMS(answered, REQUIRED_SETS) ->
             sign_header(count, entry_index[highest] + 1, REQUIRED_SETS, next_witnesses[backup]);
 #ifdef WITHOUT_INHERITED_SETS
-            witnesses[count] = (witnesses[highest] -> (witnesses[highest]) : next_witnesses[highest]);
+            witnesses[count] = (witnesses[highest] + (witnesses[highest] == 0) * next_witnesses[highest]);
 #endif
             backup = 0; highest = 0;
             run_phase_2()

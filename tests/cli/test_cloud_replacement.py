@@ -55,7 +55,7 @@ def test_backup_from_before_a_replacement_restores_training(cluster, tmp_path):
     cluster.wait_for_round(counted_votes=5)
     lose_cloud_disks(cluster)
     with pytest.raises(StalledError, match="needs: cloud_addresses") as refusal:
-        cluster.run("restore", tmp_path / "backup", "--after-disk-loss")
+        cluster.run("restore", tmp_path / "backup", "--after-disk-loss", timeout_s=0)
     config_file, setting = cluster.get_config_file("cloud-0"), str(refusal.value).partition("needs: ")[2]
     config_file.write_text(tomli_w.dumps(read_toml(config_file) | tomllib.loads(setting)))
     cluster.stop_nodes("cloud-0")

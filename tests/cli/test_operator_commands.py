@@ -227,8 +227,8 @@ def test_restore_after_losing_all_cloud_disks_reuses_no_version(cluster, tmp_pat
     assert (status.health, status.is_caught_up, status.progress) == ("stalled", False, None)
     with pytest.raises(StalledError, match="entry"):
         cluster.run("rounds", timeout_s=0)
-    with pytest.raises(StalledError, match="requires all three cloud nodes"):
-        cluster.run("restore", tmp_path / "backup", "--after-disk-loss")
+    with pytest.raises(StalledError, match=r"2 of 3 cloud nodes answered.* requires all three"):
+        cluster.run("restore", tmp_path / "backup", "--after-disk-loss", timeout_s=0)
     cluster.start_node("cloud-2")
     result = wait_until(
         lambda: cluster.run_json("restore", tmp_path / "backup", "--after-disk-loss"), "a restore"
