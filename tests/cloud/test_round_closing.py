@@ -121,7 +121,7 @@ def test_failure_of_the_rule_delays_the_round_and_spares_commands_and_gateways(m
 
 def start_distant_cluster():
     """Return a cluster on a latency-bound backhaul at a deadline, and the list of all later messages."""
-    cluster, sent = Cluster(5, 10, round_period_s=20.0, max_delay_s=0.1, is_relayed=True), []
+    cluster, sent = Cluster(5, 10, round_period_s=20.0, round_count=1, max_delay_s=0.1, is_relayed=True), []
     event_count = len(cluster.events["collection_started"])
     assert cluster.scheduler.run_for(30, lambda: len(cluster.events["collection_started"]) > event_count)
     observe_message = cluster.backhaul.on_send

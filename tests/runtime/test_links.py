@@ -9,7 +9,7 @@ import pytest
 import uvloop
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from maskvote.protocol.backhaul_messages import UncountedVotes, VersionSignature
+from maskvote.protocol.backhaul_messages import RoundKey, SummaryReport, UncountedVotes, VersionSignature
 from maskvote.protocol.config import NodeConfig, split_address
 from maskvote.protocol.keys import Identity
 from maskvote.provisioning.addresses import allocate_local_addresses
@@ -152,3 +152,26 @@ def test_frame_for_a_gateway_travels_in_small_tls_records(tmp_path):
 
     uvloop.run(run_client())
     assert max(record_sizes) == links.GATEWAY_RECORD_SIZE_BYTES
+
+
+def test_large_frames_pass_in_both_directions_beside_failed_handshakes(tmp_path, monkeypatch):
+    monkeypatch.setattr(links, "DIAL_TIMEOUT_S", 2.0)
+
+    async def run_exchange():
+        host, node, writer = await connect_client(tmp_path, "gateway-0")
+        address = writer.get_extra_info("peername")[:2]
+        silent, garbled = [await asyncio.open_connection(*address) for _ in range(2)]
+        garbled[1].write(b"GET / HTTP/1.1\r\n\r\n")
+        message = SummaryReport(RoundKey(1, b"", 0), 0, 0, b"", True, bytes(range(256)) * 4096)
+        frame = bytes(encode_frame(message))
+        writer.write(frame)
+        await wait_until(lambda: node.messages == [message])
+        host.send("gateway-0", message)
+        assert await writer.transport.get_protocol()._stream_reader.readexactly(len(frame)) == frame
+        async with asyncio.timeout(30):
+            for reader, _ in (garbled, silent):
+                with suppress(ConnectionResetError):
+                    await reader.read()
+        assert node.peers == ["gateway-0"]
+
+    uvloop.run(run_exchange())

@@ -8,10 +8,8 @@ from maskvote.cloud.fan_out import MAX_UPDATE_DURATION_S
 from maskvote.cloud.round_deadline import Deadline
 from maskvote.protocol.backhaul_messages import GatewayState, RoundUpdate
 
-# Above this round trip, a retransmission costs more than the CPU time for a second copy of each message.
-MIN_LATENCY_BOUND_ROUND_TRIP_S = 0.025
-# The other gateways' times include their wait for the leader's CPU.
-ROUND_TRIP_QUANTILE = 0.1
+# Above this median time for an update, a retransmission costs more than the CPU time for a second copy.
+MIN_LATENCY_BOUND_ROUND_TRIP_S = 0.04
 
 # The certified release's number and key generation, and whether another release is pending.
 ReleaseView = tuple[tuple[int, int] | None, bool]
@@ -22,7 +20,7 @@ class GatewaySession:
     """`sent_update` and `sent_preparation` are the part hashes of what was sent in this session.
 
     `update_sent_s` is set until the gateway confirms `last_update`. `update_duration_s` is how long that took
-    for `measured_update`, and `round_trip_s` is the shortest time for any update.
+    for `measured_update`.
     """
 
     name: str
@@ -39,11 +37,10 @@ class GatewaySession:
     last_update: RoundUpdate | None = None
     measured_update: RoundUpdate | None = None
     update_duration_s: float = math.inf
-    round_trip_s: float = math.inf
 
     def confirm_update(self, duration_s: float) -> None:
         """A level diff is too small to show the line's rate, unless even it is slow."""
-        self.update_sent_s, self.round_trip_s = None, min(self.round_trip_s, duration_s)
+        self.update_sent_s = None
         is_whole = self.last_update is not None and self.last_update.base_number is None
         if (
             is_whole
@@ -57,12 +54,14 @@ class GatewaySession:
         return not self._has_rate() or self.update_duration_s > MAX_UPDATE_DURATION_S
 
     def _has_rate(self) -> bool:
-        return self.measured_update is not None and self.measured_update.base_number is None
+        update = self.measured_update
+        return update is not None and update.base_number is None and update.nonce is None
 
 
 @dataclass(frozen=True)
 class Backhaul:
-    """A quorum of gateways confirmed an update like `update` within `update_duration_s`."""
+    """A quorum of gateways confirmed an update like `update` within `update_duration_s`, and half of them
+    within `round_trip_s`."""
 
     update: RoundUpdate | None = None
     update_duration_s: float = math.inf
@@ -81,8 +80,6 @@ def measure_backhaul(sessions: Collection[GatewaySession], quorum_size: int) -> 
     measured = [session for session in sessions if session.measured_update is not None]
     if len(measured) < quorum_size:
         return Backhaul()
-    last = sorted(measured, key=lambda session: session.update_duration_s)[quorum_size - 1]
-    round_trip_s = sorted(session.round_trip_s for session in measured)[
-        int(ROUND_TRIP_QUANTILE * len(measured))
-    ]
-    return Backhaul(last.measured_update, last.update_duration_s, round_trip_s)
+    measured.sort(key=lambda session: session.update_duration_s)
+    last, median = measured[quorum_size - 1], measured[len(measured) // 2]
+    return Backhaul(last.measured_update, last.update_duration_s, median.update_duration_s)

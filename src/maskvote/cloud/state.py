@@ -290,9 +290,10 @@ def build_version_change(
         _plan_open_round(state, learning, parameters, closes_round),
         parameters.round_period_s,
     )
-    is_on_grid = closes_round and abs(now_s - state.version.deadline_s) <= MAX_GRID_LAG_PERIODS * period_s
-    deadline_s = (state.version.deadline_s if is_on_grid else now_s) + (
-        period_s if learning.is_finished else open_round.get_duration_s(period_s)
+    grid_s = now_s - math.remainder(now_s - state.version.deadline_s, state.parameters.round_period_s)
+    start_s = grid_s if closes_round and abs(now_s - grid_s) <= MAX_GRID_LAG_PERIODS * period_s else now_s
+    deadline_s = round(
+        start_s + (period_s if learning.is_finished else open_round.get_duration_s(period_s)), 3
     )
     version = _build_version(number, learning, fleet, deadline_s)
     if is_shortened or (closes_round and _is_release_due(state, learning)):

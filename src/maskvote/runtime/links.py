@@ -5,6 +5,7 @@ import logging
 import random
 import socket
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import cast
 
 import msgspec
@@ -18,6 +19,7 @@ from maskvote.runtime.credentials import create_tls_context, find_validity_probl
 from maskvote.runtime.framing import KEEPALIVE_FRAME, FrameReader, encode_frame
 from maskvote.runtime.host import Host, StateMachine
 from maskvote.runtime.sockets import bind_sockets, connect_socket
+from maskvote.runtime.tls_server import TlsServerConnection
 
 # Raised with every incompatible change of a backhaul message. Nodes with different values refuse each other.
 ALPN_PROTOCOL = "maskvote/3"
@@ -31,6 +33,7 @@ GATEWAY_RECORD_SIZE_BYTES = 4096
 MIN_REDIAL_DELAY_S, MAX_REDIAL_DELAY_S = 0.05, 0.8
 DIAL_TIMEOUT_S = 20.0
 WARNING_INTERVAL_S = 30.0
+HANDSHAKE_THREAD_COUNT = 3
 ACCEPT_BACKLOG = 4096
 MALFORMED_FRAME_ERRORS = (ValueError, msgspec.DecodeError, RecursionError)
 
@@ -95,7 +98,7 @@ class Session(asyncio.Protocol):
             size_bytes = GATEWAY_RECORD_SIZE_BYTES
             if len(frame) <= size_bytes or self.role == self.links.role == "cloud":
                 self.transport.write(frame)
-            else:  # uvloop encrypts each buffer as a record, and sends them together.
+            else:  # Each buffer is encrypted as a record, and they are sent together.
                 view = memoryview(frame)
                 self.transport.writelines(
                     [view[start : start + size_bytes] for start in range(0, len(view), size_bytes)]
@@ -155,12 +158,13 @@ class Links:
         self.host, self.node = host, node
         if problem := find_validity_problem(self._config.certificate_file):
             logger.warning(problem)
+        executor = ThreadPoolExecutor(HANDSHAKE_THREAD_COUNT, "handshake")
         self._servers = [
             await asyncio.get_running_loop().create_server(
-                lambda: Session(self, None),
+                lambda: TlsServerConnection(
+                    Session(self, None), self._server_context, executor, DIAL_TIMEOUT_S
+                ),
                 sock=listener,
-                ssl=self._server_context,
-                ssl_handshake_timeout=DIAL_TIMEOUT_S,
                 backlog=ACCEPT_BACKLOG,
             )
             for listener in bind_sockets(self._config.bind_address, socket.SOCK_STREAM, "bind_address")
