@@ -28,3 +28,16 @@ its last acknowledged round before it votes again, so that one number answers it
 and both could be rolled back with the disk. A gateway accepts votes until it learns the next version, and the few that
 arrive after the first pass end as late. The second pass is limited to the first pass's voters; otherwise attackers could
 vote between the passes and stay out of the probes.
+
+## Later changes
+
+**Formats.** A part named `formats` numbers every part. A header in each part would describe itself, but every reader, including the
+log's own witness set, would have had to strip it. Rewriting rows at start cannot work, because the hash chain covers them and an old genesis file or backup
+brings them back. The conversion is a pure function, whose result the next entry stores.
+
+**No table per sensor.** The rule no longer keeps sensor histories, so the 3.2 MB table and its staging are gone. Each sensor's last counted
+round went too, since it cost 4 bytes per enrolled sensor in every update. Gateways get the voters of recent rounds, as in the first plan. Its flaw
+is covered by the receipt for uncounted votes: the leader looks up any vote that a gateway does not know. A record's bitmap is stored
+with zlib's run-length coding, which takes under 4 bytes per voter for 600 of a million sensors, in place of 125 kB.
+
+**Reads** wait for the log's read barrier on any node. Leases would save that round trip, but rest on clocks, and a paused leader breaks them.
