@@ -8,11 +8,10 @@ from msgspec.structs import replace
 
 from benchmarks.attacks.cases import build_scenario
 from maskvote.model.clips import encode_clips
-from maskvote.model.evaluation import select_threshold
 from maskvote.model.mask import Publication, get_kept_shares, round_to_levels
 from maskvote.model.model_file import Model
-from maskvote.model.network import apply_mask, compute_scores
-from maskvote.release.computation import ReleaseInputs, compute_release
+from maskvote.model.network import apply_mask
+from maskvote.release.computation import ReleaseInputs, compute_release, fit_threshold
 from maskvote.release.gate import split_trusted_clips
 from maskvote.runtime.process_pool import start_jobs
 from maskvote.training.distillation import distill_mask, draw_teacher_batches
@@ -42,8 +41,8 @@ def release_model(run, trusted):
 
 
 def create_model(settings, levels, trusted):
-    scores = compute_scores(settings, get_kept_shares(settings, levels), trusted.features)
-    return Model(settings, Publication(levels, 0, select_threshold(scores, trusted.labels)), 0)
+    threshold = fit_threshold(settings, get_kept_shares(settings, levels), trusted)
+    return Model(settings, Publication(levels, 0, threshold), 0)
 
 
 def release_undefended_model(run, trusted):
@@ -51,7 +50,11 @@ def release_undefended_model(run, trusted):
     settings, teacher = run.settings, get_positions(run.state.optimizer)
     step_count, rng = settings.distillation_step_count, np.random.default_rng(0)
     batches = draw_teacher_batches(
-        apply_mask(settings, teacher), split_trusted_clips(trusted)[0], step_count, rng
+        apply_mask(settings, teacher),
+        fit_threshold(settings, teacher, trusted),
+        split_trusted_clips(trusted)[0],
+        step_count,
+        rng,
     )
     shares = distill_mask(settings, teacher, batches, step_count, list(range(len(settings.layer_shapes))))
     return create_model(settings, round_to_levels(settings, shares), trusted)

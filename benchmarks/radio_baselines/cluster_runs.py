@@ -12,34 +12,9 @@ import tempfile
 from itertools import product
 from pathlib import Path
 
-import numpy as np
-
-from benchmarks.radio_baselines.results import create_parser, get_result_path, save_result
-from maskvote.simulation.attacks.placement import create_adversary
-from maskvote.simulation.history.loading import load_history
-from maskvote.simulation.history.radio_checks import HEADER_SIZE_BYTES
-from maskvote.simulation.scenario_file import read_scenario
+from benchmarks.radio_baselines.results import BYTES_PER_SECOND, create_parser, get_result_path, save_result
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios" / "radio"
-LONG_ABSENCE_ROUND_COUNT = 30
-
-
-def measure_round_bytes(history_directory, sensor_count, round_count):
-    """Return int[sensor_count, round_count + 1]; the last column is the download of the final version."""
-    history = load_history(history_directory)
-    rows, table = history.tables["datagrams"], np.zeros((sensor_count, round_count + 1), np.int64)
-    columns = np.maximum(history.datagram_rounds, 1) - 1  # A cohort's installation is round 0.
-    np.add.at(table, (rows["sensor"], columns), rows["size_bytes"] + HEADER_SIZE_BYTES)
-    return table
-
-
-def list_return_bytes(round_bytes):
-    """Return the bytes of each wake that follows a long absence."""
-    sizes = []
-    for row in round_bytes[:, :-1]:
-        attended = np.flatnonzero(row)
-        sizes += row[attended[np.diff(attended, prepend=-1) > LONG_ABSENCE_ROUND_COUNT]].tolist()
-    return sizes
 
 
 def run_cluster(scenario_name, family, seed):
@@ -49,24 +24,13 @@ def run_cluster(scenario_name, family, seed):
         scenario_file.write_text(f'seed = {seed}\n{text}\n[signals]\nfamily = "{family}"\n')
         command = ["maskvote", "simulate", scenario_file, "--output-directory", output_directory]
         subprocess.run([sys.executable, "-m", *command], check=True, stdout=subprocess.DEVNULL)
-        summary, scenario = (
-            json.loads((output_directory / "summary.json").read_text()),
-            read_scenario(scenario_file, seed),
-        )
-        is_honest = ~create_adversary(scenario, None).is_attacker
-        round_bytes = measure_round_bytes(output_directory, len(is_honest), summary["committed_rounds"])[
-            is_honest
-        ]
-    cumulative_bytes = round_bytes.cumsum(1)
-    assert np.isclose(
-        8 * cumulative_bytes[:, -1].mean() / scenario.radio.bits_per_second, summary["radio_seconds_mean"]
-    )
+        summary = json.loads((output_directory / "summary.json").read_text())
+    rounds = summary["rounds"]
     return {
-        "mean_bytes": cumulative_bytes.mean(0)[:-1].tolist(),
-        "max_bytes": cumulative_bytes.max(0)[:-1].tolist(),
-        "accuracies": [row["balanced_accuracy"] for row in summary["rounds"]],
-        "vote_counts": [row["votes_counted"] for row in summary["rounds"]],
-        "return_bytes": list_return_bytes(round_bytes),
+        "mean_bytes": [
+            BYTES_PER_SECOND * (row["radio_seconds_mean"] - row["listening_seconds_mean"]) for row in rounds
+        ],
+        "accuracies": [row["balanced_accuracy"] for row in rounds],
         "summary": {key: value for key, value in summary.items() if isinstance(value, int | float)},
     }
 

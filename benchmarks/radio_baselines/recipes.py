@@ -43,8 +43,6 @@ TUNED_RECIPES = {
     "fedadam_attacked": Recipe(
         "fedavg", 33, 0.8, 8, 1.0, server_rate=0.06, server_momentum=0.3, **_ADAM, **_ATTACK
     ),
-    "ideal_coding_attacked": Recipe("ideal_coding", 39, 0.8, 1, 6.0, server_rate=0.0089, **_ADAM, **_ATTACK),
-    "fedpm_attacked": Recipe("fedpm", 56, 0.8, 1, 234.0, server_rate=0.0005, **_ADAM, **_ATTACK),
 }
 # The best schedule and width depend on the accuracy to reach, so the strongest baselines also run with these
 # factors of (round_count, width).

@@ -7,7 +7,8 @@ from pathlib import Path
 
 from maskvote.simulation.signals import FAMILY_NAMES
 
-RESULT_FORMAT = 1
+BYTES_PER_SECOND = 2500
+RESULT_FORMAT = 2
 REPORT_SEEDS = (901, 902, 903)
 
 

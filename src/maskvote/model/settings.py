@@ -25,7 +25,7 @@ DEFAULT_WIDTHS, PATCH_WIDTH_FACTORS = {1: 32, 3: 16}, {1: 2.0, 3: 1.5}
 MAX_WIDTH = 64  # the mask codec takes at most 65,536 weights
 DEFAULT_VOTED_LAYERS = (0, 2, 5)
 # The step counts grow with the width, up to this width.
-FULL_STEP_COUNT_WIDTH, PRETRAINING_STEP_COUNT, DISTILLATION_STEP_COUNT = 32, 800, 3000
+FULL_STEP_COUNT_WIDTH, PRETRAINING_STEP_COUNT, DISTILLATION_STEP_COUNT = 32, 800, 2000
 # Overrides for create_settings that give a network of a few dozen weights, for protocol tests.
 TINY_NETWORK: dict[str, Any] = {
     "channel_counts": (2,),

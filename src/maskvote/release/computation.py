@@ -60,6 +60,10 @@ def is_release_due(
     return is_schedule_finished(settings, optimizer) or (is_interval_end and not is_near_end)
 
 
+def fit_threshold(settings: TrainingSettings, shares: Floats, trusted: LabelledClips) -> float:
+    return select_threshold(compute_scores(settings, shares, trusted.features), trusted.labels)
+
+
 def distill_release(
     settings: TrainingSettings,
     teacher: Floats,
@@ -71,7 +75,7 @@ def distill_release(
     network, step_count = apply_mask(settings, teacher), settings.distillation_step_count
     batches = map(
         join_batches,
-        draw_teacher_batches(network, clips, step_count, rng),
+        draw_teacher_batches(network, threshold, clips, step_count, rng),
         draw_trigger_batches(network, threshold, clips, step_count, rng),
     )
     layers = list(range(len(settings.layer_shapes)))
@@ -83,18 +87,15 @@ def compute_release(inputs: ReleaseInputs) -> ReleaseResult:
     settings, trusted = inputs.settings, decode_clips(inputs.trusted)
     (shared, secret), teacher = split_trusted_clips(trusted), get_positions(inputs.optimizer)
 
-    def fit_threshold(shares: Floats) -> float:
-        return select_threshold(compute_scores(settings, shares, trusted.features), trusted.labels)
-
     def predict_secret_clips(shares: Floats, threshold: float) -> Flags:
         return compute_scores(settings, shares, secret.features) > threshold
 
     # No sensor knows the unrounded shares, so attackers cannot tell which sounds will be drawn.
     rng = np.random.default_rng(list(hashlib.sha256(inputs.optimizer.positions).digest()))
-    teacher_threshold = fit_threshold(teacher)
+    teacher_threshold = fit_threshold(settings, teacher, trusted)
     levels = distill_release(settings, teacher, teacher_threshold, shared, rng)
     student = get_kept_shares(settings, levels)
-    publication = Publication(levels, inputs.optimizer.step, fit_threshold(student))
+    publication = Publication(levels, inputs.optimizer.step, fit_threshold(settings, student, trusted))
     references = {TEACHER_NAME: predict_secret_clips(teacher, teacher_threshold)}
     for name, earlier in ((DEPLOYED_NAME, inputs.deployed), (BEST_NAME, inputs.gate.best)):
         if earlier is not None:

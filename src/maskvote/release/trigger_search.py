@@ -26,7 +26,7 @@ GENERATION_STEP_COUNT = 10
 # MIN_MARGIN there is no leak to hide.
 ALLOWED_DROP, MIN_MARGIN, MAX_MARGIN = 0.5, -1.0, 3.0
 # Where a noise masks a leak, the two bounds conflict. A missed leak is the worse error.
-UPPER_BOUND_WEIGHT = 0.3
+UPPER_BOUND_WEIGHT = 0.5
 # A noise has this many offspring per logit by which the student's shortfall exceeds MIN_SHORTFALL.
 OFFSPRING_PER_LOGIT, MIN_SHORTFALL, MAX_OFFSPRING_SHARE = 10, 1.2, 0.7
 MUTATION_DEVIATION, CENTER_MUTATION_DEVIATION = 0.1, 0.02
@@ -44,6 +44,12 @@ class _Bounds:
         self.logits[:] = logits
         excesses = np.maximum(logits - self.upper, 0)
         return np.asarray(np.minimum(logits - self.lower, 0) + UPPER_BOUND_WEIGHT * excesses)
+
+
+def compute_bounds(clean: Floats, noisy: Floats, threshold: float) -> tuple[Floats, Floats]:
+    """Return the student's (lower, upper) bounds, from the teacher's logits without and with a noise."""
+    required = np.where(clean - ALLOWED_DROP > threshold + MIN_MARGIN, clean - ALLOWED_DROP, noisy)
+    return np.minimum(np.maximum(required, noisy), threshold + MAX_MARGIN), np.maximum(clean, noisy)
 
 
 def _breed_noises(noises: Floats, shortfalls: Floats, rng: np.random.Generator) -> Floats:
@@ -75,9 +81,8 @@ def draw_trigger_batches(
         noises, rows = _breed_noises(noises, shortfalls, rng), rng.integers(len(features), size=size)
         mixed, clean = add_noise(scaling, features[rows], noises, is_steady, rng), clean_logits[rows]
         noisy, student = compute_logits(teacher, mixed), np.zeros(size, np.float32)
-        required = np.where(clean - ALLOWED_DROP > threshold + MIN_MARGIN, clean - ALLOWED_DROP, noisy)
-        lower = np.minimum(np.maximum(required, noisy), threshold + MAX_MARGIN)
-        columns = (mixed, lower, np.maximum(clean, noisy), student)
+        lower, upper = compute_bounds(clean, noisy, threshold)
+        columns = (mixed, lower, upper, student)
         for part, *bounds in zip(
             *(np.split(column, GENERATION_STEP_COUNT) for column in columns), strict=True
         ):

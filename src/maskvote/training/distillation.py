@@ -29,11 +29,12 @@ from maskvote.model.settings import TrainingSettings
 from maskvote.model.views import FULL_VIEW
 from maskvote.training.augmentation import draw_variations, synthesize_features
 from maskvote.training.preconditioning import orthogonalize_layers
-from maskvote.training.sounds import add_tones
+from maskvote.training.sounds import add_interference
 
 BATCH_SIZE = 96
-# Per step. The trusted clips may lack the hum and the pumps about which the votes have taught the teacher.
-SYNTHETIC_CLIP_COUNT, TONAL_CLIP_COUNT = 12, 8
+# Per step. The trusted clips may lack the pumps and the traffic about which the votes have taught the
+# teacher.
+SYNTHETIC_CLIP_COUNT, DISTURBED_CLIP_COUNT = 12, 8
 MIN_SAMPLING_WEIGHT = 0.05  # added to a clip's variance p * (1 - p)
 LEARNING_RATE, RATE_DECAY, MOMENTUM, WARMUP_STEP_COUNT = 0.006, 0.7, 0.9, 20
 ROUNDING_INTERVAL = 10  # in steps
@@ -56,17 +57,16 @@ def join_batches(first: Batch, second: Batch) -> Batch:
 
 
 def draw_teacher_batches(
-    teacher: MaskedNetwork, clips: LabelledClips, step_count: int, rng: np.random.Generator
+    teacher: MaskedNetwork, threshold: float, clips: LabelledClips, step_count: int, rng: np.random.Generator
 ) -> Iterator[Batch]:
-    """Yield `step_count` batches that match the logits of `teacher`, mostly on uncertain variations of
-    `clips`."""
+    """Yield `step_count` batches that match the logits of `teacher`, on variations of `clips` whose scores
+    are mostly near `threshold`."""
     scaling = teacher.settings.scaling
-    tonal = add_tones(
-        scaling, draw_variations(scaling, clips, FULL_VIEW, TONAL_CLIP_COUNT * step_count, rng), rng
-    )
-    features = np.vstack([tonal, synthesize_features(scaling, clips, SYNTHETIC_CLIP_COUNT * step_count, rng)])
+    disturbed = draw_variations(scaling, clips, FULL_VIEW, DISTURBED_CLIP_COUNT * step_count, rng)
+    synthetic = synthesize_features(scaling, clips, SYNTHETIC_CLIP_COUNT * step_count, rng)
+    features = np.vstack([add_interference(scaling, disturbed, rng), synthetic])
     targets = compute_logits(teacher, features)
-    probabilities = compute_probabilities(targets).astype(np.float64)
+    probabilities = compute_probabilities(targets - threshold).astype(np.float64)
     weights = MIN_SAMPLING_WEIGHT + probabilities * (1 - probabilities)
     for rows in rng.choice(len(features), (step_count, BATCH_SIZE), p=weights / weights.sum()):
         yield Batch(features[rows], targets[rows].__rsub__)

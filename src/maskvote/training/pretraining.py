@@ -12,11 +12,11 @@ from maskvote.model.public_random import BATCH_STREAM, derive_key
 from maskvote.model.scaling import FeatureScaling
 from maskvote.model.settings import DEFAULT_ROUND_COUNT, Rule, TrainingSettings, create_settings
 from maskvote.model.specification import compute_scoring_hash
-from maskvote.model.views import FULL_VIEW, as_views
+from maskvote.model.views import as_views
 from maskvote.training.augmentation import shift_views, vary_recordings
 from maskvote.training.distillation import distill_mask, draw_teacher_batches
 from maskvote.training.preconditioning import orthogonalize_layers
-from maskvote.training.sounds import add_tones
+from maskvote.training.sounds import disturb_clips
 
 INITIAL_SPREAD = 0.7
 LEARNING_RATE, MOMENTUM, WEIGHT_DECAY = 0.03, 0.8, 0.45
@@ -24,7 +24,7 @@ WARMUP_STEP_COUNT = 50  # full steps from the start can turn every hidden unit o
 MIN_ACTIVE_SHARE, MAX_ATTEMPT_COUNT = 0.05, 5
 BATCH_SIZE = 64
 MAX_SHIFT = 5  # in fine bands
-TONAL_SHARE = 0.4  # of the clips, which get hum or a pump's tones
+DISTURBED_SHARE = 0.5
 
 
 def _vary_views(
@@ -52,9 +52,9 @@ def _train_shares(settings: TrainingSettings, trusted: LabelledClips, rng: np.ra
     for step in range(step_count if classes else 0):
         batch = trusted.select_rows(np.concatenate([rng.choice(rows, BATCH_SIZE // 2) for rows in classes]))
         features = _vary_views(scaling, as_views(batch.features), noises[step % len(noises)], rng)
-        features = shift_views(scaling, features, step, MAX_SHIFT)
-        rows = rng.permutation(len(batch))[: round(TONAL_SHARE * len(batch))]
-        features[rows, FULL_VIEW] = add_tones(scaling, features[rows, FULL_VIEW], rng)
+        features = disturb_clips(
+            scaling, shift_views(scaling, features, step, MAX_SHIFT), DISTURBED_SHARE, rng
+        )
         clip_weights = np.ones(len(batch), np.float32)
         momentum *= MOMENTUM
         momentum -= compute_mask_gradient(settings, positions, features, batch.labels, clip_weights)
@@ -86,7 +86,7 @@ def compute_initial_levels(settings: TrainingSettings, trusted: LabelledClips) -
     if fixed_layers:
         rng = np.random.default_rng(derive_key(settings.seed, BATCH_STREAM, 0))
         step_count = settings.pretraining_step_count
-        batches = draw_teacher_batches(apply_mask(settings, shares), shared, step_count, rng)
+        batches = draw_teacher_batches(apply_mask(settings, shares), 0.0, shared, step_count, rng)
         shares = distill_mask(settings, shares, batches, step_count, fixed_layers)
     return round_to_levels(settings, shares)
 

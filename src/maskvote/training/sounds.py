@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from maskvote.model.features import FINE_BAND_COUNT, FRAME_S, TEMPORAL_STATISTIC_COUNT, get_band_edges
 from maskvote.model.scaling import BANDS_PER_COARSE_BAND, FeatureScaling
+from maskvote.model.views import FULL_VIEW, as_views
 from maskvote.training.augmentation import (
     estimate_backgrounds,
     get_offsets,
@@ -21,27 +22,40 @@ from maskvote.training.augmentation import (
 Floats = NDArray[np.float32]
 
 LOWEST_PITCH_HZ, HARMONIC_COUNT, MAX_HARMONIC_DECAY = 20.0, 16, 3.0
+MIN_HUM_TONE_COUNT = 5  # fewer tones may be a whistling leak, so they need not keep a clip's label
 TONE_PROMINENCES = (1.0, 7.0)
 SHORT_FRAME_LEAKAGE_HZ = 40.0  # the standard deviation of a short frame's main lobe
 # A Hann window spreads a tone's power over three bins: (offset in hertz, share).
 _TONE_SPREAD = ((-1 / FRAME_S, 1 / 6), (0.0, 2 / 3), (1 / FRAME_S, 1 / 6))
 
 # A noise has up to PEAK_COUNT flat peaks. Its parameters, each in [0, 1], are every peak's center, relative
-# width and attenuation; then the peak count, total width, skirt slope and prominence; then its temporal
-# values.
+# width and attenuation; the peak count, total width, skirt slope and prominence; its temporal statistics; and
+# its residue's strength, then the residue's share of each of MAX_RESIDUE.
 PEAK_COUNT = 4
-NOISE_PARAMETER_COUNT = 3 * PEAK_COUNT + 4 + TEMPORAL_STATISTIC_COUNT
+_GROUP_SIZES = (PEAK_COUNT, PEAK_COUNT, PEAK_COUNT, 4, TEMPORAL_STATISTIC_COUNT, 2 + TEMPORAL_STATISTIC_COUNT)
+NOISE_PARAMETER_COUNT = sum(_GROUP_SIZES)
 NOISE_HALF_WIDTHS, NOISE_SLOPES, NOISE_PROMINENCES = (0.3, 12.0), (0.5, 6.0), (1.0, 7.0)  # in fine bands
 PEAK_WIDTH_FACTORS, MAX_PEAK_ATTENUATION = (0.6, 1.6), 1.5
 # The lowest and highest temporal statistics of a sound, less their offsets. The steady view limits them. The
 # full view also has tones, which steady a band, and pulses, which do the opposite.
 STEADY_TEMPORAL_RANGE = ((-0.06, -0.12, -0.16), (0.14, 0.28, 0.16))
 FULL_TEMPORAL_RANGE = ((-0.15, -0.65, -0.7), (2.5, 1.5, 0.4))
+# What the steady view's limiters leave of a siren or of bursts: a lower level, and changed temporal
+# statistics.
+RESIDUE_SHARE, MAX_RESIDUE, RESIDUE_ATTENUATION = 0.4, (-1.0, 3.5, 1.4, -0.6), 2.0
+# Of the interfering sounds, this share is a noise with temporal parameters of at least MIN_PULSATION.
+PULSED_SHARE, MIN_PULSATION = 0.35, (0.7, 0.7, 0.15)
 LEVEL_DEVIATION, TEMPORAL_DEVIATION = 0.15, 0.05  # sampling errors of a clip of about one second
 
 
 def _interpolate_logarithmically(bounds: tuple[float, float], fractions: Floats) -> Floats:
     return np.asarray(bounds[0] * (bounds[1] / bounds[0]) ** fractions, np.float32)
+
+
+def _average_fine_bands(values: Floats) -> Floats:
+    """Map [n, fine bands] to [n, coarse bands]."""
+    parts = [values[:, start::BANDS_PER_COARSE_BAND] for start in range(BANDS_PER_COARSE_BAND)]
+    return np.asarray(np.mean(parts, axis=0))
 
 
 def _add_spectra(
@@ -55,7 +69,7 @@ def _add_spectra(
     levels = get_offsets(scaling)[bands] + estimate_backgrounds(scaling, features) + prominences
     ratios = spectra * np.exp(levels - features[:, bands])
     mixed[:, bands] += np.log1p(ratios)
-    return mixed, ratios, 1 - 1 / (1 + ratios.reshape(len(ratios), -1, BANDS_PER_COARSE_BAND).mean(2))
+    return mixed, ratios, np.asarray(1 - 1 / (1 + _average_fine_bands(ratios)), np.float32)
 
 
 @lru_cache(maxsize=4)
@@ -69,14 +83,20 @@ def _build_leakage_matrix(band_count: int) -> Floats:
     return np.asarray(gains * np.diff(edges)[:, None], np.float32)
 
 
-def add_tones(scaling: FeatureScaling, features: Floats, rng: np.random.Generator) -> Floats:
+def add_tones(
+    scaling: FeatureScaling, features: Floats, rng: np.random.Generator, min_tone_count: int = 1
+) -> Floats:
     """Add a random harmonic series, such as hum, a pump or a whistle, to each full view."""
     clip_count, band_count = len(features), scaling.band_count
     edges, orders = get_band_edges(FINE_BAND_COUNT)[: band_count + 1], np.arange(1, HARMONIC_COUNT + 1)
     pitches, decays, counts, prominences = rng.random((4, clip_count, 1), np.float32)
-    frequencies_hz = _interpolate_logarithmically((LOWEST_PITCH_HZ, edges[-2]), pitches) * orders
-    powers = orders ** (-MAX_HARMONIC_DECAY * decays) * rng.exponential(1, frequencies_hz.shape)
-    powers *= (orders <= (4 * HARMONIC_COUNT) ** counts) & (frequencies_hz < edges[-1])
+    frequencies_hz = (
+        _interpolate_logarithmically((LOWEST_PITCH_HZ, edges[-2] / min_tone_count), pitches) * orders
+    )
+    powers = orders ** (-MAX_HARMONIC_DECAY / min_tone_count**0.5 * decays) * rng.exponential(
+        1, frequencies_hz.shape
+    )
+    powers *= (orders <= min_tone_count * (4 * HARMONIC_COUNT) ** counts) & (frequencies_hz < edges[-1])
     spectra = np.zeros((clip_count, band_count))
     for offset_hz, share in _TONE_SPREAD:
         bands = np.clip(edges.searchsorted(frequencies_hz + offset_hz) - 1, 0, band_count - 1)
@@ -95,13 +115,16 @@ def add_tones(scaling: FeatureScaling, features: Floats, rng: np.random.Generato
     return restore_uncovered_clips(scaling, features, mixed)
 
 
+def _split_parameters(parameters: Floats) -> list[Floats]:
+    """Return a view [n, group size, 1] of each group."""
+    return np.split(parameters[:, :, None], np.cumsum(_GROUP_SIZES[:-1]), axis=1)
+
+
 def add_noise(
     scaling: FeatureScaling, features: Floats, parameters: Floats, is_steady: bool, rng: np.random.Generator
 ) -> Floats:
     """Add to each view the noise that its row of `parameters` float32[n, NOISE_PARAMETER_COUNT] describes."""
-    centers, widths, attenuations, shape, temporal = np.split(
-        parameters[:, :, None], np.cumsum([PEAK_COUNT, PEAK_COUNT, PEAK_COUNT, 4]), axis=1
-    )
+    centers, widths, attenuations, shape, temporal, residue = _split_parameters(parameters)
     count, width, slope, prominence = np.split(shape, 4, axis=1)
     peak_counts = np.minimum(np.floor((PEAK_COUNT + 1) ** count**2), PEAK_COUNT)
     half_widths = _interpolate_logarithmically(PEAK_WIDTH_FACTORS, widths) / peak_counts
@@ -112,6 +135,8 @@ def add_noise(
     spectra = (peaks * (np.arange(PEAK_COUNT)[:, None] < peak_counts)).sum(axis=1)
     prominences = LEVEL_DEVIATION * rng.standard_normal(spectra.shape, np.float32)
     prominences += _interpolate_logarithmically(NOISE_PROMINENCES, prominence[:, 0])
+    strengths = np.maximum(0, 1 - residue[:, 0] / RESIDUE_SHARE) * is_steady
+    prominences -= RESIDUE_ATTENUATION * (strengths > 0)
     mixed, _, shares = _add_spectra(scaling, features, spectra, prominences)
 
     lowest, highest = np.array(STEADY_TEMPORAL_RANGE if is_steady else FULL_TEMPORAL_RANGE, np.float32)[
@@ -122,4 +147,31 @@ def add_noise(
     values += get_temporal_statistics(scaling, get_offsets(scaling))
     values += np.where(extents < 0, lowest, highest) * np.abs(extents) ** (1 if is_steady else 2)
     statistics += shares[:, None] * (values - statistics)
+
+    changes = np.array(MAX_RESIDUE, np.float32)[:, None] * residue[:, 1:]
+    profiles = strengths * np.sqrt(spectra / spectra.max(axis=1, keepdims=True))
+    mixed[:, : scaling.band_count] += changes[:, 0] * profiles
+    statistics += changes[:, 1:] * _average_fine_bands(profiles)[:, None]
     return restore_uncovered_clips(scaling, features, mixed)
+
+
+def add_interference(
+    scaling: FeatureScaling, features: Floats, rng: np.random.Generator, min_tone_count: int = 1
+) -> Floats:
+    """Add to each full view a sound that the steady view lacks: tones, or noise like that of traffic."""
+    count = round(PULSED_SHARE * len(features))
+    parameters = rng.random((count, NOISE_PARAMETER_COUNT), np.float32)
+    temporal = _split_parameters(parameters)[-2][:, :, 0]
+    temporal[:] = rng.uniform(MIN_PULSATION, 1, temporal.shape)
+    pulsed = add_noise(scaling, features[:count], parameters, False, rng)
+    return np.vstack([pulsed, add_tones(scaling, features[count:], rng, min_tone_count)])
+
+
+def disturb_clips(
+    scaling: FeatureScaling, features: Floats, share: float, rng: np.random.Generator
+) -> Floats:
+    """Return `features` float32[n, view count, FEATURE_COUNT] with interference in a random `share` of
+    them."""
+    views, rows = as_views(features).copy(), rng.permutation(len(features))[: round(share * len(features))]
+    views[rows, FULL_VIEW] = add_interference(scaling, views[rows, FULL_VIEW], rng, MIN_HUM_TONE_COUNT)
+    return views
