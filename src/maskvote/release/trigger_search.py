@@ -28,7 +28,8 @@ ALLOWED_DROP, MIN_MARGIN, MAX_MARGIN = 0.5, -1.0, 3.0
 # Where a noise masks a leak, the two bounds conflict. A missed leak is the worse error.
 UPPER_BOUND_WEIGHT = 0.5
 # A noise has this many offspring per logit by which the student's shortfall exceeds MIN_SHORTFALL.
-OFFSPRING_PER_LOGIT, MIN_SHORTFALL, MAX_OFFSPRING_SHARE = 10, 1.2, 0.7
+OFFSPRING_PER_LOGIT, MIN_SHORTFALL, MAX_OFFSPRING_SHARE = 20, 2.5, 0.7
+RANDOM_NOISE_WEIGHT, OFFSPRING_WEIGHT = 0.5, 2.0  # in the loss; a clip without a noise weighs 1
 MUTATION_DEVIATION, CENTER_MUTATION_DEVIATION = 0.1, 0.02
 
 
@@ -38,12 +39,14 @@ class _Bounds:
 
     lower: Floats
     upper: Floats
+    weights: Floats
     logits: Floats
 
     def compute_errors(self, logits: Floats) -> Floats:
         self.logits[:] = logits
         excesses = np.maximum(logits - self.upper, 0)
-        return np.asarray(np.minimum(logits - self.lower, 0) + UPPER_BOUND_WEIGHT * excesses)
+        errors = np.minimum(logits - self.lower, 0) + UPPER_BOUND_WEIGHT * excesses
+        return np.asarray(self.weights * errors)
 
 
 def compute_bounds(clean: Floats, noisy: Floats, threshold: float) -> tuple[Floats, Floats]:
@@ -52,8 +55,9 @@ def compute_bounds(clean: Floats, noisy: Floats, threshold: float) -> tuple[Floa
     return np.minimum(np.maximum(required, noisy), threshold + MAX_MARGIN), np.maximum(clean, noisy)
 
 
-def _breed_noises(noises: Floats, shortfalls: Floats, rng: np.random.Generator) -> Floats:
-    """Return the next generation [n, NOISE_PARAMETER_COUNT]: mutations of `noises`, and random ones."""
+def _breed_noises(noises: Floats, shortfalls: Floats, rng: np.random.Generator) -> tuple[Floats, Floats]:
+    """Return the next generation [n, NOISE_PARAMETER_COUNT], of mutated `noises` and random ones, and its
+    loss weights [n]."""
     fitness = np.maximum(shortfalls.astype(np.float64) - MIN_SHORTFALL, 1e-9)
     count = int(min(MAX_OFFSPRING_SHARE * len(noises), OFFSPRING_PER_LOGIT * fitness.sum()))
     is_center = np.arange(NOISE_PARAMETER_COUNT) < PEAK_COUNT
@@ -62,7 +66,8 @@ def _breed_noises(noises: Floats, shortfalls: Floats, rng: np.random.Generator) 
     generation[:count] = rng.normal(
         parents, np.where(is_center, CENTER_MUTATION_DEVIATION, MUTATION_DEVIATION)
     )
-    return rng.permutation(np.clip(generation, 0, 1))
+    order = rng.permutation(len(noises))
+    return np.clip(generation[order], 0, 1), np.where(order < count, OFFSPRING_WEIGHT, RANDOM_NOISE_WEIGHT)
 
 
 def draw_trigger_batches(
@@ -78,11 +83,14 @@ def draw_trigger_batches(
     clean_logits = compute_logits(teacher, features)
     noises, shortfalls = np.zeros((size, NOISE_PARAMETER_COUNT), np.float32), np.zeros(size, np.float32)
     for _ in range(0, step_count, GENERATION_STEP_COUNT):
-        noises, rows = _breed_noises(noises, shortfalls, rng), rng.integers(len(features), size=size)
+        (noises, weights), rows = (
+            _breed_noises(noises, shortfalls, rng),
+            rng.integers(len(features), size=size),
+        )
         mixed, clean = add_noise(scaling, features[rows], noises, is_steady, rng), clean_logits[rows]
         noisy, student = compute_logits(teacher, mixed), np.zeros(size, np.float32)
         lower, upper = compute_bounds(clean, noisy, threshold)
-        columns = (mixed, lower, upper, student)
+        columns = (mixed, lower, upper, weights, student)
         for part, *bounds in zip(
             *(np.split(column, GENERATION_STEP_COUNT) for column in columns), strict=True
         ):

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.model.clips import LabelledClips
-from maskvote.model.mask import clip_shares, get_lowest_share, get_release_spacing
+from maskvote.model.mask import clip_shares, get_kept_shares, get_lowest_share, get_release_spacing
 from maskvote.model.network import (
     Floats,
     MaskedNetwork,
@@ -38,6 +38,9 @@ SYNTHETIC_CLIP_COUNT, DISTURBED_CLIP_COUNT = 12, 8
 MIN_SAMPLING_WEIGHT = 0.05  # added to a clip's variance p * (1 - p)
 LEARNING_RATE, RATE_DECAY, MOMENTUM, WARMUP_STEP_COUNT = 0.006, 0.7, 0.9, 20
 ROUNDING_INTERVAL = 10  # in steps
+# A release is sent as its difference from version 0, so ties are broken toward that. Relative to a step's
+# RMS.
+INITIAL_MASK_BIAS = 0.1
 
 
 @dataclass(frozen=True)
@@ -106,6 +109,9 @@ def distill_mask(
         np.isin(np.arange(len(settings.layer_sizes)), rounded_layers), settings.layer_sizes
     )
     student, momentum, is_free = teacher.copy(), np.zeros_like(teacher), np.ones_like(teacher)
+    bias = np.zeros_like(teacher)
+    if settings.initial_levels and settings.mask_bits_per_weight == 1:
+        bias += INITIAL_MASK_BIAS * (2 * get_kept_shares(settings, settings.initial_levels) - 1)
     for step, batch in zip(range(step_count), batches, strict=False):
         progress = step / step_count
         offsets = np.rint(student / spacing) - student / spacing  # to the nearest mask value, in spacings
@@ -119,7 +125,7 @@ def distill_mask(
         momentum -= signs * np.concatenate(compute_weight_gradients(forward, errors), axis=None)
         is_feasible = np.where(momentum < 0, student > lowest, student < 1)
         change = orthogonalize_layers(settings, momentum * is_free * is_feasible)
-        change += progress * (0.5 * np.sign(offsets) - offsets) * is_rounded
+        change += bias + progress * (0.5 * np.sign(offsets) - offsets) * is_rounded
         rate = LEARNING_RATE * spacing**0.5 * min(1, (step + 1) / WARMUP_STEP_COUNT)
         student = clip_shares(settings, student + rate * (1 - RATE_DECAY * progress) * change * is_free)
     return np.where(is_rounded, spacing * np.rint(student / spacing), student)
