@@ -121,6 +121,17 @@ def test_release_waits_for_a_required_approval():
     wait_for_rollout(cluster, number)
 
 
+def test_restore_deploys_the_backups_release_but_not_an_unapproved_one():
+    cluster = Cluster()
+    finish_schedule(cluster)
+    released = cluster.state.release
+    cluster.run_command(commands.Configure(requires_approval=True))
+    cluster.run_command(commands.Retrain())
+    number = finish_schedule(cluster)
+    cluster.run_command(commands.Restore(number, *map(cluster.leader.log.get_part, ("learning", "trusted"))))
+    assert cluster.state.release == msgspec.structs.replace(released, number=number + 1)
+
+
 def test_long_schedule_is_released_at_intervals_while_its_rounds_go_on():
     cluster = Cluster()
     cluster.leader.host.worker.delay_s = 5.0

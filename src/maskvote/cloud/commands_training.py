@@ -53,7 +53,11 @@ def find_release(state: ClusterState, version_number: int) -> Release | None:
     releases = state.releases
     if releases.unapproved is not None and releases.unapproved.release.number == version_number:
         return releases.unapproved.release
-    index = releases.entry_indexes.get(version_number)
+    return _find_deployed_release(state, version_number)
+
+
+def _find_deployed_release(state: ClusterState, version_number: int) -> Release | None:
+    index = state.releases.entry_indexes.get(version_number)
     with _refuse_lost_entry(state, version_number):
         record = state.find_version_record(version_number) if index is None else state.get_record(index)
     is_found = record is not None and record.release is not None and record.release.number == version_number
@@ -100,7 +104,8 @@ def restore_version(state: ClusterState, learning: LearningState, version_number
     """Publish a backup's `learning`, and deploy the release that was current at its `version_number`."""
     number, deployed_numbers = state.version.number + 1, state.releases.entry_indexes
     earlier = max((deployed for deployed in deployed_numbers if deployed < version_number), default=0)
-    if (release := find_release(state, version_number) or find_release(state, earlier)) is not None:
+    release = _find_deployed_release(state, version_number) or _find_deployed_release(state, earlier)
+    if release is not None:
         source = find_version(state, release.number).publication
         return {"learning": learning, **release_again(state, release, source, number)}
     jobs = [job for job in state.release_jobs if job.is_forced]
