@@ -54,7 +54,7 @@ def test_scenario_on_recordings_gives_a_model_that_matches_its_summary(tmp_path)
         (f"{index}.wav", f"s{index % 15}", f"d{index % 3}", ["leak", "no_leak"][index % 2], split)
         for index, split in enumerate(splits)
     ]
-    scenario = {"rounds": 3, "availability": {"miss_rate": 0.0}}
+    scenario = {"rounds": 3, "availability": {"miss_rate": 0.0}, "model": {"width": 6}}
     result = api.run_scenario(scenario, tmp_path / "run", recordings=write_manifest(tmp_path, rows), seed=2)
     assert (result.summary["committed_rounds"], result.summary["violations"]) == (3, [])
     predictions = api.predict_files(result.model, [tmp_path / row[0] for row in rows[-40:]])
