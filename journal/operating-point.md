@@ -41,3 +41,8 @@ Not built: rules of up to 7 nights would keep the threshold low, but let liars d
 fail against liars in all districts. Ignoring alarms that even the limit cannot remove fails against liars just below it.
 
 `python -m benchmarks.field.operating_point MODEL --kept-shares ... --support-shares ...` compares such limits.
+
+## A fault that only the whole month showed
+
+After a new release, the first few statuses replaced a rule that was above the new limit, and 219 of 1,500 sensors raised an alarm that
+night. A derivation now waits for 80% of the rollout, and a sample too small to resolve the setting never relaxes the rule further.

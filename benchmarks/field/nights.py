@@ -1,6 +1,6 @@
 """A month in the field, on real cloud and gateway processes that fail, with the operator's own commands.
 
-Usage: python -m benchmarks.field.nights [--seed 901] [--sensors 4000] [--liar-share 0.1] ...
+Usage: python -m benchmarks.field.nights [--seed 901] [--sensors 2000] [--liar-share 0.1] ...
 
 A survey labels some sensors, and the first release is trained. Leaks start. Crews inspect each alarm on the
 next day, and their findings are imported. The season changes, and after the drift alert the fleet retrains.
@@ -220,12 +220,14 @@ class Month:
     def _summarize_run(self) -> dict[str, object]:
         nodes, sensors, honest = self._nodes, self._sensors, self._honest
         onsets, nights = self._soundscape.onsets, range(HISTORY_NIGHT_COUNT + 3, self._season_night)
-        is_honest, found, false_count = np.isin(np.arange(len(onsets)), honest), set(), 0
+        found, false_counts = set(), np.zeros(len(self._clip_times_s), int)
         for (sensor, _), night in self._alarm_nights.items():
-            if not onsets[sensor] <= night <= self._repair_nights[sensor]:
-                false_count += bool(is_honest[sensor]) and night in nights
-            elif night < onsets[sensor] + 3:
-                found.add(sensor)
+            false_counts[night] += (
+                sensor not in sensors.liars and not onsets[sensor] <= night <= self._repair_nights[sensor]
+            )
+        for (sensor, _), night in (self._alarm_nights | self._uncertain_alarms).items():
+            found |= {sensor} if 0 <= night - onsets[sensor] < 3 else set()
+        false_count = int(false_counts[nights].sum())
         leaks = [sensor for sensor in honest.tolist() if onsets[sensor] in nights[:-2]]
         history = nodes.run_command("alarms", "--history")
         logged = {(int(row["sensor_id"][1:]), row["sequence"], row["state"]) for row in history}
@@ -237,6 +239,7 @@ class Month:
         return {
             "false_alarms": false_count,
             "false_alarms_per_1000": round(false_count * scale, 2),
+            "in_new_season": round(1000 * false_counts[self._season_night :].mean() / len(honest), 2),
             "uncertain_alarms_per_1000": round(
                 sum(night in nights for night in self._uncertain_alarms.values()) * scale, 2
             ),
@@ -278,7 +281,7 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     integers = {
         "seed": 901,
-        "sensors": 4000,
+        "sensors": 2000,
         "districts": 8,
         "nights": 30,
         "season-night": 20,

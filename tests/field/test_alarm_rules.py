@@ -112,6 +112,11 @@ def test_a_small_fleet_keeps_its_rule():
     )
 
 
+def test_a_few_quiet_sensors_lower_the_threshold_only_to_its_limit():
+    point = derive_operating_point(create_history(draw_bins(5, 20)), LEAK_BINS, 1, AlarmRule(170, 3))
+    assert point.rule == AlarmRule(135, 3)
+
+
 def list_reasons(bins, evaluations=((0, 0, 0, 0),)):
     accuracy = drift.compute_accuracy(np.array(evaluations))
     return "; ".join(drift.list_drift_reasons(drift.compute_score_shifts(bins), bins[:, 0] > 128, accuracy))

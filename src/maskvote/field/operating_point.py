@@ -101,10 +101,10 @@ def derive_operating_point(
             return None
         if 1 / RATE_TOLERANCE <= current_rate / false_alarms_per_1000 <= RATE_TOLERANCE:
             return OperatingPoint(current, current_rate, False)
-    candidates = []
+    candidates, lowest_bin = [], MIN_THRESHOLD_BIN if is_resolvable else min(current.threshold_bin, limit_bin)
     for night_count in range(1 if is_resolvable else MAX_RULE_NIGHT_COUNT, MAX_RULE_NIGHT_COUNT + 1):
         # The rate is not monotonic: below most sensors' scores, alarms never end.
-        for threshold_bin in range(limit_bin, MIN_THRESHOLD_BIN - 1, -1):
+        for threshold_bin in range(limit_bin, lowest_bin - 1, -1):
             rate = history.estimate_rate(rule := AlarmRule(threshold_bin, night_count))
             if rate > false_alarms_per_1000:
                 break

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from maskvote.cloud.field.alarm_log import NoChangeError
-from maskvote.cloud.field.statuses import StatusTable, select_current_statuses
+from maskvote.cloud.field.statuses import StatusTable, select_current_statuses, select_recent_statuses
 from maskvote.cloud.field.tables import LABELS, POLICY_PART, AlarmPolicy, get_alarm_policy
 from maskvote.cloud.proposer import Proposer
 from maskvote.cloud.state import Change, ClusterState
@@ -22,6 +22,7 @@ from maskvote.runtime.host import Host
 
 CALIBRATION_INTERVAL_S = NIGHT_LENGTH_S / 4
 SETTLING_DELAY_S = 3.0  # for the statuses that other gateways send at the same time
+MIN_ROLLOUT_SHARE = 0.8  # of the reporting sensors; the first to get a release are no fair sample
 LIMIT_NOTE = "a stricter rule would hide leaks; retrain, or check the sensors that raise the alarms"
 
 logger = logging.getLogger(__name__)
@@ -70,6 +71,9 @@ class Calibrator:
         )
         is_current = select_current_statuses(rows, release.number, self._host.schedule_clock.get_time_s())
         indexes = np.flatnonzero(is_current & (state.sensor_districts >= 0))
+        is_reporting = select_recent_statuses(rows, self._host.schedule_clock.get_time_s())
+        if len(indexes) < MIN_ROLLOUT_SHARE * np.count_nonzero(is_reporting & (state.sensor_districts >= 0)):
+            return
         inputs = policy.false_alarms_per_1000, release.number
         if inputs == self._inputs and now_s < self._due_s and len(indexes) <= 2 * self._status_count:
             return

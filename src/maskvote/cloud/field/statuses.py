@@ -74,7 +74,10 @@ class StatusTable:
         self.has_statuses |= bool(rows["status_s"].any())
 
 
+def select_recent_statuses(rows: Rows, now_s: float) -> NDArray[np.bool_]:
+    return np.asarray(rows["night"] >= max(1, now_s // NIGHT_LENGTH_S - MAX_NIGHT_AGE))
+
+
 def select_current_statuses(rows: Rows, release_number: int, now_s: float) -> NDArray[np.bool_]:
     """Return for each row whether it has recent nights that this release has scored."""
-    is_recent = rows["night"] >= max(1, now_s // NIGHT_LENGTH_S - MAX_NIGHT_AGE)
-    return np.asarray(is_recent & (rows["status_release"] == release_number))
+    return np.asarray(select_recent_statuses(rows, now_s) & (rows["status_release"] == release_number))
