@@ -1,9 +1,9 @@
 import pytest
 
 from maskvote.cloud import commands
+from maskvote.cloud.api.status import build_status
 from maskvote.consensus.witness import WITNESS_TABLE
-from maskvote.gateway.radio_meter import RadioMeter
-from maskvote.protocol.backhaul_messages import MAX_CHANNEL_OCCUPANCY
+from maskvote.gateway.node import RADIO_REPORT_INTERVAL_S
 from maskvote.protocol.bitmaps import is_bit_set
 from maskvote.protocol.entries import decode_record
 from maskvote.protocol.sensor_messages import Vote
@@ -38,11 +38,17 @@ def test_partner_that_withholds_its_votes_delays_serving_only_until_the_merge_ti
     assert cluster.gateways[1].node.is_serving
 
 
-def test_occupancy_stays_within_the_range_that_the_cloud_decodes():
-    meter = RadioMeter(bits_per_second=1e-9)
-    meter.add_bytes(0, 100)
-    meter.close_round(1.0)
-    assert meter.last_round.channel_occupancy == MAX_CHANNEL_OCCUPANCY
+def test_the_cloud_learns_of_radio_use_without_a_new_version():
+    cluster = start_cluster()
+    OperatorClient(cluster).run_command(commands.Pause())
+    cluster.scheduler.run_for(ROUND_PERIOD_S)
+    before = build_status(cluster.clouds[0].node)
+    cluster.gateways[0].node.intake.record_radio_use(0, round(before.radio.budget.bits_per_second))
+    cluster.scheduler.run_for(RADIO_REPORT_INTERVAL_S)
+    for cloud in cluster.clouds:
+        status = build_status(cloud.node)
+        assert status.progress.version == before.progress.version
+        assert status.radio.hourly_max_s - before.radio.hourly_max_s == pytest.approx(8, abs=0.01)
 
 
 @pytest.mark.parametrize("is_paused", [False, True])

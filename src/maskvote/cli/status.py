@@ -60,6 +60,8 @@ def _find_unready_nodes(client: "ApiClient") -> str | None:
 
 def format_status(status: "Status") -> str:
     lines = {"Health": status.health, "Reason": format_cell(status.reason)}
+    if status.advice:
+        lines["Action"] = status.advice
     if (progress := status.progress) is not None:
         schedule = f"step {progress.schedule_step} of {progress.schedule_length}"
         lines["Version"] = f"{progress.version}, {schedule}"
@@ -68,7 +70,8 @@ def format_status(status: "Status") -> str:
         if progress.phase not in ("finished", "release", "paused"):
             remaining_s = progress.remaining_s
             deadline = f"in {remaining_s:.0f} s" if remaining_s >= 0 else f"{-remaining_s:.0f} s ago"
-            lines["Round"] = f"{progress.round}, attempt {progress.attempt}, deadline {deadline}"
+            timing = "delayed" if status.delayed_round else f"deadline {deadline}"
+            lines["Round"] = f"{progress.round}, attempt {progress.attempt}, {timing}"
         pending = "; a change takes effect with the next version" if progress.has_pending_fleet_change else ""
         lines["Sensors"] = (
             f"{progress.active_sensors:,} active, {progress.revoked_sensors:,} revoked{pending}"

@@ -179,6 +179,9 @@ class CloudNode:
                 self._publisher.prepare_succession()
             case messages.GatewayState():
                 self._publisher.handle_state(index, message)
+            case messages.RadioReport():
+                if (session := self._publisher.sessions[index]).state is not None:
+                    session.state = msgspec.structs.replace(session.state, radio_use=message.radio_use)
             case FieldRequest() | AlarmReport() | StatusReport():
                 self.field.handle_message(index, message)
             case messages.UncountedVotes():

@@ -24,6 +24,7 @@ from maskvote.runtime.scrubbing import start_scrubbing
 
 CLOUD_NAMES = tuple(get_cloud_name(index) for index in range(CLOUD_NODE_COUNT))
 NONCE_SIZE_BYTES = 16
+RADIO_REPORT_INTERVAL_S = 300.0
 
 
 class GatewayNode:
@@ -56,6 +57,7 @@ class GatewayNode:
     def start(self) -> None:
         self._apply_assignment()
         start_scrubbing(self.host, self._repair_row)
+        self.host.clock.call_later(RADIO_REPORT_INTERVAL_S, self._report_radio_use)
 
     def is_authorized(self, identity: Identity) -> bool:
         if identity.name in CLOUD_NAMES:
@@ -122,7 +124,7 @@ class GatewayNode:
             "open_votes": len(self._vote_log.payloads),
             "connected_clouds": sum(name in self._peers for name in CLOUD_NAMES),
             "connected_partners": sum(name not in CLOUD_NAMES for name in self._peers),
-            "channel_occupancy": self.intake.radio_meter.last_round.channel_occupancy,
+            "channel_occupancy": self.intake.radio_meter.use.channel_occupancy,
         }
 
     def _handle_partner_message(self, peer: str, message: messages.GatewayToGatewayMessage) -> None:
@@ -281,6 +283,14 @@ class GatewayNode:
             self.host.record_event("serving", version_number=self.intake.certified.version.number)
             self._send_state(CLOUD_NAMES)
 
+    def _report_radio_use(self) -> None:
+        self.host.clock.call_later(RADIO_REPORT_INTERVAL_S, self._report_radio_use)
+        if self.is_serving:
+            previous_use = self.intake.radio_meter.use
+            self.intake.update_radio_use()
+            if (use := self.intake.radio_meter.use) != previous_use:
+                self.host.broadcast(CLOUD_NAMES, messages.RadioReport(use))
+
     def _send_state(self, clouds: tuple[str, ...]) -> None:
         schedule = self.intake.schedule
         state = messages.GatewayState(
@@ -288,7 +298,7 @@ class GatewayNode:
             self._held.assignment_digest,
             self._nonce,
             self.is_serving,
-            self.intake.radio_meter.last_round,
+            self.intake.radio_meter.use,
             messages.get_release_key(self._held.release),
             None if schedule is None else replace(schedule, remaining_s=self.intake.get_remaining_s()),
         )

@@ -1,23 +1,54 @@
 """Counts the radio traffic of authenticated sensors for the operator's view and for admission control."""
 
-from collections import defaultdict
+from collections import defaultdict, deque
+from collections.abc import Callable
+
+from msgspec.structs import replace
 
 from maskvote.protocol.backhaul_messages import MAX_CHANNEL_OCCUPANCY, RadioUse
 
+WINDOW_S, BUCKET_DURATION_S = 3600.0, 60.0
+
 
 class RadioMeter:
-    def __init__(self, bits_per_second: float) -> None:
-        self._bits_per_second = bits_per_second
-        self._sensor_bytes: defaultdict[int, int] = defaultdict(int)
-        self.last_round = RadioUse()
+    """`use` has the figures as of the last `update_use`."""
+
+    def __init__(self, bits_per_second: float, get_time_s: Callable[[], float]) -> None:
+        self._bits_per_second, self._get_time_s = bits_per_second, get_time_s
+        self._period_start_s = get_time_s()
+        self._period_bytes: defaultdict[int, int] = defaultdict(int)
+        self._window_bytes: defaultdict[int, int] = defaultdict(int)  # the sum of the buckets
+        self._buckets: deque[tuple[float, defaultdict[int, int]]] = deque()  # (start_s, bytes by sensor)
+        self.use = RadioUse()
         self.total_bytes = 0
 
     def add_bytes(self, sensor_index: int, size_bytes: int) -> None:
-        self._sensor_bytes[sensor_index] += size_bytes
+        now_s = self._get_time_s()
+        if not self._buckets or now_s >= self._buckets[-1][0] + BUCKET_DURATION_S:
+            self._expire_buckets(now_s)
+            self._buckets.append((now_s, defaultdict(int)))
+        for sizes in (self._period_bytes, self._window_bytes, self._buckets[-1][1]):
+            sizes[sensor_index] += size_bytes
         self.total_bytes += size_bytes
 
-    def close_round(self, duration_s: float) -> None:
-        sizes = self._sensor_bytes.values()
-        occupancy = min(8 * sum(sizes) / self._bits_per_second / duration_s, MAX_CHANNEL_OCCUPANCY)
-        self.last_round = RadioUse(len(sizes), sum(sizes), max(sizes, default=0), occupancy)
-        self._sensor_bytes.clear()
+    def update_use(self, round_period_s: float, channel_count: int) -> None:
+        """An interval much shorter than `round_period_s`, as after a command, is joined to the next."""
+        now_s = self._get_time_s()
+        if (duration_s := now_s - self._period_start_s) >= 0.9 * round_period_s:
+            sizes = self._period_bytes.values()
+            occupancy = 8 * sum(sizes) / self._bits_per_second / (channel_count * duration_s)
+            self.use = RadioUse(
+                len(sizes), sum(sizes), max(sizes, default=0), min(occupancy, MAX_CHANNEL_OCCUPANCY)
+            )
+            self._period_bytes.clear()
+            self._period_start_s = now_s
+        self._expire_buckets(now_s)
+        sizes = self._window_bytes.values()
+        self.use = replace(self.use, hourly_bytes=sum(sizes), hourly_max_sensor_bytes=max(sizes, default=0))
+
+    def _expire_buckets(self, now_s: float) -> None:
+        while self._buckets and self._buckets[0][0] <= now_s - WINDOW_S:
+            for sensor_index, size_bytes in self._buckets.popleft()[1].items():
+                self._window_bytes[sensor_index] -= size_bytes
+                if not self._window_bytes[sensor_index]:
+                    del self._window_bytes[sensor_index]

@@ -39,8 +39,8 @@ class VoteIntake:
         self.outcomes, self.field = OutcomeLedger(host), FieldService(host)
         gateway_index = parse_node_name(identity.name)[1]
         self.districts = DistrictSet(host, gateway_index, self.vote_log, config.replication_timeout_s)
-        self.radio_meter = RadioMeter(config.radio_bits_per_second)
-        self._deadline_s = self._opened_s = host.duration_clock.get_time_s()
+        self.radio_meter = RadioMeter(config.radio_bits_per_second, host.duration_clock.get_time_s)
+        self._deadline_s = host.duration_clock.get_time_s()
 
     # Updates from the cloud
 
@@ -68,11 +68,11 @@ class VoteIntake:
             self.vote_log.delete_ended_rounds()
         for replicator in self.districts.replicators.values():
             replicator.handle_new_round()
-        opened_s, self._opened_s = self._opened_s, self.host.duration_clock.get_time_s()
+        self.update_radio_use()
+
+    def update_radio_use(self) -> None:
         channel_count = self.parameters.radio.channel_count if self.parameters.radio else 1
-        self.radio_meter.close_round(
-            channel_count * max(self.parameters.round_period_s, self._opened_s - opened_s)
-        )
+        self.radio_meter.update_use(self.parameters.round_period_s, channel_count)
 
     def set_leader(self, leader: str | None) -> None:
         self.leader = leader

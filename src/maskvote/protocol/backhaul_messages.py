@@ -89,12 +89,20 @@ class CloudAddresses(Message, frozen=True, tag=48):
 
 
 class RadioUse(Message, frozen=True):
-    """A gateway's radio traffic during one round, in bytes with headers."""
+    """A gateway's radio traffic during about one round period and the last hour, in bytes with headers."""
 
     sensor_count: Count = 0
     total_bytes: Count = 0
     max_sensor_bytes: Count = 0
     channel_occupancy: Annotated[float, msgspec.Meta(ge=0, le=MAX_CHANNEL_OCCUPANCY)] = 0.0
+    hourly_bytes: Count = 0
+    hourly_max_sensor_bytes: Count = 0
+
+
+class RadioReport(Message, frozen=True, tag=69):
+    """Updates `GatewayState.radio_use` between versions, as during a rollout."""
+
+    radio_use: RadioUse
 
 
 class GatewayState(Message, frozen=True, tag=50):
@@ -329,6 +337,7 @@ CloudToGatewayMessage = (
 GatewayToCloudMessage = (
     WitnessReply
     | GatewayState
+    | RadioReport
     | SummaryReport
     | TallyReport
     | UncountedVotes

@@ -1,9 +1,8 @@
 """One node's assessment of the cluster: its health, the reason, and the figures behind both."""
 
-import math
-
 import numpy as np
 
+from maskvote.cloud.api.advice import find_advice
 from maskvote.cloud.api.views import Health, NodeRow, NodeState, RadioSummary, RoundProgress, Status
 from maskvote.cloud.node import CloudNode, RoundStatus
 from maskvote.cloud.operators import OPERATIONS_PART, CloudRecord, CloudRegistry, Operations
@@ -29,11 +28,16 @@ def build_status(node: CloudNode) -> Status:
         "gateways that lack sensor keys (run `sensors bundle`, or else `nodes replace`)",
         list(map(get_gateway_name, node.list_keyless_gateways())),
     )
-    health, reason = _assess_health(node, round_status, gateways, absence + keyless)
+    health, reason = _assess_health(node, round_status, absence + keyless)
+    delayed_round = None
+    if (stall_reason := _find_stall_reason(node, round_status, gateways, absence + keyless)) is not None:
+        health, reason = "stalled", stall_reason
+        delayed_round = round_status.round_number if _is_round_open(node, round_status) else None
     if keyless not in reason:  # It may be why the round is delayed.
         reason += keyless
     if node.fleet_secret is not None and log.is_caught_up and not keyless:
         reason += "; the sensor keys are sealed: delete fleet.secret from each cloud node, and restart it"
+    progress = _build_progress(node, round_status) if log.is_caught_up else None
     return Status(
         node=get_cloud_name(node.index),
         is_from_leader=log.is_leader,
@@ -44,9 +48,11 @@ def build_status(node: CloudNode) -> Status:
         required_gateways=get_quorum_size(sum(row.state != "revoked" for row in gateways)),
         clouds=clouds,
         gateways=gateways,
-        progress=_build_progress(node, round_status) if log.is_caught_up else None,
-        radio=_summarize_radio(node, round_status) if log.is_caught_up else None,
+        progress=progress,
+        radio=_summarize_radio(node, round_status, progress.active_sensors) if progress else None,
         cloud_registry=_build_cloud_registry(node.state.topology),
+        delayed_round=delayed_round,
+        advice=find_advice(reason if health == "stalled" else absence),
     )
 
 
@@ -88,10 +94,13 @@ def _format_names(label: str, names: list[str]) -> str:
 
 def _describe_absence(topology: Topology, rows: list[NodeRow]) -> str:
     """Return a suffix for the reason. It is empty if no node is missing and each district has a gateway."""
-    absent = [row.node for row in rows if row.state in ("down", "catching_up")]
     enrolled = set(topology.list_enrolled_gateways())
     unserved = [entry.name for entry in topology.districts if enrolled.isdisjoint(entry.get_gateways())]
-    return _format_names("unavailable", absent) + _format_names("districts without a gateway", unserved)
+    return (
+        _format_names("unavailable", [row.node for row in rows if row.state == "down"])
+        + _format_names("connected and catching up", [row.node for row in rows if row.state == "catching_up"])
+        + _format_names("districts without a gateway", unserved)
+    )
 
 
 def _describe_damage(node: CloudNode) -> str:
@@ -101,22 +110,35 @@ def _describe_damage(node: CloudNode) -> str:
     )
 
 
-def _assess_health(
+def _find_stall_reason(
     node: CloudNode, status: RoundStatus, gateways: list[NodeRow], absence: str
-) -> tuple[Health, str]:
-    state, name = node.state, f"round {status.round_number}"
+) -> str | None:
+    """Return why no round can commit, or None."""
     if (log_reason := node.log.get_wait_reason()) is not None:
-        return "stalled", log_reason + absence
+        return log_reason + absence
     if status.wait_reason is not None:
-        return "stalled", status.wait_reason + ("" if status.is_delayed else absence)
+        return status.wait_reason + ("" if status.is_delayed else absence)
     if not node.log.is_caught_up:
-        return "stalled", f"{get_cloud_name(node.index)} is catching up with the log{absence}"
+        return f"{get_cloud_name(node.index)} is catching up with the log{absence}"
     if status.phase == "no_leader":
-        return "stalled", f"the cloud nodes are electing a leader{absence}"
+        return f"the cloud nodes are electing a leader{absence}"
     states = [row.state for row in gateways if row.state != "revoked"]
     if states.count("up") < (quorum_size := get_quorum_size(len(states))):
-        holders = f"{states.count('up')} of {len(states)} gateways serve version {state.version.number}"
-        return "stalled", f"{holders}; {quorum_size} are required{absence}"
+        holders = f"{states.count('up')} of {len(states)} gateways serve version {node.state.version.number}"
+        return f"{holders}; {quorum_size} are required{absence}"
+    return None
+
+
+def _is_round_open(node: CloudNode, status: RoundStatus) -> bool:
+    """Return False also if this node may lack the latest version."""
+    state, newest_version = node.state, max(status.gateway_versions.values(), default=None)
+    is_known = node.log.is_caught_up or state.version.number == newest_version
+    return is_known and state.version.is_training and not state.control.is_paused
+
+
+def _assess_health(node: CloudNode, status: RoundStatus, absence: str) -> tuple[Health, str]:
+    """Assess a cluster that has its quorums."""
+    state, name = node.state, f"round {status.round_number}"
     if (job := state.release_job) is not None and node.releaser.failure is not None:
         return "stalled", f"the release of version {job.version_number} failed: {node.releaser.failure}"
     if state.control.is_paused:
@@ -193,14 +215,15 @@ def _build_progress(node: CloudNode, status: RoundStatus) -> RoundProgress:
     )
 
 
-def _summarize_radio(node: CloudNode, status: RoundStatus) -> RadioSummary:
-    budget, parameters = node.state.read_part(OPERATIONS_PART, Operations).radio_budget, node.state.parameters
+def _summarize_radio(node: CloudNode, status: RoundStatus, active_sensor_count: int) -> RadioSummary:
+    budget = node.state.read_part(OPERATIONS_PART, Operations).radio_budget
     uses, seconds_per_byte = status.radio_use.values(), 8 / budget.bits_per_second
-    sensor_count = max(1, sum(use.sensor_count for use in uses))
-    mean_s = seconds_per_byte * sum(use.total_bytes for use in uses) / sensor_count
-    max_s = seconds_per_byte * max((use.max_sensor_bytes for use in uses), default=0)
-    hourly_round_count = min(math.ceil(3600 / parameters.round_period_s), parameters.settings.round_count)
-    occupancy = {index: use.channel_occupancy for index, use in status.radio_use.items()}
+    heard_count = sum(use.sensor_count for use in uses)
     return RadioSummary(
-        budget, mean_s, max_s, mean_s * hourly_round_count, max_s * hourly_round_count, occupancy
+        budget,
+        mean_s=seconds_per_byte * sum(use.total_bytes for use in uses) / max(1, heard_count),
+        max_s=seconds_per_byte * max((use.max_sensor_bytes for use in uses), default=0),
+        hourly_mean_s=seconds_per_byte * sum(use.hourly_bytes for use in uses) / max(1, active_sensor_count),
+        hourly_max_s=seconds_per_byte * max((use.hourly_max_sensor_bytes for use in uses), default=0),
+        channel_occupancy={index: use.channel_occupancy for index, use in status.radio_use.items()},
     )

@@ -46,7 +46,11 @@ class RoundProgress(msgspec.Struct, frozen=True):
 
 
 class RadioSummary(msgspec.Struct, frozen=True):
-    """The gateways' figures for their last round. `hourly_max_s` projects `max_s` to an hour of rounds."""
+    """The airtime that the gateways have counted.
+
+    `mean_s` and `max_s` cover the sensors that they heard in about one round period. The hourly figures cover
+    all active sensors in the last hour.
+    """
 
     budget: RadioBudget
     mean_s: float
@@ -60,6 +64,7 @@ class Status(msgspec.Struct, frozen=True):
     """The view of `node`. Until that node has caught up, `progress` and `radio` are None.
 
     `is_current`: a quorum has confirmed that the view includes every command acknowledged before the request.
+    `delayed_round` is the open round if it cannot commit. `advice` says what to do about `reason`.
     """
 
     node: str
@@ -75,6 +80,8 @@ class Status(msgspec.Struct, frozen=True):
     radio: RadioSummary | None
     cloud_registry: CloudRegistry
     is_current: bool = False
+    delayed_round: int | None = None
+    advice: str = ""
 
 
 class Configuration(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,0 +1,42 @@
+"""What the operator should do about a status reason. docs/operations.md has the procedures."""
+
+import re
+
+# The first match applies, so causes precede their effects. Followers get the leader's reason only as text.
+_ADVICE_BY_PATTERN = {
+    r"cloud nodes answered|second cloud node": (
+        "Start a second cloud node, even with an empty disk, or repair the network between the cloud nodes."
+    ),
+    r"no reachable cloud node": (
+        "Start the missing cloud node. If all three cloud disks are lost, run "
+        "`maskvote restore FILE --after-disk-loss`."
+    ),
+    r"gateways answered": (
+        "Restart the unavailable gateways, or repair their backhaul. If they are permanently lost, run "
+        "`maskvote nodes override-quorum` with their names."
+    ),
+    r"gateways reported votes": (
+        "The round keeps its votes and retries. Check that the gateways run and that sensors reach them."
+    ),
+    r"invited sensors answered": (
+        "The round keeps its votes and retries. If enrolled sensors are not installed, run "
+        "`maskvote sensors revoke` for them."
+    ),
+    r"no sensor voted": "Sensors need labelled clips to vote: run `maskvote labels import FILE`.",
+    r"cannot aggregate|release of version \d+ failed": (
+        "The leader logs the traceback and retries. If the error persists, try `maskvote rollback VERSION`."
+    ),
+    r"unavailable: ": (
+        "Restart the unavailable nodes, or repair their network. A node with an empty disk catches up by "
+        "itself; one that has lost its key needs `maskvote nodes replace`."
+    ),
+    r"districts without a gateway": "Give each such district a gateway with `maskvote districts assign`.",
+    r"damaged log entries": "They are repaired from another cloud node if one has them. Check that disk.",
+    r"gateways serve version|catching up|elect|recovering|past its deadline": (
+        "This normally ends by itself. If it lasts, read the nodes' logs and `maskvote_rejected_total`."
+    ),
+}
+
+
+def find_advice(reason: str) -> str:
+    return next((advice for pattern, advice in _ADVICE_BY_PATTERN.items() if re.search(pattern, reason)), "")
