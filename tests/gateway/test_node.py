@@ -40,7 +40,7 @@ def test_partner_that_withholds_its_votes_delays_serving_only_until_the_merge_ti
 
 def test_the_cloud_learns_of_radio_use_without_a_new_version():
     cluster = start_cluster()
-    OperatorClient(cluster).run_command(commands.Pause())
+    commit_command(cluster, commands.Pause())
     cluster.scheduler.run_for(ROUND_PERIOD_S)
     before = build_status(cluster.clouds[0].node)
     cluster.gateways[0].node.intake.record_radio_use(0, round(before.radio.budget.bits_per_second))

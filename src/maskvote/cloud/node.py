@@ -21,6 +21,7 @@ from maskvote.cloud.publisher import Publisher, precompute_round
 from maskvote.cloud.recovery import Recoverer
 from maskvote.cloud.relay import Relay
 from maskvote.cloud.releaser import Releaser
+from maskvote.cloud.round_deadline import find_announced_deadline
 from maskvote.cloud.state import ClusterState
 from maskvote.consensus.log import QuorumLog
 from maskvote.consensus.storage import LOG_TABLES
@@ -46,7 +47,7 @@ FAILOVER_PREPARATION_DELAY_S = 1.0
 
 
 class RoundStatus(msgspec.Struct, frozen=True):
-    """One node's view. Only the leader knows `attempt`, a delay, and the phases other than the first two."""
+    """One node's view. Only the leader knows a delay's reason and the phases other than the first two."""
 
     round_number: int
     attempt: int
@@ -237,9 +238,10 @@ class CloudNode:
             elif wait_reason is None and self._certifier.certified is None:
                 wait_reason = f"version {version.number} lacks the signature of a second cloud node"
         states = {index: session.state for index, session in sorted(sessions.items()) if session.state}
+        announced = find_announced_deadline(self.host, self.state, self._publisher.list_deadlines())
         return RoundStatus(
             version.number + 1,
-            coordinator.attempt if self.log.is_leader else 0,
+            coordinator.attempt if self.log.is_leader else announced.attempt if announced else 0,
             self.host.schedule_clock.get_time_s() + coordinator.estimate_remaining_s(),
             phase,
             wait_reason,

@@ -13,7 +13,7 @@ _CLOUD_NAMES = """
     aggregation_failures rejected_api_forbidden rejected_api_invalid rejected_broken_chain
     rejected_log_entry rejected_log_sender rejected_malformed_report rejected_part_hash
     rejected_unrequested_report rejected_witness_ballot rejected_witness_header relay_fallbacks
-    release_failures repaired_log_entries round_delays stale_reports status_relay_failures
+    release_failures repaired_log_entries round_delays round_handovers stale_reports status_relay_failures
 """
 _GATEWAY_NAMES = """
     radio_bytes radio_datagrams radio_send_errors rejected_conflicting_vote rejected_foreign_ballot

@@ -126,6 +126,8 @@ def _find_stall_reason(
     if states.count("up") < (quorum_size := get_quorum_size(len(states))):
         holders = f"{states.count('up')} of {len(states)} gateways serve version {node.state.version.number}"
         return f"{holders}; {quorum_size} are required{absence}"
+    if status.phase == "follower" and status.attempt > 0 and _is_round_open(node, status):
+        return f"round {status.round_number} is past its deadline; the leader's status says why{absence}"
     return None
 
 
