@@ -18,18 +18,21 @@ from maskvote.model.network import Floats, MaskedNetwork, compute_logits
 from maskvote.model.views import STEADY_VIEW, as_views
 from maskvote.training.augmentation import draw_variations
 from maskvote.training.distillation import Batch
-from maskvote.training.sounds import NOISE_PARAMETER_COUNT, PEAK_COUNT, add_noise
+from maskvote.training.sounds import NOISE_PARAMETER_COUNT, PEAK_COUNT, add_noise, measure_masked_shares
 
 BATCH_SIZE, CLIPS_PER_STEP = 32, 8
 GENERATION_STEP_COUNT = 10
 # In logits from the threshold. A noise may lower a score by ALLOWED_DROP, and freely above MAX_MARGIN. Below
 # MIN_MARGIN there is no leak to hide.
 ALLOWED_DROP, MIN_MARGIN, MAX_MARGIN = 0.5, -1.0, 3.0
-# Where a noise masks a leak, the two bounds conflict. A missed leak is the worse error.
+# A noise that covers more than this share of a clip's own sound masks it. No student can find that leak, and
+# trying to costs accuracy, so such a noise has no offspring and a lower weight.
+MAX_MASKED_SHARE, MASKING_NOISE_WEIGHT = 0.4, 0.15
+# Where the two bounds conflict, a missed leak is the worse error.
 UPPER_BOUND_WEIGHT = 0.5
 # A noise has this many offspring per logit by which the student's shortfall exceeds MIN_SHORTFALL.
-OFFSPRING_PER_LOGIT, MIN_SHORTFALL, MAX_OFFSPRING_SHARE = 20, 2.5, 0.7
-RANDOM_NOISE_WEIGHT, OFFSPRING_WEIGHT = 0.5, 2.0  # in the loss; a clip without a noise weighs 1
+OFFSPRING_PER_LOGIT, MIN_SHORTFALL, MAX_OFFSPRING_SHARE = 20, 2.0, 0.7
+RANDOM_NOISE_WEIGHT, OFFSPRING_WEIGHT = 0.5, 1.5  # in the loss; a clip without a noise weighs 1
 MUTATION_DEVIATION, CENTER_MUTATION_DEVIATION = 0.1, 0.02
 
 
@@ -90,9 +93,10 @@ def draw_trigger_batches(
         mixed, clean = add_noise(scaling, features[rows], noises, is_steady, rng), clean_logits[rows]
         noisy, student = compute_logits(teacher, mixed), np.zeros(size, np.float32)
         lower, upper = compute_bounds(clean, noisy, threshold)
-        columns = (mixed, lower, upper, weights, student)
+        is_masking = measure_masked_shares(scaling, features[rows], mixed) > MAX_MASKED_SHARE
+        columns = (mixed, lower, upper, np.where(is_masking, MASKING_NOISE_WEIGHT, weights), student)
         for part, *bounds in zip(
             *(np.split(column, GENERATION_STEP_COUNT) for column in columns), strict=True
         ):
             yield Batch(part, _Bounds(*bounds).compute_errors)
-        shortfalls = np.where(lower > noisy, lower - student, 0)
+        shortfalls = np.where((lower > noisy) & ~is_masking, lower - student, 0)

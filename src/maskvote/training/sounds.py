@@ -45,6 +45,7 @@ FULL_TEMPORAL_RANGE = ((-0.15, -0.65, -0.7), (2.5, 1.5, 0.4))
 RESIDUE_SHARE, MAX_RESIDUE, RESIDUE_ATTENUATION = 0.4, (-1.0, 3.5, 1.4, -0.6), 2.0
 # Of the interfering sounds, this share is a noise with temporal parameters of at least MIN_PULSATION.
 PULSED_SHARE, MIN_PULSATION = 0.35, (0.7, 0.7, 0.15)
+MASKING_TEMPORAL_CHANGE = 1 / 3  # hides what a band held, as a level change of 1 does
 LEVEL_DEVIATION, TEMPORAL_DEVIATION = 0.15, 0.05  # sampling errors of a clip of about one second
 
 
@@ -175,3 +176,12 @@ def disturb_clips(
     views, rows = as_views(features).copy(), rng.permutation(len(features))[: round(share * len(features))]
     views[rows, FULL_VIEW] = add_interference(scaling, views[rows, FULL_VIEW], rng, MIN_HUM_TONE_COUNT)
     return views
+
+
+def measure_masked_shares(scaling: FeatureScaling, features: Floats, mixed: Floats) -> Floats:
+    """Return float32[n]: the share of each clip's prominent bands that the sound in `mixed` has changed."""
+    bands, changes = slice(scaling.band_count), np.abs(mixed - features)
+    prominences = (features - get_offsets(scaling))[:, bands] - estimate_backgrounds(scaling, features)
+    temporal = get_temporal_statistics(scaling, changes).max(axis=1).repeat(BANDS_PER_COARSE_BAND, axis=1)
+    masked = np.minimum(1, changes[:, bands] + temporal / MASKING_TEMPORAL_CHANGE)
+    return np.asarray(np.average(masked, axis=1, weights=np.maximum(prominences, 1e-3) ** 2), np.float32)
