@@ -18,7 +18,6 @@ import numpy as np
 from benchmarks.field.nodes import TIMEOUT_S, Nodes
 from benchmarks.field.sensors import Sensors
 from benchmarks.field.soundscape import assess_features, generate_soundscape, generate_test_clips
-from maskvote.cli.output import format_time
 from maskvote.cloud.field.views import Alarms, Evaluation
 from maskvote.cloud.operators import RadioBudget
 from maskvote.errors import StalledError
@@ -29,6 +28,7 @@ from maskvote.provisioning.fleet_files import FleetFile
 from maskvote.provisioning.planning import plan_parameters
 from maskvote.runtime.shell import raise_descriptor_limit
 from maskvote.simulation.fleet_data import draw_district_sizes, generate_fleet_data
+from maskvote.time_format import format_time
 from maskvote.training.plan_radio import RadioSettings
 
 HISTORY_NIGHT_COUNT = 16  # recorded before the cluster starts

@@ -7,7 +7,8 @@ import typer
 from msgspec.structs import astuple
 
 from maskvote.cli.operator_options import CsvOption, LimitOption, Session
-from maskvote.cli.output import format_cell, format_time, print_rows, print_structs, print_table
+from maskvote.cli.output import format_cell, print_rows, print_structs, print_table
+from maskvote.time_format import format_time
 
 _EVALUATION_HEADER = (
     *(
@@ -20,7 +21,7 @@ _EVALUATION_HEADER = (
         "recall_%",
         "false_positives_%",
     ),
-    *("alarms_%", "new_per_1000", "uncertain_%", "silent", "drift"),
+    *("alarms_%", "new_per_1000", "uncertain_%", "leaks", "silent", "drift"),
 )
 
 
@@ -33,7 +34,7 @@ def run_alarms_command(
     is_csv: CsvOption = False,
 ) -> None:
     """List the sensors with a persistent leak or uncertain sound, and the silent ones, most urgent first."""
-    from maskvote.cloud.field.views import AlarmEventRow, Alarms
+    from maskvote.cloud.field.views import ALARM_COLUMNS, AlarmEventRow, Alarms, list_alarm_cells
 
     if is_history:
         events = [
@@ -43,7 +44,7 @@ def run_alarms_command(
         print_rows(("sensor_id", "sequence", "state", "start", "logged"), events, session.is_json, is_csv)
         return
     view = session.client.get_view("alarms", Alarms, {"limit": limit})
-    rows = [(*row[:3], row[3] and format_time(row[3]), *row[4:]) for row in map(astuple, view.alarms)]
+    rows = list_alarm_cells(view)
     if not (session.is_json or is_csv):
         print(
             f"Leaks: {view.leak_count:,}; uncertain: {view.uncertain_count:,}; silent: {view.silent_count:,}"
@@ -51,8 +52,7 @@ def run_alarms_command(
         if not rows:
             return
         print()
-    header = ("sensor_id", "district_id", "state", "start", "nights", "score", "label", "note")
-    print_rows(header, rows, session.is_json, is_csv)
+    print_rows(ALARM_COLUMNS, rows, session.is_json, is_csv)
 
 
 def run_evaluate_command(session: Session, is_csv: CsvOption = False) -> None:

@@ -10,8 +10,9 @@ import msgspec
 import typer
 
 from maskvote.cli.operator_options import ChangeSession, Session
-from maskvote.cli.output import format_time, print_json
+from maskvote.cli.output import print_json
 from maskvote.errors import InputError, StalledError
+from maskvote.time_format import format_time
 
 if TYPE_CHECKING:
     from maskvote.cloud.api.recovery_client import RecoveryOptions

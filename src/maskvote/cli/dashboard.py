@@ -2,15 +2,12 @@
 
 import sys
 from contextlib import suppress
-from dataclasses import replace
 from typing import Annotated
 
 import typer
 
 from maskvote.cli.operator_options import Session
 from maskvote.cli.output import print_json
-
-PAGE_TIMEOUT_S = 2.0
 
 
 def run_dashboard_command(
@@ -20,8 +17,7 @@ def run_dashboard_command(
     """Relay the cloud nodes' dashboard to a browser on this machine, until Ctrl-C."""
     from maskvote.cloud.dashboard.relay import DashboardRelay
 
-    client = replace(session, timeout_s=min(session.timeout_s, PAGE_TIMEOUT_S)).client
-    with DashboardRelay(client, port) as relay, suppress(KeyboardInterrupt):
+    with DashboardRelay(session.client, port) as relay, suppress(KeyboardInterrupt):
         if session.is_json:
             print_json({"url": relay.url})
         else:

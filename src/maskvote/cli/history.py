@@ -5,7 +5,8 @@ from typing import Annotated
 import typer
 
 from maskvote.cli.operator_options import CsvOption, LimitOption, Session
-from maskvote.cli.output import format_cell, format_time, print_json, print_rows, print_structs, print_table
+from maskvote.cli.output import format_cell, print_json, print_rows, print_structs, print_table
+from maskvote.time_format import format_time
 
 MAX_PRINTED_NAMES = 5
 

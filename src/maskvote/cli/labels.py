@@ -8,9 +8,10 @@ from zoneinfo import ZoneInfo
 import typer
 
 from maskvote.cli.operator_options import ChangeSession, CsvOption, LimitOption, Session
-from maskvote.cli.output import format_time, print_json, print_rows, print_structs
+from maskvote.cli.output import print_json, print_rows, print_structs
 from maskvote.errors import InputError
 from maskvote.recordings.dates import DateOrder
+from maskvote.time_format import format_time
 
 
 def run_import_command(

@@ -2,7 +2,6 @@
 
 import io
 import sys
-import time
 from collections.abc import Sequence
 
 import msgspec
@@ -21,10 +20,6 @@ def _select_utf8_output() -> None:
 def print_json(value: object) -> None:
     _select_utf8_output()
     print(msgspec.json.format(msgspec.json.encode(value)).decode())
-
-
-def format_time(time_s: float) -> str:
-    return time.strftime("%Y-%m-%d %H:%M:%SZ", time.gmtime(time_s))
 
 
 def format_cell(value: object) -> str:

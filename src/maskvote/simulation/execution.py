@@ -108,13 +108,9 @@ def _write_results(
         title=Path(source).name,
         summary=summary,
         radio_budget_s=plan.scenario.radio.seconds_per_hour,
-        district_test_accuracy={
-            row["district"]: row["balanced_accuracy"] for row in summary.get("district_results", ())
-        },
+        suspects=session.measurements.suspects,
         attackers=frozenset(np.flatnonzero(plan.availability.adversary.is_attacker).tolist()),
-        notes=plan.notes
-        if session.stall_reason is None
-        else (*plan.notes, f"The run stalled: {session.stall_reason}"),
+        notes=plan.notes,
     )
     write_report(directory.report_file, session.overview, results)
     write_file(directory.summary_file, json.dumps(summary, indent=2) + "\n")  # last: the others then exist
@@ -126,7 +122,7 @@ def _fetch_all_suspects(operator_config_file: Path, overview: Overview | None) -
     if suspects is None or len(suspects.sensors) == suspects.sensor_count:
         return suspects
     try:
-        client = ApiClient(operator_config_file, 10 * FETCH_TIMEOUT_S)
+        client = ApiClient(operator_config_file, FETCH_TIMEOUT_S)
         return client.get_view("suspects", Suspects, {"limit": MAX_SENSOR_COUNT})
     except StalledError:
         return None

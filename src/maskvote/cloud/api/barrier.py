@@ -2,7 +2,7 @@
 
 import asyncio
 
-from maskvote.cloud.node import CloudNode
+from maskvote.cloud.node import CloudNode, NotLeaderError
 
 READ_BARRIER_TIMEOUT_S = 5.0
 QUORUM_CHECK_INTERVAL_S = 0.1
@@ -15,3 +15,8 @@ async def pass_read_barrier(node: CloudNode, timeout_s: float = READ_BARRIER_TIM
     while not outcome.done() and node.log.leader_index is not None and node.log.get_wait_reason() is None:
         await asyncio.wait([outcome], timeout=QUORUM_CHECK_INTERVAL_S)
     return outcome.done() and outcome.result()
+
+
+async def require_read_barrier(node: CloudNode) -> None:
+    if not await pass_read_barrier(node):
+        raise NotLeaderError("no quorum has confirmed that this cloud node's state is current")

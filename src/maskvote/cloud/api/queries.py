@@ -12,12 +12,16 @@ from maskvote.cloud.commands_apply import get_operations
 from maskvote.cloud.commands_fleet import find_sensors
 from maskvote.cloud.state import ClusterState
 from maskvote.consensus.storage import DamagedEntryError
+from maskvote.model.clips import LabelledClips
+from maskvote.model.evaluation import compute_balanced_accuracy, compute_false_positive_rate, compute_recall
 from maskvote.model.mask import compute_mask_hash
+from maskvote.model.model_file import Model, predict_clips
 from maskvote.protocol.bitmaps import decode_bitmap, is_bit_set
 from maskvote.protocol.entries import EntryRecord, GateRecord
 from maskvote.protocol.keys import get_gateway_name
 from maskvote.protocol.releases import Release
 from maskvote.protocol.versions import Version
+from maskvote.release.gate import split_trusted_clips
 
 # Each yield may wait for a slice of other work, so a scan yields by elapsed time and not by record count.
 SCAN_SLICE_S = 0.005
@@ -92,7 +96,11 @@ def _describe_version(
     )
     release_hash = compute_mask_hash(release.publication) if release else ""
     if record.round is None:
-        return views.VersionRow(*fields, release_sha256=release_hash)
+        command = record.command
+        target = command.arguments.get("version") if command and command.action == "rollback" else None
+        return views.VersionRow(
+            *fields, release_sha256=release_hash, source_version=target if isinstance(target, int) else None
+        )
     reporters = record.round.reporters
     audited = {reporters[district] for district in record.round.diagnostics.failed_audit_districts}
     return views.VersionRow(
@@ -106,6 +114,29 @@ def _describe_version(
         failed_audit_gateways=" ".join(map(get_gateway_name, sorted(audited))),
         invited_sensors=record.round.invited_count or None,
         release_sha256=release_hash,
+    )
+
+
+async def evaluate_deployed_release(state: ClusterState) -> views.DeployedRelease | None:
+    """The gate's verdict does not suffice: a rollback has none, and the trusted clips can change."""
+    if (release := state.release) is None:
+        return None
+    model, trusted = Model(state.parameters.settings, release.publication, release.number), state.trusted
+
+    def start_evaluation() -> asyncio.Task[views.DeployedRelease]:
+        return asyncio.create_task(asyncio.to_thread(_evaluate_model, model, release.number, trusted))
+
+    return await asyncio.shield(
+        state.compute_cached("release_evaluation", ["releases", "trusted"], start_evaluation)
+    )
+
+
+def _evaluate_model(model: Model, number: int, trusted: LabelledClips) -> views.DeployedRelease:
+    _, secret = split_trusted_clips(trusted)
+    _, is_leak = predict_clips(model, secret.features)
+    metrics = (compute_balanced_accuracy, compute_recall, compute_false_positive_rate)
+    return views.DeployedRelease(
+        number, len(secret), *(round(metric(is_leak, secret.labels), 2) for metric in metrics)
     )
 
 

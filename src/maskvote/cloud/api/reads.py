@@ -9,7 +9,8 @@ import msgspec
 from aiohttp import web
 
 from maskvote.cloud.api import queries, views
-from maskvote.cloud.api.barrier import pass_read_barrier
+from maskvote.cloud.api.authorization import authorize_request
+from maskvote.cloud.api.barrier import pass_read_barrier, require_read_barrier
 from maskvote.cloud.api.configuration import describe_configuration
 from maskvote.cloud.api.parameters import MAX_ROW_COUNT, parse_integer, parse_limit
 from maskvote.cloud.api.registry_view import Registry
@@ -17,7 +18,9 @@ from maskvote.cloud.api.status import build_gauges, build_status
 from maskvote.cloud.commands import MAX_GATEWAY_COUNT
 from maskvote.cloud.commands_apply import get_operations
 from maskvote.cloud.commands_training import find_release, find_version
+from maskvote.cloud.dashboard import downloads
 from maskvote.cloud.dashboard.page import PAGE_HEADERS, render_dashboard
+from maskvote.cloud.field.queries import build_field_overview
 from maskvote.cloud.field.reads import FieldReader
 from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.cloud.operators import CLOUD_SERVER_NAME
@@ -27,7 +30,7 @@ from maskvote.model.clips import encode_clips
 from maskvote.model.model_file import Model
 from maskvote.model.settings import select_enrollment_clips
 
-OVERVIEW_VERSION_COUNT, OVERVIEW_SUSPECT_COUNT = 200, 25
+OVERVIEW_VERSION_COUNT, OVERVIEW_SUSPECT_COUNT, OVERVIEW_ALARMS_PER_STATE = 200, 100, 100
 LEADER_TIMEOUT_S, STATUS_BARRIER_TIMEOUT_S = 0.5, 1.5
 RELEASE_POLL_INTERVAL_S, RELEASE_POLL_COUNT = 0.05, 30
 UNCONFIRMED_NOTE = "no quorum has confirmed this view, so it may be old"
@@ -87,14 +90,35 @@ class Reader:
         return build_status(self._node)
 
     async def get_overview(self, _: web.Request) -> views.Overview:
-        status = await self._confirm_status()
+        status, state = await self._confirm_status(), self._state
+        time_s = self._node.host.schedule_clock.get_time_s()
         if not status.is_current:
-            return views.Overview(status)
-        return views.Overview(status, *await asyncio.shield(self._refresh_overview_data()))
+            return views.Overview(status, time_s)
+        withheld_note, snapshot = state.releases.note, self.field.take_snapshot()
+        training, release, field = await asyncio.gather(
+            asyncio.shield(self._refresh_overview_data()),
+            queries.evaluate_deployed_release(state),
+            asyncio.to_thread(build_field_overview, snapshot, OVERVIEW_ALARMS_PER_STATE),
+        )
+        return views.Overview(status, time_s, *training, release, withheld_note, field)
 
     async def get_dashboard(self, request: web.Request) -> web.Response:
+        if (name := request.query.get("download")) is not None:
+            return await self._get_download(request, name)
         page = await asyncio.to_thread(render_dashboard, await self.get_overview(request))
-        return web.Response(text=page, content_type="text/html", headers=PAGE_HEADERS)
+        return web.Response(body=page.encode(), headers=PAGE_HEADERS)
+
+    async def _get_download(self, request: web.Request, name: str) -> web.Response:
+        """Unlike the page, a download needs a quorum, and a credential that the current log lists."""
+        if name not in downloads.DOWNLOAD_NAMES:
+            raise InputError(f"download = {name!r}: expected one of {', '.join(downloads.DOWNLOAD_NAMES)}")
+        await require_read_barrier(self._node)
+        await authorize_request(self._node, request, "read-only", is_current=True)
+        if name == "alarms":
+            body = await asyncio.to_thread(downloads.encode_alarms, await self.field.get_alarms(request))
+        else:
+            body = await asyncio.to_thread(downloads.encode_suspects, await self.get_suspects(request))
+        return web.Response(body=body, headers=downloads.get_download_headers(name))
 
     async def get_rounds(self, request: web.Request) -> object:
         return await queries.list_versions(self._state, parse_limit(request))
@@ -102,7 +126,7 @@ class Reader:
     async def get_districts(self, _: web.Request) -> object:
         return await queries.list_districts(self._state)
 
-    async def get_suspects(self, request: web.Request) -> object:
+    async def get_suspects(self, request: web.Request) -> views.Suspects:
         return await queries.find_suspects(self._state, parse_limit(request, MAX_ROW_COUNT))
 
     async def get_votes(self, request: web.Request) -> object:

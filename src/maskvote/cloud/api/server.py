@@ -11,7 +11,7 @@ from aiohttp import web
 
 from maskvote.cloud.api import recovery, writes
 from maskvote.cloud.api.authorization import Access, ForbiddenError, authorize_request
-from maskvote.cloud.api.barrier import pass_read_barrier
+from maskvote.cloud.api.barrier import require_read_barrier
 from maskvote.cloud.api.reads import Reader
 from maskvote.cloud.api.status import build_status
 from maskvote.cloud.api.views import ErrorReply
@@ -84,8 +84,8 @@ def _create_json_response(value: object, status: HTTPStatus = HTTPStatus.OK) -> 
 async def handle_request(node: CloudNode, reader: Reader, route: Route, request: web.Request) -> web.Response:
     try:
         # The barrier comes first, since an old registry may still list a revoked credential.
-        if route.needs_catch_up and not await pass_read_barrier(node):
-            raise NotLeaderError("no quorum has confirmed that this cloud node's state is current")
+        if route.needs_catch_up:
+            await require_read_barrier(node)
         operator = await authorize_request(node, request, route.access, route.needs_catch_up)
         result = await route.handler(request, operator)
     except ForbiddenError as error:

@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from maskvote.cloud.field.views import FieldOverview
 from maskvote.cloud.operators import CloudRegistry, RadioBudget
 
 Health = Literal["healthy", "degraded", "paused", "stalled"]
@@ -106,7 +107,7 @@ class VersionRow(msgspec.Struct, frozen=True):
 
     `note` says why the version is not released. `failed_audit_gateways` names, separated by spaces, the
     gateways whose tally contradicted their own first pass. `release_sha256` is the hash of the version's
-    release, if it has one.
+    release, if it has one. `source_version` is the target of a rollback.
     """
 
     version: int
@@ -123,6 +124,7 @@ class VersionRow(msgspec.Struct, frozen=True):
     failed_audit_gateways: str = ""
     invited_sensors: int | None = None
     release_sha256: str = ""
+    source_version: int | None = None
 
 
 class DistrictRow(msgspec.Struct, frozen=True):
@@ -203,10 +205,27 @@ class AuditRow(msgspec.Struct, frozen=True):
     command_id: str
 
 
+class DeployedRelease(msgspec.Struct, frozen=True):
+    """The release that sensors detect with, scored on the current `clip_count` secret trusted clips."""
+
+    number: int
+    clip_count: int
+    trusted_accuracy: float
+    leak_recall: float
+    false_positive_rate: float
+
+
 class Overview(msgspec.Struct, frozen=True):
-    """Everything that the dashboard shows. Without a quorum, a node fills in `status` alone."""
+    """Everything that the dashboard shows. Without a quorum, a node fills in `status` and `time_s` alone.
+
+    `withheld_note` says why the last candidate for a release is not deployed, or is empty.
+    """
 
     status: Status
+    time_s: float
     versions: list[VersionRow] = []
     districts: list[DistrictRow] = []
     suspects: Suspects | None = None
+    release: DeployedRelease | None = None
+    withheld_note: str = ""
+    field: FieldOverview | None = None

@@ -1,17 +1,28 @@
-"""Renders the dashboard. The page has no script and loads nothing, and every value in it is escaped."""
+"""Renders the dashboard. Every value is escaped, and the page may run only its refresh script."""
 
-from collections.abc import Sequence
+import base64
+import hashlib
+import re
 from functools import cache
+from importlib.resources import files
 from typing import Any
 
 import jinja2
 
 from maskvote.cloud.api.views import Overview
 from maskvote.cloud.dashboard import charts
+from maskvote.cloud.dashboard.findings import format_count, iterate_findings, summarize_districts
+from maskvote.time_format import format_time
 
 REFRESH_INTERVAL_S = 5
-CONTENT_SECURITY_POLICY = "default-src 'none'; style-src 'unsafe-inline'; img-src data:; base-uri 'none'"
+REFRESH_SCRIPT = (files(__package__) / "templates" / "refresh.js").read_text(encoding="utf-8")
+_SCRIPT_HASH = base64.b64encode(hashlib.sha256(REFRESH_SCRIPT.encode()).digest()).decode()
+CONTENT_SECURITY_POLICY = (
+    "default-src 'none'; style-src 'unsafe-inline'; img-src data:; base-uri 'none'; "
+    f"script-src 'sha256-{_SCRIPT_HASH}'; connect-src 'self'"
+)
 PAGE_HEADERS = {
+    "Content-Type": "text/html; charset=utf-8",
     "Content-Security-Policy": f"{CONTENT_SECURITY_POLICY}; frame-ancestors 'none'",
     "Cache-Control": "no-store",
     "Referrer-Policy": "no-referrer",
@@ -33,28 +44,40 @@ def _load_environment() -> jinja2.Environment:
         lstrip_blocks=True,
         auto_reload=False,
     )
-    environment.filters["number"] = format_number
+    environment.filters.update(
+        number=format_number,
+        counted=format_count,
+        time=lambda time_s: format_time(time_s).removesuffix("Z"),
+        split_commands=re.compile(r"`(maskvote[^`]*)`").split,
+    )
     environment.globals.update(plot=charts, content_security_policy=CONTENT_SECURITY_POLICY)
     return environment
 
 
 def compile_dashboard_templates() -> None:
     """Fill the cache, so that the first request does not wait for the compiler."""
-    for name in ("dashboard.html", "base.html", "views.html", "style.css"):
-        _load_environment().get_template(name)
+    for name in ("dashboard", "base", "components", "cluster", "field", "training"):
+        _load_environment().get_template(f"{name}.html")
 
 
-def render_page(
-    template: str, overview: Overview | None, test_accuracy: Sequence[charts.Point] = (), **values: Any
-) -> str:
+def list_trusted_accuracies(overview: Overview | None) -> list[charts.Point]:
     versions = overview.versions if overview else []
-    trusted = [(row.version, row.trusted_accuracy) for row in versions if row.trusted_accuracy is not None]
-    chart = charts.build_chart({"trusted clips": trusted, "test clips": test_accuracy}, min_y_step=1)
-    return (
-        _load_environment().get_template(template).render(overview=overview, accuracy_chart=chart, **values)
-    )
+    return [(row.version, row.trusted_accuracy) for row in versions if row.trusted_accuracy is not None]
+
+
+def render_page(template: str, overview: Overview | None, **values: Any) -> str:
+    districts = summarize_districts(overview) if overview else []
+    return _load_environment().get_template(template).render(overview=overview, districts=districts, **values)
 
 
 def render_dashboard(overview: Overview | None, failure: str = "") -> str:
     """Without `overview`, the page says that no cloud node answers, and shows `failure`."""
-    return render_page("dashboard.html", overview, failure=failure, refresh_interval_s=REFRESH_INTERVAL_S)
+    return render_page(
+        "dashboard.html",
+        overview,
+        failure=failure,
+        findings=list(iterate_findings(overview)) if overview else [],
+        accuracy_chart=charts.build_chart({"trusted clips": list_trusted_accuracies(overview)}, min_y_step=1),
+        refresh_interval_s=REFRESH_INTERVAL_S,
+        refresh_script=REFRESH_SCRIPT,
+    )

@@ -84,7 +84,7 @@ def take_snapshot(state: ClusterState, statuses: StatusTable, now_s: float) -> F
     )
 
 
-def list_alarms(snapshot: FieldSnapshot, limit: int) -> views.Alarms:
+def list_alarms(snapshot: FieldSnapshot, limit: int, is_limit_per_state: bool = False) -> views.Alarms:
     """Leaks come first, then uncertain and silent sensors; among each, the unlabelled, loud and old ones."""
     states, is_silent = snapshot.alarm_states, snapshot.is_silent
     sensors = np.flatnonzero((states > 0) | is_silent)
@@ -102,7 +102,9 @@ def list_alarms(snapshot: FieldSnapshot, limit: int) -> views.Alarms:
     )
     labels = _find_latest_labels(snapshot.labels, sensors, starts_s) * (kinds < 2)
     notes = is_silent[sensors].astype(np.int64) + is_unreachable
-    order = np.lexsort((starts_s, -bins, labels > 0, kinds))[:limit]
+    order = np.lexsort((starts_s, -bins, labels > 0, kinds))
+    first_indexes = np.searchsorted(kinds[order], kinds[order]) if is_limit_per_state else 0
+    order = order[np.arange(len(order)) - first_indexes < limit]
     columns = (sensors, snapshot.districts[sensors], kinds, starts_s, bins, labels, notes)
     rows = [
         views.AlarmRow(
@@ -163,6 +165,7 @@ def evaluate_release(snapshot: FieldSnapshot) -> views.Evaluation:
             _scale_mean(snapshot.alarm_states[sensors] == AlarmState.LEAK),
             _scale_mean(nightly_alarms[sensors], 1000),
             _scale_mean(is_uncertain[reporting]),
+            int((snapshot.alarm_states[sensors] == AlarmState.LEAK).sum()),
             int(snapshot.is_silent[sensors].sum()),
             "; ".join(list_drift_reasons(shifts[reporting], is_suspect[reporting], accuracy)),
         )
@@ -212,6 +215,11 @@ def list_labels(snapshot: FieldSnapshot, sensor_index: int | None, limit: int) -
         views.LabelRow(snapshot.sensor_names[sensor], start_s, end_s, value_names[value])
         for _, sensor, start_s, end_s, value in resolve_labels(rows)[:limit].tolist()
     ]
+
+
+def build_field_overview(snapshot: FieldSnapshot, alarms_per_state: int) -> views.FieldOverview:
+    alarms = list_alarms(snapshot, alarms_per_state, is_limit_per_state=True)
+    return views.FieldOverview(alarms, evaluate_release(snapshot), count_labels(snapshot))
 
 
 def build_field_gauges(snapshot: FieldSnapshot) -> dict[str, float]:

@@ -4,6 +4,10 @@ from typing import Literal
 
 import msgspec
 
+from maskvote.time_format import format_time
+
+ALARM_COLUMNS = ("sensor_id", "district_id", "state", "start", "nights", "score", "label", "note")
+
 
 class AlarmRow(msgspec.Struct, frozen=True, gc=False):
     """`start_s` is None for a sensor that was never heard.
@@ -30,6 +34,12 @@ class Alarms(msgspec.Struct, frozen=True):
     uncertain_count: int
     silent_count: int
     alarms: list[AlarmRow]
+
+
+def list_alarm_cells(view: Alarms) -> list[tuple[object, ...]]:
+    """Return each alarm's values for ALARM_COLUMNS."""
+    rows = map(msgspec.structs.astuple, view.alarms)
+    return [(*row[:3], row[3] and format_time(row[3]), *row[4:]) for row in rows]
 
 
 class AlarmEventRow(msgspec.Struct, frozen=True, gc=False):
@@ -59,6 +69,7 @@ class EvaluationRow(msgspec.Struct, frozen=True):
     alarm_rate: float | None
     new_alarms_per_1000: float | None
     uncertain_rate: float | None
+    leak_count: int
     silent_count: int
     drift: str
 
@@ -98,6 +109,14 @@ class LabelProgressRow(msgspec.Struct, frozen=True):
 class LabelProgress(msgspec.Struct, frozen=True):
     fleet: LabelProgressRow
     districts: list[LabelProgressRow]
+
+
+class FieldOverview(msgspec.Struct, frozen=True):
+    """`alarms` has the first rows of each state."""
+
+    alarms: Alarms
+    evaluation: Evaluation
+    labels: LabelProgress
 
 
 class LabelRow(msgspec.Struct, frozen=True, gc=False):

@@ -1,0 +1,79 @@
+// Patches the page in place, since a reload would reset scroll positions, focus and the selection.
+"use strict";
+
+const REFRESH_INTERVAL_MS = 1000 * document.currentScript.dataset.intervalS;
+const FETCH_TIMEOUT_MS = 30000;
+
+function patchNode(current, next) {
+  if (current.isEqualNode(next)) return;
+  if (current.nodeType !== Node.ELEMENT_NODE) {
+    current.nodeValue = next.nodeValue;
+    return;
+  }
+  for (const name of current.getAttributeNames()) {
+    if (!next.hasAttribute(name)) current.removeAttribute(name);
+  }
+  for (const { name, value } of next.attributes) current.setAttribute(name, value);
+  patchChildren(current, next);
+}
+
+// Children with an id are matched by it, and the others by position.
+function patchChildren(current, next) {
+  const unmatched = [...current.childNodes];
+  for (const child of [...next.childNodes]) {
+    const candidates = child.id ? unmatched : unmatched.slice(0, 1);
+    const index = candidates.findIndex((node) => node.nodeName === child.nodeName && node.id === child.id);
+    if (index < 0) {
+      current.insertBefore(child, unmatched[0] ?? null);
+    } else {
+      unmatched.splice(0, index).forEach((node) => node.remove());
+      patchNode(unmatched.shift(), child);
+    }
+  }
+  unmatched.forEach((node) => node.remove());
+}
+
+function containsSelection(section) {
+  const selection = getSelection();
+  return !selection.isCollapsed && selection.containsNode(section, true);
+}
+
+// A section keeps its content, labelled with its time, if it has selected text or `page` lacks it.
+function patchSections(page) {
+  const main = document.querySelector("main");
+  const time = document.querySelector("header time")?.textContent;
+  for (const section of main.children) {
+    if (!page.getElementById(section.id)) section.dataset.stale ??= `Not current: as of ${time}`;
+  }
+  let previous = null;
+  for (const next of page.querySelectorAll("section")) {
+    const current = document.getElementById(next.id);
+    if (!current) {
+      previous.after(next);
+    } else if (current.id !== "health" && containsSelection(current)) {
+      if (!current.isEqualNode(next)) current.dataset.stale ??= `Text is selected: as of ${time}`;
+    } else {
+      patchNode(current, next);
+    }
+    previous = current ?? next;
+  }
+}
+
+async function fetchPage() {
+  try {
+    const response = await fetch(location.pathname, { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) });
+    return response.ok ? new DOMParser().parseFromString(await response.text(), "text/html") : null;
+  } catch {
+    return null;
+  }
+}
+
+async function refreshPage() {
+  const page = await fetchPage();
+  setTimeout(refreshPage, REFRESH_INTERVAL_MS);
+  patchSections(page ?? document.getElementById("disconnected").content.cloneNode(true));
+  if (page) patchNode(document.querySelector("header"), page.querySelector("header"));
+  document.title = page?.title ?? "maskvote: disconnected";
+}
+
+setTimeout(refreshPage, REFRESH_INTERVAL_MS);

@@ -1,0 +1,116 @@
+"""The dashboard of 400 districts in headless Chromium, from the real relay without a cluster."""
+
+import threading
+from unittest.mock import Mock
+
+import pytest
+from msgspec.structs import replace
+
+from maskvote.cloud.dashboard import relay as relay_module
+from maskvote.cloud.dashboard.page import render_dashboard
+from tests.cloud.dashboard import browser
+from tests.cloud.dashboard.browser import read_figures, read_table, wait_for_banner
+from tests.cloud.dashboard.large_fleet import DISTRICT_NAMES, TIME_S, create_overview
+
+pytestmark = browser.needs_chromium
+
+
+@pytest.fixture
+def relay(monkeypatch):
+    """It serves `relay.overview`. A download's content is its name."""
+
+    def send_request(request):
+        return (request.query["download"] if request.query else render_dashboard(server.overview)).encode()
+
+    client = Mock(timeout_s=1, send_request=send_request)
+    monkeypatch.setattr(relay_module, "ApiClient", lambda *_: client)
+    monkeypatch.setattr("maskvote.cloud.dashboard.page.REFRESH_INTERVAL_S", 0.5)
+    with relay_module.DashboardRelay(client, 0) as server:
+        server.overview = create_overview()
+        threading.Thread(target=server.serve_forever).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.fixture
+def page(relay):
+    with browser.open_page() as tab:
+        tab.goto(relay.url)
+        yield tab
+
+
+def test_every_view_is_complete_readable_and_explained(page):
+    assert page.locator("#findings a").all_text_contents() == [
+        "200 leak alarms",
+        "Drift in 1 district",
+        "40 silent sensors",
+        "2,000 suspect sensors",
+        "135 suspect districts",
+        "1 uncovered district",
+    ]
+    assert [row[2] for row in read_table(page, "alarms")] == ["leak"] * 100 + ["uncertain"] * 20
+    assert [row[2:] for row in read_table(page, "silent")] == [["2030-03-12", "no radio contact"]] * 40
+    assert [row[0] for row in read_table(page, "drift-table")] == ["district-300"]
+    assert [row[0] for row in read_table(page, "suspect-districts")] == DISTRICT_NAMES[:135]
+    districts = read_table(page, "districts")
+    assert len(districts) == 400 and sum(int(row[3]) for row in districts) == 200
+    assert sorted(row[1] for row in districts[:137]) == ["drift", *["suspect"] * 135, "uncovered"]
+    assert read_figures(page, "evaluation")["Field accuracy"] == "95.0%"
+    assert read_figures(page, "operating-point")["False alarms, set"] == "0.1"
+    assert page.inner_text("#release .gauge b") == "75.0%"
+    assert page.inner_text("header time") == "2030-03-17 17:46:40 UTC"
+    assert set(page.locator("dfn:visible").all_text_contents()) >= {"Distrust", "Deviation", "Trust", "Drift"}
+    assert page.locator("#glossary b").all_text_contents() == ["green", "amber", "red"]
+    assert page.evaluate("[...document.links].filter(a => a.hash && !document.querySelector(a.hash))") == []
+    browser.assert_page_is_self_contained(page, page.url)
+    browser.assert_layout_is_readable(page)
+    for name in ("alarms", "suspects"):
+        assert browser.download_csv(page, name) == name
+
+
+def test_a_withheld_version_shows_its_reason_and_the_deployed_accuracy(relay, page):
+    relay.overview = create_overview(reason := "leak recall fell by 20 points")
+    wait_for_banner(page, "Latest model not released")
+    assert reason in page.inner_text("#findings")
+    assert read_figures(page, "progress")["Release's accuracy"] == "85.0%"
+    assert [row[-2:] for row in read_table(page, "versions")[:2]] == [
+        ["90.0%", f"withheld: {reason}"],
+        ["89.5%", "not released"],
+    ]
+    patched_html = page.inner_html("main").replace("\n", "")
+    page.reload()
+    assert page.inner_html("main").replace("\n", "") == patched_html
+
+
+def test_a_refresh_keeps_scroll_positions_and_the_selection(relay, page):
+    page.locator("#district-table tbody tr").last.scroll_into_view_if_needed()
+    page.locator("#suspect-sensors bdi", has_text="sensor-90").click(click_count=3)
+    get_view_state = """() => [
+      getSelection().toString().trim(), scrollY,
+      ...["suspect-sensors", "district-table"].map(id => document.getElementById(id).scrollTop),
+    ]"""
+    expected = page.evaluate(get_view_state)
+    assert expected[0] == "sensor-90" and all(expected)
+
+    suspects = replace(
+        relay.overview.suspects, sensors=relay.overview.suspects.sensors[:-20], sensor_count=80
+    )
+    districts = [replace(row, votes=3) for row in relay.overview.districts]
+    relay.overview = replace(relay.overview, time_s=TIME_S + 5, suspects=suspects, districts=districts)
+    page.locator("header time", has_text="17:46:45").wait_for()
+    assert page.evaluate(get_view_state) == expected
+    assert read_table(page, "districts")[-1][-2] == "3"
+    assert page.get_attribute("#suspects", "data-stale").endswith("17:46:40 UTC")
+
+    page.evaluate("getSelection().removeAllRanges()")
+    page.locator("#suspects:not([data-stale])", has_text="80 sensors").wait_for()
+    assert page.problems == []
+
+
+def test_the_page_is_not_healthy_while_the_relay_refuses_it(relay, page):
+    secret_path, relay.secret_path = relay.secret_path, "/restarted"
+    wait_for_banner(page, "Disconnected", "maskvote dashboard")
+    assert page.get_attribute("#alarms", "data-stale") == "Not current: as of 2030-03-17 17:46:40 UTC"
+    relay.secret_path = secret_path
+    wait_for_banner(page, "healthy")
+    assert page.locator("[data-stale]").count() == 0
