@@ -30,15 +30,26 @@ class Recipe:
 _ADAM = {"server_optimizer": "adam"}
 # A tenth of the sensors attack and use every invitation; the others use 86% of theirs.
 _ATTACK = {"attacker_share": 0.115, "loss_rate": 0.02}
+# Only sign voting and FedAvg with Adam were tuned with cohorts (journal/radio-baselines.md).
 TUNED_RECIPES = {
-    "sign_voting": Recipe("sign_voting", 24, 0.64, 2, 0.75, server_rate=0.031, server_momentum=0.8),
-    "fedadam": Recipe("fedavg", 24, 0.64, 4, 1.0, server_rate=0.06, final_rate_share=0.5, **_ADAM),
+    "sign_voting": Recipe("sign_voting", 24, 0.64, 2, 0.75, server_rate=0.0465, server_momentum=0.8),
+    "fedadam": Recipe(
+        "fedavg", 24, 0.51, 4, 0.4, cohort_size=18, server_rate=0.06, final_rate_share=0.5, **_ADAM
+    ),
     "fedavg": Recipe("fedavg", 57, 0.41, 4, 0.24, server_rate=3.8, server_momentum=0.8, final_rate_share=1.0),
     "ideal_coding": Recipe("ideal_coding", 56, 1.0, 1, 6.0, server_rate=0.05, **_ADAM),
     "fedpm": Recipe("fedpm", 50, 0.8, 1, 6.0, server_rate=0.053, **_ADAM),
     "random_coding": Recipe("random_coding", 112, 0.8, 1, 6.0, server_rate=0.06, **_ADAM),
     "sign_voting_attacked": Recipe(
-        "sign_voting", 16, 1.0, 4, 0.75, server_rate=0.03, server_momentum=0.8, is_stochastic=False, **_ATTACK
+        "sign_voting",
+        16,
+        1.0,
+        4,
+        0.75,
+        server_rate=0.045,
+        server_momentum=0.8,
+        is_stochastic=False,
+        **_ATTACK,
     ),
     "fedadam_attacked": Recipe(
         "fedavg", 33, 0.8, 8, 1.0, server_rate=0.06, server_momentum=0.3, **_ADAM, **_ATTACK
@@ -48,7 +59,8 @@ TUNED_RECIPES = {
 # factors of (round_count, width).
 SCALE_FACTORS = {
     "sign_voting": ((0.6, 1), (1.4, 1.25), (2.5, 1.25)),
-    "fedadam": ((2, 1.25),),
+    "sign_voting_attacked": ((2, 1),),
+    "fedadam": ((2, 1.25), (4, 1.55)),
     "ideal_coding": ((0.4, 1), (2, 1)),
     "fedavg": ((1.5, 1.55),),
     "fedpm": ((2, 1),),
