@@ -1,8 +1,9 @@
 import msgspec
 import numpy as np
 
+from maskvote.model.mask import TOP_LEVEL
 from maskvote.training import pretraining
-from maskvote.training.optimizer import initialize_optimizer
+from maskvote.training.optimizer import apply_posterior, get_positions, initialize_optimizer
 from tests.aggregation.fleet_harness import load_fleet, load_genesis, measure_test_accuracy
 
 
@@ -22,3 +23,23 @@ def test_pretraining_is_deterministic_and_accepts_clips_without_a_no_leak_label(
         first, second = (pretraining.pretrain_mask(settings, clips) for _ in range(2))
         assert np.isfinite(first).all()
         np.testing.assert_array_equal(first, second)
+
+
+def test_pretraining_starts_again_after_a_dead_layer(monkeypatch):
+    settings, genesis, _ = load_genesis()
+    results = iter([np.zeros(settings.weight_count, np.float32), get_positions(genesis)])
+    monkeypatch.setattr(pretraining, "_train_shares", lambda *_: next(results))
+    np.testing.assert_array_equal(
+        pretraining.pretrain_mask(settings, load_fleet().trusted), get_positions(genesis)
+    )
+
+
+def test_layers_without_votes_are_binary_and_never_change():
+    settings, genesis, _ = load_genesis()
+    state = apply_posterior(settings, genesis, np.random.default_rng(0).random(settings.vote_bit_count))
+    before, after = (
+        np.delete(np.frombuffer(item.levels, np.uint8), settings.voted_indexes) for item in (genesis, state)
+    )
+    assert set(before) == {0, TOP_LEVEL}
+    assert state.levels != genesis.levels
+    np.testing.assert_array_equal(before, after)

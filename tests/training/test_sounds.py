@@ -2,8 +2,14 @@ import numpy as np
 import pytest
 
 from maskvote.model.features import DENSITY_FLOOR, FINE_BAND_COUNT
-from maskvote.training.augmentation import get_temporal_statistics
-from maskvote.training.sounds import NOISE_PARAMETER_COUNT, PEAK_COUNT, add_noise, add_tones
+from maskvote.training.augmentation import get_offsets, get_temporal_statistics
+from maskvote.training.sounds import (
+    NOISE_PARAMETER_COUNT,
+    PEAK_COUNT,
+    add_noise,
+    add_tones,
+    measure_masked_shares,
+)
 from tests.aggregation.fleet_harness import load_fleet, load_genesis
 
 
@@ -38,3 +44,13 @@ def test_narrow_noise_peaks_at_its_center():
     parameters[:, 0], parameters[:, 3 * PEAK_COUNT + 2 :] = [0.25, 0.5, 0.75], 1
     changes = add_noise(scaling, features, parameters, True, np.random.default_rng(0)) - features
     assert changes.argmax(axis=1).tolist() == (parameters[:, 0] * scaling.band_count).tolist()
+
+
+def test_sound_masks_a_clip_only_where_the_clip_is_prominent():
+    scaling = load_genesis()[0].scaling
+    features = np.tile(get_offsets(scaling), (2, 1))
+    features[:, 20:24] += 3
+    mixed = features.copy()
+    mixed[0, 16:28] += 2
+    mixed[1, 40:52] += 2
+    np.testing.assert_allclose(measure_masked_shares(scaling, features, mixed), [1, 0], atol=0.01)
