@@ -15,7 +15,8 @@ import would add 40 bytes to every later entry. Chunks that absorb their predece
 100 imports.
 
 An import stores only its difference from the labels in force, since operators export cumulatively. Resolving a million rows took
-6 s on the leader's event loop, longer than an election timeout. It now runs in a thread first.
+6 s on the leader's event loop, longer than an election timeout. It now runs in a thread first. Every million rows, overridden and adjacent
+ranges are merged: an export that extends each sensor's range daily would otherwise reach the limit in 50 days.
 
 A sensor tells both gateways of an alarm itself, for one more exchange. A copy between the gateways would be free on the radio,
 but would let one lying gateway hide it.

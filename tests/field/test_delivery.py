@@ -3,8 +3,10 @@
 import numpy as np
 import pytest
 
-from maskvote.cloud import commands
-from maskvote.cloud.field import alarm_log, distribution, queries, tables
+from maskvote.cloud import commands, migration
+from maskvote.cloud.field import alarm_log, distribution, label_import, queries, tables
+from maskvote.field import operating_point
+from maskvote.field.nights import DEFAULT_RULE
 from maskvote.protocol import field_messages
 from maskvote.protocol.field_backhaul import ALARM_ROW
 from maskvote.protocol.field_messages import NIGHT_LENGTH_S, AlarmMark, AlarmState, LabelDelivery
@@ -95,6 +97,44 @@ def test_many_imports_need_few_parts():
         field.import_labels((0, 0, 7, 1 + count % 2))
     assert len(field.take_snapshot().labels) == 100
     assert len(tables.LABELS.list_parts(field.cluster.find_leader().node.state)) <= 3
+
+
+def test_compaction_bounds_the_table_and_a_sensor_that_was_off_catches_up(monkeypatch):
+    monkeypatch.setattr(label_import, "COMPACTION_INTERVAL_ROWS", 8)
+    field = FieldCluster()
+    field.import_labels((0, 0, 1, 2))
+    field.wait_until(lambda: any(field.get_labels(0)))
+    field.sensors[0].kill()
+    for count in range(30):
+        field.import_labels((0, 0, 7, 0), (0, 5, 7, 1 + count % 2))
+    for machine in (*field.cluster.gateways[:2], field.sensors[0]):
+        machine.kill()
+        machine.boot()
+    field.wait_until(lambda: field.get_labels(0) == [0] * 5 + [2] * 3)
+    assert len(field.take_snapshot().labels) < 8
+
+
+def test_a_later_upgrade_of_the_log_keeps_the_labels(monkeypatch):
+    field = FieldCluster()
+    field.import_labels((0, 0, 1, 2))
+    state = field.cluster.find_leader().node.state
+    names = [migration.FORMATS_PART, *migration.PART_FORMATS, *tables.LABELS.list_parts(state)]
+    parts = {name: state.log.get_part(name) for name in names}
+    monkeypatch.setitem(migration.PART_FORMATS, "added", 1)
+    monkeypatch.setitem(migration._UPGRADES, "added", lambda *_: b"")
+    assert migration.upgrade_parts(parts, list).keys() == {*names, "added"}
+
+
+def test_the_setting_becomes_a_rule_that_reaches_the_sensors(monkeypatch):
+    monkeypatch.setattr(operating_point, "MIN_EXPECTED_ALARM_COUNT", 0.5)
+    field = FieldCluster()
+    for sensor in range(4):
+        field.hear_nights(sensor, False)
+    field.run_command(commands.Configure(false_alarms_per_1000=100))
+    field.wait_until(lambda: field.take_snapshot().policy.rule != DEFAULT_RULE)
+    rules = {field.take_snapshot().policy.rule}
+    field.wait_until(lambda: {sensor.node.field._alarms.rule for sensor in field.sensors} == rules)
+    assert field.list_alarm_states() == [0] * 4
 
 
 def test_alarms_evaluation_and_silence():

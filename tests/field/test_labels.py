@@ -32,6 +32,15 @@ def test_resolution_agrees_with_applying_the_rows_in_order(held, added):
     assert not len(labels.find_label_changes(np.concatenate([held, changes]), added))
 
 
+@settings(derandomize=True, deadline=None, max_examples=200)
+@given(ROWS, st.integers(0, 25))
+def test_compacted_rows_have_the_same_effect_after_any_cursor(rows, cursor):
+    rows["entry"] = 1 + np.arange(len(rows))
+    compacted = labels.compact_labels(rows)
+    received = np.concatenate([rows[:cursor], compacted[compacted["entry"] > cursor]])
+    assert np.array_equal(paint_rows(received), paint_rows(rows)) and len(compacted) <= len(rows)
+
+
 def test_a_night_has_the_highest_label_of_any_of_its_hours():
     rows = np.array(
         [(0, 1, 0, NIGHT_LENGTH_S + 60, 2), (0, 1, NIGHT_LENGTH_S + 60, 3 * NIGHT_LENGTH_S, 1)], LABEL_ROW

@@ -6,7 +6,7 @@ A position is sensor << 32 | time, which puts the ranges of all sensors on one a
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.protocol.field_messages import LABEL_ROW, NIGHT_LENGTH_S, LabelValue, Rows
+from maskvote.protocol.field_messages import LABEL_ROW, MAX_TIME_S, NIGHT_LENGTH_S, LabelValue, Rows
 
 Positions = NDArray[np.int64]
 
@@ -50,6 +50,23 @@ def find_label_changes(held: Rows, added: Rows) -> Rows:
 def resolve_labels(rows: Rows) -> Rows:
     """Return the ranges that have a label in the end."""
     return find_label_changes(rows[:0], rows)
+
+
+def compact_labels(rows: Rows) -> Rows:
+    """Replace the rows of each sensor for which that is shorter by a withdrawal of all, and its resolved
+    rows.
+
+    They get its latest entry, so they have the same effect after any of its earlier rows.
+    """
+    resolved, counts = resolve_labels(rows), np.bincount(rows["sensor"])
+    is_shorter = 1 + np.bincount(resolved["sensor"], minlength=len(counts)) < counts
+    withdrawals, entries = np.zeros(is_shorter.sum(), LABEL_ROW), np.zeros(len(counts), np.uint32)
+    withdrawals["sensor"], withdrawals["end_s"] = np.flatnonzero(is_shorter), MAX_TIME_S
+    np.maximum.at(entries, rows["sensor"], rows["entry"])
+    replaced = np.concatenate([withdrawals, resolved[is_shorter[resolved["sensor"]]]])
+    replaced["entry"] = entries[replaced["sensor"]]
+    compacted = np.concatenate([rows[~is_shorter[rows["sensor"]]], replaced])
+    return np.asarray(compacted[np.lexsort((compacted["sensor"], compacted["entry"]))])
 
 
 def compute_strata(rows: Rows, sensor_count: int) -> NDArray[np.uint8]:

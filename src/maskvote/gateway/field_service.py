@@ -48,6 +48,7 @@ class FieldService:
         self._position, self._is_complete, self._update_count = FieldPosition(), False, 0
         self._labels: dict[int, bytes] = {}
         self._marks: dict[int, AlarmMark] = {}
+        self._sensor_rules: dict[int, messages.AlarmRule] = {}  # from each sensor's last status
         self._unknown_cursors: dict[int, tuple[int, int]] = {}  # (cursor, update count when first seen)
         self._is_refreshing = self._has_new_alarms = False
         self._alarm_timer: Timer | None = None
@@ -104,8 +105,9 @@ class FieldService:
             needs_receipt = not status.events[0].mark.is_after(mark) if status.events else status.mark != mark
             if needs_receipt and self._is_complete:
                 sections[Section.ALARM_RECEIPT] = messages.encode_mark(mark)
-            if self._position.rule not in (None, status.rule):
-                sections[Section.ALARM_RULE] = messages.encode_rule(self._position.rule or status.rule)
+            self._sensor_rules[sensor_index] = status.rule
+        if (rule := self._position.rule) is not None and self._sensor_rules.get(sensor_index, rule) != rule:
+            sections[Section.ALARM_RULE] = messages.encode_rule(rule)
         return sections
 
     def _select_labels(self, sensor_index: int, cursor: int, now_s: int) -> LabelDelivery | None:

@@ -12,19 +12,21 @@ from maskvote.cloud.commands_fleet import find_indexes, get_sensor_indexes
 from maskvote.cloud.field.tables import LABELS
 from maskvote.cloud.state import ClusterState
 from maskvote.errors import InputError
-from maskvote.field.labels import compute_strata, find_label_changes
+from maskvote.field.labels import compact_labels, compute_strata, find_label_changes
 from maskvote.protocol.field_messages import LABEL_ROW, MAX_SENSOR_LABEL_COUNT, Rows
 
 MAX_LABEL_COUNT = 10_000_000
+COMPACTION_INTERVAL_ROWS = 1_000_000
 
 
 class _ResolvedImport(NamedTuple):
-    """`strata` is by sensor index, and valid where `is_named`."""
+    """`strata` is by sensor index, and valid where `is_named`. `kept` replaces the table's rows."""
 
     command: ImportLabels
     changes: Rows
     is_named: NDArray[np.bool_]
     strata: NDArray[np.uint8]
+    kept: Rows | None
 
 
 async def prepare_import(state: ClusterState, command: ImportLabels) -> None:
@@ -48,7 +50,7 @@ def import_labels(state: ClusterState, command: ImportLabels) -> dict[str, objec
         )
     if not len(resolved.changes):
         return {}
-    parts = LABELS.append_rows(state, resolved.changes)
+    parts = LABELS.append_rows(state, resolved.changes, resolved.kept)
     strata = np.where(resolved.is_named, resolved.strata, fleet.get_strata())
     if not np.array_equal(strata, fleet.get_strata()):
         parts["next_fleet"] = msgspec.structs.replace(fleet, epoch=fleet.epoch + 1, strata=strata.tobytes())
@@ -76,7 +78,12 @@ def _resolve_import(
     is_named[rows["sensor"]] = True
     earlier = held[is_named[held["sensor"]]]
     changes = find_label_changes(earlier, rows[np.argsort(rows["sensor"], kind="stable")])
-    combined = np.concatenate([earlier, changes])
+    combined, kept = np.concatenate([earlier, changes]), None
+    is_compaction_due = len(held) % COMPACTION_INTERVAL_ROWS + len(changes) >= COMPACTION_INTERVAL_ROWS
+    is_compaction_due |= np.bincount(combined["sensor"], minlength=1).max() > MAX_SENSOR_LABEL_COUNT
+    if is_compaction_due and len(compacted := compact_labels(held)) < len(held):
+        held = kept = compacted
+        combined = np.concatenate([held[is_named[held["sensor"]]], changes])
     if (counts := np.bincount(combined["sensor"], minlength=1)).max() > MAX_SENSOR_LABEL_COUNT:
         raise InputError(
             f"sensor {names[counts.argmax()]!r} would have {counts.max()} label ranges, "
@@ -84,4 +91,4 @@ def _resolve_import(
         )
     if len(held) + len(changes) > MAX_LABEL_COUNT:
         raise InputError(f"{len(changes)} more label ranges would exceed the limit of {MAX_LABEL_COUNT}")
-    return _ResolvedImport(command, changes, is_named, compute_strata(combined, len(names)))
+    return _ResolvedImport(command, changes, is_named, compute_strata(combined, len(names)), kept)
