@@ -1,4 +1,4 @@
-"""Times `labels import`, `alarms` and `evaluate` on a running cluster of the target size.
+"""Times `labels import`, `alarms`, `evaluate` and the dashboard on a running cluster of the target size.
 
 Usage: python -m benchmarks.field.scale [--sensors 200000] [--districts 400] [--rows 100000]
 
@@ -17,7 +17,8 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from maskvote.cloud.api.client import ApiClient, Request
+from maskvote.cloud.api.client import ApiClient
+from maskvote.cloud.dashboard.relay import DashboardRelay
 from maskvote.cloud.field.views import Alarms, Evaluation
 from maskvote.field.nights import DEFAULT_RULE
 from maskvote.gateway.field_service import FieldService
@@ -37,6 +38,17 @@ def time_command(*arguments: object) -> float:
         [sys.executable, "-m", "maskvote", *map(str, arguments)], stdout=subprocess.DEVNULL, check=True
     )
     return time.perf_counter() - start_s
+
+
+def time_dashboard(client: ApiClient) -> dict[str, float]:
+    with DashboardRelay(client, 0) as relay:
+        start_s = time.perf_counter()
+        page = relay.fetch_page()
+        page_end_s = time.perf_counter()
+        relay.fetch_download("alarms")
+    if b'id="alarm-table"' not in page:
+        raise RuntimeError("the dashboard lacks the alarm table")
+    return {"dashboard": page_end_s - start_s, "alarms.csv download": time.perf_counter() - page_end_s}
 
 
 def store_statuses(state_directory: Path, sensors: list[int]) -> None:
@@ -88,9 +100,8 @@ def measure_cluster(directory: Path, sensor_count: int, row_count: int) -> dict[
         time.sleep(5)
         for command in ("alarms", "alarms --csv", "alarms --json", "evaluate", "labels status"):
             timings.setdefault(command, []).append(time_command(*command.split(), *options))
-        start_s = time.perf_counter()
-        client.send_request(Request("GET", "/dashboard"))
-        timings.setdefault("GET /dashboard", []).append(time.perf_counter() - start_s)
+        for name, duration_s in time_dashboard(client).items():
+            timings.setdefault(name, []).append(duration_s)
     print("elections meanwhile:", count_elections(directory) - election_count)
     return timings
 

@@ -14,11 +14,11 @@ def create_meter(bits_per_second=8000):
 
 def test_a_round_that_a_command_ends_keeps_the_figures():
     meter, clock = create_meter()
-    meter.add_bytes(0, 9000)
+    meter.add_bytes(0, 9000, listening_bytes=50)
     meter.add_bytes(1, 3000)
     for clock.time_s in (60.0, 61.0):
         meter.update_use(round_period_s=60, channel_count=2)
-        assert meter.use == RadioUse(2, 12_000, 9000, 0.1, 12_000, 9000)
+        assert meter.use == RadioUse(2, 12_000, 9000, 0.1, 12_050, 9050)
 
 
 def test_hourly_figures_match_a_sum_over_every_datagram():

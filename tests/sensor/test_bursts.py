@@ -8,9 +8,10 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from maskvote.protocol import coap, oscore
+from maskvote.protocol.coap import LISTENING_BYTES
 from maskvote.protocol.sensor_messages import is_leading_datagram
 from maskvote.sensor.agent import WakeResult
-from maskvote.sensor.budget import LEDGER_TABLE, LISTENING_BYTES, Ledger
+from maskvote.sensor.budget import LEDGER_TABLE, Ledger
 from maskvote.sensor.download import DownloadBuffer
 from maskvote.sensor.state import decode_row
 from tests.sensor.radio_harness import LATENCY_S, SETTINGS, RadioNetwork

@@ -119,7 +119,7 @@ def _create_gateway_state(
         get_pair_key=lambda sensor_index: pair_key,
         get_levels=lambda version_number: model.publication.levels,
         get_encoded_delta=lambda version_number: None,
-        record_radio_use=lambda sensor_index, size_bytes: None,
+        record_radio_use=lambda *_: None,
         submit_vote=lambda *arguments: arguments[-1](VoteStatus.SAVED),
     )
 

@@ -22,13 +22,15 @@ class RadioMeter:
         self.use = RadioUse()
         self.total_bytes = 0
 
-    def add_bytes(self, sensor_index: int, size_bytes: int) -> None:
+    def add_bytes(self, sensor_index: int, size_bytes: int, listening_bytes: int = 0) -> None:
+        """`listening_bytes` count toward the sensor's hourly budget, but do not occupy the channel."""
         now_s = self._get_time_s()
         if not self._buckets or now_s >= self._buckets[-1][0] + BUCKET_DURATION_S:
             self._expire_buckets(now_s)
             self._buckets.append((now_s, defaultdict(int)))
-        for sizes in (self._period_bytes, self._window_bytes, self._buckets[-1][1]):
-            sizes[sensor_index] += size_bytes
+        for sizes in (self._window_bytes, self._buckets[-1][1]):
+            sizes[sensor_index] += size_bytes + listening_bytes
+        self._period_bytes[sensor_index] += size_bytes
         self.total_bytes += size_bytes
 
     def update_use(self, round_period_s: float, channel_count: int) -> None:

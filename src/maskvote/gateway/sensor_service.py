@@ -149,10 +149,13 @@ class SensorService:
         plaintext = session.context.decrypt(option.partial_iv, datagram.message.payload)
         if not plaintext:
             return self._refuse(datagram, address, "unauthenticated", coap.BAD_REQUEST)
-        if lost_count := min(sequence_number - session.highest_sequence_number - 1, MAX_METERED_LOSS_COUNT):
-            self._intake.record_radio_use(
-                sensor_index, lost_count * (len(data) + coap.DATAGRAM_OVERHEAD_BYTES)
-            )
+        lost_count = min(sequence_number - session.highest_sequence_number - 1, MAX_METERED_LOSS_COUNT)
+        listening_bytes = coap.LISTENING_BYTES + lost_count * coap.UNANSWERED_LISTENING_BYTES
+        self._intake.record_radio_use(
+            sensor_index,
+            lost_count * (len(data) + coap.DATAGRAM_OVERHEAD_BYTES),
+            0 if _is_reply_suppressed(datagram) else listening_bytes,
+        )
         session.highest_sequence_number = sequence_number
         self._sessions[sensor_index] = session
         if self._intake.is_revoked(sensor_index):

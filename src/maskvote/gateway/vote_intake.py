@@ -169,6 +169,6 @@ class VoteIntake:
         self.host.counters[f"rejected_vote_{status.name.lower()}"] += 1
         self.host.call_after_sync(partial(on_status, status))
 
-    def record_radio_use(self, sensor_index: int, size_bytes: int) -> None:
+    def record_radio_use(self, sensor_index: int, size_bytes: int, listening_bytes: int = 0) -> None:
         """Count an authenticated sensor's datagrams, headers included."""
-        self.radio_meter.add_bytes(sensor_index, size_bytes)
+        self.radio_meter.add_bytes(sensor_index, size_bytes, listening_bytes)

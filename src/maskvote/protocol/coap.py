@@ -11,6 +11,8 @@ import msgspec
 
 # The IP and UDP headers, which the airtime of every datagram includes.
 DATAGRAM_OVERHEAD_BYTES: Final = 48
+# Carrier sense and the wait for a reply's start, per burst, as the bytes that would take as long.
+LISTENING_BYTES, UNANSWERED_LISTENING_BYTES = 38, 88
 
 CONFIRMABLE, NON_CONFIRMABLE, ACKNOWLEDGEMENT, RESET = range(4)
 

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from maskvote.protocol.coap import DATAGRAM_OVERHEAD_BYTES
+from maskvote.protocol.coap import DATAGRAM_OVERHEAD_BYTES, LISTENING_BYTES, UNANSWERED_LISTENING_BYTES
 from maskvote.protocol.sensor_messages import MAX_BURST_LENGTH, MIN_DATAGRAM_BYTES, ClockReading
 from maskvote.sensor.client import MAX_SHORT_REPLY_BYTES
 from maskvote.sensor.config import SensorConfig
@@ -31,8 +31,6 @@ MAX_WALL_CLOCK_CREDIT_S = 240
 # A wall clock that gains more than this on a gateway's is not used until the present charges have expired.
 MAX_WALL_CLOCK_RATE, MAX_WALL_CLOCK_GAIN_S = 1.01, 120
 CLOCK_REQUEST_SHARE = 0.25  # of the budget, from which a gateway is asked for its clock
-# Carrier sense and the wait for a reply's start, per burst, as the bytes that would take as long.
-LISTENING_BYTES, UNANSWERED_LISTENING_BYTES = 38, 88
 
 
 class ClockSample(msgspec.Struct, frozen=True, array_like=True):

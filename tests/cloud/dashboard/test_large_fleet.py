@@ -70,12 +70,12 @@ def test_every_view_is_complete_readable_and_explained(page):
 
 def test_a_withheld_version_shows_its_reason_and_the_deployed_accuracy(relay, page):
     relay.overview = create_overview(reason := "leak recall fell by 20 points")
-    wait_for_banner(page, "Latest model not released")
-    assert reason in page.inner_text("#findings")
+    wait_for_banner(page, "Latest model not released", reason)
+    assert "Sensors keep release 20" in page.inner_text("#findings")
     assert read_figures(page, "progress")["Release's accuracy"] == "85.0%"
     assert [row[-2:] for row in read_table(page, "versions")[:2]] == [
         ["90.0%", f"withheld: {reason}"],
-        ["89.5%", "not released"],
+        ["89.5%", "training only"],
     ]
     patched_html = page.inner_html("main").replace("\n", "")
     page.reload()

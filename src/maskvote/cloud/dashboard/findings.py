@@ -50,7 +50,7 @@ def iterate_findings(overview: Overview) -> Iterator[Finding]:
             if overview.release
             else "Sensors have no release"
         )
-        yield Finding("warning", title, "release", f"{effect}, because {overview.withheld_note}.")
+        yield Finding("warning", title, "release", f"{effect}.")
     fleet, drift_count = field.evaluation.fleet, sum(bool(row.drift) for row in field.evaluation.districts)
     if fleet.drift or drift_count:
         yield Finding(
