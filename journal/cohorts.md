@@ -43,7 +43,10 @@ is a lower bound under any pattern of delays, and a delay costs each sleeping vo
 exactly the invited sensors that are online, and the in-process runner needs no model of sleep.
 
 A fixed cohort could stall if all of its sensors have failed or abstain. The round therefore borrows the next round's sensors each
-time its delay doubles. Linear growth would invite half of the fleet after a two-day outage; this adds 9 rounds.
+time its delay doubles. Linear growth would invite half of the fleet after a two-day outage; this adds 9 rounds. That alone
+was too slow for a cohort of 1 to 3 out of 8 sensors: a gap on the ring stalled one round for over 45 periods with nobody invited.
+Adding 16 sensors at the first delay doubled such a fleet's datagrams, since every sensor then had to check back in each period. A cohort now has at
+least 4 sensors, and a small one is extended by up to one round per period, which moves no wake.
 
 ## Ranks or hashes
 
@@ -72,5 +75,5 @@ unlabelled sensors the attackers alone would reach it after an outage. Abstainer
 ## Tiny districts and strata
 
 The prototype asked up to 20 votes of a sensor in a tiny district, which cost it 34 to 100 s. The limit is now 8, and these
-extra invitations are at most a tenth of the cohort. In the prototype with sparse labels, inviting every sensor with a leak and 100
+extra invitations are at most a quarter of the cohort. In the prototype with sparse labels, inviting every sensor with a leak and 100
 others kept the accuracy with 2 votes per sensor in place of 12, hence their half of the cohort.

@@ -1,17 +1,20 @@
 import heapq
 from collections import Counter
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from maskvote.gateway.wakes import WakePlanner
+from maskvote.model.clips import LabelledClips
 from maskvote.protocol.backhaul_messages import Resignation, RoundSchedule
 from maskvote.protocol.sensor_messages import Participation, Vote
 from maskvote.protocol.votes import VoteStatus
 from maskvote.sensor.agent import WakeResult
+from maskvote.sensor.config import create_enrollment
 from maskvote.training.plan_radio import RadioSettings, estimate_airtimes
-from tests.sensor.radio_harness import CLOUD, SETTINGS, ProcessClock, RadioNetwork
+from tests.sensor.radio_harness import ANCHOR, CLOUD, FEATURES, SETTINGS, ProcessClock, RadioNetwork
 
 PERIOD_S, ROUND_COUNT, RADIO = 100, 60, RadioSettings()
 AIRTIMES = estimate_airtimes(RADIO, SETTINGS.vote_bit_count, SETTINGS.mask_bit_count)
@@ -182,3 +185,12 @@ def test_deferred_downloads_wait_until_the_slots_have_passed():
         district.node.intake.record_radio_use(index, round(AIRTIMES.release_s * RADIO.bits_per_second / 8))
     assert sum(plan.includes_release for plan in plans) <= 20
     assert min(plan.sleep_s for plan in plans) > 990 * AIRTIMES.release_s / 0.36
+
+
+def test_enrollment_does_not_reveal_the_order_of_invitations():
+    network, trusted = RadioNetwork(cohort_seed=2**62 + 12345), LabelledClips(FEATURES, np.arange(16) < 8)
+    enrollment = create_enrollment(ANCHOR, network.key_set, network.parameters, network.version, trusted)
+    secret = msgspec.msgpack.encode(network.parameters.cohort_seed)
+    assert secret in msgspec.msgpack.encode(network.parameters) and secret not in msgspec.msgpack.encode(
+        enrollment
+    )

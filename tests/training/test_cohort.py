@@ -94,10 +94,22 @@ def test_no_sensor_sleeps_through_an_invitation_under_any_delays(seed):
 
 
 def test_a_long_delay_extends_a_cohort_whose_sensors_have_all_failed():
-    cohort, cells = create_cohort([[1000, 0, 0]], 3, 20)
+    cohort, cells = create_cohort([[1000, 0, 0]], 20, 20)
     index = CohortIndex(cohort.plan.key, cells)
     invited = [set(index.list_invited(cohort, attempt).tolist()) for attempt in (0, 1, 8, 64)]
     assert invited[0] == invited[1] < invited[2] < invited[3]
+
+
+@pytest.mark.parametrize("sensor_count", [2, 8, 1000])
+@pytest.mark.parametrize("cohort_size", [1, 3])
+def test_a_tiny_cohort_has_invited_sensors_after_a_few_delays(sensor_count, cohort_size):
+    for key in range(10):
+        cohort, cells = create_cohort([[sensor_count, 0, 0]], cohort_size, 30, key)
+        index = CohortIndex(key, cells)
+        for _ in range(30):
+            assert len(index.list_invited(cohort, 4)) >= 1
+            assert len(index.list_invited(cohort, 12)) >= min(sensor_count, 8)
+            cohort = cohorts.advance_cohort(cohort, cells, index.list_invited(cohort, 0))
 
 
 def test_a_new_plan_in_mid_schedule_keeps_the_order_and_the_used_votes():

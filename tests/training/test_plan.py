@@ -34,7 +34,7 @@ def test_omitted_settings_fit_any_fleet(seed):
         channel_count=int(rng.choice([1, 8])),
         max_datagram_bytes=int(rng.choice([64, 222, 1024])),
     )
-    cohort_size = [None, 10, 1000][seed % 3]
+    cohort_size = [None, 20, 1000][seed % 3]
     schedule = planner.choose_valid_schedule([None, 5, 1000][seed // 3 % 3], None, cohort_size)
     assert planner.estimate_cost(schedule).vote_occupancy <= MAX_OCCUPANCY
     assert planner.build_cohort(schedule, 1).plan.max_sleep_s <= 12 * 3600

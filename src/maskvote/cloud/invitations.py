@@ -42,7 +42,7 @@ class InvitedSensors:
 
 def get_invited_sensors(state: ClusterState, attempt: int) -> InvitedSensors:
     cache: dict[int, InvitedSensors] = state.compute_cached("invited_sensors", _INVITATION_PARTS, dict)
-    if (extension := count_extension_rounds(attempt)) not in cache:
+    if (extension := count_extension_rounds(attempt, state.cohort.plan.extension_step)) not in cache:
         index = state.compute_cached(
             "cohort_index",
             [PLAN_PART, "fleet"],

@@ -42,6 +42,7 @@ def create_enrollment(
     trusted: LabelledClips,
 ) -> Enrollment:
     shared_clips = encode_clips(select_enrollment_clips(trusted))
+    parameters = msgspec.structs.replace(parameters, cohort_seed=0)  # It is secret from the sensors.
     return Enrollment(anchor.cluster_id, anchor.root_public_key, key_set, parameters, genesis, shared_clips)
 
 

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from maskvote.model.public_random import generate_words
@@ -19,6 +20,7 @@ RING_BITS = 31
 RING_SIZE = 2**RING_BITS
 EXPECTED_TURNOUT = 0.6
 MAX_VOTES_PER_INVITATION = 3
+MIN_EXTENSION_SENSOR_COUNT = 16
 MAX_SLEEP_FACTOR = 12 / 11
 
 CELL_DTYPE = np.dtype(
@@ -41,6 +43,7 @@ class CohortPlan(msgspec.Struct, frozen=True):
     key: int
     cells: bytes
     poll_interval_s: float
+    extension_step: int = 1  # see count_extension_rounds
 
     @property
     def max_sleep_s(self) -> float:
@@ -78,9 +81,12 @@ class Invitations(NamedTuple):
     remaining_rounds: Indexes
     remaining_votes: Indexes
     wait_rounds: Indexes
+    extension_step: int
 
     def mark_invited(self, attempt: int) -> NDArray[np.bool_]:
-        return (self.remaining_votes > 0) | (self.wait_rounds <= count_extension_rounds(attempt))
+        return (self.remaining_votes > 0) | (
+            self.wait_rounds <= count_extension_rounds(attempt, self.extension_step)
+        )
 
     def count_sleep_periods(self, attempt: int, is_voting: bool = True) -> Indexes:
         """Return the whole periods after the current deadline in which a sensor cannot be invited.
@@ -89,17 +95,20 @@ class Invitations(NamedTuple):
         delays.
         """
         is_invited_again = (self.remaining_votes > is_voting) & (self.remaining_rounds > 1)
-        extension_periods = 2 ** np.minimum(self.wait_rounds, RING_BITS) - attempt
+        doubling_counts = np.minimum(self.wait_rounds // self.extension_step, RING_BITS)
+        extension_periods = np.maximum(self.wait_rounds, 2**doubling_counts) - attempt
         periods = np.minimum(self.wait_rounds, np.where(extension_periods > 0, extension_periods, RING_SIZE))
         return np.where(is_invited_again, 0, periods - 1)
 
 
-def count_extension_rounds(attempt: int) -> int:
-    """A delayed round also invites the sensors of one more future round whenever its delay doubles.
+def count_extension_rounds(attempt: int, step: int) -> int:
+    """A delayed round also invites the sensors of `step` more future rounds whenever its delay doubles.
 
-    A round thus ends even if all of its own sensors have failed. The extension uses up no invitation.
+    A round thus ends even if it has no sensors, or all of them have failed. `step` is 1 unless that would add
+    fewer than MIN_EXTENSION_SENSOR_COUNT sensors. The result is at most `attempt`, so that no sensor is
+    invited sooner than without the delay. The extension uses up no invitation.
     """
-    return max(0, attempt.bit_length() - 1)
+    return max(0, min(attempt, step * attempt.bit_length() - 1))
 
 
 def get_cell_indexes(districts: NDArray[np.integer], strata: NDArray[np.uint8]) -> Indexes:
@@ -130,7 +139,8 @@ def compute_invitations(cohort: Cohort, sensor_indexes: Indexes, cell_indexes: I
     used_counts += np.maximum(0, ages - cohort.progress.round_index)
     remaining_rounds = np.maximum(0, lengths - ages)
     remaining_votes = np.clip(vote_limits - used_counts, 0, remaining_rounds)
-    return Invitations(remaining_rounds, remaining_votes, (RING_SIZE - 1 - offsets) // rates + 1)
+    wait_rounds = (RING_SIZE - 1 - offsets) // rates + 1
+    return Invitations(remaining_rounds, remaining_votes, wait_rounds, cohort.plan.extension_step)
 
 
 def build_cohort(
@@ -154,7 +164,8 @@ def build_cohort(
     cells = np.zeros(shares.shape, CELL_DTYPE)
     cells["rate"], cells["vote_limit"], cells["weight"] = rates, vote_limits, mean_shares / shares
     cells["length"] = np.minimum(np.ceil(vote_limits / EXPECTED_TURNOUT), RING_SIZE // rates)
-    return Cohort(CohortPlan(key, cells.tobytes(), poll_interval_s))
+    extension_step = -(-MIN_EXTENSION_SENSOR_COUNT * RING_SIZE // max(1, int((rates * cell_sizes).sum())))
+    return Cohort(CohortPlan(key, cells.tobytes(), poll_interval_s, extension_step))
 
 
 def continue_cohort(previous: Cohort, plan: CohortPlan) -> Cohort:
@@ -163,7 +174,7 @@ def continue_cohort(previous: Cohort, plan: CohortPlan) -> Cohort:
     shared = cells[: len(cursors)]
     advances = shared["rate"].astype(np.int64) * previous.progress.round_index
     shared["cursor"] = (cursors[: len(shared)] - advances) % RING_SIZE
-    return Cohort(CohortPlan(previous.plan.key, cells.tobytes(), plan.poll_interval_s), previous.progress)
+    return Cohort(replace(plan, key=previous.plan.key, cells=cells.tobytes()), previous.progress)
 
 
 def advance_cohort(cohort: Cohort, sensor_cells: Indexes, voters: Indexes) -> Cohort:
@@ -189,7 +200,7 @@ def split_cohort(cohort: Cohort, sensor_cells: Indexes) -> list[Cohort]:
     data = used[order].tobytes()
     return [
         Cohort(
-            CohortPlan(plan.key, plan.cells[start : start + size_bytes], plan.poll_interval_s),
+            replace(plan, cells=plan.cells[start : start + size_bytes]),
             CohortProgress(cohort.progress.round_index, data[bounds[district] : bounds[district + 1]]),
         )
         for district, start in enumerate(range(0, len(plan.cells), size_bytes))
@@ -215,7 +226,8 @@ class CohortIndex:
         cells = cohort.plan.get_cells()
         if (cells["rate"] == RING_SIZE).all() and not cohort.progress.used_votes:
             return np.flatnonzero(self._sensor_cells >= 0)
-        rates, extension = cells["rate"].astype(np.int64), count_extension_rounds(attempt)
+        rates = cells["rate"].astype(np.int64)
+        extension = count_extension_rounds(attempt, cohort.plan.extension_step)
         widths = np.minimum(rates * cells["length"] + rates * extension, RING_SIZE)
         ends = (_compute_cursors(cohort) + rates * extension) % RING_SIZE + 1
         # An arc that crosses phase 0 is two ranges; otherwise the second one is empty.

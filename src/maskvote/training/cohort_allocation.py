@@ -8,6 +8,8 @@ from numpy.typing import NDArray
 
 from maskvote.training.cohort import LEAK_STRATUM, STRATUM_COUNT, UNCONFIRMED_STRATUM, Indexes
 
+# The number of invited sensors is random, so a smaller cohort would leave many rounds without any.
+MIN_COHORT_SIZE = 4
 # Most sensors without a confirmed label abstain, so they are invited at this fraction of the others' rate.
 UNCONFIRMED_PREFERENCE = 0.1
 # Per schedule. The rule needs this many votes to judge a district, but must not exhaust a tiny one for them.
@@ -23,11 +25,14 @@ def allocate_shares(
 ) -> Shares:
     """Return float[D, STRATUM_COUNT]: the votes per round to invite from each sensor of a cell.
 
-    They sum to `cohort_size`, unless `district_limits` float[D], in votes per round, allow only less. No
+    They sum to `cohort_size`, unless `district_limits` float[D], in votes per round, allow only less,
+    and never to less than MIN_COHORT_SIZE. No
     share exceeds both `max_share` and the share that an even allocation would need.
     """
     district_sizes = np.maximum(1, cell_sizes.sum(1, keepdims=True))
-    even_share = cohort_size / max(1, int(cell_sizes.sum()))
+    cohort_size, sensor_count = max(cohort_size, MIN_COHORT_SIZE), max(1, int(cell_sizes.sum()))
+    district_limits = np.maximum(district_limits, MIN_COHORT_SIZE * cell_sizes.sum(1) / sensor_count)
+    even_share = cohort_size / sensor_count
     if even_share >= 1:
         return np.ones(cell_sizes.shape)
     max_share = min(1.0, max(max_share, even_share))

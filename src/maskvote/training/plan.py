@@ -9,7 +9,7 @@ import numpy as np
 
 from maskvote.errors import InputError
 from maskvote.training.cohort import EXPECTED_TURNOUT, MAX_VOTES_PER_INVITATION, Cohort, Indexes, build_cohort
-from maskvote.training.cohort_allocation import Shares, allocate_shares, sum_channel_loads
+from maskvote.training.cohort_allocation import MIN_COHORT_SIZE, Shares, allocate_shares, sum_channel_loads
 from maskvote.training.plan_radio import (
     MAX_OCCUPANCY,
     ROLLOUT_OCCUPANCY,
@@ -106,7 +106,7 @@ class Planner:
     ) -> Schedule:
         """Choose the settings that are None."""
         round_count = round_count or choose_round_count(self.sensor_count)
-        size = cohort_size or choose_cohort_size(self.sensor_count)
+        size = max(cohort_size or choose_cohort_size(self.sensor_count), MIN_COHORT_SIZE)
         if round_period_s is None:
             needed_s = math.ceil(self._compute_needed_period_s(round_count, size) / 10) * 10.0
             needed_s = needed_s if cohort_size else min(needed_s, MAX_DEFAULT_PERIOD_S)
@@ -114,8 +114,8 @@ class Planner:
         if cohort_size is None and round_period_s < self._compute_needed_period_s(round_count, size):
             limits = np.minimum(self._compute_district_limits(round_period_s), self.cell_sizes.sum(1))
             affordable_count = self._compute_affordable_share(round_period_s) * self.sensor_count
-            size = max(1, int(min(size, limits.sum(), affordable_count)))
-        return Schedule(round_count, round_period_s, size)
+            size = int(min(size, limits.sum(), affordable_count))
+        return Schedule(round_count, round_period_s, max(size, MIN_COHORT_SIZE))
 
     def choose_valid_schedule(
         self, round_count: int | None, round_period_s: float | None, cohort_size: int | None

@@ -13,7 +13,7 @@ SESSION_BYTES, POLL_BYTES, VOTE_OVERHEAD_BYTES, CERTIFICATE_BYTES, BLOCK_OVERHEA
     140,
     75,
 )
-# Measured sizes of the deltas from version 0, per voted weight and per mask bit (journal/radio-plan.md).
+# Generous sizes of the deltas from version 0, per voted weight and per mask bit (journal/radio-plan.md).
 VERSION_BITS_PER_WEIGHT, RELEASE_BITS_PER_MASK_BIT = 2.2, 0.8
 
 # Shares of a channel's time. Votes arrive in random numbers and releases in even slots, hence the different
