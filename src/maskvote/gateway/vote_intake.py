@@ -19,6 +19,8 @@ from maskvote.protocol.versions import CertifiedVersion
 from maskvote.protocol.votes import Outcome, VoteStatus
 from maskvote.runtime.host import Host
 
+LAST_ROUND_DELETION_DELAY_S = 1.0  # The deletion's write would delay the sync of the new version.
+
 
 class VoteIntake:
     """GatewayNode updates it and SensorService queries it, once `is_serving` is set."""
@@ -65,7 +67,7 @@ class VoteIntake:
         self.outcomes.record_late_votes(self.vote_log.round_number, self.vote_log.payloads)
         self.vote_log.open_round(self._held.key.round_number)
         if not self.certified.version.is_training:  # No first vote will come to delete them.
-            self.vote_log.delete_ended_rounds()
+            self.host.clock.call_later(LAST_ROUND_DELETION_DELAY_S, self.vote_log.delete_ended_rounds)
         for replicator in self.districts.replicators.values():
             replicator.handle_new_round()
         self.update_radio_use()

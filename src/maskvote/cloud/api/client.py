@@ -44,9 +44,9 @@ class OperatorConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class UnavailableError(Exception):
     """One node cannot answer now. Another node, or a later attempt, may."""
 
-    def __init__(self, reason: str, leader_address: str | None = None) -> None:
+    def __init__(self, reason: str, leader_address: str | None = None, is_pending: bool = False) -> None:
         super().__init__(reason)
-        self.leader_address = leader_address
+        self.leader_address, self.is_pending = leader_address, is_pending
 
 
 @dataclass(frozen=True)
@@ -159,6 +159,8 @@ class ApiClient:
                 except UnavailableError as error:
                     reasons[address] = str(error)
                     untried[:0] = [error.leader_address] if error.leader_address else []
+                    if error.is_pending:
+                        deadline_s = time.monotonic() + self.timeout_s
                 else:
                     self._prefer_address(address)
                     return reply
@@ -203,7 +205,7 @@ class ApiClient:
         except msgspec.DecodeError:
             reply = ErrorReply(f"HTTP {response.status} {response.reason}")
         if response.status >= http.HTTPStatus.INTERNAL_SERVER_ERROR:
-            raise UnavailableError(reply.error, reply.leader_address)
+            raise UnavailableError(reply.error, reply.leader_address, reply.is_pending)
         raise InputError(reply.error)
 
     def _prefer_address(self, address: str) -> None:

@@ -38,6 +38,10 @@ UNCONFIRMED_NOTE = "no quorum has confirmed this view, so it may be old"
 OverviewData = tuple[list[views.VersionRow], list[views.DistrictRow], views.Suspects]
 
 
+class ReleasePendingError(NotLeaderError):
+    """This node leads and computes the requested release, and no attempt has failed."""
+
+
 class Reader:
     """Each `get_*` handler returns a response, bytes, or a value that is sent as JSON."""
 
@@ -176,7 +180,10 @@ class Reader:
         else:
             raise InputError("no version is released yet; name one with --version")
         if any(pending.version_number == number for pending in state.release_jobs):
-            raise NotLeaderError(f"the release of version {number} is being computed")
+            if (failure := self._node.releaser.failure) is not None:
+                raise NotLeaderError(f"the computation of the release of version {number} failed: {failure}")
+            error_type = ReleasePendingError if self._node.log.is_leader else NotLeaderError
+            raise error_type(f"the release of version {number} is being computed")
         if (release := find_release(state, number)) is not None:
             return Model(state.parameters.settings, release.publication, number, release.novelty)
         return Model(state.parameters.settings, find_version(state, number).publication, number)

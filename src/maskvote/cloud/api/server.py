@@ -12,7 +12,7 @@ from aiohttp import web
 from maskvote.cloud.api import recovery, writes
 from maskvote.cloud.api.authorization import Access, ForbiddenError, authorize_request
 from maskvote.cloud.api.barrier import require_read_barrier
-from maskvote.cloud.api.reads import Reader
+from maskvote.cloud.api.reads import Reader, ReleasePendingError
 from maskvote.cloud.api.status import build_status
 from maskvote.cloud.api.views import ErrorReply
 from maskvote.cloud.dashboard.page import compile_dashboard_templates
@@ -96,7 +96,11 @@ async def handle_request(node: CloudNode, reader: Reader, route: Route, request:
         node.host.counters["rejected_api_invalid"] += 1
         return _create_json_response(ErrorReply(str(error)), HTTPStatus.BAD_REQUEST)
     except NotLeaderError as error:
-        reply = ErrorReply(node.log.get_wait_reason() or str(error), reader.get_leader_address())
+        reply = ErrorReply(
+            node.log.get_wait_reason() or str(error),
+            reader.get_leader_address(),
+            isinstance(error, ReleasePendingError),
+        )
         return _create_json_response(reply, HTTPStatus.SERVICE_UNAVAILABLE)
     except (StalledError, DamagedEntryError) as error:
         return _create_json_response(ErrorReply(str(error)), HTTPStatus.SERVICE_UNAVAILABLE)

@@ -12,8 +12,11 @@ NodeState = Literal["leader", "up", "catching_up", "down", "revoked"]
 
 
 class ErrorReply(msgspec.Struct, frozen=True):
+    """`is_pending`: the leader is computing the result, so a client's timeout should restart."""
+
     error: str
     leader_address: str | None = None
+    is_pending: bool = False
 
 
 class NodeRow(msgspec.Struct, frozen=True):
