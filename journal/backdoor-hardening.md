@@ -1,5 +1,7 @@
 # The cloud searches for a backdoor's trigger
 
+The per-round correction below has been replaced by [the release's distillation](release-distillation.md); its code is in f7e13b8.
+
 ## Problem
 
 A backdoor far below the filter's threshold hides most leaks that carry its trigger and leaves accuracy unchanged. No

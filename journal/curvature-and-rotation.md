@@ -1,5 +1,7 @@
 # More accuracy from fewer rounds
 
+The rotation has since been dropped ([one-bit-mask.md](one-bit-mask.md)). The sweep commands here, in network-and-mask.md and in votes-and-schedule.md run in f7e13b8.
+
 ## Problem
 
 With 32 rounds the final mask was about 0.4 points above its target, the target took about 17 rounds, and 2 of 9

@@ -22,3 +22,12 @@ with the clip count. The reference is the peak of a moving average, because the 
 one. The gate therefore catches a broken run, not a loss of one or two points; the filter has to prevent those.
 The gate's clips still set the decision threshold and take part in the filter's trusted vote, but the cloud never
 trains on them.
+
+## References that survive a change of the trusted clips
+
+The gate stored its reference as two numbers. They meant nothing on other clips, so `retrain` had to forget them, and a trusted
+set with swapped labels then released a model with 21% accuracy. The gate now stores the best *mask*, and scores it, the deployed release
+and the unrounded version again on the current clips. With one release per schedule there are too few for a moving average. Swapped labels are
+refused when they are offered: the current model is then worse than chance in both classes together, which a new kind of leak does not cause.
+
+The tolerance now follows each class's clip count. With the total alone, one error among 10 leaks in 2,000 clips withheld a release.

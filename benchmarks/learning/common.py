@@ -1,7 +1,7 @@
 """What the learning benchmarks share: their options, their releases and their tables."""
 
 import argparse
-from itertools import product
+from itertools import cycle, islice, product
 
 import numpy as np
 from msgspec.structs import replace
@@ -26,6 +26,7 @@ def create_parser(description, default_cases):
     parser.add_argument("--families", nargs="+", default=FAMILIES)
     parser.add_argument("--seeds", type=int, nargs="+", default=[901, 902, 903])
     parser.add_argument("--workers", type=int, default=8)
+    parser.add_argument("--families-per-case", type=int, help="rotate through the families; default: all")
     return parser
 
 
@@ -68,7 +69,10 @@ def _format_means(rows):
 def print_measurements(measure, arguments):
     """Print the figures that `measure` returns by name for each (case, family, seed), and each case's
     means."""
-    jobs = list(product(arguments.cases, arguments.families, arguments.seeds))
+    families, count = cycle(arguments.families), arguments.families_per_case or len(arguments.families)
+    jobs = [
+        job for case in arguments.cases for job in product([case], islice(families, count), arguments.seeds)
+    ]
     rows_by_case = {case: [] for case in arguments.cases}
     with start_jobs(measure, jobs, arguments.workers, 1) as rows:
         for (case, family, seed), row in zip(jobs, rows, strict=True):
