@@ -1,0 +1,38 @@
+# Dashboard: figures that match what sensors do
+
+## Hourly radio use
+
+During `scenarios/radio/short_rounds.toml` (30% loss, 10% duplicates) the page showed a red 36 of 30 s against a metered 12 s,
+and 0.0 after any command. It multiplied the last round's busiest sensor by the rounds of an hour. That is a different sensor
+in each round, and a command ends a round before anyone has used it.
+
+| Design | Seed | Busiest sensor, page / meter | Mean sensor, page / meter |
+|---|---|---|---|
+| Each gateway sums a sliding hour per sensor, in buckets of a minute | 1 | 9.3 / 11.7 s | 4.2 / 5.6 s |
+| The same, plus the listening time that the sensor's ledger charges (chosen) | 901 | 9.8 / 11.3 s | 4.9 / 5.4 s |
+
+One run each, for the hour before the last round's commit. The seeds differ, so the gain of the second step is approximate.
+The page still reads 13% low. The gateway does not count duplicated datagrams, which the meter charges, nor the losses beyond
+3 per gap in the sequence numbers. Asking each sensor for its ledger would be exact, but costs radio bytes on every wake; it
+was not built.
+
+A gateway sent its figures only with a new version, so the page never showed a rollout, which is the largest use.
+`RadioReport` now carries them every 5 minutes. A second `GatewayState` would also have reset the cloud's copy of the deadline.
+
+## The release's accuracy
+
+The page showed the last round's accuracy, whichever model sensors ran. The gate's stored verdict does not suffice: a rollback
+to an earlier release has none, and `trusted add` changes the clips. The node therefore scores the deployed release again, once
+per change of the release or the clips.
+
+## Refresh
+
+`<meta http-equiv="refresh">` reset scroll positions and the selection. Replacing `innerHTML` has the same effect, and reloading
+only a banner in a frame leaves the alarms old. The page now has one script, allowed by its hash, that patches changed nodes.
+Rows are matched by position, so a view with selected text is not patched: an ID could otherwise change before it is copied.
+
+## Districts
+
+Cards colored by the last round's trust were amber for honest districts too, and turnout per active sensor is below 1% when a
+round invites 800 of 200,000. A table with findings first replaced them. A 150-character name filled a whole alarm table when
+it wrapped freely, so names outside the district table stop at three lines.
