@@ -7,7 +7,7 @@ from pathlib import Path
 
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
-from benchmarks.multi_machine.checks import run_checks
+from benchmarks.multi_machine.checks import print_accuracy, run_checks
 from benchmarks.multi_machine.deployment import provision_run
 from benchmarks.multi_machine.latency import print_latency
 from benchmarks.multi_machine.node_process import parse_peak_fault
@@ -15,6 +15,7 @@ from benchmarks.multi_machine.operator_client import OperatorClient
 from benchmarks.multi_machine.sensors import run_sensors
 from benchmarks.multi_machine.supervisor import Supervisor
 from benchmarks.multi_machine.transfer import receive_records, send_records
+from maskvote.simulation.attacks.kinds import KINDS
 
 PATH_HELP = {
     "deployment": "the output of `provision`, copied to every machine",
@@ -51,8 +52,10 @@ def create_parser():
     )
     add("--host", required=True, help="as given to `provision`")
     add("--downtime-s", type=float, nargs=2, default=(0.0, 6.0), help="range of a kill's or pause's duration")
-    add("--fault-gap-s", type=float, help="mean time between kills, pauses, and old or empty disks")
+    add("--fault-gap-s", type=float, help="mean time between kills, pauses, and disk faults")
     add("--faults-until", type=float, default=math.inf, help="Unix time")
+    add("--wipe-disks", action="store_true", help="start with empty state directories")
+    add("--lying-gateway", action="append", default=[], metavar="NAME", help="it forges tallies and models")
     add(
         "--peak-fault",
         type=parse_peak_fault,
@@ -76,6 +79,9 @@ def create_parser():
     add("--miss-rate", type=float, default=0.4)
     add("--late-share", type=float, default=0.02, help="share of the votes that are sent at the deadline")
     add("--attacker-percent", type=int, default=0)
+    add("--attack", choices=KINDS, default="adaptive")
+    add("--alarm-gap-s", type=float, help="mean time between the starts and ends of each worker's alarms")
+    add("--rollout-s", type=float, default=0, help="after SIGTERM, run this long to get the last release")
 
     add = add_command(
         "operator",
@@ -85,6 +91,7 @@ def create_parser():
         "records",
     )
     add("--command-gap-s", type=float, help="mean time between commands; without it, only the status is read")
+    add("--recovery-gap-s", type=float, help="time between attempts at an override and a restore")
 
     add = add_command("send-records", send_records, "Send this machine's records.", "records")
     add("--address", required=True)
@@ -93,6 +100,7 @@ def create_parser():
     add("--senders", type=int, required=True)
 
     add_command("check", run_checks, "Check the gathered records.", "deployment", "records")
+    add_command("accuracy", print_accuracy, "Print the last release's accuracy.", "deployment", "records")
     add = add_command("latency", print_latency, "Print the commit latency.", "deployment", "records")
     add("--rounds", type=int, nargs=2, required=True, help="the first and last round under full load")
     return parser

@@ -3,15 +3,16 @@
 The reference is the log on the cloud nodes' disks at the end. Each check returns a list of violations.
 """
 
+import hashlib
 import json
 from collections import Counter, defaultdict
 
 import numpy as np
 
-from benchmarks.multi_machine import vote_checks
-from benchmarks.multi_machine.deployment import load_deployment
+from benchmarks.multi_machine import command_checks, delivery_checks, vote_checks
+from benchmarks.multi_machine.deployment import generate_template_fleet, load_deployment
 from benchmarks.multi_machine.run_record import LEDGER_KINDS, compute_specified_hash, load_run_record
-from maskvote.model.mask import compute_mask_hash
+from maskvote.model.model_file import Model, predict_clips
 
 MAX_STALL_PERIODS = 4
 MAX_SAMPLE_GAP_S = 2.0
@@ -26,26 +27,44 @@ def check_final_logs_agree(record):
     violations = [f"only {sorted(logs)} wrote a final log"] if len(logs) < 3 else []
     reference = max(logs.values(), key=len)
     violations += [f"the final log of {name} differs" for name, log in logs.items() if log != reference]
-    numbers = [entry.version.number for entry in record.entries if entry.version is not None]
-    if numbers != list(range(len(numbers))):
-        violations.append("the log's version numbers are not consecutive")
+    for index, records in record.committed_records.items():
+        if len(records) > 1 or index >= len(reference):
+            violations.append(f"a node committed an entry {index} that the final log lacks")
+    expected, restore_index = 0, record.discarded_indexes.stop
+    for index, entry in enumerate(record.entries):
+        if (version := entry.version) is not None:
+            if version.number != expected and not (index == restore_index and version.number > expected):
+                violations.append(f"entry {index} has version {version.number}, expected {expected}")
+            expected = version.number + 1
     return violations
+
+
+def compute_mask_digest(publication):
+    """Return `mask_sha256`: of the 3 low bits of each level XOR 2."""
+    bits = (np.frombuffer(publication.levels, np.uint8)[:, None] ^ 2) >> np.array([2, 1, 0], np.uint8) & 1
+    return hashlib.sha256(np.packbits(bits)).hexdigest()
 
 
 def check_seen_versions_are_in_log(record):
     versions = {number: entry.version for number, entry in record.get_version_entries().items()}
     hashes = {number: compute_specified_hash(version) for number, version in versions.items()}
+    flagged_hashes = {
+        number: compute_specified_hash(entry.version, has_release_flag=True)
+        for number, entry in record.get_release_entries().items()
+        if entry.format == 1
+    }
     violations = [
         f"{name} held a version {event['version_number']} that the final log lacks"
         for name, event in record.list_events("gateway", "version_held")
-        if hashes.get(event["version_number"]) != bytes.fromhex(event["version_hash"])
+        if bytes.fromhex(event["version_hash"])
+        not in (hashes.get(event["version_number"]), flagged_hashes.get(event["version_number"]))
     ]
     rows = record.tables["versions"]
-    prefixes = np.zeros(max(*hashes, int(rows["version"].max(initial=0))) + 1, "<u8")
-    prefixes[list(hashes)] = [int.from_bytes(digest[:8], "little") for digest in hashes.values()]
-    for number in np.unique(rows["version"][rows["hash_prefix"] != prefixes[rows["version"]]]):
+    pairs = [*hashes.items(), *flagged_hashes.items()]
+    prefixes = {(number, int.from_bytes(digest[:8], "little")) for number, digest in pairs}
+    for number, _ in sorted(set(rows[["version", "hash_prefix"]].tolist()) - prefixes):
         violations.append(f"a sensor accepted a version {number} that the final log lacks")
-    masks = {number: compute_mask_hash(version.publication) for number, version in versions.items()}
+    masks = {number: compute_mask_digest(version.publication) for number, version in versions.items()}
     for _, event in record.list_events("operator", "rounds_read"):
         for row in event["rows"]:
             if masks.get(row["version"]) != row["mask_sha256"]:
@@ -144,50 +163,6 @@ def check_nonces_are_unique(record):
     return [f"sensor {row['sensor']} repeated a nonce" for row in rows[1:][rows[1:] == rows[:-1]]]
 
 
-def check_commands_commit_once(record):
-    indexes, violations = defaultdict(list), []
-    for index, entry in enumerate(record.entries):
-        if entry.command is not None:
-            indexes[entry.command.command_id].append(index)
-    expected = {
-        event["command_id"]: [event["entry_index"]]
-        for _, event in record.list_events("operator", "command_answered")
-    }
-    for _, event in record.list_events("operator", "command_refused"):
-        violations.append(f"the valid command {event['command_id']} was refused: {event['reason']}")
-    for command_id in expected.keys() | indexes.keys():
-        if indexes[command_id] != expected.get(command_id):
-            violations.append(
-                f"{command_id} is in entries {indexes[command_id]}, expected {expected.get(command_id)}"
-            )
-    return violations
-
-
-def check_commands_take_effect(record):
-    """A change to the sensors takes effect with the next version, which may be the command's own."""
-    violations, is_paused, revoked, next_revoked = [], False, set(), set()
-    versions = record.get_version_entries()
-    for entry in record.entries:
-        action, arguments = (entry.command.action, entry.command.arguments) if entry.command else (None, {})
-        sensors = {int(name.partition("-")[2]) for name in arguments.get("sensors", ())}
-        if action in ("pause", "resume"):
-            is_paused = action == "pause"
-        elif action == "revoke_sensors":
-            next_revoked = next_revoked | sensors
-        elif action == "reinstate_sensors":
-            next_revoked = next_revoked - sensors
-        elif action == "rollback":
-            target = versions[arguments["version"]].version
-            if entry.version is None or entry.version.publication.levels != target.publication.levels:
-                violations.append(f"the rollback to version {target.number} published another mask")
-        if entry.round is not None and is_paused:
-            violations.append(f"round {entry.version_number} was committed during a pause")
-        if revoked and np.isin(vote_checks.list_counted_sensors(entry), list(revoked)).any():
-            violations.append(f"round {entry.version_number} counts a revoked sensor")
-        revoked = revoked if entry.version is None else next_revoked
-    return violations
-
-
 def list_stalls(record):
     """Return (duration, start, node, last reason) of each time without a new version despite a quorum.
 
@@ -203,14 +178,21 @@ def list_stalls(record):
         for event in record.events.get("operator", ())
         if event["kind"] == "command_sent" and event["command"]["action"] in ("pause", "resume")
     ]
+    finished = [
+        number for number, entry in record.get_version_entries().items() if not entry.version.is_training
+    ]
+    finished_s = first_held_s.get(min(finished, default=None), np.inf)
+    entry_times_s = np.minimum.accumulate(np.r_[0, record.list_second_copy_times_s()[1:]][::-1])[::-1]
     stalls = {}
     for name in sorted(name for name in record.events if name.startswith("cloud")):
         start_s, previous = None, (-np.inf, 0)
         for _, sample in record.list_events(name, "connectivity"):
             time_s = sample["time_s"]
             commit_count = np.searchsorted(commit_times_s, time_s)
-            has_quorum = sample["clouds"] and 10 * sample["gateway_count"] >= 6 * record.gateway_count
-            if not has_quorum or np.searchsorted(pause_edges_s, time_s) % 2 or commit_count == 0:
+            gateway_count = len(record.states[np.searchsorted(entry_times_s, time_s) - 1].gateways)
+            has_quorum = sample["clouds"] and 10 * sample["gateway_count"] >= 6 * gateway_count
+            is_idle = np.searchsorted(pause_edges_s, time_s) % 2 or commit_count == 0 or time_s > finished_s
+            if not has_quorum or is_idle:
                 start_s = None
             elif start_s is None or time_s - previous[0] > MAX_SAMPLE_GAP_S or commit_count != previous[1]:
                 start_s = time_s
@@ -243,8 +225,16 @@ def check_no_node_crashed(record):
 
 
 CHECKS = {
-    "P1": [check_final_logs_agree, check_versions_had_two_copies],
-    "P2": [check_seen_versions_are_in_log, check_versions_increase],
+    "P1": [
+        check_final_logs_agree,
+        check_versions_had_two_copies,
+        command_checks.check_restore_followed_disk_loss,
+    ],
+    "P2": [
+        check_seen_versions_are_in_log,
+        check_versions_increase,
+        delivery_checks.check_releases_are_committed,
+    ],
     "P3": [
         vote_checks.check_counted_votes_were_sent,
         vote_checks.check_acknowledged_votes_have_outcomes,
@@ -254,11 +244,20 @@ CHECKS = {
         vote_checks.check_timely_saved_votes_count,
         vote_checks.check_operator_vote_reads,
     ],
-    "P4": [vote_checks.check_report_quorum],
+    "P4": [vote_checks.check_report_quorum, vote_checks.check_cohort_sizes],
+    "P5": [vote_checks.check_attackers_are_a_minority, vote_checks.check_honest_gateways_pass_audits],
     "P6": [check_radio_budget, check_sensor_disk_faults],
+    "P7": [check_progress, check_no_node_crashed],
+    "P8": [command_checks.check_commands_commit_once, command_checks.check_commands_take_effect],
+    "P9": [command_checks.check_downloads_are_intact, command_checks.check_damaged_rows_are_repaired],
+    "P10": [
+        delivery_checks.check_releases_follow_commands,
+        delivery_checks.check_wakes_deliver_releases,
+        delivery_checks.check_sensors_hold_last_release,
+    ],
+    "P11": [command_checks.check_reads_are_current],
+    "field": [delivery_checks.check_labels_reach_sensors, delivery_checks.check_alarms_reach_log],
     "nonces": [check_nonces_are_unique],
-    "commands": [check_commands_commit_once, check_commands_take_effect],
-    "progress": [check_progress, check_no_node_crashed],
 }
 
 
@@ -300,6 +299,21 @@ def summarize_run(record):
         "peak_faults": Counter(event["label"] for _, event in record.list_events("", "peak_fault")),
         "commands": Counter(entry.command.action for entry in record.entries if entry.command),
         "command_timeouts": len(record.list_events("operator", "command_timed_out")),
+        "commands_refused": len(record.list_events("operator", "command_refused")),
+        "commands_abandoned": len(record.list_events("operator", "command_abandoned")),
+        "entries_discarded": len(record.discarded_indexes),
+        "reads": Counter(event["view"] for _, event in record.list_events("operator", "node_read")),
+        "reads_failed": len(record.list_events("operator", "node_read_failed")),
+        "releases": len(record.get_release_entries()),
+        "answered_wakes": len(record.tables["contacts"]),
+        "label_deliveries": len(record.list_events("sensors", "labels_received")),
+        "alarms_acknowledged": len(record.list_events("sensors", "alarm_acknowledged")),
+        "forgeries_refused": sum(
+            event["counters"].get("rejected_certificate", 0)
+            for _, event in record.list_events("sensors", "worker_finished")
+        ),
+        "failed_audits": sum(len(item.diagnostics.failed_audit_districts) for item in rounds),
+        "max_attacker_share": max(vote_checks.list_attacker_shares(record).values(), default=0),
         "process_faults": Counter(
             f"{event['node'].partition('-')[0]} {event['action']}" for _, event in faults
         ),
@@ -310,6 +324,21 @@ def summarize_run(record):
         "longest_stalls_with_quorum": list_stalls(record)[:3],
         "worst_hour_s_by_budget_s": budgets,
     }
+
+
+def measure_accuracy(deployment, record):
+    """Return the last release's balanced accuracy in percent, on the template sensors' test clips."""
+    entries, clips = record.get_release_entries(), generate_template_fleet(deployment.seed).test
+    if not entries:
+        raise SystemExit("the final log has no release")
+    model = Model(deployment.enrollment.parameters.settings, entries[max(entries)].release.publication, 0)
+    is_leak = predict_clips(model, clips.features)[1]
+    return 50 * float(is_leak[clips.labels].mean() + 1 - is_leak[~clips.labels].mean())
+
+
+def print_accuracy(arguments):
+    deployment = load_deployment(arguments.deployment)
+    print(f"{measure_accuracy(deployment, load_run_record(deployment, arguments.records)):.2f}")
 
 
 def run_checks(arguments):

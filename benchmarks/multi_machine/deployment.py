@@ -1,5 +1,6 @@
 """Provisions the cluster of a run, and the file that tells every machine about it."""
 
+import math
 import time
 from dataclasses import dataclass
 from functools import cached_property
@@ -8,6 +9,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from maskvote.cloud.operators import RadioBudget
 from maskvote.model.clips import encode_clips
 from maskvote.protocol.registry import ClusterParameters, Topology
 from maskvote.provisioning.cluster import ClusterPlan, NodeAddresses, create_ring_districts, provision_cluster
@@ -21,6 +23,7 @@ from maskvote.training.plan import choose_cohort_size
 DEPLOYMENT_FILE_NAME = "deployment.bin"
 TEMPLATE_DISTRICT_COUNT, TEMPLATES_PER_DISTRICT = 12, 20
 SIZE_SPREAD, MAX_DISTRICT_SIZE = 1.8, 7000
+UNLIMITED_BUDGET = RadioBudget(1e12, 3600.0)  # `configure` would refuse a period of seconds on a real radio.
 
 
 @dataclass(frozen=True)
@@ -32,6 +35,7 @@ class Deployment:
     topology: Topology
     district_sizes: tuple[int, ...]
     templates: tuple[bytes, ...]
+    seed: int = 1
 
     @cached_property
     def sensor_districts(self):
@@ -40,6 +44,10 @@ class Deployment:
     @property
     def round_period_s(self):
         return self.enrollment.parameters.round_period_s
+
+    @property
+    def cohort_size(self):
+        return min(self.enrollment.parameters.cohort_size or math.inf, len(self.sensor_districts))
 
     def list_nodes(self, host):
         """Return the names of the nodes whose advertised address is on `host`."""
@@ -74,13 +82,16 @@ def allocate_addresses(hosts, node_count, first_port):
     return addresses
 
 
+def generate_template_fleet(seed):
+    sizes = (TEMPLATES_PER_DISTRICT,) * TEMPLATE_DISTRICT_COUNT
+    return generate_fleet_data(DEFAULT_FAMILY, seed, sizes, worker_count=2)
+
+
 def provision_run(arguments):
     sizes = draw_district_sizes(
         arguments.seed, arguments.sensors, arguments.gateways, SIZE_SPREAD, MAX_DISTRICT_SIZE
     )
-    data = generate_fleet_data(
-        DEFAULT_FAMILY, arguments.seed, (TEMPLATES_PER_DISTRICT,) * TEMPLATE_DISTRICT_COUNT, worker_count=2
-    )
+    data = generate_template_fleet(arguments.seed)
     scenario = Scenario(
         seed=arguments.seed,
         rounds=arguments.rounds,
@@ -101,12 +112,15 @@ def provision_run(arguments):
         clouds=allocate_addresses(arguments.cloud_hosts, 3, arguments.first_port),
         gateways=allocate_addresses(arguments.gateway_hosts, len(sizes), arguments.first_port + 6),
         start_time_s=time.time(),
+        radio_budget=UNLIMITED_BUDGET,
     )
     cluster = provision_cluster(plan, arguments.deployment)
     enrollment = create_enrollment(
         cluster.anchor, cluster.topology.key_set, plan.parameters, cluster.genesis_version, data.trusted
     )
     templates = tuple(encode_clips(clips) for clips in data.train)
-    deployment = Deployment(enrollment, cluster.fleet_secret, cluster.topology, sizes, templates)
+    deployment = Deployment(
+        enrollment, cluster.fleet_secret, cluster.topology, sizes, templates, arguments.seed
+    )
     (arguments.deployment / DEPLOYMENT_FILE_NAME).write_bytes(msgspec.msgpack.encode(deployment))
     print(f"The largest district, with {max(sizes)} sensors, has the primary gateway-{np.argmax(sizes)}")

@@ -9,6 +9,8 @@ from functools import partial
 import msgspec
 
 from benchmarks.multi_machine.event_log import EventLog
+from benchmarks.multi_machine.lying_gateway import forge_sensor_updates, invert_tally
+from maskvote.cloud.field.tables import ALARMS
 from maskvote.cloud.main import run_cloud
 from maskvote.gateway.main import run_gateway
 from maskvote.protocol.backhaul_messages import RelayRequests, RoundUpdate, SummaryRequest, TallyRequest
@@ -25,6 +27,7 @@ LOGGED_KINDS = frozenset(
         "collection_started",
         "entry_accepted",
         "leader_ready",
+        "release_held",
         "round_delayed",
         "round_proposed",
         "serving",
@@ -66,7 +69,7 @@ class NodeProcess:
         self._events = EventLog(arguments.records, name)
         self._faults = [fault for fault in arguments.peak_fault if fnmatch(name, fault.pattern)]
         self._node = self._struck_round = self._leader_since_s = None
-        self._relayed_request_count = 0
+        self._relayed_request_count, self._is_lying = 0, name in arguments.lying_gateway
 
     def run_node(self):
         """Block until SIGTERM. A cloud node then writes every committed record that its disk holds."""
@@ -75,17 +78,26 @@ class NodeProcess:
         path = self._arguments.deployment / "nodes" / self._name / "node.toml"
         config = load_config(path, CloudConfig if self._is_cloud else GatewayConfig)
         config = msgspec.structs.replace(config, state_directory=self._arguments.state / self._name)
-        hooks = ShellHooks(observer=self._handle_event, on_start=self._attach_node)
+        hooks = ShellHooks(
+            observer=self._handle_event,
+            on_start=self._attach_node,
+            filter_message=(lambda _, message: invert_tally(self._node, message)) if self._is_lying else None,
+        )
         (run_cloud if self._is_cloud else run_gateway)(config, hooks)
         if self._is_cloud:
             log = self._node.log
             records = [log.get_record(index) for index in range(log.commit_index + 1)]
             path = self._arguments.records / f"{self._name}{FINAL_LOG_SUFFIX}"
             path.write_bytes(msgspec.msgpack.encode(records))
+            rows = ALARMS.read_rows(self._node.state)[["sensor", "sequence", "state"]].tolist()
+            self._events.append_event("alarms_stored", rows=rows)
 
     def _attach_node(self, node):
         self._node = node
         self._recorder.attach_node(node)
+        if self._is_lying:
+            self._events.append_event("lying_started")
+            forge_sensor_updates(node.intake)
         if self._is_cloud:
             node.handle_message = partial(self._handle_cloud_message, node.handle_message)
             self._record_connectivity()

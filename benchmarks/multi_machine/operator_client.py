@@ -2,24 +2,38 @@
 
 import random
 import signal
+import tempfile
 import threading
 import time
 import uuid
+from functools import partial
+from pathlib import Path
 
 import msgspec
 
 from benchmarks.multi_machine.deployment import get_sensor_name, load_deployment
 from benchmarks.multi_machine.event_log import EventLog
+from benchmarks.multi_machine.log_model import DAY_S, FIRST_LABEL_DAY, LABEL_DAY_COUNT
+from benchmarks.multi_machine.node_reader import NodeReader
 from maskvote.cloud import commands
-from maskvote.cloud.api.client import ApiClient
+from maskvote.cloud.api.client import ApiClient, Request, UnavailableError
+from maskvote.cloud.api.recovery_client import OverrideRequest, RestoreOptions, run_recovery
+from maskvote.cloud.operators import Operator
 from maskvote.errors import InputError, StalledError
+from maskvote.provisioning.authority import load_authority
+from maskvote.provisioning.bundles import write_operator_bundle
 from maskvote.simulation.history.files import CONTROLLER_NAME, HistoryWriter
 from maskvote.simulation.history.records import RunFinished, RunStarted
 
 STATUS_INTERVAL_S = 1.0
 REQUEST_TIMEOUT_S = 6.0
+MAX_ABANDONING_TIMEOUT_S = 0.3
+REPETITION_SHARE = 0.2
 REVOKED_SENSOR_COUNT = 20
+LABEL_ROW_COUNT, LABELLED_SENSOR_STRIDE = 200, 20
 MAX_ROLLBACK_DISTANCE = 3
+# A shorter period or a larger cohort would wait for the longest sleep, 48 periods without a round.
+PLAN_CHANGE_FACTOR = 1.005
 
 
 class OperatorClient:
@@ -28,7 +42,10 @@ class OperatorClient:
         self._config_file = arguments.deployment / "operators" / "admin" / "operator.toml"
         self._client = ApiClient(self._config_file, REQUEST_TIMEOUT_S)
         self._events, self._stopped = EventLog(arguments.records, "operator"), threading.Event()
-        self._version_number = 0
+        self._bundle_directory = tempfile.TemporaryDirectory()
+        self._credential_files, self._labelled_sensors = [], []
+        self._progress = self._backup = None
+        self._plan_factor, self._is_restored = 1.0, False
 
     def run_commands(self):
         """Block until SIGTERM, then pause and end the open round, so that every vote has an outcome."""
@@ -37,13 +54,42 @@ class OperatorClient:
             RunStarted(time.time(), len(self._deployment.sensor_districts), 20000.0, 3600.0)
         )
         signal.signal(signal.SIGTERM, lambda *_: self._stopped.set())
-        threading.Thread(target=self._poll_status, daemon=True).start()
-        actions = [self._pause_briefly, self._revoke_briefly, self._roll_back, self._read_history]
+        for target in self._list_background_tasks():
+            threading.Thread(target=target, daemon=True).start()
+        actions = []
         while not self._wait_for_next_command():
-            random.choice(actions)()
+            actions = actions or self._shuffle_actions()
+            try:
+                actions.pop()()
+            except StalledError as error:
+                self._events.append_event("read_failed", reason=str(error))
         last_version = self._commit_command(commands.Pause()).version
         result = self._commit_command(commands.RollBack(last_version))
         history.append_record(RunFinished(time.time(), result.version))
+
+    def _list_background_tasks(self):
+        tasks = [self._poll_status]
+        if self._arguments.command_gap_s is not None:
+            self._write_credential()  # It is never enrolled.
+            shared = self._events, self._credential_files, self._labelled_sensors
+            readers = [NodeReader(self._config_file, address, *shared) for address in self._client.addresses]
+            tasks += [reader.run_reads for reader in readers]
+        return tasks + [self._attempt_recoveries] * (self._arguments.recovery_gap_s is not None)
+
+    def _shuffle_actions(self):
+        actions = [
+            self._pause_briefly,
+            self._revoke_briefly,
+            self._roll_back,
+            self._read_history,
+            self._rotate_credential,
+            self._configure_cluster,
+            self._approve_release,
+            self._create_backup,
+            lambda: self._commit_command(self._draw_label_import()),
+            lambda: self._abandon_command(self._draw_label_import()),
+        ]
+        return random.sample(actions, len(actions))
 
     def _wait_for_next_command(self):
         gap_s = self._arguments.command_gap_s
@@ -59,26 +105,77 @@ class OperatorClient:
                 self._events.append_event("status_failed", reason=str(error))
                 continue
             version = status.progress.version if status.progress else None
-            self._version_number = max(self._version_number, version or 0)
+            self._progress = status.progress or self._progress
             self._events.append_event(
                 "status", node=status.node, health=status.health, reason=status.reason, version=version
             )
 
-    def _commit_command(self, command, is_immediate=False):
-        """Repeat the command under one ID until it is answered. Return None if it is refused."""
-        command_id = uuid.uuid4().hex
+    def _attempt_recoveries(self):
+        """Whatever the cluster's state, try to override the odd gateways and to restore the last backup.
+
+        Both must be refused until those gateways, or all cloud disks, are lost.
+        """
+        client = ApiClient(self._config_file, REQUEST_TIMEOUT_S)
+        gateways, is_overridden = tuple(range(1, len(self._deployment.topology.gateways), 2)), False
+        while not self._stopped.wait(self._arguments.recovery_gap_s):
+            if self._backup is not None and not self._is_restored:
+                options = RestoreOptions(command_id=uuid.uuid4().hex)
+                send = partial(run_recovery, client, options, self._backup)
+                self._is_restored = bool(
+                    self._repeat_request(options.command_id, {"action": "recovery"}, send)
+                )
+            if not is_overridden:
+                options = OverrideRequest(command_id=uuid.uuid4().hex, gateways=gateways)
+                command, send = commands.RevokeGateways(gateways), partial(run_recovery, client, options)
+                is_overridden = bool(self._repeat_request(options.command_id, command, send, max_timeouts=2))
+
+    def _repeat_request(self, command_id, command, send, is_refusal_valid=lambda _: True, max_timeouts=-1):
+        """Call `send` until it is answered. Return None if it is refused, or has timed out too often."""
         self._events.append_event("command_sent", command_id=command_id, command=msgspec.to_builtins(command))
-        while True:
+        while max_timeouts:
             try:
-                result = self._client.run_command(command, "", command_id, is_immediate)
-            except StalledError:
-                self._events.append_event("command_timed_out", command_id=command_id)
+                result = send()
+            except StalledError as error:
+                self._events.append_event("command_timed_out", command_id=command_id, reason=str(error))
+                max_timeouts -= 1
             except InputError as error:
-                self._events.append_event("command_refused", command_id=command_id, reason=str(error))
+                reason, is_valid = str(error), is_refusal_valid(str(error))
+                self._events.append_event(
+                    "command_refused", command_id=command_id, reason=reason, is_refusal_valid=is_valid
+                )
                 return None
             else:
                 self._events.append_event("command_answered", **msgspec.to_builtins(result))
-                return result
+                if random.random() >= REPETITION_SHARE:
+                    return result
+        self._events.append_event("command_abandoned", command_id=command_id)
+        return None
+
+    def _commit_command(self, command, is_immediate=False):
+        def is_refusal_valid(reason):
+            """A restore discards versions and operators, and a later candidate replaces an unapproved one."""
+            return (self._is_restored and "is not in the" in reason) or "does not wait for approval" in reason
+
+        command_id = uuid.uuid4().hex
+        send = partial(self._client.run_command, command, "", command_id, is_immediate)
+        return self._repeat_request(command_id, command, send, is_refusal_valid)
+
+    def _abandon_command(self, command):
+        """Send `command` once, and close the connection at about the time of its commit."""
+        command_id = uuid.uuid4().hex
+        body = msgspec.json.encode(commands.CommandRequest(command_id, command))
+
+        def send_once():
+            request, timeout_s = Request("POST", "/v1/commands", body=body), MAX_ABANDONING_TIMEOUT_S
+            try:
+                reply = self._client.send_to_node(
+                    self._client.addresses[0], request, timeout_s * random.uniform(0.1, 1) ** 2
+                )
+            except UnavailableError as error:
+                raise StalledError(str(error)) from error
+            return msgspec.json.decode(reply, type=commands.CommandResult)
+
+        self._repeat_request(command_id, command, send_once, lambda _: False, max_timeouts=1)
 
     def _pause_briefly(self):
         self._commit_command(commands.Pause())
@@ -93,14 +190,58 @@ class OperatorClient:
         self._commit_command(commands.ReinstateSensors(names), is_immediate=self._stopped.is_set())
 
     def _roll_back(self):
-        distance = random.randint(0, MAX_ROLLBACK_DISTANCE)
-        self._commit_command(commands.RollBack(max(0, self._version_number - distance)))
+        if (progress := self._progress) is not None:
+            recent_number = max(0, progress.version - random.randint(0, MAX_ROLLBACK_DISTANCE))
+            number = random.choice([recent_number, progress.released_version or recent_number])
+            self._commit_command(commands.RollBack(number))
+
+    def _approve_release(self):
+        if self._progress is not None and (number := self._progress.unapproved_version) is not None:
+            self._commit_command(commands.ApproveRelease(number))
+
+    def _configure_cluster(self):
+        self._plan_factor *= PLAN_CHANGE_FACTOR
+        command = commands.Configure(
+            round_period_s=round(self._deployment.round_period_s * self._plan_factor, 3),
+            cohort_size=round(self._deployment.cohort_size / self._plan_factor**10),
+            requires_approval=random.random() < 0.5,
+            release_interval_rounds=random.randint(3, 8),
+            false_alarms_per_1000=random.randint(1, 100) / 10,
+        )
+        self._commit_command(command, is_immediate=random.random() < 0.25)
+
+    def _draw_label_import(self):
+        candidates = range(0, len(self._deployment.sensor_districts), LABELLED_SENSOR_STRIDE)
+        sensors = random.choices(candidates, k=LABEL_ROW_COUNT)
+        days = range(FIRST_LABEL_DAY, FIRST_LABEL_DAY + LABEL_DAY_COUNT + 1)
+        bounds_s = [sorted(DAY_S * day for day in random.sample(days, 2)) for _ in sensors]
+        ranges = commands.LabelRanges(*zip(*bounds_s, strict=True), random.choices(range(3), k=len(sensors)))
+        self._labelled_sensors += sensors
+        return commands.ImportLabels([get_sensor_name(sensor) for sensor in sensors], ranges)
+
+    def _write_credential(self):
+        name = f"viewer-{len(self._credential_files)}"
+        self._credential_files.append(
+            write_operator_bundle(
+                load_authority(self._arguments.deployment / "authority"),
+                Operator(name, "read-only").build_identity(),
+                self._client.addresses,
+                Path(self._bundle_directory.name, name),
+            )
+        )
+        return name
+
+    def _rotate_credential(self):
+        name = self._write_credential()
+        self._commit_command(commands.EnrollOperator(name, "read-only", 0))
+        self._stopped.wait(random.uniform(0, self._deployment.round_period_s))
+        self._commit_command(commands.RevokeOperator(name))
+
+    def _create_backup(self):
+        self._backup = self._client.send_request(Request("GET", "/v1/backup"))
 
     def _read_history(self):
         sensor = random.randrange(len(self._deployment.sensor_districts))
-        try:
-            self._events.append_event("rounds_read", rows=self._client.get_json("rounds"))
-            reply = self._client.get_json("votes", {"sensor": get_sensor_name(sensor)})
-            self._events.append_event("votes_read", sensor=sensor, rows=reply["votes"])
-        except StalledError as error:
-            self._events.append_event("read_failed", reason=str(error))
+        self._events.append_event("rounds_read", rows=self._client.get_json("rounds"))
+        reply = self._client.get_json("votes", {"sensor": get_sensor_name(sensor)})
+        self._events.append_event("votes_read", sensor=sensor, rows=reply["votes"])

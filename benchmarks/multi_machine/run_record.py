@@ -4,16 +4,18 @@ import hashlib
 import struct
 from collections import defaultdict
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
 from benchmarks.multi_machine.event_log import read_event_logs
+from benchmarks.multi_machine.log_model import replay_log
 from benchmarks.multi_machine.node_process import FINAL_LOG_SUFFIX
 from maskvote.protocol.entries import EntryRecord, decode_record
 from maskvote.simulation.history.files import list_history_files, read_records
-from maskvote.simulation.history.records import SENSOR_ROW_TYPES, SensorBatch
+from maskvote.simulation.history.records import SENSOR_ROW_TYPES, EntryCommitted, SensorBatch
 
 LEDGER_KINDS = ("ledger_lost", "ledger_outdated")
 
@@ -21,6 +23,9 @@ LEDGER_KINDS = ("ledger_lost", "ledger_outdated")
 @dataclass
 class RunRecord:
     """`final_logs` maps a cloud node to its encoded entries at the end; `entries` is the longest, decoded.
+
+    `committed_records` has, by index, every encoding that any cloud node has held as committed. It supplies
+    the `entries` that were compacted, or that a restore discarded: the `discarded_indexes`.
 
     `tables` has the sensors' rows, each sensor's in order. Row i of "acknowledgments" was recorded no later
     than `acknowledgment_times_s[i]`, and likewise for "outcomes". `district_gateways` is int[districts, 2].
@@ -36,6 +41,27 @@ class RunRecord:
     tables: dict[str, np.ndarray]
     acknowledgment_times_s: np.ndarray
     outcome_times_s: np.ndarray
+    cohort_size: int
+    committed_records: dict[int, set[bytes]]
+    discarded_indexes: range = range(0)
+
+    @cached_property
+    def states(self):
+        return replay_log(self)
+
+    def list_discarded_rounds(self):
+        """Return the rounds from the one that was open in the restored backup to the restore's version."""
+        if not (indexes := self.discarded_indexes):
+            return []
+        first, last = (self.entries[index].version_number for index in (indexes.start - 1, indexes.stop))
+        return list(range(first + 1, last + 1))
+
+    def list_upgraded_rounds(self):
+        """Return the round that was open when release 0.1, whose records have format 1, was upgraded."""
+        return [entry.version_number + 1 for entry in self.entries if entry.format == 1][-1:]
+
+    def get_release_entries(self):
+        return {entry.release.number: entry for entry in self.entries if entry.release is not None}
 
     def list_events(self, name_prefix, kind):
         """Return (log name, event) pairs in the order of time."""
@@ -58,9 +84,15 @@ class RunRecord:
         return {entry.version.number: entry for entry in self.entries if entry.version is not None}
 
 
-def compute_specified_hash(version):
-    """Return a version's hash as docs/protocol.md specifies it."""
-    publication, flags = version.publication, 2 * version.is_training
+def compute_specified_release_hash(release):
+    publication = release.publication
+    header = struct.pack(">IeH", publication.step, publication.threshold, len(release.novelty))
+    return hashlib.sha256(header + release.novelty + publication.levels).digest()
+
+
+def compute_specified_hash(version, has_release_flag=False):
+    """Return a version's hash as docs/protocol.md specifies it. Only release 0.1 had the flag."""
+    publication, flags = version.publication, has_release_flag + 2 * version.is_training
     header = struct.pack(">IeB", publication.step, publication.threshold, flags)
     return hashlib.sha256(header + publication.levels).digest()
 
@@ -79,6 +111,36 @@ def read_sensor_tables(directory):
     return tables, *map(np.concatenate, times_s.values())
 
 
+def read_committed_records(directory, final_logs):
+    records = defaultdict(set)
+    for log in final_logs.values():
+        for index, data in enumerate(log):
+            if data is not None:
+                records[index].add(data)
+    for name, path in list_history_files(directory, ".records"):
+        for _, event in read_records(path) if name.startswith("cloud-") else ():
+            if isinstance(event, EntryCommitted):
+                records[event.index].add(event.record)
+    return dict(records)
+
+
+def decode_entries(final_log, committed_records):
+    """An index that a restore skipped gets an empty entry."""
+    entries = []
+    for index, stored in enumerate(final_log):
+        data = stored or min(committed_records.get(index, ()), default=None)
+        entries.append(decode_record(data) if data else EntryRecord(0, entries[-1].version_number, format=0))
+    return entries
+
+
+def find_discarded_indexes(final_log, entries):
+    """A run may have one restore after disk loss."""
+    for index, entry in enumerate(entries):
+        if final_log[index] and entry.command and "restored_version" in entry.command.arguments:
+            return range(max(earlier for earlier in range(index) if final_log[earlier]) + 1, index)
+    return range(0)
+
+
 def load_run_record(deployment, directory: Path):
     final_logs = {
         path.stem: msgspec.msgpack.decode(path.read_bytes())
@@ -87,13 +149,18 @@ def load_run_record(deployment, directory: Path):
     if not final_logs:
         raise SystemExit(f"{directory} has no *{FINAL_LOG_SUFFIX} file; stop the cloud nodes with SIGTERM")
     longest_log = max(final_logs.values(), key=lambda log: len(log) - log.count(None))
+    committed_records = read_committed_records(directory, final_logs)
+    entries = decode_entries(longest_log, committed_records)
     return RunRecord(
         deployment.round_period_s,
         deployment.sensor_districts,
         np.array([district.get_gateways() for district in deployment.topology.districts]),
         len(deployment.topology.gateways),
         final_logs,
-        [decode_record(entry) for entry in longest_log],
+        entries,
         read_event_logs(directory),
         *read_sensor_tables(directory),
+        deployment.cohort_size,
+        committed_records,
+        find_discarded_indexes(longest_log, entries),
     )

@@ -16,8 +16,9 @@ import msgspec
 import numpy as np
 import uvloop
 
-from benchmarks.multi_machine.deployment import get_template_index, load_deployment
+from benchmarks.multi_machine.deployment import generate_template_fleet, get_template_index, load_deployment
 from benchmarks.multi_machine.event_log import EventLog
+from benchmarks.multi_machine.log_model import DAY_S, FIRST_LABEL_DAY, LABEL_DAY_COUNT
 from benchmarks.multi_machine.run_record import LEDGER_KINDS
 from benchmarks.multi_machine.supervisor import copy_state_directory
 from maskvote.model.clips import decode_clips
@@ -30,8 +31,11 @@ from maskvote.runtime.store import SqliteStore
 from maskvote.sensor.agent import SensorAgent, WakeResult
 from maskvote.sensor.config import GatewayAddress, SensorConfig
 from maskvote.sensor.main import create_sensor_host
+from maskvote.sensor.migration import migrate_state
 from maskvote.sensor.schedule import WakeScheduler
 from maskvote.sensor.start_marker import StartMarker
+from maskvote.simulation.attacks.kinds import KINDS, AttackView
+from maskvote.simulation.scenario import Attack
 from maskvote.simulation.sensors.recorder import SensorRecorder
 from maskvote.simulation.sensors.stores import DiscardingStore
 from maskvote.training.local_training import compute_expected_vote
@@ -42,9 +46,13 @@ MAX_BATCH_SIZE = 256
 FLUSH_INTERVAL_S = 0.25
 MAX_DRAIN_PERIODS = 110  # two of the longest sleeps
 ATTACKER_STRIDE = 100  # Of each 100 consecutive sensors, the first --attacker-percent attack.
-ATTACK_TEMPLATE_STRIDE = 10
+ATTACK_TEMPLATE_STRIDE = 5
 DEADLINE_BURST_S = (-0.3, 0.2)
 START_MARKER_DIRECTORY_NAME = "started"
+MAX_ALARM_EVENT_COUNT = 6  # per sensor; the log takes 8 a day
+ALARM_NIGHT_COUNT, ALARM_SCORE = 3, 100.0
+ALARM_SENSOR_STRIDE = 10
+FIELD_KINDS = ("alarm_changed", "alarm_acknowledged")
 
 
 class SharedRadio:
@@ -84,9 +92,11 @@ class UnreliableSensor(SensorAgent):
     """Sleeps through a share of its wakes, and holds a share of its votes back until the deadline."""
 
     miss_rate = late_share = 0.0
+    wake_s = None  # The start of the last wake, or None if it was missed.
 
     def fetch(self, on_done):
-        if random.random() >= self.miss_rate:
+        self.wake_s = self.host.duration_clock.get_time_s() if random.random() >= self.miss_rate else None
+        if self.wake_s is not None:
             return super().fetch(on_done)
         now_s, period_s = self.host.duration_clock.get_time_s(), self.timing.round_period_s
         self.next_wake_s = now_s + period_s
@@ -102,9 +112,16 @@ class UnreliableSensor(SensorAgent):
         return self.host.clock.call_later(delay_s, submit)
 
 
+def format_labels(agent):
+    """Return the sensor's label at noon of each day, as log_model.py writes them."""
+    times_s = (FIRST_LABEL_DAY + np.arange(LABEL_DAY_COUNT)) * DAY_S + DAY_S // 2
+    return "".join(map(str, agent.field.get_label_values(times_s)))
+
+
 class SensorWorker:
-    def __init__(self, deployment, arguments, sensors):
-        self._deployment, self._arguments = deployment, arguments
+    def __init__(self, deployment, arguments, sensors, template_fleet):
+        self._deployment, self._arguments, self._sensors = deployment, arguments, sensors
+        self._template_fleet, self._max_sleep_s, self._alarm_counts = template_fleet, 0.0, Counter()
         self._settings = deployment.enrollment.parameters.settings
         self._enrollment_clips = decode_clips(deployment.enrollment.shared_clips)
         self._templates = [decode_clips(clips) for clips in deployment.templates]
@@ -114,6 +131,7 @@ class SensorWorker:
             "worker_started",
             first=sensors.start,
             stop=sensors.stop,
+            attackers=list(filter(self._is_attacker, sensors)),
             budget_s=arguments.seconds_per_hour,
             max_datagram_bytes=arguments.max_datagram_bytes,
         )
@@ -125,22 +143,23 @@ class SensorWorker:
         self._radio = SharedRadio(deployment.topology, self._agents, self._meter_datagram)
         self._round_number, self._pending = 1, defaultdict(set)  # By sensor, the rounds without an outcome.
         self._get_expected_vote = lru_cache(1024)(self._compute_expected_vote)
-        schedulers = []
+        self._schedulers = {}
         for sensor in sensors:
             agent = self._agents[sensor] = self._create_agent(sensor)
-            scheduler = WakeScheduler(
+            self._schedulers[sensor] = WakeScheduler(
                 agent, partial(self._compute_vote, sensor), partial(self._handle_wake_end, sensor)
             )
-            schedulers.append(scheduler)
-        for scheduler in schedulers:
+        for scheduler in self._schedulers.values():
             clock.call_later(random.uniform(0, deployment.round_period_s), scheduler.start)
+        if arguments.alarm_gap_s is not None:
+            self._change_alarm()
 
     async def run_until_drained(self):
         """After SIGTERM, no sensor votes or misses a wake, and each one fetches its last outcome."""
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, self._start_draining)
         gc.freeze()
         gc.disable()  # A full collection of this many agents would stall them for seconds.
-        while self._undrained is None or (self._undrained and time.monotonic() < self._drain_end_s):
+        while self._undrained is None or time.monotonic() < self._drain_ends_s[bool(self._undrained)]:
             await asyncio.sleep(FLUSH_INTERVAL_S)
             self._recorder.write_batch(self._round_number)
             gc.collect(0)
@@ -150,6 +169,31 @@ class SensorWorker:
             results=self._results,
             counters=self._host.counters,
         )
+        if self._arguments.rollout_s:
+            self._events.append_event(
+                "rollout_finished",
+                first=self._sensors.start,
+                max_sleep_s=self._max_sleep_s,
+                releases=[agent.models.verified_release_number for agent in self._agents.values()],
+                labels=list(map(format_labels, self._agents.values())),
+            )
+
+    def _change_alarm(self):
+        """Give a random sensor the nights that start its alarm, or that end it."""
+        if self._undrained is not None:
+            return
+        self._host.clock.call_later(random.expovariate(1 / self._arguments.alarm_gap_s), self._change_alarm)
+        agent = self._agents[sensor := random.choice(self._sensors[::ALARM_SENSOR_STRIDE])]
+        if agent.release is not None and self._alarm_counts[sensor] < MAX_ALARM_EVENT_COUNT:
+            self._alarm_counts[sensor] += 1
+            self._score_nights(agent, is_leak=not agent.field.alarm_state)
+            self._schedulers[sensor].report_alarm()
+
+    def _score_nights(self, agent, is_leak):
+        times_s = int(self._events.get_time_s()) - DAY_S * np.arange(ALARM_NIGHT_COUNT)
+        scores = np.full(len(times_s), ALARM_SCORE if is_leak else -ALARM_SCORE)
+        zeros = np.zeros(len(times_s), np.uint8)
+        agent.field.record_scores(agent.release, times_s, scores, zeros.astype(bool), zeros)
 
     def _open_store(self, directory):
         """Apply --disk-fault, or keep a copy of `directory` for a later start to restore."""
@@ -168,7 +212,11 @@ class SensorWorker:
         self._undrained = {
             sensor for sensor, agent in self._agents.items() if agent.is_busy or self._pending[sensor]
         }
-        self._drain_end_s = time.monotonic() + MAX_DRAIN_PERIODS * self._deployment.round_period_s
+        rollout_s, max_drain_s = (
+            self._arguments.rollout_s,
+            MAX_DRAIN_PERIODS * self._deployment.round_period_s,
+        )
+        self._drain_ends_s = time.monotonic() + rollout_s, time.monotonic() + (rollout_s or max_drain_s)
         for agent in self._agents.values():
             agent.miss_rate = 0.0
 
@@ -196,6 +244,8 @@ class SensorWorker:
     def _attach_start_marker(self, config, send_datagram):
         """Return `send_datagram` preceded by the marker's update, as in `maskvote sensor`."""
         directory = self._arguments.state / START_MARKER_DIRECTORY_NAME
+        if config.sensor_index == self._sensors.start:
+            migrate_state(self._host.store, config, self._deployment.enrollment)
         marker = StartMarker(self._host, msgspec.structs.replace(config, start_marker_directory=directory))
         marker.ensure_ledger()
 
@@ -218,23 +268,45 @@ class SensorWorker:
             else get_template_index(sensor, int(self._deployment.sensor_districts[sensor]))
         )
         expected = self._get_expected_vote(version.publication, template)
+        expected = expected if expected.ndim == 1 else expected[sensor % len(expected)]
         return encode_vote(self._settings, version.number + 1, sensor, expected)
 
     def _compute_expected_vote(self, publication, template):
-        """Attackers, whose `template` is None, all vote at full strength against the honest mean."""
+        """For attackers `template` is None, and the result may have one row for each of several."""
         if template is None:
-            templates = range(0, len(self._templates), ATTACK_TEMPLATE_STRIDE)
-            return -np.sign(sum(self._get_expected_vote(publication, index) for index in templates))
+            indexes = np.arange(0, len(self._templates), ATTACK_TEMPLATE_STRIDE)
+            votes = np.stack([self._get_expected_vote(publication, index) for index in indexes.tolist()])
+            context = (
+                Attack(kind=self._arguments.attack),
+                1,
+                self._settings,
+                publication,
+                self._template_fleet,
+            )
+            view = AttackView(*context, indexes, votes, indexes, votes, np.random.default_rng(0))
+            return KINDS[self._arguments.attack](view)
         shared_clips = select_substitute_clips(self._enrollment_clips, template)
         return compute_expected_vote(self._settings, publication, self._templates[template], shared_clips)
 
     def _handle_wake_end(self, sensor, result):
         self._results[result.name] += 1
+        agent = self._agents[sensor]
+        if agent.wake_s is not None and result not in (WakeResult.UNREACHABLE, WakeResult.OVER_BUDGET):
+            self._recorder.rows["contacts"].append(
+                (sensor, agent.wake_s, agent.models.verified_release_number)
+            )
+            self._max_sleep_s = max(self._max_sleep_s, self._schedulers[sensor].get_sleep_s())
+        if self._arguments.alarm_gap_s and agent.release and sensor in self._sensors[::ALARM_SENSOR_STRIDE]:
+            self._score_nights(agent, is_leak=bool(agent.field.alarm_state))  # with the latest release
         if self._undrained is not None and result is not WakeResult.UNREACHABLE:
             (self._undrained.add if self._pending[sensor] else self._undrained.discard)(sensor)
 
     def _record_event(self, kind, fields):
-        if kind in LEDGER_KINDS:
+        if kind == "labels_received":
+            self._events.append_event(
+                kind, labels=format_labels(self._agents[fields["sensor_index"]]), **fields
+            )
+        if kind in LEDGER_KINDS + FIELD_KINDS:
             self._events.append_event(kind, **fields)
             return
         self._recorder.record_event(kind, fields)
@@ -260,8 +332,10 @@ def run_sensors(arguments):
     arguments.records.mkdir(parents=True, exist_ok=True)
     bounds = np.linspace(arguments.first, arguments.first + arguments.count, arguments.workers + 1, dtype=int)
 
+    template_fleet = generate_template_fleet(deployment.seed) if arguments.attacker_percent else None
+
     async def run_worker(sensors):
-        await SensorWorker(deployment, arguments, sensors).run_until_drained()
+        await SensorWorker(deployment, arguments, sensors, template_fleet).run_until_drained()
 
     process_ids = [
         Process(

@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 from benchmarks.multi_machine.deployment import load_deployment
+from benchmarks.multi_machine.disk_damage import find_damaged_rows, flip_stored_bit
 from benchmarks.multi_machine.event_log import EventLog
 from benchmarks.multi_machine.node_process import NodeProcess
 from maskvote.runtime.launcher import Process
@@ -52,6 +53,8 @@ class Supervisor:
         self._events.append_event("supervisor_started", nodes=self._names)
         gc.freeze()
         for name in self._names:
+            if self._arguments.wipe_disks:
+                self._replace_disk(name, "wipe_disk")
             self._start_node(name)
         self._schedule_fault()
         while not self._is_stopping:
@@ -61,8 +64,10 @@ class Supervisor:
         for name in self._process_ids:
             self._send_signal(name, signal.SIGTERM)
             self._send_signal(name, signal.SIGCONT)
-        for process_id in self._process_ids.values():
+        for name, process_id in self._process_ids.items():
             os.waitpid(process_id, 0)
+            rows = find_damaged_rows(self._arguments.state / name)
+            self._events.append_event("disk_verified", node=name, rows=rows)
 
     def _start_node(self, name):
         if (action := self._disk_faults.pop(name, None)) is not None:
@@ -100,15 +105,15 @@ class Supervisor:
             return
         self._schedule_fault()
         name = self._random.choice(self._names)
-        action = self._random.choice(["kill", "pause", "wipe_disk", "restore_old_disk"])
+        action = self._random.choice(["kill", "pause", "wipe_disk", "restore_old_disk", "damage_disk"])
         if name not in self._process_ids:
             return
         if action in ("kill", "pause"):
             self._events.append_event("fault", node=name, action=action)
             self._send_signal(name, signal.SIGSTOP if action == "pause" else signal.SIGKILL)
-        elif name not in self._busy_names and (action == "wipe_disk" or self._copy_disk(name)):
+        elif name not in self._busy_names and (action != "restore_old_disk" or self._copy_disk(name)):
             self._busy_names.add(name)
-            delay_s = 0 if action == "wipe_disk" else OLD_DISK_AGE_PERIODS * self._period_s
+            delay_s = OLD_DISK_AGE_PERIODS * self._period_s * (action == "restore_old_disk")
             self._scheduler.enter(delay_s, 0, self._start_disk_fault, (name, action))
 
     def _start_disk_fault(self, name, action):
@@ -140,9 +145,13 @@ class Supervisor:
         return True
 
     def _replace_disk(self, name, action):
-        self._events.append_event("fault", node=name, action=action)
         self._history.append_record(FaultChanged(time.time(), name, action, "started"))
         directory, discarded = self._arguments.state / name, self._arguments.state / f"{name}.discarded"
+        if action == "damage_disk":
+            if row := flip_stored_bit(directory, self._random):
+                self._events.append_event("fault", node=name, action=action, table=row[0], key=row[1])
+            return
+        self._events.append_event("fault", node=name, action=action)
         shutil.rmtree(discarded, ignore_errors=True)
         if directory.exists():
             directory.rename(discarded)

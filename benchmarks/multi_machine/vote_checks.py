@@ -5,7 +5,10 @@ from collections import defaultdict
 import numpy as np
 
 SAVED = 2
-COUNTED, LATE, LOST = 1, 2, 3
+COUNTED, LATE, LOST, UNKNOWN = 1, 2, 3, 4
+# A round invites the cohort, and the sensors that have missed their invitations' earlier rounds.
+MIN_INVITED_SHARE, MAX_INVITED_SHARE, MAX_VOTE_SHARE = 0.5, 2.5, 1.5
+VOTE_TABLES = ("vote_batches", "round_update", "pending_uncounted")
 CLOCK_MARGIN_S = 0.1
 MAX_EXAMPLE_COUNT = 5
 
@@ -45,26 +48,34 @@ def find_disk_losses(record):
     """Return bool[gateways, rounds]: whether a disk fault may have destroyed the gateway's trace of a round.
 
     That is the round that was open at the gateway, and the two before it, whose late votes may be unreported.
+    A revoked gateway reports nothing more, and an upgrade discards the open round's votes.
     """
     is_lost = np.zeros((record.gateway_count, max(record.get_version_entries()) + 3), bool)
     for _, fault in record.list_events("supervisor", "fault"):
-        if fault["node"].startswith("gateway") and fault["action"].endswith("_disk"):
+        has_hit_votes = fault["action"].endswith("_disk") and fault.get("table") in (None, *VOTE_TABLES)
+        if fault["node"].startswith("gateway") and has_hit_votes:
             events = (event for event in record.events[fault["node"]] if event["kind"] == "version_held")
             held = [event["version_number"] for event in events if event["time_s"] < fault["time_s"]]
             number = max(held, default=0)
             is_lost[int(fault["node"].partition("-")[2]), max(0, number - 1) : number + 2] = True
+    for state in record.states:
+        revoked = [gateway for gateway in range(record.gateway_count) if gateway not in state.gateways]
+        is_lost[revoked, max(0, state.version_number - 2) : state.version_number + 2] = True
+    is_lost[:, record.list_upgraded_rounds()] = True
     return is_lost
 
 
 def select_ended_acknowledgments(record):
     rows = record.tables["acknowledgments"]
     is_ended = rows["round"] <= max(record.get_version_entries())
+    is_ended &= ~np.isin(rows["round"], record.list_discarded_rounds())
     return rows[is_ended], record.acknowledgment_times_s[is_ended]
 
 
 def check_counted_votes_were_sent(record):
     counted, sent = list_counted_keys(record), record.tables["sent"]
     keys, row_counts = np.unique(get_row_keys(np.unique(sent)), return_counts=True)
+    row_counts -= np.isin(keys >> 32, record.list_upgraded_rounds())  # One vote in each format.
     return [
         *describe_votes(counted[~np.isin(counted, keys)], "were counted but never sent"),
         *describe_votes(keys[row_counts > 1], "were sent with two payloads"),
@@ -85,6 +96,7 @@ def check_told_outcomes(record):
     rows = record.tables["outcomes"]
     keys, is_counted = get_row_keys(rows), np.isin(get_row_keys(rows), list_counted_keys(record))
     is_told_counted = rows["outcome"] == COUNTED
+    is_counted &= (rows["outcome"] != UNKNOWN) | ~np.isin(rows["round"], record.list_discarded_rounds())
     return [
         *describe_votes(keys[is_told_counted & ~is_counted], "were told to be counted, but are not"),
         *describe_votes(
@@ -143,20 +155,73 @@ def check_timely_saved_votes_count(record):
     )
 
 
+def list_rounds(record):
+    """Return (the state before it, its entry) for each round."""
+    return [pair for pair in zip(record.states, record.entries[1:], strict=False) if pair[1].round]
+
+
+def check_cohort_sizes(record):
+    """The invited count, on which the turnout rule rests, and the votes follow the configured cohort."""
+    violations = []
+    for state, entry in list_rounds(record):
+        vote_count, invited_count = len(list_counted_sensors(entry)), entry.round.invited_count
+        is_large = max(invited_count / MAX_INVITED_SHARE, vote_count / MAX_VOTE_SHARE) > state.cohort_size
+        is_small = invited_count < MIN_INVITED_SHARE * state.cohort_size
+        if entry.format > 1 and (is_small or (is_large and not entry.round.was_delayed)):
+            violations.append(
+                f"round {entry.version_number} has {vote_count} votes and {invited_count} invitations "
+                f"for a cohort of {state.cohort_size}"
+            )
+    return violations
+
+
+def list_attacker_shares(record):
+    """Return, by round, the attackers' share of the counted votes."""
+    workers = record.list_events("sensors", "worker_started")
+    attackers = [sensor for _, worker in workers for sensor in worker.get("attackers", ())]
+    return {
+        entry.version_number: float(np.isin(list_counted_sensors(entry), attackers).mean())
+        for _, entry in list_rounds(record)
+        if entry.format > 1
+    }
+
+
+def check_attackers_are_a_minority(record):
+    return [
+        f"attackers cast {share:.0%} of the votes of round {number}"
+        for number, share in list_attacker_shares(record).items()
+        if share > 0.5
+    ]
+
+
+def check_honest_gateways_pass_audits(record):
+    liars = {name for name, _ in record.list_events("gateway", "lying_started")}
+    return [
+        f"{name} failed the audit of round {entry.version_number}"
+        for _, entry in list_rounds(record)
+        for district in entry.round.diagnostics.failed_audit_districts
+        if (name := f"gateway-{entry.round.reporters[district]}") not in liars
+    ]
+
+
 def check_report_quorum(record):
     violations = []
-    for number, entry in record.get_version_entries().items():
-        if entry.round is None:
-            continue
+    for state, entry in list_rounds(record):
+        number = entry.version_number
         reporters, voting = entry.round.reporters, set(record.sensor_districts[list_counted_sensors(entry)])
         signers = {gateway for district, gateway in reporters.items() if district in voting}
         signers |= set(entry.round.empty_reporters.values())
         vote_count, invited_count = len(list_counted_sensors(entry)), entry.round.invited_count
-        if not 0 < vote_count <= invited_count <= 3 * (vote_count + entry.round.abstention_count):
+        answer_count = vote_count + entry.round.abstention_count
+        if entry.format > 1 and not 0 < vote_count <= invited_count <= 3 * answer_count:
             violations.append(f"round {number} has {vote_count} votes for {invited_count} invitations")
-        if 10 * len(signers) < 6 * record.gateway_count:
+        if 10 * len(signers) < 6 * len(state.gateways):
             violations.append(
-                f"round {number} has votes from {len(signers)} of {record.gateway_count} gateways"
+                f"round {number} has votes from {len(signers)} of {len(state.gateways)} gateways"
+            )
+        if not signers <= state.gateways:
+            violations.append(
+                f"round {number} uses a report of the revoked gateways {signers - state.gateways}"
             )
         if not voting <= reporters.keys():
             violations.append(f"round {number} counts votes of a district without a report")

@@ -1,17 +1,33 @@
 """The independent checker accepts a correct record, and each of its checks catches a planted violation."""
 
+import random
+from contextlib import closing
+from functools import partial
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from benchmarks.multi_machine import checks
 from benchmarks.multi_machine.__main__ import create_parser
+from benchmarks.multi_machine.command_checks import compute_record_digest
+from benchmarks.multi_machine.disk_damage import find_damaged_rows, flip_stored_bit
 from benchmarks.multi_machine.latency import NO_FAULT_LABEL, measure_latencies
-from benchmarks.multi_machine.run_record import RunRecord, compute_specified_hash
-from maskvote.model.mask import Publication
-from maskvote.protocol.entries import CommandRecord, EntryRecord, RoundRecord
+from benchmarks.multi_machine.log_model import DAY_S, FIRST_LABEL_DAY, NO_LABELS
+from benchmarks.multi_machine.run_record import (
+    RunRecord,
+    compute_specified_hash,
+    compute_specified_release_hash,
+    decode_entries,
+    find_discarded_indexes,
+)
+from maskvote.model.mask import Publication, compute_mask_hash
+from maskvote.protocol.entries import CommandRecord, EntryRecord, RoundRecord, encode_record
+from maskvote.protocol.releases import Release, compute_release_hash
 from maskvote.protocol.versions import Version, compute_version_hash
 from maskvote.protocol.votes import Outcome, UncountedVote, VoteStatus
+from maskvote.runtime.store import SqliteStore
 from maskvote.simulation.history.records import SENSOR_ROW_TYPES
 
 ALL_CHECKS = [check for group in checks.CHECKS.values() for check in group]
@@ -19,6 +35,21 @@ VERSIONS = [
     Version(number, 0, 10 * number + 10, Publication(bytes([number] * 8), number, 0.5), True)
     for number in range(3)
 ]
+RELEASE = Release(2, VERSIONS[2].publication)
+RELEASE_HASH = compute_release_hash(RELEASE)
+DIAGNOSTICS = SimpleNamespace(failed_audit_districts=[])
+LABEL_IMPORT = {
+    "action": "import_labels",
+    "sensors": ["sensor-0"],
+    "ranges": {
+        "starts_s": [FIRST_LABEL_DAY * DAY_S],
+        "ends_s": [(FIRST_LABEL_DAY + 1) * DAY_S],
+        "values": [2],
+    },
+}
+LABELS = "2" + NO_LABELS[1:]
+BACKUP_RECORDS = {str(index): compute_record_digest(b"entry") for index in range(4)}
+create_entry = partial(EntryRecord, format=2)
 
 
 def create_event(kind, time_s, **fields):
@@ -30,23 +61,31 @@ def create_held_event(number, time_s):
     return create_event("version_held", time_s, version_number=number, version_hash=version_hash)
 
 
+def create_read(view, value, subject=None):
+    return create_event("node_read", 14, view=view, value=value, subject=subject, start_s=13, address="a:1")
+
+
 def create_record():
-    """Five districts of one sensor. Sensor 4 is late in round 1, and every other vote is counted."""
+    """Five districts of one sensor. Sensor 4 is late in round 1, and every other vote is counted.
+
+    Sensor 0 gets labels and raises an alarm, and version 2 is released.
+    """
     entries = [
-        EntryRecord(0, 0, VERSIONS[0]),
-        EntryRecord(
+        create_entry(0, 0, VERSIONS[0]),
+        create_entry(
             10,
             1,
             VERSIONS[1],
-            RoundRecord(0, False, b"\x0f", None, {i: i for i in range(4)}, None, invited_count=5),
+            RoundRecord(0, False, b"\x0f", None, {i: i for i in range(4)}, DIAGNOSTICS, invited_count=5),
         ),
-        EntryRecord(11, 1, uncounted=(UncountedVote(1, 4, Outcome.LATE),)),
-        EntryRecord(12, 1, command=CommandRecord("command-1", "admin", "resume", {})),
-        EntryRecord(
+        create_entry(11, 1, uncounted=(UncountedVote(1, 4, Outcome.LATE),)),
+        create_entry(12, 1, command=CommandRecord("command-1", "admin", "import_labels", {})),
+        create_entry(
             20,
             2,
             VERSIONS[2],
-            RoundRecord(0, False, b"\x1f", None, {i: i for i in range(5)}, None, invited_count=5),
+            RoundRecord(0, False, b"\x1f", None, {i: i for i in range(5)}, DIAGNOSTICS, invited_count=5),
+            release=RELEASE,
         ),
     ]
     votes = [(sensor, number) for number in (1, 2) for sensor in range(5)]
@@ -54,6 +93,8 @@ def create_record():
     rows = {
         "datagrams": [(sensor, 3601.0 * number, 1000, sensor) for sensor, number in votes],
         "versions": [(sensor, number, prefixes[number]) for sensor, number in votes],
+        "releases": [(sensor, 2, int.from_bytes(RELEASE_HASH[:8], "little")) for sensor in range(5)],
+        "contacts": [(0, 25.0, 0), (0, 60.0, 2)],
         "sent": [(*vote, 7) for vote in votes],
         "acknowledgments": [(*vote, 7, VoteStatus.SAVED) for vote in votes],
         "outcomes": [(*vote, Outcome.LATE if vote == (4, 1) else Outcome.COUNTED) for vote in votes],
@@ -63,14 +104,31 @@ def create_record():
     events = {
         "cloud-0": [*accepted, *(create_event("collection_started", 10 * n, round_number=n) for n in (1, 2))],
         "cloud-1": list(accepted),
-        "operator": [create_event("command_answered", 12, command_id="command-1", entry_index=3)],
+        "cloud-2": [create_event("alarms_stored", 99, rows=[[0, 1, 1]])],
+        "operator": [
+            create_event("command_sent", 11, command_id="command-1", command=LABEL_IMPORT),
+            create_read("audit", None) | {"start_s": 11.5},
+            create_event("command_answered", 12, command_id="command-1", entry_index=3),
+            create_read("audit", "command-1"),
+            create_read("backup", {"version": 1, "records": BACKUP_RECORDS}),
+            create_read("credential", False, "viewer"),
+            create_read("labels", LABELS, 0),
+            create_read("model", {"version": 2, "hash": RELEASE_HASH.hex()}),
+            create_read("sensors", []),
+            create_read("status", [1, 0]),
+        ],
         "sensors-0": [
-            create_event("worker_started", 0, first=0, stop=5, budget_s=0.5, max_datagram_bytes=1000)
+            create_event("worker_started", 0, first=0, stop=5, budget_s=0.5, max_datagram_bytes=1000),
+            create_event("labels_received", 15, sensor_index=0, cursor=3, labels=LABELS),
+            create_event("alarm_changed", 25, sensor_index=0, sequence=1, state=1),
+            create_event("alarm_acknowledged", 35, sensor_index=0, sequence=1, state=1),
+            create_event("rollout_finished", 99, first=0, max_sleep_s=480, releases=[2], labels=[LABELS]),
         ],
         "supervisor": [],
     }
     for gateway in range(5):
         events[f"gateway-{gateway}"] = [create_held_event(number, 10 * number + 0.5) for number in range(3)]
+    events["gateway-0"].append(create_event("release_held", 21, release_number=2))
     return RunRecord(
         10.0,
         np.arange(5),
@@ -82,6 +140,8 @@ def create_record():
         {name: np.array(table, SENSOR_ROW_TYPES[name]) for name, table in rows.items()},
         np.array([10.0 * number - 5 for _, number in votes]),
         np.array([10.0 * number + 5 for _, number in votes]),
+        5,
+        {index: {b"entry"} for index in range(5)},
     )
 
 
@@ -98,7 +158,39 @@ def set_round(index, **fields):
 
 
 def set_command(action, **arguments):
-    return set_entry(3, command=CommandRecord("command-1", "admin", action, arguments))
+    def mutate(record):
+        set_entry(3, command=CommandRecord("command-1", "admin", action, arguments))(record)
+        set_event("command_sent", command={"action": action, **arguments})(record)
+
+    return mutate
+
+
+def set_event(kind, **fields):
+    return lambda record: record.list_events("", kind)[0][1].update(fields)
+
+
+def combine_mutations(*mutations):
+    return lambda record: [mutate(record) for mutate in mutations]
+
+
+def add_read(*arguments):
+    return add_events("operator", create_read(*arguments))
+
+
+def append_restore(record):
+    """Restore a backup of entry 3, which discards round 2."""
+    command = CommandRecord("restore-1", "admin", "recovery", {"restored_version": 1})
+    record.entries.append(create_entry(30, 5, replace(VERSIONS[1], number=5), command=command))
+    record.events["operator"].append(
+        create_event("command_answered", 30, command_id="restore-1", entry_index=5)
+    )
+    record.discarded_indexes = range(4, 5)
+
+
+def append_rollback(release):
+    command = CommandRecord("command-2", "admin", "rollback", {"version": 2})
+    entry = create_entry(30, 3, replace(VERSIONS[2], number=3), command=command, release=release)
+    return lambda record: record.entries.append(entry)
 
 
 def add_events(name, *events):
@@ -106,7 +198,7 @@ def add_events(name, *events):
 
 
 def revoke_counted_sensor(record):
-    record.entries.insert(0, EntryRecord(0, 0, command=CommandRecord("", "", "revoke_sensors", {})))
+    record.entries.insert(0, create_entry(0, 0, command=CommandRecord("", "", "revoke_sensors", {})))
     record.entries[0].command.arguments["sensors"] = ["sensor-2"]
 
 
@@ -163,6 +255,73 @@ MUTATIONS = [
     ("check_commands_take_effect", set_command("pause")),
     ("check_commands_take_effect", set_command("rollback", version=0)),
     ("check_commands_take_effect", revoke_counted_sensor),
+    ("check_final_logs_agree", lambda record: record.committed_records[2].add(b"fork")),
+    ("check_final_logs_agree", lambda record: record.committed_records.update({5: {b"lost"}})),
+    ("check_final_logs_agree", set_entry(4, version=VERSIONS[1])),
+    ("check_restore_followed_disk_loss", append_restore),
+    ("check_releases_are_committed", set_cell("releases", "hash_prefix", 0, 1)),
+    ("check_releases_are_committed", set_cell("releases", "sensor", 1, 0)),
+    ("check_report_quorum", set_command("revoke_gateways", gateways=[4])),
+    ("check_cohort_sizes", set_round(1, invited_count=2)),
+    ("check_cohort_sizes", set_round(1, invited_count=13)),
+    ("check_attackers_are_a_minority", set_event("worker_started", attackers=[0, 1, 2])),
+    (
+        "check_honest_gateways_pass_audits",
+        set_round(1, diagnostics=SimpleNamespace(failed_audit_districts=[0])),
+    ),
+    ("check_commands_commit_once", set_entry(2, command=CommandRecord("refused-1", "admin", "resume", {}))),
+    (
+        "check_commands_commit_once",
+        add_events("operator", create_event("command_answered", 30, command_id="command-1", entry_index=2)),
+    ),
+    (
+        "check_commands_commit_once",
+        add_events("operator", create_event("command_refused", 30, command_id="", reason="")),
+    ),
+    ("check_downloads_are_intact", add_read("model", {"version": 2, "hash": "00"})),
+    (
+        "check_downloads_are_intact",
+        add_read("backup", {"version": 1, "records": BACKUP_RECORDS | {"1": "00"}}),
+    ),
+    (
+        "check_damaged_rows_are_repaired",
+        add_events(
+            "supervisor", create_event("disk_verified", 99, node="cloud-0", rows=[["log_entries", 1]])
+        ),
+    ),
+    ("check_releases_follow_commands", set_command("configure", requires_approval=True)),
+    ("check_releases_follow_commands", set_entry(2, release=RELEASE)),
+    ("check_releases_follow_commands", append_rollback(None)),
+    ("check_releases_follow_commands", append_rollback(Release(3, VERSIONS[1].publication))),
+    ("check_wakes_deliver_releases", set_cell("contacts", "version", 1, 0)),
+    ("check_sensors_hold_last_release", set_event("rollout_finished", releases=[2, 0])),
+    ("check_sensors_hold_last_release", set_event("rollout_finished", max_sleep_s=490)),
+    ("check_reads_are_current", add_read("audit", None)),
+    ("check_reads_are_current", add_read("backup", {"version": 1, "records": {"1": BACKUP_RECORDS["1"]}})),
+    ("check_reads_are_current", add_read("credential", True, "viewer")),
+    ("check_reads_are_current", add_read("labels", NO_LABELS, 0)),
+    ("check_reads_are_current", add_read("model", {"version": 1, "hash": ""})),
+    ("check_reads_are_current", add_read("status", [0, 0])),
+    ("check_reads_are_current", set_command("enroll_operator", name="viewer")),
+    ("check_reads_are_current", set_command("revoke_sensors", sensors=["sensor-1"])),
+    (
+        "check_reads_are_current",
+        combine_mutations(
+            set_command("configure", cohort_size=4), add_read("configuration", {"cohort_size": 5})
+        ),
+    ),
+    ("check_labels_reach_sensors", set_event("labels_received", labels=LABELS[::-1])),
+    ("check_labels_reach_sensors", set_event("rollout_finished", labels=[NO_LABELS])),
+    (
+        "check_labels_reach_sensors",
+        add_events("sensors-0", create_event("labels_received", 25, sensor_index=0, cursor=3, labels=LABELS)),
+    ),
+    ("check_alarms_reach_log", set_event("alarms_stored", rows=[[0, 1, 1], [0, 1, 1]])),
+    ("check_alarms_reach_log", set_event("alarm_acknowledged", sequence=2)),
+    (
+        "check_alarms_reach_log",
+        add_events("sensors-0", create_event("alarm_changed", 45, sensor_index=0, sequence=2, state=0)),
+    ),
     ("check_progress", add_events("cloud-0", *STALL_EVENTS)),
     (
         "check_no_node_crashed",
@@ -206,7 +365,36 @@ def test_sensor_may_transmit_after_a_restore_that_lost_no_charge():
     assert list_failed_checks(record) == []
 
 
-def test_version_hash_follows_the_specification():
+def test_restore_may_discard_entries_whose_copies_are_lost():
+    record = create_record()
+    append_restore(record)
+    for name in ("cloud-0", "cloud-1"):
+        record.events["supervisor"].append(create_event("fault", 25, node=name, action="wipe_disk"))
+    assert list_failed_checks(record) == []
+
+
+def test_entries_that_a_restore_discarded_come_from_the_history():
+    restore = create_entry(
+        3, 3, command=CommandRecord("restore-1", "admin", "recovery", {"restored_version": 0})
+    )
+    final_log = [encode_record(create_entry(0, 0)), None, None, encode_record(restore)]
+    entries = decode_entries(final_log, {1: {encode_record(create_entry(1, 1))}})
+    assert [entry.version_number for entry in entries] == [0, 1, 1, 3]
+    assert find_discarded_indexes(final_log, entries) == range(1, 3)
+
+
+def test_flipped_bit_is_found_in_the_store(tmp_path):
+    with closing(SqliteStore(tmp_path)) as store:
+        store.put("levels", 7, b"value")
+        store.sync()
+    assert find_damaged_rows(tmp_path) == []
+    assert [flip_stored_bit(tmp_path, random.Random(0))] == find_damaged_rows(tmp_path) == [("levels", 7)]
+
+
+def test_hashes_follow_the_specification():
+    assert compute_specified_release_hash(RELEASE) == RELEASE_HASH
+    publication = Publication(bytes(range(8)), 0, 0.5)
+    assert checks.compute_mask_digest(publication) == compute_mask_hash(publication)
     assert compute_specified_hash(VERSIONS[1]) == compute_version_hash(VERSIONS[1])
 
 
