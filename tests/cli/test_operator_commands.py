@@ -9,7 +9,7 @@ from functools import partial
 import pytest
 
 from maskvote.cloud import commands
-from maskvote.cloud.api.client import ApiClient
+from maskvote.cloud.api.client import ApiClient, Request
 from maskvote.errors import InputError, StalledError
 from maskvote.model.clips import decode_clips
 from maskvote.model.model_file import load_model
@@ -229,6 +229,8 @@ def test_restore_after_losing_all_cloud_disks_reuses_no_version(cluster, tmp_pat
         cluster.run("rounds", timeout_s=0)
     with pytest.raises(StalledError, match=r"2 of 3 cloud nodes answered.* requires all three"):
         cluster.run("restore", tmp_path / "backup", "--after-disk-loss", timeout_s=0)
+    with pytest.raises(InputError, match="not a maskvote backup"):
+        cluster.client.send_request(Request("POST", "/v1/recovery", body=b"malformed"))
     cluster.start_node("cloud-2")
     result = wait_until(
         lambda: cluster.run_json("restore", tmp_path / "backup", "--after-disk-loss"), "a restore"

@@ -51,6 +51,24 @@ def test_disk_from_before_a_restore_drops_the_lost_entries():
     assert cluster.wait_for_agreement() == [b"first", None, None, b"restored"]
 
 
+def test_permission_to_skip_entries_ends_with_the_restore():
+    cluster, backup = create_cluster_with_backup()
+    cluster.wipe_clouds()
+    assert cluster.run_recovery(cluster.clouds[2], b"restored", backup=backup) == 4
+    cluster.wait_for_agreement()
+    cluster.run_for(1)
+    cluster.clouds[2].pause()
+    cluster.partition(cluster.clouds[:2], cluster.clouds[2:])
+    cluster.commit(b"after")
+    cluster.clouds[0].kill()
+    cluster.clouds[1].restore_disk({})
+    cluster.clouds[1].boot()
+    cluster.backhaul.unblock_links(list(cluster.backhaul.blocked))
+    cluster.clouds[2].resume()
+    cluster.run_for(20)
+    assert "the witnesses name entry 5" in cluster.clouds[2].node.get_wait_reason()
+
+
 def test_restore_that_timed_out_does_not_complete_later():
     cluster, backup = create_cluster_with_backup()
     cluster.wipe_clouds()

@@ -6,6 +6,7 @@ from maskvote.cloud.commands_training import find_version
 from maskvote.consensus.backup import decode_snapshot
 from maskvote.consensus.storage import ENTRY_TABLE
 from maskvote.errors import InputError
+from maskvote.gateway.held_version import HeldVersion
 from maskvote.protocol.votes import Outcome
 from maskvote.simulation.deterministic.operator_client import OperatorClient
 from tests.simulation.deterministic.scenarios import (
@@ -154,6 +155,18 @@ def test_override_completes_a_restore_that_lacked_gateways(is_relayed):
     operator.submit_command(commands.RevokeGateways((2, 3, 4), is_override=True))
     commit_rounds(cluster, 1)
     assert cluster.log.records[last_index + 1].command.arguments["restored_version"] == 2
+
+
+def test_status_is_stalled_while_gateways_refuse_the_version(is_relayed, monkeypatch):
+    cluster = start_cluster(is_relayed=is_relayed)
+    monkeypatch.setattr(HeldVersion, "find_rejection_reason", lambda *_: "certificate")
+    operator = OperatorClient(cluster)
+    for command in (commands.Pause(), commands.RollBack(1), commands.RollBack(1)):
+        operator.submit_command(command)
+    cluster.scheduler.run_for(5)
+    status = build_status(cluster.find_leader().node)
+    assert status.health == "stalled" and "0 of 5 gateways serve version" in status.reason
+    assert {row.state for row in status.gateways} == {"catching_up"}
 
 
 def test_entry_that_is_damaged_on_every_node_is_in_the_status_and_refuses_a_rollback(is_relayed):

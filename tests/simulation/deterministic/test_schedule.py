@@ -15,7 +15,7 @@ COMMAND = [sys.executable, "-m", "maskvote.simulation.deterministic"]
 
 
 @parametrize_relay_mode
-@pytest.mark.parametrize("seed", range(25))
+@pytest.mark.parametrize("seed", range(60))
 def test_schedule_keeps_every_promise_and_converges(seed, is_relayed):
     counts = run_schedule(seed, is_relayed=is_relayed)
     assert counts["rounds"] > 0 and counts["votes_acknowledged"] > 0
