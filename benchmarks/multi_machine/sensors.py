@@ -246,11 +246,12 @@ class SensorWorker:
         directory = self._arguments.state / START_MARKER_DIRECTORY_NAME
         if config.sensor_index == self._sensors.start:
             migrate_state(self._host.store, config, self._deployment.enrollment)
-        marker = StartMarker(self._host, msgspec.structs.replace(config, start_marker_directory=directory))
+        config = msgspec.structs.replace(config, start_marker_directory=directory)
+        marker = StartMarker(self._host, config, self._deployment.enrollment.cluster_id)
         marker.ensure_ledger()
 
         def send_marked_datagram(gateway, data):
-            marker.record_reservations()
+            marker.record_progress(self._agents[config.sensor_index])
             send_datagram(gateway, data)
 
         return send_marked_datagram
