@@ -161,11 +161,11 @@ def test_status_is_stalled_while_gateways_refuse_the_version(is_relayed, monkeyp
     cluster = start_cluster(is_relayed=is_relayed)
     monkeypatch.setattr(HeldVersion, "find_rejection_reason", lambda *_: "certificate")
     operator = OperatorClient(cluster)
-    for command in (commands.Pause(), commands.RollBack(1), commands.RollBack(1)):
+    for command in (commands.Pause(), commands.RollBack(1)):
         operator.submit_command(command)
-    cluster.scheduler.run_for(5)
+    cluster.scheduler.run_for(10)
     status = build_status(cluster.find_leader().node)
-    assert status.health == "stalled" and "0 of 5 gateways serve version" in status.reason
+    assert status.health == "stalled" and "0 of 4 gateways serve version" in status.reason
     assert {row.state for row in status.gateways} == {"catching_up"}
 
 

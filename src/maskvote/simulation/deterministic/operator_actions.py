@@ -24,6 +24,9 @@ class OperatorActions:
     def __init__(self, cluster: SimulatedCluster, gateway_change: int) -> None:
         self._cluster, self._random, self._gateway_change = cluster, cluster.random, gateway_change
         self._gateway_count = cluster.deployment.gateway_count
+        # One size per schedule: a larger cohort first waits for the longest sleep, beyond
+        # CONVERGENCE_TIMEOUT_S.
+        self._cohort_size = self._random.randint(1, self._gateway_count)
         self.operator = OperatorClient(cluster)
         self.revoked_sensors: set[int] = set()
         cluster.checker.on_commit = self._schedule_installation
@@ -73,7 +76,7 @@ class OperatorActions:
 
     def _configure_training(self) -> None:
         """Make releases frequent, and invite only some of the sensors."""
-        interval, cohort_size = self._random.randint(1, 3), self._random.choice([None, self._gateway_count])
+        interval, cohort_size = self._random.randint(1, 3), self._random.choice([None, self._cohort_size])
         self._submit_command(commands.Configure(release_interval_rounds=interval, cohort_size=cohort_size))
 
     def _retrain_model(self) -> None:
