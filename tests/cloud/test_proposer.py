@@ -1,3 +1,5 @@
+from collections import Counter
+
 import pytest
 
 from maskvote.cloud import commands, proposer
@@ -76,3 +78,24 @@ def test_round_is_looked_up_once_for_the_uncounted_votes_of_all_gateways(monkeyp
     monkeypatch.setattr(proposer, "read_version_entry", record_lookup)
     cluster.scheduler.run_for(5)
     assert len(lookups) == 1
+
+
+def test_votes_of_many_rounds_are_looked_up_in_bounded_steps_and_share_one_entry(monkeypatch):
+    monkeypatch.setattr(proposer, "MAX_LOOKUPS_PER_STEP", 2, raising=False)
+    cluster, lookup_times_s, read_version_entry = start_cluster(), [], proposer.read_version_entry
+    commit_rounds(cluster, 5)
+    state = report_late_votes(cluster)
+    cluster.scheduler.run_for(5)
+
+    def record_lookup(log, version_number):
+        lookup_times_s.append(cluster.scheduler.now_s)
+        return read_version_entry(log, version_number)
+
+    monkeypatch.setattr(proposer, "read_version_entry", record_lookup)
+    votes, receipts = [UncountedVote(number, 10**6, Outcome.LOST) for number in range(1, 8)], []
+    cluster.gateways[0].node.intake.outcomes.handle_receipt = receipts.append
+    commit_index = state.log.commit_index
+    cluster.find_leader().node.handle_message(cluster.gateways[0].name, UncountedVotes(votes))
+    cluster.scheduler.run_for(5)
+    assert list(Counter(lookup_times_s).values()) == [2, 2, 2, 1]
+    assert (receipts, state.log.commit_index) == ([votes], commit_index + 1)

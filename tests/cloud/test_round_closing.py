@@ -1,14 +1,16 @@
 """Closing a round: turnout (P4), clock steps, the early first pass and failures of the rule."""
 
+from dataclasses import replace
 from itertools import product
 
 import numpy as np
 import pytest
 
+from maskvote.aggregation.config import RuleConfig
 from maskvote.aggregation.robust import RobustRule
 from maskvote.aggregation.rule import DistrictVotes, PartialTally
 from maskvote.aggregation.tally import build_tally
-from maskvote.cloud import commands
+from maskvote.cloud import commands, handover
 from maskvote.model.settings import create_settings
 from maskvote.protocol.backhaul_messages import SummaryRequest, TallyRequest
 from maskvote.protocol.bitmaps import decode_bitmap
@@ -169,3 +171,16 @@ def test_tally_that_was_begun_early_equals_one_counted_at_once(changes_payload):
     payloads[:5] ^= changes_payload
     assert count_votes(slice(None), partial_tally) == count_votes(slice(None), fresh := PartialTally())
     assert np.array_equal(partial_tally.sums, fresh.sums)
+
+
+def test_successor_whose_processor_fits_other_probes_repeats_both_passes(monkeypatch):
+    class OtherProcessorRule(RobustRule):
+        def fit_probes(self, *arguments):
+            first_pass = super().fit_probes(*arguments)
+            return replace(first_pass, shared_probes=first_pass.shared_probes[::-1])
+
+    monkeypatch.setattr(handover, "get_rule", lambda settings: OtherProcessorRule(settings, RuleConfig()))
+    cluster, sent = start_distant_cluster()
+    cluster.find_leader().pause()
+    commit_rounds(cluster, 1)
+    assert any(isinstance(message, SummaryRequest) for message in sent)

@@ -234,3 +234,16 @@ def test_no_acknowledged_label_or_alarm_is_lost_while_nodes_fail(seed, monkeypat
     assert sum(event["label_count"] for event in field.list_events("labels_received")) == len(
         field.take_snapshot().labels
     )
+
+
+def test_an_alarm_that_is_repeated_before_the_clips_are_scored_does_not_make_its_sensor_silent():
+    field = FieldCluster()
+    field.hear_nights(0, is_leak=False)
+    field.wait_until(lambda: field.take_snapshot().statuses["night"][0])
+    field.hear_nights(0, is_leak=True)
+    field.sensors[0].host.flush()
+    field.sensors[0].kill()
+    field.sensors[0].boot()
+    field.wait_until(lambda: field.list_alarm_states()[0])
+    field.cluster.scheduler.run_for(5)
+    assert not field.take_snapshot().is_silent[0]

@@ -6,6 +6,7 @@ import pytest
 from maskvote.errors import InputError
 from maskvote.recordings.dates import DateOrder
 from maskvote.recordings.label_files import read_label_file
+from maskvote.recordings.tables import write_table
 
 
 def read_ranges(tmp_path, *ranges, order=None, zone=UTC):
@@ -76,3 +77,11 @@ def test_times_zones_and_single_instants(tmp_path):
 def test_an_unclear_date_is_refused_with_its_cell(tmp_path, ranges, message):
     with pytest.raises(InputError, match=message):
         read_ranges(tmp_path, *ranges)
+
+
+def test_identifier_that_the_csv_output_escapes_is_read_back(tmp_path):
+    with (path := tmp_path / "labels.csv").open("w") as file:
+        write_table(
+            file, ["sensor_id", "start", "end", "label"], [("+4670", "2031-02-20", "2031-03-02", "leak")]
+        )
+    assert read_label_file(path, 10).sensors == ["+4670"]

@@ -80,7 +80,7 @@ def _restore_log(session: ChangeSession, data: bytes) -> None:
     except StalledError as error:
         advice = (
             "A restore requires all three cloud nodes to be running and connected, and 60% of the gateways. "
-            "If more gateways are lost for good, `maskvote nodes override-quorum` within an hour also "
+            "If more gateways are permanently lost, `maskvote nodes override-quorum` within an hour also "
             "restores this backup."
         )
         if registry is not None:

@@ -76,7 +76,7 @@ def run_revoke_command(session: ChangeSession, gateways: GatewaysArgument) -> No
 def run_override_command(
     session: ChangeSession,
     gateways: GatewaysArgument,
-    confirm: Annotated[bool, typer.Option("--confirm", help="The gateways are lost for good.")] = False,
+    confirm: Annotated[bool, typer.Option("--confirm", help="The gateways are permanently lost.")] = False,
 ) -> None:
     """Revoke lost gateways when too few remain for a quorum."""
     from maskvote.cloud.api.recovery_client import OverrideRequest
@@ -85,7 +85,7 @@ def run_override_command(
     if not confirm:
         raise InputError(
             "an override revokes these gateways without their quorum; while it runs, the log survives only "
-            "one old or empty cloud disk. If they are lost for good, add --confirm"
+            "one old or empty cloud disk. If they are permanently lost, add --confirm"
         )
     commit_recovery(session, OverrideRequest(gateways=indexes), f"Gateways revoked: {len(indexes)}.")
     _report_health(session)

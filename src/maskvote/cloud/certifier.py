@@ -59,10 +59,10 @@ class Certifier:
         self._build_certificates()
 
     def sign_proposal(self, leader: str, entry: Entry) -> None:
-        """Sign for the leader alone, which uses the signature only after the commit and saves a round
-        trip."""
+        """Sign a stored proposal for the leader alone, which uses it after the commit."""
         if (
             entry.parent_index == self._state.log.commit_index
+            and self._state.log.is_entry_accepted(entry)
             and (record := decode_record(entry.record)).version
         ):
             self._host.send(

@@ -14,7 +14,7 @@ from maskvote.aggregation.rounds import complete_round, get_rule
 from maskvote.aggregation.rule import FirstPass
 from maskvote.aggregation.weights import concatenate_voters
 from maskvote.cloud.assignments import get_district_gateways
-from maskvote.cloud.handover import Handover
+from maskvote.cloud.handover import Handover, compute_probes_hash
 from maskvote.cloud.invitations import get_invited_sensors
 from maskvote.cloud.publisher import Publisher, get_round_plan
 from maskvote.cloud.report_pass import DistrictReport, ReportPass
@@ -288,18 +288,18 @@ class Collection:
         if (first_pass := self._call_rule(partial(self._rule.fit_probes, *inputs))) is None:
             return
         if self.is_early and self._publisher.is_redundant():
-            self._share_summaries(summaries)
+            self._share_summaries(summaries, compute_probes_hash(first_pass))
         self._request_tallies(first_pass)
         if self.is_early:
             self._host.record_event("early_pass_ended", round_number=self._key.round_number, has_probes=True)
 
-    def _share_summaries(self, summaries: Mapping[int, Report]) -> None:
+    def _share_summaries(self, summaries: Mapping[int, Report], probes_hash: bytes) -> None:
         self._is_broadcast, reports = True, []
         for index, report in sorted(summaries.items()):
             fields = report.voters, report.is_merged, report.content, report.abstention_count
             reports.append((report.gateway, SummaryReport(self._key, self._id, index, *fields)))
         clouds = [get_cloud_name(index) for index in range(CLOUD_NODE_COUNT)]
-        self._host.broadcast(clouds, EarlySummaries(self._key, self._attempt, self._id, reports))
+        self._host.broadcast(clouds, EarlySummaries(self._key, self._attempt, self._id, reports, probes_hash))
 
     def _request_tallies(self, first_pass: FirstPass) -> None:
         self._first_pass = first_pass

@@ -60,8 +60,13 @@ def build_command_change(
     parts = _build_parts(state, anchor, request.command)
     learning, next_fleet = parts.get("learning"), parts.get("next_fleet")
     next_parameters = parts.get("next_parameters")
+    has_pending_strata = (
+        isinstance(request.command, commands.ImportLabels) and state.next_fleet.strata != state.fleet.strata
+    )
     # After the last round of a schedule no version would follow to adopt the change.
-    if (next_fleet or next_parameters) and (request.is_immediate or not state.version.is_training):
+    if (next_fleet or next_parameters or has_pending_strata) and (
+        request.is_immediate or not state.version.is_training
+    ):
         learning = state.learning
     # A partner may not hear of a revocation in time, and go on accepting the revoked gateway's votes.
     if state.version.is_training and _revokes_gateway_key(state, parts.get("topology")):

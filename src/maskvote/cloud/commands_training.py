@@ -40,6 +40,8 @@ def _refuse_lost_entry(state: ClusterState, version_number: int) -> Iterator[Non
 
 
 def find_version(state: ClusterState, number: int) -> Version:
+    if number == state.version.number:  # Compaction may have dropped its entry, as during a long pause.
+        return state.version
     with _refuse_lost_entry(state, number):
         data = read_version_entry(state.log, number)
     record = None if data is None else decode_record(data)
@@ -77,6 +79,12 @@ def build_recovery_change(state: ClusterState, now_s: float) -> Change:
     version = parts["version"]
     assert isinstance(version, Version)
     number, job, deployed = version.number, state.release_job, state.releases.deployed
+    if (unapproved := state.releases.unapproved) is not None:  # A lost release may have a higher number.
+        earlier = unapproved.release.number
+        note = (
+            f"version {earlier} is not released: after a restore, `maskvote rollback {earlier}` approves it"
+        )
+        parts["releases"] = msgspec.structs.replace(state.releases, unapproved=None, note=note)
     if job is not None and (job.is_forced or deployed is None):
         parts["release_jobs"] = [msgspec.structs.replace(job, version_number=number)]
     elif deployed is not None:

@@ -3,10 +3,13 @@
 import logging
 from dataclasses import dataclass, field
 
+import msgspec
+
 from maskvote.aggregation.rounds import get_rule
 from maskvote.aggregation.rule import FirstPass
 from maskvote.cloud.publisher import get_round_plan
 from maskvote.cloud.state import ClusterState
+from maskvote.consensus.chain import compute_hash
 from maskvote.protocol.backhaul_messages import EarlySummaries, TallyReport
 from maskvote.protocol.bitmaps import decode_bitmap
 
@@ -23,10 +26,14 @@ class Handover:
     tallies: dict[tuple[int, int], TallyReport] = field(default_factory=dict)
 
 
+def compute_probes_hash(first_pass: FirstPass) -> bytes:
+    return compute_hash(msgspec.msgpack.encode((first_pass.shared_probes, first_pass.district_probes)))
+
+
 def create_handover(
     state: ClusterState, summaries: EarlySummaries, part_hashes: tuple[bytes, ...]
 ) -> Handover | None:
-    """Fit the probes as the leader did. Return None if this node is on another round, or the rule fails."""
+    """Fit the probes as the leader did. Return None if this node is on another round, or gets other ones."""
     if summaries.key != state.round_key:
         return None
     reports = [report for _, report in summaries.reports]
@@ -40,5 +47,8 @@ def create_handover(
         first_pass = get_rule(state.parameters.settings).fit_probes(get_round_plan(state), contents, voters)
     except Exception:  # A failover then runs both passes.
         logger.exception("cannot fit the probes of round %d", summaries.key.round_number)
+        return None
+    # Another processor can round differently, and the tallies fit only the probes that the gateways got.
+    if compute_probes_hash(first_pass) != summaries.probes_hash:
         return None
     return Handover(summaries, first_pass, part_hashes)

@@ -94,6 +94,7 @@ class CloudNode:
         self._certifier = Certifier(host, self.state, self.index, self.anchor.cluster_id, signing_key)
         self._publisher: Publisher = Publisher(
             host,
+            credentials.identity.name,
             self.state,
             self._certifier,
             self._fan_out,

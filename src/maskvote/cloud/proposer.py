@@ -3,7 +3,6 @@
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from itertools import accumulate
 
 import msgspec
 
@@ -23,6 +22,7 @@ from maskvote.runtime.host import Host, Timer
 
 ChangeBuilder = Callable[[ClusterState], Change]
 DoneCallback = Callable[[int | Exception], None]
+Batches = dict[str, list[UncountedVote]]  # by gateway name
 # Uncounted votes wait for an entry to travel in before they get their own. The wait doubles with each such
 # entry of a round, up to a share of the period, because every entry costs each gateway a header and a sync.
 # After a full entry it is the minimum again.
@@ -30,6 +30,8 @@ MIN_UNCOUNTED_DELAY_S, MAX_UNCOUNTED_DELAY_PERIODS = 0.25, 0.1
 # A vote takes about 5 us of the event loop. A leader that exceeded election_timeout_s on an entry would
 # be replaced before its receipts, and its successor would get the same votes (journal/promise-check.md).
 MAX_UNCOUNTED_PER_ENTRY = 16384
+# Sensors can declare votes of any round, and each lookup reads about 11 entries.
+MAX_LOOKUPS_PER_STEP = 32
 
 
 class NotLeaderError(RuntimeError):
@@ -40,7 +42,7 @@ class NotLeaderError(RuntimeError):
 class Proposal:
     index: int
     on_done: DoneCallback | None
-    uncounted: dict[str, list[UncountedVote]] = field(default_factory=dict)
+    uncounted: Batches = field(default_factory=dict)
 
 
 class Proposer:
@@ -49,7 +51,10 @@ class Proposer:
     ) -> None:
         self._host, self._state, self._coordinator, self._publisher = host, state, coordinator, publisher
         self._commands: deque[tuple[ChangeBuilder, DoneCallback]] = deque()
-        self._uncounted: dict[str, list[UncountedVote]] = {}
+        self._uncounted: Batches = {}
+        self._bitmaps: dict[
+            int, bytes | None
+        ] = {}  # by round: its counted sensors, or None without its entry
         self._uncounted_timer: Timer | None = None
         self._uncounted_delay_s = MIN_UNCOUNTED_DELAY_S
         self._in_flight: Proposal | None = None
@@ -105,7 +110,7 @@ class Proposer:
         if self._in_flight is not None and self._in_flight.on_done is not None:
             callbacks.append(self._in_flight.on_done)
         self._commands.clear()
-        self._uncounted, self._in_flight = {}, None
+        self._uncounted, self._bitmaps, self._in_flight = {}, {}, None
         for on_done in callbacks:
             self._notify_submitter(on_done, NotLeaderError("this cloud node is not the leader"))
 
@@ -119,17 +124,20 @@ class Proposer:
         self._uncounted_timer = None
         log = self._state.log
         is_idle = log.can_propose and self._in_flight is None
-        if self._uncounted and is_idle and self._coordinator.get_phase() not in ("report", "commit"):
-            self._propose_change(Change(), None)
+        is_due = is_idle and self._coordinator.get_phase() not in ("report", "commit")
+        if is_due and (uncounted := self._resolve_uncounted_batches()):
+            self._propose_change(Change(), None, uncounted)
             max_delay_s = MAX_UNCOUNTED_DELAY_PERIODS * self._state.parameters.round_period_s
             delay_s = 0 if self._uncounted else min(2 * self._uncounted_delay_s, max_delay_s)
             self._uncounted_delay_s = max(MIN_UNCOUNTED_DELAY_S, delay_s)
         self._schedule_uncounted_entry()
 
-    def _propose_change(self, change: Change, on_done: DoneCallback | None) -> None:
+    def _propose_change(
+        self, change: Change, on_done: DoneCallback | None, uncounted: Batches | None = None
+    ) -> None:
         part = change.parts.get("version")
         version = part if isinstance(part, Version) else None
-        uncounted = self._mark_counted_votes(self._select_uncounted_batches())
+        uncounted = uncounted or self._resolve_uncounted_batches()
         recorded = self._select_uncounted_votes([vote for votes in uncounted.values() for vote in votes])
         index = self._state.log.propose(
             *encode_change(self._state, change, self._host.schedule_clock.get_time_s(), recorded)
@@ -145,51 +153,45 @@ class Proposer:
         self._uncounted_timer, self._uncounted_delay_s = None, MIN_UNCOUNTED_DELAY_S
         self._schedule_uncounted_entry()
 
-    def _select_uncounted_batches(self) -> dict[str, list[UncountedVote]]:
-        """Return the oldest batches, up to MAX_UNCOUNTED_PER_ENTRY votes in all."""
-        vote_counts = accumulate(map(len, self._uncounted.values()))
-        return {
-            peer: votes
-            for (peer, votes), vote_count in zip(self._uncounted.items(), vote_counts, strict=True)
-            if vote_count <= MAX_UNCOUNTED_PER_ENTRY
-        }
+    def _load_round_bitmaps(self) -> set[int]:
+        """Look up some rounds of the queued votes, latest first, and return those that are still unknown.
 
-    def _mark_counted_votes(self, batches: dict[str, list[UncountedVote]]) -> dict[str, list[UncountedVote]]:
-        """Mark the votes that a bitmap has: a gateway knows only each sensor's latest counted round.
-
-        Each round is looked up once for all `batches`, since an entry can take 0.1 s to decode. A batch waits
-        while the entry of one of its rounds is repaired. If that entry is gone, the outcome is unknown.
+        A round stays unknown while its entry is repaired.
         """
-        log, damaged_rounds = self._state.log, set()
-        bitmaps: dict[int, bytes] = {}
-        for round_number in {vote.round_number for votes in batches.values() for vote in votes}:
+        log, last_round = self._state.log, self._state.version.number
+        rounds = {vote.round_number for votes in self._uncounted.values() for vote in votes}
+        rounds = {number for number in rounds if 1 <= number <= last_round}
+        bitmaps = self._bitmaps = {number: self._bitmaps[number] for number in rounds & self._bitmaps.keys()}
+        for number in sorted(rounds - bitmaps.keys(), reverse=True)[:MAX_LOOKUPS_PER_STEP]:
             try:
-                data = (
-                    read_version_entry(log, round_number)
-                    if 1 <= round_number <= self._state.version.number
-                    else None
-                )
+                data = read_version_entry(log, number)
             except (CompactedVersionError, DamagedEntryError) as error:
-                if isinstance(error, DamagedEntryError) and not log.is_entry_lost(error.index):
-                    damaged_rounds.add(round_number)
+                if isinstance(error, CompactedVersionError) or log.is_entry_lost(error.index):
+                    bitmaps[number] = None
                 continue
             record = None if data is None else decode_record(data).round
-            bitmaps[round_number] = record.counted if record else b""
+            bitmaps[number] = record.counted if record else b""
+        return rounds - bitmaps.keys()
 
-        def resolve_vote(vote: UncountedVote) -> UncountedVote:
-            if vote.round_number not in bitmaps:
-                return msgspec.structs.replace(vote, outcome=Outcome.UNKNOWN)
-            is_counted = is_bit_set(bitmaps[vote.round_number], vote.sensor_index)
-            return msgspec.structs.replace(vote, outcome=Outcome.COUNTED) if is_counted else vote
+    def _resolve_uncounted_batches(self) -> Batches:
+        """Return the oldest batches whose rounds are known, up to MAX_UNCOUNTED_PER_ENTRY votes in all."""
+        unknown_rounds, batches, vote_count = self._load_round_bitmaps(), {}, 0
+        for peer, votes in self._uncounted.items():
+            if unknown_rounds.isdisjoint(vote.round_number for vote in votes):
+                if (vote_count := vote_count + len(votes)) > MAX_UNCOUNTED_PER_ENTRY:
+                    break
+                batches[peer] = list(map(self._resolve_vote, votes))
+        return batches
 
-        return {
-            peer: list(map(resolve_vote, votes))
-            for peer, votes in batches.items()
-            if damaged_rounds.isdisjoint(vote.round_number for vote in votes)
-        }
+    def _resolve_vote(self, vote: UncountedVote) -> UncountedVote:
+        """Mark a vote that its round counted: a gateway knows only each sensor's latest counted round."""
+        if (bitmap := self._bitmaps.get(vote.round_number)) is None:
+            return msgspec.structs.replace(vote, outcome=Outcome.UNKNOWN)
+        is_counted = is_bit_set(bitmap, vote.sensor_index)
+        return msgspec.structs.replace(vote, outcome=Outcome.COUNTED) if is_counted else vote
 
     def _select_uncounted_votes(self, votes: list[UncountedVote]) -> tuple[UncountedVote, ...]:
-        """Keep the late and lost votes of ended rounds. `votes` come from _mark_counted_votes."""
+        """Keep the late and lost votes of ended rounds. `votes` come from _resolve_vote."""
         last_round, sensor_count = self._state.version.number, self._state.next_fleet.sensor_count
         selected = {
             vote

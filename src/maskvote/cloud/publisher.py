@@ -121,6 +121,7 @@ class Publisher:
     def __init__(
         self,
         host: Host,
+        name: str,
         state: ClusterState,
         certifier: Certifier,
         fan_out: FanOut,
@@ -129,7 +130,7 @@ class Publisher:
     ) -> None:
         self._host, self._state, self._certifier = host, state, certifier
         self._get_schedule, self._on_available = get_schedule, on_available
-        self._fan_out = fan_out
+        self._name, self._fan_out = name, fan_out
         self.sessions: dict[int, GatewaySession] = {}
         self._published: tuple[bytes, ...] | None = None
         self._measured_version: int | None = None
@@ -186,7 +187,11 @@ class Publisher:
                 self._fan_out.send_directly(session.name, self._get_schedule())
         if session.sent_update is None or session.assignment_digest is None:
             session.assignment_digest = state.assignment_digest
-        if not was_available:
+        # A deposed leader's update can arrive after this node's, and an idle cluster sends no further one.
+        needs_repeat = state.leader != self._name and state.nonce is None and self.is_responsive(gateway)
+        if needs_repeat:
+            session.sent_release = None
+        if needs_repeat or not was_available:
             self._update_gateways([gateway])
 
     def publish_state(self) -> None:

@@ -9,6 +9,7 @@ from maskvote.consensus.part_view import PartUpgrade, PartView
 from maskvote.consensus.snapshot import MANIFEST_PART, RETAINED_ENTRY_COUNT, Snapshot, compact_manifest
 from maskvote.consensus.storage import DamagedEntryError, LogStorage
 from maskvote.errors import InputError
+from maskvote.protocol.log_messages import Entry
 
 MAX_ENTRY_SIZE_BYTES = 255 * 2**20
 
@@ -67,6 +68,10 @@ class LogReader:
         """Like `get_record`, but a damaged entry also gives None."""
         entry = self._storage.read_entry(index) if index in self._snapshot.hashes else None
         return None if entry is None else entry.record
+
+    def is_entry_accepted(self, entry: Entry) -> bool:
+        """Return whether this node has stored `entry` as the proposal for the next slot."""
+        return self._storage.accepted == entry
 
     def has_part(self, name: str) -> bool:
         return name in self._get_part_view().parts

@@ -118,7 +118,7 @@ class Fetcher:
 
     def _add_entries(self, peer: int, reply: Entries) -> bool:
         absent, links = self.absent_indexes[peer], self._storage.links
-        has_news = not absent.issuperset(reply.absent_indexes) or any(
+        has_progressed = not absent.issuperset(reply.absent_indexes) or any(
             entry.index not in links or links[entry.index].hash != entry.hash for entry in reply.committed
         )
         absent.update(reply.absent_indexes)
@@ -131,8 +131,8 @@ class Fetcher:
             and reply.accepted != self._peer_accepted
             and is_entry_intact(reply.accepted)
         ):
-            self._peer_accepted, has_news = reply.accepted, True
-        return has_news
+            self._peer_accepted, has_progressed = reply.accepted, True
+        return has_progressed
 
     def _add_chunk(self, chunk: PartChunk) -> bool:
         if chunk.part_hash != self._part_hash:

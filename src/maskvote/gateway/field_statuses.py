@@ -55,7 +55,8 @@ class StatusForwarder:
         row = self._rows.get(sensor_index) or bytes(STATUS_ROW.itemsize)
         _, contact_s, *progress = _CONTACT.unpack_from(row)
         encoded_status = row[CONTACT_SIZE_BYTES:]
-        if (status := request.status) is not None:
+        # A status without nights may only carry alarm events. The earlier nights then age as usual.
+        if (status := request.status) is not None and (status.night_bins or not any(encoded_status)):
             night = max(0, now_s // NIGHT_LENGTH_S - status.night_age) if status.night_bins else 0
             encoded_status = _STATUS.pack(
                 now_s,

@@ -77,8 +77,7 @@ class GatewayNode:
 
     def handle_disconnect(self, peer: str) -> None:
         self._peers.pop(peer, None)
-        if peer == self.intake.leader:
-            self.intake.set_leader(None)
+        self._forget_leader(peer)
         self.intake.field.statuses.handle_disconnect(peer)
         self._districts.stop_exchanges(peer)
         self._check_catch_up()
@@ -97,8 +96,7 @@ class GatewayNode:
                 self.intake.apply_schedule(message)
                 self._send_state(tuple(name for name in CLOUD_NAMES if name != peer))
             case messages.Resignation():
-                if peer == self.intake.leader:
-                    self.intake.set_leader(None)
+                self._forget_leader(peer)
             case messages.RoundPreparation():
                 self._reporter.handle_preparation(message)
                 self._finish_update()
@@ -126,6 +124,12 @@ class GatewayNode:
             "connected_partners": sum(name not in CLOUD_NAMES for name in self._peers),
             "channel_occupancy": self.intake.radio_meter.use.channel_occupancy,
         }
+
+    def _forget_leader(self, peer: str) -> None:
+        """If the update of `peer` came after its successor's, the successor must repeat its own."""
+        if peer == self.intake.leader:
+            self.intake.set_leader(None)
+            self._finish_update()
 
     def _handle_partner_message(self, peer: str, message: messages.GatewayToGatewayMessage) -> None:
         district = self._districts.get_district(message.district)
@@ -301,5 +305,6 @@ class GatewayNode:
             self.intake.radio_meter.use,
             messages.get_release_key(self._held.release),
             None if schedule is None else replace(schedule, remaining_s=self.intake.get_remaining_s()),
+            self.intake.leader,
         )
         self.host.broadcast(clouds, state)

@@ -1,25 +1,16 @@
 """The durable votes of the open round."""
 
-import msgspec
-
 from maskvote.gateway.storage import VOTE_TABLE as VOTE_TABLE
 from maskvote.gateway.storage import load_rows, save_row
 from maskvote.runtime.host import Host
-from maskvote.runtime.store import Store
 
 SENSOR_INDEX_BITS = 32
 
 Payloads = dict[int, bytes]  # by sensor index
-_BATCH_DECODER = msgspec.msgpack.Decoder(Payloads)
 
 
 def get_vote_key(round_number: int, index: int) -> int:
     return round_number << SENSOR_INDEX_BITS | index
-
-
-def read_batches(store: Store, round_number: int) -> list[Payloads]:
-    rows = store.scan(VOTE_TABLE, get_vote_key(round_number, 0), get_vote_key(round_number + 1, 0))
-    return [_BATCH_DECODER.decode(row) for _, row in rows]
 
 
 class VoteLog:

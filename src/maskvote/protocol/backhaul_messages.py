@@ -110,6 +110,7 @@ class GatewayState(Message, frozen=True, tag=50):
 
     `release_key` is the held release's number and key generation. `schedule` is the open round on the
     gateway's monotonic clock, which a new leader adopts; it is None until a leader has sent one in this boot.
+    `leader` sent the last RoundUpdate, and has not resigned.
     """
 
     version_number: int
@@ -119,6 +120,7 @@ class GatewayState(Message, frozen=True, tag=50):
     radio_use: RadioUse
     release_key: tuple[int, int] | None = None
     schedule: "RoundSchedule | None" = None
+    leader: Annotated[str, msgspec.Meta(max_length=16)] | None = None
 
 
 class RoundSchedule(Message, frozen=True, tag=51):
@@ -223,12 +225,16 @@ class TallyReport(Message, frozen=True, tag=57):
 
 
 class EarlySummaries(Message, frozen=True, tag=68):
-    """The reports of a first pass before the deadline, each with its gateway, for the leader's successor."""
+    """The reports of a first pass before the deadline, each with its gateway, for the leader's successor.
+
+    `probes_hash` identifies the probes that the leader fitted to them.
+    """
 
     key: RoundKey
     attempt: int
     collection_id: int
     reports: list[tuple[int, SummaryReport]]
+    probes_hash: bytes = b""
 
 
 class UncountedVotes(Message, frozen=True, tag=58):

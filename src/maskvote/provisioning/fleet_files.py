@@ -9,13 +9,12 @@ from maskvote.cloud.commands import MAX_DISTRICT_COUNT, MAX_GATEWAY_COUNT, MAX_S
 from maskvote.errors import InputError
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name, get_gateway_name
 from maskvote.provisioning.addresses import NodeAddresses, find_address_problem
-from maskvote.recordings.tables import Table, read_table, sort_naturally
+from maskvote.recordings.tables import Table, read_table, sort_naturally, unescape_cells
 
 GATEWAY_COLUMNS = ("primary_gateway", "standby_gateway")
 BIND_COLUMNS = ("bind_address", "client_bind_address", "metrics_bind_address")
 
 _GATEWAY = re.compile(r"(?:gateway[\s_-]*)?([0-9]{1,9})(?:[.,]00?)?", re.IGNORECASE)
-_ESCAPED_FORMULA = re.compile(r"'[=+@-]")
 _NODE = re.compile(r"(cloud|gateway)[\s_-]*([0-9]{1,9})", re.IGNORECASE)
 
 
@@ -75,9 +74,7 @@ def _read_gateway_column(table: Table, column: str, districts: list[str]) -> dic
 
 
 def read_sensor_names(path: Path) -> list[str]:
-    """Return the column sensor_id, without the apostrophe that `write_table` puts before +4670."""
-    names = read_table(path, ("sensor_id",)).parse_identifiers("sensor_id")
-    return [name[1:] if _ESCAPED_FORMULA.match(name) else name for name in names]
+    return unescape_cells(read_table(path, ("sensor_id",)).parse_identifiers("sensor_id"))
 
 
 def read_nodes_file(path: Path, gateway_count: int) -> tuple[list[NodeAddresses], list[NodeAddresses]]:

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.recordings.dates import SERIAL_DAY, DateOrder, parse_dates
-from maskvote.recordings.tables import read_table
+from maskvote.recordings.tables import read_table, unescape_cells
 
 LABEL_CHOICES = {value.name.lower(): value for value in reversed(LabelValue)}
 
@@ -29,7 +29,8 @@ def read_label_file(
         raise table.create_error(
             max_row_count, "sensor_id", f"is past the limit of {max_row_count:,} rows; split the file"
         )
-    sensors, values = table.parse_identifiers("sensor_id"), table.parse_choices("label", LABEL_CHOICES)
+    sensors = unescape_cells(table.parse_identifiers("sensor_id"))
+    values = table.parse_choices("label", LABEL_CHOICES)
     times = parse_dates(table, ["start", "end"], order)
     # Databases and data frames export dates with the time 00:00:00.
     has_only_dates = all(value.time() == time.min for value in times.values() if value.tzinfo is None)

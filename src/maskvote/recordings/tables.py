@@ -257,6 +257,11 @@ def _escape_formula(value: object) -> object:
     return f"'{value}" if is_formula else value
 
 
+def unescape_cells(cells: Iterable[str]) -> list[str]:
+    """Remove the apostrophe that `write_table` puts before a string such as +4670."""
+    return [cell[1:] if cell.startswith(("'=", "'+", "'@", "'-")) else cell for cell in cells]
+
+
 def write_table(file: TextIO, header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
     """Write CSV. A string that a spreadsheet would evaluate gets a leading apostrophe; numbers do not."""
     plain = csv.writer(file, lineterminator="\n")

@@ -56,6 +56,8 @@ class _AlarmRow(msgspec.Struct, array_like=True):
     latest: _PendingEvent = _PendingEvent(AlarmMark(), 0, 0)
     pending: list[_PendingEvent] = []
     nights: list[Night] = []
+    scored_release: int = 0
+    evaluation: tuple[int, ...] = ()
 
 
 class FieldState:
@@ -63,10 +65,8 @@ class FieldState:
 
     __slots__ = (
         "_alarms",
-        "_evaluation",
         "_gateway_indexes",
         "_labels",
-        "_scored_release",
         "_sent_statuses",
         "_store",
         "uninformed_gateways",
@@ -76,8 +76,6 @@ class FieldState:
         self._store, self._gateway_indexes = store, gateway_indexes
         self._labels = store.load_row(LABEL_TABLE, _LabelRow) or _LabelRow()
         self._alarms = store.load_row(ALARM_TABLE, _AlarmRow) or _AlarmRow()
-        self._scored_release = 0
-        self._evaluation: tuple[int, ...] = ()
         self._sent_statuses: dict[int, tuple[bytes, Status]] = {}
         self.uninformed_gateways = gateway_indexes if self._alarms.pending and self.alarm_state else ()
 
@@ -111,8 +109,10 @@ class FieldState:
     ) -> None:
         """Update the nights, the alarm and the evaluation from all clips, as `release` scores them."""
         row, bins = self._alarms, compute_score_bins(scores, release.publication.threshold)
-        self._scored_release = release.number
-        self._evaluation = self._count_outcomes(times_s, bins > THRESHOLD_BIN, label_values)
+        evaluation = self._count_outcomes(times_s, bins > THRESHOLD_BIN, label_values)
+        if (row.scored_release, row.evaluation) != (release.number, evaluation):
+            row.scored_release, row.evaluation = release.number, evaluation
+            self._store.save_row(ALARM_TABLE, row)
         # After the clock has stepped back, the latest clips are not those with the highest times.
         is_past = times_s <= self._get_time_s() + messages.NIGHT_LENGTH_S
         rows = is_past if is_past.any() else ~is_past
@@ -128,7 +128,7 @@ class FieldState:
     def build_status(self, gateway_index: int, session_id: bytes, held_release: int) -> Status | None:
         """Return None if there is nothing to report, or if this session has already carried it."""
         row, now_s = self._alarms, self._get_time_s()
-        is_scored = self._scored_release == held_release > 0
+        is_scored = row.scored_release == held_release > 0
         nights = row.nights if is_scored else []
         if not is_scored and not row.pending and not self.uninformed_gateways:
             return None
@@ -144,7 +144,7 @@ class FieldState:
             _clamp(night_age, MAX_STATUS_COUNT),
             bytes(bins).rstrip(b"\0"),
             uncertain_nights,
-            self._evaluation if is_scored else (0, 0, 0, 0),
+            row.evaluation if is_scored else (0, 0, 0, 0),
             tuple(
                 AlarmEvent(event.mark, _clamp(now_s - event.start_s, messages.MAX_TIME_S), event.score_bin)
                 for event in events

@@ -31,7 +31,7 @@ from maskvote.training.vote import encode_vote
 SCORES_FILE_NAME = "scores.csv"
 MAX_SCAN_INTERVAL_S = 60.0
 SCAN_SLICE_S = 0.05
-MAX_FIRST_SCAN_WAIT_S = 10.0  # The first wake waits this long to learn whether the sensor can vote.
+MAX_FIRST_SCAN_WAIT_S = 10.0  # The first wake waits this long for the labels and scores of new clips.
 SCRUB_INTERVAL_S = 86400.0
 MAX_VOTE_CLIPS_PER_CLASS = 256
 
@@ -171,7 +171,6 @@ class SensorProcess:
         yield from self._files.scan_directory()
         clips = self._files.clips
         agent.is_abstaining = not can_vote(self._settings, self._select_vote_clips()[0])
-        self._start_scheduler()
         while (release := agent.models.get_scoring_model()) is not None and (
             self._scored is None or self._scored[0] != release or self._scored[1] is not clips
         ):
@@ -190,3 +189,4 @@ class SensorProcess:
                 release, clips.times_s, result.scores, result.is_uncertain, label_values
             )
             self._scheduler.report_alarm()
+        self._start_scheduler()

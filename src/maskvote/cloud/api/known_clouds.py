@@ -1,11 +1,11 @@
 """An operator's record of the cloud nodes' newest keys and addresses, kept in the operator's bundle."""
 
-import tempfile
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
+from maskvote.atomic_files import write_file
 from maskvote.cloud.operators import CloudRegistry
 from maskvote.errors import InputError
 from maskvote.protocol.keys import Identity, get_cloud_name
@@ -25,10 +25,8 @@ class KnownClouds:
             return
         self.registry = max(self._read_registry(), offered, key=_get_generation)
         # A read-only bundle still works, but then each command has to learn the replacement again.
-        with suppress(OSError):
-            with tempfile.NamedTemporaryFile(dir=self.path.parent, prefix=FILE_NAME, delete=False) as file:
-                file.write(msgspec.json.encode(self.registry))
-            Path(file.name).replace(self.path)
+        with suppress(InputError):
+            write_file(self.path, msgspec.json.encode(self.registry), is_private=True)
 
     def is_replaced(self, identity: Identity) -> bool:
         return self.registry is not None and any(

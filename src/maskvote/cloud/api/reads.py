@@ -64,12 +64,13 @@ class Reader:
         """It answers without a quorum too, and then says that the view may be old."""
         if not parse_integer(request, "confirm", 1, 0, 1):
             return await self._fetch_leader_status()
-        return await self._confirm_status()
+        return await self._confirm_status(request)
 
-    async def _confirm_status(self) -> views.Status:
+    async def _confirm_status(self, request: web.Request) -> views.Status:
         is_current = await pass_read_barrier(self._node, STATUS_BARRIER_TIMEOUT_S)
         status = await self._fetch_leader_status()
         if is_current:
+            await authorize_request(self._node, request, "read-only", is_current=True)
             return msgspec.structs.replace(status, is_current=True)
         health = "degraded" if status.health == "healthy" else status.health
         return msgspec.structs.replace(status, health=health, reason=f"{status.reason}; {UNCONFIRMED_NOTE}")
@@ -93,8 +94,8 @@ class Reader:
                 self._node.host.counters["status_relay_failures"] += 1
         return build_status(self._node)
 
-    async def get_overview(self, _: web.Request) -> views.Overview:
-        status, state = await self._confirm_status(), self._state
+    async def get_overview(self, request: web.Request) -> views.Overview:
+        status, state = await self._confirm_status(request), self._state
         time_s = self._node.host.schedule_clock.get_time_s()
         if not status.is_current:
             return views.Overview(status, time_s)
@@ -214,9 +215,13 @@ class Reader:
         return self._overview[1]
 
     async def _collect_overview_data(self) -> OverviewData:
-        self._latest_data = (
-            await queries.list_versions(self._state, OVERVIEW_VERSION_COUNT),
-            await queries.list_districts(self._state),
-            await queries.find_suspects(self._state, OVERVIEW_SUSPECT_COUNT),
-        )
+        try:
+            self._latest_data = (
+                await queries.list_versions(self._state, OVERVIEW_VERSION_COUNT),
+                await queries.list_districts(self._state),
+                await queries.find_suspects(self._state, OVERVIEW_SUSPECT_COUNT),
+            )
+        except Exception:
+            self._overview = None  # The repair of a damaged entry is not a commit.
+            raise
         return self._latest_data

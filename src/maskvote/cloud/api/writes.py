@@ -74,7 +74,11 @@ async def run_command(node: CloudNode, request: web.Request, operator: Operator)
         await prepare_import(node.state, body.command)
 
     def build_change(state: ClusterState) -> Change:
-        return build_command_change(state, node.anchor, operator, body, node.host.schedule_clock.get_time_s())
+        # A delayed round may never close without the change, as when its invited sensors do not exist.
+        is_immediate = body.is_immediate or node.get_status().is_delayed
+        effective = msgspec.structs.replace(body, is_immediate=is_immediate)
+        now_s = node.host.schedule_clock.get_time_s()
+        return build_command_change(state, node.anchor, operator, effective, now_s)
 
     result = await commit_change(node, build_change)
     index = result.entry_index if isinstance(result, RepeatedCommandError) else result

@@ -1,0 +1,60 @@
+"""The first wake after a boot, which is every wake of a device that powers off."""
+
+import asyncio
+from contextlib import closing
+
+from msgspec.structs import replace
+
+from maskvote.model.clips import encode_clips
+from maskvote.runtime.store import SqliteStore
+from maskvote.sensor import local_clips, process
+from maskvote.sensor.agent import SensorAgent
+from maskvote.sensor.config import GatewayAddress, SensorConfig
+from maskvote.sensor.main import create_process_host
+from tests.provisioning.running_cluster import create_trusted_clips
+from tests.recordings.clip_files import create_model, generate_samples, write_clip
+from tests.sensor.radio_harness import RadioNetwork, get_secret, serve_udp
+
+
+def test_first_wake_has_the_status_although_the_scan_takes_many_slices(monkeypatch, tmp_path):
+    monkeypatch.setattr(process, "SCAN_SLICE_S", 0)
+    monkeypatch.setattr(process, "MAX_FIRST_SCAN_WAIT_S", 120)
+    monkeypatch.setattr(local_clips, "SCORING_BATCH_SIZE", 1)
+    network, requests = RadioNetwork(settings=replace(create_model().settings, voted_layers=())), []
+    network.commit_round()
+    network.publish_release()
+    for index in range(3):
+        write_clip(tmp_path / "recordings" / f"{index}.wav", generate_samples(index))
+    build_request = SensorAgent._build_request
+
+    def record_request(agent, client):
+        requests.append(build_request(agent, client))
+        return requests[-1]
+
+    async def run_wake(port):
+        config = SensorConfig(
+            sensor_index=1,
+            secret=get_secret(1).hex(),
+            gateways=(GatewayAddress(0, f"127.0.0.1:{port}"),),
+            state_directory=tmp_path / "state",
+            start_marker_directory=tmp_path / "started",
+            recordings_directory=tmp_path / "recordings",
+        )
+        enrollment = replace(network.enrollment, shared_clips=encode_clips(create_trusted_clips()))
+        with closing(SqliteStore(config.state_directory)) as store:
+            host, is_idle = create_process_host(store, lambda *_: None), asyncio.Event()
+            sensor = process.SensorProcess(host, config, enrollment, lambda _: is_idle.set())
+            sensor.start()
+            await asyncio.wait_for(is_idle.wait(), 120)
+            sensor.stop()
+            await asyncio.sleep(0)
+
+    async def boot_twice():
+        async with serve_udp(network) as ports:
+            for _ in range(2):
+                requests.clear()
+                await run_wake(ports[0])
+
+    monkeypatch.setattr(SensorAgent, "_build_request", record_request)
+    asyncio.run(boot_twice())
+    assert requests[0].status is not None and requests[0].status.night_bins
