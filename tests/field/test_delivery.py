@@ -5,6 +5,7 @@ import pytest
 
 from maskvote.cloud import commands, migration
 from maskvote.cloud.field import alarm_log, distribution, label_import, queries, tables
+from maskvote.cloud.state import Change
 from maskvote.field import operating_point
 from maskvote.field.nights import DEFAULT_RULE
 from maskvote.protocol import field_messages
@@ -160,6 +161,27 @@ def test_alarms_evaluation_and_silence():
     later = queries.list_alarms(field.take_snapshot(3 * NIGHT_LENGTH_S), 9)
     assert [row.state for row in later.alarms] == ["leak"] + ["silent"] * 3
     assert {row.note for row in later.alarms} == {"no radio contact"}
+
+
+def test_an_unchanged_status_is_sent_again_for_a_new_release_of_the_same_mask():
+    field = FieldCluster()
+    for _ in range(2):
+        field.run_command(commands.RollBack(1))
+        field.cluster.scheduler.run_for(10)
+        field.hear_nights(0, False)
+        field.wait_until(lambda: queries.evaluate_release(field.take_snapshot()).fleet.reporting_count == 1)
+
+
+def test_an_open_alarm_that_a_restore_has_removed_from_the_log_returns():
+    field = FieldCluster()
+    field.hear_nights(0, True)
+    field.cluster.scheduler.run_for(20)
+    outcomes, node = [], field.cluster.find_leader().node
+    node.submit_change(
+        lambda state: Change(dict.fromkeys(tables.ALARMS.list_parts(state), b"")), outcomes.append
+    )
+    field.wait_until(lambda: outcomes and (field.take_snapshot().alarms["entry"] > outcomes[0]).any())
+    assert field.list_alarm_states() == [1, 0, 0, 0]
 
 
 def test_a_gateway_that_drops_alarms_cannot_hide_one(monkeypatch):

@@ -48,7 +48,7 @@ class FieldService:
         self._position, self._is_complete, self._update_count = FieldPosition(), False, 0
         self._labels: dict[int, bytes] = {}
         self._marks: dict[int, AlarmMark] = {}
-        self._sensor_rules: dict[int, messages.AlarmRule] = {}  # from each sensor's last status
+        self._sensor_states: dict[int, tuple[messages.AlarmRule, AlarmMark]] = {}  # from the last statuses
         self._unknown_cursors: dict[int, tuple[int, int]] = {}  # (cursor, update count when first seen)
         self._is_refreshing = self._has_new_alarms = False
         self._alarm_timer: Timer | None = None
@@ -99,14 +99,17 @@ class FieldService:
         self.statuses.record_fetch(sensor_index, request, now_s)
         if (delivery := self._select_labels(sensor_index, request.label_cursor, now_s)) is not None:
             sections[Section.LABELS] = messages.encode_labels(delivery)
-        if (status := request.status) is not None:
-            mark = self._marks.get(sensor_index, AlarmMark())
+        status, mark = request.status, self._marks.get(sensor_index, AlarmMark())
+        if status is not None:
             self._add_alarms(sensor_index, status, mark, now_s)
-            needs_receipt = not status.events[0].mark.is_after(mark) if status.events else status.mark != mark
-            if needs_receipt and self._is_complete:
-                sections[Section.ALARM_RECEIPT] = messages.encode_mark(mark)
-            self._sensor_rules[sensor_index] = status.rule
-        if (rule := self._position.rule) is not None and self._sensor_rules.get(sensor_index, rule) != rule:
+            self._sensor_states[sensor_index] = status.rule, status.mark
+        sensor_rule, sensor_mark = self._sensor_states.get(sensor_index, (self._position.rule, mark))
+        needs_receipt = (
+            not status.events[0].mark.is_after(mark) if status and status.events else sensor_mark != mark
+        )
+        if needs_receipt and self._is_complete:
+            sections[Section.ALARM_RECEIPT] = messages.encode_mark(mark)
+        if (rule := self._position.rule) is not None and sensor_rule != rule:
             sections[Section.ALARM_RULE] = messages.encode_rule(rule)
         return sections
 

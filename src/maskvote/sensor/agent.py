@@ -151,7 +151,9 @@ class SensorAgent:
                 self._run_fetch(self._link.list_clients(client), on_done)
                 return True
             if request.status is not None and client.is_status_sent:
-                self.field.record_delivery(client.gateway_index, client.id_context, request.status)
+                self.field.record_delivery(
+                    client.gateway_index, client.id_context, request.held_release, request.status
+                )
             if client is not first_client:
                 self.field.skip_gateway(first_client.gateway_index)
             self._handle_round_state(client, reply, on_done)

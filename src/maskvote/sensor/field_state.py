@@ -76,7 +76,7 @@ class FieldState:
         self._store, self._gateway_indexes = store, gateway_indexes
         self._labels = store.load_row(LABEL_TABLE, _LabelRow) or _LabelRow()
         self._alarms = store.load_row(ALARM_TABLE, _AlarmRow) or _AlarmRow()
-        self._sent_statuses: dict[int, tuple[bytes, Status]] = {}
+        self._sent_statuses: dict[int, tuple[bytes, int, Status]] = {}
         self.uninformed_gateways = gateway_indexes if self._alarms.pending and self.alarm_state else ()
 
     @property
@@ -151,11 +151,15 @@ class FieldState:
             ),
         )
         return (
-            None if not events and (session_id, status) == self._sent_statuses.get(gateway_index) else status
+            None
+            if not events and (session_id, held_release, status) == self._sent_statuses.get(gateway_index)
+            else status
         )
 
-    def record_delivery(self, gateway_index: int, session_id: bytes, status: Status) -> None:
-        self._sent_statuses[gateway_index] = session_id, status
+    def record_delivery(
+        self, gateway_index: int, session_id: bytes, held_release: int, status: Status
+    ) -> None:
+        self._sent_statuses[gateway_index] = session_id, held_release, status
         if status.mark == self._alarms.latest.mark:
             self.skip_gateway(gateway_index)
 
