@@ -111,6 +111,7 @@ def list_commands(state):
         commands.AddTrusted(encode_clips(LabelledClips(2 * state.trusted.features, state.trusted.labels))),
         commands.Configure(None, 5, 4, False, True, 2),
         commands.ApproveRelease(1),
+        commands.ImportLabels(["sensor-0", "sensor-1"], commands.LabelRanges([1, 5], [9, 7], [2, 1])),
     ]
 
 
@@ -177,5 +178,5 @@ TARGETS = {
     "lying_gateway": Target(
         check_lying_gateway, lambda: [random.Random(seed).randbytes(500) for seed in range(4)], 500
     ),
-    "command": Target(check_command, lambda: [bytes([index]) for index in range(14)], 10),
+    "command": Target(check_command, lambda: [bytes([index]) for index in range(15)], 10),
 }

@@ -4,9 +4,11 @@ A checksum would stop nearly every input, so those targets mutate the body and r
 """
 
 import io
+import tarfile
 import tempfile
 import zlib
 from contextlib import suppress
+from dataclasses import replace
 from functools import cache
 from pathlib import Path
 
@@ -18,6 +20,7 @@ from maskvote.cloud.api.backup import BACKUP_FORMAT, Backup
 from maskvote.consensus.backup import decode_snapshot
 from maskvote.consensus.genesis import read_genesis
 from maskvote.errors import InputError
+from maskvote.file_format import DIGEST_SIZE_BYTES
 from maskvote.model.assessment import assess_clips
 from maskvote.model.clips import LabelledClips, decode_clips, encode_clips
 from maskvote.model.features import FEATURE_COUNT, analyze_waveforms
@@ -40,6 +43,7 @@ from tests.fuzz.mutation import encode_examples, mutate_msgpack
 from tests.fuzz.target import Target
 from tests.recordings.clip_files import HEADER, create_model, generate_samples
 from tests.recordings.test_decoding import ID3V1_TAG, LIST_CHUNK, encode_samples
+from tests.upgrade.conftest import ARCHIVE_FILES
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
 SECRET = "5e" * 32
@@ -112,9 +116,18 @@ def get_model():
     return create_model(**TINY_NETWORK)
 
 
+@cache
+def read_first_format_model():
+    """Return the body of the model file that release 0.1.0 wrote."""
+    with tarfile.open(ARCHIVE_FILES[0]) as archive:
+        data = archive.extractfile("model.maskvote").read()
+    return msgspec.Raw(data[len(MODEL_FORMAT.magic) + 1 : -DIGEST_SIZE_BYTES])
+
+
 def check_model(data):
     stored = StoredModel(get_specification(get_model().settings), get_model())
-    for content in list_mutated_files(MODEL_FORMAT, stored, data):
+    _, first_format = list_mutated_files(replace(MODEL_FORMAT, version=1), read_first_format_model(), data)
+    for content in (*list_mutated_files(MODEL_FORMAT, stored, data), first_format):
         with suppress(InputError):
             model = load_model(write_file("model", content))
             analysis = analyze_waveforms([generate_samples(0)], 8000, model.settings.scaling.feature_version)

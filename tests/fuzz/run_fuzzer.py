@@ -18,16 +18,15 @@ INPUT_TIMEOUT_S = 20
 
 def run_fuzzer():
     with atheris.instrument_imports(include=["maskvote", "tomllib"], enable_loader_override=False):
-        from tests.fuzz import backhaul_targets, file_targets, radio_targets
+        from tests.fuzz.all_targets import TARGETS
 
-    targets = radio_targets.TARGETS | backhaul_targets.TARGETS | file_targets.TARGETS
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("target", choices=targets)
+    parser.add_argument("target", choices=TARGETS)
     parser.add_argument("--seconds", type=int, default=60)
     parser.add_argument("--output-directory", type=Path, default=Path(tempfile.gettempdir(), "maskvote-fuzz"))
     parser.add_argument("--replay", type=Path)
     arguments = parser.parse_args()
-    target, corpus_directory = targets[arguments.target], arguments.output_directory / arguments.target
+    target, corpus_directory = TARGETS[arguments.target], arguments.output_directory / arguments.target
     if arguments.replay is not None:
         target.check_input(arguments.replay.read_bytes())
         return

@@ -4,9 +4,8 @@ import random
 
 import pytest
 
-from tests.fuzz import backhaul_targets, file_targets, radio_targets
+from tests.fuzz.all_targets import TARGETS
 
-TARGETS = radio_targets.TARGETS | backhaul_targets.TARGETS | file_targets.TARGETS
 EDIT_COUNT = 10
 
 

@@ -1,0 +1,6 @@
+"""Every fuzz target, by name."""
+
+from tests.fuzz import backhaul_targets, field_targets, file_targets, radio_targets, round_targets
+
+MODULES = (radio_targets, backhaul_targets, round_targets, field_targets, file_targets)
+TARGETS = {name: target for module in MODULES for name, target in module.TARGETS.items()}
