@@ -11,7 +11,8 @@ from maskvote.simulation.run import run_scenario
 from maskvote.simulation.scenario_file import read_scenario, resolve_scenario
 
 FAULT_SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios" / "faults"
-NARROW_MODEL = {"width": 6}  # Pretraining and releases take seconds at the default width.
+# The default width takes seconds to pretrain. At this one, the gate would withhold many one-bit releases.
+NARROW_MODEL = {"width": 6, "mask_bits_per_weight": 3}
 COMMAND = (sys.executable, "-m", "maskvote")
 
 

@@ -177,6 +177,9 @@ class RoundDriver:
         async def run_early_pass(time_s: float) -> None:
             observed, count = self._observed, self._observed.early_pass_count
             self._faults.end_phase("collect")
+            # Nodes pass deadlines on as durations, which must arrive before the clock jumps.
+            for nodes in (self._cluster.clouds, self._cluster.gateways, self._cluster.clouds):
+                await self._cluster.fetch_statuses(nodes)
             self._cluster.advance_time(time_s)
             await self._wait_at_most(
                 lambda: observed.early_pass_count > count or observed.version.number >= round_number,

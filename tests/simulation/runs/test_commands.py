@@ -54,6 +54,11 @@ ROUND_KEYS = {"version", "mask_sha256", "reporting_gateways", "balanced_accuracy
 SMALL = {"rounds": 3, "fleet": {"sensors": 30, "districts": 3}}
 
 
+def enable_interrupt():
+    """A shell's background jobs inherit an ignored SIGINT."""
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+
+
 def test_simulate_writes_its_results_and_verify_accepts_them(tmp_path):
     scenario, output = write_scenario(tmp_path, **SMALL, attack=[{"kind": "adaptive"}]), tmp_path / "run"
     process = run_command("simulate", scenario, "--seed", 7, "--output-directory", output)
@@ -193,7 +198,9 @@ def test_stall_message_names_a_radio_budget_that_admits_no_vote(tmp_path):
 def test_history_with_operator_commands_is_recomputed(tmp_path):
     keys, output = SMALL | {"rounds": 1000, "availability": {"miss_rate": 0.0}}, tmp_path / "run"
     arguments = [*COMMAND, "load-test", write_scenario(tmp_path, **keys), "--output-directory", output]
-    with subprocess.Popen(arguments, stdout=subprocess.PIPE, text=True) as simulator:
+    with subprocess.Popen(
+        arguments, stdout=subprocess.PIPE, text=True, preexec_fn=enable_interrupt
+    ) as simulator:
         try:
             for command in (["sensors", "revoke", "sensor-3"], ["rollback", 1]):
                 round_lines = (line for line in simulator.stdout if line.startswith("round"))
@@ -226,7 +233,9 @@ def test_no_process_outlives_the_run(tmp_path, cause):
         "--output-directory",
         tmp_path / "run",
     ]
-    with psutil.Popen(arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as simulator:
+    with psutil.Popen(
+        arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, preexec_fn=enable_interrupt
+    ) as simulator:
         descendants = []
         try:
             next(line for line in simulator.stdout if line.startswith("round   2"))

@@ -1,6 +1,7 @@
 """A node's view of the simulator's logical time, which replaces Unix time for round deadlines."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -20,14 +21,32 @@ class LogicalTimer:
 
 
 class LogicalClock:
-    """`request_wakeup(due_s)` asks the controller for a call of `run_due_timers` once that time has come."""
+    """`request_wakeup(due_s)` asks the controller for a call of `run_due_timers` once that time has come.
+
+    The time jumps, so it is read once per iteration of the event loop: a jump between computing a remaining
+    time and starting its timer would make that timer late forever.
+    """
 
     def __init__(self, get_time_s: Callable[[], float], request_wakeup: Callable[[float], None]) -> None:
         self._get_time_s, self._request_wakeup = get_time_s, request_wakeup
         self._timers: list[LogicalTimer] = []
+        self._time_s: float | None = None
 
     def get_time_s(self) -> float:
-        return self._get_time_s()
+        if (time_s := self._time_s) is None:
+            time_s = self._get_time_s()
+            with contextlib.suppress(RuntimeError):  # Other threads have no event loop, and start no timers.
+                asyncio.get_running_loop().call_soon(self._forget_time)
+                self._time_s = time_s
+        return time_s
+
+    def call_at_time(self, time_s: float, callback: Callback) -> None:
+        """Run `callback` now, while the clock shows `time_s` if that is later than its own."""
+        self._time_s = max(time_s, self._get_time_s())
+        try:
+            callback()
+        finally:
+            self._forget_time()
 
     def call_later(self, delay_s: float, callback: Callback) -> LogicalTimer:
         timer = LogicalTimer(self.get_time_s() + delay_s - ROUNDING_TOLERANCE_S, callback)
@@ -36,6 +55,7 @@ class LogicalClock:
         return timer
 
     def run_due_timers(self) -> None:
+        self._forget_time()
         now_s = self.get_time_s()
         due = sorted((timer for timer in self._timers if timer.due_s <= now_s), key=lambda timer: timer.due_s)
         self._timers = [timer for timer in self._timers if timer.due_s > now_s and timer.callback]
@@ -44,3 +64,6 @@ class LogicalClock:
         for timer in due:
             if timer.callback is not None:
                 timer.callback()
+
+    def _forget_time(self) -> None:
+        self._time_s = None

@@ -85,18 +85,13 @@ class NodeAgent:
         self._breakpoints: tuple[messages.Breakpoint, ...] = ()
         self._hit_counts: Counter[messages.Breakpoint] = Counter()
         self._forgery: messages.SetForgery | None = None
-        self._time_s = get_shared_state().time_s
-        self.clock = LogicalClock(lambda: self._time_s[0], self._request_wakeup)
+        time_s = get_shared_state().time_s
+        self.clock = LogicalClock(lambda: time_s[0], self._request_wakeup)
 
     def handle_at_arrival_time(self, handle_datagram: Callable[..., None], *arguments: object) -> None:
         """Within a period the cloud's clock stands still, so a gateway's advances only for sensors."""
-        shared = get_shared_state()
-        arrival_s = shared.gateway_times_s[self._node.index : self._node.index + 1]
-        self._time_s = arrival_s if arrival_s[0] > shared.time_s[0] else shared.time_s
-        try:
-            handle_datagram(*arguments)
-        finally:
-            self._time_s = shared.time_s
+        arrival_s = get_shared_state().gateway_times_s[self._node.index]
+        self.clock.call_at_time(arrival_s, partial(handle_datagram, *arguments))
 
     def attach_node(self, node: CloudNode | GatewayNode) -> None:
         self._node = node
