@@ -13,7 +13,6 @@ from maskvote.cloud.api.client import ApiClient, Request
 from maskvote.errors import InputError, StalledError
 from maskvote.model.clips import decode_clips
 from maskvote.model.model_file import load_model
-from maskvote.protocol.sensor_messages import MAX_IDLE_SLEEP_PERIODS
 from maskvote.provisioning.addresses import allocate_local_addresses
 from maskvote.sensor.config import load_enrollment
 from tests.provisioning.running_cluster import CLOUDS, RunningCluster, wait_until
@@ -118,6 +117,7 @@ def test_fleet_changes_take_effect_with_the_next_round(cluster, tmp_path):
 
 
 def test_revocation_applies_at_once_after_the_schedule_has_finished(tmp_path):
+    idle_sleep_periods = 48
     period_s = 0.4  # The new schedule's first round stays open until every idle sensor has woken.
     with RunningCluster(tmp_path / "cluster", ["only"], round_count=1, round_period_s=period_s) as cluster:
         cluster.start_sensors()
@@ -129,7 +129,7 @@ def test_revocation_applies_at_once_after_the_schedule_has_finished(tmp_path):
         cluster.run("retrain")
         wait_until(lambda: cluster.list_versions()[-1]["counted_votes"] == 1, "the new schedule's round")
         retrained, first_round = cluster.list_versions()[-2:]
-        assert first_round["time_s"] - retrained["time_s"] > MAX_IDLE_SLEEP_PERIODS * period_s
+        assert first_round["time_s"] - retrained["time_s"] > idle_sleep_periods * period_s
 
 
 def test_rolling_restart_loses_no_round(cluster):

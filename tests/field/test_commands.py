@@ -24,7 +24,7 @@ def test_labels_go_in_and_alarms_come_out(tmp_path):
         orders.write_text(
             f"Orders\nSensor ID;Start;End;Label\nS0-1;{days[0]};{days[1]};No leak\nx;{days[0]};{days[1]};leak"
         )
-        with pytest.raises(InputError, match="sensor 'x' is not in the registry"):
+        with pytest.raises(InputError, match=r"\.csv: sensor 'x' is not in the registry"):
             cluster.run("labels", "import", orders)
         orders.write_text(orders.read_text().rpartition("\n")[0])
         assert "Imported 1 rows for 1 sensors" in cluster.run("labels", "import", orders)

@@ -205,7 +205,7 @@ def test_a_gateway_can_log_only_a_few_alarms_of_its_own_sensors():
 def test_a_forged_label_cursor_is_undone():
     field = FieldCluster()
     forged = field_messages.encode_labels(LabelDelivery(10**6, False, int(START_TIME_S), [(0, 2**32 - 1, 1)]))
-    field.sensors[0].node.field.apply_sections({Section.LABELS: forged}, True)
+    field.sensors[0].node.field.apply_sections({Section.LABELS: forged}, True, (0, 0))
     field.import_labels((0, 6, 7, 2))
     field.wait_until(lambda: field.get_labels(0) == [0] * 6 + [2, 2])
 
@@ -269,3 +269,18 @@ def test_an_alarm_that_is_repeated_before_the_clips_are_scored_does_not_make_its
     field.wait_until(lambda: field.list_alarm_states()[0])
     field.cluster.scheduler.run_for(5)
     assert not field.take_snapshot().is_silent[0]
+
+
+def test_labels_that_a_gateway_forged_under_the_right_cursor_end_with_its_replacement():
+    field = FieldCluster()
+    cluster, gateway = field.cluster, field.cluster.gateways[0]
+    forged = LabelDelivery(0, True, int(START_TIME_S), [(0, field_messages.MAX_TIME_S, 1)])
+    gateway.node.intake.field._select_labels = lambda *_: forged
+    field.wait_until(lambda: field.get_labels(0) == [1] * 8)
+    record = cluster.log.topology.gateways[0]
+    field.run_command(commands.EnrollNode(gateway.name, 1, record.address, record.client_address))
+    gateway.kill()
+    gateway.generation = 1
+    gateway.boot()
+    cluster.reconfigure_sensors()
+    field.wait_until(lambda: field.get_labels(0) == [0] * 8)

@@ -98,7 +98,7 @@ def check_field_exchange(data):
     field, service = network.boot_sensor().field, FieldService(network.gateways[0].service._host)
     for part in filter(None, data.split(SEPARATOR)):
         with suppress(ValueError):
-            field.apply_sections({FIELD_SECTIONS[part[0] % 3]: part[1:]}, is_time_current=part[0] < 128)
+            field.apply_sections({FIELD_SECTIONS[part[0] % 3]: part[1:]}, part[0] < 128, (0, 0))
         honest = messages.FetchRequest(
             0, label_cursor=field.label_cursor, status=field.build_status(0, b"", 0)
         )
@@ -107,7 +107,7 @@ def check_field_exchange(data):
         with suppress(ValueError):
             requests.append(messages.decode_fetch_request(part))
         for request in requests:
-            field.apply_sections(service.handle_fetch(0, request), is_time_current=True)
+            field.apply_sections(service.handle_fetch(0, request), True, (0, 0))
     assert len(service.statuses._rows.get(0, bytes(STATUS_ROW.itemsize))) == STATUS_ROW.itemsize
 
 

@@ -55,7 +55,7 @@ def test_being_always_awake_gains_little(sensor_count, cohort_size, round_count)
 def test_a_cohort_of_the_whole_fleet_invites_everyone_to_every_round():
     cohort, cells = create_cohort([[5, 3, 1], [1, 0, 0]], 10, 20)
     assert run_rounds(cohort, cells, 20, 0.0).all()
-    assert (cohorts.get_vote_weights(cohort, cells) == 1).all()
+    assert (cohort.plan.get_cells()["weight"][cells] == 1).all()
 
 
 @pytest.mark.parametrize("seed", range(30))
@@ -140,7 +140,7 @@ def test_tiny_districts_are_preferred_but_not_exhausted_and_the_weights_undo_it(
     cohort, cells = create_cohort([[size, 0, 0] for size in sizes], 300, 100)
     votes = run_rounds(cohort, cells, 100, 0.0).sum(0)
     assert 6 <= votes[cells == 0].item() <= votes.max() <= 12
-    masses = np.bincount(cells // STRATUM_COUNT, votes * cohorts.get_vote_weights(cohort, cells))
+    masses = np.bincount(cells // STRATUM_COUNT, votes * cohort.plan.get_cells()["weight"][cells])
     assert masses / masses.sum() == pytest.approx(sizes / sizes.sum(), rel=0.25)
 
 

@@ -31,12 +31,15 @@ def run_import_command(
     from maskvote.recordings.label_files import read_label_file
 
     rows = read_label_file(file, MAX_IMPORTED_LABEL_COUNT, date_order, _load_time_zone(time_zone))
-    session.commit_command(
-        ImportLabels(rows.sensors, LabelRanges(rows.starts_s, rows.ends_s, list(map(int, rows.values)))),
-        f"Imported {len(rows.sensors):,} rows for {len(set(rows.sensors)):,} sensors, "
-        f"in time zone {time_zone}; "
-        "`maskvote labels status` shows how many have arrived.",
-    )
+    try:
+        session.commit_command(
+            ImportLabels(rows.sensors, LabelRanges(rows.starts_s, rows.ends_s, list(map(int, rows.values)))),
+            f"Imported {len(rows.sensors):,} rows for {len(set(rows.sensors)):,} sensors, "
+            f"in time zone {time_zone}; "
+            "`maskvote labels status` shows how many have arrived.",
+        )
+    except InputError as error:
+        raise InputError(f"cannot import {file}: {error}") from error
 
 
 def run_status_command(session: Session, is_csv: CsvOption = False) -> None:

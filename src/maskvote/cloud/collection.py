@@ -80,7 +80,9 @@ class Collection:
         self._abstention_counts: dict[int, int] = {}
         self._voters: dict[tuple[int, bytes], NDArray[np.int64]] = {}
         self.current_pass = self._create_pass(
-            get_district_gateways(state), self._abort if self.is_early else on_stall, self._start_second_pass
+            get_district_gateways(state),
+            self._abort_collection if self.is_early else on_stall,
+            self._start_second_pass,
         )
 
     @property
@@ -138,10 +140,10 @@ class Collection:
             self._host.counters["aggregation_failures"] += 1
             self.failure = f"{type(error).__name__}: {error}"
         if is_required:
-            self._abort()
+            self._abort_collection()
         return None
 
-    def _abort(self) -> None:
+    def _abort_collection(self) -> None:
         self.is_complete = False
         self.current_pass.cancel()
         self._on_finish()

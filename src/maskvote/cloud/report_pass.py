@@ -173,9 +173,9 @@ class ReportPass(Generic[ContentT]):
 
     def _is_better(self, district: int, report: DistrictReport[ContentT]) -> bool:
         current = self.reports.get(district)
-        return current is None or self._rank(district, report) > self._rank(district, current)
+        return current is None or self._rank_report(district, report) > self._rank_report(district, current)
 
-    def _rank(self, district: int, report: DistrictReport[ContentT]) -> tuple[bool, int, int]:
+    def _rank_report(self, district: int, report: DistrictReport[ContentT]) -> tuple[bool, int, int]:
         """A complete report of the first candidate wins, whatever the other one claims."""
         order = self._candidates[district].index(report.gateway)
         return order == 0 and report.is_merged, report.voter_count, -order

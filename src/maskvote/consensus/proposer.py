@@ -157,7 +157,7 @@ class Proposer:
         if self.in_flight is not None:
             has_advanced = self._advance_slot(self.in_flight.entry, acceptors)
         else:
-            has_advanced = not self.is_ready and self._recover(acceptors)
+            has_advanced = not self.is_ready and self._advance_phase_1(acceptors)
         return has_advanced or self._advance_confirmation(acceptors)
 
     def _has_quorum(self, cloud_count: int) -> bool:
@@ -168,7 +168,7 @@ class Proposer:
         self._is_prepared |= self._has_quorum(1 + len(acceptors))
         return self._is_prepared
 
-    def _recover(self, acceptors: Mapping[int, Status]) -> bool:
+    def _advance_phase_1(self, acceptors: Mapping[int, Status]) -> bool:
         """Finish phase 1: propose the highest entry that the quorum names, or else become ready."""
         storage = self._storage
         self._missing = None

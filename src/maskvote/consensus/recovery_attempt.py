@@ -35,7 +35,7 @@ class RecoveryAttempt:
         self.is_finished = False
 
     def expire(self, reason: str) -> None:
-        self._finish(StalledError(reason))
+        self._report_result(StalledError(reason))
 
     def advance(
         self,
@@ -50,7 +50,7 @@ class RecoveryAttempt:
             return False
         entry = None if self._last_proposer is None else self._last_proposer.entry
         if entry is not None and self._storage.snapshot.hashes.get(entry.index) == entry.hash:
-            self._finish(entry.index)
+            self._report_result(entry.index)
             return True
         try:
             is_topology_new = self._topology_hash != self._storage.committed.part_hashes[TOPOLOGY_PART]
@@ -64,7 +64,7 @@ class RecoveryAttempt:
                 self.recovery = replace(self.recovery, backup=None)
                 self._last_proposer, self._topology_hash = None, b""
             else:
-                self._finish(error)
+                self._report_result(error)
         return True
 
     def _start_ballot(
@@ -93,7 +93,7 @@ class RecoveryAttempt:
         self._last_proposer = RecoveryProposer(context, ballot, self.recovery, self._build_content)
         return self._last_proposer
 
-    def _finish(self, result: int | Exception) -> None:
+    def _report_result(self, result: int | Exception) -> None:
         if not self.is_finished:
             self.is_finished = True
             self._context.host.call_after_sync(lambda: self._on_done(result))

@@ -92,15 +92,15 @@ class SensorService:
         ):
             self._refuse_malformed(data, address)
         elif size_bytes > self._max_datagram_bytes:
-            self._refuse(datagram, address, "oversized_datagram", coap.REQUEST_ENTITY_TOO_LARGE)
+            self._refuse_request(datagram, address, "oversized_datagram", coap.REQUEST_ENTITY_TOO_LARGE)
         elif coap.has_unknown_critical_option(
             message.options, _OUTER_OPTIONS if is_protected else _HELLO_OPTIONS
         ):
-            reply = self._reject("unknown_option", coap.BAD_OPTION)
+            reply = self._build_rejection("unknown_option", coap.BAD_OPTION)
             if datagram.message_type == coap.CONFIRMABLE:  # RFC 7252, 5.4.1
                 self._send_unprotected(datagram, address, reply)
         elif not self._intake.is_serving:
-            self._refuse(datagram, address, "not_serving", coap.SERVICE_UNAVAILABLE)
+            self._refuse_request(datagram, address, "not_serving", coap.SERVICE_UNAVAILABLE)
         elif is_protected:
             self._handle_protected(data, datagram, address)
         else:
@@ -111,13 +111,13 @@ class SensorService:
     def _handle_hello(self, datagram: Datagram, address: Any) -> None:
         message = datagram.message
         if message.code != coap.POST or message.options.get(coap.URI_PATH) != messages.HELLO_PATH:
-            return self._refuse(datagram, address, "unauthenticated", coap.NOT_FOUND)
+            return self._refuse_request(datagram, address, "unauthenticated", coap.NOT_FOUND)
         try:
             sensor_index = messages.decode_sensor_id(message.payload)
         except ValueError:
-            return self._refuse(datagram, address, "malformed_datagram", coap.BAD_REQUEST)
+            return self._refuse_request(datagram, address, "malformed_datagram", coap.BAD_REQUEST)
         if self._intake.get_pair_key(sensor_index) is None:
-            return self._refuse(datagram, address, "unknown_sensor", coap.FORBIDDEN)
+            return self._refuse_request(datagram, address, "unknown_sensor", coap.FORBIDDEN)
         self._send_challenge(sensor_index, datagram, address, coap.CONTENT)
 
     def _handle_protected(self, data: bytes, datagram: Datagram, address: Any) -> None:
@@ -125,10 +125,10 @@ class SensorService:
             option = oscore.decode_option(datagram.message.options[coap.OSCORE])
             sensor_index = messages.decode_sensor_id(option.kid)
         except ValueError:
-            return self._refuse(datagram, address, "malformed_datagram", coap.BAD_OPTION)
+            return self._refuse_request(datagram, address, "malformed_datagram", coap.BAD_OPTION)
         pair_key = self._intake.get_pair_key(sensor_index)
         if pair_key is None:
-            return self._refuse(datagram, address, "unknown_sensor", coap.FORBIDDEN)
+            return self._refuse_request(datagram, address, "unknown_sensor", coap.FORBIDDEN)
         session = self._sessions.get(sensor_index)
         if (
             session is None
@@ -144,11 +144,11 @@ class SensorService:
             # Silence for a non-confirmable duplicate: a second reply would exceed the sensor's reservation.
             self._counters["rejected_replay"] += 1
             if session.confirmable_exchange is not None and session.confirmable_exchange[0] == data:
-                self._send(session.confirmable_exchange[1], address)
+                self._send_reply(session.confirmable_exchange[1], address)
             return None
         plaintext = session.context.decrypt(option.partial_iv, datagram.message.payload)
         if not plaintext:
-            return self._refuse(datagram, address, "unauthenticated", coap.BAD_REQUEST)
+            return self._refuse_request(datagram, address, "unauthenticated", coap.BAD_REQUEST)
         lost_count = min(sequence_number - session.highest_sequence_number - 1, MAX_METERED_LOSS_COUNT)
         listening_bytes = coap.LISTENING_BYTES + lost_count * coap.UNANSWERED_LISTENING_BYTES
         self._intake.record_radio_use(
@@ -169,7 +169,7 @@ class SensorService:
             with suppress(ValueError):
                 payload = coap.decode_message(plaintext[0], plaintext, 1).payload
                 self._intake.log_revoked_votes(sensor_index, messages.decode_fetch_request(payload))
-        self._refuse(datagram, address, "unknown_sensor", coap.FORBIDDEN)
+        self._refuse_request(datagram, address, "unknown_sensor", coap.FORBIDDEN)
 
     def _create_session(
         self, sensor_index: int, pair_key: bytes, id_context: bytes | None
@@ -206,19 +206,19 @@ class SensorService:
             request = coap.decode_message(plaintext[0], plaintext, 1)
             options, code = request.options, request.code
             if options and _has_unsupported_option(request):
-                reply = self._reject("unknown_option", coap.BAD_OPTION)
+                reply = self._build_rejection("unknown_option", coap.BAD_OPTION)
             elif options and options.get(coap.URI_PATH):
-                reply = self._reject("unknown_resource", coap.NOT_FOUND)
+                reply = self._build_rejection("unknown_resource", coap.NOT_FOUND)
             elif self._intake.is_stale:
-                reply = self._reject("stale_gateway", coap.SERVICE_UNAVAILABLE)
+                reply = self._build_rejection("stale_gateway", coap.SERVICE_UNAVAILABLE)
             elif code == coap.PUT:
                 reply = self._assemble_vote(exchange.session, request)
             elif code in _FETCH_CODES:
                 reply = self._answer_fetch(exchange, request)
             else:
-                reply = self._reject("unknown_method", coap.METHOD_NOT_ALLOWED)
+                reply = self._build_rejection("unknown_method", coap.METHOD_NOT_ALLOWED)
         except ValueError:
-            reply = self._reject("malformed_request", coap.BAD_REQUEST)
+            reply = self._build_rejection("malformed_request", coap.BAD_REQUEST)
         if isinstance(reply, messages.Vote):
             echoed = {coap.BLOCK1: options[coap.BLOCK1]} if coap.BLOCK1 in options else {}
             self._intake.submit_vote(
@@ -242,13 +242,13 @@ class SensorService:
         fetch = messages.decode_fetch_request(request.payload)
         if block is None or block.offset == 0:
             if coap.IF_MATCH in request.options:  # It only resumes a download.
-                return self._reject("unknown_option", coap.BAD_OPTION)
+                return self._build_rejection("unknown_option", coap.BAD_OPTION)
             if fetch.specification and fetch.specification != messages.get_specification_prefix(
                 self._intake.parameters.settings
             ):
-                return self._reject("specification", coap.NOT_ACCEPTABLE)
+                return self._build_rejection("specification", coap.NOT_ACCEPTABLE)
             if max(fetch.held_version, fetch.held_release) > self._intake.certified.version.number:
-                return self._reject("newer_sensor_version", coap.SERVICE_UNAVAILABLE)
+                return self._build_rejection("newer_sensor_version", coap.SERVICE_UNAVAILABLE)
             payload, session.download = self._updates.build_fetch_reply(exchange.sensor_index, fetch)
             if len(payload) <= available_bytes and len(payload) <= limit_bytes:
                 return Message(coap.CONTENT, {}, payload)
@@ -264,7 +264,7 @@ class SensorService:
         if request.code == coap.FETCH:
             unit_bytes = size_bytes = coap.select_block_size(size_bytes)
         if offset >= len(payload):
-            return self._reject("unknown_download", coap.PRECONDITION_FAILED)
+            return self._build_rejection("unknown_download", coap.PRECONDITION_FAILED)
         if request.code == coap.POST and (block is None or block.has_more):
             offset = self._send_leading_blocks(exchange, payload, offset, size_bytes)
         return _build_block(session.download, payload, Block(offset, unit_bytes), size_bytes)
@@ -286,7 +286,7 @@ class SensorService:
             outer = Message(coap.CHANGED, {coap.OSCORE: option}, ciphertext)
             data = coap.encode_message(outer, _encode_reply_header(request, coap.CHANGED))
             self._intake.record_radio_use(exchange.sensor_index, len(data) + coap.DATAGRAM_OVERHEAD_BYTES)
-            self._host.call_after_sync(partial(self._send, data, exchange.address))
+            self._host.call_after_sync(partial(self._send_reply, data, exchange.address))
             offset += len(block.payload)
         return offset
 
@@ -306,13 +306,13 @@ class SensorService:
             raise ValueError(f"a block of size {block.size_bytes} has {len(request.payload)} bytes")
         limit_bytes = messages.MAX_VOTE_HEADER_BYTES + self._intake.vote_size_bytes
         if block.offset + len(request.payload) > limit_bytes:
-            return self._reject("oversized_vote", coap.REQUEST_ENTITY_TOO_LARGE)
+            return self._build_rejection("oversized_vote", coap.REQUEST_ENTITY_TOO_LARGE)
         session.upload = session.upload[: block.offset] + request.payload
         if block.has_more:
             return Message(coap.CONTINUE, {coap.BLOCK1: request.options[coap.BLOCK1]})
         return messages.decode_vote_request(session.upload)
 
-    def _reject(self, reason: str, code: int) -> Message:
+    def _build_rejection(self, reason: str, code: int) -> Message:
         self._counters[f"rejected_{reason}"] += 1
         return Message(code)
 
@@ -321,14 +321,14 @@ class SensorService:
     def _refuse_malformed(self, data: bytes, address: Any) -> None:
         self._counters["rejected_malformed_datagram"] += 1
         if reset := coap.build_reset(data):
-            self._send(reset, address)
+            self._send_reply(reset, address)
 
-    def _refuse(self, datagram: Datagram, address: Any, reason: str, code: int) -> None:
-        self._send_unprotected(datagram, address, self._reject(reason, code))
+    def _refuse_request(self, datagram: Datagram, address: Any, reason: str, code: int) -> None:
+        self._send_unprotected(datagram, address, self._build_rejection(reason, code))
 
     def _send_unprotected(self, request: Datagram, address: Any, reply: Message) -> None:
         if not _is_reply_suppressed(request):
-            self._send(coap.encode_message(reply, _encode_reply_header(request, reply.code)), address)
+            self._send_reply(coap.encode_message(reply, _encode_reply_header(request, reply.code)), address)
 
     def _send_vote_status(self, exchange: _Exchange, options: coap.Options, status: VoteStatus) -> None:
         self._send_protected(exchange, Message(messages.VOTE_STATUS_CODES[status], options))
@@ -341,9 +341,9 @@ class SensorService:
             session.confirmable_exchange = (exchange.data, data)
         size_bytes = len(exchange.data) + len(data) + 2 * coap.DATAGRAM_OVERHEAD_BYTES
         self._intake.record_radio_use(exchange.sensor_index, size_bytes)
-        self._send(data, exchange.address)
+        self._send_reply(data, exchange.address)
 
-    def _send(self, data: bytes, address: Any) -> None:
+    def _send_reply(self, data: bytes, address: Any) -> None:
         self._counters["radio_datagrams"] += 1
         self._counters["radio_bytes"] += len(data) + coap.DATAGRAM_OVERHEAD_BYTES
         self._send_datagram(data, address)

@@ -144,7 +144,7 @@ class SensorAgent:
         def handle_reply(client: GatewayClient, reply: FetchReply | VoteStatus) -> bool:
             assert isinstance(reply, FetchReply)
             age_s = None if is_resumed else clock.get_time_s() - wake_s
-            if reply.sections and (reason := self._apply_sections(reply.sections, age_s)):
+            if reply.sections and (reason := self._apply_sections(client, reply.sections, age_s)):
                 self.host.counters[f"rejected_{reason}"] += 1
                 return False
             if is_resumed:  # The reply's header is old, and a newer version may exist.
@@ -166,7 +166,7 @@ class SensorAgent:
                         "gateway_incompatible", gateway_index=client.gateway_index, reason=reason
                     )
             self.timing.handle_failure(wake_s, failure is Failure.UNREACHABLE)
-            self._finish(on_done, WakeResult[failure.name])
+            self._finish_wake(on_done, WakeResult[failure.name])
 
         # A round is skipped unless its vote is affordable too; the cap lets a tiny budget follow versions.
         vote_cost = budget.get_cost_bytes(self.settings.vote_size_bytes + MAX_SHORT_REPLY_BYTES)
@@ -177,13 +177,14 @@ class SensorAgent:
 
     def _build_request(self, client: GatewayClient) -> FetchRequest:
         models, record = self.models, self._record
+        gateways = [(entry.gateway_index, entry.generation) for entry in self._link.list_clients()]
         return FetchRequest(
             held_version=models.base.number,
             acknowledged_round=record.acknowledged_round,
             key_generation=models.key_set.generation,
             unlogged_round=min(record.unlogged_rounds, default=0),
             held_release=models.verified_release_number,
-            label_cursor=self.field.label_cursor,
+            label_cursor=self.field.get_request_cursor(gateways),
             is_abstaining=self.is_abstaining,
             needs_clock=self.budget.needs_clock,
             specification=messages.get_specification_prefix(self.settings),
@@ -192,12 +193,16 @@ class SensorAgent:
             ),
         )
 
-    def _apply_sections(self, sections: dict[Section, bytes], max_age_s: float | None) -> str | None:
+    def _apply_sections(
+        self, client: GatewayClient, sections: dict[Section, bytes], max_age_s: float | None
+    ) -> str | None:
         """Return why the reply was refused, or None. `max_age_s` is None if the reply's age is unknown."""
         if reason := self.models.apply_sections(sections):
             return reason
         try:
-            self.field.apply_sections(sections, is_time_current=max_age_s is not None)
+            self.field.apply_sections(
+                sections, max_age_s is not None, (client.gateway_index, client.generation)
+            )
             if Section.CLOCK in sections and max_age_s is not None:
                 self.budget.apply_clock_reading(
                     messages.decode_clock_reading(sections[Section.CLOCK]), max_age_s
@@ -215,14 +220,14 @@ class SensorAgent:
         is_kept = record.vote is not None and record.vote.round_number == self.version.number + 1
         vote = record.vote if is_kept else None
         if reply.participation is Participation.NOT_INVITED or not self.version.is_training:
-            self._finish(on_done, WakeResult.NOT_INVITED)
+            self._finish_wake(on_done, WakeResult.NOT_INVITED)
         elif reply.participation is Participation.VOTE_NEEDED:
             if vote is None:
-                self._finish(on_done, WakeResult.VOTE_NEEDED)
+                self._finish_wake(on_done, WakeResult.VOTE_NEEDED)
             else:
                 self._run_vote(vote, self._link.list_clients(client), on_done)
         elif vote is None:  # The gateway has a vote that this disk has lost.
-            self._finish(on_done, WakeResult[f"VOTE_{reply.participation.name}"])
+            self._finish_wake(on_done, WakeResult[f"VOTE_{reply.participation.name}"])
         else:
             self._acknowledge_vote(vote, VoteStatus[reply.participation.name], client)
             others = [] if record.status is VoteStatus.SAVED else self._link.list_clients(client)[1:]
@@ -262,7 +267,7 @@ class SensorAgent:
             status = self._record.status
             if status is None:  # The invitation may have another chance in the next round.
                 self.timing.advance_wake(self.timing.round_period_s)
-            self._finish(
+            self._finish_wake(
                 on_done, unacknowledged_result if status is None else WakeResult[f"VOTE_{status.name}"]
             )
 
@@ -301,7 +306,7 @@ class SensorAgent:
     def _save_record(self) -> None:
         self._store.save_row(VOTE_TABLE, self._record)
 
-    def _finish(self, on_done: DoneCallback, result: WakeResult) -> None:
+    def _finish_wake(self, on_done: DoneCallback, result: WakeResult) -> None:
         self.next_wake_s = self.budget.pacer.delay_wake(self.next_wake_s, self.timing.round_period_s)
         self.host.call_after_sync(partial(self._deliver_result, on_done, result))
 

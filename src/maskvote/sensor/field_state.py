@@ -1,5 +1,7 @@
 """A sensor's imported labels, nightly scores and alarms. Clip times are on the sensor's own wall clock."""
 
+from collections.abc import Collection
+
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
@@ -32,15 +34,22 @@ MAX_VOTED_CLIP_COUNT = 4096
 CLOCK_TOLERANCE_S = 120
 EVALUATION_WINDOW_S = 90 * messages.NIGHT_LENGTH_S
 MAX_STATUS_COUNT = 2**16 - 1
+UNKNOWN_CURSOR = 2**32 - 1  # A gateway answers it with all of the sensor's labels.
+
+GatewayKey = tuple[int, int]  # (index, generation)
 
 
 class _LabelRow(msgspec.Struct, array_like=True):
-    """`labels` are resolved rows on the sensor's clock. `clock_offset_s` is that clock less the cloud's."""
+    """`labels` are resolved rows on the sensor's clock. `clock_offset_s` is that clock less the cloud's.
+
+    `sources` have delivered them.
+    """
 
     cursor: int = 0
     clock_offset_s: int = 0
     labels: bytes = b""
     voted_times_s: list[int] = []
+    sources: tuple[GatewayKey, ...] = ()
 
 
 class _PendingEvent(msgspec.Struct, frozen=True, array_like=True):
@@ -86,6 +95,10 @@ class FieldState:
     @property
     def alarm_state(self) -> AlarmState:
         return self._alarms.latest.mark.state
+
+    def get_request_cursor(self, gateways: Collection[GatewayKey]) -> int:
+        """Labels are not signed, so those of a gateway that was replaced or removed are fetched again."""
+        return self._labels.cursor if set(self._labels.sources).issubset(gateways) else UNKNOWN_CURSOR
 
     def get_label_values(self, times_s: NDArray[np.int64]) -> NDArray[np.uint8]:
         """Return the imported LabelValue of the clips that were recorded at `times_s`."""
@@ -168,10 +181,12 @@ class FieldState:
             index for index in self.uninformed_gateways if index != gateway_index
         )
 
-    def apply_sections(self, sections: dict[Section, bytes], is_time_current: bool) -> None:
+    def apply_sections(
+        self, sections: dict[Section, bytes], is_time_current: bool, source: GatewayKey
+    ) -> None:
         """Raise ValueError for a malformed section. A resumed download does not have the current time."""
         if Section.LABELS in sections:
-            self._add_labels(messages.decode_labels(sections[Section.LABELS]), is_time_current)
+            self._add_labels(messages.decode_labels(sections[Section.LABELS]), is_time_current, source)
         if Section.ALARM_RECEIPT in sections:
             self._handle_receipt(messages.decode_mark(sections[Section.ALARM_RECEIPT]))
         if Section.ALARM_RULE in sections:
@@ -182,7 +197,7 @@ class FieldState:
         self._store.save_row(LABEL_TABLE, self._labels)
         self._store.save_row(ALARM_TABLE, self._alarms)
 
-    def _add_labels(self, delivery: LabelDelivery, is_time_current: bool) -> None:
+    def _add_labels(self, delivery: LabelDelivery, is_time_current: bool, source: GatewayKey) -> None:
         row = self._labels
         if delivery.cursor <= row.cursor and not delivery.is_reset:
             return
@@ -198,6 +213,7 @@ class FieldState:
             delivery.cursor,
             resolve_labels(rows)[-messages.MAX_SENSOR_LABEL_COUNT :].tobytes(),
         )
+        row.sources = (source,) if delivery.is_reset else tuple(sorted({*row.sources, source}))
         self._store.save_row(LABEL_TABLE, row)
         self._store.record_event("labels_received", cursor=delivery.cursor, label_count=len(delivery.labels))
 

@@ -202,10 +202,10 @@ class RadioLink:
             operation.attempt_count, sum(sizes_bytes) + reply_count * reply_limit_bytes
         )
         self._host.call_after_sync(
-            partial(self._transmit, operation, client, client.message_id, burst, timeout_s)
+            partial(self._transmit_burst, operation, client, client.message_id, burst, timeout_s)
         )
 
-    def _transmit(
+    def _transmit_burst(
         self,
         operation: Operation,
         client: GatewayClient,

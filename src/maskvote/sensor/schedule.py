@@ -24,7 +24,7 @@ class WakeScheduler:
         self._has_abstained = False
 
     def start(self) -> None:
-        self._timer = self._clock.call_later(0, self._wake)
+        self._timer = self._clock.call_later(0, self._start_wake)
 
     def stop(self) -> None:
         if self._timer is not None:
@@ -44,9 +44,9 @@ class WakeScheduler:
 
     def _sleep_until(self, wake_s: float) -> None:
         self._wake_s = wake_s
-        self._timer = self._clock.call_later(self.get_sleep_s(), self._wake)
+        self._timer = self._clock.call_later(self.get_sleep_s(), self._start_wake)
 
-    def _wake(self) -> None:
+    def _start_wake(self) -> None:
         self._wake_s, self._has_abstained = None, False
         self._agent.fetch(self._handle_result)
 

@@ -207,11 +207,6 @@ def split_cohort(cohort: Cohort, sensor_cells: Indexes) -> list[Cohort]:
     ]
 
 
-def get_vote_weights(cohort: Cohort, cell_indexes: NDArray[np.integer]) -> NDArray[np.float32]:
-    """Return the weights that undo the unequal invitation rates of a stratum's districts."""
-    return np.asarray(cohort.plan.get_cells()["weight"][cell_indexes], np.float32)
-
-
 class CohortIndex:
     """The fleet sorted by cell and phase, to list a round's invited sensors without visiting the others."""
 

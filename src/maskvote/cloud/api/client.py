@@ -107,7 +107,7 @@ class ApiClient:
         while untried:
             address = untried.pop(0)
             try:
-                identity, reply = self._exchange(address, request, STATUS_TIMEOUT_S)
+                identity, reply = self._exchange_request(address, request, STATUS_TIMEOUT_S)
             except UnavailableError as error:
                 reasons[address] = str(error)
                 continue
@@ -171,9 +171,9 @@ class ApiClient:
 
     def send_to_node(self, address: str, request: Request, timeout_s: float) -> bytes:
         """Send `request` once; raise UnavailableError if the node is unreachable or cannot serve it now."""
-        return self._exchange(address, request, timeout_s)[1]
+        return self._exchange_request(address, request, timeout_s)[1]
 
-    def _exchange(self, address: str, request: Request, timeout_s: float) -> tuple[Identity, bytes]:
+    def _exchange_request(self, address: str, request: Request, timeout_s: float) -> tuple[Identity, bytes]:
         """Return the identity in the node's certificate, and the reply's body."""
         query = urlencode({key: value for key, value in (request.query or {}).items() if value is not None})
         connection = http.client.HTTPConnection(*split_address(address), timeout=CONNECT_TIMEOUT_S)
