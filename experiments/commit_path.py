@@ -1,6 +1,6 @@
 """What each change to the commit path gains alone, on a simulated lossy network without CPU time.
 
-    python -m experiments.commit_path [--gateways 400] [--rounds 20] [--fault kill_leader] [VARIANT...]
+    python -m experiments.commit_path [--gateways 400] [--rounds 20] [--fault FAULT] [VARIANT...]
 
 The production nodes run with 100 ms round trips to the gateways and 25 ms between cloud nodes. A lost segment
 delays its session by one round trip, and by 200 ms more if it was its message's last.
@@ -38,7 +38,7 @@ class LossyBackhaul(Backhaul):
         super().transmit(sender, item)
 
 
-def create_cluster(variant, gateway_count):
+def create_cluster(variant, gateway_count, election_timeout_s):
     if "early" not in variant:
         coordinator.EARLY_PASS_LEAD_S = 0.0
     if "redundant" not in variant:
@@ -51,6 +51,10 @@ def create_cluster(variant, gateway_count):
         fields = msgspec.structs.fields(config_type)
         timeouts = {field.name: field.default for field in fields if field.name.endswith("_s")}
         setattr(deployment, name, msgspec.structs.replace(getattr(deployment, name), **timeouts))
+    if election_timeout_s is not None:
+        deployment.CLOUD_CONFIG = msgspec.structs.replace(
+            deployment.CLOUD_CONFIG, election_timeout_s=election_timeout_s
+        )
     districts = tuple(range(gateway_count))
     cluster = SimulatedCluster(
         deployment.create_deployment(gateway_count, districts, ROUND_PERIOD_S), 901, is_relayed=True
@@ -62,7 +66,8 @@ def create_cluster(variant, gateway_count):
 
 def measure_variant(task):
     variant, options = task
-    cluster, deadlines_s, latencies_s = create_cluster(variant, options.gateways), {}, {}
+    cluster = create_cluster(variant, options.gateways, options.election_timeout_s)
+    deadlines_s, latencies_s = {}, {}
 
     def record_event(name, kind, fields):
         if kind == "collection_started" and fields["round_number"] not in deadlines_s:
@@ -70,6 +75,9 @@ def measure_variant(task):
             if options.fault == "kill_leader":
                 cluster.scheduler.call_later(0, cluster.find_leader().kill)
                 cluster.scheduler.call_later(5, cluster.boot_machines)
+            elif options.fault == "pause_leader":
+                cluster.scheduler.call_later(0, cluster.find_leader().pause)
+                cluster.scheduler.call_later(options.pause_s, cluster.find_leader().resume)
         elif kind == "version_held" and (number := fields["version_number"]) > 1:
             latencies_s.setdefault((name, number), cluster.scheduler.now_s - deadlines_s[number])
 
@@ -87,7 +95,9 @@ def main():
     parser.add_argument("variants", nargs="*", default=VARIANTS)
     parser.add_argument("--gateways", type=int, default=400)
     parser.add_argument("--rounds", type=int, default=20)
-    parser.add_argument("--fault", choices=["kill_leader"])
+    parser.add_argument("--fault", choices=["kill_leader", "pause_leader"])
+    parser.add_argument("--pause-s", type=float, default=5.0)
+    parser.add_argument("--election-timeout-s", type=float)
     options = parser.parse_args()
     with multiprocessing.get_context("fork").Pool(
         2, maxtasksperchild=1

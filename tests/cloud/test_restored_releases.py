@@ -3,6 +3,7 @@
 import pytest
 
 from maskvote.cloud import commands, releaser
+from maskvote.cloud.release_state import ReleaseJob
 from maskvote.cloud.state import Change
 from maskvote.consensus.backup import decode_snapshot
 from maskvote.errors import InputError
@@ -34,6 +35,20 @@ def test_restored_candidate_cannot_be_approved_below_a_lost_release(monkeypatch)
         cluster.run_command(commands.ApproveRelease(number))
     assert f"`maskvote rollback {number}`" in cluster.state.releases.note
     cluster.run_command(commands.RollBack(number))
+    wait_for_rollout(cluster, cluster.state.version.number)
+
+
+def test_restore_names_a_version_whose_release_was_being_computed(monkeypatch):
+    monkeypatch.setattr(releaser, "compute_release", ScriptedGate())
+    cluster = Cluster()
+    finish_schedule(cluster)
+    monkeypatch.setattr(releaser, "PREPARATION_DELAY_S", 1e6)
+    state = cluster.state
+    job = ReleaseJob(1, state.version.publication, state.learning.optimizer)
+    cluster.leader.submit_change(lambda _: Change({"release_jobs": [job]}), lambda _: None)
+    wait_until(cluster, lambda: cluster.state.release_job, "the job")
+    restore_after_disk_loss(cluster, decode_snapshot(b"".join(cluster.leader.log.export_snapshot())))
+    assert "`maskvote rollback 1`" in cluster.state.releases.note
     wait_for_rollout(cluster, cluster.state.version.number)
 
 

@@ -53,6 +53,14 @@ def test_one_awake_sensor_per_gateway_does_not_decide_a_round():
     assert decode_bitmap(cluster.list_rounds()[-1].counted).tolist() == [0, 1, 2, 3]
 
 
+def test_sensors_whose_gateways_are_revoked_do_not_count_toward_the_turnout():
+    cluster = Cluster(gateway_count=8, sensor_count=8)
+    cluster.run_command(commands.RevokeGateways((3, 4, 5, 6, 7)))
+    cluster.stop_sensors(range(2, 8))
+    commit_rounds(cluster, 3)
+    assert decode_bitmap(cluster.list_rounds()[-1].counted).tolist() == [0, 1]
+
+
 def test_empty_report_counts_only_where_no_sensor_is_invited():
     cluster = Cluster()
     cluster.stop_sensors([1, 2])

@@ -10,7 +10,7 @@ from maskvote.aggregation.round_state import LearningState
 from maskvote.aggregation.rounds import restart_schedule, roll_back_state
 from maskvote.cloud.commands import Configure
 from maskvote.cloud.operators import OPERATIONS_PART, Operations
-from maskvote.cloud.release_state import Candidate, ReleaseJob
+from maskvote.cloud.release_state import Candidate, ReleaseJob, Releases
 from maskvote.cloud.state import Change, ClusterState, build_version_change
 from maskvote.cloud.version_lookup import read_version_entry
 from maskvote.consensus.storage import DamagedEntryError
@@ -79,16 +79,19 @@ def build_recovery_change(state: ClusterState, now_s: float) -> Change:
     version = parts["version"]
     assert isinstance(version, Version)
     number, job, deployed = version.number, state.release_job, state.releases.deployed
-    if (unapproved := state.releases.unapproved) is not None:  # A lost release may have a higher number.
-        earlier = unapproved.release.number
-        note = (
-            f"version {earlier} is not released: after a restore, `maskvote rollback {earlier}` approves it"
-        )
-        parts["releases"] = msgspec.structs.replace(state.releases, unapproved=None, note=note)
+    releases, dropped_jobs = state.releases, list(state.release_jobs)
     if job is not None and (job.is_forced or deployed is None):
-        parts["release_jobs"] = [msgspec.structs.replace(job, version_number=number)]
+        parts["release_jobs"] = [msgspec.structs.replace(dropped_jobs.pop(0), version_number=number)]
     elif deployed is not None:
         parts |= release_again(state, deployed.release, deployed.source, number)
+    # A lost release may have a higher number than these versions, so they need a new one.
+    dropped_numbers = [pending.version_number for pending in dropped_jobs]
+    dropped_numbers += [] if releases.unapproved is None else [releases.unapproved.release.number]
+    if dropped_numbers:
+        latest, next_releases = max(dropped_numbers), parts.get("releases", releases)
+        assert isinstance(next_releases, Releases)
+        note = f"version {latest} is not released: after a restore, `maskvote rollback {latest}` approves it"
+        parts["releases"] = msgspec.structs.replace(next_releases, unapproved=None, note=note)
     return Change(parts)
 
 

@@ -31,9 +31,15 @@ PartT = TypeVar("PartT")
 
 
 class InvitedSensors:
-    """`indexes` is ascending, `is_invited` is bool[N], and `district_counts` is int[D]."""
+    """`indexes` is ascending, `is_invited` is bool[N], and `district_counts` is int[D].
+
+    Sensors whose gateways are all revoked cannot answer, so they do not count toward the required turnout.
+    """
 
     def __init__(self, state: ClusterState, indexes: NDArray[np.int64]) -> None:
+        enrolled = set(state.topology.list_enrolled_gateways())
+        is_served = [not enrolled.isdisjoint(entry.get_gateways()) for entry in state.topology.districts]
+        indexes = indexes[np.array(is_served, np.bool_)[state.sensor_cells[indexes] // STRATUM_COUNT]]
         self.indexes, self.is_invited = indexes, np.zeros(state.fleet.sensor_count, np.bool_)
         self.is_invited[indexes] = True
         districts = state.sensor_cells[indexes] // STRATUM_COUNT

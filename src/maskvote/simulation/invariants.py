@@ -78,7 +78,7 @@ def check_round(
     asked_gateways: Collection[int],
 ) -> Iterator[Violation]:
     """P4: 60% of the gateways reported, each for its own district, and a third of the invited sensors
-    answered."""
+    with an enrolled gateway answered."""
     districts, counted = fleet.get_active_districts(), decode_bitmap(record.counted)
     voting_districts = set(np.unique(districts[counted[counted < len(districts)]]).tolist())
     if counted.max(initial=0) >= len(districts) or not voting_districts <= record.reporters.keys():
@@ -100,6 +100,8 @@ def check_round(
         yield Violation(
             "P4", f"round {number} was committed with reports from {len(signers)} of {len(enrolled)} gateways"
         )
+    served = [index for index, entry in enumerate(topology.districts) if enrolled & set(entry.get_gateways())]
+    invited = invited[np.isin(districts[invited], served)]
     answer_count = int(np.isin(counted, invited, kind="table").sum()) + record.abstention_count
     if 3 * answer_count < len(invited):
         yield Violation(
