@@ -53,6 +53,33 @@ five families (seed 1, no augmentation):
 | Transient ratio 8 on the 15th percentile | 93.5 | 7.0 |
 | Quiet window of 3 bands | 93.4 | 7.2 |
 
+## Combining the views
+
+Four final releases, trained through the maximum (`field` 901 and 902, `builtin` and `independent_c` 901), each
+combination with its own threshold (`experiments/recordings/view_combinations.py`). The last two columns are `field`'s:
+
+| Score | Accuracy | Added sound: recall | False alarms | Ordinary sounds: false alarms | Whistling leaks |
+|---|---|---|---|---|---|
+| Full view | 90.3 | 74.2 | 21.0 | 15.5 | 83.7 |
+| Steady view | 91.9 | 89.9 | 17.0 | 17.9 | 82.4 |
+| **Maximum** | 92.4 | 89.6 | 22.6 | 17.7 | 93.4 |
+| Log of the summed odds | 92.5 | 88.5 | 20.7 | 15.8 | 92.1 |
+| Steady plus half of the full view's excess | 92.5 | 89.9 | 19.2 | 16.4 | 90.8 |
+| Mean | 92.4 | 85.6 | 17.3 | 12.6 | 87.0 |
+| Minimum | 90.8 | 77.4 | 13.6 | 11.5 | 73.7 |
+
+The choice was made earlier, on `field` seed 2: half of the excess cut the false alarms from 32 to 24, but whistling
+recall from 97 to 90. Changes to training and distillation then reached 18 under the maximum. Half of the excess remains
+a real trade of whistling leaks for fewer false alarms; it was not tested under poisoning.
+
+## What is missed
+
+The target of 89 with an added sound holds on the first four families (89.5) and not on all six (86.9). Band noise leaves
+56 on `field` and 52 on `hydrophone`, and a tone 64 on `field`, whose leaks are resonances and whistles. Five filter
+settings (above), seven combinations and the distillation's added sounds did not close the gap; the best combination gains 3
+points and loses 11 of whistling recall. One clip cannot show that such a sound is not a leak. Surging leaks lose 2 points
+of recall against specification 1 on average, and more than 6 on one of two seeds.
+
 ## Speed
 
 Two views need 14 FFT passes over the samples where one needed 4, and take 0.85 ms instead of 0.29 ms per second of
