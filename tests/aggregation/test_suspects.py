@@ -3,6 +3,7 @@
 import numpy as np
 
 from maskvote.aggregation import rule_state
+from maskvote.training.vote import get_thresholds
 from tests.aggregation.round_harness import SyntheticFleet
 
 
@@ -31,6 +32,16 @@ def test_district_that_keeps_pulling_its_own_way_is_uncovered_and_no_suspect():
     suspects = fleet.list_suspects()
     assert [entry.district for entry in suspects.uncovered_districts] == [2]
     assert (suspects.districts, suspects.sensors) == ([], [])
+
+
+def test_one_sensor_that_is_always_an_outlier_does_not_list_its_district():
+    fleet = SyntheticFleet([3, 60, 60])
+    for _ in range(8):
+        expected = fleet.draw_expected_votes()
+        expected[0] = np.sign(get_thresholds(fleet.settings, fleet.round_number, [0])[0, : expected.shape[1]])
+        fleet.run_round(expected)
+    suspects = fleet.list_suspects()
+    assert ([suspect.sensor_index for suspect in suspects.sensors], suspects.districts) == ([0], [])
 
 
 def test_records_are_bounded_and_suspects_outlast_other_voters(monkeypatch):

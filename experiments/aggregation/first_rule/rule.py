@@ -26,7 +26,10 @@ def filter_votes(central: CentralRound) -> np.ndarray:
     (vote_count, bit_count), probe = votes.shape, history.REPUTATION_PROBE
     stored = history.resize_history(memory.get("history", b""), len(context.sensor_cells))
     rows = history.select_rows(history.decode_history(stored), central.sensor_indexes)
-    sizes = np.bincount(context.sensor_cells // STRATUM_COUNT)
+    sizes = np.bincount(
+        context.sensor_cells[context.sensor_cells >= 0] // STRATUM_COUNT,
+        minlength=len(context.cohort.plan.get_cells()),
+    )
     # With a cohort most districts have no vote in one round, so coverage counts those that ever had one.
     memory["reporting"] = np.union1d(memory.get("reporting", central.districts), central.districts)
     coverage = sizes[memory["reporting"]].sum() / sizes.sum()

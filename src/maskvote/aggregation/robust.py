@@ -145,13 +145,16 @@ class RobustRule:
         records["reputation"][districts] = assessment.reputations
         is_refused = reports.has_failed | (assessment.deviations > config.outlier_score)
         suspects.record_reports(records, districts, is_refused)
-        suspects.record_district_votes(config, records, cells[is_revealed] // STRATUM_COUNT, fit.assessment)
         # A removed district stays in the drift, or its gateway could forge again as soon as that has decayed.
         state, mean_vote = (
             preparation.state,
             count_votes(reports.mean_votes, reports.masses).compute_mean_vote(),
         )
         sensors = suspects.record_sensor_votes(config, state, fit.sample.sensor_indexes, fit.assessment)
+        vote_counts = sensors["vote_count"][: len(fit.sample.sensor_indexes)]
+        suspects.record_district_votes(
+            config, records, cells[is_revealed] // STRATUM_COUNT, vote_counts, fit.assessment
+        )
         drift = update_drift(config, preparation.references, state.drift, fit, mean_vote)
         district_trust = np.ones_like(weights.masses)
         district_trust[districts] = masses / weights.masses[districts]

@@ -14,7 +14,7 @@ from maskvote.training.cohort import Indexes
 
 SENSOR_WINDOW, REPORT_WINDOW = 20, 20  # in votes and in reports
 UNCOVERED_EVIDENCE = (
-    "its sensors keep voting for a change that the trusted clips cannot confirm; "
+    "its sensors keep voting for a change that the trusted clips can neither confirm nor refute; "
     "add clips from this district with `maskvote trusted add`"
 )
 
@@ -59,7 +59,7 @@ def _mark_deviating_sensors(config: RuleConfig, records: Records, limit: float) 
 def record_sensor_votes(
     config: RuleConfig, state: RuleState, sensor_indexes: Indexes, assessment: Assessment
 ) -> Records:
-    """Return the sensor records after one assessed vote of each of `sensor_indexes`."""
+    """Return the sensor records after one assessed vote of each of `sensor_indexes`, which come first."""
     records = state.find_sensors(sensor_indexes)
     records["reputation"], records["last_trust"] = assessment.reputations, assessment.trust
     sums = {"distrust": 1 - assessment.trust, "deviation": assessment.deviations}
@@ -69,17 +69,25 @@ def record_sensor_votes(
 
 
 def record_district_votes(
-    config: RuleConfig, records: Records, districts: Indexes, assessment: Assessment
+    config: RuleConfig,
+    records: Records,
+    districts: Indexes,
+    vote_counts: NDArray[np.uint8],
+    assessment: Assessment,
 ) -> None:
-    """Add the assessed votes of `districts` int64[n] to the district `records`, in place."""
-    columns = {
+    """Add the assessed votes of `districts` int64[n] to the district `records`, in place.
+
+    A sensor's vote number vote_counts[i] weighs its inverse, so that one unusual sensor lists no district.
+    """
+    weights = 1 / vote_counts
+    columns: dict[str, NDArray[np.number | np.bool_]] = {
         "distrust": 1 - assessment.trust,
         "outlier_share": assessment.deviations > config.outlier_score,
         "benefit": assessment.benefits,
         "drift": assessment.drifts,
     }
-    sums = {name: np.bincount(districts, values, len(records)) for name, values in columns.items()}
-    counts = np.bincount(districts, minlength=len(records))
+    sums = {name: np.bincount(districts, weights * values, len(records)) for name, values in columns.items()}
+    counts = np.bincount(districts, weights, len(records))
     add_observations(records, "vote_count", counts, config.evidence_vote_count, **sums)
 
 

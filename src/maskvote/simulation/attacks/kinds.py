@@ -154,7 +154,8 @@ def _hide_material(view: AttackView) -> Votes:
 def _relabel_material(view: AttackView) -> Votes:
     """Train honestly on the target material's sensors with the most leaks, with those leaks relabelled."""
     targets = np.flatnonzero(view.mark_target_sensors())
-    leak_counts = np.array([view.fleet.train[index].labels.sum() for index in targets])
+    labels = view.fleet.list_train_labels()
+    leak_counts = np.array([np.count_nonzero(labels[index]) for index in targets.tolist()])
     sources = np.resize(targets[np.argsort(-leak_counts, kind="stable")], len(view.own))
     clips = [_clear_labels(view.fleet.train[index]) for index in sources]
     return compute_expected_votes(view.settings, view.publication, clips)
