@@ -36,3 +36,8 @@ nearest-neighbor query the whole command takes 0.24 s. A round scores a sample o
 
 Swapped labels are refused because the deployed model is far worse than chance on them. A set of the model's own mistakes looks the same,
 and is what an operator would want to add, hence `--confirm-labels`.
+
+## Latency during a release
+
+`python benchmarks/release_latency.py`, one run on an idle machine: `trusted add` of 5,000 clips took 1.5 s, and releases from 5,392 clips 8.8 to 9.9 s.
+Commit latency was p50 52 ms and p99 70 ms, both in the 17 rounds during a computation and in the other 51.

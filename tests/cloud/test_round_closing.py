@@ -152,6 +152,19 @@ def test_successor_of_a_leader_that_fails_at_the_deadline_repeats_no_pass():
     assert not [message for message in sent if isinstance(message, SummaryRequest | TallyRequest)]
 
 
+def test_leader_that_was_paused_does_not_delay_the_next_failover():
+    cluster, _ = start_distant_cluster()
+    cluster.backhaul.link_timeout_s = 10.0  # The sessions outlast the pause, and their messages queue.
+    for _ in range(3):
+        leader = cluster.find_leader()
+        leader.pause()
+        cluster.scheduler.run_for(8)
+        leader.resume()
+        cluster.scheduler.run_for(1)
+        cluster.scheduler.run_for(cluster.leader._coordinator.get_remaining_s())
+    assert not [event for event in cluster.events["round_delayed"] if "outdated" in event["reason"]]
+
+
 def test_round_keeps_its_first_pass_and_its_deadline_when_all_gateways_reconnect():
     cluster, sent = start_distant_cluster()
     for gateway, cloud in product(cluster.gateways, cluster.clouds):

@@ -6,7 +6,12 @@ from maskvote.cloud.assignments import list_gateway_districts
 from maskvote.cloud.collection import Collection
 from maskvote.cloud.handover import Handover, create_handover
 from maskvote.cloud.publisher import UPDATE_PARTS, Publisher
-from maskvote.cloud.round_deadline import correct_deadline, find_announced_deadline, get_published_deadline
+from maskvote.cloud.round_deadline import (
+    Deadline,
+    correct_deadline,
+    find_announced_deadline,
+    get_published_deadline,
+)
 from maskvote.cloud.state import Change, ClusterState
 from maskvote.protocol.backhaul_messages import EarlySummaries, RoundSchedule, SummaryReport, TallyReport
 from maskvote.protocol.config import CloudConfig
@@ -107,6 +112,14 @@ class Coordinator:
 
     def handle_summaries(self, summaries: EarlySummaries) -> None:
         self._handover = create_handover(self._state, summaries, self._state.get_part_hashes(ROUND_PARTS))
+        # A node that was paused read the gateways' countdowns late. The early pass bounds the deadline.
+        lead_s = get_early_pass_lead_s(self._state.parameters.round_period_s)
+        bound = Deadline(
+            summaries.key.round_number, summaries.attempt, self._host.duration_clock.get_time_s() + lead_s
+        )
+        for session in self._publisher.sessions.values():
+            if session.deadline is not None and session.deadline._replace(time_s=bound.time_s) == bound:
+                session.deadline = min(session.deadline, bound)
 
     def keep_tally(self, gateway: int, report: TallyReport) -> bool:
         """Store a tally that was sent for a failover, and return whether it was one."""

@@ -1,0 +1,75 @@
+# From the deadline to the new version
+
+## Problem
+
+Commit latency is the time from a round's deadline until a gateway holds the next version. With 400 gateways, 100 ms round trips and
+0.5% loss, its p99 was 1.7 s. Only five of about 13 round trips were the protocol's. Most others were retransmissions, since
+each pass waited for the slowest of 400 links.
+
+The roofline is two round trips, or 0.2 s: tallies in (a half), the witnesses (one), the version out (a half). The leader's CPU adds
+about 0.2 s with every sensor invited. Taking the witnesses off the path would break P1. A failover adds its detection time and one
+round trip for the ballot.
+
+## Changes
+
+`python -m experiments.commit_path` runs the production nodes on that network without CPU time: 400 gateways, 19 rounds.
+
+| Change | p50, s | p99, s |
+|---|---|---|
+| None | 1.05 | 1.20 |
+| First pass 3 s early; gateways hold the second request until the deadline | 0.64 | 0.78 |
+| Ask both gateways of a district, and send the version on two paths | 0.71 | 0.86 |
+| Send the version as a diff | 1.04 | 1.30 |
+| **All three** | 0.32 | 0.43 |
+| Leader killed at the deadline (9 rounds): none | 1.19 | 1.39 |
+| Leader killed: all three, and followers get the first pass and the tallies (the *handover*) | 0.32 | 0.48 |
+
+The diff gains no time alone; it stays for its bytes. Without the handover a killed leader still cost about 1.07 s.
+
+## A paused leader misses the limit
+
+A killed leader's connections close at once. A paused one is noticed only after `election_timeout_s`. On separate machines, in single
+runs with default settings, p99 was 0.70 s without a fault, 0.72 s with the leader killed, and **1.54 s with it paused**, against a limit of 0.85 s.
+
+| Design | Separate machines | Model: paused 5 s | Model: leader busy for 0.25 s |
+|---|---|---|---|
+| The new leader repeats both passes | 2.33 | | |
+| **Handover, timeout 0.75 s** | 1.54 | 1.26 | 0.47 |
+| Handover, timeout 0.3 s | | 0.78 | |
+| Handover, timeout 0.15 s | | 0.65 | 0.60 |
+
+The values are p99 in seconds. The model's options are `--gateways 100 --rounds 10 --fault pause_leader`, `--pause-s` and `--election-timeout-s`.
+Real machines add about 0.28 s to the model, so I expect neither shorter timeout to meet the limit. To meet it, detection would have to
+take about 0.1 s, and a healthy leader is silent for 0.11 s while it aggregates 120,000 votes, and for longer in a larger fleet. A timeout that is short
+only around the deadline has the same defect, because that is when the leader is busy. The default stays: half a second in a rare
+failover is not worth elections in healthy rounds.
+
+The model also found a fault. A resumed node read the gateways' queued countdowns late, and as the next leader it postponed the
+deadline by the length of its pause (p99 4.2 s). The arrival of the early pass now bounds the countdowns.
+
+## One machine
+
+`python -m benchmarks.round_trace --rounds 5` on 32 idle cores, with all 200,000 sensors invited. The limit is 0.5 s and the goal 0.2 s.
+
+| | p99, s |
+|---|---|
+| `f7e13b8` | 0.33 / 0.27 / 0.26 |
+| Redundancy chosen by the round trip, which a busy machine inflates; votes counted at the deadline | 0.71 / 0.60 / 0.56 |
+| Redundancy only above 40 ms; votes counted while the request is held | 0.45 / 0.37 / 0.45 |
+| **The last round's votes deleted after the final version is synced** (one run) | 0.36 |
+
+This is slower than the baseline. Tallies take 117 ms to arrive, aggregation 114 ms (93 in the rule, with its audit of late votes), the commit about
+65 ms and the publication 55 ms.
+
+A million sensors behind 2,000 gateways (`--scenario scenarios/load/headroom.toml --rounds 2`, one run) commit with p50 1.92 s and p99 2.30 s, without a violation.
+
+## Reconnecting
+
+400 TLS handshakes took 2.3 s of a cloud node's event loop.
+
+| Option | Result |
+|---|---|
+| Session resumption | 4.0 to 2.6 ms per handshake, and tickets expire after 2 hours |
+| **Handshakes on 3 threads** | 0.5 s of the event loop |
+
+The leader also keeps the early pass while gateways redial. On separate machines with a 50 ms round trip, p99 was 1.59 s in one run; the limit is 1.9 s.
