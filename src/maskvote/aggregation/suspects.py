@@ -118,7 +118,7 @@ def _list_districts(
             suspects.append(DistrictFinding(district, round(record["distrust"], 3), evidence))
         elif record["vote_count"] < config.evidence_vote_count / 4:
             continue
-        elif record["benefit"] <= -config.harm_score:
+        elif record["benefit"] <= -2 * config.harm_score:
             evidence = f"its recent votes harm the trusted clips (mean score {record['benefit']:.1f})"
             suspects.append(DistrictFinding(district, round(record["distrust"], 3), evidence))
         elif record["drift"] >= config.uncovered_drift:
