@@ -85,3 +85,15 @@ def test_identifier_that_the_csv_output_escapes_is_read_back(tmp_path):
             file, ["sensor_id", "start", "end", "label"], [("+4670", "2031-02-20", "2031-03-02", "leak")]
         )
     assert read_label_file(path, 10).sensors == ["+4670"]
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        ("2.3.2031 14.30", "3.3.2031 0.00"),
+        ("20310302T1430", "20310303T0000"),
+        ("2031-03-02 14:30", "2.3.2031"),
+    ],
+)
+def test_midnight_without_a_colon_is_a_time_and_not_a_whole_day(tmp_path, cells):
+    assert read_ranges(tmp_path, cells) == ["2031-03-02 14:30:00 to 2031-03-03 00:00:00"]

@@ -36,8 +36,8 @@ MIN_YEAR, MAX_YEAR = 1970, 2105  # Times are 32-bit Unix seconds.
 MAX_DATE_LENGTH = 64
 
 
-def parse_dates(table: Table, columns: Sequence[str], order: DateOrder | None) -> dict[str, datetime]:
-    """Return the time of each distinct cell. It is naive unless the cell states its offset.
+def parse_dates(table: Table, columns: Sequence[str], order: DateOrder | None) -> dict[str, date]:
+    """Return each distinct cell's date, or its datetime if it has a time: naive unless it states its offset.
 
     Without `order`, any day above 12 settles whether 03/04/2031 starts with the day; dates with dots do.
     """
@@ -66,14 +66,14 @@ def _infer_order(texts: list[str]) -> DateOrder | None:
     return None
 
 
-def _parse_date(text: str, order: DateOrder | None) -> datetime:
+def _parse_date(text: str, order: DateOrder | None) -> date:
     if match := _UNIX_TIME.fullmatch(text):
         return datetime.fromtimestamp(int(match[1]), UTC)
     if SERIAL_DAY.fullmatch(text):
         return _SERIAL_ORIGIN + timedelta(seconds=round(86400 * float(text.replace(",", "."))))
     day, rest = _parse_day(text, order)
     if not rest:
-        return datetime(day.year, day.month, day.day)
+        return day
     if not (match := _TIME.fullmatch(rest)):
         raise ValueError(f"expected a time such as 14:30:00+01:00 in place of {rest.strip()!r}")
     hour, minute, second, half_of_day, utc_name, sign, offset_hours, offset_minutes = match.groups()

@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from maskvote.protocol.field_messages import LabelValue
-from maskvote.recordings.dates import SERIAL_DAY, DateOrder, parse_dates
+from maskvote.recordings.dates import DateOrder, parse_dates
 from maskvote.recordings.tables import read_table, unescape_cells
 
 LABEL_CHOICES = {value.name.lower(): value for value in reversed(LabelValue)}
@@ -31,7 +31,11 @@ def read_label_file(
         )
     sensors = unescape_cells(table.parse_identifiers("sensor_id"))
     values = table.parse_choices("label", LABEL_CHOICES)
-    times = parse_dates(table, ["start", "end"], order)
+    dates = parse_dates(table, ["start", "end"], order)
+    times = {
+        cell: value if isinstance(value, datetime) else datetime.combine(value, time.min)
+        for cell, value in dates.items()
+    }
     # Databases and data frames export dates with the time 00:00:00.
     has_only_dates = all(value.time() == time.min for value in times.values() if value.tzinfo is None)
 
@@ -40,7 +44,7 @@ def read_label_file(
 
     def convert_end(cell: str) -> int:
         value = times[cell]
-        has_no_time = has_only_dates or not (":" in cell or SERIAL_DAY.fullmatch(cell))
+        has_no_time = has_only_dates or not isinstance(dates[cell], datetime)
         is_date = value.tzinfo is None and value.time() == time.min and has_no_time
         return convert_time(value + timedelta(days=1) if is_date else value)
 
