@@ -121,3 +121,27 @@ def test_zero_filled_wav_is_refused_after_a_bounded_number_of_chunks(tmp_path):
     path.write_bytes(b"RIFF\0\0\0\0WAVE" + bytes(2**20))
     with pytest.raises(InputError, match="none of its first 1000 chunks"):
         read_waveform(path)
+
+
+@pytest.mark.parametrize("audible_count", [1, 200])
+def test_training_refuses_silence_with_a_click(tmp_path, audible_count):
+    samples = np.zeros_like(SAMPLES)
+    samples[1000 : 1000 + audible_count] = 0.1 + SAMPLES[:audible_count]
+    padded = write_clip(tmp_path / "padded.wav", np.pad(SAMPLES, (0, 9 * len(SAMPLES))))
+    paths = [tmp_path / "missing.wav", padded, write_clip(tmp_path / "click.wav", samples)]
+    with pytest.raises(InputError, match=r"Other unusable clips \(1\): 'click.wav' is silent"):
+        load_features(paths)
+
+
+@pytest.mark.parametrize("share", [0.55, 0.9, 0.999])
+def test_slightly_truncated_file_gives_its_remaining_audio_or_is_named(tmp_path, share):
+    paths = [write_clip(tmp_path / name, generate_samples(1, duration_s=3)) for name in ("a.wav", "a.flac")]
+    expected = read_waveform(paths[0]).samples
+    for path in paths:
+        path.write_bytes(path.read_bytes()[: int(share * path.stat().st_size)])
+    samples = read_waveform(paths[0]).samples
+    np.testing.assert_array_equal(samples, expected[: len(samples)])
+    assert len(samples) / len(expected) == pytest.approx(share, abs=0.001)
+    assert audio.analyze_file(paths[0]).usable_shares[0] == pytest.approx(share, abs=0.001)
+    with pytest.raises(InputError, match=r"a\.flac: the clip is truncated"):
+        load_clip_features(paths[1])

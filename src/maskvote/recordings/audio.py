@@ -114,16 +114,21 @@ def _analyze_batch(
 ) -> tuple[ClipAnalysis, dict[int, str]]:
     """Return (the analysis of the readable clips, the problem of each unusable clip by index)."""
     analyzer, present_shares, problems = ClipAnalyzer(feature_version), [], {}
+    durations_s: dict[int, float] = {}
     for index, path in enumerate(paths):
         try:
             with _open_samples(path) as (decoder, chunks):
                 analyzer.add_clip(chunks, decoder.sample_rate_hz)
             present_shares.append(decoder.present_share)
+            durations_s[index] = decoder.duration_s
             if decoder.present_share < min_present_share:
                 problems[index] = f"is truncated: it holds less than {min_present_share:.0%} of its audio"
         except ClipError as error:
             problems[index] = str(error)
     analysis = analyzer.finish_analysis()
+    for (index, duration_s), share in zip(durations_s.items(), analysis.usable_shares.tolist(), strict=True):
+        if share < min(min_present_share, MIN_DURATION_S / duration_s):
+            problems.setdefault(index, f"is silent: less than {MIN_DURATION_S} s of it is audio")
     analysis.usable_shares[:] *= np.array(present_shares, np.float32)
     return analysis, problems
 
@@ -205,7 +210,7 @@ def load_features(
 ) -> Floats:
     """Return float32[len(paths), view count, FEATURE_COUNT]; raise InputError as map_clip_batches does.
 
-    Training cannot mark a clip as uncertain, so a file that lacks most of its audio is refused.
+    Training cannot mark a clip as uncertain, so a mostly truncated or nearly silent file is refused.
     """
     return np.concatenate(
         map_clip_batches(attrgetter("features"), paths, describe, feature_version, MIN_USABLE_SHARE)

@@ -51,12 +51,13 @@ def _is_continuation(channels: Floats, index: int) -> bool:
 
 
 class Decoder:
-    """`present_share`, the share of the declared audio that the file holds, is final after the last chunk."""
+    """`duration_s` and `present_share`, its share of the declared audio, are final after the last chunk."""
 
     def __init__(self, sound: _SequentialSoundFile, layout: Layout | None) -> None:
         self._sound, self._layout = sound, layout or Layout()
         self.sample_rate_hz: int = sound.samplerate
         self.channel_count: int = sound.channels
+        self.duration_s = 0.0
         self.present_share = layout.present_share if layout else self._read_present_share()
         self._known_count: int = 0 if sound.frames == _UNKNOWN_FRAME_COUNT else sound.frames
         if not MIN_SAMPLE_RATE_HZ <= self.sample_rate_hz <= MAX_SAMPLE_RATE_HZ:
@@ -107,6 +108,7 @@ class Decoder:
                 yield channels
             if len(channels) < count:
                 break
+        self.duration_s = start / self.sample_rate_hz
         self.present_share *= min(1.0, start / (declared_count or self._known_count or 1))
 
 
