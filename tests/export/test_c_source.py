@@ -87,7 +87,10 @@ def test_history_marks_the_same_clips_as_the_reference(firmware):
     features[:, :, :60] += rng.normal(0, 0.3, (300, 1, 60)) + rng.standard_t(2, (300, 1, 1)) / 3
     features[150:, :, 40:48] += 5
     labels = Assessment(np.zeros(300), rng.random(300) < 0.2, np.zeros(300, np.uint8))
-    results = [runners.Result(0, is_leak, 0) for is_leak in labels.is_leak.tolist()]
+    labels.causes[[0, 151, 152, 153, 154, 155]] = Cause.LEVEL, *list(Cause)[:5]
+    results = [
+        runners.Result(0, *row) for row in zip(labels.is_leak.tolist(), labels.causes.tolist(), strict=True)
+    ]
     for row, result in zip(features, results, strict=True):
         firmware.library.maskvote_update_history(history, row.ctypes, ctypes.byref(result))
     expected = mark_changed_clips(firmware.model.settings.scaling, features, labels)

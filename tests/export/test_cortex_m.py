@@ -62,7 +62,11 @@ def run_probe(model, directory, processor, definition):
 
 @pytest.mark.parametrize(
     ("processor", "feature_version", "sample_rate_hz"),
-    [*(("cortex-m4", *case) for case in RAM_LIMITS_BYTES), ("cortex-m0plus", 2, 8000)],
+    [
+        *(("cortex-m4", *case) for case in RAM_LIMITS_BYTES),
+        ("cortex-m0plus", 2, 8000),
+        ("cortex-m0plus", 1, 48000),
+    ],
 )
 def test_inference_fits_and_agrees(tmp_path, processor, feature_version, sample_rate_hz):
     model = create_model((sample_rate_hz,), feature_version=feature_version, width=None)

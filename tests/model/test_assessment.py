@@ -79,3 +79,14 @@ def test_history_marks_a_new_steady_sound_until_it_is_usual(model):
     is_changed = mark_changed_clips(model.settings.scaling, features, result).causes == Cause.CHANGED
     assert is_changed[:100].sum() <= 2 and not is_changed[-50:].any()
     np.testing.assert_array_equal(is_changed[100:120], ~is_leak[100:120])
+
+
+@pytest.mark.parametrize("cause", [Cause.INCOMPLETE, Cause.SATURATED, Cause.BANDWIDTH, Cause.LEVEL])
+def test_faulty_recording_at_installation_does_not_disable_the_history(model, cause):
+    features, causes = load_fleet().trusted.features[:1].repeat(30, axis=0), np.zeros(30, np.uint8)
+    features[0, :, :128] -= 11  # -48 dB
+    features[20:, :, 40:48] += 4
+    causes[0] = cause
+    result = Assessment(np.zeros(30, np.float32), np.zeros(30, np.bool_), causes)
+    expected = [cause] + [0] * 19 + [Cause.CHANGED] * 10
+    assert mark_changed_clips(model.settings.scaling, features, result).causes.tolist() == expected

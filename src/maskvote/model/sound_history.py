@@ -1,7 +1,8 @@
 """What one sensor usually hears. Whoever masks a leak must add a sound, which raises some band above that.
 
 The history is a running mean and mean absolute deviation of each coarse band's steady level. It learns only
-from clips that are not leaks. A lasting new sound stays uncertain for dozens of clips, then becomes usual.
+from clips without a leak or a recorder's fault. A lasting new sound stays uncertain for dozens of clips, then
+becomes usual.
 """
 
 from dataclasses import replace
@@ -17,6 +18,8 @@ MIN_HISTORY_CLIP_COUNT = 12  # no clip is marked before the history has this man
 HISTORY_LENGTH = 64  # the time constant, in clips
 # A band has risen if it exceeds its mean by RISE_DEVIATIONS deviations plus MIN_RISE (1 is 4.3 dB).
 RISE_DEVIATIONS, MIN_RISE = 4.0, 1.4
+# One such clip among the first would widen the limits for about HISTORY_LENGTH clips.
+RECORDER_CAUSES = int(Cause.INCOMPLETE | Cause.SATURATED | Cause.BANDWIDTH | Cause.LEVEL)
 
 
 def mark_changed_clips(
@@ -25,7 +28,7 @@ def mark_changed_clips(
     """Return `result` with Cause.CHANGED, for the `features` of one sensor's clips in order of time."""
     levels, causes = compute_profiles(scaling, features)[:, 0], result.causes.copy()
     means, deviations = np.zeros((2, levels.shape[1]), np.float32)
-    for count, row in enumerate(np.flatnonzero(~result.is_leak)):
+    for count, row in enumerate(np.flatnonzero(~result.is_leak & (causes & RECORDER_CAUSES == 0))):
         residuals, limits = levels[row] - means, RISE_DEVIATIONS * deviations + MIN_RISE
         if count >= MIN_HISTORY_CLIP_COUNT and (residuals > limits).any():
             causes[row] |= Cause.CHANGED.value

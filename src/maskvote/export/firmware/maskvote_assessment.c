@@ -73,7 +73,7 @@ static float get_rise_limit(const maskvote_history *history, int band)
 void maskvote_update_history(maskvote_history *history, const float features[MASKVOTE_FEATURE_COUNT],
                              maskvote_result *result)
 {
-    if (result->is_leak)
+    if (result->is_leak || result->causes & MASKVOTE_RECORDER_CAUSES)
         return;
     float levels[MASKVOTE_VIEW_SIZE];
     compute_profile(features, levels);
