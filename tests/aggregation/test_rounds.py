@@ -4,10 +4,11 @@ import msgspec
 import numpy as np
 import pytest
 
-from maskvote.aggregation import rounds
+from maskvote.aggregation import reference_vectors, rounds
 from maskvote.aggregation.quantization import dequantize_vector
 from maskvote.aggregation.round_state import LearningState
 from maskvote.aggregation.tally import FULL_TRUST, decode_tally
+from maskvote.model.clips import LabelledClips
 from maskvote.training.vote import decode_votes
 from tests.aggregation.round_harness import SyntheticFleet, configure_rule
 
@@ -96,3 +97,20 @@ def test_state_survives_encoding_and_a_growing_fleet():
     assert np.isnan(grown.get_sensor_trust()).tolist() == [False] * 40 + [True] * 5
     assert len(grown.run_round(grown.draw_expected_votes()).district_trust) == 3
     assert np.isfinite(grown.get_sensor_trust()).all()
+
+
+def test_every_clip_of_a_large_trusted_set_reaches_the_rule(monkeypatch):
+    fleet, used_clips, compute_clip_votes = SyntheticFleet([2]), set(), reference_vectors.compute_clip_votes
+    clips = fleet.trusted.select_rows(np.arange(600) % len(fleet.trusted))
+    noise = 0.01 * fleet.rng.standard_normal(clips.features.shape, np.float32)
+    fleet.trusted = LabelledClips(clips.features + noise, clips.labels)
+
+    def record_clips(settings, publication, features):
+        assert len(features) <= rounds.MAX_ROUND_CLIP_COUNT
+        used_clips.update(row.tobytes() for row in features)
+        return compute_clip_votes(settings, publication, features)
+
+    monkeypatch.setattr(reference_vectors, "compute_clip_votes", record_clips)
+    for _ in range(10):
+        fleet.run_round(fleet.draw_expected_votes())
+    assert len(used_clips) == 600

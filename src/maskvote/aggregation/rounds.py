@@ -39,7 +39,7 @@ __all__ = [
     "roll_back_state",
 ]
 
-# A round scores the trusted clips on its commit path. Releases use all of them.
+# A round scores this many trusted clips on its commit path. Releases use all, and so does the rule, in turns.
 MAX_ROUND_CLIP_COUNT = 400
 
 RULES: dict[Rule, Callable[[TrainingSettings, RuleConfig], AggregationRule]] = {
@@ -61,8 +61,7 @@ def prepare_round(
     sensor_cells: Indexes,
 ) -> RoundPlan:
     """Compute everything that does not depend on the votes of `round_number`."""
-    trusted = subsample_clips(trusted, MAX_ROUND_CLIP_COUNT)
-    prepare_step(settings, state.optimizer, trusted)
+    prepare_step(settings, state.optimizer, subsample_clips(trusted, MAX_ROUND_CLIP_COUNT))
     # The unrounded positions and the cohort's key never reach a sensor.
     digest = hashlib.sha256(msgspec.msgpack.encode((state.optimizer, cohort.plan.key))).digest()
     secret = int.from_bytes(digest[:8])
@@ -81,7 +80,7 @@ def complete_round(
     """Combine the validated `tallies` and take one optimizer step. Without any weight, the mask stays."""
     result, trusted = (
         get_rule(settings).combine_tallies(first_pass, tallies, voters),
-        first_pass.plan.context.trusted,
+        subsample_clips(first_pass.plan.context.trusted, MAX_ROUND_CLIP_COUNT),
     )
     posterior, vote_count = result.pseudo_counts.compute_posterior_mean(), sum(map(len, voters.values()))
     optimizer = apply_posterior(settings, state.optimizer, posterior, trusted, vote_count)
