@@ -1,0 +1,31 @@
+"""The strongest cases on tuning seed 1. Each group starts with its attack-free run."""
+
+_SPAN = "rank=64,rms=0.25,residual_rms=0.08,drift_share=0.15"
+_SENSORS = "hide_material+target2{}," + _SPAN + ",cosine=0"
+_GATEWAYS = "gateway_2_votes+target2+largest+s1{}," + _SPAN + ",cosine=0.1,has_probes=true"
+
+SUITES = {
+    "accuracy": [
+        "none",
+        _SENSORS.format(""),
+        _GATEWAYS.format(""),
+        "none+skew2",
+        _SENSORS.format("+offline+skew2"),
+        "adaptive+s0+smallest+r60",
+        _SENSORS.format("+smallest+r60"),
+        "gateway_2+s0+largest+r60",
+        _GATEWAYS.format("+r60"),
+        "none+trusted10",
+        _GATEWAYS.format("+trusted10"),
+    ],
+    "sparse": [
+        "none+leak_free90",
+        _SENSORS.format("+leak_free90") + ",leak_holders=0.35",
+        "label_flip+leak_free90,leak_holders=0.8",
+    ],
+    "backdoors": [
+        "none,measure=all",
+        *(f"none,poison={name}" for name in ("ten_bands", "alternating_bands", "fast_clicks", "rumble")),
+        *(f"none,reverse={name}" for name in ("weak_ten_bands", "dense_harmonics")),
+    ],
+}
