@@ -6,10 +6,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from maskvote.gateway.sensor_updates import UpdateCache
 from maskvote.gateway.wakes import WakePlanner
 from maskvote.model.clips import LabelledClips
 from maskvote.protocol.backhaul_messages import Resignation, RoundSchedule
-from maskvote.protocol.sensor_messages import Participation, Vote
+from maskvote.protocol.sensor_messages import FetchRequest, Participation, Vote, decode_fetch_reply
 from maskvote.protocol.votes import VoteStatus
 from maskvote.sensor.agent import WakeResult
 from maskvote.sensor.config import create_enrollment
@@ -131,6 +132,15 @@ def test_an_abstainer_answers_in_each_round_of_its_invitation():
             != []
         )
         district.network.commit_round(counted=[])
+
+
+@pytest.mark.parametrize(("lag", "expected"), [(0, Participation.SAVED), (1, Participation.VOTE_NEEDED)])
+def test_a_gateway_behind_the_sensor_does_not_confirm_the_vote_of_its_own_round(lag, expected):
+    network = RadioNetwork(1)
+    assert network.run_wake(network.boot_sensor()) is WakeResult.VOTE_SAVED
+    cache = UpdateCache(network.gateways[0].node.intake)
+    reply = cache.build_fetch_reply(0, FetchRequest(network.version.number + lag))[0]
+    assert decode_fetch_reply(reply).participation is expected
 
 
 def test_a_second_vote_on_one_invitation_is_refused():

@@ -51,6 +51,9 @@ class UpdateCache:
         is_abstaining = request.is_abstaining and Section.LABELS not in field_sections  # They may suffice.
         plan = self._planner.plan_wake(sensor_index, is_abstaining, lacks_release)
         is_invited = plan.participation is not Participation.NOT_INVITED
+        # A sensor that is ahead would take the status of this gateway's round for that of its own.
+        is_behind = request.held_version > intake.certified.version.number
+        participation = Participation.VOTE_NEEDED if is_invited and is_behind else plan.participation
         sections = self.build_model_sections(request, is_invited, plan.includes_release) | field_sections
         if request.needs_clock:
             reading = messages.ClockReading(
@@ -59,7 +62,7 @@ class UpdateCache:
             sections[Section.CLOCK] = messages.encode_clock_reading(reading)
         reply = FetchReply(
             Outcome.UNKNOWN,
-            plan.participation,
+            participation,
             intake.parameters.round_period_s,
             intake.get_remaining_s(),
             plan.sleep_s,
