@@ -31,5 +31,6 @@ the path, and a hash of the rows and clips, so that edited recordings are refuse
 `verify` recomputes each round bit for bit, and other BLAS kernels round differently. Making the rule independent of rounding would
 take integer linear algebra on the commit path. Instead each node records its kernels and a hash of some probe computations. A verifier
 whose own differ recomputes only the round after each checkpoint, because the rule's samples depend on every bit of the state. It accepts
-a version if fewer than half of the changed levels, plus 2% of all, differ. That catches wrong votes but not one vote counted twice, and
+a version if fewer than a quarter of the changed levels, plus 0.5% of all, differ. With the Nehalem kernels, none did in ten
+rounds. That catches wrong votes but not one vote counted twice, and
 `verify` says so.

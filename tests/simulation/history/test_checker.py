@@ -308,13 +308,15 @@ def test_verify_lists_the_rounds_of_an_unfinished_run_that_no_checkpoint_follows
     assert process.returncode == 0 and "No checkpoint follows rounds 1, 2, 3:" in process.stdout
 
 
-def test_other_rounding_is_no_violation_but_wrong_votes_still_are(history, monkeypatch):
+def test_other_rounding_is_no_violation_but_wrong_votes_still_are(tmp_path, monkeypatch):
+    run_scenario_keys(tmp_path, rounds=5, fleet={"sensors": 40, "districts": 2})
+    history = tmp_path / "run" / "history"
     alter_records(history, records.DiskContents, lambda record: replace(record, arithmetic="another"))
     monkeypatch.setenv("OPENBLAS_CORETYPE", "Nehalem")
     process = run_command("verify", history)
     assert process.returncode == 0 and "round differently" in process.stdout
     alter_records(history, records.VotePayloads, lambda votes: replace(votes, payloads=votes.payloads[::-1]))
-    assert "do not give version 1" in str(list_violations(history))
+    assert "do not give version 4" in str(list_violations(history))
 
 
 def test_clock_skew_is_tolerated_only_up_to_the_stated_bound(history):

@@ -10,6 +10,7 @@ import pytest
 import tomli_w
 
 from maskvote.cloud.api.client import ApiClient
+from maskvote.model.settings import DEFAULT_MIN_VOTE_CLIP_COUNT
 from maskvote.protocol.config import read_toml, split_address
 from maskvote.protocol.sensor_messages import HASH_PREFIX_SIZE_BYTES, FetchRequest, Participation, Vote
 from maskvote.protocol.versions import compute_version_hash
@@ -19,6 +20,7 @@ from maskvote.sensor.client import GatewayClient, Progress
 from maskvote.sensor.config import load_enrollment
 from tests.provisioning.running_cluster import provision, wait_until
 from tests.simulation.scenario_runs import COMMAND
+from tests.upgrade.clips import write_clips
 
 WRONG_CLOCK_PROGRAM = """
 import time
@@ -62,6 +64,9 @@ def test_training_finishes_on_wall_clock_deadlines_despite_wrong_clocks(tmp_path
     nodes.append(start_node("gateway", cluster.gateway_config_files[1], clock_offset_s=-86400))
     nodes += [start_node("cloud", path) for path in cluster.cloud_config_files]
     sensor_files = sorted((cluster.directory / "sensors").glob("*.toml"))
+    for seed, path in enumerate(sensor_files):
+        write_clips(tmp_path / path.stem, seed, [8000] * DEFAULT_MIN_VOTE_CLIP_COUNT)
+        path.write_text(tomli_w.dumps(read_toml(path) | {"recordings_directory": str(tmp_path / path.stem)}))
     nodes += [start_node("sensor", path, clock_offset_s=-(10**9)) for path in sensor_files]
 
     client = ApiClient(cluster.operator_config_file, 60)

@@ -28,7 +28,7 @@ from maskvote.simulation.round_runner import RoundVotes, run_passes
 MAX_WORKER_COUNT = 16
 # With other rounding, a version counts as wrong only if more than this share of the levels that its round
 # changed, plus this share of all voted levels, differ.
-MAX_CHANGED_LEVEL_SHARE, MAX_VOTED_LEVEL_SHARE = 0.5, 0.02
+MAX_CHANGED_LEVEL_SHARE, MAX_VOTED_LEVEL_SHARE = 0.25, 0.005
 
 Forgeries = dict[tuple[int, int], bytes]  # by (district, pass number)
 
