@@ -1,8 +1,6 @@
-"""Print the figures of docs/benchmarks.md, one JSON line per case.
+"""Print latency and CPU figures on one machine, one JSON line per case. Load tests invite every sensor.
 
-It calls only the `maskvote` command beside the running interpreter, so it can measure any commit:
-
-    OTHER_CHECKOUT/.venv/bin/python benchmarks/headline_figures.py latency failures
+python benchmarks/headline_figures.py latency failures
 """
 
 import argparse
@@ -22,6 +20,7 @@ max_district_size = 7000
 miss_rate = 0.4
 late_share = 0.02
 """
+FULL_INVITATION = "[aggregation]\ncohort_size = 1000000\n[radio]\nchannel_count = 64\n"
 LARGEST_GATEWAY = "gateway:30"  # of FULL_SIZE with seed 1
 # By round. The leader's faults are far enough apart for it to return in between.
 FAULTS = {
@@ -49,6 +48,10 @@ def run_scenario(command, text, is_verified=False):
         return json.loads((output / "summary.json").read_text())
 
 
+def run_load_test(text, is_verified=False):
+    return run_scenario("load-test", text + FULL_INVITATION, is_verified)
+
+
 def sum_server_cpu_s(summary):
     return sum(summary["processes"][role]["cpu_seconds"] for role in ("cloud", "gateway"))
 
@@ -72,7 +75,7 @@ def measure_slow_backhaul(_):
 
 
 def summarize_load_test(text, is_verified=False):
-    summary = run_scenario("load-test", text, is_verified)
+    summary = run_load_test(text, is_verified)
     return {
         "round_max_s": [round(row["commit_latency_s"], 2) for row in summary["rounds"]],
         "latency_s": {name: round(value, 3) for name, value in summary["commit_latency_s"].items()},
@@ -97,7 +100,7 @@ def measure_failures(_):
         f'target = "{target}"\naction = "{action}"\n'
         for number, (target, action) in FAULTS.items()
     )
-    rounds = run_scenario("load-test", f"rounds = {max(FAULTS)}\n{FULL_SIZE}{faults}")["rounds"]
+    rounds = run_load_test(f"rounds = {max(FAULTS)}\n{FULL_SIZE}{faults}")["rounds"]
     return {
         " ".join(fault): round(rounds[number - 1]["commit_latency_s"], 2) for number, fault in FAULTS.items()
     }
@@ -108,9 +111,7 @@ def measure_throughput(_):
     figures = {}
     for district_count in (2, 20):
         fleet = f"[fleet]\nsensors = 1000\ndistricts = {district_count}\n[availability]\nmiss_rate = 0\n"
-        short, long = (
-            run_scenario("load-test", f"rounds = {count}\n{fleet}") for count in THROUGHPUT_ROUND_COUNTS
-        )
+        short, long = (run_load_test(f"rounds = {count}\n{fleet}") for count in THROUGHPUT_ROUND_COUNTS)
         cpu_s, vote_count = (
             sum_server_cpu_s(long) - sum_server_cpu_s(short),
             long["votes_counted"] - short["votes_counted"],

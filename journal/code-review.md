@@ -1,7 +1,9 @@
 # Code review and fuzzing
 
+The experiments that this entry names changed code that has since been replaced. They run at f7e13b8 (0.1.0).
+
 The fault tests crash, pause and cut off honest nodes. They have no node that stays connected and misbehaves, no file that is
-intact and wrong, and no user with odd input. Three reviews looked for such cases, each by a model that had written none of the code.
+intact and wrong, and no user with odd input. Three reviews looked for such cases.
 The second also read the standards' texts, ran the product on its own scenarios and recordings, and read the speed work since 03132be.
 The third read the ONNX and C generators, `learning/`, the rest of `simulation/` apart from the signal families and process start-up,
 and the changes from 33a6f2c to 16a5744. It also checked the changed fault tests.

@@ -1,8 +1,8 @@
 # A walk through the documentation
 
-The question was whether an operations engineer can run the system from `docs/` alone. A model that had written none of the
-code and had not read it followed `deployment.md` and `operations.md` in a fresh clone (commit 37248a9), with ordinary
-mistakes added. It read the source only afterwards, fixed what it found, and walked the affected steps again (fd35bfc).
+The question was whether an operations engineer can run the system from `docs/` alone. The walk followed `deployment.md` and
+`operations.md` in a fresh clone (commit 37248a9), without knowledge of the source and with ordinary mistakes added. The affected
+steps were walked again after the fixes (fd35bfc).
 The machine, a 32-core AMD EPYC VM, had a load average of 50 to 90 from other jobs, so the times are upper bounds.
 
 ## Steps
@@ -102,15 +102,15 @@ same factor, it counted 1,800 of 1,800 with no delay.
 
 ## A second walk, after the new learner and trust rule
 
-Another model repeated the README and the rehearsal in a fresh clone (95fb32f), pinned to 2 cores at a load average of about 45.
+This walk repeated the README and the rehearsal in a fresh clone (95fb32f), pinned to 2 cores at a load average of about 45.
 `make demo` took 40.5 s with its installation (64.5 CPU seconds), of which 27.3 s were the simulation. The rehearsal's schedule took
 83 s, and `suspects` listed exactly the 12 tampered sensors on seeds 1 and 2. Every link, anchor, path and test name in `docs/`
 resolved, and every experiment ran. Stale were the default round count, the watchdog's factor, the list of signal families, the
 dashboard's screenshot, and the export and recording-format figures, which were measured again. Two tables of `node.toml` became one.
 
-## A third walk, on the final code
+## A third walk, before 0.1.0
 
-A third model used fresh clones of 6e1c433, each pinned to 2 cores, at a load average of about 45.
+This walk used fresh clones of 6e1c433, each pinned to 2 cores, at a load average of about 45.
 
 | Step | Time | Result |
 |---|---|---|

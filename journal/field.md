@@ -29,3 +29,24 @@ sensor is high on consecutive nights, which decides the false-alarm rate. Rows a
 status repeats the last 16 nights, so rows merge by age, a loss heals the next night, and a new release is calibrated at once.
 
 Gateways send them to all three cloud nodes, paced by the round trip. Sending only to the leader would put 10 MB behind each failover.
+
+## Measurements
+
+All use synthetic sounds, one clip a night, and the setting 1. `python -m benchmarks.field.nights --seed N` runs 2,000 sensors for
+30 nights on real nodes, with 15 kills or disk wipes. The season changes on night 21, and the fleet then retrains.
+
+| | Seed 901 | 902 | 903 | 901, 10% lying |
+|---|---|---|---|---|
+| False alarms per 1,000, old; new season | 1.3; 5.4 | 1.2; 6.7 | 1.1; 5.4 | 0.1; 0.2 |
+| Leaks found in 3 nights | 41 of 51 | 49 of 55 | 30 of 42 | 25 of 48 |
+| Accuracy in the new season, before; after retraining | 78.8; 87.2 | 73.9; 87.4 | 79.2; 88.6 | 77.0; 78.2 |
+
+Each run alerted on night 21 and lost no acknowledged label or alarm. Status added 0.025 s of radio a day.
+`python -m benchmarks.field.operating_point MODEL --sensors 10000` follows 396 leaks without a cluster:
+
+| Signal family | False; uncertain alarms per 1,000 | Leaks found in 3; 14 nights | With 10% lying |
+|---|---|---|---|
+| `builtin` | 0.9; 0.1 | 77%; 88% | 61%; 79% |
+| `field` | 1.2; 1.5 | 67%; 90% | 60%; 90% |
+
+At the default setting, `builtin` gets 0.13 and `field` stays at its limit of 1.2.

@@ -1,5 +1,7 @@
 # The first pass is a sample of raw votes, and the cloud audits tallies against it
 
+The experiments that this entry names changed code that has since been replaced. They run at f7e13b8 (0.1.0).
+
 ## Problem
 
 The filter needs the direction in which a group of sensors pushes, before the round commits: in the prototype, a

@@ -1,5 +1,7 @@
 # Independent attempts to break the aggregation rule
 
+The experiments that this entry names changed code that has since been replaced. They run at f7e13b8 (0.1.0).
+
 ## Problem
 
 The attack suite and the rule were written together, so they share their blind spots. These attacks were designed

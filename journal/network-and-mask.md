@@ -1,5 +1,7 @@
 # Features, network and mask
 
+The experiments that this entry names changed code that has since been replaced. They run at f7e13b8 (0.1.0).
+
 The figures here are from commit `03132be` or earlier, with 32 rounds and connections of one sign.
 [curvature-and-rotation.md](curvature-and-rotation.md) repeats the main comparisons for the present design.
 

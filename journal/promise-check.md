@@ -3,9 +3,8 @@
 ## Problem
 
 The product, its simulator and `maskvote verify` were written together, so they can share a blind spot. The local fault tests also
-kill processes, which keeps the page cache: they cannot show that a write was synced. This check was written by a model that
-had written none of the product. It listed the promises from the design and the docs, and wrote
-`benchmarks/multi_machine/{checks,vote_checks}.py` before reading the checks of `verify`.
+kill processes, which keeps the page cache: they cannot show that a write was synced. This check starts from the documented promises alone:
+`benchmarks/multi_machine/{checks,vote_checks}.py` share nothing with the checks of `verify`.
 
 ## What is promised, and what the record can show
 

@@ -106,7 +106,7 @@ beside 24 other workers, so 32 workers were no faster than 25 (12.8 against 12.1
 | Fork all processes while the clips are generated | Start 1.2 → 0.4 s (busy VM) | yes |
 | Pretrain as soon as the trusted clips exist | Provisioning, which would now take 0.9 s, takes 0.03; the clips' step grows from 1.1 to 1.8 s | yes |
 | Whiten and rotate all of a worker's votes at once | 0.97 and 1.08 → 0.50 and 0.68 ms per sensor, bit for bit the same. NumPy plans each FFT anew | yes |
-| Honest sensors vote while the attack is crafted | Rounds 9.15 → 8.95 s over four alternating runs, for 6 more CPU seconds, which 2 cores would pay in full. Run it with `git apply experiments/early_honest_votes.patch` | no |
+| Honest sensors vote while the attack is crafted | Rounds 9.15 → 8.95 s over four alternating runs, for 6 more CPU seconds, which 2 cores would pay in full. It runs at f7e13b8, with `git apply experiments/early_honest_votes.patch` | no |
 | Cache each sensor's scaled inputs | Not built: at most 0.5 s by the profile, for 260 MB | no |
 | Import the cluster's modules while the clips are generated; fewer garbage collections in the controller | Together 1.97 → 2.07 to 2.23 times the baseline, on different VMs | yes |
 

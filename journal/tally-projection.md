@@ -1,5 +1,7 @@
 # Filtering a weak backdoor out of the tally
 
+The experiments that this entry names changed code that has since been replaced. They run at f7e13b8 (0.1.0).
+
 Attackers who avoid the drift probe cost about 25 points of recall on their trigger. This file has the attempts to stop them
 in the filter or in the optimizer. None is in the product; [backdoor-hardening.md](backdoor-hardening.md) has the option that is.
 All runs used the hardening vote of revision 72f298f.

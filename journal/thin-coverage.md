@@ -1,5 +1,7 @@
 # Holding accuracy when 60% of the gateways report
 
+The experiments that this entry names changed code that has since been replaced. They run at f7e13b8 (0.1.0).
+
 Figures are from the built-in signals, on tuning seeds (1 to 8 and 401 to 406). One seed is good to about 0.3 points,
 and a mean over a table row to about 0.1.
 
