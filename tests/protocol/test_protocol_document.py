@@ -5,6 +5,7 @@ After a deliberate format change, rewrite the vectors: python -m tests.protocol.
 
 import asyncio
 import re
+import runpy
 from pathlib import Path
 
 import aiocoap
@@ -31,6 +32,7 @@ from tests.sensor.radio_harness import (
 )
 
 DOCUMENT = Path(__file__).parents[2] / "docs" / "protocol.md"
+EXAMPLE_CLIENT = Path(__file__).parents[2] / "examples" / "aiocoap_sensor.py"
 
 
 def read_code_block(language):
@@ -40,8 +42,7 @@ def read_code_block(language):
 
 @pytest.mark.parametrize("max_datagram_bytes", [1024, 222, 80])
 def test_stock_aiocoap_client_fetches_a_mask_and_votes(max_datagram_bytes, tmp_path):
-    example = {}
-    exec(read_code_block("python"), example)
+    example = runpy.run_path(str(EXAMPLE_CLIENT))
     network = RadioNetwork(301, max_datagram_bytes, settings=replace(SETTINGS, voted_layers=()))
     base_levels, vote = network.version.publication.levels, network.create_payload()
     network.run_rounds(3, epoch=200)
