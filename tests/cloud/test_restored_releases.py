@@ -3,13 +3,11 @@
 import pytest
 
 from maskvote.cloud import commands, releaser
-from maskvote.cloud.release_state import ReleaseJob
 from maskvote.cloud.state import Change
 from maskvote.consensus.backup import decode_snapshot
-from maskvote.errors import InputError
 from maskvote.simulation.deterministic.operator_client import OperatorClient
 from tests.cloud.cluster_harness import Cluster
-from tests.cloud.test_releases import ScriptedGate, finish_schedule, wait_for_rollout
+from tests.cloud.test_releases import ScriptedGate, end_training, finish_schedule, wait_for_rollout
 from tests.simulation.deterministic.scenarios import wait_until
 
 
@@ -22,33 +20,40 @@ def restore_after_disk_loss(cluster, backup):
     wait_until(cluster, lambda: not operator.pending, "the restore")
 
 
-def test_restored_candidate_cannot_be_approved_below_a_lost_release(monkeypatch):
+def test_restored_candidate_is_approved_above_a_lost_release(monkeypatch):
     monkeypatch.setattr(releaser, "compute_release", ScriptedGate())
     cluster = Cluster()
     cluster.run_command(commands.Configure(requires_approval=True))
     number = finish_schedule(cluster)
+    expected = cluster.state.releases.unapproved.release.publication
     backup = decode_snapshot(b"".join(cluster.leader.log.export_snapshot()))
     cluster.run_command(commands.RollBack(1))
     wait_for_rollout(cluster, number + 1)
     restore_after_disk_loss(cluster, backup)
-    with pytest.raises(InputError, match="does not wait for approval"):
-        cluster.run_command(commands.ApproveRelease(number))
-    assert f"`maskvote rollback {number}`" in cluster.state.releases.note
-    cluster.run_command(commands.RollBack(number))
+    cluster.run_command(commands.ApproveRelease(number))
     wait_for_rollout(cluster, cluster.state.version.number)
+    assert cluster.state.release.publication == expected
 
 
-def test_restore_names_a_version_whose_release_was_being_computed(monkeypatch):
-    monkeypatch.setattr(releaser, "compute_release", ScriptedGate())
+@pytest.mark.parametrize("gate_note", ["", "it is worse"], ids=["passed", "withheld"])
+def test_release_that_was_being_computed_in_the_backup_still_meets_the_gate(monkeypatch, gate_note):
+    monkeypatch.setattr(releaser, "compute_release", gate := ScriptedGate())
     cluster = Cluster()
     finish_schedule(cluster)
-    monkeypatch.setattr(releaser, "PREPARATION_DELAY_S", 1e6)
-    state = cluster.state
-    job = ReleaseJob(1, state.version.publication, state.learning.optimizer)
-    cluster.leader.submit_change(lambda _: Change({"release_jobs": [job]}), lambda _: None)
-    wait_until(cluster, lambda: cluster.state.release_job, "the job")
-    restore_after_disk_loss(cluster, decode_snapshot(b"".join(cluster.leader.log.export_snapshot())))
-    assert "`maskvote rollback 1`" in cluster.state.releases.note
+    deployed = cluster.state.releases.deployed
+    cluster.run_command(commands.Retrain())
+    number = end_training(cluster)
+    job, backup = cluster.state.release_job, decode_snapshot(b"".join(cluster.leader.log.export_snapshot()))
+    wait_for_rollout(cluster, number)
+    gate.note, gate.inputs = gate_note, []
+    restore_after_disk_loss(cluster, backup)
+    wait_until(cluster, lambda: gate.inputs and not cluster.state.release_jobs, "the gate's verdict")
+    assert (gate.inputs[-1].optimizer, cluster.state.releases.note.partition(": ")[2]) == (
+        job.optimizer,
+        gate_note,
+    )
+    assert cluster.state.releases.deployed.source == (deployed.source if gate_note else job.publication)
+    assert not gate_note or cluster.state.releases.gate_state == deployed.gate_state
     wait_for_rollout(cluster, cluster.state.version.number)
 
 

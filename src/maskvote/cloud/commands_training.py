@@ -10,7 +10,7 @@ from maskvote.aggregation.round_state import LearningState
 from maskvote.aggregation.rounds import restart_schedule, roll_back_state
 from maskvote.cloud.commands import Configure
 from maskvote.cloud.operators import OPERATIONS_PART, Operations
-from maskvote.cloud.release_state import Candidate, ReleaseJob, Releases
+from maskvote.cloud.release_state import Candidate, ReleaseJob
 from maskvote.cloud.state import Change, ClusterState, build_version_change
 from maskvote.cloud.version_lookup import read_version_entry
 from maskvote.consensus.storage import DamagedEntryError
@@ -78,20 +78,13 @@ def build_recovery_change(state: ClusterState, now_s: float) -> Change:
     parts = dict(build_version_change(state, state.learning, now_s).parts)
     version = parts["version"]
     assert isinstance(version, Version)
-    number, job, deployed = version.number, state.release_job, state.releases.deployed
-    releases, dropped_jobs = state.releases, list(state.release_jobs)
-    if job is not None and (job.is_forced or deployed is None):
-        parts["release_jobs"] = [msgspec.structs.replace(dropped_jobs.pop(0), version_number=number)]
-    elif deployed is not None:
-        parts |= release_again(state, deployed.release, deployed.source, number)
-    # A lost release may have a higher number than these versions, so they need a new one.
-    dropped_numbers = [pending.version_number for pending in dropped_jobs]
-    dropped_numbers += [] if releases.unapproved is None else [releases.unapproved.release.number]
-    if dropped_numbers:
-        latest, next_releases = max(dropped_numbers), parts.get("releases", releases)
-        assert isinstance(next_releases, Releases)
-        note = f"version {latest} is not released: after a restore, `maskvote rollback {latest}` approves it"
-        parts["releases"] = msgspec.structs.replace(next_releases, unapproved=None, note=note)
+    number, job, releases = version.number, state.release_job, state.releases
+    if job is not None and (job.is_forced or releases.deployed is None):
+        parts["release_jobs"] = [msgspec.structs.replace(job, version_number=number), *state.release_jobs[1:]]
+    elif releases.deployed is not None:
+        deployed = releases.deploy_candidate(releases.deployed.replace_number(number), state.log.next_index)
+        releases = msgspec.structs.replace(deployed, unapproved=releases.unapproved, note=releases.note)
+    parts["releases"] = msgspec.structs.replace(releases, min_number=number)
     return Change(parts)
 
 
@@ -168,7 +161,10 @@ def approve_release(state: ClusterState, version_number: int) -> Parts:
     if candidate is None or candidate.release.number != version_number:
         waiting = "no version" if candidate is None else f"version {candidate.release.number}"
         raise InputError(f"version {version_number} does not wait for approval; {waiting} does")
-    return {"releases": state.releases.deploy_candidate(candidate, state.log.next_index)}
+    parts = Parts()
+    if not state.releases.is_number_available(version_number):
+        candidate, parts["learning"] = candidate.replace_number(state.version.number + 1), state.learning
+    return parts | {"releases": state.releases.deploy_candidate(candidate, state.log.next_index)}
 
 
 def start_schedule(state: ClusterState, trusted: LabelledClips) -> Parts:

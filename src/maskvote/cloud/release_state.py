@@ -27,21 +27,30 @@ class Candidate(msgspec.Struct, frozen=True):
     source: Publication
     gate_state: ReleaseState = msgspec.field(default_factory=ReleaseState)
 
+    def replace_number(self, number: int) -> "Candidate":
+        return Candidate(msgspec.structs.replace(self.release, number=number), self.source, self.gate_state)
+
 
 class Releases(msgspec.Struct, frozen=True):
     """`unapproved` has passed the gate. `note` says why the last candidate is not deployed, or is empty.
 
     `entry_indexes` has the entry of each release by its number, which is the number of its version.
+    `min_number` is above every release that a restore has discarded.
     """
 
     deployed: Candidate | None = None
     unapproved: Candidate | None = None
     note: str = ""
     entry_indexes: dict[int, int] = {}
+    min_number: int = 0
 
     @property
     def gate_state(self) -> ReleaseState:
         return ReleaseState() if self.deployed is None else self.deployed.gate_state
+
+    def is_number_available(self, number: int) -> bool:
+        """A job or candidate from before a restore needs a new version, since release numbers only rise."""
+        return number >= self.min_number and (self.deployed is None or number > self.deployed.release.number)
 
     def deploy_candidate(self, candidate: Candidate, entry_index: int) -> "Releases":
         return Releases(candidate, entry_indexes=self.entry_indexes | {candidate.release.number: entry_index})

@@ -1,6 +1,7 @@
 """The leader's release pipeline: it computes a due release in the worker process, and commits the verdict."""
 
 import logging
+from collections.abc import Mapping
 from functools import partial
 
 import msgspec
@@ -8,7 +9,7 @@ import msgspec
 from maskvote.cloud.proposer import Proposer
 from maskvote.cloud.publisher import PREPARATION_DELAY_S
 from maskvote.cloud.release_state import Candidate
-from maskvote.cloud.state import Change, ClusterState
+from maskvote.cloud.state import Change, ClusterState, build_version_change
 from maskvote.protocol.entries import GateRecord
 from maskvote.protocol.releases import Release
 from maskvote.release.computation import ReleaseInputs, ReleaseResult, compute_release
@@ -25,9 +26,10 @@ class StaleResultError(Exception):
     """The inputs of a computation changed before its result could be proposed."""
 
 
-def build_verdict_change(state: ClusterState, result: ReleaseResult) -> Change:
+def build_verdict_change(state: ClusterState, result: ReleaseResult, now_s: float) -> Change:
     job, *later_jobs = state.release_jobs
     number, releases = job.version_number, state.releases
+    version_parts: Mapping[str, object] = {}
     candidate = Candidate(Release(number, result.publication, result.novelty), job.publication, result.gate)
     note, unapproved = "" if job.is_forced else result.note, releases.unapproved
     if not note and state.control.requires_approval and not job.is_forced:
@@ -37,9 +39,13 @@ def build_verdict_change(state: ClusterState, result: ReleaseResult) -> Change:
             releases, unapproved=unapproved, note=f"version {number} is not released: {note}"
         )
     else:
+        if not releases.is_number_available(number):
+            version_parts = build_version_change(state, state.learning, now_s).parts
+            candidate = candidate.replace_number(state.version.number + 1)
         releases = releases.deploy_candidate(candidate, state.log.next_index)
     return Change(
-        {"releases": releases, "release_jobs": later_jobs}, gate=GateRecord(number, result.accuracy, note)
+        {"releases": releases, "release_jobs": later_jobs, **version_parts},
+        gate=GateRecord(number, result.accuracy, note),
     )
 
 
@@ -86,7 +92,7 @@ class Releaser:
         def build_change(state: ClusterState) -> Change:
             if state.get_part_hashes(INPUT_PARTS) != input_hashes:
                 raise StaleResultError
-            return build_verdict_change(state, result)
+            return build_verdict_change(state, result, self._host.schedule_clock.get_time_s())
 
         self._proposer.submit_change(build_change, partial(self._handle_outcome, input_hashes))
 

@@ -241,7 +241,7 @@ def remove_label_distribution(monkeypatch):
 def acknowledge_unlogged_alarms(monkeypatch):
     """A sensor takes any gateway's reply for the log's receipt."""
     monkeypatch.setattr(
-        FieldState, "record_delivery", lambda field, _, __, status: field._handle_receipt(status.mark)
+        FieldState, "record_delivery", lambda field, *arguments: field._handle_receipt(arguments[-1].mark)
     )
 
 
