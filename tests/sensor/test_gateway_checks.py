@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from maskvote.model.mask import Publication
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.versions import Version
+from maskvote.sensor.agent import WakeResult
 from maskvote.sensor.gateway_checks import VersionLagMonitor
 from tests.sensor.radio_harness import RadioNetwork
 
@@ -55,3 +56,17 @@ def test_old_versions_served_one_by_one_count_as_lag(rounds_per_period, is_lag_e
     periods = [2, 4, 6, 8, 10, 30, 32]
     lags = [monitor.check_lag(create_version(int(rounds_per_period * n)), 600 * n, 600) for n in periods]
     assert any(lags[:5]) == lags[5] == is_lag_expected
+
+
+def test_a_reply_for_the_fallback_version_does_not_confirm_a_later_vote():
+    network = RadioNetwork()
+    network.commit_round()
+    agent = network.boot_sensor()
+    assert network.run_operation(agent.fetch) is WakeResult.VOTE_NEEDED
+    network.set_impairments(loss_rate=1.0)
+    assert network.run_operation(agent.submit_vote, network.create_payload()) is WakeResult.UNREACHABLE
+    network.set_impairments()
+    agent.models.base = replace(agent.version, number=0)  # as after a damaged update
+    forge_replies(network, sections={}, participation=messages.Participation.SAVED)
+    network.run_operation(agent.fetch)
+    assert list(network.list_voters()) == [agent.sensor_index]

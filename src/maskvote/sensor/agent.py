@@ -221,7 +221,10 @@ class SensorAgent:
         vote = record.vote if is_kept else None
         if reply.participation is Participation.NOT_INVITED or not self.version.is_training:
             self._finish_wake(on_done, WakeResult.NOT_INVITED)
-        elif reply.participation is Participation.VOTE_NEEDED:
+        elif (
+            reply.participation is Participation.VOTE_NEEDED or self.models.base.number < self.version.number
+        ):
+            # A gateway that was told an older version may have answered for that version's round.
             if vote is None:
                 self._finish_wake(on_done, WakeResult.VOTE_NEEDED)
             else:
