@@ -20,7 +20,7 @@ Only the chosen options were built.
 
 ## Latency
 
-docs/multi-machine.md has the current table. The first full-size run, at 3172514, gave these phases in rounds without a failure:
+The first full-size run, at 3172514, gave these phases in rounds without a failure:
 0.45 s from the deadline to the proposal, and 0.18 s from there to the gateways. The bare transport took 0.25 s in all, of which
 about 0.18 s is three and a half round trips.
 
@@ -60,7 +60,7 @@ find the cause. Reconnecting did not improve: the earlier runs' worst was 3.47 s
 ## Against the baseline
 
 5a35549 predates this harness, but runs unchanged under the harness of 9ee5f25. It alternated with the final code on one set of VMs,
-three times each, with fault runs between the third and the fourth run. docs/multi-machine.md has the table. To fit six runs, each has
+three times each, with fault runs between the third and the fourth run. The next section has the table. To fit six runs, each has
 one round per failure, and the failures of a follower and of a proposing leader were left to the fault runs, which do not time them.
 
 | Final code, rounds without a failure | Run 1 | Run 2 | Run 3 |
@@ -75,3 +75,104 @@ each hedge with its gateway is the next step. Reconnecting is no faster than at 
 I measured the clocks only after the last run, and found them up to 0.21 s apart, not tens of milliseconds. The latency subtracts a
 deadline from a gateway's clock, so it carries that error, and so does the bare transport. A later run should measure the offsets
 before and after, and subtract them.
+
+## The figures of release 0.1.0
+
+### Setup of the measurements
+
+| | |
+|---|---|
+| Fleet | 200,000 sensors in 400 log-normal districts of 1 to 7,000. 40% miss each round, and 2% of the votes are sent at the deadline. |
+| Period | 12 s, which is 50 times the real load. The radio budget is lifted to match. |
+| Machines | AMD EPYC VMs: 3 of 4 cores for the cloud nodes, 8 of 8 cores with 50 gateways each, 5 of 8 cores for the sensors |
+| Network | 50 ms round trip on every backhaul link of a gateway |
+
+The VMs' traffic passes through tunnels that use their own cores, their processors' speeds differ by up to a factor of 2, and
+their clocks by up to 0.21 s. An `fsync` takes under a millisecond.
+
+### Commit latency
+
+Seconds from a round's first deadline until a gateway has stored the new version, over all gateways that were not killed or paused.
+The baseline, `5a35549`, and the current code ran alternately on the same machines, three times each: `16a5744` in the first run, and
+`f107847`, whose nodes run the same code, in the other two. A run has five rounds without a failure and one for each failure, and a
+failed node returns after 5 s. The figures are from the `latency` command, with `--rounds 4 13`. The baseline ran
+under the `benchmarks/multi_machine` of `9ee5f25`.
+
+| At the deadline | Baseline, each run | Current, each run | Target |
+|---|---|---|---|
+| No failure, p50 | 0.85, 0.94, 0.84 | 0.46, 0.45, 0.73 | |
+| No failure, p99 | 1.00, 1.08, 1.02 | 0.54, 0.57, 1.03 | 2, goal 0.5 |
+| Leader killed before its requests leave, p99 | 1.51, 1.44, 1.84 | 0.72, 0.82, 0.94 | 4, goal 1.5 |
+| Leader paused before its requests leave, p99 | 2.30, 2.19, 2.20 | 1.58, 1.34, 1.56 | 4, goal 1.5 |
+| Largest gateway killed on its report request, p99 | 1.09, 0.95, 0.98 | 0.52, 0.44, 0.54 | 4, goal 1.5 |
+| Largest gateway paused on its report request, p99 | 1.05, 1.31, 1.57 | 0.84, 0.86, 0.93 | 4, goal 1.5 |
+| All 400 gateways drop their cloud sessions and reconnect, p99 | 3.38, 3.35, 3.81 | 3.84, 2.98, 3.49 | |
+
+The bare transport, `benchmarks/bare_transport.py --sensors 200000 --gateways 400 --fsync`, moves a round's bytes between the same
+machines with no logic and no relays. Its p50 was 0.33, 0.31 and 0.31 s, and its p99 0.45, 0.46 and 0.44 s. Without a failure, p99
+is 1.2, 1.2 and 2.3 times that, so the third run misses the target of 2 times. Its passes took 0.25 to 0.45 s longer in four of the
+five rounds, for an unknown reason. No run meets the goal of 0.5 s.
+
+A paused leader costs `election_timeout_s` more than a killed one. Reconnecting takes 1,200 TLS handshakes, marks the round as
+delayed, and is no faster than at the baseline.
+
+The figures are not corrected for the clocks. Three of the eight gateway machines and one cloud machine ran ahead, by 0.12 to 0.19 s
+after the last run. That raises p99, except while that cloud node leads, when it lowers every figure.
+
+### Promises under faults
+
+Each run has 10% colluding attackers and an operator who keeps pausing, resuming, revoking, reinstating, rolling back and reading.
+About 20,000 sensors use 128-byte datagrams, and so bursts, and 500 have a disk and the real radio budget. For about a minute, each
+gateway machine can send only 1 Mbit/s to its gateways' partners. The figures are from the `check` command below.
+
+| | `16a5744`, seed 2 | `16a5744`, seed 3 | `f107847`, seed 4 |
+|---|---|---|---|
+| Power losses, of 1 to all 11 servers | 7 | 6 | 5 |
+| Partitions, one of them one-way | 3 | 3 | 2 |
+| Other machine faults | A pause; loss, duplication and reordering; a full disk (36 exits with status 4) | A pause of 4 machines; slow disks; clocks 40 s apart | |
+| Random kills, pauses, wiped disks, old disks | 84, 69, 79, 45 | 78, 69, 73, 47 | 46, 58, 49, 24 |
+| Of those disk faults, on cloud nodes | 4 | 3 | 3 |
+| Kills and pauses in mid-round (of a follower as it relayed or staged) | 17 (12) | 14 (10) | 22 (18) |
+| Sensors restarted with a bad disk, all of which stayed silent | 100, old | 100, empty | 100, old |
+| Rounds, commands | 23, 18 | 23, 28 | 14, 15 |
+| Acknowledged votes | 3,483,435 | 3,404,352 | 1,965,063 |
+| Datagrams | 23,444,620 | 22,787,953 | 16,192,562 |
+| Longest time without a new version while a quorum had sessions | 18 s | 20 s | 19 s |
+| Violations, by this checker | None | None | None |
+| Violations, by `maskvote verify` (`--clock-skew-s`) | None (0.1) | None (41) | None (0.21, the measured skew); P1 at 0.1 |
+
+In the third run a cloud node's clock was 0.19 s ahead, so with a tolerance of 0.1 s its syncs appear to follow the commits. With that
+offset subtracted, each of the 176 entries was on two disks at least 63 ms before its commit.
+
+[promise-check.md](promise-check.md) lists the checks and what they leave out, and shows that both checkers catch
+a missing `fsync`.
+
+## With cohorts, the early pass and the handover
+
+docs/multi-machine.md has the method. Release 0.1.0 (f7e13b8, under its own harness) and f532041 ran alternately on one set of VMs,
+seed 901. The leader and the largest gateway fail together. p99 in seconds, for each of three runs:
+
+| | 0.1.0, every sensor invited | New, every sensor invited (127,000 votes) | New, default cohort (680 votes) |
+|---|---|---|---|
+| No failure | 1.65, 1.64, 1.73 | 0.72, 0.76, 0.76 | 0.70, 0.65, 0.73 |
+| Both killed | 2.01, 1.98, 2.19 | 0.96, 0.92, 0.88 | 0.72, 0.71, 0.81 |
+| Both paused | 3.06, 2.65, 2.77 | 1.53, 1.50, 1.47 | 1.54, 1.57, 1.58 |
+| All gateways reconnect, at 50 ms | 3.82, 2.89, 3.91 | 1.40, 1.54, 1.53 | 1.59, 1.12, 1.33 |
+
+The limits were 1.3 s with every sensor invited, 0.85 s by default, and 1.9 s after a reconnection. **A paused leader misses the first
+two:** its successor is elected after 0.9 s, and a shorter election timeout was not tried. No run meets the goals of 0.7, 0.5 and 1 s.
+
+What the changes gained, from one earlier run of cc91627 with the default cohort, on other VMs:
+
+| | Early pass alone | Followers also get the reports |
+|---|---|---|
+| No failure | 0.58 | 0.65 to 0.73 |
+| Both killed | 1.64: the successor repeated both passes, for 1.0 s | 0.71 to 0.81 |
+| Both paused | 2.33 | 1.54 to 1.58 |
+
+So the handover may cost 0.1 s in ordinary rounds, or the VMs differed. Without a failure the proposal follows the deadline by
+0.24 to 0.43 s, although a tally needs 0.05 s on the wire, and the version reaches the gateways 0.25 s later.
+
+Two things changed in the harness. The early pass moved the report requests away from the deadline, so nodes now strike themselves
+10 ms before it; 0.1.0 still fails on its first request. And a first run counted 175,000 votes a round instead of 127,000, because missed wakes were
+rescheduled on another clock than the agent's. The `latency` table now prints the votes.
