@@ -36,8 +36,8 @@ class RecheckAgent(SingleCopyAgent):
 
     def submit_vote(self, payload, on_done):
         def schedule_recheck(result):
-            delay_s = self.deadline_s - RECHECK_LEAD_S - self.host.schedule_clock.get_time_s()
-            self.host.schedule_clock.call_later(max(0, delay_s), partial(self.fetch, on_done))
+            delay_s = self.timing.deadline_s - RECHECK_LEAD_S - self.host.duration_clock.get_time_s()
+            self.host.duration_clock.call_later(max(0, delay_s), partial(self.fetch, on_done))
 
         super().submit_vote(payload, schedule_recheck)
 
