@@ -1,4 +1,6 @@
-from datetime import UTC, datetime
+import random
+import re
+from datetime import UTC, datetime, timedelta
 from zoneinfo import ZoneInfo
 
 import pytest
@@ -97,3 +99,26 @@ def test_identifier_that_the_csv_output_escapes_is_read_back(tmp_path):
 )
 def test_midnight_without_a_colon_is_a_time_and_not_a_whole_day(tmp_path, cells):
     assert read_ranges(tmp_path, cells) == ["2031-03-02 14:30:00 to 2031-03-03 00:00:00"]
+
+
+@pytest.mark.parametrize(
+    "time_format",
+    ["%Y-%m-%dT%H:%M:%S", "%d.%m.%Y %H:%M+05:30", "%b %d, %Y %I:%M:%S %p", "%Y%m%d %H%M+05:%M"],
+)
+def test_times_within_one_hour_match_the_standard_library(tmp_path, time_format):
+    rng, zone = random.Random(1), ZoneInfo("Australia/Lord_Howe")  # Its clocks change by 30 minutes.
+    transition_days = [datetime(2031, 4, 6), datetime(2031, 10, 5)]
+    times = [rng.choice(transition_days) + timedelta(seconds=rng.randrange(86400)) for _ in range(1000)]
+    cells = [value.strftime(time_format) for value in times]
+    rows = "".join(f"S1;{cell};{cell};leak\n" for cell in cells)
+    (tmp_path / "labels.csv").write_text(f"sensor_id;start;end;label\n{rows}")
+    parsed = [datetime.strptime(cell, re.sub(r"\+.*", "%z", time_format)) for cell in cells]
+    expected = [value.replace(tzinfo=value.tzinfo or zone).timestamp() for value in parsed]
+    assert read_label_file(tmp_path / "labels.csv", 1000, zone=zone).starts_s == expected
+
+
+@pytest.mark.parametrize("invalid_time", ["14:60:00", "14:30:60", "14:30:1"])
+def test_invalid_time_is_refused_after_a_valid_one_of_the_same_hour(tmp_path, invalid_time):
+    ranges = [(f"2031-03-02 {start}", "2031-03-03") for start in ("14:30:10", invalid_time)]
+    with pytest.raises(InputError, match=f"line 3: column 'start': value '2031-03-02 {invalid_time}'"):
+        read_ranges(tmp_path, *ranges)

@@ -1,10 +1,10 @@
 """Dates and times as spreadsheets, databases and people write them."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from datetime import UTC, date, datetime, timedelta, timezone, tzinfo
 from enum import StrEnum
-from functools import lru_cache
+from functools import cache, lru_cache
 
 from maskvote.recordings.tables import Table
 
@@ -36,30 +36,58 @@ MIN_YEAR, MAX_YEAR = 1970, 2105  # Times are 32-bit Unix seconds.
 MAX_DATE_LENGTH = 64
 
 
-def parse_dates(table: Table, columns: Sequence[str], order: DateOrder | None) -> dict[str, date]:
-    """Return each distinct cell's date, or its datetime if it has a time: naive unless it states its offset.
+def parse_dates(table: Table, columns: Sequence[str], order: DateOrder | None) -> list[list[date]]:
+    """Return each column's dates. A cell with a time gives a datetime, naive unless it states its offset.
 
     Without `order`, any day above 12 settles whether 03/04/2031 starts with the day; dates with dots do.
     """
-    texts = {
-        cell: _WEEKDAY.sub("", " ".join(cell[: MAX_DATE_LENGTH + 1].lower().split()))
-        for column in columns
-        for cell in dict.fromkeys(table.columns[column])
+    prefixes = dict.fromkeys(cell.partition(":")[0] for column in columns for cell in table.columns[column])
+    order = order or _infer_order(map(_normalize_cell, prefixes))
+    return [_parse_column(table, column, order) for column in columns]
+
+
+def _parse_column(table: Table, column: str, order: DateOrder | None) -> list[date]:
+    """Cells that differ only in their minutes and seconds share one call of the slow parser."""
+    values: list[date] = []
+    whole_hours: dict[str, date] = {}
+    for cell in table.columns[column]:
+        key, elapsed = _split_minutes(cell)
+        if key not in whole_hours:
+            try:
+                value = _parse_date(_normalize_cell(cell), order)
+                if not MIN_YEAR <= value.year <= MAX_YEAR or len(cell) > MAX_DATE_LENGTH:
+                    raise ValueError(f"expected a date in the years {MIN_YEAR} to {MAX_YEAR}")
+            except ValueError as error:
+                raise table.create_error(len(values), column, f"is not a usable date: {error}") from error
+            whole_hours[key] = value - elapsed
+        values.append(whole_hours[key] + elapsed)
+    return values
+
+
+def _split_minutes(cell: str) -> tuple[str, timedelta]:
+    """Return `cell` with zeros for its minutes and seconds, and their duration."""
+    head, _, tail = cell.partition(":")
+    durations = _get_minute_durations()
+    match = durations.get(tail[:5]) or durations.get(tail[:2])
+    if match is None or head[-3:-2] in "+-":  # After a sign, the colon belongs to a UTC offset.
+        return cell, timedelta()
+    zeros, elapsed = match
+    return f"{head}:{zeros}{tail[len(zeros) :]}", elapsed
+
+
+@cache
+def _get_minute_durations() -> dict[str, tuple[str, timedelta]]:
+    """Map each valid MM and MM:SS to the same form with zeros, and to its duration."""
+    return {f"{minute:02}": ("00", timedelta(minutes=minute)) for minute in range(60)} | {
+        f"{second // 60:02}:{second % 60:02}": ("00:00", timedelta(seconds=second)) for second in range(3600)
     }
-    order, times = order or _infer_order(list(texts.values())), {}
-    for cell, text in texts.items():
-        try:
-            times[cell] = _parse_date(text, order)
-            if not MIN_YEAR <= times[cell].year <= MAX_YEAR or len(cell) > MAX_DATE_LENGTH:
-                raise ValueError(f"expected a date in the years {MIN_YEAR} to {MAX_YEAR}")
-        except ValueError as error:
-            column = next(name for name in columns if cell in table.columns[name])
-            row_index = table.columns[column].index(cell)
-            raise table.create_error(row_index, column, f"is not a usable date: {error}") from error
-    return times
 
 
-def _infer_order(texts: list[str]) -> DateOrder | None:
+def _normalize_cell(cell: str) -> str:
+    return _WEEKDAY.sub("", " ".join(cell[: MAX_DATE_LENGTH + 1].lower().split()))
+
+
+def _infer_order(texts: Iterable[str]) -> DateOrder | None:
     for match in filter(None, map(_YEAR_LAST.match, texts)):
         if (int(match[1]) > 12) != (int(match[3]) > 12):
             return DateOrder.DAY_FIRST if int(match[1]) > 12 else DateOrder.MONTH_FIRST

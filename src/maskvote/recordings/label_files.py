@@ -1,6 +1,6 @@
 """Label files: repair orders and surveys as rows of a sensor, a time range and a label (docs/field.md)."""
 
-from datetime import UTC, datetime, time, timedelta, tzinfo
+from datetime import UTC, date, datetime, time, timedelta, tzinfo
 from pathlib import Path
 from typing import NamedTuple
 
@@ -9,6 +9,7 @@ from maskvote.recordings.dates import DateOrder, parse_dates
 from maskvote.recordings.tables import read_table, unescape_cells
 
 LABEL_CHOICES = {value.name.lower(): value for value in reversed(LabelValue)}
+_EPOCH, _SECOND, _DAY = datetime(1970, 1, 1), timedelta(seconds=1), timedelta(days=1)
 
 
 class LabelFile(NamedTuple):
@@ -31,29 +32,33 @@ def read_label_file(
         )
     sensors = unescape_cells(table.parse_identifiers("sensor_id"))
     values = table.parse_choices("label", LABEL_CHOICES)
-    dates = parse_dates(table, ["start", "end"], order)
-    times = {
-        cell: value if isinstance(value, datetime) else datetime.combine(value, time.min)
-        for cell, value in dates.items()
-    }
+    starts, ends = parse_dates(table, ["start", "end"], order)
     # Databases and data frames export dates with the time 00:00:00.
-    has_only_dates = all(value.time() == time.min for value in times.values() if value.tzinfo is None)
-
-    def convert_time(value: datetime) -> int:
-        return max(0, int((value if value.tzinfo else value.replace(tzinfo=zone)).timestamp()))
-
-    def convert_end(cell: str) -> int:
-        value = times[cell]
-        has_no_time = has_only_dates or not isinstance(dates[cell], datetime)
-        is_date = value.tzinfo is None and value.time() == time.min and has_no_time
-        return convert_time(value + timedelta(days=1) if is_date else value)
-
-    starts = {cell: convert_time(times[cell]) for cell in dict.fromkeys(table.columns["start"])}
-    ends = {cell: convert_end(cell) for cell in dict.fromkeys(table.columns["end"])}
+    has_only_dates = all(
+        value.time() == time.min
+        for value in (*starts, *ends)
+        if isinstance(value, datetime) and value.tzinfo is None
+    )
     result = LabelFile(sensors, [], [], values)
-    for row_index, (start, end) in enumerate(zip(table.columns["start"], table.columns["end"], strict=True)):
-        if ends[end] <= starts[start] and convert_time(times[end]) != starts[start]:
-            raise table.create_error(row_index, "end", f"is before the start, {start!r}")
-        result.starts_s.append(starts[start])
-        result.ends_s.append(max(ends[end], starts[start] + 1))
+    for row_index, (start, end) in enumerate(zip(starts, ends, strict=True)):
+        is_date = not isinstance(end, datetime) or (has_only_dates and end.tzinfo is None)
+        start_s, end_s = _convert_time(start, zone), _convert_time(end + _DAY if is_date else end, zone)
+        if end_s <= start_s:
+            if _convert_time(end, zone) != start_s:
+                problem = f"is before the start, {table.columns['start'][row_index]!r}"
+                raise table.create_error(row_index, "end", problem)
+            end_s = start_s + 1
+        result.starts_s.append(start_s)
+        result.ends_s.append(end_s)
     return result
+
+
+def _convert_time(value: date, zone: tzinfo) -> int:
+    """Return the Unix seconds, at least 0."""
+    if not isinstance(value, datetime):
+        value = datetime.combine(value, time.min)
+    if value.tzinfo is not None:
+        return max(0, int(value.timestamp()))
+    # This is several times as fast as value.replace(tzinfo=zone).timestamp().
+    offset = zone.utcoffset(value)
+    return max(0, ((value - offset if offset else value) - _EPOCH) // _SECOND)
