@@ -33,7 +33,7 @@ def test_missing_argument_is_a_usage_error():
 
 
 def test_unexpected_error_is_not_reported_as_a_broken_promise(monkeypatch, capsys):
-    monkeypatch.setattr(main, "create_app", lambda: 1 / 0)
+    monkeypatch.setattr(main, "create_app", lambda *_: 1 / 0)
     with pytest.raises(SystemExit) as exit_info:
         main.run_cli()
     assert exit_info.value.code == 70 and "ZeroDivisionError" in capsys.readouterr().err

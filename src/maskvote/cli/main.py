@@ -27,7 +27,8 @@ def _declare_global_options(
     """Typer reads the options that precede a command from this signature."""
 
 
-def create_app() -> typer.Typer:
+def create_app(first_argument: str = "") -> typer.Typer:
+    """If `first_argument` names a command, omit the others: Typer would build all their parsers."""
     from maskvote.cli import export, load_test, nodes, operator_commands, predict, sensor, simulate, verify
 
     app = typer.Typer(
@@ -51,6 +52,10 @@ def create_app() -> typer.Typer:
     for name, command in commands.items():
         app.command(name)(command)
     operator_commands.register_operator_commands(app)
+    named_commands = [info for info in app.registered_commands if info.name == first_argument]
+    named_groups = [info for info in app.registered_groups if info.name == first_argument]
+    if named_commands or named_groups:
+        app.registered_commands, app.registered_groups = named_commands, named_groups
     return app
 
 
@@ -60,6 +65,6 @@ def run_cli() -> None:
     if isinstance(sys.stdout, io.TextIOWrapper):  # Users' names may be outside the locale's encoding.
         sys.stdout.reconfigure(errors="backslashreplace")
     try:
-        create_app()(prog_name="maskvote")
+        create_app(*sys.argv[1:2])(prog_name="maskvote")
     except Exception as error:
         sys.exit(report_error(error))
