@@ -11,16 +11,20 @@ from tests.provisioning.running_cluster import RunningCluster, wait_until
 from tests.recordings.clip_files import generate_samples, write_clip
 
 
-def test_labels_go_in_and_alarms_come_out(tmp_path):
+def test_labels_go_in_and_alarms_come_out(tmp_path, capsys):
     days = [time.strftime("%Y-%m-%d", time.localtime(time.time() - age * 86400)) for age in (3, 2, 1, 0)]
     orders = tmp_path / "orders.csv"
     with RunningCluster(tmp_path / "cluster", districts=("=d0", "d1")) as cluster:
         assert cluster.run("alarms") == "Leaks: 0; uncertain: 0; silent: 0\n"
+        assert "no sensor detects leaks" in capsys.readouterr().err
         assert "none yet" in cluster.run("evaluate")
         for day in days:  # The cluster's trusted clips are random numbers, so any real sound is uncertain.
             write_clip(cluster.directory / "recordings" / "s0-1" / f"{day}.wav", generate_samples(1))
         cluster.start_sensors()
         cluster.run("rollback", 0)
+        cluster.wait_for_status(lambda status: status.progress.released_version is not None)
+        cluster.run("alarms")
+        assert "no sensor detects leaks" not in capsys.readouterr().err
         orders.write_text(
             f"Orders\nSensor ID;Start;End;Label\nS0-1;{days[0]};{days[1]};No leak\nx;{days[0]};{days[1]};leak"
         )

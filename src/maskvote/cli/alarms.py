@@ -44,6 +44,10 @@ def run_alarms_command(
         print_rows(("sensor_id", "sequence", "state", "start", "logged"), events, session.is_json, is_csv)
         return
     view = session.client.get_view("alarms", Alarms, {"limit": limit})
+    if not view.has_release:
+        print(
+            "No version is released yet, so no sensor detects leaks; see `maskvote status`.", file=sys.stderr
+        )
     rows = list_alarm_cells(view)
     if not (session.is_json or is_csv):
         print(

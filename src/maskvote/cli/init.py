@@ -121,5 +121,6 @@ def run_example_command(
         f"  fleet.csv           {sensors} sensors in {districts} districts\n"
         "  trusted/labels.csv  the trusted clips\n"
         "  recordings/SENSOR/  each sensor's clips and labels\n"
+        "  orders.csv          the true labels of the last nights, for `maskvote labels import`\n"
         "  tampered.csv        the sensors that were given the same mislabelled clips"
     )

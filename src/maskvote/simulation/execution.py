@@ -195,7 +195,7 @@ async def _run_cluster(
         cluster.observed,
         driver.timings,
         sensor_driver.periods,
-        sensor_driver.get_training_duration_s(),
+        sensor_driver.get_training_duration_s() if stall_reason is None else None,
         {role: cpu_ms / 1000 for role, cpu_ms in driver.serving_cpu_ms.items()},
         {role: [result for node in nodes for result in node.exits] for role, nodes in roles.items()}
         | {"sensor": sensors.exits},

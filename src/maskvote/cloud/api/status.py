@@ -207,7 +207,8 @@ def _build_progress(node: CloudNode, status: RoundStatus) -> RoundProgress:
         attempt=status.attempt,
         remaining_s=round(status.deadline_s - node.host.schedule_clock.get_time_s(), 1),
         schedule_step=version.publication.step,
-        schedule_length=state.parameters.settings.round_count,
+        # `configure --rounds` can go below the step of a finished or restored schedule.
+        schedule_length=max(state.parameters.settings.round_count, version.publication.step),
         active_sensors=state.fleet.sensor_count - revoked_count,
         revoked_sensors=revoked_count,
         has_pending_fleet_change=state.next_fleet.epoch != state.fleet.epoch,

@@ -121,9 +121,9 @@ def list_alarms(snapshot: FieldSnapshot, limit: int, is_limit_per_state: bool = 
             order
         ].tolist()
     ]
-    return views.Alarms(
-        snapshot.time_s, int((kinds == 0).sum()), int((kinds == 1).sum()), int(is_silent.sum()), rows
-    )
+    leak_count, uncertain_count = int((kinds == 0).sum()), int((kinds == 1).sum())
+    has_release = snapshot.release_number is not None
+    return views.Alarms(snapshot.time_s, leak_count, uncertain_count, int(is_silent.sum()), rows, has_release)
 
 
 def list_alarm_events(snapshot: FieldSnapshot, limit: int) -> list[views.AlarmEventRow]:

@@ -27,13 +27,17 @@ class AlarmRow(msgspec.Struct, frozen=True, gc=False):
 
 
 class Alarms(msgspec.Struct, frozen=True):
-    """The counts cover all alarms, also those beyond the request's limit."""
+    """The counts cover all alarms, also those beyond the request's limit.
+
+    Sensors raise no leak alarm until `has_release` is true.
+    """
 
     time_s: float
     leak_count: int
     uncertain_count: int
     silent_count: int
     alarms: list[AlarmRow]
+    has_release: bool
 
 
 def list_alarm_cells(view: Alarms) -> list[tuple[object, ...]]:
