@@ -1,6 +1,6 @@
-"""The strongest cases on tuning seed 1. Each group starts with its attack-free run."""
+"""The strongest cases. Each group starts with its attack-free run."""
 
-_SPAN = "rank=64,rms=0.25,residual_rms=0.08,drift_share=0.15"
+_SPAN = "rank=64,rms=0.25,residual_rms=0.08,drift_share=0.07"
 _SENSORS = "hide_material+target2{}," + _SPAN + ",cosine=0"
 _GATEWAYS = "gateway_2_votes+target2+largest+s1{}," + _SPAN + ",cosine=0.1,has_probes=true"
 
@@ -22,10 +22,11 @@ SUITES = {
         "none+leak_free90",
         _SENSORS.format("+leak_free90") + ",leak_holders=0.35",
         "label_flip+leak_free90,leak_holders=0.8",
+        "hide_leaks+leak_free90,leak_holders=1",
     ],
     "backdoors": [
         "none,measure=all",
-        *(f"none,poison={name}" for name in ("ten_bands", "alternating_bands", "fast_clicks", "rumble")),
-        *(f"none,reverse={name}" for name in ("weak_ten_bands", "dense_harmonics")),
+        *(f"none,poison={name}" for name in ("ten_bands", "weak_ten_bands", "fast_clicks")),
+        "none,reverse=weak_ten_bands",
     ],
 }

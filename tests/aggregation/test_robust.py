@@ -5,6 +5,7 @@ import pytest
 
 from maskvote.aggregation.config import RuleConfig
 from maskvote.aggregation.reference_vectors import compute_reference_vectors
+from maskvote.aggregation.rule_state import decode_rule_state
 from maskvote.training.cohort import LEAK_STRATUM, NO_LEAK_STRATUM
 from maskvote.training.vote import get_thresholds
 from tests.aggregation.round_harness import SyntheticFleet, configure_rule
@@ -112,7 +113,36 @@ def test_tiny_fleet_keeps_its_votes(sizes):
     assert fleet.state.optimizer.positions != start
 
 
-def test_identical_votes_are_all_kept():
+def test_identical_harmless_votes_are_all_kept():
     fleet = SyntheticFleet([20] * 6)
-    diagnostics = fleet.run_round(np.ones((120, fleet.settings.vote_bit_count)))
+    sign = np.sign(compute_trusted_direction(fleet).sum())
+    diagnostics = fleet.run_round(np.full((120, fleet.settings.vote_bit_count), sign))
     assert np.mean(list(diagnostics.district_trust)) > 0.9 * 255
+
+
+def test_harmful_majority_of_a_small_stratum_loses_its_weight():
+    fleet, holders = SyntheticFleet([50] * 8), np.arange(0, 400, 10)
+    fleet.strata[:], fleet.strata[holders] = NO_LEAK_STRATUM, LEAK_STRATUM
+    trust = run_shifted_rounds(fleet, holders[:32], lambda: -0.06 * compute_trusted_direction(fleet), 6)
+    assert trust[holders[:32]].mean() < 0.2 and trust[holders[32:]].mean() > 0.7
+
+
+@pytest.mark.parametrize(
+    ("sizes", "expected_share"),
+    [([16] + [10] * 9, 0.1), ([60] + [10] * 7, 0.3), ([8] + [4] * 48, 0.04), ([10, 10, 10, 170], 10 / 115)],
+)
+def test_large_district_loses_at_most_half_of_its_weight(sizes, expected_share):
+    fleet = SyntheticFleet(sizes)
+    weights = fleet.run_passes(fleet.encode_round(fleet.draw_expected_votes())).first_pass.private.weights
+    assert weights.masses[0] / sum(sizes) == pytest.approx(expected_share)
+    np.testing.assert_allclose(weights.cells[:, 0] * sizes, weights.masses, rtol=1e-5)
+
+
+def test_opposing_the_drift_does_not_offset_a_harmful_vote():
+    fleet, members = SyntheticFleet([50] * 8), np.arange(0, 400, 10)
+
+    def compute_shift():
+        drift = decode_rule_state(fleet.state.rule_state, fleet.settings.vote_bit_count).drift
+        return -0.015 * compute_trusted_direction(fleet) - 0.04 * drift / (drift.std() + 1e-9)
+
+    assert run_shifted_rounds(fleet, members, compute_shift, 8)[members].mean() < 0.5

@@ -18,6 +18,7 @@ class RuleConfig(msgspec.Struct, frozen=True):
     rejection_score: float = 12.0
     max_step: float = 3.0
     drift_penalty: float = 0.75
+    max_drift_credit: float = 1.0  # opposing the drift by more is penalized again, or it would pay for harm
     reputation_memory: float = 0.9
     max_reputation: float = 5.0  # reputation that was earned earlier covers only a few harmful votes
     reputation_rate: float = 0.2
@@ -34,6 +35,9 @@ class RuleConfig(msgspec.Struct, frozen=True):
     # Weights. Attackers who own a district can let few sensors vote, and heavy votes hide better.
     max_district_factor: float = 3.0
     full_response_rate: float = 0.5
+    # A gateway knows the probes, so only its district's weight limits the votes that it forges.
+    max_district_share: float = 0.05
+    min_district_factor: float = 0.5  # so the share of attackers in small districts at most doubles
 
     # The suspect list, which changes no weight.
     evidence_vote_count: int = 100  # the length of the moving averages

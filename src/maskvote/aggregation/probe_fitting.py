@@ -12,6 +12,7 @@ import numpy as np
 
 from maskvote.aggregation.config import RuleConfig
 from maskvote.aggregation.probes import (
+    BENEFIT_PROBE,
     FIXED_PROBE_COUNT,
     Assessment,
     Probes,
@@ -140,6 +141,8 @@ def fit_probes(
         offsets = projections[:, fixed] - centers[stratum, fixed]
         scales = np.maximum(_estimate_scales(offsets, weights, 0.5), noise_scale)
         gains[stratum, fixed] = confidence[fixed] / scales
+    # Attackers can be the majority of a small stratum, so a harmful median is no reference.
+    centers[:, BENEFIT_PROBE] = np.maximum(centers[:, BENEFIT_PROBE], 0)
     return ProbeFit(sample, probes, priors, compute_trust(config, probes, sample.votes, priors))
 
 

@@ -81,7 +81,8 @@ def compute_trust(config: RuleConfig, probes: Probes, rows: Floats, priors: RowP
     # The cap keeps one extreme vote from dominating a sensor's moving average.
     deviations = np.clip(deviations, 2 * config.rejection_score * is_chosen, 2 * config.rejection_score)
     benefits, drifts = np.clip(scores[:, :FIXED_PROBE_COUNT], -config.max_step, config.max_step).T
-    steps = probes.benefit_weight * benefits - config.drift_penalty * drifts
+    penalties = np.abs(drifts + config.max_drift_credit) - config.max_drift_credit
+    steps = probes.benefit_weight * benefits - config.drift_penalty * penalties
     reputations = np.minimum(config.reputation_memory * priors.reputations + steps, config.max_reputation)
     floors = probes.min_trust * np.clip(2 + benefits / config.harm_score, 0, 1)
     trust = np.clip(np.exp(config.reputation_rate * reputations), floors, 1)

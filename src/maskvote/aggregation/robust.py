@@ -23,6 +23,7 @@ from maskvote.aggregation.weights import (
     compute_vote_weights,
     concatenate_voters,
     count_invited_votes,
+    limit_district_weights,
 )
 from maskvote.model.network import Floats
 from maskvote.model.settings import TrainingSettings
@@ -180,7 +181,8 @@ class RobustRule:
 
     def _compute_weights(self, plan: RoundPlan, voters: Voters) -> VoteWeights:
         invited, records = plan.private.invited, plan.private.state.districts
-        return compute_vote_weights(self.config, plan.context, invited, records, voters)
+        weights = compute_vote_weights(self.config, plan.context, invited, records, voters)
+        return limit_district_weights(self.config, weights)
 
     def _join_payloads(self, parts: list[bytes]) -> NDArray[np.uint8]:
         return np.frombuffer(b"".join(parts), np.uint8).reshape(-1, self.settings.vote_size_bytes)

@@ -3,7 +3,7 @@
 The cloud derives it from the cohort plan and the voters. A gateway has no weight to claim.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -70,3 +70,14 @@ def compute_vote_weights(
     return VoteWeights(
         weights.astype(np.float32), (weights * counts).sum(axis=1, dtype=np.float32), districts, participation
     )
+
+
+def limit_district_weights(config: RuleConfig, weights: VoteWeights) -> VoteWeights:
+    """Lower each mass toward max_district_share of the total, or toward the median mass if that is more."""
+    masses = weights.masses
+    if not masses.any():
+        return weights
+    limit = max(config.max_district_share * masses.sum(), np.median(masses[masses > 0]))
+    factors = np.maximum(limit / np.maximum(masses, limit), config.min_district_factor)
+    factors *= masses.sum() / (masses * factors).sum()
+    return replace(weights, cells=weights.cells * factors[:, None], masses=masses * factors)
