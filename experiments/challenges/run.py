@@ -137,7 +137,10 @@ def measure_job(job):
     scenario_case, *assignments = case.split(",")
     scenario, options = build_scenario(scenario_case, seed), dict(entry.split("=") for entry in assignments)
     fleet = _load_fleet(tuple((key, getattr(scenario, key)) for key in ("seed", "fleet", "signals")))
-    run = train_case(scenario, fleet, options)
+    try:
+        run = train_case(scenario, fleet, options)
+    except in_process.NoQuorumError as error:
+        return {"case": case, "seed": seed, "error": str(error)}
     initial, model = (Model(run.settings, run.publications[index], 0) for index in (0, -1))
     figures = {
         "attacker_count": int(run.adversary.is_attacker.sum()),

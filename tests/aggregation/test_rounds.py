@@ -4,11 +4,12 @@ import msgspec
 import numpy as np
 import pytest
 
-from maskvote.aggregation import reference_vectors, rounds
+from maskvote.aggregation import probe_messages, reference_vectors, rounds
 from maskvote.aggregation.quantization import dequantize_vector
 from maskvote.aggregation.round_state import LearningState
+from maskvote.aggregation.rule_state import decode_rule_state, encode_rule_state
 from maskvote.aggregation.tally import FULL_TRUST, decode_tally
-from maskvote.model.clips import LabelledClips
+from maskvote.model.clips import LabelledClips, list_training_rows
 from maskvote.training.vote import decode_votes
 from tests.aggregation.round_harness import SyntheticFleet, configure_rule
 
@@ -24,7 +25,8 @@ def test_two_tier_mean_equals_the_flat_beta_posterior():
     np.testing.assert_allclose(actual, (alpha + 1) / (alpha + beta + 2), atol=0.003)
 
 
-def test_gateway_filters_with_the_same_trust_as_the_cloud():
+def test_gateway_filters_with_the_same_trust_as_the_cloud(monkeypatch):
+    configure_rule(monkeypatch, sample_size=159)  # of 160, so that the cloud needs the gateways' trust
     fleet = SyntheticFleet([40] * 4)
     for _ in range(3):
         expected, direction = fleet.draw_expected_votes(), fleet.draw_direction()
@@ -114,3 +116,29 @@ def test_every_clip_of_a_large_trusted_set_reaches_the_rule(monkeypatch):
     for _ in range(10):
         fleet.run_round(fleet.draw_expected_votes())
     assert len(used_clips) == 600
+
+
+def test_gateways_get_nothing_of_the_secret_labels_while_every_vote_is_revealed(monkeypatch):
+    def run_second_round(flips_secret_labels):
+        fleet = SyntheticFleet([20] * 3)
+        is_shared, start = (
+            np.isin(np.arange(len(fleet.trusted)), list_training_rows(fleet.trusted)),
+            fleet.state,
+        )
+        labels = fleet.trusted.labels ^ (flips_secret_labels & ~is_shared)
+        fleet.trusted = LabelledClips(fleet.trusted.features, labels, is_shared)
+        fleet.run_round(fleet.draw_expected_votes())
+        # Only the reputations carry over. The mask and the drift are results of the weighted votes.
+        stored = decode_rule_state(fleet.state.rule_state, fleet.settings.vote_bit_count)
+        stored.drift[:] = fleet.draw_direction()
+        fleet.state = msgspec.structs.replace(start, rule_state=encode_rule_state(stored))
+        passes = fleet.run_passes(fleet.encode_round(fleet.draw_expected_votes()))
+        first_pass, diagnostics = passes.first_pass, fleet.complete_round(passes)
+        messages = first_pass.plan.message, first_pass.shared_probes, first_pass.district_probes
+        return messages, (fleet.state, diagnostics)
+
+    (messages, result), (flipped_messages, flipped_result) = map(run_second_round, (False, True))
+    assert flipped_messages == messages and flipped_result != result
+    monkeypatch.setattr(probe_messages, "remove_secrets", lambda fit: fit)
+    full_messages, full_result = run_second_round(False)
+    assert full_messages != messages and full_result == result

@@ -1,10 +1,12 @@
 """The probes as they cross the backhaul. Gateways trust the cloud, so only the structure is checked."""
 
+from dataclasses import replace
+
 import msgspec
 import numpy as np
 
 from maskvote.aggregation.probe_fitting import ProbeFit
-from maskvote.aggregation.probes import Probes
+from maskvote.aggregation.probes import BENEFIT_PROBE, Probes
 from maskvote.aggregation.quantization import decode_directions, encode_directions
 from maskvote.aggregation.rule_state import Records
 from maskvote.aggregation.sampling import SamplePlan
@@ -19,6 +21,20 @@ class _SharedProbes(msgspec.Struct, frozen=True, array_like=True):
     benefit_weight: float
     max_mean_square: float
     min_trust: float
+
+
+def remove_secrets(fit: ProbeFit) -> ProbeFit:
+    """Return `fit` without the benefit probe and the reputations, from which a gateway could infer it."""
+    probes, is_public = fit.probes, np.arange(len(fit.probes.directions)) != BENEFIT_PROBE
+    probes = replace(
+        probes,
+        directions=np.where(is_public[:, None], probes.directions, 0),
+        centers=np.where(is_public, probes.centers, 0),
+        gains=np.where(is_public, probes.gains, 0),
+        benefit_weight=0.0,
+    )
+    priors = replace(fit.priors, reputations=np.zeros_like(fit.priors.reputations))
+    return replace(fit, probes=probes, priors=priors)
 
 
 def encode_shared_probes(sample_plan: SamplePlan, probes: Probes) -> bytes:

@@ -90,10 +90,12 @@ class RobustRule:
         weights = self._compute_weights(plan, voters)
         fit = self._fit_sample(plan, weights, indexes, payloads)
         districts = plan.context.sensor_cells[indexes] // STRATUM_COUNT
+        # The cloud weighs every revealed vote itself. A gateway that knows the benefit probe can evade it.
+        sent_fit = probe_messages.remove_secrets(fit) if sample_plan.share >= 1 else fit
         return FirstPass(
             plan,
-            probe_messages.encode_shared_probes(sample_plan, fit.probes),
-            probe_messages.encode_district_probes(weights.cells, fit, districts),
+            probe_messages.encode_shared_probes(sample_plan, sent_fit.probes),
+            probe_messages.encode_district_probes(weights.cells, sent_fit, districts),
             _FirstFit(fit, weights, payloads, {index: row for row, index in enumerate(indexes.tolist())}),
         )
 
