@@ -1,6 +1,8 @@
 """The commands that change the sensors. Each returns the next fleet, and any other parts that it changes."""
 
-from collections.abc import Sequence
+import asyncio
+from collections.abc import Iterator, Sequence
+from itertools import count, islice
 
 import msgspec
 import numpy as np
@@ -13,15 +15,29 @@ from maskvote.errors import InputError
 from maskvote.protocol.registry import Fleet, Topology
 
 MAX_KEY_GENERATION = 2**16 - 1
+NAMES_PER_STEP = 20_000
 
 
 def get_sensor_indexes(state: ClusterState) -> dict[str, int]:
     """Return the index of each sensor by its case-folded name."""
+    indexes, pending = _get_partial_indexes(state)
+    indexes.update(pending)
+    return indexes
 
-    def build_indexes() -> dict[str, int]:
-        return {name.casefold(): index for index, name in enumerate(state.sensor_names)}
 
-    return state.compute_cached("sensor_indexes", ["sensor_names"], build_indexes)
+async def prepare_sensor_indexes(state: ClusterState) -> None:
+    """Build the indexes in steps: 2,000,000 names at once block the event loop beyond an election timeout."""
+    indexes, pending = _get_partial_indexes(state)
+    while batch := list(islice(pending, NAMES_PER_STEP)):
+        indexes.update(batch)
+        await asyncio.sleep(0)
+
+
+def _get_partial_indexes(state: ClusterState) -> tuple[dict[str, int], Iterator[tuple[str, int]]]:
+    """Return the indexes that are built so far, and the remaining items."""
+    return state.compute_cached(
+        "sensor_indexes", ["sensor_names"], lambda: ({}, zip(map(str.casefold, state.sensor_names), count()))
+    )
 
 
 def find_sensors(state: ClusterState, names: Sequence[str]) -> NDArray[np.int64]:

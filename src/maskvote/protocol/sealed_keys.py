@@ -48,7 +48,8 @@ class SealedKeys(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """Return the row of each of `key_ids` that is present, and which of them are."""
         own_ids = self.get_key_ids()
         rows = np.searchsorted(own_ids, key_ids)
-        is_present = np.append(own_ids, -1)[rows] == key_ids
+        is_present = rows < len(own_ids)
+        is_present[is_present] = own_ids[rows[is_present]] == key_ids[is_present]
         return rows[is_present], is_present
 
     def select_keys(self, key_ids: KeyIds) -> bytes:

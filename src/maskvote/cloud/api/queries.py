@@ -9,7 +9,7 @@ import numpy as np
 from maskvote.aggregation.rounds import get_rule
 from maskvote.cloud.api import views
 from maskvote.cloud.commands_apply import get_operations
-from maskvote.cloud.commands_fleet import find_sensors
+from maskvote.cloud.commands_fleet import find_sensors, prepare_sensor_indexes
 from maskvote.cloud.state import ClusterState
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.model.clips import LabelledClips
@@ -196,6 +196,7 @@ async def find_suspects(state: ClusterState, limit: int | None) -> views.Suspect
 
 async def trace_votes(state: ClusterState, name: str, limit: int) -> views.SensorVotes:
     """Return what became of a sensor's vote in each of the latest `limit` rounds, oldest first."""
+    await prepare_sensor_indexes(state)
     index, outcomes, rows = int(find_sensors(state, [name])[0]), {}, []
     async for record in scan_records(state):  # An uncounted vote is recorded with or after its round.
         for vote in record.uncounted:

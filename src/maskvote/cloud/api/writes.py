@@ -8,6 +8,7 @@ from aiohttp import web
 
 from maskvote.cloud.commands import CommandRequest, CommandResult, ImportLabels
 from maskvote.cloud.commands_apply import RepeatedCommandError, build_command_change, build_command_record
+from maskvote.cloud.commands_fleet import prepare_sensor_indexes
 from maskvote.cloud.field.label_import import prepare_import
 from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.cloud.operators import Operator
@@ -70,6 +71,8 @@ async def add_pair_keys(node: CloudNode, request: web.Request, _: Operator) -> N
 async def run_command(node: CloudNode, request: web.Request, operator: Operator) -> CommandResult:
     await require_leadership(node, request)
     body = await decode_body(request, CommandRequest, MAX_COMMAND_SIZE_BYTES)
+    if hasattr(body.command, "sensors"):
+        await prepare_sensor_indexes(node.state)
     if isinstance(body.command, ImportLabels):
         await prepare_import(node.state, body.command)
 

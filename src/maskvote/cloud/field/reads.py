@@ -6,7 +6,7 @@ import math
 from aiohttp import web
 
 from maskvote.cloud.api.parameters import MAX_ROW_COUNT, parse_limit
-from maskvote.cloud.commands_fleet import find_sensors
+from maskvote.cloud.commands_fleet import find_sensors, prepare_sensor_indexes
 from maskvote.cloud.field import queries, views
 from maskvote.cloud.node import CloudNode
 
@@ -36,6 +36,7 @@ class FieldReader:
 
     async def get_labels(self, request: web.Request) -> list[views.LabelRow]:
         name, limit = request.query.get("sensor"), parse_limit(request, MAX_ROW_COUNT)
+        await prepare_sensor_indexes(self._node.state)
         sensor_index = None if name is None else int(find_sensors(self._node.state, [name])[0])
         return await asyncio.to_thread(queries.list_labels, self.take_snapshot(), sensor_index, limit)
 
