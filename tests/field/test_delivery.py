@@ -115,6 +115,18 @@ def test_compaction_bounds_the_table_and_a_sensor_that_was_off_catches_up(monkey
     assert len(field.take_snapshot().labels) < 8
 
 
+def test_compaction_with_little_gain_runs_only_at_the_limit(monkeypatch):
+    monkeypatch.setattr(label_import, "COMPACTION_INTERVAL_ROWS", 1)
+    monkeypatch.setattr(label_import, "MAX_LABEL_COUNT", 12)
+    field = FieldCluster()
+    field.import_labels(*((1, index, index, 1 + index % 2) for index in range(8)))
+    row_counts = []
+    for count in range(5):
+        field.import_labels((0, 0, 7, 1 + count % 2))
+        row_counts.append(len(field.take_snapshot().labels))
+    assert row_counts == [9, 10, 11, 12, 11]
+
+
 def test_a_later_upgrade_of_the_log_keeps_the_labels(monkeypatch):
     field = FieldCluster()
     field.import_labels((0, 0, 1, 2))

@@ -7,7 +7,12 @@ import msgspec
 from aiohttp import web
 
 from maskvote.cloud.commands import CommandRequest, CommandResult, ImportLabels
-from maskvote.cloud.commands_apply import RepeatedCommandError, build_command_change, build_command_record
+from maskvote.cloud.commands_apply import (
+    RepeatedCommandError,
+    build_command_change,
+    build_command_record,
+    get_operations,
+)
 from maskvote.cloud.commands_fleet import prepare_sensor_indexes
 from maskvote.cloud.field.label_import import prepare_import
 from maskvote.cloud.node import CloudNode, NotLeaderError
@@ -73,7 +78,9 @@ async def run_command(node: CloudNode, request: web.Request, operator: Operator)
     body = await decode_body(request, CommandRequest, MAX_COMMAND_SIZE_BYTES)
     if hasattr(body.command, "sensors"):
         await prepare_sensor_indexes(node.state)
-    if isinstance(body.command, ImportLabels):
+    # A client that timed out during the preparation would do so again on each retry.
+    is_committed = body.command_id in get_operations(node.state).command_indexes
+    if isinstance(body.command, ImportLabels) and not is_committed:
         await prepare_import(node.state, body.command)
 
     def build_change(state: ClusterState) -> Change:

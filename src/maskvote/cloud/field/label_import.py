@@ -17,6 +17,8 @@ from maskvote.protocol.field_messages import LABEL_ROW, MAX_SENSOR_LABEL_COUNT, 
 
 MAX_LABEL_COUNT = 10_000_000
 COMPACTION_INTERVAL_ROWS = 1_000_000
+# A compaction replicates the whole table again. Unless a limit requires it, it must free this share.
+MIN_COMPACTION_GAIN = 0.25
 
 
 class _ResolvedImport(NamedTuple):
@@ -80,8 +82,13 @@ def _resolve_import(
     changes = find_label_changes(earlier, rows[np.argsort(rows["sensor"], kind="stable")])
     combined, kept = np.concatenate([earlier, changes]), None
     is_compaction_due = len(held) % COMPACTION_INTERVAL_ROWS + len(changes) >= COMPACTION_INTERVAL_ROWS
-    is_compaction_due |= np.bincount(combined["sensor"], minlength=1).max() > MAX_SENSOR_LABEL_COUNT
-    if is_compaction_due and len(compacted := compact_labels(held)) < len(held):
+    is_over_limit = (
+        np.bincount(combined["sensor"], minlength=1).max() > MAX_SENSOR_LABEL_COUNT
+        or len(held) + len(changes) > MAX_LABEL_COUNT
+    )
+    min_freed_count = 0 if is_over_limit else MIN_COMPACTION_GAIN * len(held)
+    compacted = compact_labels(held) if is_compaction_due or is_over_limit else held
+    if len(held) - len(compacted) > min_freed_count:
         held = kept = compacted
         combined = np.concatenate([held[is_named[held["sensor"]]], changes])
     if (counts := np.bincount(combined["sensor"], minlength=1)).max() > MAX_SENSOR_LABEL_COUNT:
