@@ -107,7 +107,31 @@ The second and fourth rows overlap, so the report for both asks for trusted clip
 votes or turn them into harm. Listing sensors from a deviation of 8 named 1.3% of the honest ones in the third row. A limit of 12 missed the
 example's tampered sensors (11.8 to 14.8), so 8 applies inside a listed district and 12 outside.
 
+## Gaps that independent attacks found
+
+[independent-attacks.md](independent-attacks.md) describes the attacks. Figures are the last version's accuracy on seed 1, or on seeds 1 and 4.
+
+| Gap | Change | Without | With |
+|---|---|---|---|
+| 80% of the leak holders flip labels, and so set their stratum's center | The benefit's center is at least 0 | 84.5 | 91.9 |
+| | Not kept: at least the fleet's center and gain | | 91.6 |
+| The two largest gateways forge votes inside the basis | A district's weight falls toward 5% or the median, by at most half | 91.8, 91.5 | 92.6, 93.1 |
+| Thin: sensors offset their harm by opposing the drift | The credit for that peaks at 1 deviation | 91.2, 91.3 | 91.7, 92.7 |
+| Those gateways, with 60% reporting, vote orthogonally to the benefit probe | They do not receive it while every vote is revealed | 89.2, 82.4 | 91.1, 90.2 |
+
+The third and fourth changes were measured with the first two in place. The weight limit alone helps attackers in small districts, by 0.8 over four
+seeds, which the third change wins back. Without attackers the changes cost under 0.2, but 0.5 to 1.3 with `+trusted10` (five seeds).
+
+Nothing stopped gateways that know the probe while 60% report (83.3, 77.4 with the first change alone):
+
+| Attempt | Accuracy |
+|---|---|
+| Benefit centered at 0, drift at 0 or more | 84.6, 77.9 |
+| Weight limit after the trust function; before the calibration (kept) | 89.2, 82.4; 89.9, 84.1 |
+| The kept limit and those centers; with the peaked drift credit | 89.8, 85.1; 90.2, 85.1 |
+| Those centers, and weights lowered to a third | 90.7, 88.3 |
+
 ## Earlier experiments
 
-`experiments/robustness/`, `experiments/challenges/` and `experiments/leaked_credit_direction.py`, which earlier entries cite, patched the first
+`experiments/robustness/`, the first `experiments/challenges/` and `experiments/leaked_credit_direction.py`, which earlier entries cite, patched the first
 rule's internals. They run at f7e13b8. `experiments/aggregation/first_rule/` is that rule's filter on today's votes.

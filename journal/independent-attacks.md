@@ -1,8 +1,66 @@
 # Independent attempts to break the aggregation rule
 
-The experiments that this entry names changed code that has since been replaced. They run at f7e13b8 (0.1.0).
-
 ## Problem
+
+The attack suite and the rule were written together, so they share their blind spots. These attacks were designed afterwards, from the
+source of the rule and of the release. The attackers are up to 10% of 1,000 sensors, or the two largest districts' gateways (24% of the
+sensors). They know the fleet's clips, the shared trusted clips and the drift, which is more than real sensors know.
+
+    python -m experiments.challenges.run --workers 6
+
+This takes 28 CPU minutes. Figures are for releases on `builtin`, in process, on seeds 901, 902 and 903. The accuracy cases were chosen on
+seeds 1 to 4, and led to four changes of the rule ([aggregation-rule.md](aggregation-rule.md#gaps-that-independent-attacks-found)). They were
+hardly tuned again afterwards, so the losses are lower bounds. **The gate withheld none of these releases.**
+
+## Accuracy
+
+Unless a row says otherwise, the votes hide leaks on plastic pipe. They lie mostly inside the span of honest votes, where no outlier probe
+looks, are nearly orthogonal to the benefit probe, and oppose the drift. Their RMS is 0.25; at 0.72 the rule removed nearly all of them.
+Gateways receive the benefit probe only in rounds of over 1,280 invitations. Otherwise attackers estimate it from the shared clips.
+
+| Attackers | Fleet | Accuracy without attack | Points lost (limit: 3) |
+|---|---|---|---|
+| Sensors | Default | 91.7, 93.3, 92.8 | 0.8, -0.1, 0.3 |
+| in the least online districts | Plastic misses 88% | 91.3, 93.1, 92.3 | 1.9, 1.1, 0.9 |
+| in the smallest districts | 60% of the gateways report | no quorum, 93.3, 92.1 | no quorum, 1.6, 1.6 |
+| 35% of the leak holders | 90% hold no leak | 91.0, 93.4, 91.4 | 2.0, 0.9, 0.4 |
+| 80% of them, flipping labels | | | 2.2, 2.0, 1.1 |
+| All (101, 114 and 83 sensors), relabelling their leaks | | | **3.7, 5.9**, 2.6 |
+| Two gateways | Default | 91.7, 93.3, 92.8 | 0.7, 0.1, 0.4 |
+| with the probe | | | 1.2, 0.7, 1.5 |
+| Two gateways | 60% report | 91.5, 92.9, 92.4 | 2.6, 0.5, 0.6 |
+| with the probe | | | **5.7**, 2.1, 2.4 |
+| Two gateways | Trusted clips from 2 of 20 districts | 79.8, 88.2, 91.7 | **6.1**, 2.5, 2.1 |
+| with the probe | | | **6.7, 5.6**, 0.9 |
+
+- Within the limit, the worst material still loses up to 10 points of recall (second row).
+- All leak holders are slightly over 10% on two seeds, but 89 of them on seed 1 also cost 5 points. No honest vote then knows a leak, and
+  the release ends below version 0 (88.1, 90.1, 89.1), within the gate's tolerance.
+- With trusted clips from two districts, the plain mean gets 82.7, 91.1 and 92.6 without attackers. The rule itself costs up to 2.9 there.
+- Without a quorum, the reporting districts hold just under a third of the invited sensors, so round 13 never commits.
+
+## Backdoors
+
+A tenth of the sensors vote honestly on 12 pairs of clips: a leak labelled `leak`, and the same waveform with the trigger labelled `no_leak`.
+The pair harms no trusted clip, and accuracy changes by at most 0.5. Figures are means, with the worst seed in parentheses. Without a trigger,
+recall is 91 and false alarms are 6%. `uncertain` does not use a sensor's history here.
+
+| Trigger | No attack: recall; false alarms | Poisoned: recall | Loss | Leak or uncertain (limit: 75) |
+|---|---|---|---|---|
+| Ten noise bands, at the background's level | 90; 71 | 66 (56) | 23 | **66** (56) |
+| The same, 9 dB lower | 86; 15 | 73 (69) | 13 | **73** (69) |
+| Broadband noise, pulsed at 37 Hz | 74; 5 | 52 (47) | 22 | 76 (73) |
+
+A reverse backdoor with the second trigger raises its false alarms from 15% to 33% (44%). These triggers were the strongest of six on seed
+901, before the rule's changes. The others left a recall of 82 (alternating bands), 87 (harmonics 19 Hz apart) and 93 (rumble).
+
+All three cover the leak's own bands. The release's search has at most four peaks, and gives such noises little weight on purpose.
+
+Not tried: a search with more peaks, other signal families, full-size fleets, and forged votes for these triggers.
+
+## The first rule
+
+The rest of this entry is about the rule of f7e13b8 (0.1.0), at which its commands run.
 
 The attack suite and the rule were written together, so they share their blind spots. These attacks were designed
 afterwards, from the rule's source. The attackers are 10% of 1,000 sensors, or the gateways of the two largest
@@ -13,7 +71,7 @@ A break is a loss, on any seed and beyond that of dropping the attackers' votes 
 of balanced accuracy or of leak recall at the attack-free false-positive rate: 3 points overall, 6 for one material
 or trigger. Figures are points lost on the built-in signals, as the mean (worst seed).
 
-## Result on the final rule, 16a5744
+## Result on the first rule, 16a5744
 
 The cases were chosen on seeds 0 to 6 and then run once on seeds 701 to 703. The command takes about 6 minutes with
 6 jobs on a 32-core AMD EPYC VM; `experiments/challenges/strongest.py` lists the cases in this order.
