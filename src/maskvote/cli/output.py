@@ -31,9 +31,15 @@ def format_cell(value: object) -> str:
 
 
 def print_table(header: Sequence[str], rows: Sequence[Row]) -> None:
-    lines = [[name.replace("_", " ").upper() for name in header], *([*map(format_cell, row)] for row in rows)]
-    widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
-    print("\n".join("  ".join(map(str.ljust, line, widths)).rstrip() for line in lines))
+    titles = [name.replace("_", " ").upper() for name in header]
+    columns = map(_format_column, zip(titles, *rows, strict=True))
+    print("\n".join(map(str.rstrip, map("  ".join, zip(*columns, strict=True)))))
+
+
+def _format_column(values: Sequence[object]) -> list[str]:
+    cells = [value if type(value) is str and value.isprintable() else format_cell(value) for value in values]
+    width = max(map(len, cells))
+    return [cell.ljust(width) for cell in cells]
 
 
 def print_rows(header: Sequence[str], rows: Sequence[Row], is_json: bool, is_csv: bool) -> None:

@@ -14,7 +14,7 @@ from maskvote.cloud.state import ClusterState
 from maskvote.field.drift import compute_accuracy, compute_score_shifts, list_drift_reasons
 from maskvote.field.labels import resolve_labels
 from maskvote.field.nights import THRESHOLD_BIN, get_score_margin
-from maskvote.protocol.field_messages import NIGHT_LENGTH_S, AlarmState, LabelValue, Rows
+from maskvote.protocol.field_messages import MAX_TIME_S, NIGHT_LENGTH_S, AlarmState, LabelValue, Rows
 from maskvote.protocol.sensor_messages import MAX_SLEEP_S
 
 SILENCE_TIMEOUT_S = 2 * MAX_SLEEP_S
@@ -236,10 +236,11 @@ def _find_latest_labels(
     labels: Rows, sensors: NDArray[np.intp], starts_s: NDArray[np.integer]
 ) -> NDArray[np.uint8]:
     """Return the value of each sensor's latest label if that ends after its start. `sensors` ascend."""
-    rows, values = (
-        resolve_labels(labels[np.isin(labels["sensor"], sensors)]),
-        np.zeros(len(sensors), np.uint8),
-    )
+    # Rows that end by the start cannot change the result. The last element stands for all higher indexes.
+    cutoffs_s = np.full(int(sensors.max(initial=0)) + 2, MAX_TIME_S, np.uint32)
+    cutoffs_s[sensors] = starts_s
+    rows = resolve_labels(labels[labels["end_s"] > cutoffs_s.take(labels["sensor"], mode="clip")])
+    values = np.zeros(len(sensors), np.uint8)
     rows = rows[np.diff(rows["sensor"].astype(np.int64), append=-1) != 0]
     positions = np.searchsorted(sensors, rows["sensor"])
     values[positions] = rows["value"] * (rows["end_s"] > starts_s[positions])
