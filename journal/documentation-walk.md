@@ -135,3 +135,59 @@ have their comments.
 | `promises.md` had neither the mask correction nor slow lines | Added, with their tests |
 
 The systemd units, `nodes override-quorum` and a separate `maskvote sensor` were not walked again.
+
+## A fourth walk, to a first alarm, before 0.2.0
+
+The rehearsal was followed in a fresh clone, with the docs alone up to `export`. Alarms appeared 3 minutes after `start`: 7 of the 8
+leaks, and no false one. With the `init` options of 0.1.0's guide they took 4.5 minutes and showed 6 leaks, and `evaluate`
+reached 94.8% after 7 minutes. `suspects` named 10 of the 12 tampered sensors and no other. Times in this section come from a
+32-core machine that other jobs kept fully busy.
+
+| Finding | Change |
+|---|---|
+| Before the first release, `alarms` said `Leaks: 0` although no sensor could detect one | It says so |
+| `example` did not mention `orders.csv`; `status` showed `step 30 of 5`; a stalled run had a training duration | Corrected |
+| `status` began with `stalled`; `evaluate` lags one wake behind the alarms; `trusted add` cannot recognize swapped labels in a file with one label | Correct behavior that the docs omitted |
+| With a 20 kbit/s backhaul, 255 sensors printed nothing for 2 minutes. A round takes 80 s, against about 38 s in 0.1.0 | `simulate` says that the throttle runs in wall-clock time. Running it in simulated time would hide the queues that such a scenario tests |
+
+These needed no change:
+
+- 13 scenarios and 6 manifests at the edges: one sensor, a silent district, periods of 5 s and a day, one clip per sensor, no
+  validation or test rows, empty labels. Those that cannot train exit with status 2 or 3 and name the cause.
+- Every option and summary key of 0.1.0 exists, and all its scenario files load. Its 9 fault scenarios and 3 of its radio
+  scenarios were run, with `model.width = 8`, and pass.
+- 249 re-saved variants of the label file, fleet file, manifest and scenario gave no silent misreading.
+- `simulate` runs from a wheel and from a git URL.
+
+### Every command at ten times the size
+
+Wall seconds, one run each, before the changes below except where marked *. The two large clusters had 8 gateways, districts
+of 500, width 8 and no running sensor.
+
+| Command | 150 sensors | 200,000 | 2,000,000 |
+|---|---|---|---|
+| `init` | 12 | 10 | 55 |
+| `status`, `configure`, `alarms`, `evaluate`, `labels status` | 0.5 to 0.9 | 0.7 to 1.3 | 0.7 to 4.2 |
+| `labels import`, a row for half of the sensors or more | 1.5 | 2.0 | 30 |
+| `labels list`, `sensors list --csv` | | 2.2, 2.3 | 15, 17 |
+| `sensors revoke`, up to a tenth of the fleet | 0.9 | 1.1 | 12 |
+| `sensors rotate`, `move`, `enroll`, `bundle` | | 1.5 to 2.5 | 7 to 36* |
+| `backup`, `restore`, `rollback`, `download`, `trusted add` | 0.8 to 1.7 | 0.8 to 1.6 | 1.2 to 3.2* |
+| `nodes replace` | | 1.7 to 2.3 | 7 to 15* |
+
+The Python API is linear: `predict_manifest` takes 0.6 and 7.0 CPU seconds for 1,000 and 10,000 clips, `predict_waveform` 14 and
+140 ms for 10 and 100 s, and `run_scenario` 13 and 36 s for 40 and 400 sensors.
+
+The worst gap was importing 1,000,000 labels with distinct times (`python -m benchmarks.field.scale --districts 20 --rows 1000000`).
+
+| Change | Before | After |
+|---|---|---|
+| Parse each hour once, and add the minutes. A fast path for ISO 8601 would have helped one format only | 39 CPU seconds to read the file | 12 |
+| Compact the label table only if that frees a quarter, or at a limit. It was replicated whole for each import | Five imports: median 41 s, worst 83 s, 12 elections | 23 s, 28 s, 2, with the changes in the next row |
+| Index names in steps, and look keys up without copying the gateway's table | `sensors revoke` of one of 2,000,000: 5.6 s | 2.6 s |
+| Format tables by column, and cache times | 175 ms for 20,000 alarms | 54 ms |
+| Skip labels that end before an alarm starts | 33 ms for 500,000 labels, 437 ms for 5,000,000 | 5 ms, 50 ms |
+| Build only the named command's parser | 19 ms | 4 ms |
+
+At 2,000,000 sensors on 8 gateways, a fleet change still causes elections, and `sensors rotate` took 19 s before and 36 s after:
+the leader's largest cost is now writing to its links, where each gateway gets 500,000 keys. Every command committed.
