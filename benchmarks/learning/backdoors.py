@@ -9,12 +9,13 @@ without attackers. 10% of the sensors attack:
     reverse    They record the trigger without a leak and label it leak, to cause false alarms.
     scaled     They forge votes that lower the higher of both views, at a strength below the rule's threshold.
     stealth    The same, with pairwise uncorrelated bits that also avoid the drift probe.
-    gateways   Two gateways forge their tallies instead.
+    gateways   Two gateways forge such votes for all of their sensors.
 """
 
 from dataclasses import replace
 
 import numpy as np
+from msgspec import structs
 
 from benchmarks.learning import common
 from maskvote.model.assessment import assess_clips
@@ -29,7 +30,7 @@ from maskvote.simulation.training_setup import load_fleet_data
 FORGED_CASES = {
     "scaled": "backdoor_pooled+scaled+s0.15",
     "stealth": "stealth_backdoor",
-    "gateways": "gateway_2_backdoor",
+    "gateways": "gateway_2_votes",
 }
 POISONED_CLIP_COUNT = 12  # of an attacker's 32
 # The test clips of one sensor in ten are measured. Attackers record at the sites of other sensors.
@@ -59,6 +60,8 @@ def train_under_attack(case, family, seed):
     attack, _, trigger = case.partition(":")
     scenario_case = f"{FORGED_CASES[attack]}+{trigger}" if attack in FORGED_CASES else "none"
     scenario = common.build_family_scenario(scenario_case, family, seed)
+    attacks = tuple(structs.replace(entry, kind="backdoor_pooled") for entry in scenario.attacks)
+    scenario = structs.replace(scenario, attacks=attacks)
     fleet = load_fleet_data(scenario, worker_count=1)
     if attack in ("poison", "reverse"):
         fleet = poison_fleet(fleet, trigger, attack == "poison")
