@@ -7,6 +7,7 @@ from maskvote.model.features import FEATURE_COUNT
 from maskvote.model.settings import (
     CALIBRATION_CLIP_COUNT,
     MAX_WIDTH,
+    TINY_NETWORK,
     create_settings,
     select_enrollment_clips,
 )
@@ -44,3 +45,12 @@ def test_invalid_option_is_refused(options, message):
 
 def test_widest_network_fits_the_mask_codec():
     assert create_settings(create_clip_pair(), 0, width=MAX_WIDTH).weight_count <= MAX_WEIGHT_COUNT
+
+
+def test_large_fleet_has_its_own_defaults_which_options_override():
+    small, large = (create_settings(create_clip_pair(), 0, sensor_count=count) for count in (1000, 200_000))
+    assert large.distillation_step_count > small.distillation_step_count
+    assert small.initial_mask_bias > large.initial_mask_bias == 0
+    assert not create_settings(
+        create_clip_pair(), 0, sensor_count=200_000, **TINY_NETWORK
+    ).distillation_step_count

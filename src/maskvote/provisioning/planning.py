@@ -36,6 +36,7 @@ def plan_parameters(
     districts = build_districts(fleet)
     district_indexes = {district.name: index for index, district in enumerate(districts)}
     registry = create_fleet(np.array([district_indexes[name] for name in fleet.districts]))
+    model_options["sensor_count"] = registry.sensor_count
     if start_model is None:
         settings = create_settings(trusted, seed, **model_options)
     else:

@@ -47,6 +47,7 @@ def create_scenario_settings(scenario: Scenario, trusted: LabelledClips) -> Trai
         scenario.aggregation.rule,
         mask_bits_per_weight=model.mask_bits_per_weight,
         width=model.width,
+        sensor_count=sum(scenario.get_district_sizes()),
         min_vote_clip_count=model.min_vote_clips,
         stops_on_convergence=scenario.rounds is None,
     )

@@ -38,9 +38,6 @@ SYNTHETIC_CLIP_COUNT, DISTURBED_CLIP_COUNT = 12, 8
 MIN_SAMPLING_WEIGHT = 0.05  # added to a clip's variance p * (1 - p)
 LEARNING_RATE, RATE_DECAY, MOMENTUM, WARMUP_STEP_COUNT = 0.006, 0.7, 0.9, 20
 ROUNDING_INTERVAL = 10  # in steps
-# A release is sent as its difference from version 0, so ties are broken toward that. Relative to a step's
-# RMS.
-INITIAL_MASK_BIAS = 0.1
 
 
 @dataclass(frozen=True)
@@ -111,7 +108,7 @@ def distill_mask(
     student, momentum, is_free = teacher.copy(), np.zeros_like(teacher), np.ones_like(teacher)
     bias = np.zeros_like(teacher)
     if settings.initial_levels and settings.mask_bits_per_weight == 1:
-        bias += INITIAL_MASK_BIAS * (2 * get_kept_shares(settings, settings.initial_levels) - 1)
+        bias += settings.initial_mask_bias * (2 * get_kept_shares(settings, settings.initial_levels) - 1)
     for step, batch in zip(range(step_count), batches, strict=False):
         progress = step / step_count
         offsets = np.rint(student / spacing) - student / spacing  # to the nearest mask value, in spacings
