@@ -53,7 +53,7 @@ for 1,600.
 
 **Training through the higher view** changed nothing on average, but did on `field` (two seeds): 92.2 became 92.6, and false alarms
 on hum, pumps, traffic and sirens fell from 17.3 to 14.1%. A random view spends half of the no-leak examples on the view that is already
-right. It was kept, although the C vote needs a second forward pass and so takes 130 million instructions. Adding tones to the pretraining clips
+right. It was kept, although the C vote needs a second forward pass. Adding tones to the pretraining clips
 gained as much again (92.6, and 15.0%).
 
 Tones in pretraining first included single tones, with the clip's label kept. Whistling leaks are single tones, and the release's recall of them fell from
@@ -92,7 +92,7 @@ weight, and because the rule and the audit rest on a constant noise variance. `e
 
 We expected a large fleet to need more rounds, more layers and its own optimizer. It needs none of them, so all sizes share one
 set of constants. A lower vote RMS is the best of the small gains, but it raises an attacker's strength relative to an honest
-sensor's by half, and was not tested under attack.
+sensor's by half; [release-distillation.md](release-distillation.md#200000-sensors) tests it under attack.
 
 ## Stored clusters
 

@@ -135,3 +135,18 @@ each cell is without / with pacing. With 600-second rounds and the first row's r
 We expected a gain in accuracy and got none. Pacing stays for the other three columns. Its cost is that a schedule
 that needs 80% to 100% of the budget now skips some rounds. Simulated attackers obey the budget and real ones need
 not, so their share of the votes rises whenever the budget binds; a cohort avoids that.
+
+## With cohorts
+
+A cohort cuts any method's mean bytes, so the baselines now use maskvote's invitations, with a tuned size. A search of 13 to 19 recipes per method
+kept sign voting's 65 invitations and raised its rate by half. FedAvg with Adam fell to 18 invitations. Without cohorts, on f7e13b8 and
+seeds 301 to 303, these were the bytes to the target relative to maskvote's:
+
+| Sign voting | FedPM, ideal random coding | FedPM | FedAvg, Adam | FedAvg, momentum |
+|---|---|---|---|---|
+| 1.2 to 1.4 | 1.8 to 7.8 | 8.5 or more | 18 to 23 | 31 to 61 |
+
+With cohorts, FedAvg needs only 2.6 to 5.9 times the bytes, and sign voting 1.5 and 1.9 times on the two families where it arrives. Most of the old
+factor of 20 was therefore the cost of inviting everyone: a few exact gradients do nearly as well as many one-bit votes. What one-bit votes still buy is a sample
+large enough to filter. The aim of half the best other method is met on two families of four. The FedPM variants still run, but were not retuned or measured again.
+Part of maskvote's lead is its wider network's better version 0, which costs no radio time.

@@ -76,6 +76,38 @@ give up a little more recall for accuracy.
 Also tried: starting the student halfway to version 0 (4 points of recall, 8% more bytes, within the noise of five runs); a threshold fitted on clips with
 added sounds (no effect once pretraining had them); and more unvaried clips among the inputs (none).
 
+## 200,000 sensors
+
+There the release trailed its version by 0.6, and seed 901 ended at 93.1 against a target of 93.2. That seed thereby became a tuning seed at this size. Product code in one process; two
+releases of the same version differ by up to 0.2.
+
+| Change | No attack: version, release | `tuned` attack: version, release |
+|---|---|---|
+| None | 93.8, 93.1 | 93.4 |
+| **4,000 steps and no bias toward version 0** | 93.8, 93.2 and 93.3 | 93.4, 93.3 and 93.3 |
+| and half as many noises | 93.8, 93.2 and 93.4 | 93.4, 93.2 and 93.3 |
+| or a vote RMS of 0.45 without frequency shifts | 93.9, 93.6 | 93.1, 92.6 (2,000 steps) |
+| or votes on layer 1 too, without shifts | 93.8, 93.7 | 93.5, 93.4 |
+| or both | 94.3, 94.0 | 93.7, 93.4 (2,000 steps) |
+
+Weaker honest votes are clipped less, and let attackers do twice the harm. The last row is the most accurate, but it multiplies votes, probes and tallies by 2.3, when the commit
+latency has 0.15 s to spare, and its latency was not measured. It is the next thing to try.
+
+## Materials that the trusted clips lack
+
+With trusted clips from 3 of 20 districts (three families, seeds 1 to 3), the limit of 5 points for any material is missed:
+
+| | Accuracy | Recall of the worst material |
+|---|---|---|
+| A plain mean's last version | 92.9 | 91 |
+| The robust rule's | 91.9 | 85 |
+| Rounded without the trigger search | 91.4 | 82 |
+| The release | 90.6 | 80 |
+| with a third of the synthetic clips shifted by up to 32 bands | 90.8 | 81 |
+
+Each stage relies on the trusted clips. A missing *kind* of leak in `field` fares better: with no trusted resonant leak, the release finds 89% of them against 88% without
+any defense, and with no trusted whistle 63 against 68% (two seeds, one of which lost 18 points).
+
 ## What remains
 
 A trigger in the leak's own bands masks it, and is barely defended by design. The one-sided bound admits reverse backdoors: from votes alone, a
