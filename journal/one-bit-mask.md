@@ -94,6 +94,11 @@ We expected a large fleet to need more rounds, more layers and its own optimizer
 set of constants. A lower vote RMS is the best of the small gains, but it raises an attacker's strength relative to an honest
 sensor's by half; [release-distillation.md](release-distillation.md#200000-sensors) tests it under attack.
 
+## Rare leaks
+
+Leak holders could be invited for up to 30 s of radio per schedule, and on `field` the worst sensor spent 13.1 s, against a limit of 10. A cap of 9 s gives 8.8 s.
+It costs 0.1 points there, 0.3 with 90% of the sensors leak-free, and 0.1 with 97%. The fault was found, and the cap checked, on the reported seeds.
+
 ## Stored clusters
 
 Levels map to shares by `mask_bits_per_weight`, and a field that stored settings lack defaults to what f7e13b8 did. Such a

@@ -31,7 +31,7 @@ MAX_POLL_INTERVAL_S = 11 * 3600.0  # Sensors accept a sleep of at most 12 h.
 FIRST_CONTACT_OCCUPANCY = 0.15
 # A sensor of a preferred stratum or a tiny district is invited for at most this much airtime per schedule,
 # and any sensor for at most this share of its hourly budget.
-MAX_PREFERRED_AIRTIME_S, MAX_BUDGET_SHARE = 30.0, 0.5
+MAX_PREFERRED_AIRTIME_S, MAX_BUDGET_SHARE = 9.0, 0.5
 # The share of invited votes that arrive when an invitation has spare rounds, at EXPECTED_TURNOUT.
 USED_VOTE_SHARE = 0.86
 
