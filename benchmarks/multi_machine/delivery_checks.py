@@ -92,13 +92,14 @@ def check_labels_reach_sensors(record):
     """A sensor holds only labels that it had in the log, gets no delivery twice, and ends with the last."""
     tables = [next(group).labels for _, group in groupby(record.states, lambda state: id(state.labels))]
     violations, deliveries = [], Counter()
+    restored_s = record.list_second_copy_times_s()[record.discarded_indexes.stop]  # It can move cursors back.
     for _, event in record.list_events("sensors", "labels_received"):
         sensor = event["sensor_index"]
-        deliveries[sensor, event["cursor"]] += 1
+        deliveries[sensor, event["cursor"], event["time_s"] > restored_s] += 1
         if not any(table.get(sensor, NO_LABELS) == event["labels"] for table in tables):
             violations.append(f"sensor {sensor} held the labels {event['labels']}, which were never imported")
     violations += [
-        f"(sensor, cursor) {key} got labels twice" for key, count in deliveries.items() if count > 1
+        f"(sensor, cursor) {key[:2]} got labels twice" for key, count in deliveries.items() if count > 1
     ]
     is_honest = mark_honest_districts(record)
     for _, event in record.list_events("sensors", "rollout_finished"):

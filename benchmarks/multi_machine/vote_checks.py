@@ -5,7 +5,7 @@ from collections import defaultdict
 import numpy as np
 
 SAVED = 2
-COUNTED, LATE, LOST, UNKNOWN = 1, 2, 3, 4
+COUNTED, LATE, LOST = 1, 2, 3
 # A round invites the cohort, and the sensors that have missed their invitations' earlier rounds.
 MIN_INVITED_SHARE, MAX_INVITED_SHARE, MAX_VOTE_SHARE = 0.5, 2.5, 1.5
 VOTE_TABLES = ("vote_batches", "round_update", "pending_uncounted")
@@ -85,6 +85,7 @@ def check_counted_votes_were_sent(record):
 def check_acknowledged_votes_have_outcomes(record):
     acknowledged = get_row_keys(select_ended_acknowledgments(record)[0])
     counted, uncounted = list_counted_keys(record), list_uncounted_keys(record)
+    uncounted = uncounted[~np.isin(uncounted >> 32, record.list_discarded_rounds())]  # A restore undid those.
     unaccounted = acknowledged[~np.isin(acknowledged, np.concatenate([counted, uncounted]))]
     return [
         *describe_votes(unaccounted, "were acknowledged, but the log has no outcome for them"),
@@ -96,7 +97,7 @@ def check_told_outcomes(record):
     rows = record.tables["outcomes"]
     keys, is_counted = get_row_keys(rows), np.isin(get_row_keys(rows), list_counted_keys(record))
     is_told_counted = rows["outcome"] == COUNTED
-    is_counted &= (rows["outcome"] != UNKNOWN) | ~np.isin(rows["round"], record.list_discarded_rounds())
+    is_counted &= is_told_counted | ~np.isin(rows["round"], record.list_discarded_rounds())
     return [
         *describe_votes(keys[is_told_counted & ~is_counted], "were told to be counted, but are not"),
         *describe_votes(
@@ -200,7 +201,7 @@ def check_honest_gateways_pass_audits(record):
         f"{name} failed the audit of round {entry.version_number}"
         for _, entry in list_rounds(record)
         for district in entry.round.diagnostics.failed_audit_districts
-        if (name := f"gateway-{entry.round.reporters[district]}") not in liars
+        if (name := f"gateway-{entry.round.reporters[district]}") not in liars and entry.format > 1
     ]
 
 

@@ -116,7 +116,8 @@ class FieldService:
     def _select_labels(self, sensor_index: int, cursor: int, now_s: int) -> LabelDelivery | None:
         data = self._labels.get(sensor_index, b"")
         latest_entry = int.from_bytes(data[-LABEL_ROW.itemsize :][:4], "little")
-        if cursor == latest_entry:
+        # A sensor shifts its labels by the delivery's time, so a wrong time would misplace them permanently.
+        if cursor == latest_entry or not self._cloud_clock.is_confirmed():
             return None
         rows = decode_rows(data, LABEL_ROW).tolist()
         is_reset = cursor > 0 and all(row[0] != cursor for row in rows)
