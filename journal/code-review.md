@@ -3,10 +3,45 @@
 The experiments that this entry names changed code that has since been replaced. They run at f7e13b8 (0.1.0).
 
 The fault tests crash, pause and cut off honest nodes. They have no node that stays connected and misbehaves, no file that is
-intact and wrong, and no user with odd input. Three reviews looked for such cases.
+intact and wrong, and no user with odd input. Four reviews looked for such cases.
 The second also read the standards' texts, ran the product on its own scenarios and recordings, and read the speed work since 03132be.
 The third read the ONNX and C generators, `learning/`, the rest of `simulation/` apart from the signal families and process start-up,
 and the changes from 33a6f2c to 16a5744. It also checked the changed fault tests.
+
+## Bugs of the fourth review
+
+It read the cluster's code for release 0.2.0: the log, the three roles, the protocol, the runtime, provisioning and the operator's
+commands. Each test below failed before its fix. Most bugs lay between two features, or in an idle cluster.
+
+| Bug | Fix | Test |
+|---|---|---|
+| A deposed leader's update could arrive after its successor's. Its resignation then left the gateway without a leader. An idle cluster sends no further update, so that gateway refused every sensor from then on. | A gateway's state names its leader, and the real leader repeats its update | `cloud/test_leader_changes.py` |
+| `sensors revoke` and the strata of `labels import` waited for the next version. `status` advises both for a round that cannot close without them. | Such a command ends a delayed round | `cli/test_delayed_round.py` |
+| A sensor woke before it had scored its clips. If it powers off between wakes, it thus sent no status. | The first wake follows the scoring, and the status is stored | `sensor/test_first_wake.py` |
+| After a boot, an alarm travelled in a status without nights, which made its sensor `silent`. | As above; the gateway also keeps the earlier nights | `field/test_delivery.py` |
+| Labels that a gateway forged under the right cursor outlived its replacement. | The sensor records which keys delivered its labels, and fetches them again | `field/test_delivery.py` |
+| A follower signed any proposal, also one that it refused. One cloud node could certify a version that no other had stored. | It signs only its accepted entry | `cloud/test_certifier.py` |
+| The overview, the dashboard and the status checked the credential only before their read barrier, so a lagging node served a revoked operator. | They check it again | `cloud/api/test_overview.py` |
+| The overview cached the error of a damaged entry until the next commit. | A failure is not cached | `cloud/api/test_overview.py` |
+| After a restore, `approve` deployed a number below a lost release, for which gateways refuse the whole update. A release that was being computed was dropped. | Both go on, and get a new version | `cloud/test_restored_releases.py` |
+| Other entries could compact a paused cluster's current version, which `rollback` then refused. | It is read from the state | `cloud/test_restored_releases.py` |
+| A successor used the tallies with probes that it had fitted itself, although another processor can round differently. The test injects the difference. | The handover compares a hash | `cloud/test_round_closing.py` |
+| Sensors can declare lost votes of any round, and the leader looked up all those rounds in one step. | 32 lookups per step | `cloud/test_proposer.py` |
+| `labels import` refused the ID `+4670` as `labels list --csv` writes it. | One function removes the apostrophe | `field/test_label_files.py` |
+
+The random schedules missed the first bug because they end with a further round, which repairs any missed update.
+`test_idle_schedules.py` now runs them after training; 1,500 seeds passed. They catch a gateway that ignores a new leader, but 400
+of them did not hit this message order without the fix, so the directed test stays. The first fix for a restore dropped the pending
+release and advised `rollback`. That bypassed the gate.
+
+Seen by reading, and left:
+
+- A client does not verify the root's signature on the cloud registry that it remembers. A stolen cloud key at a known address
+  could make it refuse the real nodes until `known-clouds.json` is deleted.
+- Labels are unsigned, so forged ones last until the sensor meets that gateway's next key or gets a bundle without it.
+- A sensor whose recorder deletes clips keeps the previous release's scores for those nights, which can look like drift.
+- A restored backup without any release leaves the fleet with the release that it holds, while `status` shows none.
+- `consensus/log.py` has 425 lines, but one job: it routes events to the acceptor, the proposer and the election.
 
 ## Bugs of the third review
 
@@ -140,7 +175,7 @@ critical options in replies, an OSCORE option without a payload, oversized block
     pip install atheris
     python -m tests.fuzz.run_fuzzer TARGET --seconds 15
 
-The limits are 2 GiB and 20 s per input. `tests/fuzz/test_targets.py` runs each target's seeds without Atheris. The last campaign
+The limits are 2 GiB and 20 s per input. `tests/fuzz/test_targets.py` runs each target's seeds without Atheris. The first campaign
 ran each target for 15 s at 2e928fc, on one core of a loaded 32-core AMD EPYC VM, and found nothing:
 
 | Target | Inputs | Target | Inputs | Target | Inputs |
@@ -157,6 +192,24 @@ These runs are short. libsndfile and msgspec are not instrumented. `history` cov
 nodes are only decoded, since a cloud node is trusted. One input of `lying_gateway`, `command` or `link` runs a whole cluster or link.
 Instrumentation makes those slow: Atheris missed the `restore` bug in 157 inputs, and random inputs without it found it. So `lying_gateway` also ran 52
 random inputs without it, with a copy window of 1. The start marker has a Hypothesis test.
+
+For release 0.2.0, 24 targets ran for at least 600 s each, on one loaded core, and found nothing. `sealed_keys` had already run
+14.3 million inputs in 601 s.
+
+| Target | Inputs | Target | Inputs | Target | Inputs |
+|---|---|---|---|---|---|
+| `audio` | 180,344 | `field_reports` | 132,513 | `mask_codec` | 32,535 |
+| `backup` | 2,294,233 | `frames` | 3,928,574 | `model` | 46,752 |
+| `clip_name` | 114,674,138 | `gateway` | 43,867 | `round_parts` | 16,555,854 |
+| `clips` | 40,326,742 | `history` | 99,589 | `scenario` | 335,499 |
+| `coap` | 2,937,396 | `label_file` | 319,320 | `sensor` | 33,296 |
+| `command` | 1,834 | `label_imports` | 149,878 | `sensor_messages` | 1,023,117 |
+| `enrollment` | 193,257 | `level_diff` | 82,839,678 | `table` | 276,416 |
+| `field_exchange` | 64,837 | `lying_gateway` | 1,573 | `tally` | 1,308,570 |
+
+`field_reports` and `mask_codec` reached the memory limit, and were continued from their corpus. The leak is in Atheris, which keeps
+the result of each instrumented array comparison: 20,000 comparisons of 10,000 elements added 190 MB. Without Atheris, 4,000 and 1,500
+inputs of these targets added none.
 
 ## Structure
 

@@ -3,6 +3,7 @@
     python -m tests.fuzz.run_fuzzer TARGET [--seconds 60] [--output-directory DIR]
 
 A failing input is written to DIR/TARGET-crash-*; `--replay FILE` runs it again.
+Atheris leaks the result of each array comparison. If that ends a run, repeat it; the corpus in DIR is kept.
 """
 
 import argparse
