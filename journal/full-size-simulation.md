@@ -1,0 +1,42 @@
+# Training 200,000 sensors in the simulator
+
+## Problem
+
+`simulate` generated every clip before the run and visited every sensor in every round. At 200,000 sensors, 6.4 million clips would
+take about two CPU hours and 11 GB, although a default schedule casts 48,000 votes.
+
+## Choices
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Training clips | Generated from (seed, sensor) when a sensor votes | Sharing some thousand clip sets gives identical votes, which the rule sees as clusters |
+| Labels | Drawn without the waveforms, and imported through the cloud as at most two ranges per sensor | Giving them to the sensors directly would leave their radio time unmetered |
+| Test clips | Ten from each of 4,000 evenly spaced sensors | A fixed number per district would overweight the tiny ones |
+| Sleeping sensors | One timer each in an event queue ([shared channel](shared-channel.md)) | A loop over the fleet per round |
+| Sensors' disks | One file per process, synced once per step | A sync per exchange; a simulated reboot loses no write anyway |
+| Repeated runs | An optional cache of features, keyed by the fleet, the family's source and the features of five fixed clips | A version number, which someone would forget to raise |
+
+The cache is off by default because it takes 57 kB per sensor that votes. Generating clips was 75% of a large district's worker time
+during the rounds.
+
+## Runs
+
+`maskvote simulate scenarios/full_size.toml`, on 32 cores that other jobs kept three to five times oversubscribed, so the wall times are
+upper bounds. No run had a violation or a delayed round. The target is a pooled CNN on 16,000 sensors' clips, less 3 points
+(`benchmarks/pooled_baselines.py builtin --full-size`).
+
+| Commit, seed | Version 0 | Last version | Release | Target | Radio: mean, worst sensor, worst hour (s) | Busiest channel | Hours to 99% | Districts listed: attacked; honest | Minutes |
+|---|---|---|---|---|---|---|---|---|---|
+| 5bddf9c, 11 | 89.5 | 94.2 | 94.0 | | 1.14, 6.9, 3.7 | 48% | 7.8 | 134 of 135; 0 | 17 |
+| 27981c1, 901 | 89.4 | 93.9 | 93.3 | 93.2 | 1.10, 7.1, 4.4 | 47% | 7.5 | 124 of 124; 3 of 276 | 23 |
+| 27981c1, 902 | 90.8 | 94.2 | 93.6 | 92.9 | 1.09, 7.1, 3.6 | 42% | 7.7 | 107 of 107; 0 | 24 |
+
+The first run had no cache, and took 3,020 CPU seconds in the sensors, 1,070 in the gateways and 160 in the cloud: 2.2 minutes of 32
+cores. All processes together peaked at 14.5 GB. Between the two commits the release gained its backdoor defense and a bias toward version 0, and
+its loss against the last version rose from 0.2 to 0.6. Seed 901's thin margin and its three honest districts, of 9 to 19 sensors, led to changes,
+so it is no longer a held-out seed.
+
+## What limits the speed
+
+Each exchange is a round trip between two processes, and a channel has one at a time. First contact and the rollout make about
+35,000 of them in a row for the largest district. On a busy machine each waits for the scheduler: those two phases took half of the first run.
