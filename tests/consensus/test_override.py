@@ -64,6 +64,29 @@ def test_override_is_refused_if_only_the_asked_node_lacks_the_gateways():
     )
 
 
+def test_proposed_override_is_not_refused_when_the_lost_gateways_return():
+    cluster = start_cluster()
+    cluster.run_only_gateways({0, 1})
+    results = cluster.start_recovery(cluster.clouds[0], b"override", lost={2, 3, 4}, timeout_s=30.0)
+    attempt = cluster.clouds[0].node._attempt
+    build_content = attempt._last_proposer._build_content
+
+    def build_and_lose_the_survivors(*arguments):
+        for gateway in cluster.gateways[:2]:
+            gateway.kill()
+        return build_content(*arguments)
+
+    attempt._last_proposer._build_content = build_and_lose_the_survivors
+    cluster.run_for(1)
+    cluster.gateways[2].boot()
+    cluster.run_for(2)
+    cluster.clouds[0].node._proposer = None  # as if a higher ballot had preempted it
+    cluster.wait_until(lambda: results)
+    assert isinstance(results[0], StalledError) and "may still commit" in str(results[0])
+    cluster.run_only_gateways(range(5))
+    assert cluster.wait_for_agreement() == [b"first", b"override"]
+
+
 def test_expired_override_leaves_the_quorum_as_it_was():
     cluster = start_cluster()
     cluster.clouds[2].kill()

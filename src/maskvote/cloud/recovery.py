@@ -17,6 +17,7 @@ from maskvote.consensus.backup import VerifiedBackup
 from maskvote.consensus.recovery import EntryContent, Recovery
 from maskvote.errors import StalledError
 from maskvote.protocol.config import CloudConfig
+from maskvote.protocol.entries import decode_record
 from maskvote.protocol.keys import Identity, KeySet, TrustAnchor, get_cloud_name, get_gateway_name
 from maskvote.protocol.registry import Topology
 from maskvote.runtime.host import Callback, Host, Timer
@@ -25,6 +26,11 @@ from maskvote.runtime.host import Callback, Host, Timer
 BACKUP_RETENTION_S = 3600.0
 POLL_INTERVAL_S = 0.02
 RESTORED_VERSION_ARGUMENT = "restored_version"
+
+
+def _has_command_id(command_id: str, record: bytes) -> bool:
+    command = decode_record(record).command
+    return command is not None and command.command_id == command_id
 
 
 class Recoverer:
@@ -80,6 +86,7 @@ class Recoverer:
             frozenset(map(get_gateway_name, lost)),
             backup or (None if self._log.is_caught_up else self._unused_backup),
             None if clouds is None else clouds.key_set,
+            partial(_has_command_id, request.command_id),
         )
         self._log.start_recovery(recovery, timeout_s, finish_request)
 

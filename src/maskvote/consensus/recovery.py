@@ -37,12 +37,14 @@ class Recovery:
 
     `build_entry(key_set, is_restore)` gets the newest keys, and may raise InputError. While it runs, the
     log's readers show the state that the entry follows. `key_set` is the newest that the operator knows.
+    `is_own_record` recognizes an entry that an earlier request for the same command proposed.
     """
 
     build_entry: Callable[[KeySet, bool], EntryContent]
     lost_gateways: frozenset[str] = frozenset()
     backup: VerifiedBackup | None = None
     key_set: KeySet | None = None
+    is_own_record: Callable[[bytes], bool] = lambda record: False
 
 
 def has_quorum(answered: Collection[str], members: frozenset[str]) -> bool:

@@ -32,6 +32,7 @@ class RecoveryAttempt:
         self.recovery, self._build_content, self._on_done = recovery, build_content, on_done
         self._last_proposer: RecoveryProposer | None = None
         self._topology_hash = b""
+        self._proposed_index = 0
         self.is_finished = False
 
     def expire(self, reason: str) -> None:
@@ -52,6 +53,8 @@ class RecoveryAttempt:
         if entry is not None and self._storage.snapshot.hashes.get(entry.index) == entry.hash:
             self._report_result(entry.index)
             return True
+        if entry is not None:
+            self._proposed_index = entry.index
         try:
             is_topology_new = self._topology_hash != self._storage.committed.part_hashes[TOPOLOGY_PART]
             if self._last_proposer is not None and is_topology_new and self.recovery.backup is None:
@@ -63,9 +66,21 @@ class RecoveryAttempt:
             if isinstance(error, LogIntactError) and self.recovery.lost_gateways:
                 self.recovery = replace(self.recovery, backup=None)
                 self._last_proposer, self._topology_hash = None, b""
+            elif self._is_outcome_unknown():
+                self.expire(f"the command was proposed and may still commit, although now {error}")
             else:
                 self._report_result(error)
         return True
+
+    def _is_outcome_unknown(self) -> bool:
+        """A later ballot can commit a proposed entry, so the command cannot be refused until its slot is
+        decided."""
+        commit_index, accepted = self._storage.committed.index, self._storage.accepted
+        return self._proposed_index > commit_index or (
+            accepted is not None
+            and accepted.index > commit_index
+            and self.recovery.is_own_record(accepted.record)
+        )
 
     def _start_ballot(
         self, own: Status, live: Mapping[int, Status], leader: Status | None, start_ballot: BallotStarter
