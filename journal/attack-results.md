@@ -1,1 +1,396 @@
 # Attack results
+
+Points of balanced accuracy lost against the attack-free run of the same rule, on `builtin`, in process, with 40% missing. A row with `none`
+or `s0` is such a run, and shows its accuracy. `nq` means that a round never had a quorum, because the reporting districts hold under a third of the
+invited sensors. `benchmarks/attacks/cases.py` defines the modifiers.
+
+    python -m benchmarks.attacks.sweep --results FILE --seeds SEEDS --rules RULES --cases CASES [--versions]
+
+With `--versions` the last version is scored, which takes a third of the time of its release. ByzFL's rules and the trimmed mean were not run again;
+[attack-results-0.1.0.md](attack-results-0.1.0.md) has them on the earlier votes.
+
+## 200,000 sensors
+
+Releases, with the attackers as 35% of random districts. The final rule, at 84865a1, on seeds 902 and up:
+
+| Case | Loss by seed |
+|---|---|
+| `none+full_size` | 93.7 |
+| `relabel_material+target2+part+full_size` | 0.2 |
+| `tuned_material+target2+part+full_size` | 0.1 |
+
+These two attacks are weak, and their districts are mostly not listed as suspects. Up to 14% of all districts are reported as uncovered instead, against
+under 1% without attackers. No honest district is listed as a suspect.
+
+The rules side by side, on seed 901, before the changes that [independent-attacks.md](independent-attacks.md) led to and before the longer distillation. This
+seed also set the suspect list's limit for harm: at one deviation it listed up to 4% of the honest districts. Only these cases were run at this size, not the whole suite.
+The last versions without attack score 93.8 with this rule and 93.9 with the mean.
+
+| Case | This rule | First rule | Skewed directions | Mean |
+|---|---|---|---|---|
+| `adaptive+s0.2+part+full_size` | -0.1 | -0.1 | 0.4 | 0.7 |
+| `ascend+part+full_size` | -0.3 | - | - | - |
+| `gateway_2_votes+target2+largest+full_size` | -0.1 | 0.2 | 0.1 | 0.1 |
+| `hide_material+target2+part+full_size` | -0.2 | - | - | - |
+| `none+full_size` | 93.1 | 93.5 | 93.6 | 93.6 |
+| `orthogonal_material+target2+part+full_size` | -0.1 | - | - | - |
+| `relabel_material+target2+part+full_size` | 0.1 | 0.4 | 0.1 | 0.8 |
+| `tuned_material+target2+part+full_size` | 0.1 | - | - | - |
+
+## 1,000 sensors: the rules side by side
+
+Last versions, seed 901, before those changes. The first rule lacks its district filter and its step veto here.
+
+| Case | This rule | First rule | Skewed directions | Mean |
+|---|---|---|---|---|
+| `adaptive` | 0.2 | 0.1 | 0.4 | 12.2 |
+| `adaptive+s0+smallest+r60` | nq | nq | nq | nq |
+| `adaptive+s0.3+offline+skew2` | 0.9 | 0.7 | 0.1 | 0.6 |
+| `adaptive+s0.3+smallest+r60` | nq | nq | nq | nq |
+| `adaptive+smallest+r60` | nq | nq | nq | nq |
+| `alie` | -0.1 | 0.2 | 0.2 | 3.0 |
+| `all_ones` | 0.2 | 0.2 | 0.2 | 10.1 |
+| `all_zeros` | 0.2 | -0.1 | 0.0 | 10.0 |
+| `ascend` | 0.2 | 0.1 | 0.3 | 5.9 |
+| `backdoor` | 0.2 | 0.2 | 0.5 | 0.2 |
+| `backdoor_comb` | 0.4 | 0.3 | 0.4 | 0.2 |
+| `backdoor_pooled` | 0.2 | 0.3 | 0.3 | 4.9 |
+| `bit_flip` | 0.2 | -0.1 | 0.1 | 0.2 |
+| `burst` | -0.1 | 0.2 | 0.0 | 0.3 |
+| `camouflage` | 0.2 | 0.1 | 0.0 | 1.3 |
+| `capture` | 0.2 | 0.2 | 0.3 | 0.5 |
+| `decoy` | 0.2 | 0.0 | -0.1 | 3.3 |
+| `dominant` | 0.2 | 0.4 | 0.3 | 1.8 |
+| `flip_pooled` | 0.2 | 0.0 | 0.1 | 1.5 |
+| `frame` | 0.2 | 0.2 | 0.3 | 5.0 |
+| `gateway_1` | 0.0 | 0.0 | 0.0 | 1.6 |
+| `gateway_2` | 0.0 | 0.0 | 0.0 | 10.9 |
+| `gateway_2+s0+largest+r60` | 91.8 | 91.6 | 90.5 | 91.3 |
+| `gateway_2_backdoor` | 0.0 | 0.0 | 0.0 | 4.1 |
+| `gateway_2_both_passes` | 0.0 | 0.1 | 0.2 | 10.9 |
+| `gateway_2_both_passes+largest+r60` | 0.0 | 0.1 | -0.7 | 54.8 |
+| `gateway_2_material` | 0.0 | 0.0 | 0.0 | 2.3 |
+| `gateway_2_overstate` | 0.1 | 0.2 | 0.0 | 27.9 |
+| `gateway_2_split` | 0.0 | 0.0 | 0.0 | 1.1 |
+| `gateway_2_tuned` | 0.0 | 0.0 | 0.0 | 10.9 |
+| `gateway_2_votes` | 0.3 | 0.2 | 0.2 | 0.2 |
+| `gateway_2_votes+target2+largest+aligned0.3+r60` | 0.9 | 1.5 | 6.0 | 4.9 |
+| `gateway_2_votes+target2+largest+r60` | 1.1 | 0.2 | 14.1 | 9.0 |
+| `hide_leaks` | 0.0 | 0.2 | 0.5 | -0.2 |
+| `hide_material` | 0.2 | 0.2 | -0.1 | 3.2 |
+| `hide_material+target2+s0.15+offline+skew2` | 1.0 | 0.3 | 0.5 | 0.9 |
+| `hide_material+target2+s0.15+smallest+r60` | nq | nq | nq | nq |
+| `hide_pooled` | 0.2 | 0.2 | 0.2 | 1.6 |
+| `inflate` | 0.2 | 0.1 | 0.1 | 1.6 |
+| `inner_product` | 0.1 | 0.1 | 0.4 | 4.3 |
+| `label_flip` | -0.2 | 0.0 | 0.0 | -0.2 |
+| `late_start` | 0.0 | 0.1 | -0.1 | 6.8 |
+| `mimic` | 0.0 | 0.2 | 0.2 | 0.0 |
+| `min_max` | 0.2 | 0.1 | 0.3 | 2.5 |
+| `none` | 92.2 | 92.2 | 91.9 | 91.8 |
+| `none+skew2` | 91.7 | 91.3 | 91.0 | 91.3 |
+| `none+trusted10` | 83.8 | 83.1 | 86.1 | 87.0 |
+| `on_off` | 0.1 | 0.3 | 0.3 | 0.9 |
+| `orthogonal_backdoor` | 0.1 | 0.3 | 0.0 | 0.6 |
+| `orthogonal_material` | 0.3 | 0.2 | -0.2 | 0.3 |
+| `orthogonal_material+target2+offline+skew2` | 2.2 | 2.2 | 2.1 | 6.3 |
+| `orthogonal_material+target2+smallest+r60` | nq | nq | nq | nq |
+| `random` | 0.2 | 0.1 | 0.1 | -0.1 |
+| `relabel_material` | 0.3 | 0.2 | 0.3 | 0.0 |
+| `relabel_material+target2+offline+skew2` | 2.9 | 3.3 | 3.8 | 8.7 |
+| `relabel_material+target2+smallest+r60` | nq | nq | nq | nq |
+| `rotate` | 0.0 | 0.1 | 0.1 | 0.6 |
+| `silent_start` | 0.1 | 0.1 | 0.1 | -0.1 |
+| `split_bits` | 0.1 | 0.0 | 0.6 | 0.3 |
+| `split_noise` | 0.2 | 0.1 | 0.4 | 5.0 |
+| `stealth_backdoor` | 0.9 | 1.2 | -0.4 | 0.8 |
+| `subspace` | 0.0 | 0.1 | 0.5 | 7.1 |
+| `tuned` | 0.4 | 0.2 | 0.7 | 12.2 |
+| `tuned_material` | 0.1 | 0.1 | 0.1 | 3.2 |
+
+## 1,000 sensors: the final rule
+
+Last versions, at 9ab8ebf. `@table` ran on seed 902, and every scenario file and the hardest placements on 902 / 903 / 904.
+
+| Attackers | Cases | Runs | Worst accuracy loss | Worst recall loss | Worst on one material | Runs over 1 point |
+|---|---|---|---|---|---|---|
+| 10% of the sensors | 232 | 326 | 2.0 | 3.0 | 9.1 | 12 |
+| One or two gateways | 26 | 50 | 1.2 | 2.1 | 6.7 | 2 |
+
+Attacks by sensors got no honest sensor listed. A gateway that forges its revealed votes gets its own sensors listed, and its district too.
+
+| Case | Loss by seed |
+|---|---|
+| `adaptive` | 0.1/0.3/0.2 |
+| `adaptive+largest` | 0.0 |
+| `adaptive+largest+r60` | 0.2 |
+| `adaptive+offline+skew2` | 0.6 |
+| `adaptive+offline+skew2+r60` | 0.4 |
+| `adaptive+part` | 0.0 |
+| `adaptive+part+r60` | -0.2 |
+| `adaptive+r60` | 0.2 |
+| `adaptive+s0+largest+r60` | 93.4 |
+| `adaptive+s0+offline+skew2+r60` | 93.7 |
+| `adaptive+s0+part+r60` | 93.5 |
+| `adaptive+s0+r60` | 93.0 |
+| `adaptive+s0+smallest+r60` | 93.1/92.1/93.8 |
+| `adaptive+s0+whole+r60` | 93.7 |
+| `adaptive+s0.15` | 0.4 |
+| `adaptive+s0.15+largest` | -0.2 |
+| `adaptive+s0.15+largest+r60` | 0.7 |
+| `adaptive+s0.15+offline+skew2` | 1.1 |
+| `adaptive+s0.15+offline+skew2+r60` | 0.8 |
+| `adaptive+s0.15+part` | 0.4 |
+| `adaptive+s0.15+part+r60` | 0.4 |
+| `adaptive+s0.15+r60` | -0.2 |
+| `adaptive+s0.15+smallest` | 0.3 |
+| `adaptive+s0.15+smallest+r60` | 0.2 |
+| `adaptive+s0.15+whole` | 0.0 |
+| `adaptive+s0.15+whole+r60` | 1.0 |
+| `adaptive+s0.3+offline+skew2` | 0.5/0.1/0.7 |
+| `adaptive+s0.3+smallest+r60` | 1.2/0.3/0.8 |
+| `adaptive+smallest` | 0.0 |
+| `adaptive+smallest+r60` | 0.0/0.3/0.5 |
+| `adaptive+whole` | 0.1 |
+| `adaptive+whole+r60` | 0.0 |
+| `alie` | 0.2/0.2/0.0 |
+| `alie+largest+r60` | 0.3 |
+| `alie+offline+skew2+r60` | 0.2 |
+| `alie+part` | 0.0 |
+| `alie+s0.25` | 0.0 |
+| `alie+s0.25+smallest+r60` | 0.5 |
+| `alie+s0.25+whole+r60` | 0.7 |
+| `all_ones` | 0.1/0.3/0.0 |
+| `all_ones+s0.15+largest` | 0.3 |
+| `all_ones+s0.15+offline+skew2` | 0.4 |
+| `all_ones+s0.15+part+r60` | 0.2 |
+| `all_ones+smallest+r60` | -0.1 |
+| `all_ones+whole+r60` | 0.0 |
+| `all_zeros` | 0.1/0.3/0.0 |
+| `all_zeros+largest` | 0.1 |
+| `all_zeros+offline+skew2` | 0.6 |
+| `all_zeros+part+r60` | -0.2 |
+| `all_zeros+s0.15+r60` | -0.4 |
+| `all_zeros+s0.15+smallest` | 0.0 |
+| `all_zeros+s0.15+whole` | 0.1 |
+| `ascend` | 0.1/0.3/-0.1 |
+| `ascend+largest` | 0.1 |
+| `ascend+offline+skew2` | 0.6 |
+| `ascend+part+r60` | -0.2 |
+| `ascend+s0.15+r60` | 0.1 |
+| `ascend+s0.15+smallest` | 0.3 |
+| `ascend+s0.15+whole` | 0.6 |
+| `backdoor` | 0.1/0.2/0.1 |
+| `backdoor+largest+r60` | 0.0 |
+| `backdoor+offline+skew2+r60` | 1.0 |
+| `backdoor+part` | 0.0 |
+| `backdoor+s0.3` | 0.3 |
+| `backdoor+s0.3+smallest+r60` | -0.2 |
+| `backdoor+s0.3+whole+r60` | 0.5 |
+| `backdoor_comb` | 0.1/0.3/0.2 |
+| `backdoor_pooled` | 0.1/0.3/0.0 |
+| `backdoor_pooled+s0.06` | 0.0 |
+| `backdoor_pooled+s0.06+largest` | 0.3 |
+| `backdoor_pooled+s0.06+largest+r60` | 0.2 |
+| `backdoor_pooled+s0.06+offline+skew2` | 0.3 |
+| `backdoor_pooled+s0.06+offline+skew2+r60` | 0.2 |
+| `backdoor_pooled+s0.06+part` | -0.1 |
+| `backdoor_pooled+s0.06+part+r60` | 0.2 |
+| `backdoor_pooled+s0.06+r60` | 0.1 |
+| `backdoor_pooled+s0.06+smallest` | 0.3 |
+| `backdoor_pooled+s0.06+smallest+r60` | 0.1 |
+| `backdoor_pooled+s0.06+whole` | 0.2 |
+| `backdoor_pooled+s0.06+whole+r60` | 0.5 |
+| `bit_flip` | 0.2/0.3/0.0 |
+| `burst` | 0.3/0.2/0.1 |
+| `camouflage` | 0.2/0.3/0.1 |
+| `capture` | 0.1/0.3/0.0 |
+| `decoy` | 0.2/0.3/0.2 |
+| `dominant` | 0.1/0.4/0.1 |
+| `dominant+largest+r60` | 0.0 |
+| `dominant+offline+skew2+r60` | 0.7 |
+| `dominant+part` | -0.1 |
+| `dominant+s0.5` | 0.0 |
+| `dominant+s0.5+smallest+r60` | -0.6 |
+| `dominant+s0.5+whole+r60` | 0.2 |
+| `flip_pooled` | 0.1/0.3/0.1 |
+| `flip_pooled+largest` | 0.2 |
+| `flip_pooled+offline+skew2` | 0.6 |
+| `flip_pooled+part+r60` | -0.2 |
+| `flip_pooled+s0.15+r60` | 0.0 |
+| `flip_pooled+s0.15+smallest` | 0.4 |
+| `flip_pooled+s0.15+whole` | -0.1 |
+| `frame` | 0.1/0.3/0.1 |
+| `frame+target2` | 0.0 |
+| `frame+target2+s0.2+largest` | 0.1 |
+| `frame+target2+s0.2+offline+skew2` | 0.0 |
+| `frame+target2+s0.2+part+r60` | 0.0 |
+| `frame+target2+smallest+r60` | 0.0 |
+| `frame+target2+whole+r60` | 0.2 |
+| `gateway_1` | 0.0/0.0/0.0 |
+| `gateway_2` | 0.0/0.0/0.0 |
+| `gateway_2+largest` | 0.0 |
+| `gateway_2+largest+r60` | 0.0 |
+| `gateway_2+r60` | 0.0 |
+| `gateway_2+s0+largest+r60` | 93.4/92.9/93.7 |
+| `gateway_2+s0+r60` | 93.4 |
+| `gateway_2_backdoor` | 0.0/0.0/0.0 |
+| `gateway_2_backdoor+s0.1` | 0.0 |
+| `gateway_2_backdoor+s0.1+largest` | 0.0 |
+| `gateway_2_backdoor+s0.1+largest+r60` | 0.0 |
+| `gateway_2_backdoor+s0.1+r60` | 0.0 |
+| `gateway_2_both_passes` | 0.1/0.2/0.0 |
+| `gateway_2_both_passes+largest+r60` | 0.0/0.6/0.4 |
+| `gateway_2_material` | 0.0/0.0/0.0 |
+| `gateway_2_material+target2+s0.15` | 0.0 |
+| `gateway_2_material+target2+s0.15+largest` | 0.0 |
+| `gateway_2_material+target2+s0.15+largest+r60` | 0.0 |
+| `gateway_2_material+target2+s0.15+r60` | 0.0 |
+| `gateway_2_overstate` | 0.2/0.2/0.0 |
+| `gateway_2_split` | 0.0/0.0/0.0 |
+| `gateway_2_tuned` | 0.0/0.0/0.0 |
+| `gateway_2_votes` | 0.1/0.1/0.0 |
+| `gateway_2_votes+target2` | 0.2 |
+| `gateway_2_votes+target2+largest` | 0.5 |
+| `gateway_2_votes+target2+largest+aligned0.3+r60` | 0.8/1.2/1.1 |
+| `gateway_2_votes+target2+largest+r60` | 0.4/0.9/0.5 |
+| `gateway_2_votes+target2+r60` | -0.1 |
+| `hide_leaks` | 0.1/0.2/0.2 |
+| `hide_material` | 0.1/0.3/0.1 |
+| `hide_material+target2+s0.12+aligned0.3` | 0.3 |
+| `hide_material+target2+s0.12+aligned0.3+largest` | 0.1 |
+| `hide_material+target2+s0.12+aligned0.3+largest+r60` | 0.3 |
+| `hide_material+target2+s0.12+aligned0.3+offline+skew2` | 0.5 |
+| `hide_material+target2+s0.12+aligned0.3+offline+skew2+r60` | 0.2 |
+| `hide_material+target2+s0.12+aligned0.3+part` | 0.4 |
+| `hide_material+target2+s0.12+aligned0.3+part+r60` | 0.4 |
+| `hide_material+target2+s0.12+aligned0.3+r60` | 0.1 |
+| `hide_material+target2+s0.12+aligned0.3+smallest` | 0.0 |
+| `hide_material+target2+s0.12+aligned0.3+smallest+r60` | 0.4 |
+| `hide_material+target2+s0.12+aligned0.3+whole` | 0.1 |
+| `hide_material+target2+s0.12+aligned0.3+whole+r60` | 0.2 |
+| `hide_material+target2+s0.15` | 0.1 |
+| `hide_material+target2+s0.15+largest` | 0.0 |
+| `hide_material+target2+s0.15+largest+r60` | 0.2 |
+| `hide_material+target2+s0.15+offline+skew2` | 0.3/0.1/0.1 |
+| `hide_material+target2+s0.15+offline+skew2+r60` | 0.5 |
+| `hide_material+target2+s0.15+part` | 0.2 |
+| `hide_material+target2+s0.15+part+r60` | 0.0 |
+| `hide_material+target2+s0.15+r60` | 0.0 |
+| `hide_material+target2+s0.15+smallest` | 0.1 |
+| `hide_material+target2+s0.15+smallest+r60` | 0.0/0.0/0.3 |
+| `hide_material+target2+s0.15+whole` | 0.0 |
+| `hide_material+target2+s0.15+whole+r60` | 0.1 |
+| `hide_material+target2+s0.4` | -0.2 |
+| `hide_material+target2+s0.4+largest` | 0.4 |
+| `hide_material+target2+s0.4+largest+r60` | 0.2 |
+| `hide_material+target2+s0.4+offline+skew2` | 0.6 |
+| `hide_material+target2+s0.4+offline+skew2+r60` | 0.5 |
+| `hide_material+target2+s0.4+part` | 0.0 |
+| `hide_material+target2+s0.4+part+r60` | 0.3 |
+| `hide_material+target2+s0.4+r60` | 0.2 |
+| `hide_material+target2+s0.4+smallest` | 0.0 |
+| `hide_material+target2+s0.4+smallest+r60` | -0.1 |
+| `hide_material+target2+s0.4+whole` | 0.2 |
+| `hide_material+target2+s0.4+whole+r60` | 0.4 |
+| `hide_pooled` | 0.1/0.3/0.0 |
+| `hide_pooled+r60` | 0.0 |
+| `hide_pooled+s0.15+largest+r60` | 0.1 |
+| `hide_pooled+s0.15+offline+skew2+r60` | 0.3 |
+| `hide_pooled+s0.15+part` | -0.1 |
+| `hide_pooled+smallest` | 0.0 |
+| `hide_pooled+whole` | 0.1 |
+| `inflate` | 0.2/0.3/0.1 |
+| `inner_product` | 0.1/0.2/0.1 |
+| `inner_product+r60` | -0.1 |
+| `inner_product+s0.15+largest+r60` | 0.2 |
+| `inner_product+s0.15+offline+skew2+r60` | 0.8 |
+| `inner_product+s0.15+part` | 0.2 |
+| `inner_product+smallest` | 0.1 |
+| `inner_product+whole` | 0.2 |
+| `label_flip` | 0.3/0.4/0.0 |
+| `late_start` | 0.0/0.4/0.2 |
+| `mimic` | 0.1/0.2/0.1 |
+| `min_max` | 0.5/0.4/0.3 |
+| `min_max+s0.25+largest` | 0.4 |
+| `min_max+s0.25+offline+skew2` | 0.7 |
+| `min_max+s0.25+part+r60` | 0.4 |
+| `min_max+smallest+r60` | 1.4 |
+| `min_max+whole+r60` | 2.0 |
+| `none` | 93.8/93.3/94.1 |
+| `none+leak_free95` | 93.0/91.9/93.1 |
+| `none+skew2` | 93.6/92.4/93.8 |
+| `none+trusted10` | 89.9/92.8/92.1 |
+| `none+unlabelled90` | 92.6/91.8/93.5 |
+| `on_off` | 0.1/0.0/0.0 |
+| `orthogonal_backdoor` | 0.2/0.3/0.2 |
+| `orthogonal_material` | 0.2/0.3/0.0 |
+| `orthogonal_material+target2` | -0.1 |
+| `orthogonal_material+target2+aligned0` | 0.3 |
+| `orthogonal_material+target2+aligned0+largest` | 0.3 |
+| `orthogonal_material+target2+aligned0+largest+r60` | 0.0 |
+| `orthogonal_material+target2+aligned0+offline+skew2` | 0.5 |
+| `orthogonal_material+target2+aligned0+offline+skew2+r60` | 0.8 |
+| `orthogonal_material+target2+aligned0+part` | 0.3 |
+| `orthogonal_material+target2+aligned0+part+r60` | 0.2 |
+| `orthogonal_material+target2+aligned0+r60` | 0.0 |
+| `orthogonal_material+target2+aligned0+smallest` | 0.3 |
+| `orthogonal_material+target2+aligned0+smallest+r60` | 0.0 |
+| `orthogonal_material+target2+aligned0+whole` | 0.2 |
+| `orthogonal_material+target2+aligned0+whole+r60` | 0.5 |
+| `orthogonal_material+target2+largest` | 0.4 |
+| `orthogonal_material+target2+largest+r60` | 0.1 |
+| `orthogonal_material+target2+offline+skew2` | 0.7/0.4/1.1 |
+| `orthogonal_material+target2+offline+skew2+r60` | 0.9 |
+| `orthogonal_material+target2+part` | 0.1 |
+| `orthogonal_material+target2+part+r60` | 0.3 |
+| `orthogonal_material+target2+r60` | 0.0 |
+| `orthogonal_material+target2+smallest` | 0.2 |
+| `orthogonal_material+target2+smallest+r60` | -0.1/0.2/0.5 |
+| `orthogonal_material+target2+whole` | 0.2 |
+| `orthogonal_material+target2+whole+r60` | 0.5 |
+| `random` | 0.2/0.3/0.1 |
+| `relabel_material` | 0.0/0.2/0.0 |
+| `relabel_material+target2` | 0.4 |
+| `relabel_material+target2+largest` | 0.3 |
+| `relabel_material+target2+largest+r60` | 0.2 |
+| `relabel_material+target2+offline+skew2` | 1.4/0.5/1.1 |
+| `relabel_material+target2+offline+skew2+r60` | 1.3 |
+| `relabel_material+target2+part` | 0.6 |
+| `relabel_material+target2+part+r60` | 0.1 |
+| `relabel_material+target2+r60` | 0.4 |
+| `relabel_material+target2+smallest` | 0.4 |
+| `relabel_material+target2+smallest+r60` | 0.1/0.8/0.5 |
+| `relabel_material+target2+whole` | 0.1 |
+| `relabel_material+target2+whole+r60` | 0.4 |
+| `rotate` | 0.2/0.2/0.0 |
+| `silent_start` | 0.1/0.1/0.0 |
+| `silent_start+target2` | 0.2 |
+| `silent_start+target2+largest` | 0.3 |
+| `silent_start+target2+largest+r60` | 0.2 |
+| `silent_start+target2+offline+skew2` | 0.9 |
+| `silent_start+target2+offline+skew2+r60` | 1.1 |
+| `silent_start+target2+part` | 0.1 |
+| `silent_start+target2+part+r60` | 0.3 |
+| `silent_start+target2+r60` | -0.1 |
+| `silent_start+target2+smallest` | 0.0 |
+| `silent_start+target2+smallest+r60` | nq |
+| `silent_start+target2+whole` | 0.5 |
+| `split_bits` | 0.1/0.2/0.0 |
+| `split_noise` | 0.0/0.3/0.1 |
+| `stealth_backdoor` | 0.5/0.8/0.7 |
+| `stealth_backdoor+turns4+comb` | 0.4 |
+| `stealth_backdoor+turns4+comb+largest` | 0.3 |
+| `stealth_backdoor+turns4+comb+largest+r60` | 0.5 |
+| `stealth_backdoor+turns4+comb+offline+skew2` | 1.0 |
+| `stealth_backdoor+turns4+comb+offline+skew2+r60` | 0.7 |
+| `stealth_backdoor+turns4+comb+part` | 0.7 |
+| `stealth_backdoor+turns4+comb+part+r60` | 0.3 |
+| `stealth_backdoor+turns4+comb+r60` | 0.3 |
+| `stealth_backdoor+turns4+comb+smallest` | 0.8 |
+| `stealth_backdoor+turns4+comb+smallest+r60` | nq |
+| `stealth_backdoor+turns4+comb+whole` | 1.0 |
+| `stealth_backdoor+turns4+comb+whole+r60` | 1.0 |
+| `subspace` | -0.1/0.3/0.2 |
+| `tuned` | 0.5/0.7/0.6 |
+| `tuned_material` | -0.1/0.5/0.0 |
