@@ -63,3 +63,10 @@ def test_ascii_locale_keeps_csv_in_utf8_and_names_an_undecodable_argument(tmp_pa
         assert "0,Süd,".encode() in run_maskvote("districts", "list", "--csv", "-c", tmp_path).stdout
         result = run_maskvote("sensors", "revoke", "Ä1", "-c", tmp_path)
     assert result.returncode == 2 and b"set PYTHONUTF8=1" in result.stderr
+
+
+def test_closed_output_pipe_is_not_reported_as_a_broken_promise():
+    reader, writer = os.pipe()
+    os.close(reader)
+    with os.fdopen(writer, "wb") as output:
+        assert subprocess.run([sys.executable, "-m", "maskvote", "--help"], stdout=output).returncode == 141

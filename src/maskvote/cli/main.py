@@ -2,6 +2,7 @@
 
 import io
 import os
+import signal
 import sys
 from collections.abc import Callable
 from typing import Annotated
@@ -66,5 +67,10 @@ def run_cli() -> None:
         sys.stdout.reconfigure(errors="backslashreplace")
     try:
         create_app(*sys.argv[1:2])(prog_name="maskvote")
+    except SystemExit as error:
+        # Typer and Rich exit with status 1 on a closed pipe, and that status means a broken promise here.
+        if isinstance(error.__context__, BrokenPipeError):
+            sys.exit(128 + signal.SIGPIPE)
+        raise
     except Exception as error:
         sys.exit(report_error(error))
