@@ -30,11 +30,18 @@ upper bounds. No run had a violation or a delayed round. The target is a pooled 
 | 5bddf9c, 11 | 89.5 | 94.2 | 94.0 | | 1.14, 6.9, 3.7 | 48% | 7.8 | 134 of 135; 0 | 17 |
 | 27981c1, 901 | 89.4 | 93.9 | 93.3 | 93.2 | 1.10, 7.1, 4.4 | 47% | 7.5 | 124 of 124; 3 of 276 | 23 |
 | 27981c1, 902 | 90.8 | 94.2 | 93.6 | 92.9 | 1.09, 7.1, 3.6 | 42% | 7.7 | 107 of 107; 0 | 24 |
+| bea0dea, 902 | 90.8 | 94.3 | 93.7 | 92.9 | 1.38, 7.4, 4.0 | 44% | 7.7 | 105 of 107; 0 | 15 |
+| bea0dea, 903 | 90.3 | 93.8 | 93.6 | 93.0 | 1.32, 7.6, 5.1 | **51%** | 7.3 | 120 of 123; 0 | 15 |
+| bea0dea, 904 | 89.4 | 93.8 | 93.3 | 93.1 | 1.32, 7.5, 5.0 | **59%** | 7.3 | 126 of 128; 0 | 16 |
+| bea0dea, 902, 10% loss | 90.8 | 94.3 | 93.7 | 92.9 | 1.58, 9.2, 6.0 | 45% | 7.8 | 105 of 107; 0 | 15 |
 
 The first run had no cache, and took 3,020 CPU seconds in the sensors, 1,070 in the gateways and 160 in the cloud: 2.2 minutes of 32
 cores. All processes together peaked at 14.5 GB. Between the two commits the release gained its backdoor defense and a bias toward version 0, and
 its loss against the last version rose from 0.2 to 0.6. Seed 901's thin margin and its three honest districts, of 9 to 19 sensors, led to changes,
 so it is no longer a held-out seed.
+
+Seeds 903 and 904 exceed the channel's limit of 50%. Their plans have a period of 100 s, against 120 s or more in the other runs. Both do so in the
+rollout's first period, and 904 also in training.
 
 ## What limits the speed
 
