@@ -20,3 +20,15 @@ clearer (0.99).
 
 Local differential privacy over 4,642 bits would need far more votes for the same accuracy, and secure aggregation would hide the single votes that the rule
 inspects. Neither was measured. The documentation states what a vote reveals instead.
+
+## Results
+
+| Labelled clips | 1 (abstains) | 4 | 32 |
+|---|---|---|---|
+| Error of a spectrum recovered from 12 votes, in dB: median; best tenth | 3.1; 0.8 | 1.9; 0.5 | 1.7; 1.0 |
+| From one vote | 3.0; 1.1 | 2.9; 0.9 | 2.3; 1.2 |
+| One vote detects a voice in one clip; in all clips (ROC area, 0.5 is chance) | 0.63 | 0.62; 0.87 | 0.53; 0.99 |
+
+    python -m benchmarks.learning.privacy --families builtin --seeds 901
+
+Guessing the fleet's mean spectrum errs by 3.4 to 3.9 dB.
