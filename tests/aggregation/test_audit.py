@@ -1,5 +1,7 @@
 """Lying gateways: the audit, the district tier and the validation of reports."""
 
+from types import SimpleNamespace
+
 import msgspec
 import numpy as np
 import pytest
@@ -7,6 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from maskvote.aggregation.audit import AuditedVoters, audit_tallies
 from maskvote.aggregation.quantization import QuantizedVector, quantize_vector
 from maskvote.aggregation.tally import DistrictTally, decode_tally
 from maskvote.simulation.attacks.lying_gateway import GatewayForgery
@@ -68,6 +71,21 @@ def test_persistent_forgery_within_the_audit_limit_is_removed_by_the_district_ti
         assert diagnostics.failed_audit_districts == ()
     assert diagnostics.district_trust[3] < 40
     assert min(np.delete(list(diagnostics.district_trust), 3)) > 200
+
+
+@pytest.mark.parametrize("is_forged", [False, True])
+def test_honest_tally_passes_although_the_refit_distrusts_a_group(is_forged):
+    groups = np.random.default_rng(0).choice(np.float32([-1, 1]), (2, 256))
+    votes, is_revealed = np.tile(groups, (500, 1)), np.arange(1000) < 400
+    zeros, ones = np.zeros(1000, np.int64), np.ones(1000, np.float32)
+    fit = SimpleNamespace(
+        sample=SimpleNamespace(votes=votes[is_revealed]),
+        assessment=SimpleNamespace(trust=np.tile(np.float32([1, 0]), 200)),
+        priors=SimpleNamespace(self_terms=np.zeros((400, 1), np.float32)),
+    )
+    tally = DistrictTally(quantize_vector(votes.mean(axis=0) * (-1 if is_forged else 1)), b"\xff" * 1000)
+    reports = audit_tallies([tally], AuditedVoters(zeros, zeros, ones, ones, is_revealed), fit, 0.4, ones[:1])
+    assert reports.has_failed.tolist() == [is_forged]
 
 
 def test_gateway_that_keeps_failing_the_audit_is_listed():

@@ -91,13 +91,18 @@ def audit_tallies(
     for row, (start, stop) in enumerate(pairwise(bounds)):
         claimed_sum, total = coefficients[:, start:stop] @ votes[start:stop]
         excess = dequantize_vector(tallies[row].mean_vote, claimed_masses[row]) - claimed_sum
+        claimed_error = np.inf
         if hidden_masses[row]:
+            # A refit after late votes can change a whole group's trust, which the gateway could not know.
+            ratio = hidden_masses[row] / max(claimed_masses[row] - hidden_masses[row], least_masses[row])
+            claimed_error = float(np.mean(np.square(excess - ratio * claimed_sum)))
             expected = ratios[row] * (total + fill_masses[row] * fleet_mean)
             excess -= expected
             total += expected
         errors[row] = excess @ excess / len(excess)
         if hidden_masses[row]:
             total += excess * min(np.float32(1), np.sqrt(limits[row] / (errors[row] + np.float32(1e-20))))
+        errors[row] = min(errors[row], claimed_error)
         np.divide(total, max(masses[row], np.float32(1e-9)), out=mean_votes[row])
     has_failed = errors > TOLERANCE_FACTOR * (limits + ROUNDING_VARIANCE * claimed_masses**2)
 
