@@ -9,7 +9,7 @@ COUNTED, LATE, LOST = 1, 2, 3
 # A round invites the cohort, and the sensors that have missed their invitations' earlier rounds.
 MIN_INVITED_SHARE, MAX_INVITED_SHARE, MAX_VOTE_SHARE = 0.5, 2.5, 1.5
 VOTE_TABLES = ("vote_batches", "round_update", "pending_uncounted")
-CLOCK_MARGIN_S, MAX_TIMER_DELAY_S = 0.1, 0.5
+CLOCK_MARGIN_S = 0.1
 MAX_EXAMPLE_COUNT = 5
 
 
@@ -137,7 +137,7 @@ def check_acknowledged_votes_were_durable(record):
 
 
 def check_timely_saved_votes_count(record):
-    """A vote that is saved before the round closes counts, if its district's reporter has kept its disk."""
+    """A vote that is saved before the deadline counts, if its district's reporter has kept its disk."""
     version_count = max(record.get_version_entries()) + 1
     started_s = np.full(version_count, -np.inf)
     for _, event in reversed(record.list_events("cloud", "collection_started")):
@@ -145,12 +145,8 @@ def check_timely_saved_votes_count(record):
             started_s[event["round_number"]] = event["time_s"]
     reporters = np.full((version_count, len(record.district_gateways)), -1)
     for number, entry in record.get_version_entries().items():
-        # After an early first pass, the gateways answer at the deadline, and the leader's event can be later.
-        if (
-            number + 1 < version_count
-            and 0 < started_s[number + 1] - entry.version.deadline_s < MAX_TIMER_DELAY_S
-        ):
-            started_s[number + 1] = entry.version.deadline_s
+        if number + 1 < version_count:  # After an early first pass, the gateways answer at the deadline.
+            started_s[number + 1] = min(started_s[number + 1], entry.version.deadline_s)
         if entry.round is not None:
             reporters[number, list(entry.round.reporters)] = list(entry.round.reporters.values())
     rows, times_s = select_ended_acknowledgments(record)

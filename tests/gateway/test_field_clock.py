@@ -1,5 +1,4 @@
 import numpy as np
-import pytest
 
 from maskvote.protocol.field_backhaul import FieldPosition, FieldUpdate, StatusReceipt
 from maskvote.protocol.field_messages import LABEL_ROW, decode_labels
@@ -7,14 +6,14 @@ from maskvote.protocol.sensor_messages import FetchRequest, Section
 from tests.sensor.radio_harness import CLOUD, RadioNetwork
 
 
-@pytest.mark.parametrize("second_offset_s", [0, 86400])
-def test_labels_wait_for_a_second_clock_if_the_leader_and_the_gateway_disagree(second_offset_s):
+def test_labels_wait_until_the_leaders_wrong_clock_is_outvoted():
     gateway = RadioNetwork().gateways[0]
     field, now_s = gateway.node.intake.field, gateway.host.schedule_clock.get_time_s()
     labels, start = np.array([(1, 0, 100, 200, 2)], LABEL_ROW).tobytes(), FieldPosition()
     end = FieldPosition(label_key=1 << 32)
     field.handle_update(CLOUD, FieldUpdate(start, start, end, True, now_s + 86400, labels, b""))
-    assert Section.LABELS not in field.handle_fetch(0, FetchRequest(0))
-    field.statuses.handle_receipt("cloud-2", StatusReceipt(boot_id=1, time_s=now_s + second_offset_s))
+    for name in sorted({"cloud-0", "cloud-1", "cloud-2"} - {CLOUD}):
+        assert Section.LABELS not in field.handle_fetch(0, FetchRequest(0))
+        field.statuses.handle_receipt(name, StatusReceipt(boot_id=1, time_s=now_s))
     delivery = decode_labels(field.handle_fetch(0, FetchRequest(0))[Section.LABELS])
-    assert delivery.time_s == int(now_s + second_offset_s)
+    assert delivery.time_s == int(now_s)

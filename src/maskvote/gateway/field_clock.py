@@ -17,11 +17,13 @@ class CloudClock:
         self._offsets_s[cloud_name] = time_s - self._host.duration_clock.get_time_s()
 
     def is_confirmed(self) -> bool:
-        """Return False while the time rests on one cloud node's clock, against the gateway's own."""
-        own_offset_s = self._host.schedule_clock.get_time_s() - self._host.duration_clock.get_time_s()
-        return len(self._offsets_s) > 1 or any(
-            abs(offset_s - own_offset_s) <= MAX_AGREEING_DIFFERENCE_S for offset_s in self._offsets_s.values()
-        )
+        """Return whether there are three cloud nodes' clocks, or two clocks that agree."""
+        offsets_s = list(self._offsets_s.values())
+        if len(offsets_s) == 1:
+            offsets_s.append(self._host.schedule_clock.get_time_s() - self._host.duration_clock.get_time_s())
+        if len(offsets_s) == 2:
+            return abs(offsets_s[0] - offsets_s[1]) <= MAX_AGREEING_DIFFERENCE_S
+        return bool(offsets_s)
 
     def get_time_s(self) -> int:
         """Return the median of the cloud nodes' clocks. The gateway's own breaks a tie."""
