@@ -11,15 +11,15 @@ With `--versions` the last version is scored, which takes a third of the time of
 
 ## 200,000 sensors
 
-Releases, with the attackers as 35% of random districts. The final rule, at 84865a1, on seeds 902 and up:
+Releases, with the attackers as 35% of random districts. The final rule, at 84865a1, on seeds 902 / 903 / 904:
 
 | Case | Loss by seed |
 |---|---|
-| `none+full_size` | 93.7 |
-| `relabel_material+target2+part+full_size` | 0.2 |
-| `tuned_material+target2+part+full_size` | 0.1 |
+| `none+full_size` | 93.7/93.6/93.5 |
+| `relabel_material+target2+part+full_size` | 0.2/0.2/0.3 |
+| `tuned_material+target2+part+full_size` | 0.1/0.1/0.1 |
 
-These two attacks are weak, and their districts are mostly not listed as suspects. Up to 14% of all districts are reported as uncovered instead, against
+These two attacks are weak, and their districts are mostly not listed as suspects. 13 to 20% of all districts are reported as uncovered instead, against
 under 1% without attackers. No honest district is listed as a suspect.
 
 The rules side by side, on seed 901, before the changes that [independent-attacks.md](independent-attacks.md) led to and before the longer distillation. This
