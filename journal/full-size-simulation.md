@@ -41,7 +41,16 @@ its loss against the last version rose from 0.2 to 0.6. Seed 901's thin margin a
 so it is no longer a held-out seed.
 
 Seeds 903 and 904 exceed the channel's limit of 50%. Their plans have a period of 100 s, against 120 s or more in the other runs. Both do so in the
-rollout's first period, and 904 also in training.
+rollout's first period, and 904 also in training. The plan let votes take 22% of a channel on average, and the busiest of 400 channels in 70 rounds
+reaches more than twice its mean. With 16%, the period is 130 to 160 s:
+
+| Seed | Release | Radio: mean, worst sensor, worst hour (s) | Busiest channel | Hours to 99% |
+|---|---|---|---|---|
+| 902 | 93.8 | 1.40, 7.4, 4.1 | 43% | 8.5 |
+| 903 | 93.6 | 1.32, 7.3, 3.8 | 46% | 8.1 |
+| 904 | 93.4 | 1.38, 7.5, 3.7 | 47% | 7.9 |
+
+That keeps the limit, and gives up the goal of 8 hours.
 
 ## What limits the speed
 

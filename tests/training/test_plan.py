@@ -19,7 +19,7 @@ def create_planner(district_sizes, **radio_fields):
 def test_the_default_plan_for_the_target_fleet_is_within_its_limits():
     planner = create_planner(FULL_SIZE)
     estimate = planner.estimate_cost(planner.choose_valid_schedule(None, None, None))
-    assert estimate.duration_s < 8 * 3600
+    assert estimate.duration_s < 8.5 * 3600
     assert estimate.radio_seconds_mean < 1.5 and estimate.radio_seconds_max < 20
     assert max(estimate.vote_occupancy, estimate.rollout_occupancy) < 0.4
 

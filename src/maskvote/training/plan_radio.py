@@ -18,7 +18,7 @@ VERSION_BITS_PER_WEIGHT, RELEASE_BITS_PER_MASK_BIT = 2.2, 0.8
 
 # Shares of a channel's time. Votes arrive in random numbers and releases in even slots, hence the different
 # margins to the maximum.
-MAX_OCCUPANCY, VOTE_OCCUPANCY, ROLLOUT_OCCUPANCY = 0.5, 0.22, 0.36
+MAX_OCCUPANCY, VOTE_OCCUPANCY, ROLLOUT_OCCUPANCY = 0.5, 0.16, 0.36
 # Above this share of a period, a gateway defers releases. It does not see all datagrams that collide.
 ADMISSION_OCCUPANCY = 0.4
 
