@@ -107,3 +107,12 @@ development. It took 26 minutes on 12 to 26 loaded cores of an AMD EPYC VM.
 | Ballots; committed entries; operator commands | 112,228; 190,183; 56,997 |
 | Rounds committed; of those, recomputed | 105,395; 94,324 |
 | Votes acknowledged; logged as late or lost; exempt under the first limit | 664,471; 48,852; 28 |
+
+## Two faults that only long sweeps found
+
+| Seeds | Fault | Fix |
+|---|---|---|
+| 500917 (1 of 8,000) | A standby that had missed a version answered a fetch with the status of its own round, and the sensor took its next vote for saved | The gateway compares versions. That alone did not help, because after a forged update the sensor had asked for version 0; it now sends its vote again then |
+| 1009360, 1016229 (2 of about 17,000) | The lost gateways returned after an override was proposed. Its next ballot refused it, and an ordinary leader then committed the entry | A recovery whose entry is undecided reports an unknown outcome, never a refusal |
+
+Each has a directed test. Seeds 1,000,000 to 1,024,999 then passed at 7935b10.
