@@ -6,7 +6,97 @@ The product, its simulator and `maskvote verify` were written together, so they 
 kill processes, which keeps the page cache: they cannot show that a write was synced. This check starts from the documented promises alone:
 `benchmarks/multi_machine/{checks,vote_checks}.py` share nothing with the checks of `verify`.
 
-## What is promised, and what the record can show
+## Release 0.2: P1 to P11
+
+The checks of 0.1, [below](#release-01), found no violation, yet that release forked its log after a refused override, let attackers
+decide rounds after an outage, served stale reads and damaged models, and left sensors with a withdrawn model. Its workload had
+no override, restore, credential, damaged row or release. It read only through a client that prefers the leader, its outages were
+shorter than a sensor's backoff, and it never measured accuracy. A checker finds nothing in what the workload omits.
+
+`log_model.py` now replays the commands, as the operator sent them, in the log's order. The new checks compare the record with that model:
+
+| Promise | Workload | Check |
+|---|---|---|
+| P1, P8: recovery | An override and a restore are attempted every 6 s, whatever the cluster's state | A refused one is never in the log. A restore discards entries only after every copy of the last one is lost |
+| P4: cohorts | `configure` shrinks the cohort and lengthens the period | A third of the invited answered. Invitations and votes fit the configured size. No revoked gateway reports |
+| P5 | The simulator's attacks; gateways that invert tallies and forge models | No round has a majority of attackers, and no honest gateway fails the audit. Accuracy is compared with an attack-free cluster under the same faults |
+| P8 | Commands are repeated after their answer, or abandoned in flight | Each is in at most one entry, the one that every answer names |
+| P9 | A bit flips in a random row of a killed node | Every downloaded model and backup equals the log. No row is damaged at the end |
+| P10 | Rollbacks, approvals, a release every 3 to 8 rounds | Each answered wake delivers any release older than 10 s and two periods. No sleep exceeds 48 periods. Every sensor ends with the last release |
+| P11 | Each cloud node is read directly, also while it is cut off, with valid, revoked and unlisted credentials | The answer is the model's state at or after every command that was answered before the read began |
+| Labels, alarms | Overlapping imports; alarms that start and end | A sensor holds only imported labels, and ends with the last. An acknowledged alarm is stored once, and the final states agree |
+
+`tests/benchmarks/test_multi_machine_checks.py` plants at least one violation for each of the 32 checks.
+
+### Runs
+
+Nine clusters shared 19 machines, with a period of 5 s: one of full size, one that invites every sensor, one that 0.1 ran until
+the first power loss, and six of 2,000 sensors that each train one schedule under a different attack. In seven minutes they had
+eight power losses, from one machine to all servers, including two cloud nodes for 13 periods and half of the gateways for 35 s.
+They also had two partitions, one of them one-way; a paused cloud machine; packet loss, duplication and reordering; and clock steps of
++26 h and −13 h on three machines. The first three clusters also got the commands, random process and disk faults, and lost all cloud disks once.
+
+| Commit | Seed | Acknowledged votes in the first three clusters | Accuracy without attack; worst attack | Product faults |
+|---|---|---|---|---|
+| 5b83ace | 911 | 831,944 | 92.5; 92.5 | Finding 1 |
+| ae5100b | 921 | 828,963 | 93.5; 92.8 | Finding 1 again; a 21 s stall, which is [not fixed](#not-fixed) |
+| f521a15 | 921 | 776,933 | 93.3; 92.9 | None; the same stall took 18 s |
+
+The attacks were `adaptive`, `label_flip`, `hide_leaks`, `bit_flip` and `alie`, by 10% of the sensors. Their schedules ended after the
+long cloud outage and before the later faults. In the last run, the first three clusters had 270 commands, 3 overrides and 3 restores
+among them, 13,946 checked reads, 45 releases, 4,880 label deliveries, 8,745 alarm events, and 460 process and disk faults, 101 of them flipped bits.
+
+Not covered on separate machines: replaced keys and added gateways, moved sensors, `retrain`, a restore on a running cluster, a
+shorter period or larger cohort, compaction, damaged or old sensor disks, sensors' clock steps, gateways that forge labels or
+acknowledgments, full disks, a slow backhaul, a channel of real capacity, backdoors, and the skew of P7. Sensors with a lying gateway
+are exempt from the delivery deadlines, since those allow two days. The votes come from 240 trained templates, and the alarms from given scores.
+
+### Findings
+
+Each is fixed. All but the first came from runs on one machine and from reading the code.
+
+1. **One wrong clock shifted labels for good.** A gateway takes the median of the cloud nodes' clocks, but just after a start it
+   knew only the leader's. That was 26 h ahead, and one sensor of 20,000 fetched its labels in that second. The first fix waited for a second
+   cloud node's time. In the next run a gateway's own clock, equally wrong, broke the tie. Labels now wait while two known clocks disagree.
+2. **An open alarm stayed missing after a restore.** The restore released the same mask again, so the sensor's status was unchanged,
+   and it did not repeat it in 25 wakes. A status is now sent again for each release.
+3. **Revoking gateways stopped training.** Sensors without an enrolled gateway still counted as invited, so the turnout could not be reached.
+4. **Every sensor held the secret order of invitations,** in `enrollment.bin`.
+5. **`download` timed out** after 20 s while the release was being computed.
+6. **A cohort of 1 to 3 sensors stalled** for over 45 periods in rounds that invited nobody. The deterministic schedules had been
+   narrowed to avoid it, and now have such cohorts again.
+7. **An honest gateway failed the audit** in 2 of about 200 scenario runs, both times for the largest district. My first guess,
+   the tail of the sampling error, was wrong. The refit after an early first pass can change a whole group's trust, and the gateway's
+   tally has the earlier trust. In 808 audits the error reached 2.23 times its limit (3 fails); under the gateway's own trust that case
+   had 0.28, and none over 1.12. A report now fails only under both. The clipping is unchanged.
+
+### Not fixed
+
+After a restore, the full-size cluster waited 21 s for a round, against the check's limit of 4 periods (20 s), and 18 s in the next
+run. Too few invited sensors were awake. The likely cause is that the backup's invitations repeat, and their sensors have voted
+and sleep; an older backup could then cost up to the longest sleep. Meanwhile each change to the fleet ended the delayed round.
+
+A comparison of each fault test with its form in 0.1 found four that had lost coverage, now restored: 60 schedule seeds in place of
+25, no skipping of entries after a restore, a malformed backup sent to an empty cluster, and the status while gateways refuse a
+version. Two reductions stand. CI runs 125 schedules per core in place of 4,000, to fit its time limit. A gateway that forges sleep
+times can delay a sensor by two days in place of 8 rounds, since sleeps now follow the invitations.
+
+### Mistakes in the checker
+
+The other reports were errors of the check.
+
+- It held rounds that a restore had discarded against later outcomes (634 votes), and counted the labels that a restore resets as delivered twice.
+- It took the leader's event for the end of a round, but after an early first pass the gateways answer at the deadline by themselves. It
+  reported one vote that was saved about 40 ms before the deadline, within the tolerance for the machines' clocks.
+- My first correction of that applied only if the leader was under 0.5 s late. In the second run a new leader was 1 s late, and the
+  check reported 170 votes that were recorded after the deadline. It now uses the deadline.
+- The second run ended before 56 sensors' next wake after the last release, and before the second wake of 8 sensors whose alarms a
+  restore had discarded. The third run waited 100 s longer, with the same checks.
+- It reported two failed audits of an honest gateway that 0.1 had committed before the upgrade.
+
+## Release 0.1
+
+### What is promised, and what the record can show
 
 | Promise | Source | Check |
 |---|---|---|
@@ -29,7 +119,7 @@ kill processes, which keeps the page cache: they cannot show that a write was sy
 The reference is the log that the cloud nodes' disks hold at the end, not their own commit events. It is stricter than `verify` in
 one more way: an outcome must be in the log, and telling the sensor is not enough.
 
-## Can it fail?
+### Can it fail?
 
 - `tests/benchmarks/test_multi_machine_checks.py` plants 32 violations, at least one for each of the 19 checks.
 - A second cluster ran on the same machines through the second run's faults, with one change on its gateways:
@@ -45,7 +135,7 @@ one more way: an outcome must be in the log, and telling the sensor is not enoug
 
   The second cluster did not fork. It stopped with "the witnesses name entry 20, which no reachable cloud node holds".
 
-## Runs
+### Runs
 
 | Commit | Sensors, gateways | Machine faults | Process and disk faults | Rounds | Acknowledged votes | Violations |
 |---|---|---|---|---|---|---|
@@ -64,12 +154,11 @@ one more way: an outcome must be in the log, and telling the sensor is not enoug
 | 16a5744, seed 3 | 200,000, 400 | 15 | 267 | 23 | 3,404,352 | 0 |
 | f107847, seed 4 | 200,000, 400 | 8 | 177 | 14 | 1,965,063 | 0; for `verify` see the mistakes |
 
-The last five runs were made by a third model that had written none of the product before the fix for findings 6 and 7, which another
-model then read. They add a throttled link between partner gateways, for the queue of vote copies, and from dc5c972 on, old and empty
+The last five runs add a throttled link between partner gateways, for the queue of vote copies, and from dc5c972 on, old and empty
 sensor disks. The seed sets the districts, the data and the settings; the process faults are drawn without one. The stalled run's
 record was not checked for safety.
 
-The four runs from 80245f0 were made by a second model that had written none of the product. They added faults for what had changed: a
+The four runs from 80245f0 added faults for what had changed: a
 follower is killed or paused right after it relays a batch or receives a staged part, and a tenth of the sensors use bursts (neither
 bursts nor attackers in the latency run).
 
@@ -78,7 +167,7 @@ the end of a sensor's two silent hours, the end of a training schedule, and the 
 record, so `verify` cannot notice a missing file. The
 sensors on the real budget used at most 14 s of their 30 s, because the ledger charges each datagram twice and pacing delays them.
 
-## Findings
+### Findings
 
 None was a broken safety promise. Findings 6 and 7 broke the promise that commits resume without an operator.
 
@@ -111,7 +200,7 @@ None was a broken safety promise. Findings 6 and 7 broke the promise that commit
    The cost is that one gateway logs at most 512 votes per entry, so its backlog of thousands takes several of the doubling delays.
    Not fixed, and not measured: a lying gateway's message can name 512 different rounds, each of which is a lookup.
 
-## Mistakes in the check itself
+### Mistakes in the check itself
 
 - The first run reported 331 unknown versions in the operator's reads. `mask_sha256` had changed from a hash of the levels to one
   of the binary mask. With that definition, the same record passed.
