@@ -51,6 +51,8 @@ reaches more than twice its mean. With 16%, the period is 130 to 160 s:
 | 904 | 93.4 | 1.38, 7.5, 3.7 | 47% | 7.9 |
 | 904, 10% loss | 93.4 | 1.57, 9.5, 5.8 | 49% | 8.0 |
 | 905, first run after the change | 93.5 | 1.38, 7.0, 4.0 | 46.5% | 8.1 |
+| 906 | 93.7 | 1.32, 7.5, 3.8 | 47% | 8.1 |
+| 907 | 93.8 | 1.39, 7.6, 3.8 | 46% | 7.9 |
 
 That keeps the limit, and gives up the goal of 8 hours.
 
