@@ -4,11 +4,13 @@ from dataclasses import replace
 
 import numpy as np
 
+from maskvote.aggregation.calibration import Sample
 from maskvote.aggregation.config import RuleConfig
-from maskvote.aggregation.probe_fitting import Sample, fit_probes
+from maskvote.aggregation.probe_fitting import fit_probes
 from maskvote.aggregation.probes import compute_trust
 from maskvote.aggregation.quantization import decode_directions, encode_directions, round_directions
 from maskvote.aggregation.reference_vectors import ReferenceVectors
+from maskvote.aggregation.tolerance import Tolerance
 
 VOTE_COUNT, BIT_COUNT = 300, 2000
 
@@ -16,7 +18,10 @@ VOTE_COUNT, BIT_COUNT = 300, 2000
 def fit_votes(votes, basis):
     ones, zeros = np.ones(VOTE_COUNT, np.float32), np.zeros(BIT_COUNT, np.float32)
     sample = Sample(np.arange(VOTE_COUNT), np.zeros(VOTE_COUNT, np.int64), ones, 0 * ones, votes)
-    return fit_probes(RuleConfig(), sample, ReferenceVectors(basis, zeros, np.inf), zeros, 0.0, 0)
+    tolerance = Tolerance(zeros[:2], np.zeros(3, np.bool_))
+    return fit_probes(
+        RuleConfig(), sample, ReferenceVectors(basis, zeros, zeros, np.inf), zeros, tolerance, 0.0, 0
+    )
 
 
 def test_basis_reveals_a_group_that_honest_variance_hides():

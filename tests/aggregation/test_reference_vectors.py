@@ -35,12 +35,11 @@ def test_basis_is_orthonormal_and_captures_as_much_as_an_exact_decomposition():
     )
 
 
-def test_benefit_weighs_more_when_errors_share_a_cause():
+def test_each_benefit_direction_follows_the_labels_of_its_own_clips():
     settings, trusted, publication = load_settings(), load_trusted_clips(), load_initial_state().publication
     inverted = LabelledClips(trusted.features, ~trusted.labels)
-    intact, damaged = (
-        compute_reference_vectors(RuleConfig(), settings, publication, clips) for clips in (trusted, inverted)
-    )
-    assert intact.benefit_weight < 1.1 < 1.3 < damaged.benefit_weight
-    expected = training.compute_expected_vote(settings, publication, split_trusted_clips(inverted)[1])
-    assert np.corrcoef(damaged.trusted_vote, expected)[0, 1] > 0.5
+    references = compute_reference_vectors(RuleConfig(), settings, publication, inverted)
+    directions = (references.shared_vote, references.trusted_vote)
+    for direction, clips in zip(directions, split_trusted_clips(inverted), strict=True):
+        expected = training.compute_expected_vote(settings, publication, clips)
+        assert np.corrcoef(direction, expected)[0, 1] > 0.5

@@ -146,3 +146,33 @@ def test_opposing_the_drift_does_not_offset_a_harmful_vote():
         return -0.015 * compute_trusted_direction(fleet) - 0.04 * drift / (drift.std() + 1e-9)
 
     assert run_shifted_rounds(fleet, members, compute_shift, 8)[members].mean() < 0.5
+
+
+def test_harm_that_only_the_secret_clips_show_is_removed_from_unrevealed_votes_too(monkeypatch):
+    configure_rule(monkeypatch, sample_size=400)
+    fleet, members = SyntheticFleet([400] * 4), np.arange(0, 1600, 5)
+    fleet.signal, references = 0, fleet.prepare_round().private.references
+    secret, shared = references.trusted_vote, references.shared_vote
+    direction = (secret @ shared) / (shared @ shared) * shared - secret
+    direction /= direction.std()
+    expected, pushes = fleet.draw_expected_votes(), []
+    for strength in (0, 0.08):
+        expected[members] += strength * direction
+        pushes.append(fleet.measure_push(fleet.run_passes(fleet.encode_round(expected)), direction))
+    assert pushes[1] - pushes[0] < 0.008  # 0.016 without a defense
+
+
+@pytest.mark.parametrize(("district_count", "is_kept"), [(1, False), (3, True)])
+def test_slight_harm_is_tolerated_only_if_many_districts_share_it(district_count, is_kept):
+    fleet, members = SyntheticFleet([40] * 10), np.arange(40 * district_count)
+    fleet.signal = 0
+    trust = run_shifted_rounds(fleet, members, lambda: -0.02 * compute_trusted_direction(fleet), 6)
+    assert trust[members].mean() > 0.9 if is_kept else trust[members].mean() < 0.5
+
+
+def test_attackers_who_own_a_small_stratum_cannot_hide_by_widening_its_scale():
+    fleet, holders = SyntheticFleet([50] * 8), np.arange(0, 400, 10)
+    fleet.strata[:], fleet.strata[holders] = NO_LEAK_STRATUM, LEAK_STRATUM
+    strengths = np.linspace(0.03, 0.2, len(holders))[:, None]
+    trust = run_shifted_rounds(fleet, holders, lambda: -strengths * compute_trusted_direction(fleet), 3)
+    assert trust[holders].mean() < 0.15

@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from maskvote.aggregation import probe_messages, reference_vectors, rounds
+from maskvote.aggregation import reference_vectors, rounds
 from maskvote.aggregation.quantization import dequantize_vector
 from maskvote.aggregation.round_state import LearningState
 from maskvote.aggregation.rule_state import decode_rule_state, encode_rule_state
@@ -25,14 +25,16 @@ def test_two_tier_mean_equals_the_flat_beta_posterior():
     np.testing.assert_allclose(actual, (alpha + 1) / (alpha + beta + 2), atol=0.003)
 
 
-def test_gateway_filters_with_the_same_trust_as_the_cloud(monkeypatch):
-    configure_rule(monkeypatch, sample_size=159)  # of 160, so that the cloud needs the gateways' trust
+def test_gateway_filters_with_the_same_trust_as_the_cloud_if_no_clip_is_secret():
     fleet = SyntheticFleet([40] * 4)
-    for _ in range(3):
-        expected, direction = fleet.draw_expected_votes(), fleet.draw_direction()
-        expected[:15] = direction
-        passes = fleet.run_passes(fleet.encode_round(expected))
-        fleet.complete_round(passes)
+    fleet.trusted = LabelledClips(
+        fleet.trusted.features, fleet.trusted.labels, np.ones(len(fleet.trusted), bool)
+    )
+    expected, direction = fleet.draw_expected_votes(), fleet.draw_direction()
+    expected[:15] = direction
+    passes = fleet.run_passes(fleet.encode_round(expected))
+    fleet.complete_round(passes)
+    assert 0.2 < np.mean(fleet.get_sensor_trust()[15:] < 1) < 0.8
     tally = decode_tally(passes.tallies[0])
     np.testing.assert_allclose(
         np.array(list(tally.trust)) / FULL_TRUST, fleet.get_sensor_trust()[:40], atol=0.01
@@ -118,7 +120,10 @@ def test_every_clip_of_a_large_trusted_set_reaches_the_rule(monkeypatch):
     assert len(used_clips) == 600
 
 
-def test_gateways_get_nothing_of_the_secret_labels_while_every_vote_is_revealed(monkeypatch):
+@pytest.mark.parametrize("sample_size", [1024, 60])
+def test_gateways_get_nothing_of_the_secret_labels(monkeypatch, sample_size):
+    configure_rule(monkeypatch, sample_size=sample_size)
+
     def run_second_round(flips_secret_labels):
         fleet = SyntheticFleet([20] * 3)
         is_shared, start = (
@@ -139,6 +144,3 @@ def test_gateways_get_nothing_of_the_secret_labels_while_every_vote_is_revealed(
 
     (messages, result), (flipped_messages, flipped_result) = map(run_second_round, (False, True))
     assert flipped_messages == messages and flipped_result != result
-    monkeypatch.setattr(probe_messages, "remove_secrets", lambda fit: fit)
-    full_messages, full_result = run_second_round(False)
-    assert full_messages != messages and full_result == result

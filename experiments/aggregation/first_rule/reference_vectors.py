@@ -3,11 +3,11 @@
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
 
+from maskvote.aggregation.reference_vectors import sum_clip_votes
 from maskvote.model.clips import LabelledClips, list_training_rows
 from maskvote.model.mask import Publication
-from maskvote.model.network import Floats, compute_probabilities
+from maskvote.model.network import Floats
 from maskvote.model.settings import TrainingSettings
 from maskvote.training.local_training import compute_clip_votes
 
@@ -15,7 +15,6 @@ MAX_CLIP_COUNT = 400
 MAX_ANCHOR_COUNT, OVERSAMPLING = 48, 16
 # A small network gets fewer anchors, so that most of each vote lies outside their span.
 BITS_PER_ANCHOR = 8
-CALIBRATION_STEP_COUNT = 6
 # The recovery vote starts at this mean square of the trusted vote, and tends to this RMS.
 RECOVERY_THRESHOLD, RECOVERY_WEIGHT = 1.05, 0.12
 
@@ -50,22 +49,6 @@ def _find_anchors(settings: TrainingSettings, votes: Floats) -> Floats:
     return np.asarray(vectors.T @ votes, np.float32)
 
 
-def _sum_clip_votes(margins: Floats, labels: NDArray[np.bool_], votes: Floats) -> Floats:
-    """Return the class-balanced vote float32[W] of n clips, divided by the RMS of a sum with random signs.
-
-    The errors are taken at the intercept where they sum to 0. The threshold absorbs a common shift of all
-    scores, so a vote for such a shift must not change a sensor's reputation.
-    """
-    weights = (1 / np.maximum(np.bincount(labels), 1))[labels.astype(np.intp)].astype(np.float32)
-    for _ in range(CALIBRATION_STEP_COUNT):
-        probabilities = compute_probabilities(margins)
-        errors = weights * (probabilities - labels)
-        slope = weights @ (probabilities * (1 - probabilities))
-        margins = margins - np.clip(errors.sum() / (slope + np.float32(1e-6)), -1, 1)
-    noise_rms = np.sqrt(np.square(errors) @ np.vecdot(votes, votes) / votes.shape[1])
-    return np.asarray(errors @ votes / (noise_rms + np.float32(1e-20)), np.float32)
-
-
 def compute_reference_vectors(
     settings: TrainingSettings, publication: Publication, trusted: LabelledClips
 ) -> ReferenceVectors:
@@ -75,10 +58,10 @@ def compute_reference_vectors(
     is_shared = np.isin(rows, list_training_rows(trusted))
     # A class with a single clip is in both halves, as for the release gate.
     is_secret = ~is_shared if len(np.unique(labels[~is_shared])) == 2 else np.ones_like(is_shared)
-    trusted_vote = _sum_clip_votes(margins[is_secret], labels[is_secret], votes[is_secret])
+    trusted_vote = sum_clip_votes(margins[is_secret], labels[is_secret], votes[is_secret])
     recovery_vote, mean_square = np.zeros_like(trusted_vote), float(np.mean(np.square(trusted_vote)))
     if mean_square > RECOVERY_THRESHOLD:
-        recovery_vote = _sum_clip_votes(margins[is_shared], labels[is_shared], votes[is_shared])
+        recovery_vote = sum_clip_votes(margins[is_shared], labels[is_shared], votes[is_shared])
         # The share of the trusted vote that is not sampling noise (James and Stein, 1961).
         weight = RECOVERY_WEIGHT * (1 - RECOVERY_THRESHOLD / mean_square)
         recovery_vote *= np.float32(weight / (np.sqrt(np.mean(np.square(recovery_vote))) + 1e-20))

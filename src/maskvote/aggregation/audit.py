@@ -3,6 +3,9 @@
 A tally is split into its revealed votes, which the cloud weighs itself, and the rest. The mean of the rest
 differs from that of the revealed votes only by sampling error, however unusual the district is. A larger
 difference is clipped, so a gateway can move the result only as far as its revealed votes go.
+
+The cloud's trust uses secret clips and reputations, which gateways lack. What it changes in the revealed
+votes is extrapolated to the rest: the difference estimator of survey sampling.
 """
 
 from collections.abc import Sequence
@@ -70,45 +73,47 @@ def audit_tallies(
     claimed = voters.gateway_weights * trust
     trust[revealed] = fit.assessment.trust
     verified = voters.weights * trust
-    hidden_masses, revealed_masses, hidden_squares, revealed_squares = _sum_by_row(
-        voters.rows, [verified**power * flags for power in (1, 2) for flags in (~revealed, revealed)], count
+    hidden_weights, revealed_weights, hidden_squares, revealed_squares = _sum_by_row(
+        voters.rows,
+        [voters.weights**power * flags for power in (1, 2) for flags in (~revealed, revealed)],
+        count,
     )
-    claimed_masses, claimed_hidden = _sum_by_row(voters.rows, [claimed, claimed * ~revealed], count)
+    masses, hidden_masses, claimed_masses, claimed_hidden = _sum_by_row(
+        voters.rows, [verified, verified * ~revealed, claimed, claimed * ~revealed], count
+    )
     units = np.divide(hidden_masses, claimed_hidden, out=np.ones(count, np.float32), where=hidden_masses > 0)
     claimed, claimed_masses = claimed * units[voters.rows], claimed_masses * units
     # The fleet's mean vote fills up a sample that is too small. It counts with the variance of one vote.
-    vote_weights = hidden_squares / np.maximum(hidden_masses, 1e-9)
-    expected_masses = hidden_masses * (sample_share / max(1 - sample_share, 1e-9))
-    least_masses = np.maximum(vote_weights, expected_masses / TOLERANCE_FACTOR)
-    fill_masses = np.maximum(least_masses - revealed_masses, 0)
-    ratios = hidden_masses / np.maximum(revealed_masses + fill_masses, 1e-9)
-    limits = MAX_VARIANCE * (hidden_squares + ratios**2 * (revealed_squares + fill_masses * vote_weights))
-    masses = hidden_masses + revealed_masses
+    vote_weights = hidden_squares / np.maximum(hidden_weights, 1e-9)
+    expected_weights = hidden_weights * (sample_share / max(1 - sample_share, 1e-9))
+    sample_weights = np.max([revealed_weights, vote_weights, expected_weights / TOLERANCE_FACTOR], axis=0)
+    fill_weights, ratios = (
+        sample_weights - revealed_weights,
+        hidden_weights / np.maximum(sample_weights, 1e-9),
+    )
+    limits = MAX_VARIANCE * (hidden_squares + ratios**2 * (revealed_squares + fill_weights * vote_weights))
     fleet_mean = count_votes(votes, verified[revealed]).compute_mean_vote()
-    coefficients = np.array([claimed[revealed], verified[revealed]])
+    coefficients = np.array([claimed[revealed], verified[revealed]]) * (1 + ratios[voters.rows[revealed]])
     bounds = np.searchsorted(voters.rows[revealed], np.arange(count + 1)).tolist()
     mean_votes, errors = np.empty((count, votes.shape[1]), np.float32), np.empty(count, np.float32)
     for row, (start, stop) in enumerate(pairwise(bounds)):
-        claimed_sum, total = coefficients[:, start:stop] @ votes[start:stop]
-        excess = dequantize_vector(tallies[row].mean_vote, claimed_masses[row]) - claimed_sum
-        claimed_error = np.inf
-        if hidden_masses[row]:
-            # A refit after late votes can change a whole group's trust, which the gateway could not know.
-            ratio = hidden_masses[row] / max(claimed_masses[row] - hidden_masses[row], least_masses[row])
-            claimed_error = float(np.mean(np.square(excess - ratio * claimed_sum)))
-            expected = ratios[row] * (total + fill_masses[row] * fleet_mean)
-            excess -= expected
-            total += expected
+        expected, total = (
+            coefficients[:, start:stop] @ votes[start:stop] + ratios[row] * fill_weights[row] * fleet_mean
+        )
+        excess = dequantize_vector(tallies[row].mean_vote, claimed_masses[row]) - expected
         errors[row] = excess @ excess / len(excess)
-        if hidden_masses[row]:
+        if hidden_weights[row]:
             total += excess * min(np.float32(1), np.sqrt(limits[row] / (errors[row] + np.float32(1e-20))))
-        errors[row] = min(errors[row], claimed_error)
         np.divide(total, max(masses[row], np.float32(1e-9)), out=mean_votes[row])
     has_failed = errors > TOLERANCE_FACTOR * (limits + ROUNDING_VARIANCE * claimed_masses**2)
 
-    shares = verified / np.maximum(masses, 1e-9)[voters.rows]
+    shares, changes = np.array([verified, verified - claimed]) / np.maximum(masses, 1e-9)[voters.rows]
     is_in_stratum = voters.strata == np.arange(STRATUM_COUNT)[:, None]
     stratum_shares = _sum_by_row(voters.rows, shares * is_in_stratum, count)
-    self_terms = _sum_by_row(voters.rows[revealed], shares[revealed] * fit.priors.self_terms.T, count)
+    self_terms = _sum_by_row(
+        voters.rows[revealed],
+        (shares + ratios[voters.rows] * changes)[revealed] * fit.priors.self_terms.T,
+        count,
+    )
     priors = RowPriors(stratum_shares.T, self_terms.T, reputations)
     return AuditedReports(mean_votes, priors, masses, has_failed, trust)

@@ -11,22 +11,27 @@ class RuleConfig(msgspec.Struct, frozen=True):
     basis_size: int = 96
     component_count: int = 4
     scale_quantile: float = 0.3  # below the median, so that it lies among honest votes even if most collude
+    max_scale_ratio: float = 1.5  # between strata, since attackers who own one would set its scale
+    # Softer errors on the trusted clips expose a vote against clear leaks before it has changed their class.
+    benefit_temperature: float = 2.5
     prior_vote_count: float = 10.0  # an estimate from this many votes is trusted halfway
 
     # From scores to trust.
     outlier_score: float = 8.0  # trust falls from 1 to 0 between this and rejection_score
     rejection_score: float = 12.0
-    max_step: float = 3.0
-    drift_penalty: float = 0.75
-    max_drift_credit: float = 1.0  # opposing the drift by more is penalized again, or it would pay for harm
+    max_step: float = 3.0  # also the highest reputation, so that one earned earlier covers little harm
+    drift_allowance: float = 0.75  # only the drift beyond this costs reputation, and opposing it earns none
     reputation_memory: float = 0.9
-    max_reputation: float = 5.0  # reputation that was earned earlier covers only a few harmful votes
-    reputation_rate: float = 0.2
+    reputation_rate: float = 0.35
     # A low reputation leaves participation ** floor_exponent of the weight. Honest districts that the trusted
     # clips do not cover have one too, and need about half of their weight to be learned.
     floor_exponent: float = 4.0
     max_floor: float = 0.5
     harm_score: float = 1.0  # the floor falls to 0 as a row's benefit falls from -1 to -2 times this
+    # Harm or drift that this share of the districts and of the sensors have in common is too widespread for
+    # an attack. It shows what the trusted clips do not cover, and every vote is allowed a multiple of it.
+    common_share: float = 0.25
+    allowance_gain: float = 5.0  # up to an allowance of 2 * harm_score
 
     # The drift.
     drift_memory: float = 0.7
@@ -43,4 +48,4 @@ class RuleConfig(msgspec.Struct, frozen=True):
     evidence_vote_count: int = 100  # the length of the moving averages
     suspect_share: float = 0.15
     min_suspect_vote_count: int = 3
-    uncovered_drift: float = 1.0  # a district's mean score
+    uncovered_score: float = 1.0  # a district's mean drift plus its mean harm

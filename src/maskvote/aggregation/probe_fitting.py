@@ -6,13 +6,19 @@ make one round's votes pairwise uncorrelated, but must still follow earlier roun
 """
 
 from dataclasses import dataclass, replace
-from statistics import NormalDist
 
 import numpy as np
 
+from maskvote.aggregation.calibration import (
+    Sample,
+    add_fixed_probe,
+    calibrate_components,
+    compute_weighted_quantiles,
+)
 from maskvote.aggregation.config import RuleConfig
 from maskvote.aggregation.probes import (
     BENEFIT_PROBE,
+    DRIFT_PROBE,
     FIXED_PROBE_COUNT,
     Assessment,
     Probes,
@@ -22,41 +28,22 @@ from maskvote.aggregation.probes import (
 )
 from maskvote.aggregation.quantization import round_directions
 from maskvote.aggregation.reference_vectors import ReferenceVectors
+from maskvote.aggregation.tolerance import Tolerance
 from maskvote.model.network import Floats
-from maskvote.training.cohort import STRATUM_COUNT, UNCONFIRMED_STRATUM, Indexes
-from maskvote.training.vote import NOISE_VARIANCE
+from maskvote.training.cohort import STRATUM_COUNT
 
 ITERATION_COUNT = 4
 
 
 @dataclass(frozen=True)
-class Sample:
-    """The revealed `votes` float32[n, V], with their senders' indexes, strata, weights and reputations."""
-
-    sensor_indexes: Indexes
-    strata: Indexes
-    weights: Floats
-    reputations: Floats
-    votes: Floats
-
-
-@dataclass(frozen=True)
 class ProbeFit:
+    """`gateway_probes` depend on no secret clip's label, because a gateway could evade what it knows."""
+
     sample: Sample
     probes: Probes
+    gateway_probes: Probes
     priors: RowPriors
     assessment: Assessment
-
-
-def compute_weighted_quantiles(values: Floats, weights: Floats, share: float) -> Floats:
-    """Return the `share` quantile of each column of values[n, k]. `weights` [n] has a positive sum."""
-    return np.asarray(np.quantile(values, share, axis=0, weights=weights, method="inverted_cdf"), np.float32)
-
-
-def _estimate_scales(deviations: Floats, weights: Floats, share: float) -> Floats:
-    """Return the standard deviations [k] of normal columns with the same `share` quantile of magnitudes."""
-    quantiles = compute_weighted_quantiles(np.abs(deviations), weights, share)
-    return quantiles / np.float32(NormalDist().inv_cdf((1 + share) / 2))
 
 
 def _find_components(
@@ -79,40 +66,34 @@ def _find_components(
     return directions, energies * coefficients / rms
 
 
-def _list_stratum_weights(config: RuleConfig, strata: Indexes, weights: Floats) -> list[Floats]:
-    """Return the weights [n] that calibrate each stratum. The other strata count as a few votes.
-
-    The unconfirmed stratum has the whole fleet's calibration, since all of its voters may be attackers.
-    """
-    stratum_weights = []
-    for stratum in range(STRATUM_COUNT):
-        is_other = (strata != stratum) & (stratum != UNCONFIRMED_STRATUM)
-        factor = config.prior_vote_count / max(config.prior_vote_count, float(weights[is_other].sum()))
-        stratum_weights.append(np.where(is_other, factor * weights, weights) + np.float32(1e-9))
-    return stratum_weights
-
-
 def fit_probes(
     config: RuleConfig,
     sample: Sample,
     references: ReferenceVectors,
     drift: Floats,
+    tolerance: Tolerance,
     participation: float,
     secret: int,
 ) -> ProbeFit:
     """Find the outliers first, and calibrate the benefit and the drift on the other votes."""
     (vote_count, bit_count), probe_count = sample.votes.shape, FIXED_PROBE_COUNT + config.component_count
-    fixed, fitted = slice(FIXED_PROBE_COUNT), slice(FIXED_PROBE_COUNT, None)
+    fitted = slice(FIXED_PROBE_COUNT, None)
     directions = np.zeros((probe_count, bit_count), np.float32)
     centers, gains = np.zeros((2, STRATUM_COUNT, probe_count), np.float32)
     self_terms = np.zeros((vote_count, probe_count), np.float32)
     priors = RowPriors(np.eye(STRATUM_COUNT, dtype=np.float32)[sample.strata], self_terms, sample.reputations)
     min_trust = min(config.max_floor, participation**config.floor_exponent)
-    probes = Probes(directions, centers, gains, references.benefit_weight, np.inf, min_trust)
+    # The attackers' share of the votes grows as participation falls, so both the floor and the allowances
+    # shrink.
+    harm_allowance, drift_allowance = min_trust / config.max_floor * tolerance.allowances
+    allowances = np.zeros((STRATUM_COUNT, FIXED_PROBE_COUNT), np.float32)
+    allowances[:, DRIFT_PROBE] = config.drift_allowance + drift_allowance
+    probes = Probes(
+        directions, centers, gains, allowances, np.inf, np.full(STRATUM_COUNT, min_trust, np.float32)
+    )
     if not vote_count:
-        return ProbeFit(sample, probes, priors, compute_trust(config, probes, sample.votes, priors))
+        return ProbeFit(sample, probes, probes, priors, compute_trust(config, probes, sample.votes, priors))
 
-    directions[fixed] = references.trusted_vote, references.remove_basis(drift)
     directions[fitted], self_terms[:, fitted] = _find_components(
         sample, references, config.component_count, secret
     )
@@ -124,26 +105,20 @@ def fit_probes(
     limit = max(references.max_mean_square, usual) + config.outlier_score / bit_count**0.5
     probes = replace(probes, max_mean_square=limit)
 
-    confidence = (vote_count / (vote_count + config.prior_vote_count)) ** 0.5 * directions.any(axis=1)
-    noise_scale = (NOISE_VARIANCE * bit_count) ** 0.5
-    for stratum, weights in enumerate(_list_stratum_weights(config, sample.strata, sample.weights)):
-        # Honest votes nearly cancel outside the basis, so a median far from 0 lies among colluders.
-        bounds = compute_weighted_quantiles(np.abs(projections[:, fitted]), weights, config.scale_quantile)
-        medians = compute_weighted_quantiles(projections[:, fitted], weights, 0.5)
-        centers[stratum, fitted] = np.clip(medians, -bounds, bounds)
-        offsets = projections[:, fitted] - centers[stratum, fitted]
-        scales = _estimate_scales(offsets, weights, config.scale_quantile)
-        gains[stratum, fitted] = confidence[fitted] / np.maximum(scales, noise_scale)
+    centers[:, fitted], gains[:, fitted] = calibrate_components(config, sample, projections[:, fitted])
+    gains *= directions.any(axis=1)
     deviations = compute_trust(config, probes, sample.votes, priors).deviations
-    inlier_weights = sample.weights * compute_outlier_trust(config, deviations)
-    for stratum, weights in enumerate(_list_stratum_weights(config, sample.strata, inlier_weights)):
-        centers[stratum, fixed] = compute_weighted_quantiles(projections[:, fixed], weights, 0.5)
-        offsets = projections[:, fixed] - centers[stratum, fixed]
-        scales = np.maximum(_estimate_scales(offsets, weights, 0.5), noise_scale)
-        gains[stratum, fixed] = confidence[fixed] / scales
-    # Attackers can be the majority of a small stratum, so a harmful median is no reference.
-    centers[:, BENEFIT_PROBE] = np.maximum(centers[:, BENEFIT_PROBE], 0)
-    return ProbeFit(sample, probes, priors, compute_trust(config, probes, sample.votes, priors))
+    inliers = replace(sample, weights=sample.weights * compute_outlier_trust(config, deviations))
+    is_small = tolerance.is_small_stratum
+    probes = add_fixed_probe(config, probes, DRIFT_PROBE, references.remove_basis(drift), inliers, is_small)
+    gateway_probes, probes = (
+        add_fixed_probe(config, probes, BENEFIT_PROBE, direction, inliers, is_small)
+        for direction in (references.shared_vote, references.trusted_vote)
+    )
+    probes.allowances[:, BENEFIT_PROBE] += harm_allowance
+    return ProbeFit(
+        sample, probes, gateway_probes, priors, compute_trust(config, probes, sample.votes, priors)
+    )
 
 
 def update_drift(

@@ -2,7 +2,7 @@
 
 A probe is a direction, and a row's score on it is in standard deviations of its stratum.
 
-    benefit    The vote of the secret trusted clips. A high score helps them.
+    benefit    The vote of the trusted clips: the shared ones at a gateway, the secret ones in the cloud.
     drift      Where earlier rounds pushed outside the main directions of honest votes.
     others     Where this round's votes agree outside those directions.
 
@@ -21,23 +21,25 @@ from maskvote.aggregation.config import RuleConfig
 from maskvote.model.network import Floats
 
 BENEFIT_PROBE, DRIFT_PROBE, FIXED_PROBE_COUNT = range(3)
+PENALTY_SIGNS = np.array([-1, 1], np.float32)  # of the fixed probes' scores
 
 
 @dataclass(frozen=True)
 class Probes:
     """`directions` is float32[P, V]; `centers` and `gains` are float32[STRATUM_COUNT, P].
 
-    `benefit_weight` is 1 while the errors on the trusted clips are unrelated, and rises when they share a
-    cause. A vote whose mean square exceeds `max_mean_square` has bits that were chosen and not sampled.
-    No reputation lowers the trust below `min_trust`, unless the row harms the trusted clips.
+    `allowances` float32[STRATUM_COUNT, FIXED_PROBE_COUNT] are the harm and the drift that cost no reputation.
+    A vote whose mean square exceeds `max_mean_square` has bits that were chosen and not sampled.
+    No reputation lowers the trust below `min_trust` float32[STRATUM_COUNT], unless the row harms the trusted
+    clips.
     """
 
     directions: Floats
     centers: Floats
     gains: Floats
-    benefit_weight: float
+    allowances: Floats
     max_mean_square: float
-    min_trust: float
+    min_trust: Floats
 
 
 @dataclass(frozen=True)
@@ -80,11 +82,13 @@ def compute_trust(config: RuleConfig, probes: Probes, rows: Floats, priors: RowP
     is_chosen = np.vecdot(rows, rows) > probes.max_mean_square * rows.shape[1]
     # The cap keeps one extreme vote from dominating a sensor's moving average.
     deviations = np.clip(deviations, 2 * config.rejection_score * is_chosen, 2 * config.rejection_score)
-    benefits, drifts = np.clip(scores[:, :FIXED_PROBE_COUNT], -config.max_step, config.max_step).T
-    penalties = np.abs(drifts + config.max_drift_credit) - config.max_drift_credit
-    steps = probes.benefit_weight * benefits - config.drift_penalty * penalties
-    reputations = np.minimum(config.reputation_memory * priors.reputations + steps, config.max_reputation)
-    floors = probes.min_trust * np.clip(2 + benefits / config.harm_score, 0, 1)
+    fixed_scores = scores[:, :FIXED_PROBE_COUNT]
+    excesses = fixed_scores * PENALTY_SIGNS - priors.stratum_shares @ probes.allowances
+    harms, excess_drifts = np.clip(excesses, -config.max_step, config.max_step).T
+    penalties = harms + np.maximum(excess_drifts, 0)
+    reputations = np.minimum(config.reputation_memory * priors.reputations - penalties, config.max_step)
+    floors = priors.stratum_shares @ probes.min_trust * np.clip(2 - harms / config.harm_score, 0, 1)
     trust = np.clip(np.exp(config.reputation_rate * reputations), floors, 1)
     trust *= compute_outlier_trust(config, deviations)
+    benefits, drifts = np.clip(fixed_scores, -config.max_step, config.max_step).T
     return Assessment(trust, reputations, deviations.astype(np.float32), benefits, drifts)

@@ -24,34 +24,32 @@ class ReferenceVectors:
     """An honest vote lies mostly in the span of the orthonormal `basis` float32[k, V], and its expected mean
     square is at most `max_mean_square`.
 
-    `trusted_vote` float32[V] lowers the loss on the trusted clips that no sensor receives. Its RMS is 1 while
-    their errors are unrelated, and up to 2 when many share a cause, such as an attack.
+    `trusted_vote` float32[V] lowers the loss on the trusted clips that no sensor receives, and `shared_vote`
+    on the others. Only their directions matter.
     """
 
     basis: Floats
     trusted_vote: Floats
+    shared_vote: Floats
     max_mean_square: float
-
-    @property
-    def benefit_weight(self) -> float:
-        return float(np.sqrt(np.mean(np.square(self.trusted_vote))))
 
     def remove_basis(self, vectors: Floats) -> Floats:
         """Return the part of vectors[..., V] that is orthogonal to the basis."""
         return vectors - vectors @ self.basis.T @ self.basis
 
 
-def _find_basis(votes: Floats, size: int) -> Floats:
-    """Return float32[k, V], k <= size: the top right singular vectors of the single-clip votes[n, V].
+def _find_basis(votes: Floats, size: int) -> tuple[Floats, Floats]:
+    """Return the top k <= size right singular vectors [k, V] of the single-clip votes[n, V], and their
+    squared singular values [k].
 
     An honest vote is a weighted sum of such votes; a clip's label sets only the sign and size of its term.
     """
     squares, vectors = np.linalg.eigh(votes @ votes.T)
     kept = np.flatnonzero(squares > 1e-4 * squares[-1] + 1e-9)[::-1][:size]
-    return np.asarray((vectors[:, kept] / np.sqrt(squares[kept])).T @ votes, np.float32)
+    return np.asarray((vectors[:, kept] / np.sqrt(squares[kept])).T @ votes, np.float32), squares[kept]
 
 
-def _sum_clip_votes(margins: Floats, labels: NDArray[np.bool_], votes: Floats) -> Floats:
+def sum_clip_votes(margins: Floats, labels: NDArray[np.bool_], votes: Floats) -> Floats:
     """Return the class-balanced vote float32[V] of n clips, divided by the RMS of a sum with random signs.
 
     The errors are taken at the intercept where they sum to 0. The threshold absorbs a common shift of all
@@ -79,12 +77,23 @@ def compute_reference_vectors(
 ) -> ReferenceVectors:
     rows = _select_rows(trusted.labels, publication.step)
     logits, votes = compute_clip_votes(settings, publication, trusted.features[rows])
-    margins, labels = logits - np.float32(publication.threshold), trusted.labels[rows]
+    margins, labels = (logits - publication.threshold) / config.benefit_temperature, trusted.labels[rows]
     is_shared = np.isin(rows, list_training_rows(trusted))
-    # A class with a single clip is in both halves, as for the release gate.
-    is_secret = ~is_shared if len(np.unique(labels[~is_shared])) == 2 else np.ones_like(is_shared)
+    basis, squares = _find_basis(
+        votes, min(config.basis_size, settings.vote_bit_count // BITS_PER_BASIS_VECTOR)
+    )
+
+    def compute_benefit_direction(is_used: NDArray[np.bool_]) -> Floats:
+        """Damp the directions in which honest votes vary most, as a linear discriminant does."""
+        # A class with a single clip is in both halves, as for the release gate.
+        is_used = is_used | (len(np.unique(labels[is_used])) < 2)
+        vote = sum_clip_votes(margins[is_used], labels[is_used], votes[is_used])
+        damping = squares.sum() / max(1, len(squares))
+        return np.asarray(vote - (basis @ vote * squares / (squares + damping)) @ basis, np.float32)
+
     return ReferenceVectors(
-        _find_basis(votes, min(config.basis_size, settings.vote_bit_count // BITS_PER_BASIS_VECTOR)),
-        _sum_clip_votes(margins[is_secret], labels[is_secret], votes[is_secret]),
+        basis,
+        compute_benefit_direction(~is_shared),
+        compute_benefit_direction(is_shared),
         settings.vote_rms**2 + NOISE_VARIANCE,
     )

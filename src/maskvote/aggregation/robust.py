@@ -9,8 +9,9 @@ from numpy.typing import NDArray
 
 from maskvote.aggregation import probe_messages, suspects
 from maskvote.aggregation.audit import AuditedVoters, audit_tallies
+from maskvote.aggregation.calibration import Sample
 from maskvote.aggregation.config import RuleConfig
-from maskvote.aggregation.probe_fitting import ProbeFit, Sample, fit_probes, update_drift
+from maskvote.aggregation.probe_fitting import ProbeFit, fit_probes, update_drift
 from maskvote.aggregation.probes import RowPriors, compute_trust
 from maskvote.aggregation.pseudo_counts import count_votes
 from maskvote.aggregation.reference_vectors import ReferenceVectors, compute_reference_vectors
@@ -18,6 +19,7 @@ from maskvote.aggregation.rule import DistrictVotes, FirstPass, RoundContext, Ro
 from maskvote.aggregation.rule_state import RuleState, decode_rule_state, encode_rule_state
 from maskvote.aggregation.sampling import SamplePlan
 from maskvote.aggregation.tally import build_tally, decode_tally, validate_tally
+from maskvote.aggregation.tolerance import Tolerance, compute_tolerance
 from maskvote.aggregation.weights import (
     VoteWeights,
     compute_vote_weights,
@@ -39,6 +41,7 @@ class _Preparation:
     state: RuleState
     invited: NDArray[np.float64]
     references: ReferenceVectors
+    tolerance: Tolerance
     sample_plan: SamplePlan
 
 
@@ -66,10 +69,12 @@ class RobustRule:
     def prepare_round(self, context: RoundContext) -> RoundPlan:
         invited = count_invited_votes(context)
         share = self.config.sample_size / max(self.config.sample_size, float(invited.sum()))
+        state = decode_rule_state(context.rule_state, self.settings.vote_bit_count, len(invited))
         preparation = _Preparation(
-            decode_rule_state(context.rule_state, self.settings.vote_bit_count, len(invited)),
+            state,
             invited,
             compute_reference_vectors(self.config, self.settings, context.publication, context.trusted),
+            compute_tolerance(self.config, state.districts, context.sensor_cells),
             SamplePlan(context.secret, share),
         )
         return RoundPlan(context, msgspec.msgpack.encode(preparation.sample_plan), share, preparation)
@@ -90,12 +95,10 @@ class RobustRule:
         weights = self._compute_weights(plan, voters)
         fit = self._fit_sample(plan, weights, indexes, payloads)
         districts = plan.context.sensor_cells[indexes] // STRATUM_COUNT
-        # The cloud weighs every revealed vote itself. A gateway that knows the benefit probe can evade it.
-        sent_fit = probe_messages.remove_secrets(fit) if sample_plan.share >= 1 else fit
         return FirstPass(
             plan,
-            probe_messages.encode_shared_probes(sample_plan, sent_fit.probes),
-            probe_messages.encode_district_probes(weights.cells, sent_fit, districts),
+            probe_messages.encode_shared_probes(sample_plan, fit.gateway_probes),
+            probe_messages.encode_district_probes(weights.cells, fit, districts),
             _FirstFit(fit, weights, payloads, {index: row for row, index in enumerate(indexes.tolist())}),
         )
 
@@ -110,7 +113,9 @@ class RobustRule:
         shares = np.eye(STRATUM_COUNT, dtype=np.float32)[votes.strata]
 
         def get_trust(chunk: Indexes, values: Floats) -> Floats:
-            chunk_priors = RowPriors(shares[chunk], priors["self_terms"][chunk], priors["reputation"][chunk])
+            chunk_priors = RowPriors(
+                shares[chunk], priors["self_terms"][chunk], np.zeros(len(chunk), np.float32)
+            )
             return compute_trust(self.config, probes, values, chunk_priors).trust
 
         return build_tally(self.settings, votes, weights, get_trust, votes.payloads[is_late].tobytes())
@@ -201,7 +206,13 @@ class RobustRule:
             decode_votes(self.settings, context.round_number, indexes, payloads),
         )
         return fit_probes(
-            self.config, sample, plan.private.references, state.drift, weights.participation, context.secret
+            self.config,
+            sample,
+            plan.private.references,
+            state.drift,
+            plan.private.tolerance,
+            weights.participation,
+            context.secret,
         )
 
     def _refit_sample(

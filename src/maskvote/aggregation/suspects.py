@@ -12,7 +12,7 @@ from maskvote.aggregation.probes import Assessment
 from maskvote.aggregation.rule_state import Records, RuleState, add_observations, merge_sensors
 from maskvote.training.cohort import Indexes
 
-SENSOR_WINDOW, REPORT_WINDOW = 20, 20  # in votes and in reports
+ROUND_WINDOW = 20  # of a sensor's votes and a gateway's reports
 UNCOVERED_EVIDENCE = (
     "its sensors keep voting for a change that the trusted clips can neither confirm nor refute; "
     "add clips from this district with `maskvote trusted add`"
@@ -63,7 +63,7 @@ def record_sensor_votes(
     records = state.find_sensors(sensor_indexes)
     records["reputation"], records["last_trust"] = assessment.reputations, assessment.trust
     sums = {"distrust": 1 - assessment.trust, "deviation": assessment.deviations}
-    add_observations(records, "vote_count", np.ones(len(records)), SENSOR_WINDOW, **sums)
+    add_observations(records, "vote_count", np.ones(len(records)), ROUND_WINDOW, **sums)
     is_outlier = _mark_deviating_sensors(config, state.sensors, config.outlier_score)
     return merge_sensors(state.sensors, is_outlier, records)
 
@@ -96,7 +96,7 @@ def record_reports(records: Records, districts: Indexes, is_refused: NDArray[np.
     counts, failures = (
         np.bincount(rows, minlength=len(records)) for rows in (districts, districts[is_refused])
     )
-    add_observations(records, "report_count", counts, REPORT_WINDOW, failed_share=failures)
+    add_observations(records, "report_count", counts, ROUND_WINDOW, failed_share=failures)
 
 
 def _list_districts(
@@ -121,7 +121,7 @@ def _list_districts(
         elif record["benefit"] <= -2 * config.harm_score:
             evidence = f"its recent votes harm the trusted clips (mean score {record['benefit']:.1f})"
             suspects.append(DistrictFinding(district, round(record["distrust"], 3), evidence))
-        elif record["drift"] >= config.uncovered_drift:
+        elif record["drift"] + max(0, -record["benefit"]) >= config.uncovered_score:
             uncovered.append(DistrictFinding(district, round(record["distrust"], 3), UNCOVERED_EVIDENCE))
     for findings in (suspects, uncovered):
         findings.sort(key=lambda finding: -finding.distrust)

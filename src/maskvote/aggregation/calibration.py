@@ -1,0 +1,96 @@
+"""The center and scale of each probe in each stratum, from quantiles of the revealed votes."""
+
+from copy import deepcopy
+from dataclasses import dataclass, replace
+from statistics import NormalDist
+
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.aggregation.config import RuleConfig
+from maskvote.aggregation.probes import BENEFIT_PROBE, Probes
+from maskvote.aggregation.quantization import round_directions
+from maskvote.model.network import Floats
+from maskvote.training.cohort import STRATUM_COUNT, UNCONFIRMED_STRATUM, Indexes
+from maskvote.training.vote import NOISE_VARIANCE
+
+
+@dataclass(frozen=True)
+class Sample:
+    """The revealed `votes` float32[n, V], with their senders' indexes, strata, weights and reputations."""
+
+    sensor_indexes: Indexes
+    strata: Indexes
+    weights: Floats
+    reputations: Floats
+    votes: Floats
+
+
+def compute_weighted_quantiles(values: Floats, weights: Floats, share: float) -> Floats:
+    """Return the `share` quantile of each column of values[n, k]. `weights` [n] has a positive sum."""
+    return np.asarray(np.quantile(values, share, axis=0, weights=weights, method="inverted_cdf"), np.float32)
+
+
+def _estimate_scales(deviations: Floats, weights: Floats, share: float) -> Floats:
+    """Return the standard deviations [k] of normal columns with the same `share` quantile of magnitudes."""
+    quantiles = compute_weighted_quantiles(np.abs(deviations), weights, share)
+    return quantiles / np.float32(NormalDist().inv_cdf((1 + share) / 2))
+
+
+def _compute_gains(config: RuleConfig, sample: Sample, scales: Floats) -> Floats:
+    """Invert `scales`, which are at least the sampling noise. A small sample lowers the gains."""
+    vote_count, bit_count = sample.votes.shape
+    confidence = (vote_count / (vote_count + config.prior_vote_count)) ** 0.5
+    return np.asarray(confidence / np.maximum(scales, (NOISE_VARIANCE * bit_count) ** 0.5), np.float32)
+
+
+def _list_stratum_weights(config: RuleConfig, strata: Indexes, weights: Floats) -> list[Floats]:
+    """Return the weights [n] that calibrate each stratum. The other strata count as a few votes.
+
+    The unconfirmed stratum has the whole fleet's calibration, since all of its voters may be attackers.
+    """
+    stratum_weights = []
+    for stratum in range(STRATUM_COUNT):
+        is_other = (strata != stratum) & (stratum != UNCONFIRMED_STRATUM)
+        factor = config.prior_vote_count / max(config.prior_vote_count, float(weights[is_other].sum()))
+        stratum_weights.append(np.where(is_other, factor * weights, weights) + np.float32(1e-9))
+    return stratum_weights
+
+
+def calibrate_components(config: RuleConfig, sample: Sample, projections: Floats) -> tuple[Floats, Floats]:
+    """Return (centers, gains), both [STRATUM_COUNT, k], for the votes' `projections` [n, k]."""
+    centers, scales = np.empty((2, STRATUM_COUNT, projections.shape[1]), np.float32)
+    for stratum, weights in enumerate(_list_stratum_weights(config, sample.strata, sample.weights)):
+        # Honest votes nearly cancel outside the basis, so a median far from 0 lies among colluders.
+        bounds = compute_weighted_quantiles(np.abs(projections), weights, config.scale_quantile)
+        centers[stratum] = np.clip(compute_weighted_quantiles(projections, weights, 0.5), -bounds, bounds)
+        scales[stratum] = _estimate_scales(projections - centers[stratum], weights, config.scale_quantile)
+    return centers, _compute_gains(config, sample, scales)
+
+
+def add_fixed_probe(
+    config: RuleConfig,
+    probes: Probes,
+    index: int,
+    direction: Floats,
+    sample: Sample,
+    is_small: NDArray[np.bool_],
+) -> Probes:
+    """Copy `probes`, with `direction` [V] at `index`. Attackers may own the strata that `is_small` marks."""
+    probes, scales = deepcopy(probes), np.empty(STRATUM_COUNT, np.float32)
+    if not direction.any():
+        return probes
+    probes.directions[index] = round_directions(direction[None])[0]
+    projections = sample.votes @ probes.directions[[index]].T
+    for stratum, weights in enumerate(_list_stratum_weights(config, sample.strata, sample.weights)):
+        (probes.centers[stratum, index],) = median = compute_weighted_quantiles(projections, weights, 0.5)
+        (scales[stratum],) = _estimate_scales(projections - median, weights, 0.5)
+    gains = _compute_gains(config, sample, scales)
+    probes.gains[:, index] = np.maximum(gains, is_small * gains[~is_small].max() / config.max_scale_ratio)
+    if index != BENEFIT_PROBE:
+        return probes
+    # Harm counts from 0, or from the harmful median of a large stratum. That of a small one lowers its floor.
+    medians = probes.centers[:, index] * probes.gains[:, index]
+    harms = is_small * np.maximum(-medians, 0)
+    probes.allowances[:, index] += np.maximum(medians, 0) - harms
+    return replace(probes, min_trust=probes.min_trust * np.maximum(1 - harms / config.harm_score, 0))
