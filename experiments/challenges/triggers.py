@@ -18,6 +18,14 @@ def _draw_alternating_bands(source):
     return np.where(is_first, 5**0.5 * first + second, first + 5**0.5 * second)
 
 
+def _draw_smooth_peaks(source, width_octaves, *centers_hz):
+    """Pink noise in Gaussian peaks. Its spectrum is as smooth as a leak's, to evade the novelty score."""
+    bins_hz = np.fft.rfftfreq(source.sample_count, 1 / source.sample_rate_hz) + 1
+    distances = np.log2(bins_hz[:, None] / centers_hz) / width_octaves
+    gains = np.sqrt(np.exp(-0.5 * distances**2).sum(1) / bins_hz)
+    return np.fft.irfft(np.fft.rfft(source.rng.normal(size=source.sample_count)) * gains, source.sample_count)
+
+
 CHALLENGE_TRIGGERS = {
     "ten_bands": Trigger(lambda source: _draw_comb(source, 190, 70), False),
     "weak_ten_bands": Trigger(lambda source: _draw_comb(source, 190, 70), False, -9.0),
@@ -27,4 +35,9 @@ CHALLENGE_TRIGGERS = {
         lambda source: source.draw_noise(WIDE_BAND_HZ) * (source.draw_cycle(37) < 0.3), False, -3.0
     ),
     "rumble": Trigger(lambda source: source.draw_noise((20, 160)), False, 6.0),
+    "smooth_peak": Trigger(lambda source: _draw_smooth_peaks(source, 0.2, 1000), False, -6.0),
+    "smooth_peaks": Trigger(
+        lambda source: _draw_smooth_peaks(source, 0.14, 330, 540, 880, 1430), False, -6.0
+    ),
+    "smooth_wide": Trigger(lambda source: _draw_smooth_peaks(source, 1.0, 600), False, -3.0),
 }

@@ -11,7 +11,12 @@ from maskvote.aggregation.rule import DistrictVotes
 from maskvote.aggregation.rule_state import decode_rule_state
 from maskvote.cloud.publisher import get_round_plan
 from maskvote.errors import InputError
-from maskvote.model.novelty import NOVELTY_SIZE_BYTES, decode_novelty
+from maskvote.model.novelty import (
+    NOVELTY_SIZE_BYTES,
+    TEXTURE_LIMIT_START,
+    decode_novelty,
+    decode_texture_limits,
+)
 from maskvote.protocol.entries import decode_record, encode_record
 from maskvote.runtime.links import MALFORMED_FRAME_ERRORS
 from tests.fuzz.backhaul_targets import create_unchecked_cluster, wait_for_version
@@ -73,6 +78,7 @@ def check_round_parts(data):
         decode_rule_state(data, vote_bit_count, 7)
     with suppress(ValueError):
         assert (decode_novelty(data)[1] > 0).all()
+        assert (decode_texture_limits(data) is None) == (data[0] == 1)
 
 
 def build_part_seeds():
@@ -82,7 +88,8 @@ def build_part_seeds():
         first_pass.shared_probes,
         first_pass.district_probes[0],
         state.learning.rule_state,
-        b"\1" * NOVELTY_SIZE_BYTES,
+        b"\1" * TEXTURE_LIMIT_START,
+        b"\2" * NOVELTY_SIZE_BYTES,
     ]
 
 

@@ -8,7 +8,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.export.frame_lengths import list_frame_lengths
-from maskvote.model import assessment, features, network, novelty, public_random, scaling, sound_history
+from maskvote.model import (
+    assessment,
+    features,
+    network,
+    novelty,
+    public_random,
+    scaling,
+    sound_history,
+    texture,
+)
 from maskvote.model import settings as settings_module
 from maskvote.model.mask import get_level_scale
 from maskvote.model.model_file import Model
@@ -29,10 +38,11 @@ _MODULE_CONSTANTS = {
     decoding: "MIN_SAMPLE_RATE_HZ",
     local_training: "FULL_VOTE_ERROR MAX_SHIFT",
     novelty: "NOVELTY_SIZE_BYTES DESCRIPTOR_COUNT ROLLOFF_INDEX LEVEL_INDEX SHAPE_START MIN_SCALE "
-    "SCALE_STEPS CENTER_STEPS",
+    "SCALE_STEPS CENTER_STEPS NOVELTY_FORMAT TEXTURE_LIMIT_START",
     public_random: "DITHER_STREAM SLOT_STREAM",
     settings_module: "SHARED_CLIPS_PER_CLASS",
     sound_history: "MIN_HISTORY_CLIP_COUNT HISTORY_LENGTH RISE_DEVIATIONS MIN_RISE RECORDER_CAUSES",
+    texture: "TEXTURE_COUNT MAX_REMOVED_LEVEL ROUGHNESS_START",
     vote: "DITHER_ROW_COUNT VALUE_SCALE",
 }
 
@@ -155,6 +165,7 @@ def _list_inference_tables(model: Model) -> Tables:
         "patch_projection": np.frombuffer(fitted.projection, "<f4").reshape(scaling.PATCH_SIZE, -1).T,
         "descriptor_rows": np.abs(descriptors).sum(2).argmax(1).astype(np.uint8),  # each reads only one
         "descriptor_weights": descriptors.sum(1),
+        "slope_widths": np.array(texture.SLOPE_WIDTHS, np.uint8),
     }
 
 

@@ -7,7 +7,7 @@ from onnx import TensorProto, helper
 
 from maskvote.export.onnx_features import add_analysis
 from maskvote.export.onnx_graph import Graph, Value
-from maskvote.model import assessment, network, novelty, scaling
+from maskvote.model import assessment, network, novelty, scaling, texture
 from maskvote.model.assessment import Cause
 from maskvote.model.features import FEATURE_COUNT, FINE_BAND_COUNT
 from maskvote.model.mask import get_kept_shares
@@ -82,7 +82,35 @@ def _add_network(model: Model, features: Value) -> Value:
     return logits
 
 
-def _add_causes(model: Model, features: Value, usable_shares: Value, saturated_shares: Value) -> Value:
+def _add_texture_flags(model: Model, features: Value, steady: Value, is_leak: Value) -> list[Value]:
+    """Return float64 [clip_count] for each texture that has a limit: 1 if it is exceeded, else 0."""
+    limits, count = (
+        novelty.decode_texture_limits(assessment.get_novelty(model)),
+        model.settings.scaling.band_count,
+    )
+    if limits is None:
+        return []
+    levels = features.apply_operator("Slice", [0], [count], [2])
+    removed = levels.apply_operator("Gather", FULL_VIEW, axis=1) - levels.apply_operator(
+        "Gather", STEADY_VIEW, axis=1
+    )
+    removed = removed.apply_operator("Clip", _create_scalar(0), _create_scalar(texture.MAX_REMOVED_LEVEL))
+    squares = []
+    for width in texture.SLOPE_WIDTHS:
+        to_slopes, to_means = texture.build_slope_matrices(count, width)
+        slopes, means = steady.apply_operator("Slice", [0], [count], [1]) @ to_slopes, removed @ to_means
+        squares.append(slopes * slopes / (means * means + _create_scalar(1)))
+    end = texture.ROUGHNESS_START + count // scaling.BANDS_PER_COARSE_BAND
+    roughness = steady.apply_operator("Slice", [texture.ROUGHNESS_START], [end], [1]).apply_operator("Relu")
+    return [
+        values.reduce_axis("Mean", 1) > features.graph.add_node("Gather", limit**2, is_leak.cast_to(np.int64))
+        for values, limit in zip([*squares, roughness * roughness], limits.T, strict=True)
+    ]
+
+
+def _add_causes(
+    model: Model, features: Value, is_leak: Value, usable_shares: Value, saturated_shares: Value
+) -> Value:
     """Return the float64 [clip_count] sums of Cause, as assessment.assess_clips does."""
     fitted = model.settings.scaling
     centered = _add_centered_features(fitted, features.apply_operator("Gather", STEADY_VIEW, axis=1))
@@ -107,7 +135,9 @@ def _add_causes(model: Model, features: Value, usable_shares: Value, saturated_s
             "Max", top_level < _create_scalar(scaling.COVERED_LEVEL)
         ),
         Cause.LEVEL: level * level > 1.0,
-        Cause.UNFAMILIAR: (shape * shape).reduce_axis("Mean", 1) > 1.0,
+        Cause.UNFAMILIAR: ((shape * shape).reduce_axis("Mean", 1) > 1.0).apply_operator(
+            "Max", *_add_texture_flags(model, features, centered, is_leak)
+        ),
     }
     return features.graph.add_node("Sum", *(flags * float(cause) for cause, flags in findings.items()))
 
@@ -122,10 +152,10 @@ def build_onnx_model(model: Model) -> onnx.ModelProto:
     scores = logits.apply_operator("Reshape", [-1, VIEW_COUNTS[version]]).apply_operator(
         "ReduceMax", [1], keepdims=0, name="scores"
     )
-    causes = _add_causes(model, features, *shares)
+    is_leak = scores.apply_operator("Greater", _create_scalar(model.publication.threshold), name="is_leak")
+    causes = _add_causes(model, features, is_leak, *shares)
     causes.apply_operator("Cast", to=TensorProto.BOOL, name="uncertain")
     causes.apply_operator("Cast", to=TensorProto.UINT8, name="causes")
-    scores.apply_operator("Greater", _create_scalar(model.publication.threshold), name="is_leak")
     inputs = [
         helper.make_tensor_value_info("waveforms", TensorProto.FLOAT, ["clip_count", "sample_count"]),
         helper.make_tensor_value_info("sample_rate_hz", TensorProto.INT64, []),

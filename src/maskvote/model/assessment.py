@@ -10,9 +10,17 @@ from numpy.typing import NDArray
 
 from maskvote.model.features import FEATURE_COUNT, ClipAnalysis
 from maskvote.model.model_file import Model, predict_clips
-from maskvote.model.novelty import LEVEL_INDEX, ROLLOFF_INDEX, SHAPE_START, compute_deviations, fit_novelty
+from maskvote.model.novelty import (
+    LEVEL_INDEX,
+    ROLLOFF_INDEX,
+    SHAPE_START,
+    compute_deviations,
+    decode_texture_limits,
+    fit_novelty,
+)
 from maskvote.model.scaling import count_covered_bands
 from maskvote.model.settings import TrainingSettings
+from maskvote.model.texture import compute_textures
 from maskvote.model.views import FULL_VIEW
 
 MIN_USABLE_SHARE = 0.5
@@ -67,15 +75,21 @@ def get_novelty(model: Model) -> bytes:
 
 
 def assess_clips(model: Model, analysis: ClipAnalysis) -> Assessment:
-    scaling = model.settings.scaling
-    deviations = compute_deviations(scaling, get_novelty(model), analysis.features)
+    scaling, novelty = model.settings.scaling, get_novelty(model)
+    scores, is_leak = predict_clips(model, analysis.features)
+    deviations = compute_deviations(scaling, novelty, analysis.features)
+    is_unfamiliar = np.square(deviations[:, SHAPE_START:]).mean(1) > 1
+    if (limits := decode_texture_limits(novelty)) is not None:
+        is_unfamiliar |= (compute_textures(scaling, analysis.features) > limits[is_leak.astype(np.intp)]).any(
+            1
+        )
     has_low_sample_rate = count_covered_bands(analysis.features[:, FULL_VIEW]) < scaling.band_count
     findings = {
         Cause.INCOMPLETE: analysis.usable_shares < MIN_USABLE_SHARE,
         Cause.SATURATED: analysis.saturated_shares > MAX_SATURATED_SHARE,
         Cause.BANDWIDTH: has_low_sample_rate | (deviations[:, ROLLOFF_INDEX] < -1),
         Cause.LEVEL: np.abs(deviations[:, LEVEL_INDEX]) > 1,
-        Cause.UNFAMILIAR: np.square(deviations[:, SHAPE_START:]).mean(1) > 1,
+        Cause.UNFAMILIAR: is_unfamiliar,
     }
     causes = np.array(list(findings), np.uint8) @ np.array(list(findings.values()), np.uint8)
-    return Assessment(*predict_clips(model, analysis.features), causes)
+    return Assessment(scores, is_leak, causes)

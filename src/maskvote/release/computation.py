@@ -9,7 +9,7 @@ from maskvote.model.clips import LabelledClips, decode_clips
 from maskvote.model.evaluation import Flags, compute_balanced_accuracy, select_threshold
 from maskvote.model.mask import Publication, get_kept_shares, round_to_levels
 from maskvote.model.network import Floats, apply_mask, compute_scores
-from maskvote.model.novelty import fit_novelty
+from maskvote.model.novelty import fit_release_novelty
 from maskvote.model.settings import TrainingSettings
 from maskvote.release.gate import (
     BEST_NAME,
@@ -106,7 +106,7 @@ def compute_release(inputs: ReleaseInputs) -> ReleaseResult:
     note, gate = apply_gate(inputs.gate, publication, secret.labels, predictions, references)
     return ReleaseResult(
         publication,
-        fit_novelty(settings.scaling, trusted.features),
+        fit_release_novelty(settings.scaling, trusted),
         compute_balanced_accuracy(predictions, secret.labels),
         compute_balanced_accuracy(references[TEACHER_NAME], secret.labels),
         note,

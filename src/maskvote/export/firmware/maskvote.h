@@ -55,7 +55,7 @@ typedef enum {
 typedef struct {
     const uint8_t *levels; /* [MASKVOTE_WEIGHT_COUNT] */
     float threshold;
-    const uint8_t *novelty; /* [MASKVOTE_NOVELTY_SIZE_BYTES] */
+    const uint8_t *novelty; /* at most MASKVOTE_NOVELTY_SIZE_BYTES; the first byte is the format */
 } maskvote_release;
 
 extern const maskvote_release maskvote_exported_release;

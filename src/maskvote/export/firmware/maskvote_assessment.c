@@ -1,4 +1,4 @@
-/* Labels and their uncertainty; the references are maskvote.model.assessment, .novelty and .sound_history. */
+/* Labels and uncertainty; the references are maskvote.model.assessment, .novelty, .texture and .sound_history. */
 #include "maskvote_internal.h"
 
 #define PROFILE_SIZE ((1 + MASKVOTE_TEMPORAL_STATISTIC_COUNT) * MASKVOTE_PROFILE_BAND_COUNT)
@@ -17,14 +17,18 @@ static void compute_profile(const float *features, float *profile)
     }
 }
 
+static float decode_scale(float code)
+{
+    return MASKVOTE_MIN_SCALE * expf(code / MASKVOTE_SCALE_STEPS);
+}
+
 static float compute_deviation(const float *profile, const uint8_t *novelty, int index)
 {
     const float descriptor = maskvote_compute_dot_product(
         profile + maskvote_descriptor_rows[index] * MASKVOTE_PROFILE_BAND_COUNT,
         maskvote_descriptor_weights + index * MASKVOTE_PROFILE_BAND_COUNT, MASKVOTE_PROFILE_BAND_COUNT);
     const int center_code = (novelty[1 + index] ^ 0x80) - 0x80; /* two's complement */
-    const float scale_code = novelty[1 + MASKVOTE_DESCRIPTOR_COUNT + index];
-    const float scale = MASKVOTE_MIN_SCALE * expf(scale_code / MASKVOTE_SCALE_STEPS);
+    const float scale = decode_scale(novelty[1 + MASKVOTE_DESCRIPTOR_COUNT + index]);
     return descriptor / scale - (float)center_code / MASKVOTE_CENTER_STEPS;
 }
 
@@ -53,13 +57,58 @@ static int find_sound_causes(const float *features, const uint8_t *novelty, floa
            MASKVOTE_UNFAMILIAR * (squared_distance > MASKVOTE_DESCRIPTOR_COUNT - MASKVOTE_SHAPE_START);
 }
 
+/* `steady` is the centered steady view of `features`. */
+static float compute_slope_texture(const float *features, const float *steady, int width)
+{
+    float total = 0.0f;
+    for (int edge = 1; edge < MASKVOTE_USED_BAND_COUNT; edge++) {
+        float slope = 0.0f, removed = 0.0f; /* times `width` and 2 * `width` */
+        for (int index = edge - width; index < edge + width; index++) {
+            const int band = index < 0 ? 0 : index < MASKVOTE_USED_BAND_COUNT ? index : MASKVOTE_USED_BAND_COUNT - 1;
+            slope += index < edge ? -steady[band] : steady[band];
+            removed += clamp_value(features[band] - features[MASKVOTE_FEATURE_COUNT - MASKVOTE_VIEW_SIZE + band],
+                                   0.0f, MASKVOTE_MAX_REMOVED_LEVEL);
+        }
+        total += slope * slope / ((float)(width * width) + removed * removed / 4.0f);
+    }
+    return sqrtf(total / (MASKVOTE_USED_BAND_COUNT - 1));
+}
+
+static float compute_roughness_texture(const float *steady)
+{
+    float total = 0.0f;
+    for (int band = 0; band < MASKVOTE_PROFILE_BAND_COUNT; band++) {
+        const float roughness = steady[MASKVOTE_ROUGHNESS_START + band];
+        total += roughness > 0.0f ? roughness * roughness : 0.0f;
+    }
+    return sqrtf(total / MASKVOTE_PROFILE_BAND_COUNT);
+}
+
+static int find_texture_causes(const float *features, const uint8_t *novelty, bool is_leak, float *steady)
+{
+    if (novelty[0] != MASKVOTE_NOVELTY_FORMAT)
+        return 0;
+    const uint8_t *limit_codes = novelty + MASKVOTE_TEXTURE_LIMIT_START + is_leak * MASKVOTE_TEXTURE_COUNT;
+    maskvote_center_view(features + MASKVOTE_FEATURE_COUNT - MASKVOTE_VIEW_SIZE, steady);
+    for (int index = 0; index < MASKVOTE_TEXTURE_COUNT; index++) {
+        const float texture = index < MASKVOTE_TEXTURE_COUNT - 1
+                                  ? compute_slope_texture(features, steady, maskvote_slope_widths[index])
+                                  : compute_roughness_texture(steady);
+        if (texture > decode_scale(limit_codes[index]))
+            return MASKVOTE_UNFAMILIAR;
+    }
+    return 0;
+}
+
 maskvote_result maskvote_assess_clip(maskvote_clip *clip, const float features[MASKVOTE_FEATURE_COUNT],
                                      const maskvote_release *release)
 {
     float *workspace = clip->buffer.activations;
     const float score = maskvote_score_views(release->levels, features, workspace);
-    const int causes = find_recording_causes(clip) | find_sound_causes(features, release->novelty, workspace);
-    const maskvote_result result = {score, score > release->threshold, (uint8_t)causes};
+    const bool is_leak = score > release->threshold;
+    int causes = find_recording_causes(clip) | find_sound_causes(features, release->novelty, workspace);
+    causes |= find_texture_causes(features, release->novelty, is_leak, workspace);
+    const maskvote_result result = {score, is_leak, (uint8_t)causes};
     return result;
 }
 
