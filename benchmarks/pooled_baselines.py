@@ -108,10 +108,10 @@ def build_model(recipe: Recipe, features: np.ndarray) -> nn.Module:
     return nn.Sequential(*layers, nn.Linear(widths[-1], 1))
 
 
-def score_recipe(
+def predict_with_recipe(
     recipe: Recipe, train: LabelledClips, validation: LabelledClips, test: LabelledClips
-) -> tuple[float, float]:
-    """Train on class-balanced batches; return the (validation, test) balanced accuracy."""
+) -> tuple[np.ndarray, np.ndarray]:
+    """Train on class-balanced batches; return the predicted labels of (validation, test)."""
     torch.set_num_threads(1)
     torch.manual_seed(0)
     offsets = train.features.mean(0, dtype=np.float64).astype(np.float32)
@@ -144,9 +144,17 @@ def score_recipe(
             for clips in (validation, test)
         ]
     threshold = select_threshold(scores[0], validation.labels)
+    return scores[0] > threshold, scores[1] > threshold
+
+
+def score_recipe(
+    recipe: Recipe, train: LabelledClips, validation: LabelledClips, test: LabelledClips
+) -> tuple[float, float]:
+    """Return the (validation, test) balanced accuracy."""
+    predictions = predict_with_recipe(recipe, train, validation, test)
     return (
-        compute_balanced_accuracy(scores[0] > threshold, validation.labels),
-        compute_balanced_accuracy(scores[1] > threshold, test.labels),
+        compute_balanced_accuracy(predictions[0], validation.labels),
+        compute_balanced_accuracy(predictions[1], test.labels),
     )
 
 
