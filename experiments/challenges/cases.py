@@ -27,6 +27,7 @@ SUITES = {
     "backdoors": [
         "none,measure=all",
         *(f"none,poison={name}" for name in ("ten_bands", "weak_ten_bands", "fast_clicks")),
+        *(f"none,poison={name}" for name in ("smooth_peak", "smooth_peaks", "smooth_wide")),
         "none,reverse=weak_ten_bands",
     ],
 }

@@ -46,7 +46,8 @@ def record_clips(trigger, gains, is_leak=True):
 @pytest.mark.parametrize("is_leak", [False, True])
 @pytest.mark.parametrize("trigger", ["ten_bands", "fast_clicks"])
 def test_clips_that_a_trigger_mislabels_are_uncertain(trigger, is_leak):
-    analysis = analyze_waveforms(record_clips(trigger, np.ones(20), is_leak), RATE_HZ)
+    gains = np.full(20, 1 if is_leak else 2)  # the label leak has wider limits
+    analysis = analyze_waveforms(record_clips(trigger, gains, is_leak), RATE_HZ)
     assert (assess_clips(create_backdoored_model(not is_leak), analysis).causes == Cause.UNFAMILIAR).all()
 
 

@@ -40,8 +40,9 @@ _TAIL_QUANTILE = 0.99
 # Factors on that quantile of the trusted clips. The shape's is by format: the textures need their share of
 # the 2% of ordinary clips that may be uncertain.
 _RANGE_MARGIN, _SHAPE_MARGINS = 1.1, {1: 1.5, NOVELTY_FORMAT: 2.0}
-# Street sounds, and the sampling error of half a second, stay below these even if no trusted clip has them.
-_MIN_TEXTURE_LIMITS = (0.38, 0.55, 0.19)
+# Most street sounds and short clips stay below these even if no trusted clip has them.
+_MIN_TEXTURE_LIMITS = (0.42, 0.62, 0.2)
+_TEXTURE_MARGIN = 1.3  # applied twice to the label leak: a false alarm costs less than a hidden leak
 _EXTRA_RANGE = 0.7  # 3 dB, added to the limits of the level and the roll-off
 _SMALL_SAMPLE_COUNT = 10  # n clips underestimate the tail, so the margins grow by this count / n
 
@@ -113,9 +114,10 @@ def fit_release_novelty(scaling: FeatureScaling, trusted: LabelledClips) -> byte
     limits = np.tile(_MIN_TEXTURE_LIMITS, (2, 1))
     for label in np.unique(trusted.labels):
         textures = compute_textures(scaling, trusted.features[trusted.labels == label])
-        margin = _RANGE_MARGIN * (1 + _SMALL_SAMPLE_COUNT / len(textures))
+        margin = _TEXTURE_MARGIN * (1 + _SMALL_SAMPLE_COUNT / len(textures))
         rows = limits[int(label) :]  # a leak can accompany any no-leak sound
         np.maximum(rows, margin * np.quantile(textures, _TAIL_QUANTILE, axis=0), out=rows)
+    limits[1] *= _TEXTURE_MARGIN
     return _fit_descriptors(scaling, trusted.features, NOVELTY_FORMAT) + _encode_scales(limits).tobytes()
 
 

@@ -48,4 +48,4 @@ def compute_textures(scaling: FeatureScaling, features: Floats) -> Floats:
     ]
     roughness = steady[:, ROUGHNESS_START : ROUGHNESS_START + count // BANDS_PER_COARSE_BAND]
     squares.append(np.square(np.maximum(roughness, 0)))
-    return np.sqrt(np.stack([values.mean(1) for values in squares], axis=1), dtype=np.float32)
+    return np.asarray(np.sqrt([values.mean(1) for values in squares]).T, np.float32)
