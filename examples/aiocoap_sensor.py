@@ -54,9 +54,11 @@ async def fetch_and_vote(
     epoch, data = read_varint(data)
     deadline_s, data = read_varint(data)
     step, data = read_varint(data)
+    sleep_field, data = read_varint(data)
     levels = decode_levels(data[2:], base_levels, len(base_levels))
     digest = hashlib.sha256(struct.pack(">I", step) + data[:2] + bytes([flags >> 2 & 2]) + levels).digest()
     content = b"maskvote version 1" + cluster_id + struct.pack(">IIQ", number, epoch, deadline_s) + digest
+    content += struct.pack(">IB", *divmod(sleep_field, 2)) if sleep_field else b""
     signers = [index for index in range(3) if index != flags & 3]
     for signer, signature in zip(signers, signatures, strict=True):
         Ed25519PublicKey.from_public_bytes(cloud_keys[signer]).verify(signature, content)

@@ -68,7 +68,7 @@ class EightWeights:
 def compute_vectors():
     secret, key_set = bytes(range(32)), create_key_set(0)
     base_levels, levels = bytes([0, 1, 3, 4, 4, 5, 6, 7]), bytes([0, 1, 2, 4, 5, 5, 6, 7])
-    version = Version(5, 2, 1_800_000_000, Publication(levels, 5, 0.25), True)
+    version = Version(5, 2, 1_800_000_000, Publication(levels, 5, 0.25), True, 1200, True)
     release = Release(5, Publication(bytes([0, 0, 7, 0, 7, 7, 7, 7]), 5, 0.25))
     settings, mark = EightWeights(), field_messages.AlarmMark(1, field_messages.AlarmState.LEAK)
     update = updates.encode_version(certify_version(version, key_set), settings, (None, base_levels))

@@ -23,7 +23,7 @@ from maskvote.model.mask import LEVEL_COUNT, Publication
 from maskvote.model.settings import create_settings
 from maskvote.protocol import backhaul_messages as backhaul
 from maskvote.protocol import keys
-from maskvote.protocol.cohorts import plan_cohort
+from maskvote.protocol.cohorts import add_sleep_limit, create_planner, plan_cohort
 from maskvote.protocol.config import GatewayConfig
 from maskvote.protocol.registry import ClusterParameters, District, NodeRecord, create_fleet
 from maskvote.protocol.releases import CertifiedRelease, Release, get_signed_release_content
@@ -210,6 +210,7 @@ class RadioNetwork:
         self.key_set, self.counted_rounds, self.log_index = create_key_set(0), defaultdict(int), 0
         levels = bytes(self.random.randrange(LEVEL_COUNT) for _ in range(settings.weight_count))
         self.version = Version(0, 0, period_s, Publication(levels, 0, 0.25), True)
+        self.limit_sleep()
         self.enrollment = Enrollment(
             ANCHOR.cluster_id, ANCHOR.root_public_key, self.key_set, self.parameters, self.version, b""
         )
@@ -259,11 +260,18 @@ class RadioNetwork:
         nodes = [gateway.node for gateway in self.gateways.values()]
         return [index for index in self.roster if any(node.intake.get_vote_status(index) for node in nodes)]
 
-    def plan_cohort(self):
+    def build_registry(self):
         fleet = create_fleet(np.zeros(len(self.roster), int))
-        return plan_cohort(self.parameters, fleet, [District("north", 0, 1)], 0)
+        return fleet, [District("north", 0, 1)]
 
-    def commit_round(self, counted=None, changed_share=0.1, **changes):
+    def limit_sleep(self, wait_s=0.0):
+        planner = create_planner(self.parameters.settings, self.parameters.radio, *self.build_registry())
+        self.version = add_sleep_limit(self.version, self.parameters, planner, wait_s)
+
+    def plan_cohort(self):
+        return plan_cohort(self.parameters, *self.build_registry(), 0)
+
+    def commit_round(self, counted=None, changed_share=0.1, wait_s=0.0, **changes):
         counted = self.list_voters() if counted is None else counted
         cohort, cells = Cohort(self.plan_cohort().plan, self.cohort_progress), np.zeros(len(self.roster), int)
         self.cohort_progress = advance_cohort(cohort, cells, np.array(counted, int)).progress
@@ -278,6 +286,7 @@ class RadioNetwork:
         number, deadline_s = self.version.number + 1, int(self.clock.time_s + self.parameters.round_period_s)
         changes.setdefault("publication", Publication(levels, number, 0.5))
         self.version = replace(self.version, number=number, deadline_s=deadline_s, **changes)
+        self.limit_sleep(wait_s)
         self.publish_state()
 
     def publish_release(self):

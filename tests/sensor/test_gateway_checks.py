@@ -5,9 +5,10 @@ from msgspec.structs import replace
 
 from maskvote.model.mask import Publication
 from maskvote.protocol import sensor_messages as messages
-from maskvote.protocol.versions import Version
+from maskvote.protocol.versions import Version, get_signed_content
 from maskvote.sensor.agent import WakeResult
 from maskvote.sensor.gateway_checks import VersionLagMonitor
+from maskvote.sensor.schedule import WakeScheduler
 from tests.sensor.radio_harness import RadioNetwork
 
 
@@ -23,11 +24,57 @@ def forge_replies(network, **fields):
     cache.build_fetch_reply = build_forged_reply
 
 
-def test_a_gateway_that_withholds_versions_delays_them_by_a_few_rounds():
+@pytest.mark.parametrize(
+    ("cohort_size", "is_training", "wait_periods", "expected_periods"),
+    [(None, True, 0, 2), (None, True, 48, 50), (None, False, 0, 39.27), (2, True, 0, 39.27)],
+)
+def test_the_signed_version_limits_the_sleep(cohort_size, is_training, wait_periods, expected_periods):
+    network = RadioNetwork(cohort_size=cohort_size)
+    network.commit_round(is_training=is_training, wait_s=600 * wait_periods)
+    forge_replies(network, sleep_s=messages.MAX_SLEEP_S)
+    network.run_operation((agent := network.boot_sensor()).fetch)
+    if not agent.version.number:  # Without an invitation, it must ask for the version.
+        assert agent.next_wake_s - network.clock.time_s <= 700 * (expected_periods + 0.01)
+        network.run_operation(agent.fetch)
+    assert (agent.next_wake_s - network.clock.time_s) / 600 == pytest.approx(expected_periods, abs=0.01)
+    assert agent.host.counters["rejected_sleep_time"] == 1
+
+
+@pytest.mark.parametrize("cohort_size", [None, 2])
+def test_honest_gateways_stay_within_the_signed_sleep_after_a_schedule(cohort_size):
+    network, wake_results = RadioNetwork(cohort_size=cohort_size), []
+    agent = network.boot_sensor()
+    WakeScheduler(agent, lambda _: network.create_payload(), wake_results.append).start()
+    network.run_rounds(3)
+    network.commit_round(is_training=False)
+    wake_results.clear()
+    network.clock.advance_time(86400)
+    assert agent.host.counters["rejected_sleep_time"] == 0 and 3 <= len(wake_results) <= 7
+
+
+@pytest.mark.parametrize("limits", [{"max_sleep_s": 0}, {"max_sleep_s": 86400}, {"invites_everyone": False}])
+def test_the_certificate_covers_the_sleep_limit(limits):
+    network = RadioNetwork()
+    network.commit_round()
+    assert get_signed_content(b"", replace(network.version, **limits)) != get_signed_content(
+        b"", network.version
+    )
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {},
+        {"sleep_s": 1200},
+        {"sleep_s": messages.MAX_SLEEP_S},
+        {"sleep_s": 1200, "participation": messages.Participation.NOT_INVITED, "round_period_s": 60000},
+    ],
+)
+def test_a_gateway_that_withholds_versions_delays_them_by_a_few_rounds(fields):
     network = RadioNetwork()
     network.start_scheduler(agent := network.boot_sensor())
     network.run_rounds(1)
-    forge_replies(network, sections={}, sleep_s=1200)
+    forge_replies(network, sections={}, **fields)
     for _ in range(40):
         network.run_rounds(1, changed_share=0.001)
         assert network.version.number - agent.version.number <= 8

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, TypeVar, cast
 
 import msgspec
@@ -18,7 +19,7 @@ from maskvote.consensus.log import QuorumLog
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.model.clips import LabelledClips, decode_clips, encode_clips
 from maskvote.protocol.backhaul_messages import RoundKey
-from maskvote.protocol.cohorts import create_planner
+from maskvote.protocol.cohorts import add_sleep_limit, create_planner
 from maskvote.protocol.entries import (
     CommandRecord,
     EntryRecord,
@@ -295,7 +296,15 @@ def build_version_change(
     deadline_s = round(
         start_s + (period_s if learning.is_finished else open_round.get_duration_s(period_s)), 3
     )
+    build_planner = partial(
+        create_planner, parameters.settings, parameters.radio, fleet, state.topology.districts
+    )
+    if "fleet" in parts or "parameters" in parts:
+        planner = build_planner()
+    else:
+        planner = state.compute_cached("planner", ["parameters", "fleet", "topology"], build_planner)
     version = _build_version(number, learning, fleet, deadline_s)
+    version = add_sleep_limit(version, parameters, planner, open_round.wait_s)
     if is_shortened or (closes_round and _is_release_due(state, learning)):
         # The gate may withhold this version, so a rollback before it must still be released.
         rollbacks = [job for job in state.release_jobs if job.is_forced]
@@ -317,6 +326,7 @@ def build_genesis_content(
     planner = create_planner(parameters.settings, parameters.radio, fleet, topology.districts)
     open_round = OpenRound(wait_s=math.floor(planner.first_contact_s))
     version = _build_version(0, learning, fleet, now_s + open_round.get_duration_s(parameters.round_period_s))
+    version = add_sleep_limit(version, parameters, planner, open_round.wait_s)
     parts = {
         FORMATS_PART: PART_FORMATS,
         "parameters": parameters,

@@ -56,7 +56,9 @@ def _certify_version(
     first, second, third = (key.public_key().public_bytes_raw() for key in cloud_keys)
     key_set = keys.sign_key_set(root_key, cluster_id, 1, (first, second, third))
     number, levels = max(1, model.version), round_to_release(model.settings, model.publication.levels)
-    version = versions.Version(number, EPOCH, _DEADLINE_S, model.publication, True)
+    version = versions.Version(
+        number, EPOCH, _DEADLINE_S, model.publication, True, max_sleep_s=1200, invites_everyone=True
+    )
     release = releases.Release(number, replace(model.publication, levels=levels), model.novelty)
 
     def sign_content(content: bytes) -> versions.Certificate:

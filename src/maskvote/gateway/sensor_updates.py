@@ -54,7 +54,10 @@ class UpdateCache:
         # A sensor that is ahead would take the status of this gateway's round for that of its own.
         is_behind = request.held_version > intake.certified.version.number
         participation = Participation.VOTE_NEEDED if is_invited and is_behind else plan.participation
-        sections = self.build_model_sections(request, is_invited, plan.includes_release) | field_sections
+        includes_version = is_invited or request.needs_version
+        sections = (
+            self.build_model_sections(request, includes_version, plan.includes_release) | field_sections
+        )
         if request.needs_clock:
             reading = messages.ClockReading(
                 self._clock_id, int(intake.host.duration_clock.get_time_s()) % 2**32
@@ -65,7 +68,7 @@ class UpdateCache:
             participation,
             intake.parameters.round_period_s,
             intake.get_remaining_s(),
-            plan.sleep_s,
+            min(plan.sleep_s, intake.certified.version.max_sleep_s or plan.sleep_s),
             plan.retry_periods,
         )
         if request.acknowledged_round:

@@ -1,17 +1,22 @@
 """Plans a cohort from the registry, for the cloud and the in-process simulation alike."""
 
+import math
 from collections.abc import Sequence
 
+import msgspec
 import numpy as np
 
 from maskvote.model.public_random import derive_key
 from maskvote.model.settings import TrainingSettings
 from maskvote.protocol.registry import ClusterParameters, District, Fleet
-from maskvote.training.cohort import STRATUM_COUNT, Cohort
+from maskvote.protocol.versions import Version
+from maskvote.training.cohort import MAX_SLEEP_FACTOR, STRATUM_COUNT, Cohort
 from maskvote.training.plan import Planner, Schedule
 from maskvote.training.plan_radio import RadioSettings, estimate_airtimes
 
 UNLIMITED_RADIO = RadioSettings(bits_per_second=1e15)
+# The rest of the open round, and the wake window of the next one.
+INVITED_SLEEP_PERIODS = 2
 
 
 def create_planner(
@@ -36,3 +41,17 @@ def plan_cohort(
     planner = create_planner(parameters.settings, parameters.radio, fleet, districts)
     key = derive_key(parameters.cohort_seed, version_number)
     return planner.build_cohort(get_schedule(parameters, fleet), key)
+
+
+def add_sleep_limit(
+    version: Version, parameters: ClusterParameters, planner: Planner, wait_s: float = 0.0
+) -> Version:
+    """Return `version` with the longest sleep that an honest gateway gives. `wait_s` extends its round."""
+    period_s, cohort_size = parameters.round_period_s, parameters.cohort_size or math.inf
+    invites_everyone = version.is_training and cohort_size >= planner.sensor_count
+    sleep_s = INVITED_SLEEP_PERIODS * period_s
+    if invites_everyone:
+        sleep_s += wait_s
+    else:
+        sleep_s = max(sleep_s, planner.compute_poll_interval_s(period_s) * MAX_SLEEP_FACTOR)
+    return msgspec.structs.replace(version, max_sleep_s=math.ceil(sleep_s), invites_everyone=invites_everyone)

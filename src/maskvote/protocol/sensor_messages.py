@@ -47,8 +47,8 @@ VOTE_STATUS_CODES = {
 
 # The flags of a fetch request. Those that few requests have are in the varint's second byte.
 _INTEGER_FLAGS = (0x01, 0x02, 0x40, 0x80, 0x04, 0x08)  # in the order of FetchRequest's integers
-_ABSTENTION_FLAG, _SPECIFICATION_FLAG, _CLOCK_FLAG = 0x10, 0x20, 0x100
-_REQUEST_FLAG_COUNT, _SECTION_KIND_BITS = 9, 3
+_ABSTENTION_FLAG, _SPECIFICATION_FLAG, _CLOCK_FLAG, _VERSION_FLAG = 0x10, 0x20, 0x100, 0x200
+_REQUEST_FLAG_COUNT, _SECTION_KIND_BITS = 10, 3
 
 
 class Participation(IntEnum):
@@ -97,6 +97,7 @@ class FetchRequest(msgspec.Struct, frozen=True, gc=False):
     needs_clock: bool = False
     specification: bytes = b""
     status: Status | None = None
+    needs_version: bool = False  # also without an invitation
 
 
 class FetchReply(msgspec.Struct, frozen=True, gc=False):
@@ -197,6 +198,7 @@ def encode_fetch_request(request: FetchRequest) -> bytes:
         sum(flag for flag, value in zip(_INTEGER_FLAGS, integers, strict=True) if value)
         | request.is_abstaining * _ABSTENTION_FLAG
         | request.needs_clock * _CLOCK_FLAG
+        | request.needs_version * _VERSION_FLAG
         | bool(request.specification) * _SPECIFICATION_FLAG
     )
     status = b"" if request.status is None else encode_status(request.status)
@@ -216,6 +218,7 @@ def decode_fetch_request(data: bytes) -> FetchRequest:
         *(version, acknowledged, generation, unlogged, release, cursor),
         is_abstaining=bool(flags & _ABSTENTION_FLAG),
         needs_clock=bool(flags & _CLOCK_FLAG),
+        needs_version=bool(flags & _VERSION_FLAG),
         specification=reader.read_bytes(SPECIFICATION_PREFIX_SIZE_BYTES * bool(flags & _SPECIFICATION_FLAG)),
         status=None if reader.is_at_end else decode_status(reader.read_rest()),
     )

@@ -44,10 +44,11 @@ def encode_version(
     """`delta` is the result of encode_version_levels for the held version, if the caller has it."""
     version, publication = certified.version, certified.version.publication
     has_held_base = bool(delta or bases[1])
+    sleep_field = 2 * version.max_sleep_s + version.invites_everyone
     flags = has_held_base * _HELD_BASE_FLAG | version.is_training * _TRAINING_FLAG
     return (
         _encode_certificate(certified.certificate, flags)
-        + encode_varints(version.number, version.epoch, version.deadline_s, publication.step)
+        + encode_varints(version.number, version.epoch, version.deadline_s, publication.step, sleep_field)
         + _THRESHOLD.pack(publication.threshold)
         + (delta or model_codec.encode_version_levels(settings, publication.levels, bases[has_held_base]))
     )
@@ -59,13 +60,21 @@ def decode_version(
 ) -> CertifiedVersion:
     reader = PayloadReader(data)
     certificate, flags = _read_certificate(reader, key_set, _HELD_BASE_FLAG | _TRAINING_FLAG)
-    number, epoch, deadline_s, step = map(reader.read_varint, (32, 32, 63, 32))
+    number, epoch, deadline_s, step, sleep_field = map(reader.read_varint, (32, 32, 63, 32, 32))
     (threshold,) = _THRESHOLD.unpack(reader.read_bytes(_THRESHOLD.size))
     base = bases[bool(flags & _HELD_BASE_FLAG)]
     publication = Publication(
         model_codec.decode_version_levels(settings, reader.read_rest(), base), step, threshold
     )
-    version = Version(number, epoch, deadline_s, publication, bool(flags & _TRAINING_FLAG))
+    version = Version(
+        number,
+        epoch,
+        deadline_s,
+        publication,
+        bool(flags & _TRAINING_FLAG),
+        sleep_field // 2,
+        bool(sleep_field % 2),
+    )
     return CertifiedVersion(version, certificate, key_set)
 
 

@@ -12,13 +12,19 @@ CERTIFICATE_SIGNER_COUNT = 2
 
 
 class Version(msgspec.Struct, frozen=True):
-    """Version 0 is the genesis. Round `number + 1` votes on it until `deadline_s`, if `is_training`."""
+    """Version 0 is the genesis. Round `number + 1` votes on it until `deadline_s`, if `is_training`.
+
+    No gateway may tell a sensor to sleep for more than `max_sleep_s`, which is 0 in a version of 0.1.0.
+    `invites_everyone` says that the round invites every sensor.
+    """
 
     number: int
     epoch: int
     deadline_s: int
     publication: Publication
     is_training: bool
+    max_sleep_s: int = 0
+    invites_everyone: bool = False
 
 
 class Certificate(msgspec.Struct, frozen=True):
@@ -45,7 +51,9 @@ def compute_version_hash(version: Version) -> bytes:
 
 def get_signed_content(cluster_id: bytes, version: Version) -> bytes:
     fields = struct.pack(">IIQ", version.number, version.epoch, version.deadline_s)
-    return b"maskvote version 1" + cluster_id + fields + compute_version_hash(version)
+    limits = version.max_sleep_s, version.invites_everyone
+    suffix = struct.pack(">I?", *limits) if any(limits) else b""
+    return b"maskvote version 1" + cluster_id + fields + compute_version_hash(version) + suffix
 
 
 def is_certificate_valid(anchor: TrustAnchor, certified: CertifiedVersion) -> bool:

@@ -187,6 +187,7 @@ class SensorAgent:
             label_cursor=self.field.get_request_cursor(gateways),
             is_abstaining=self.is_abstaining,
             needs_clock=self.budget.needs_clock,
+            needs_version=self.timing.needs_version,
             specification=messages.get_specification_prefix(self.settings),
             status=self.field.build_status(
                 client.gateway_index, client.id_context, models.verified_release_number

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from maskvote.protocol.cohorts import INVITED_SLEEP_PERIODS
 from maskvote.protocol.sensor_messages import MAX_SLEEP_S, FetchReply, Participation
 from maskvote.protocol.versions import Version
 from maskvote.sensor.gateway_checks import CROSS_CHECK_INTERVAL_S, VersionLagMonitor
@@ -25,6 +26,7 @@ class _WakeRow(msgspec.Struct, frozen=True, array_like=True):
     cross_check_time_s: float
     retry_periods: int = 1
     outage_length: float = 0.0
+    was_sleep_limited: bool = False
 
 
 class WakeTiming:
@@ -54,16 +56,33 @@ class WakeTiming:
         """Return a random delay for an unscheduled wake, since many sensors record at the same hour."""
         return self._get_retry_interval_s() * self._draw_share()
 
+    @property
+    def needs_version(self) -> bool:
+        """Whether the limit on the sleep may have changed without an invitation."""
+        return self._row.was_sleep_limited
+
     def handle_reply(self, reply: FetchReply, version: Version) -> bool:
-        """Return whether this gateway's versions lag behind the sensor's clock."""
-        now_s = self._host.duration_clock.get_time_s()
-        self._update_row(
-            round_period_s=reply.round_period_s, retry_periods=reply.retry_periods, outage_length=0.0
+        """Return whether this gateway seems to withhold versions."""
+        now_s, max_sleep_s = self._host.duration_clock.get_time_s(), version.max_sleep_s or MAX_SLEEP_S
+        period_s, is_limited = (
+            min(reply.round_period_s, max_sleep_s / INVITED_SLEEP_PERIODS),
+            reply.sleep_s > max_sleep_s,
         )
-        self.next_wake_s = now_s + max(reply.sleep_s, MIN_SLEEP_PERIODS * reply.round_period_s)
-        self.deadline_s = now_s + reply.remaining_s
+        # An honest gateway sends its version, and so the limit that it follows, on request or invitation.
         is_invited = reply.participation is not Participation.NOT_INVITED
-        return is_invited and self._lag_monitor.check_lag(version, now_s, reply.round_period_s)
+        is_forged = is_limited and (self.needs_version or is_invited)
+        if is_forged:
+            self._host.counters["rejected_sleep_time"] += 1
+        self._update_row(
+            round_period_s=period_s,
+            retry_periods=min(reply.retry_periods, int(max_sleep_s / period_s)),
+            outage_length=0.0,
+            was_sleep_limited=is_limited,
+        )
+        self.next_wake_s = now_s + max(min(reply.sleep_s, max_sleep_s), MIN_SLEEP_PERIODS * period_s)
+        self.deadline_s = now_s + reply.remaining_s
+        is_invited |= version.invites_everyone
+        return (is_invited and self._lag_monitor.check_lag(version, now_s, period_s)) or is_forged
 
     def handle_failure(self, wake_s: float, is_unreachable: bool) -> None:
         """Schedule the repetition of a fetch that began at `wake_s`."""
