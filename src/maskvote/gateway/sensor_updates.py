@@ -45,16 +45,18 @@ class UpdateCache:
 
     def build_fetch_reply(self, sensor_index: int, request: FetchRequest) -> tuple[bytes, Update]:
         """Return the encoded reply and the update in it."""
-        intake = self._intake
+        intake, version = self._intake, self._intake.certified.version
         lacks_release = intake.release is not None and intake.release.release.number > request.held_release
         field_sections = intake.field.handle_fetch(sensor_index, request)
         is_abstaining = request.is_abstaining and Section.LABELS not in field_sections  # They may suffice.
         plan = self._planner.plan_wake(sensor_index, is_abstaining, lacks_release)
         is_invited = plan.participation is not Participation.NOT_INVITED
         # A sensor that is ahead would take the status of this gateway's round for that of its own.
-        is_behind = request.held_version > intake.certified.version.number
+        is_behind = request.held_version > version.number
         participation = Participation.VOTE_NEEDED if is_invited and is_behind else plan.participation
-        includes_version = is_invited or request.needs_version
+        # The last version of such a schedule raises the limit on the sleep.
+        has_new_limit = version.invites_everyone and not version.is_training
+        includes_version = is_invited or request.needs_version or has_new_limit
         sections = (
             self.build_model_sections(request, includes_version, plan.includes_release) | field_sections
         )
@@ -68,7 +70,7 @@ class UpdateCache:
             participation,
             intake.parameters.round_period_s,
             intake.get_remaining_s(),
-            min(plan.sleep_s, intake.certified.version.max_sleep_s or plan.sleep_s),
+            min(plan.sleep_s, version.max_sleep_s or plan.sleep_s),
             plan.retry_periods,
         )
         if request.acknowledged_round:

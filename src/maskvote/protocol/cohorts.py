@@ -48,9 +48,9 @@ def add_sleep_limit(
 ) -> Version:
     """Return `version` with the longest sleep that an honest gateway gives. `wait_s` extends its round."""
     period_s, cohort_size = parameters.round_period_s, parameters.cohort_size or math.inf
-    invites_everyone = version.is_training and cohort_size >= planner.sensor_count
+    invites_everyone = cohort_size >= planner.sensor_count
     sleep_s = INVITED_SLEEP_PERIODS * period_s
-    if invites_everyone:
+    if invites_everyone and version.is_training:
         sleep_s += wait_s
     else:
         sleep_s = max(sleep_s, planner.compute_poll_interval_s(period_s) * MAX_SLEEP_FACTOR)

@@ -15,7 +15,7 @@ class Version(msgspec.Struct, frozen=True):
     """Version 0 is the genesis. Round `number + 1` votes on it until `deadline_s`, if `is_training`.
 
     No gateway may tell a sensor to sleep for more than `max_sleep_s`, which is 0 in a version of 0.1.0.
-    `invites_everyone` says that the round invites every sensor.
+    `invites_everyone` says that each round of its schedule invites every sensor.
     """
 
     number: int

@@ -81,7 +81,7 @@ class WakeTiming:
         )
         self.next_wake_s = now_s + max(min(reply.sleep_s, max_sleep_s), MIN_SLEEP_PERIODS * period_s)
         self.deadline_s = now_s + reply.remaining_s
-        is_invited |= version.invites_everyone
+        is_invited |= version.invites_everyone and version.is_training
         return (is_invited and self._lag_monitor.check_lag(version, now_s, period_s)) or is_forged
 
     def handle_failure(self, wake_s: float, is_unreachable: bool) -> None:
