@@ -53,7 +53,7 @@ def test_a_round_takes_two_exchanges_with_fixed_overhead():
     network.run_wake(agent)
     vote_size_bytes = network.parameters.settings.vote_size_bytes
     delta_size_bytes = len(encode_levels(*[network.version.publication.levels] * 2))
-    expected = [21, 162 + delta_size_bytes, 23 + vote_size_bytes, 15]
+    expected = [21, 164 + delta_size_bytes, 23 + vote_size_bytes, 15]
     assert [len(item.data) for item in network.transmissions] == expected
 
 

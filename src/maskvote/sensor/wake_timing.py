@@ -3,7 +3,7 @@
 import msgspec
 
 from maskvote.protocol.cohorts import INVITED_SLEEP_PERIODS
-from maskvote.protocol.sensor_messages import MAX_SLEEP_S, FetchReply, Participation
+from maskvote.protocol.sensor_messages import MAX_SLEEP_S, FetchReply, Participation, Section
 from maskvote.protocol.versions import Version
 from maskvote.sensor.gateway_checks import CROSS_CHECK_INTERVAL_S, VersionLagMonitor
 from maskvote.sensor.state import WAKE_TABLE, SensorStore
@@ -70,7 +70,7 @@ class WakeTiming:
         )
         # An honest gateway sends its version, and so the limit that it follows, on request or invitation.
         is_invited = reply.participation is not Participation.NOT_INVITED
-        is_forged = is_limited and (self.needs_version or is_invited)
+        is_forged = is_limited and (self.needs_version or is_invited or Section.VERSION in reply.sections)
         if is_forged:
             self._host.counters["rejected_sleep_time"] += 1
         self._update_row(
