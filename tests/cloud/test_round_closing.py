@@ -12,7 +12,7 @@ from maskvote.aggregation.rule import DistrictVotes, PartialTally
 from maskvote.aggregation.tally import build_tally
 from maskvote.cloud import commands, handover
 from maskvote.model.settings import create_settings
-from maskvote.protocol.backhaul_messages import SummaryRequest, TallyRequest
+from maskvote.protocol.backhaul_messages import Heartbeat, SummaryRequest, TallyRequest
 from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.protocol.round_quorum import Turnout
 from maskvote.simulation.deterministic.deployment import get_sensor_name
@@ -150,6 +150,15 @@ def test_successor_of_a_leader_that_fails_at_the_deadline_repeats_no_pass():
     record = cluster.list_rounds()[-1]
     assert (len(decode_bitmap(record.counted)), record.was_delayed) == (10, False)
     assert not [message for message in sent if isinstance(message, SummaryRequest | TallyRequest)]
+
+
+def test_healthy_leader_that_sends_heartbeats_is_not_replaced():
+    cluster, sent = start_distant_cluster()
+    ballot_count = len(cluster.events["ballot_started"])
+    commit_rounds(cluster, 3)
+    assert len(cluster.events["ballot_started"]) == ballot_count
+    timeouts_s = [message.timeout_s for message in sent if isinstance(message, Heartbeat)]
+    assert max(timeouts_s) > 0 == timeouts_s[-1]
 
 
 def test_leader_that_was_paused_does_not_delay_the_next_failover():

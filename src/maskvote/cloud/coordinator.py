@@ -5,6 +5,7 @@ from typing import Literal
 from maskvote.cloud.assignments import list_gateway_districts
 from maskvote.cloud.collection import Collection
 from maskvote.cloud.handover import Handover, create_handover
+from maskvote.cloud.heartbeats import HeartbeatSender
 from maskvote.cloud.publisher import UPDATE_PARTS, Publisher
 from maskvote.cloud.round_deadline import (
     Deadline,
@@ -27,6 +28,7 @@ REDIAL_GRACE_S = 1.5
 # On a fast backhaul the first pass runs this long before the deadline, or this share of the period.
 EARLY_PASS_LEAD_S, EARLY_PASS_LEAD_PERIODS = 3.0, 0.15
 MIN_EARLY_PASS_LEAD_S = 0.25
+WRITE_DELAY_S = 0.001
 
 
 def get_early_pass_lead_s(round_period_s: float) -> float:
@@ -43,7 +45,7 @@ class Coordinator:
         self, host: Host, config: CloudConfig, state: ClusterState, publisher: Publisher, on_result: Callback
     ) -> None:
         self._host, self._config, self._state, self._publisher = host, config, state, publisher
-        self._on_result = on_result
+        self._on_result, self._heartbeats = on_result, HeartbeatSender(host, config.election_timeout_s)
         self.attempt, self.deadline_s = 0, 0.0
         self.delay_reason: str | None = None
         self.collection: Collection | None = None
@@ -130,6 +132,7 @@ class Coordinator:
         return True
 
     def handle_report(self, gateway: int, report: SummaryReport | TallyReport) -> None:
+        self._heartbeats.send_if_due()
         if report.district not in list_gateway_districts(self._state, gateway):
             self._host.counters["rejected_foreign_district"] += 1
         elif self.collection is None or self.collection.is_complete:
@@ -150,6 +153,7 @@ class Coordinator:
         is_open = self._round_number is not None and self.get_phase() in ("collect", "report")
         if is_quorum_lost and is_open and not self._has_awaited_redial:
             # They are probably redialing, so the round waits briefly instead of being delayed by a period.
+            self._heartbeats.stop()
             self._has_awaited_redial, self._redial_start_s = True, self._host.clock.get_time_s()
             if self.collection is not None and self.collection.pass_number == 2:
                 self.collection.current_pass.suspend()
@@ -193,6 +197,8 @@ class Coordinator:
     def _start_early_collection(self) -> None:
         is_due = self.collection is None and self.get_remaining_s() >= MIN_EARLY_PASS_LEAD_S
         if is_due and self._publisher.is_published() and not self._publisher.measure_backhaul().is_slow:
+            if self._publisher.is_redundant():
+                self._heartbeats.start(self.get_remaining_s())
             self._start_collection(early_deadline_s=self.deadline_s)
         else:
             self._host.record_event("early_pass_ended", round_number=self._round_number, has_probes=False)
@@ -210,6 +216,7 @@ class Coordinator:
         self._deadline_timer = None
         collection = self.collection
         if collection is not None and collection.is_early and not collection.current_pass.is_suspended:
+            self._heartbeats.stop()
             collection.current_pass.cancel()
             collection = self.collection = None
         # A new leader cannot ask for reports until a second cloud node has signed the version.
@@ -266,9 +273,13 @@ class Coordinator:
 
     def _handle_finish(self) -> None:
         assert self.collection is not None
+        had_heartbeats = self._heartbeats.stop()
         if self.collection.is_complete:
             self._cancel_timers()
-            self._on_result()
+            if had_heartbeats:  # The event loop sends the last one only when it has control.
+                self._host.clock.call_later(WRITE_DELAY_S, self._on_result)
+            else:
+                self._on_result()
             return
         if self.collection.is_early:  # Both passes run again from the deadline, before any delay.
             self._host.record_event("early_pass_ended", round_number=self._round_number, has_probes=False)
@@ -318,6 +329,7 @@ class Coordinator:
         return collection.measure_turnout().describe_shortfall(round_number, unavailable, awaited)
 
     def _stop_attempt(self) -> None:
+        self._heartbeats.stop()
         self._cancel_timers()
         if self.collection is not None:
             self.collection.current_pass.cancel()

@@ -14,6 +14,7 @@ from maskvote.cloud.fan_out import FanOut
 from maskvote.cloud.field.service import FieldCoordinator
 from maskvote.cloud.gateway_session import GatewaySession
 from maskvote.cloud.gateway_watchdog import GatewayWatchdog
+from maskvote.cloud.heartbeats import HeartbeatMonitor
 from maskvote.cloud.migration import upgrade_parts
 from maskvote.cloud.pair_keys import get_sealed_keys, list_gateways_without_keys, start_key_migration
 from maskvote.cloud.proposer import ChangeBuilder, DoneCallback, NotLeaderError, Proposer
@@ -108,6 +109,7 @@ class CloudNode:
         self.field = FieldCoordinator(
             host, self.state, self._proposer, lambda: self._coordinator.get_phase() in ("report", "commit")
         )
+        self._heartbeats = HeartbeatMonitor(host.clock, self.log.suspect_peer)
         self.releaser = Releaser(host, self.state, self._proposer)
         self._watchdog = GatewayWatchdog(
             host, config.election_timeout_s, self.state, self._publisher, self._coordinator
@@ -179,6 +181,8 @@ class CloudNode:
             case messages.EarlySummaries():
                 self._coordinator.handle_summaries(message)
                 self._publisher.prepare_succession()
+            case messages.Heartbeat():
+                self._heartbeats.handle_heartbeat(peer, message)
             case messages.GatewayState():
                 self._publisher.handle_state(index, message)
             case messages.RadioReport():

@@ -210,6 +210,11 @@ class QuorumLog(LogReader):
         else:
             self._witnesses.remove_session(peer)
 
+    def suspect_peer(self, peer: str) -> None:
+        """Treat a cloud node as failed until its next status, without waiting for the election timeout."""
+        self._election.remove_peer(self._peers[peer])
+        self._advance()
+
     def _forget_peer(self, peer: int) -> None:
         self._election.remove_peer(peer)
         self._fetcher.forget_peer(peer)

@@ -224,6 +224,12 @@ class TallyReport(Message, frozen=True, tag=57):
     abstention_count: Count = 0
 
 
+class Heartbeat(Message, frozen=True, tag=70):
+    """The leader has failed unless it sends another within `timeout_s`. 0 withdraws that promise."""
+
+    timeout_s: Annotated[float, msgspec.Meta(ge=0, le=86400)]
+
+
 class EarlySummaries(Message, frozen=True, tag=68):
     """The reports of a first pass before the deadline, each with its gateway, for the leader's successor.
 
@@ -324,7 +330,13 @@ class RelayReplies(Message, frozen=True, tag=66):
 
 
 CloudToCloudMessage = (
-    CloudLogMessage | CloudAddresses | VersionSignature | EarlySummaries | RelayRequests | RelayReplies
+    CloudLogMessage
+    | CloudAddresses
+    | VersionSignature
+    | EarlySummaries
+    | Heartbeat
+    | RelayRequests
+    | RelayReplies
 )
 CloudToGatewayMessage = (
     WitnessRequest
