@@ -145,3 +145,18 @@ def test_slightly_truncated_file_gives_its_remaining_audio_or_is_named(tmp_path,
     assert audio.analyze_file(paths[0]).usable_shares[0] == pytest.approx(share, abs=0.001)
     with pytest.raises(InputError, match=r"a\.flac: the clip is truncated"):
         load_clip_features(paths[1])
+
+
+def test_a_few_long_clips_use_several_processes_and_keep_their_rows(tmp_path, monkeypatch):
+    durations_s = [0.1, 0.1, 3, 3, 0.1]
+    paths = [
+        write_clip(tmp_path / f"{i}.wav", generate_samples(i, 8000, s), 8000)
+        for i, s in enumerate(durations_s)
+    ]
+    monkeypatch.setattr(audio, "_TASK_SIZE_BYTES", 12_000)
+    monkeypatch.setattr(audio, "_count_worker_processes", lambda task_count: max(1, task_count // 2))
+    assert audio.split_batches(paths) == ([paths[:3], paths[3:4], paths[4:]], 3)
+    assert audio.split_batches(paths[:2]) == ([paths[:2]], 1) and audio.split_batches([]) == ([[]], 1)
+    np.testing.assert_array_equal(load_features(paths), [load_clip_features(path) for path in paths])
+    with pytest.raises(InputError, match=r"^row 5 is missing"):
+        load_features([*paths, tmp_path / "absent.wav"], lambda index: f"row {index}")

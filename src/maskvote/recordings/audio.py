@@ -6,9 +6,11 @@ import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
+from importlib import import_module
+from itertools import accumulate, pairwise
 from operator import attrgetter
 from pathlib import Path
 from typing import TypeVar
@@ -35,6 +37,8 @@ MAX_CHANNEL_COUNT = 1024  # as in libsndfile
 _CHUNK_SAMPLE_COUNT = 1 << 22  # of all channels together; each full chunk has its own channel weights
 _RETAINED_SIZE_BYTES = 30 << 20
 _CLIPS_PER_TASK = 128
+_TASK_SIZE_BYTES = 1 << 22  # about 0.25 s of analysis
+_MAX_SIZED_CLIP_COUNT = 1 << 14  # more clips occupy every core without a stat call for each
 _MIN_TASKS_PER_PROCESS = 2
 
 
@@ -78,13 +82,19 @@ def _open_samples(path: Path) -> Iterator[tuple[Decoder, Iterator[Floats]]]:
         yield decoder, _mix_chunks(chunks, decoder.sample_rate_hz)
 
 
-def read_waveform(path: Path) -> Waveform:
-    """Read a clip as one channel; raise InputError if it is missing, damaged, silent or too short."""
+@contextmanager
+def open_clip(path: Path) -> Iterator[tuple[Iterator[Floats], int]]:
+    """Yield (mono chunks, sample rate); raise InputError for a missing, damaged, silent or too short clip."""
     try:
         with _open_samples(path) as (decoder, chunks):
-            return Waveform(np.concatenate(list(chunks)), decoder.sample_rate_hz)
+            yield chunks, decoder.sample_rate_hz
     except ClipError as error:
         raise InputError(f"{path}: the clip {error}") from error
+
+
+def read_waveform(path: Path) -> Waveform:
+    with open_clip(path) as (chunks, sample_rate_hz):
+        return Waveform(np.concatenate(list(chunks)), sample_rate_hz)
 
 
 def analyze_samples(samples: NDArray[np.floating], sample_rate_hz: int, feature_version: int) -> ClipAnalysis:
@@ -153,6 +163,26 @@ def _count_worker_processes(task_count: int) -> int:
     return max(1, min(len(os.sched_getaffinity(0)), task_count // _MIN_TASKS_PER_PROCESS))
 
 
+def split_batches(paths: Sequence[Path]) -> tuple[list[Sequence[Path]], int]:
+    """Return at least one consecutive batch, and the number of worker processes that the work justifies."""
+    starts, batch_size_bytes, total_size_bytes = [0], 0, 0
+    for index, path in enumerate(paths):
+        if index - starts[-1] == _CLIPS_PER_TASK or batch_size_bytes >= _TASK_SIZE_BYTES:
+            starts.append(index)
+            batch_size_bytes = 0
+        if len(paths) <= _MAX_SIZED_CLIP_COUNT:
+            with suppress(OSError, ValueError):  # opening the clip reports it
+                size_bytes = path.stat().st_size
+                batch_size_bytes, total_size_bytes = (
+                    batch_size_bytes + size_bytes,
+                    total_size_bytes + size_bytes,
+                )
+    worker_count = _count_worker_processes(max(len(starts), total_size_bytes // _TASK_SIZE_BYTES))
+    return [paths[start:end] for start, end in pairwise([*starts, len(paths)])], min(
+        len(starts), worker_count
+    )
+
+
 def _run_task(
     convert: Callable[[ClipAnalysis], T],
     feature_version: int,
@@ -174,8 +204,7 @@ def map_clip_batches(
 
     The InputError for unusable clips names the first by `describe(index)` and lists the others.
     """
-    batches = [paths[start : start + _CLIPS_PER_TASK] for start in range(0, len(paths) or 1, _CLIPS_PER_TASK)]
-    worker_count = _count_worker_processes(len(batches))
+    batches, worker_count = split_batches(paths)
     run_task = partial(_run_task, convert, feature_version, min_present_share)
     # Freeing one large block raises glibc's dynamic thresholds (mallopt(3)), so that it stops returning each
     # batch's temporary arrays to the kernel. Their page faults would add half to the time.
@@ -184,12 +213,14 @@ def map_clip_batches(
         if worker_count == 1:
             results = list(map(run_task, batches))
         else:
-            run_task(paths[:1])  # imports the FFT and fills the caches once, before the fork
+            import_module("scipy.fft")  # once, before the fork
+            if len(batches[0]) > 1:
+                run_task(paths[:1])  # fills the caches; a long clip would delay every worker
             with ProcessPoolExecutor(worker_count, multiprocessing.get_context("fork")) as pool:
                 results = list(pool.map(run_task, batches))
     problems = [
-        (batch_index * _CLIPS_PER_TASK + index, problem)
-        for batch_index, (_, batch_problems) in enumerate(results)
+        (start + index, problem)
+        for start, (_, batch_problems) in zip(accumulate(map(len, batches), initial=0), results, strict=False)
         for index, problem in batch_problems.items()
     ]
     if problems:
