@@ -138,3 +138,12 @@ def test_copies_of_training_clips_are_not_scored(
     data, (note,) = load_fleet_data(read_recorded_fleet(manifest, 1))
     assert (data.test_names, len(data.test)) == (["g.wav", "h.wav", "i.wav"], 3)
     assert "1 of the 4 test clips" in note and f"line 11 has the audio of line {line_number}" in note
+
+
+def test_clip_that_overlaps_a_training_clip_is_not_scored(tmp_path):
+    manifest = write_manifest(tmp_path, [*ROWS, ("x.wav", "", "", "leak", "test")])
+    recording = np.random.default_rng(0).normal(0, 0.05, 24000)
+    write_clip(tmp_path / "a.wav", recording[:16000], 8000)
+    write_clip(tmp_path / "x.wav", recording[7777:], 8000)
+    data, (note,) = load_fleet_data(read_recorded_fleet(manifest, 1))
+    assert "x.wav" not in data.test_names and "1 of the 4 test clips" in note

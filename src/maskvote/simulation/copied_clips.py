@@ -10,6 +10,9 @@ from numpy.typing import NDArray
 from scipy.spatial import KDTree
 
 from maskvote.model.views import FULL_VIEW
+from maskvote.recordings.audio import split_batches
+from maskvote.recordings.fingerprints import match_fingerprints, read_fingerprint
+from maskvote.runtime.process_pool import map_in_processes
 
 COMPARED_BAND_COUNT = 48  # The lowest fine bands, which every usual sample rate has.
 SEARCH_DIMENSION_COUNT = 12
@@ -47,3 +50,11 @@ def find_copies(
     is_copy = distances.min(1) <= radius / np.sqrt(np.clip(durations_s, 1, MAX_DURATION_S))
     is_copy &= np.ptp(spectra, axis=1) > 0  # Without any sound in these bands, all clips are alike.
     return np.where(is_copy, neighbors[np.arange(len(spectra)), distances.argmin(1)], -1)
+
+
+def find_overlaps(paths: Sequence[Path], original_paths: Sequence[Path]) -> NDArray[np.int64]:
+    """Return, for each of `paths`, the index of an original that has a part of its audio, or -1."""
+    jobs = [*paths, *original_paths] if paths else []
+    batches, worker_count = split_batches(jobs)
+    fingerprints = map_in_processes(read_fingerprint, jobs, worker_count, len(jobs) // len(batches))
+    return match_fingerprints(fingerprints[: len(paths)], fingerprints[len(paths) :])

@@ -31,7 +31,7 @@ from maskvote.recordings.manifests import (
     sort_rows_by_path,
 )
 from maskvote.recordings.tables import Table, sort_naturally
-from maskvote.simulation.copied_clips import find_copies, read_duration_s
+from maskvote.simulation.copied_clips import find_copies, find_overlaps, read_duration_s
 from maskvote.simulation.fleet_data import FleetData
 
 # With fewer train clips than this, withholding takes half of them instead of MAX_TRUSTED_CLIP_COUNT.
@@ -234,10 +234,14 @@ def load_fleet_data(fleet: RecordedFleet) -> tuple[FleetData, list[str]]:
         return clips.select_rows(np.searchsorted(used_rows, rows))
 
     notes, training_rows = [], np.concatenate([fleet.train_rows, fleet.trusted_rows])
-    durations_s = [read_duration_s(fleet.manifest.paths[row]) for row in fleet.test_rows.tolist()]
+    test_paths, training_paths = (
+        [fleet.manifest.paths[row] for row in rows.tolist()] for rows in (fleet.test_rows, training_rows)
+    )
+    durations_s = list(map(read_duration_s, test_paths))
     originals = find_copies(
         select_clips(fleet.test_rows).features, durations_s, select_clips(training_rows).features
     )
+    originals = np.where(originals < 0, find_overlaps(test_paths, training_paths), originals)
     test_rows = fleet.test_rows[originals < 0]
     if len(copies := np.flatnonzero(originals >= 0)):
         line_numbers = fleet.manifest.table.line_numbers
