@@ -8,13 +8,11 @@ from msgspec.structs import replace
 
 from benchmarks.attacks.cases import build_scenario
 from maskvote.model.clips import encode_clips
-from maskvote.model.mask import Publication, get_kept_shares, round_to_levels
+from maskvote.model.mask import Publication, get_kept_shares
 from maskvote.model.model_file import Model
-from maskvote.model.network import apply_mask
-from maskvote.release.computation import ReleaseInputs, compute_release, fit_threshold
-from maskvote.release.gate import split_trusted_clips
+from maskvote.release.computation import ReleaseInputs, compute_release, distill_release
+from maskvote.release.detector import fit_threshold
 from maskvote.runtime.process_pool import start_jobs
-from maskvote.training.distillation import distill_mask, draw_teacher_batches
 from maskvote.training.optimizer import get_positions
 
 FAMILIES = ("builtin", "independent_a", "independent_b", "independent_c", "field")
@@ -24,7 +22,7 @@ def create_parser(description, default_cases):
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--cases", nargs="+", default=default_cases)
     parser.add_argument("--families", nargs="+", default=FAMILIES)
-    parser.add_argument("--seeds", type=int, nargs="+", default=[901, 902, 903])
+    parser.add_argument("--seeds", type=int, nargs="+", default=[911, 912, 913])
     parser.add_argument("--workers", type=int, default=8)
     parser.add_argument("--families-per-case", type=int, help="rotate through the families; default: all")
     return parser
@@ -48,17 +46,9 @@ def create_model(settings, levels, trusted):
 
 def release_undefended_model(run, trusted):
     """Return the mask that the distillation gives without the trigger search."""
-    settings, teacher = run.settings, get_positions(run.state.optimizer)
-    step_count, rng = settings.distillation_step_count, np.random.default_rng(0)
-    batches = draw_teacher_batches(
-        apply_mask(settings, teacher),
-        fit_threshold(settings, teacher, trusted),
-        split_trusted_clips(trusted)[0],
-        step_count,
-        rng,
-    )
-    shares = distill_mask(settings, teacher, batches, step_count, list(range(len(settings.layer_shapes))))
-    return create_model(settings, round_to_levels(settings, shares), trusted)
+    shares = get_positions(run.state.optimizer)
+    levels = distill_release(run.settings, shares, trusted, removes_backdoors=False)
+    return create_model(run.settings, levels, trusted)
 
 
 def _format_means(rows):

@@ -6,11 +6,12 @@ import msgspec
 import numpy as np
 
 from maskvote.model.clips import LabelledClips, decode_clips
-from maskvote.model.evaluation import Flags, compute_balanced_accuracy, select_threshold
+from maskvote.model.evaluation import compute_balanced_accuracy
 from maskvote.model.mask import Publication, get_kept_shares, round_to_levels
-from maskvote.model.network import Floats, apply_mask, compute_scores
+from maskvote.model.network import Floats, apply_mask
 from maskvote.model.novelty import fit_release_novelty
 from maskvote.model.settings import TrainingSettings
+from maskvote.release.detector import Detector, fit_detector, fit_threshold
 from maskvote.release.gate import (
     BEST_NAME,
     DEPLOYED_NAME,
@@ -19,8 +20,9 @@ from maskvote.release.gate import (
     apply_gate,
     split_trusted_clips,
 )
+from maskvote.release.materials import draw_teacher_batches
 from maskvote.release.trigger_search import draw_trigger_batches
-from maskvote.training.distillation import distill_mask, draw_teacher_batches, join_batches
+from maskvote.training.distillation import distill_mask, join_batches
 from maskvote.training.optimizer import OptimizerState, get_positions, is_schedule_finished
 
 # Every sensor downloads every release, which costs about as much radio time as one vote with its version.
@@ -60,49 +62,52 @@ def is_release_due(
     return is_schedule_finished(settings, optimizer) or (is_interval_end and not is_near_end)
 
 
-def fit_threshold(settings: TrainingSettings, shares: Floats, trusted: LabelledClips) -> float:
-    return select_threshold(compute_scores(settings, shares, trusted.features), trusted.labels)
-
-
 def distill_release(
-    settings: TrainingSettings,
-    teacher: Floats,
-    threshold: float,
-    clips: LabelledClips,
-    rng: np.random.Generator,
+    settings: TrainingSettings, shares: Floats, trusted: LabelledClips, removes_backdoors: bool = True
 ) -> bytes:
-    """Return the levels uint8[W] of a mask that scores like the shares `teacher`, without its backdoors."""
-    network, step_count = apply_mask(settings, teacher), settings.distillation_step_count
-    batches = map(
-        join_batches,
-        draw_teacher_batches(network, threshold, clips, step_count, rng),
-        draw_trigger_batches(network, threshold, clips, step_count, rng),
-    )
+    """Return the levels uint8[W] of a mask that scores like the unrounded `shares` float32[W]."""
+    # No sensor knows the unrounded shares, so attackers cannot tell which sounds will be drawn.
+    rng = np.random.default_rng(list(hashlib.sha256(shares.astype("<f2").tobytes()).digest()))
+    clips, step_count = split_trusted_clips(trusted)[0], settings.distillation_step_count
+    teacher = fit_detector(settings, shares, trusted)
+    initial = _fit_initial_detector(settings, trusted) or teacher
+    batches = draw_teacher_batches(teacher, initial, clips, step_count, rng)
+    if removes_backdoors:
+        batches = map(join_batches, batches, draw_trigger_batches(teacher, clips, step_count, rng))
     layers = list(range(len(settings.layer_shapes)))
-    return round_to_levels(settings, distill_mask(settings, teacher, batches, step_count, layers))
+    return round_to_levels(settings, distill_mask(settings, shares, batches, step_count, layers))
+
+
+def _fit_initial_detector(settings: TrainingSettings, trusted: LabelledClips) -> Detector | None:
+    """Return version 0, or None for the settings of maskvote 0.1.0, which lack it."""
+    levels = settings.initial_levels
+    return fit_detector(settings, get_kept_shares(settings, levels), trusted) if levels else None
+
+
+def _load_detector(settings: TrainingSettings, publication: Publication) -> Detector:
+    return Detector(
+        apply_mask(settings, get_kept_shares(settings, publication.levels)), publication.threshold
+    )
 
 
 def compute_release(inputs: ReleaseInputs) -> ReleaseResult:
     """Distill the binary mask, select its threshold, and apply the gate."""
-    settings, trusted = inputs.settings, decode_clips(inputs.trusted)
-    (shared, secret), teacher = split_trusted_clips(trusted), get_positions(inputs.optimizer)
-
-    def predict_secret_clips(shares: Floats, threshold: float) -> Flags:
-        return compute_scores(settings, shares, secret.features) > threshold
-
-    # No sensor knows the unrounded shares, so attackers cannot tell which sounds will be drawn.
-    rng = np.random.default_rng(list(hashlib.sha256(inputs.optimizer.positions).digest()))
-    teacher_threshold = fit_threshold(settings, teacher, trusted)
-    levels = distill_release(settings, teacher, teacher_threshold, shared, rng)
-    student = get_kept_shares(settings, levels)
-    publication = Publication(levels, inputs.optimizer.step, fit_threshold(settings, student, trusted))
-    references = {TEACHER_NAME: predict_secret_clips(teacher, teacher_threshold)}
-    for name, earlier in ((DEPLOYED_NAME, inputs.deployed), (BEST_NAME, inputs.gate.best)):
-        if earlier is not None:
-            references[name] = predict_secret_clips(
-                get_kept_shares(settings, earlier.levels), earlier.threshold
-            )
-    predictions = predict_secret_clips(student, publication.threshold)
+    settings, trusted, best = inputs.settings, decode_clips(inputs.trusted), inputs.gate.best
+    secret, shares = split_trusted_clips(trusted)[1], get_positions(inputs.optimizer)
+    levels = distill_release(settings, shares, trusted)
+    threshold = fit_threshold(settings, get_kept_shares(settings, levels), trusted)
+    publication = Publication(levels, inputs.optimizer.step, threshold)
+    detectors = {
+        TEACHER_NAME: fit_detector(settings, shares, trusted),
+        DEPLOYED_NAME: _load_detector(settings, inputs.deployed) if inputs.deployed else None,
+        BEST_NAME: _load_detector(settings, best) if best else None,
+    }
+    references = {
+        name: detector.compute_margins(secret.features) > 0
+        for name, detector in detectors.items()
+        if detector
+    }
+    predictions = _load_detector(settings, publication).compute_margins(secret.features) > 0
     note, gate = apply_gate(inputs.gate, publication, secret.labels, predictions, references)
     return ReleaseResult(
         publication,

@@ -14,8 +14,10 @@ from dataclasses import dataclass
 import numpy as np
 
 from maskvote.model.clips import LabelledClips
-from maskvote.model.network import Floats, MaskedNetwork, compute_logits
+from maskvote.model.network import Floats, compute_logits
 from maskvote.model.views import STEADY_VIEW, as_views
+from maskvote.release.detector import Detector
+from maskvote.release.materials import vary_materials
 from maskvote.training.augmentation import draw_variations
 from maskvote.training.distillation import Batch
 from maskvote.training.sounds import NOISE_PARAMETER_COUNT, PEAK_COUNT, add_noise, measure_masked_shares
@@ -74,16 +76,17 @@ def _breed_noises(noises: Floats, shortfalls: Floats, rng: np.random.Generator) 
 
 
 def draw_trigger_batches(
-    teacher: MaskedNetwork, threshold: float, clips: LabelledClips, step_count: int, rng: np.random.Generator
+    teacher: Detector, clips: LabelledClips, step_count: int, rng: np.random.Generator
 ) -> Iterator[Batch]:
     """Yield at least `step_count` batches. The caller computes each one's errors before it takes the next.
 
     They hold steady views only. That view's score is a lower bound of the clip's, so it alone must be robust.
     """
-    scaling, size = teacher.settings.scaling, GENERATION_STEP_COUNT * BATCH_SIZE
+    scaling, size = teacher.network.settings.scaling, GENERATION_STEP_COUNT * BATCH_SIZE
     is_steady = as_views(clips.features).shape[1] > 1
     features = draw_variations(scaling, clips, STEADY_VIEW, CLIPS_PER_STEP * step_count, rng)
-    clean_logits = compute_logits(teacher, features)
+    features[::2] = vary_materials(scaling, features[::2], rng)
+    clean_logits = compute_logits(teacher.network, features)
     noises, shortfalls = np.zeros((size, NOISE_PARAMETER_COUNT), np.float32), np.zeros(size, np.float32)
     for _ in range(0, step_count, GENERATION_STEP_COUNT):
         (noises, weights), rows = (
@@ -91,8 +94,8 @@ def draw_trigger_batches(
             rng.integers(len(features), size=size),
         )
         mixed, clean = add_noise(scaling, features[rows], noises, is_steady, rng), clean_logits[rows]
-        noisy, student = compute_logits(teacher, mixed), np.zeros(size, np.float32)
-        lower, upper = compute_bounds(clean, noisy, threshold)
+        noisy, student = compute_logits(teacher.network, mixed), np.zeros(size, np.float32)
+        lower, upper = compute_bounds(clean, noisy, teacher.threshold)
         is_masking = measure_masked_shares(scaling, features[rows], mixed) > MAX_MASKED_SHARE
         columns = (mixed, lower, upper, np.where(is_masking, MASKING_NOISE_WEIGHT, weights), student)
         for part, *bounds in zip(

@@ -15,9 +15,7 @@ from maskvote.model.clips import LabelledClips
 from maskvote.model.mask import clip_shares, get_kept_shares, get_lowest_share, get_release_spacing
 from maskvote.model.network import (
     Floats,
-    MaskedNetwork,
     apply_mask,
-    compute_logits,
     compute_probabilities,
     compute_weight_gradients,
     generate_weights,
@@ -25,13 +23,13 @@ from maskvote.model.network import (
     run_forward,
     split_layers,
 )
+from maskvote.model.scaling import FeatureScaling
 from maskvote.model.settings import TrainingSettings
 from maskvote.model.views import FULL_VIEW
 from maskvote.training.augmentation import draw_variations, synthesize_features
 from maskvote.training.preconditioning import orthogonalize_layers
 from maskvote.training.sounds import add_interference
 
-BATCH_SIZE = 96
 # Per step. The trusted clips may lack the pumps and the traffic about which the votes have taught the
 # teacher.
 SYNTHETIC_CLIP_COUNT, DISTURBED_CLIP_COUNT = 12, 8
@@ -56,19 +54,30 @@ def join_batches(first: Batch, second: Batch) -> Batch:
     return Batch(np.vstack([first.features, second.features]), compute_errors)
 
 
-def draw_teacher_batches(
-    teacher: MaskedNetwork, threshold: float, clips: LabelledClips, step_count: int, rng: np.random.Generator
-) -> Iterator[Batch]:
-    """Yield `step_count` batches that match the logits of `teacher`, on variations of `clips` whose scores
-    are mostly near `threshold`."""
-    scaling = teacher.settings.scaling
+def draw_student_inputs(
+    scaling: FeatureScaling, clips: LabelledClips, step_count: int, rng: np.random.Generator
+) -> Floats:
+    """Return unlabelled variations of `clips` for `step_count` steps, as views float32[n, FEATURE_COUNT]."""
     disturbed = draw_variations(scaling, clips, FULL_VIEW, DISTURBED_CLIP_COUNT * step_count, rng)
     synthetic = synthesize_features(scaling, clips, SYNTHETIC_CLIP_COUNT * step_count, rng)
-    features = np.vstack([add_interference(scaling, disturbed, rng), synthetic])
-    targets = compute_logits(teacher, features)
-    probabilities = compute_probabilities(targets - threshold).astype(np.float64)
-    weights = MIN_SAMPLING_WEIGHT + probabilities * (1 - probabilities)
-    for rows in rng.choice(len(features), (step_count, BATCH_SIZE), p=weights / weights.sum()):
+    return np.vstack([add_interference(scaling, disturbed, rng), synthetic])
+
+
+def compute_sampling_weights(margins: Floats) -> NDArray[np.float64]:
+    """Return weights [n] that prefer the clips whose logits less the threshold, `margins`, are near 0."""
+    probabilities = compute_probabilities(margins).astype(np.float64)
+    return MIN_SAMPLING_WEIGHT + probabilities * (1 - probabilities)
+
+
+def draw_batches(
+    features: Floats,
+    targets: Floats,
+    weights: NDArray[np.float64],
+    shape: tuple[int, int],
+    rng: np.random.Generator,
+) -> Iterator[Batch]:
+    """Yield batches that match the logits `targets` [n]. `shape` is (batch count, batch size)."""
+    for rows in rng.choice(len(features), shape, p=weights / weights.sum()):
         yield Batch(features[rows], targets[rows].__rsub__)
 
 

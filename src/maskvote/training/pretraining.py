@@ -7,14 +7,19 @@ import numpy as np
 
 from maskvote.model.clips import LabelledClips, list_training_rows
 from maskvote.model.mask import clip_shares, round_to_levels
-from maskvote.model.network import Floats, apply_mask, compute_mask_gradient, run_highest_view
+from maskvote.model.network import Floats, apply_mask, compute_logits, compute_mask_gradient, run_highest_view
 from maskvote.model.public_random import BATCH_STREAM, derive_key
 from maskvote.model.scaling import FeatureScaling
 from maskvote.model.settings import DEFAULT_ROUND_COUNT, Rule, TrainingSettings, create_settings
 from maskvote.model.specification import compute_scoring_hash
 from maskvote.model.views import as_views
 from maskvote.training.augmentation import shift_views, vary_recordings
-from maskvote.training.distillation import distill_mask, draw_teacher_batches
+from maskvote.training.distillation import (
+    compute_sampling_weights,
+    distill_mask,
+    draw_batches,
+    draw_student_inputs,
+)
 from maskvote.training.preconditioning import orthogonalize_layers
 from maskvote.training.sounds import disturb_clips
 
@@ -22,7 +27,7 @@ INITIAL_SPREAD = 0.7
 LEARNING_RATE, MOMENTUM, WEIGHT_DECAY = 0.03, 0.8, 0.45
 WARMUP_STEP_COUNT = 50  # full steps from the start can turn every hidden unit off for good
 MIN_ACTIVE_SHARE, MAX_ATTEMPT_COUNT = 0.05, 5
-BATCH_SIZE = 64
+BATCH_SIZE, ROUNDING_BATCH_SIZE = 64, 96
 MAX_SHIFT = 5  # in fine bands
 DISTURBED_SHARE = 0.5
 
@@ -86,7 +91,12 @@ def compute_initial_levels(settings: TrainingSettings, trusted: LabelledClips) -
     if fixed_layers:
         rng = np.random.default_rng(derive_key(settings.seed, BATCH_STREAM, 0))
         step_count = settings.pretraining_step_count
-        batches = draw_teacher_batches(apply_mask(settings, shares), 0.0, shared, step_count, rng)
+        features = draw_student_inputs(settings.scaling, shared, step_count, rng)
+        logits, shape = (
+            compute_logits(apply_mask(settings, shares), features),
+            (step_count, ROUNDING_BATCH_SIZE),
+        )
+        batches = draw_batches(features, logits, compute_sampling_weights(logits), shape, rng)
         shares = distill_mask(settings, shares, batches, step_count, fixed_layers)
     return round_to_levels(settings, shares)
 
