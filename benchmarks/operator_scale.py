@@ -1,119 +1,181 @@
-"""Times enrollment, `status` and the dashboard on a running cluster of the target size.
+"""Times every operator command and API route on a running cluster, and the cloud nodes' event loop stalls.
 
-Usage: python benchmarks/operator_scale.py [--sensors 200000] [--districts 400] [--repeats 10]
+Usage: python -m benchmarks.operator_scale [--sensors 200000] [--districts 400] [--gateways N] [--trace]
 
-Three cloud nodes and one gateway per district run as processes. No sensor runs; a command precedes each
-repeat, so that the first request finds no cached data.
+All cloud nodes and gateways run as processes, and no sensor does. Each sensor has a stored status, and every
+tenth an alarm. Fleet commands name a hundredth of the sensors, and an import has five rows per sensor, up to
+its limit. The POST routes are timed through their commands.
 """
 
 import argparse
-import os
-import statistics
+import re
+import shutil
+import socket
 import subprocess
 import sys
 import tempfile
 import time
 from collections.abc import Callable
+from contextlib import chdir
+from functools import partial
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 
+from benchmarks.field.scale import ALARM_STRIDE, count_elections, store_statuses, write_labels
+from benchmarks.loop_stalls import Stall, read_stalls, start_recording
 from maskvote.cloud.api.client import ApiClient, Request
-from maskvote.cloud.commands import Pause
-from maskvote.simulation.example_files import write_example
+from maskvote.cloud.api.server import list_routes
+from maskvote.cloud.commands import MAX_IMPORTED_LABEL_COUNT
+from maskvote.cloud.field.views import Alarms
+from maskvote.provisioning import local_cluster
+from maskvote.runtime.shell import ShellHooks
 from maskvote.simulation.fleet_data import draw_district_sizes
 
-MASKVOTE = (sys.executable, "-m", "maskvote")
-ROUND_PERIOD_S = 10
+TIMEOUT_S = 300
+CLUSTER, STALLS_FILE = Path("cluster"), Path("stalls.jsonl")
+OFFLINE_COMMANDS = ("example", "init", "renew", "operators recover")
+COMMANDS = """
+labels import labels.csv; labels import more-labels.csv; labels status; labels list --csv; status; configure;
+alarms; alarms --csv; evaluate; rounds; suspects; votes S0; audit; sensors list --csv; districts list;
+nodes list; operators list; pause; resume; configure --rounds 50 --now;
+sensors revoke --file named.csv --now; sensors reinstate --file named.csv --now;
+sensors rotate --file named.csv -o rotated --now; sensors move --file named.csv --to d1 -o moved --now;
+sensors enroll added.csv -o enrolled --now; sensors bundle --file named.csv -o bundles;
+districts assign d1 --primary 1 --standby 3; sensors bundle --district d1 -o assigned;
+trusted add added/trusted/labels.csv; retrain; download model.maskvote; operators issue guest -o guest;
+operators revoke guest; operators recover spare -o spare --authority cluster/authority;
+renew guest --authority cluster/authority; backup saved.bin; restore saved.bin
+"""
+ROUTE_QUERIES = {"/v1/votes": {"sensor": "S0"}}
 
 
-def run_maskvote(*arguments: object) -> None:
-    result = subprocess.run([*MASKVOTE, *map(str, arguments)], stdout=subprocess.DEVNULL, check=False)
-    if result.returncode != 0 and arguments[0] != "status":
-        raise SystemExit(f"maskvote {arguments[0]} exited with status {result.returncode}")
+class Benchmark:
+    """`settling_s` follows each action, so that the work that it causes in the nodes counts toward it."""
+
+    def __init__(self, settling_s: float, has_traces: bool) -> None:
+        self._settling_s, self._has_traces, self.processes = settling_s, has_traces, {}
+
+    def measure_action(self, label: str, action: Callable[[], object]) -> None:
+        start_s, election_count = time.monotonic(), count_elections(CLUSTER)
+        action()
+        duration_s = time.monotonic() - start_s
+        time.sleep(self._settling_s)
+        stalls = read_stalls(STALLS_FILE, start_s) or [Stall(0, 0, 0, [])]
+        name = re.split(" -o | gateway-| --auth", label)[0]
+        print(
+            f"| {name} | {duration_s:.2f} | {1000 * max(stalls).busy_s:.0f} | "
+            f"{1000 * max(stall.duration_s for stall in stalls):.0f} | "
+            f"{count_elections(CLUSTER) - election_count} |",
+            flush=True,
+        )
+        for stall in sorted(stalls, reverse=True)[: 3 * self._has_traces]:
+            print(f"    {1000 * stall.busy_s:.0f} ms: {stall.traces}")
+
+    def measure_command(self, command: str) -> None:
+        options = "" if command.startswith(OFFLINE_COMMANDS) else f" -c {CLUSTER} --timeout-s {TIMEOUT_S}"
+        arguments = [sys.executable, "-m", "maskvote", *(command + options).split()]
+        self.measure_action(
+            command, partial(subprocess.run, arguments, stdout=subprocess.DEVNULL, check=True)
+        )
+
+    def start_stopped_nodes(self) -> None:
+        for name, job in local_cluster.list_node_jobs(CLUSTER.resolve()).items():
+            if name not in self.processes:
+                on_start = partial(start_recording, STALLS_FILE.resolve()) if "cloud" in name else None
+                run_node = partial(job, ShellHooks(on_start=on_start))
+                self.processes[name] = local_cluster.start_process(name, run_node, CLUSTER / "run")
+
+    def stop_nodes(self, names: list[str]) -> None:
+        local_cluster.stop_processes([self.processes.pop(name) for name in names])
 
 
-def measure_s(action: Callable[[], object]) -> float:
-    start_s = time.perf_counter()
-    action()
-    return time.perf_counter() - start_s
+def create_cluster(benchmark: Benchmark, sensor_count: int, district_count: int, gateway_count: int) -> int:
+    """Write the cluster and all input files. Return the fleet's size before `sensors enroll`."""
+    named_count = max(1, sensor_count // 100)
+    initial_count = sensor_count - named_count
+    districts = np.repeat(np.arange(district_count), draw_district_sizes(1, initial_count, district_count))
+    rows = (
+        f"S{index},d{district},{district % gateway_count},{(district + 1) % gateway_count}\n"
+        for index, district in enumerate(districts.tolist())
+    )
+    Path("fleet.csv").write_text("sensor_id,district_id,primary_gateway,standby_gateway\n" + "".join(rows))
+    for name, prefix in (("named.csv", "S"), ("added.csv", "N")):
+        rows = (f"{prefix}{97 * index},d{index % district_count}\n" for index in range(named_count))
+        Path(name).write_text("sensor_id,district_id\n" + "".join(rows))
+    for seed, name in enumerate(("labels.csv", "more-labels.csv")):
+        write_labels(Path(name), min(5 * sensor_count, MAX_IMPORTED_LABEL_COUNT), initial_count, seed)
+    benchmark.measure_command("example example --sensors 20")
+    benchmark.measure_command("example added --sensors 20 --seed 2")
+    channel_count = 1 + int(np.bincount(districts % gateway_count).max() + named_count) // 7000
+    benchmark.measure_command(
+        f"init fleet.csv example/trusted/labels.csv -o {CLUSTER} --radio-channel-count {channel_count}"
+    )
+    for gateway in range(gateway_count):
+        sensors = np.flatnonzero(districts % gateway_count == gateway).tolist()
+        store_statuses(CLUSTER / f"nodes/gateway-{gateway}/state", sensors)
+    return initial_count
 
 
-def get_cloud_cpu_s(cluster: Path) -> list[float]:
-    """Return each cloud node's user and system time so far: fields 14 and 15 of Linux's /proc/PID/stat."""
-    pids = [int(path.read_text()) for path in sorted(cluster.glob("run/cloud-*.pid"))]
-    rows = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids]
-    return [(int(row[11]) + int(row[12])) / os.sysconf("SC_CLK_TCK") for row in rows]
+def measure_operations(benchmark: Benchmark, sensor_count: int) -> None:
+    client = ApiClient(CLUSTER / "operators/admin/operator.toml", TIMEOUT_S)
+
+    def wait_for_alarms() -> None:
+        while client.get_view("alarms", Alarms, {"limit": 1}).leak_count < sensor_count / ALARM_STRIDE:
+            time.sleep(1)
+
+    for command in ("status --wait", "rollback 0", "download first-release.maskvote"):
+        benchmark.measure_command(command)
+    benchmark.measure_action("(all alarms arrive)", wait_for_alarms)
+    for command in COMMANDS.split(";"):
+        benchmark.measure_command(command.strip())
+    for route in list_routes(Mock(), Mock()):
+        if route.method == "GET":
+            request = Request("GET", route.path, ROUTE_QUERIES.get(route.path))
+            benchmark.measure_action(route.path, partial(client.send_request, request))
 
 
-def write_fleet(path: Path, prefix: str, sizes: list[int]) -> Path:
-    districts = np.repeat(np.arange(len(sizes)), sizes).tolist()
-    rows = "".join(f"{prefix}{index},district-{district}\n" for index, district in enumerate(districts))
-    path.write_text(f"sensor_id,district_id\n{rows}")
-    return path
+def measure_recovery(benchmark: Benchmark, gateway_count: int) -> None:
+    clouds = [name for name in benchmark.processes if "cloud" in name]
+    benchmark.stop_nodes(clouds)
+    for name in clouds:
+        shutil.rmtree(CLUSTER / "nodes" / name / "state")
+    benchmark.start_stopped_nodes()
+    lost = [f"gateway-{index}" for index in range(gateway_count // 2, gateway_count - 1)]
+    with socket.create_server(("127.0.0.1", 0)) as reserved:
+        address = f"127.0.0.1:{reserved.getsockname()[1]}"
+        for command in (
+            "restore saved.bin --after-disk-loss",
+            "status --wait",
+            f"nodes add -o gateway --address {address} --client-address {address}",
+            f"nodes replace gateway-{gateway_count - 1}",
+            f"nodes revoke gateway-{gateway_count - 1} gateway-{gateway_count}",
+        ):
+            benchmark.measure_command(command)
+    benchmark.stop_nodes(lost)
+    benchmark.measure_command(f"nodes override-quorum --confirm {' '.join(lost)}")
 
 
-def measure_running_cluster(cluster: Path, fleet: Path, repeat_count: int) -> dict[str, list[float]]:
-    client = ApiClient(cluster / "operators/admin/operator.toml", timeout_s=120)
-    run_maskvote("status", "--wait", "--timeout-s", 300, "-c", cluster)
-    enroll = ("sensors", "enroll", fleet, "-o", cluster / "enrolled", "-c", cluster, "--timeout-s", 120)
-    timings = {"maskvote sensors enroll": [measure_s(lambda: run_maskvote(*enroll))]}
-    actions = {  # In this order, the first dashboard request after each commit finds no cached data.
-        "GET /dashboard, first after a commit": lambda: client.send_request(Request("GET", "/dashboard")),
-        "GET /dashboard, again": lambda: client.send_request(Request("GET", "/dashboard")),
-        "GET /v1/status": client.get_status,
-        "GET /v1/configuration": lambda: client.get_json("configuration"),
-        "maskvote status": lambda: run_maskvote("status", "-c", cluster),
-    }
-    for _ in range(repeat_count):
-        client.run_command(Pause())
-        for name, action in actions.items():
-            start_cpu_s = get_cloud_cpu_s(cluster)
-            timings.setdefault(name, []).append(measure_s(action))
-            cpu_s = float(np.subtract(get_cloud_cpu_s(cluster), start_cpu_s).max())
-            timings.setdefault(f"  busiest cloud node's CPU in {name}", []).append(cpu_s)
-    status = client.get_status()
-    print(f"{status.health}: {status.progress}")
-    return timings
-
-
-def main() -> None:
+def run_benchmark() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--sensors", type=int, default=200_000)
     parser.add_argument("--districts", type=int, default=400)
-    parser.add_argument("--repeats", type=int, default=10)
+    parser.add_argument("--gateways", type=int, help="At least 5. Default: one per district.")
+    parser.add_argument("--trace", action="store_true", help="Print the code of the longest stalls.")
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as name:
-        directory = Path(name)
-        (directory / "example").mkdir()
-        write_example(directory / "example", 1, 10, 1)
-        trusted, cluster = directory / "example/trusted/labels.csv", directory / "cluster"
-        sizes = draw_district_sizes(1, options.sensors, options.districts)
-        fleet = write_fleet(directory / "fleet.csv", "s", sizes)
-        init_s = measure_s(lambda: run_maskvote("init", fleet, trusted, "-o", directory / "unused"))
-
-        voters = write_fleet(directory / "voters.csv", "voter", [1] * options.districts)
-        run_maskvote(
-            "init",
-            voters,
-            trusted,
-            "-o",
-            cluster,
-            "--round-period-s",
-            ROUND_PERIOD_S,
-            "--radio-bits-per-second",
-            1e9,
-        )
-        with subprocess.Popen([*MASKVOTE, "start", cluster]) as start:
-            try:
-                timings = {"maskvote init": [init_s]} | measure_running_cluster(
-                    cluster, fleet, options.repeats
-                )
-            finally:
-                start.terminate()
-    for label, values in timings.items():
-        print(f"{label:<68} median {statistics.median(values):6.3f} s; all: {np.round(values, 2).tolist()}")
+    gateway_count = options.gateways or options.districts
+    benchmark = Benchmark(min(0.5, options.sensors / 400_000), options.trace)
+    print("| Command or route | Seconds | Longest stall: on a core, ms | in all, ms | Elections |")
+    with tempfile.TemporaryDirectory() as directory, chdir(directory):
+        sensor_count = create_cluster(benchmark, options.sensors, options.districts, gateway_count)
+        try:
+            benchmark.start_stopped_nodes()
+            measure_operations(benchmark, sensor_count)
+            measure_recovery(benchmark, gateway_count)
+        finally:
+            benchmark.stop_nodes(list(benchmark.processes))
 
 
 if __name__ == "__main__":
-    main()
+    run_benchmark()
