@@ -14,6 +14,7 @@ from maskvote.protocol import coap, oscore
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.coap import Block, Datagram, Message
 from maskvote.protocol.votes import VoteStatus
+from maskvote.training.plan_radio import SESSION_BYTES
 
 # The header, the empty OSCORE option, the inner code, two payload markers and the tag; the token is extra.
 REPLY_OVERHEAD_BYTES = 8 + oscore.TAG_SIZE_BYTES
@@ -21,6 +22,7 @@ BLOCK2_OVERHEAD_BYTES = 1 + messages.ETAG_SIZE_BYTES + 5
 MAX_BURST_PARTIAL_IV_BYTES = 2  # bounds the partial IVs of leading replies, and so their overhead
 # A gap in a session's sequence numbers shows requests that were lost, but occupied the channel.
 MAX_METERED_LOSS_COUNT = 3
+MAX_METERED_DUPLICATE_COUNT = 2  # of one request, since anyone can replay it
 
 _HELLO_OPTIONS = frozenset({coap.URI_HOST, coap.URI_PORT, coap.URI_PATH})
 # Outer copies of inner options are discarded (RFC 8613, 8.2). Outer block transfer is not supported.
@@ -47,6 +49,10 @@ class _Session:
     upload: bytes = b""
     download: Update = NO_UPDATE
     confirmable_exchange: tuple[bytes, bytes] | None = None
+    # The latest request's authentication tag, the size of its exchange so far, and its duplicates.
+    request_tag: bytes = b""
+    exchange_bytes: int = 0
+    duplicate_count: int = 0
 
 
 class _Exchange(msgspec.Struct, gc=False):
@@ -143,6 +149,9 @@ class SensorService:
         if sequence_number <= session.highest_sequence_number:
             # Silence for a non-confirmable duplicate: a second reply would exceed the sensor's reservation.
             self._counters["rejected_replay"] += 1
+            if data.endswith(session.request_tag) and session.duplicate_count < MAX_METERED_DUPLICATE_COUNT:
+                session.duplicate_count += 1
+                self._intake.record_radio_use(sensor_index, 0, session.exchange_bytes)
             if session.confirmable_exchange is not None and session.confirmable_exchange[0] == data:
                 self._send_reply(session.confirmable_exchange[1], address)
             return None
@@ -156,7 +165,10 @@ class SensorService:
             lost_count * (len(data) + coap.DATAGRAM_OVERHEAD_BYTES),
             0 if _is_reply_suppressed(datagram) else listening_bytes,
         )
-        session.highest_sequence_number = sequence_number
+        if session.highest_sequence_number < 0:  # The hello was not authenticated when it arrived.
+            self._intake.record_radio_use(sensor_index, 0, SESSION_BYTES + coap.LISTENING_BYTES)
+        session.highest_sequence_number, session.request_tag = sequence_number, data[-oscore.TAG_SIZE_BYTES :]
+        session.exchange_bytes = session.duplicate_count = 0
         self._sessions[sensor_index] = session
         if self._intake.is_revoked(sensor_index):
             return self._refuse_revoked(sensor_index, plaintext, datagram, address)
@@ -225,9 +237,7 @@ class SensorService:
                 exchange.sensor_index, reply, partial(self._send_vote_status, exchange, echoed)
             )
         elif _is_reply_suppressed(exchange.datagram):
-            self._intake.record_radio_use(
-                exchange.sensor_index, len(exchange.data) + coap.DATAGRAM_OVERHEAD_BYTES
-            )
+            self._meter_exchange(exchange, len(exchange.data) + coap.DATAGRAM_OVERHEAD_BYTES)
         else:
             self._host.call_after_sync(partial(self._send_protected, exchange, reply))
 
@@ -285,7 +295,7 @@ class SensorService:
             ciphertext = session.context.encrypt(exchange.partial_iv, coap.encode_message(block), reply_iv)
             outer = Message(coap.CHANGED, {coap.OSCORE: option}, ciphertext)
             data = coap.encode_message(outer, _encode_reply_header(request, coap.CHANGED))
-            self._intake.record_radio_use(exchange.sensor_index, len(data) + coap.DATAGRAM_OVERHEAD_BYTES)
+            self._meter_exchange(exchange, len(data) + coap.DATAGRAM_OVERHEAD_BYTES)
             self._host.call_after_sync(partial(self._send_reply, data, exchange.address))
             offset += len(block.payload)
         return offset
@@ -340,8 +350,14 @@ class SensorService:
         if request.message_type == coap.CONFIRMABLE:
             session.confirmable_exchange = (exchange.data, data)
         size_bytes = len(exchange.data) + len(data) + 2 * coap.DATAGRAM_OVERHEAD_BYTES
-        self._intake.record_radio_use(exchange.sensor_index, size_bytes)
+        self._meter_exchange(exchange, size_bytes)
         self._send_reply(data, exchange.address)
+
+    def _meter_exchange(self, exchange: _Exchange, size_bytes: int) -> None:
+        """A gateway cannot see duplicated replies, so it assumes as many as of their request."""
+        session = exchange.session
+        session.exchange_bytes += size_bytes
+        self._intake.record_radio_use(exchange.sensor_index, size_bytes, session.duplicate_count * size_bytes)
 
     def _send_reply(self, data: bytes, address: Any) -> None:
         self._counters["radio_datagrams"] += 1
