@@ -1,3 +1,5 @@
+import re
+
 import numpy as np
 import pytest
 
@@ -35,9 +37,17 @@ def test_omitted_settings_fit_any_fleet(seed):
         max_datagram_bytes=int(rng.choice([64, 222, 1024])),
     )
     cohort_size = [None, 20, 1000][seed % 3]
+    if planner.min_rollout_s > 11 * 3600:
+        with pytest.raises(InputError, match="a release would take"):
+            planner.choose_valid_schedule(None, None, cohort_size)
+        return
     schedule = planner.choose_valid_schedule([None, 5, 1000][seed // 3 % 3], None, cohort_size)
     assert planner.estimate_cost(schedule).vote_occupancy <= MAX_OCCUPANCY
-    assert planner.build_cohort(schedule, 1).plan.max_sleep_s <= 12 * 3600
+    assert (
+        planner.estimate_cost(schedule).rollout_s
+        <= planner.build_cohort(schedule, 1).plan.max_sleep_s
+        <= 12 * 3600
+    )
     assert cohort_size in (None, schedule.cohort_size)
 
 
@@ -93,3 +103,15 @@ def test_the_description_has_the_duration_the_radio_and_the_channel():
     lines = describe_plan(planner, planner.choose_valid_schedule(12, 600, 100)).splitlines()
     assert lines[0].startswith("Plan: 12 rounds of 600 s, each inviting 100 of 1,000 sensors")
     assert "training 2.0 h" in lines[1] and "s on average" in lines[2] and "% in the rollout" in lines[3]
+
+
+@pytest.mark.parametrize("period_s", [None, 3600, 86400])
+def test_a_rollout_beyond_the_longest_sleep_is_refused_with_a_size_that_fits(period_s):
+    with pytest.raises(InputError, match="to reach the 250,000 sensors of gateway 1") as refusal:
+        create_planner([10, 250_000]).choose_valid_schedule(None, period_s, None)
+    max_count = int(re.search(r"at most ([\d,]+)", str(refusal.value))[1].replace(",", ""))
+    planner = create_planner([10, max_count])
+    schedule = planner.choose_valid_schedule(None, period_s, None)
+    assert planner.estimate_cost(schedule).rollout_s <= planner.build_cohort(schedule, 1).plan.max_sleep_s
+    with pytest.raises(InputError, match="a release would take"):
+        create_planner([10, max_count + 1]).validate_schedule(schedule)

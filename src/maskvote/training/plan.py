@@ -101,6 +101,11 @@ class Planner:
         """The time over which a whole fleet's first contacts must be spread."""
         return self._compute_busiest_airtime_s(self.airtimes.first_contact_s) / FIRST_CONTACT_OCCUPANCY
 
+    @property
+    def min_rollout_s(self) -> float:
+        """The time in which the busiest channel carries a release to all of its sensors."""
+        return self._compute_busiest_airtime_s(self.airtimes.release_s) / ROLLOUT_OCCUPANCY
+
     def choose_schedule(
         self, round_count: int | None, round_period_s: float | None, cohort_size: int | None
     ) -> Schedule:
@@ -132,8 +137,7 @@ class Planner:
 
     def compute_poll_interval_s(self, round_period_s: float) -> float:
         """Return the longest sleep, which is also the time in which a release reaches the fleet."""
-        rollout_s = self._compute_busiest_airtime_s(self.airtimes.release_s) / ROLLOUT_OCCUPANCY
-        interval_s = max(rollout_s, min(POLL_INTERVAL_PERIODS * round_period_s, POLL_INTERVAL_S))
+        interval_s = max(self.min_rollout_s, min(POLL_INTERVAL_PERIODS * round_period_s, POLL_INTERVAL_S))
         return min(interval_s, MAX_POLL_INTERVAL_S)
 
     def build_cohort(self, schedule: Schedule, key: int) -> Cohort:
@@ -147,7 +151,7 @@ class Planner:
         channel_votes = float(sum_channel_loads(votes.sum(1), self.district_gateways)[0].max())
         training_s, interval_s = schedule.round_count * period_s, self.compute_poll_interval_s(period_s)
         release_airtime_s = self._compute_busiest_airtime_s(airtimes.release_s)
-        rollout_s = max(interval_s, release_airtime_s / ROLLOUT_OCCUPANCY)
+        rollout_s = max(interval_s, self.min_rollout_s)
         fixed_s = airtimes.first_contact_s + airtimes.poll_s * training_s / interval_s + airtimes.release_s
         max_share = float(shares[self.cell_sizes > 0].max(initial=0))
         hourly_rounds = min(schedule.round_count, math.ceil(3600 / period_s))
@@ -165,6 +169,18 @@ class Planner:
             release_airtime_s / rollout_s,
         )
 
+    def validate_rollout(self) -> None:
+        """Raise InputError unless a release reaches every sensor within one poll interval (P10)."""
+        if self.min_rollout_s > MAX_POLL_INTERVAL_S:
+            sizes = self._channel_sizes[0]
+            gateway, max_count = self.district_gateways[int(sizes.argmax())][0], int(sizes.max())
+            raise InputError(
+                f"a release would take {_format_duration(self.min_rollout_s)} to reach the {max_count:,} "
+                f"sensors of gateway {gateway}, and may take {_format_duration(MAX_POLL_INTERVAL_S)}; give a "
+                f"gateway at most {int(max_count * MAX_POLL_INTERVAL_S / self.min_rollout_s):,} sensors, or "
+                "use more radio channels"
+            )
+
     def validate_schedule(self, schedule: Schedule) -> None:
         """Raise InputError if the schedule overloads a channel or exceeds the sensors' budget."""
         estimate, budget_s = self.estimate_cost(schedule), self.radio.seconds_per_hour
@@ -173,6 +189,7 @@ class Planner:
                 f"one wake takes {max(self.airtimes):.3g} s at {self.radio.bits_per_second:g} bit/s, "
                 f"more than the budget of {budget_s:g} s per hour; use a faster radio or a narrower network"
             )
+        self.validate_rollout()
         invited_count = min(schedule.cohort_size, self.sensor_count)
         fitted_count = round(float((self._allocate_shares(schedule) * self.cell_sizes).sum()))
         if estimate.vote_occupancy > MAX_OCCUPANCY:
