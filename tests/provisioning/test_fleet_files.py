@@ -107,3 +107,29 @@ def test_arbitrary_cells_give_a_consistent_fleet_or_an_input_error(tmp_path, row
         assert {district.name for district in build_districts(fleet)} == set(fleet.districts)
     with pytest.raises(InputError):
         read_nodes_file(write_file(tmp_path, NODES + text), 1)
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        ("Harbor", "Harbor."),
+        ("Harbor", "\uff28arbor"),
+        ("Harbor", "Har\u200bbor"),
+        ("Old Town", "old_town"),
+        ("7", "007"),
+    ],
+)
+def test_two_spellings_of_a_district_are_refused(tmp_path, first, second):
+    path = tmp_path / "fleet.csv"
+    for earlier, existing in ((first, []), ("other", [first])):
+        path.write_text(f"sensor_id,district_id\na,{earlier}\nb,{second}\n", encoding="utf-8")
+        with pytest.raises(InputError, match=f"line 3: .* differs from district '{first}'"):
+            read_fleet_file(path, existing)
+    assert read_fleet_file(path, [first, second]).districts[1] == second
+
+
+def test_similar_district_codes_stay_distinct(tmp_path):
+    names, path = ["1.11", "11.1", "111", "1.1", "1.01", "A", "A+", "\u00c5"], tmp_path / "fleet.csv"
+    rows = "".join(f"s{index},{name}\n" for index, name in enumerate(names))
+    path.write_text(f"sensor_id,district_id\n{rows}", encoding="utf-8")
+    assert read_fleet_file(path).districts == names

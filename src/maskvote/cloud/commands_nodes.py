@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import msgspec
 
 from maskvote.cloud import commands
+from maskvote.cloud.district_names import find_respelled_district
 from maskvote.cloud.operators import CloudRegistry
 from maskvote.errors import InputError
 from maskvote.protocol.keys import (
@@ -22,7 +23,9 @@ def assign_districts(
     topology: Topology, assignments: Sequence[commands.DistrictAssignment], may_reassign: bool
 ) -> Topology:
     """Create the districts that do not exist. An existing one changes its gateways only if `may_reassign`."""
-    commands.validate_names([assignment.name for assignment in assignments])
+    commands.validate_names(names := [assignment.name for assignment in assignments])
+    if respelled := find_respelled_district([district.name for district in topology.districts], names):
+        raise InputError("district {!r} {}".format(*respelled))
     districts = {district.name.casefold(): district for district in topology.districts}
     for assignment in assignments:
         existing = districts.get(assignment.name.casefold())
@@ -101,7 +104,7 @@ def enroll_node(topology: Topology, anchor: TrustAnchor, command: commands.Enrol
 def adopt_cloud_registry(topology: Topology, anchor: TrustAnchor, clouds: CloudRegistry | None) -> Topology:
     if clouds is None or clouds.key_set.generation <= topology.key_set.generation:
         return topology
-    if not is_key_set_valid(anchor, clouds.key_set):
+    if not clouds.is_valid(anchor):
         raise InputError("clouds.key_set is not signed by this cluster's root key")
     records = tuple(
         NodeRecord(node.address, node.client_address, node.generation, public_key=public_key)

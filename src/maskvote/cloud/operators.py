@@ -7,7 +7,7 @@ import msgspec
 
 from maskvote.errors import InputError
 from maskvote.protocol.config import Address
-from maskvote.protocol.keys import Identity, KeySet
+from maskvote.protocol.keys import Identity, KeySet, TrustAnchor, is_key_set_valid
 
 OPERATIONS_PART = "operations"
 # Only cloud certificates carry this DNS name, so a client's host-name check refuses a gateway's certificate.
@@ -54,6 +54,11 @@ class CloudRegistry(msgspec.Struct, frozen=True, kw_only=True):
     format: Literal[1] = 1
     key_set: KeySet
     nodes: tuple[CloudRecord, CloudRecord, CloudRecord]
+
+    def is_valid(self, anchor: TrustAnchor) -> bool:
+        """Each replacement raises the signed generation, which thus bounds the nodes' unsigned ones."""
+        replacement_count = sum(node.generation for node in self.nodes)
+        return replacement_count <= self.key_set.generation and is_key_set_valid(anchor, self.key_set)
 
 
 class Operations(msgspec.Struct, frozen=True):

@@ -18,6 +18,7 @@ CLUSTER_ID_SIZE_BYTES = 16
 FLEET_SECRET_SIZE_BYTES = 32
 PAIR_KEY_SIZE_BYTES = 16
 SIGNATURE_SIZE_BYTES = 64
+ROOT_NAME_PREFIX = "maskvote root "  # The cluster's ID follows.
 
 Role = Literal["cloud", "gateway"]
 
@@ -107,6 +108,13 @@ class TrustAnchor:
 
     cluster_id: bytes
     root_public_key: bytes
+
+
+def read_anchor(root_certificate: x509.Certificate) -> TrustAnchor:
+    """Raise ValueError unless it is a cluster's root certificate."""
+    (name,) = root_certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
+    cluster_id = bytes.fromhex(str(name.value).removeprefix(ROOT_NAME_PREFIX))
+    return TrustAnchor(cluster_id, read_public_key(root_certificate))
 
 
 class KeySet(msgspec.Struct, frozen=True, array_like=True):

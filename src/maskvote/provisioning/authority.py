@@ -26,6 +26,7 @@ from maskvote.protocol.config import load_config
 from maskvote.protocol.keys import (
     CLUSTER_ID_SIZE_BYTES,
     FLEET_SECRET_SIZE_BYTES,
+    ROOT_NAME_PREFIX,
     Identity,
     TrustAnchor,
     read_identity,
@@ -74,7 +75,7 @@ def create_authority(
     digest = hashlib.sha256(fleet_secret).hexdigest()
     config = AuthorityConfig(1, cluster_id, cloud_overrides, gateway_overrides, digest)
     key = Ed25519PrivateKey.generate()
-    subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"maskvote root {config.cluster_id}")])
+    subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, ROOT_NAME_PREFIX + config.cluster_id)])
     certificate = (
         _start_certificate(subject, subject, key.public_key(), ROOT_VALIDITY_DAYS)
         .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from maskvote.cloud.commands import MAX_DISTRICT_COUNT, MAX_GATEWAY_COUNT, MAX_SENSOR_COUNT
+from maskvote.cloud.district_names import find_respelled_district
 from maskvote.errors import InputError
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name, get_gateway_name
 from maskvote.provisioning.addresses import NodeAddresses, find_address_problem
@@ -40,6 +41,8 @@ def read_fleet_file(path: Path, existing_districts: Collection[str] = ()) -> Fle
     table.require_unique("sensor_id", sensors)
     if (district_count := len(set(districts))) > MAX_DISTRICT_COUNT:
         raise InputError(f"{path}: {district_count} districts exceed the limit of {MAX_DISTRICT_COUNT}")
+    if respelled := find_respelled_district(existing_districts, dict.fromkeys(districts)):
+        raise table.create_error(districts.index(respelled[0]), "district_id", respelled[1])
     primaries, standbys = (_read_gateway_column(table, column, districts) for column in GATEWAY_COLUMNS)
     if not primaries and not standbys:
         return FleetFile(path, sensors, districts, {})

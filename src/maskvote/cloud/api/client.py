@@ -20,7 +20,7 @@ from maskvote.cloud.commands import Command, CommandRequest, CommandResult
 from maskvote.cloud.operators import CLOUD_SERVER_NAME
 from maskvote.errors import InputError, StalledError
 from maskvote.protocol.config import Address, load_config, split_address
-from maskvote.protocol.keys import Identity, read_identity
+from maskvote.protocol.keys import Identity, TrustAnchor, read_anchor, read_identity
 
 DEFAULT_TIMEOUT_S = 20.0
 CONNECT_TIMEOUT_S = 2.0
@@ -63,15 +63,21 @@ class ApiClient:
     def __init__(self, config_file: Path, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
         config = load_config(config_file, OperatorConfig)
         self.config_file, self.timeout_s = config_file, timeout_s
-        self.known_clouds = KnownClouds(config_file.parent)
+        self._root_certificate_file = config.root_certificate_file
+        anchor = self.load_credential(config.certificate_file, config.private_key_file)
+        self.known_clouds = KnownClouds(config_file.parent, anchor)
         self.addresses = list(dict.fromkeys([*config.api_addresses, *self.known_clouds.list_addresses()]))
+
+    def load_credential(self, certificate_file: Path, private_key_file: Path) -> TrustAnchor:
+        """Present this certificate in all later requests. Return the anchor that verifies the nodes."""
         self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._context.minimum_version = ssl.TLSVersion.TLSv1_3
         try:
-            self._context.load_verify_locations(config.root_certificate_file)
-            self._context.load_cert_chain(config.certificate_file, config.private_key_file)
-        except OSError as error:
-            raise InputError(f"{config_file}: cannot load the key and certificates: {error}") from error
+            self._context.load_verify_locations(self._root_certificate_file)
+            self._context.load_cert_chain(certificate_file, private_key_file)
+            return read_anchor(x509.load_pem_x509_certificate(self._root_certificate_file.read_bytes()))
+        except (OSError, ValueError) as error:
+            raise InputError(f"{self.config_file}: cannot load the key and certificates: {error}") from error
 
     def get_view(self, path: str, view_type: type[ViewT], query: Query | None = None) -> ViewT:
         self.select_node()
@@ -112,7 +118,10 @@ class ApiClient:
                 reasons[address] = str(error)
                 continue
             status = msgspec.json.decode(reply, type=Status)
-            self.known_clouds.update_registry(status.cloud_registry)
+            if not status.cloud_registry.is_valid(self.known_clouds.anchor):
+                reasons[address] = "this cluster's root key did not sign its cloud_registry"
+                continue
+            self.known_clouds.update_registry(status.cloud_registry, identity)
             answers[address] = identity, status
             answers = {
                 source: answer

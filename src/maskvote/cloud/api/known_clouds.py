@@ -8,7 +8,7 @@ import msgspec
 from maskvote.atomic_files import write_file
 from maskvote.cloud.operators import CloudRegistry
 from maskvote.errors import InputError
-from maskvote.protocol.keys import Identity, get_cloud_name
+from maskvote.protocol.keys import Identity, TrustAnchor, get_cloud_name
 
 FILE_NAME = "known-clouds.json"
 
@@ -16,21 +16,24 @@ FILE_NAME = "known-clouds.json"
 class KnownClouds:
     """`registry` is None until a cloud node has been replaced. Its generation never decreases."""
 
-    def __init__(self, bundle_directory: Path) -> None:
-        self.path = bundle_directory / FILE_NAME
+    def __init__(self, bundle_directory: Path, anchor: TrustAnchor) -> None:
+        self.path, self.anchor = bundle_directory / FILE_NAME, anchor
         self.registry = self._read_registry()
 
-    def update_registry(self, offered: CloudRegistry) -> None:
-        if offered.key_set.generation <= _get_generation(self.registry):
-            return
-        self.registry = max(self._read_registry(), offered, key=_get_generation)
-        # A read-only bundle still works, but then each command has to learn the replacement again.
-        with suppress(InputError):
-            write_file(self.path, msgspec.json.encode(self.registry), is_private=True)
+    def update_registry(self, offered: CloudRegistry, source: Identity) -> None:
+        """The root's signature does not cover the addresses, so `source` must hold one of the signed keys."""
+        is_newer = offered.key_set.generation > _get_generation(self.registry)
+        if is_newer and source.public_key in offered.key_set.public_keys and offered.is_valid(self.anchor):
+            self.registry = max(self._read_registry(), offered, key=_get_generation)
+            # A read-only bundle still works, but then each command has to learn the replacement again.
+            with suppress(InputError):
+                write_file(self.path, msgspec.json.encode(self.registry), is_private=True)
 
     def is_replaced(self, identity: Identity) -> bool:
-        return self.registry is not None and any(
-            identity.name == get_cloud_name(index) and identity.generation < record.generation
+        if self.registry is None or identity.public_key in self.registry.key_set.public_keys:
+            return False
+        return any(
+            identity.name == get_cloud_name(index) and identity.generation <= record.generation
             for index, record in enumerate(self.registry.nodes)
         )
 
@@ -41,11 +44,14 @@ class KnownClouds:
 
     def _read_registry(self) -> CloudRegistry | None:
         try:
-            return msgspec.json.decode(self.path.read_bytes(), type=CloudRegistry)
+            registry = msgspec.json.decode(self.path.read_bytes(), type=CloudRegistry)
+            if not registry.is_valid(self.anchor):
+                raise ValueError("this cluster's root key did not sign it")
         except FileNotFoundError:
             return None
         except (OSError, ValueError, RecursionError) as error:
             raise InputError(f"{self.path}: {error}; delete the file to learn its content again") from error
+        return registry
 
 
 def _get_generation(registry: CloudRegistry | None) -> int:
