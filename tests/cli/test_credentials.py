@@ -5,10 +5,11 @@ import datetime
 import json
 import shutil
 from contextlib import contextmanager
+from functools import partial
 
 import pytest
 
-from maskvote.cloud.api.client import ApiClient
+from maskvote.cloud.api.client import ApiClient, Request
 from maskvote.errors import InputError, StalledError
 from maskvote.protocol.config import read_toml
 from maskvote.protocol.keys import Identity, derive_pair_key
@@ -184,7 +185,7 @@ def test_no_file_of_a_cloud_node_or_backup_holds_a_sensors_key(cluster, tmp_path
     assert find_secrets(cluster.directory.glob("nodes/gateway-2/**/*")) == [False, False, True]
 
 
-def test_restore_enrolls_its_caller_and_names_a_gateway_that_is_newer_than_the_backup(cluster, tmp_path):
+def test_restore_needs_a_listed_credential_or_the_root_key_and_names_a_newer_gateway(cluster, tmp_path):
     revoked, later = tmp_path / "revoked", tmp_path / "later"
     cluster.run("operators", "issue", "revoked", "-o", revoked, *ADMINISTRATOR)
     cluster.run("operators", "revoke", "revoked")
@@ -199,10 +200,16 @@ def test_restore_enrolls_its_caller_and_names_a_gateway_that_is_newer_than_the_b
         shutil.rmtree(cluster.directory / "nodes" / name / "state")
         cluster.start_node(name)
     arguments = ("restore", tmp_path / "backup", "--after-disk-loss")
-    with pytest.raises(InputError, match="'revoked' is revoked"):
-        wait_until(lambda: cluster.run(*arguments, credentials=revoked), "a refusal")
-    wait_until(lambda: cluster.run(*arguments, credentials=later), "a restore")
-    assert is_accepted(cluster, later)
+    for bundle in (revoked, later):
+        with pytest.raises(InputError, match="no cloud node's log lists this credential"):
+            wait_until(partial(cluster.run, *arguments, credentials=bundle), "a refusal")
+        with pytest.raises(StalledError):
+            request = Request("POST", "/v1/recovery", body=(tmp_path / "backup").read_bytes())
+            ApiClient(bundle / "operator.toml", timeout_s=0).send_request(request)
+    authority = ("--authority", cluster.directory / "authority")
+    wait_until(lambda: cluster.run(*arguments, *authority, credentials=later), "a restore")
+    assert cluster.run_json("audit")[-1]["operator"] == "root key"
+    assert not is_accepted(cluster, later) and not is_accepted(cluster, revoked)
     cluster.wait_for_nodes()
     cluster.wait_for_status(lambda status: "`nodes replace`): gateway-1" in status.reason)
     wait_until(lambda: cluster.is_sensor_served(cluster.directory / "sensors/s1-0.toml"), "the held keys")

@@ -2,7 +2,13 @@
 
 from itertools import pairwise
 
+import pytest
+from msgspec.structs import replace
+
 from maskvote.cloud import commands
+from maskvote.cloud.state import Change
+from maskvote.errors import InputError
+from maskvote.training.plan_radio import RadioSettings
 from tests.cloud.cluster_harness import Cluster
 from tests.simulation.deterministic.scenarios import commit_rounds
 
@@ -43,3 +49,20 @@ def test_schedule_that_is_shortened_below_its_step_ends_with_a_release_verdict()
     cluster.scheduler.run_for(2)
     assert not cluster.state.version.is_training
     assert [record.gate.version_number for record in cluster.log.records.values() if record.gate] == [3]
+
+
+def test_enrollment_beyond_a_gateways_rollout_capacity_is_refused():
+    cluster = Cluster()
+    parameters = replace(cluster.state.next_parameters, radio=RadioSettings(bits_per_second=100))
+    cluster.leader.submit_change(lambda _: Change({"next_parameters": parameters}), lambda _: None)
+    names, district = [f"new-{index}" for index in range(2000)], cluster.state.topology.districts[0].name
+    with pytest.raises(InputError, match="to reach the 2,001 sensors of gateway 0"):
+        cluster.run_command(commands.EnrollSensors(names, [district] * len(names)))
+    assert cluster.state.next_fleet.sensor_count == 3
+
+
+def test_new_district_that_respells_another_is_refused():
+    cluster = Cluster()
+    name = cluster.state.topology.districts[0].name
+    with pytest.raises(InputError, match=f"differs from district '{name}' only in punctuation"):
+        cluster.run_command(commands.AssignDistrict(commands.DistrictAssignment(f"{name}.", 0, 1)))

@@ -1,8 +1,10 @@
 """Releases and versions after a restore from disk loss, and after compaction."""
 
 import pytest
+from msgspec.structs import replace
 
 from maskvote.cloud import commands, releaser
+from maskvote.cloud.api.status import build_status
 from maskvote.cloud.state import Change
 from maskvote.consensus.backup import decode_snapshot
 from maskvote.simulation.deterministic.operator_client import OperatorClient
@@ -67,3 +69,41 @@ def test_paused_version_can_be_released_after_its_entry_is_compacted():
     wait_until(cluster, lambda: cluster.state.find_version_record(number) is None, "the compaction")
     cluster.run_command(commands.RollBack(number))
     wait_for_rollout(cluster, number + 1)
+
+
+def create_cluster_with_lost_releases(monkeypatch):
+    """Return the cluster and a backup from before its two releases. Gateway 0 holds the first of them."""
+    monkeypatch.setattr(releaser, "compute_release", ScriptedGate())
+    cluster = Cluster()
+    backup = decode_snapshot(b"".join(cluster.leader.log.export_snapshot()))
+    wait_for_rollout(cluster, number := finish_schedule(cluster))
+    cluster.gateways[0].kill()
+    cluster.run_command(commands.RollBack(1))
+    cluster.scheduler.run_for(5)
+    assert cluster.state.release.number == number + 1
+    return cluster, backup
+
+
+def test_restore_without_a_release_adopts_the_latest_one_of_the_fleet(monkeypatch):
+    cluster, backup = create_cluster_with_lost_releases(monkeypatch)
+    expected = cluster.state.release
+    restore_after_disk_loss(cluster, backup)
+    wait_until(cluster, lambda: cluster.state.release == expected, "the adoption")
+    assert build_status(cluster.leader).progress.released_version == expected.number
+    wait_for_rollout(cluster, expected.number)
+    state = cluster.state
+    parts = map(state.log.get_part, ("learning", "trusted"))
+    cluster.run_command(commands.Restore(state.version.number, *parts))
+    assert cluster.state.release.publication == expected.publication
+
+
+def test_release_with_a_forged_mask_is_not_adopted(monkeypatch):
+    cluster, backup = create_cluster_with_lost_releases(monkeypatch)
+    expected_number = cluster.state.release.number - 1
+    for gateway in cluster.gateways[1:]:
+        held = gateway.node._held
+        held.release = replace(held.release, release=replace(held.release.release, novelty=b"forged"))
+    restore_after_disk_loss(cluster, backup)
+    cluster.scheduler.run_for(5)
+    assert cluster.leader.host.counters["rejected_release_offer"] > 0
+    assert cluster.state.release.number == expected_number

@@ -56,7 +56,7 @@ def check_field_reports(data):
     overview = queries.build_field_overview(snapshot, 10)
     assert msgspec.json.decode(msgspec.json.encode(overview), type=type(overview)) == overview
     list_alarm_cells(overview.alarms)
-    queries.list_alarm_events(snapshot, 10)
+    list(queries.list_alarm_events(snapshot, 10))
     model = Model(state.parameters.settings, state.release.publication, state.release.number)
     calibration.derive_policy(
         tables.AlarmPolicy(100), snapshot.statuses, snapshot.labels, model, state.trusted.features[:2]
@@ -80,7 +80,9 @@ def check_label_imports(data):
         ranges = commands.LabelRanges(starts_s, ends_s, [value % 3 for value in values])
         command = commands.ImportLabels(["ab"[sensor % 2] for sensor in sensors], ranges)
         try:
-            resolved = label_import._resolve_import(command, held, ["a", "b"], {"a": 0, "b": 1})
+            resolved = label_import.resolve_rows(
+                label_import.build_label_rows(command, {"a": 0, "b": 1}), held, ["a", "b"]
+            )
         except InputError:
             continue
         for sensor, start_s, end_s, value in rows:

@@ -76,6 +76,13 @@ def run_until_commit(job, commit_number):
     job()
 
 
+def wait_for_secret_deletion(cluster):
+    jobs = local_cluster.list_node_jobs(cluster.directory)
+    files = [jobs[name].args[0].fleet_secret_file for name in CLOUDS]
+    wait_until(lambda: not any(file.exists() for file in files), "the deletion of each fleet.secret")
+    assert (cluster.directory / "authority/fleet.secret").exists()
+
+
 def test_training_goes_on_after_a_crash_at_each_step_of_the_migrations(cluster):
     jobs = local_cluster.list_node_jobs(cluster.directory)
     first_sensor, *other_sensors = sorted(cluster.directory.glob("sensors/*.toml"))
@@ -99,11 +106,9 @@ def test_training_goes_on_after_a_crash_at_each_step_of_the_migrations(cluster):
     cluster.wait_for_round(counted_votes=ACTIVE_SENSOR_COUNT)
     cluster.assert_history_is_kept()
 
-    cluster.wait_for_status(lambda status: "delete fleet.secret" in status.reason)
+    wait_for_secret_deletion(cluster)
     del jobs["sensor"]
     cluster.kill_nodes(*jobs)
-    for path in cluster.directory.glob("nodes/*/fleet.secret"):
-        path.unlink()
     shutil.rmtree(cluster.directory / "nodes/gateway-1.1/state")
     for name in jobs:
         cluster.start_node(name)
@@ -130,6 +135,7 @@ def test_training_goes_on_and_the_backup_restores(cluster, fixture_directory):
     cluster.run("restore", fixture_directory / "cluster.backup")
     cluster.wait_for_round(counted_votes=ACTIVE_SENSOR_COUNT)
 
+    wait_for_secret_deletion(cluster)
     cluster.kill_nodes(*CLOUDS)
     for state_directory in cluster.directory.glob("nodes/cloud-*/state"):
         shutil.rmtree(state_directory)

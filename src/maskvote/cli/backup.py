@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from maskvote.cli.operator_options import ChangeSession, Session
+from maskvote.cli.operator_options import AuthorityOption, ChangeSession, Session
 from maskvote.cli.output import print_json
 from maskvote.errors import InputError, StalledError
 from maskvote.time_format import format_time
@@ -52,6 +52,7 @@ def run_restore_command(
             "--after-disk-loss", help="All three cloud disks are lost: rebuild the log and the registry too."
         ),
     ] = False,
+    authority: AuthorityOption = None,
 ) -> None:
     """Publish a backup's training state as a new version. No version number is used twice."""
     from maskvote.cloud.api.backup import BACKUP_FORMAT
@@ -61,6 +62,7 @@ def run_restore_command(
     backup = BACKUP_FORMAT.decode_body(data, file)
     origin = f"It continues from version {backup.version}, saved at {format_time(backup.time_s)}."
     if after_disk_loss:
+        select_recovery_credential(session, authority)
         _restore_log(session, data)
         return
     status = session.client.get_status()
@@ -69,6 +71,32 @@ def run_restore_command(
     if backup.cluster_id.hex() != (cluster_id := session.get_registry().cluster_id):
         raise InputError(f"{file}: the backup is of cluster {backup.cluster_id.hex()}, not {cluster_id}")
     session.commit_command(Restore(backup.version, backup.learning, backup.trusted), origin)
+
+
+def select_recovery_credential(session: Session, authority: Path | None) -> None:
+    """Present the root key if no cloud node's log lists the operator, as after the loss of all disks."""
+    from maskvote.cloud.api.client import Request
+
+    client = session.client
+    try:
+        client.send_request(Request("GET", "/v1/status", {"confirm": 0}))
+    except StalledError:  # The recovery reports the unreachable nodes.
+        return
+    if any(map(client.get_node_status, client.addresses)):
+        return
+    try:
+        directory = session.find_authority(authority)
+        client.load_credential(directory / "root.crt", directory / "root.key")
+    except InputError as error:
+        raise InputError(
+            f"no cloud node's log lists this credential, so the recovery needs the root key "
+            f"(--authority DIR): {error}"
+        ) from error
+    print(
+        "No cloud node's log lists this credential, so the root key is used. If the restored log lacks it "
+        "too, run `maskvote operators recover`.",
+        file=sys.stderr,
+    )
 
 
 def _restore_log(session: ChangeSession, data: bytes) -> None:

@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from maskvote.cli.backup import commit_recovery
+from maskvote.cli.backup import commit_recovery, select_recovery_credential
 from maskvote.cli.operator_options import AuthorityOption, ChangeSession, CsvOption, Session
 from maskvote.cli.output import format_cell, print_structs
 from maskvote.errors import InputError, StalledError
@@ -77,6 +77,7 @@ def run_override_command(
     session: ChangeSession,
     gateways: GatewaysArgument,
     confirm: Annotated[bool, typer.Option("--confirm", help="The gateways are permanently lost.")] = False,
+    authority: AuthorityOption = None,
 ) -> None:
     """Revoke lost gateways when too few remain for a quorum."""
     from maskvote.cloud.api.recovery_client import OverrideRequest
@@ -87,6 +88,7 @@ def run_override_command(
             "an override revokes these gateways without their quorum; while it runs, the log survives only "
             "one old or empty cloud disk. If they are permanently lost, add --confirm"
         )
+    select_recovery_credential(session, authority)
     commit_recovery(session, OverrideRequest(gateways=indexes), f"Gateways revoked: {len(indexes)}.")
     _report_health(session)
 

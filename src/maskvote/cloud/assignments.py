@@ -49,6 +49,13 @@ def get_assignment_digest(state: ClusterState, gateway: int, generation: int) ->
 
 
 def build_assignment(state: ClusterState, gateway: int, generation: int) -> Assignment:
+    cache: dict[tuple[int, int], Assignment] = state.compute_cached("assignments", ASSIGNMENT_PARTS, dict)
+    if (gateway, generation) not in cache:
+        cache[gateway, generation] = _derive_assignment(state, gateway, generation)
+    return cache[gateway, generation]
+
+
+def _derive_assignment(state: ClusterState, gateway: int, generation: int) -> Assignment:
     keys = get_sealed_keys(state, gateway, generation)
     topology, districts = state.topology, []
     for index in list_gateway_districts(state, gateway):

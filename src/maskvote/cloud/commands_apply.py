@@ -1,7 +1,8 @@
 """Turns an operator's command into the content of one log entry."""
 
 import hashlib
-from typing import Any, assert_never
+from collections.abc import Callable
+from typing import Any, NamedTuple, assert_never
 
 import msgspec
 import numpy as np
@@ -34,6 +35,13 @@ class RepeatedCommandError(InputError):
         self.entry_index = entry_index
 
 
+class PreparedCommand(NamedTuple):
+    """The result of build_command_record, and an equivalent of build_command_parts."""
+
+    record: CommandRecord
+    build_parts: Callable[[ClusterState], Parts]
+
+
 def get_operations(state: ClusterState) -> Operations:
     return state.read_part(OPERATIONS_PART, Operations)
 
@@ -45,6 +53,7 @@ def build_command_change(
     request: commands.CommandRequest,
     now_s: float,
     is_restore: bool = False,
+    prepared: PreparedCommand | None = None,
 ) -> Change:
     """Raise InputError if the command is invalid in `state`; nothing has changed then."""
     operations = get_operations(state)
@@ -57,7 +66,8 @@ def build_command_change(
         )
     if not operations.is_authorized(operator):
         raise InputError(f"the credential of operator {operator.name!r} is revoked")
-    parts = _build_parts(state, anchor, request.command)
+    parts = prepared.build_parts(state) if prepared else build_command_parts(state, anchor, request.command)
+    commands_fleet.validate_rollout(state, parts)
     learning, next_fleet = parts.get("learning"), parts.get("next_fleet")
     next_parameters = parts.get("next_parameters")
     has_pending_strata = (
@@ -81,7 +91,7 @@ def build_command_change(
         operations.command_indexes | {request.command_id: state.log.next_index},
         operations.radio_budget,
     )
-    return Change(parts, command=build_command_record(operator, request))
+    return Change(parts, command=prepared.record if prepared else build_command_record(operator, request))
 
 
 def _revokes_gateway_key(state: ClusterState, topology: object) -> bool:
@@ -118,7 +128,7 @@ def build_command_record(operator: Operator, request: commands.CommandRequest) -
     return CommandRecord(request.command_id, operator.name, action, arguments, digest)
 
 
-def _build_parts(state: ClusterState, anchor: TrustAnchor, command: commands.Command) -> Parts:
+def build_command_parts(state: ClusterState, anchor: TrustAnchor, command: commands.Command) -> Parts:
     """Return the changed parts. A "learning" part is published as a new version."""
     match command:
         case commands.Pause() | commands.Resume():

@@ -12,6 +12,7 @@ from maskvote.cloud import commands
 from maskvote.cloud.commands_nodes import assign_districts
 from maskvote.cloud.state import ClusterState
 from maskvote.errors import InputError
+from maskvote.protocol.cohorts import create_planner
 from maskvote.protocol.registry import Fleet, Topology
 
 MAX_KEY_GENERATION = 2**16 - 1
@@ -93,6 +94,18 @@ def rotate_sensor_keys(state: ClusterState, names: Sequence[str]) -> dict[str, o
         raise InputError(f"sensor {name!r} has reached the last key generation, {MAX_KEY_GENERATION}")
     generations[indexes] += 1
     return _replace_fields(state.next_fleet, key_generations=generations.tobytes())
+
+
+def validate_rollout(state: ClusterState, parts: dict[str, object]) -> None:
+    """Refuse `parts` that slow the rollout beyond its limit. An overloaded cluster may still improve."""
+    fleet, topology = parts.get("next_fleet", state.next_fleet), parts.get("topology", state.topology)
+    assert isinstance(fleet, Fleet) and isinstance(topology, Topology)
+    if fleet is not state.next_fleet or topology is not state.topology:
+        settings, radio = state.next_parameters.settings, state.next_parameters.radio
+        planner = create_planner(settings, radio, fleet, topology.districts)
+        previous = create_planner(settings, radio, state.next_fleet, state.topology.districts)
+        if planner.min_rollout_s > previous.min_rollout_s:
+            planner.validate_rollout()
 
 
 def _replace_fields(fleet: Fleet, **fields: bytes) -> dict[str, object]:

@@ -110,7 +110,10 @@ def restore_version(state: ClusterState, learning: LearningState, version_number
     earlier = max((deployed for deployed in deployed_numbers if deployed < version_number), default=0)
     release = _find_deployed_release(state, version_number) or _find_deployed_release(state, earlier)
     if release is not None:
-        source = find_version(state, release.number).publication
+        try:
+            source = find_version(state, release.number).publication
+        except InputError:  # The release was adopted from the gateways, after the loss of its version.
+            source = learning.publication
         return {"learning": learning, **release_again(state, release, source, number)}
     jobs = [job for job in state.release_jobs if job.is_forced]
     if learning.is_finished:

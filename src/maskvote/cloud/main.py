@@ -1,20 +1,27 @@
 """Entry point of a cloud process."""
 
+import sys
+
 from maskvote.cloud.api.server import start_api
+from maskvote.cloud.key_migration import KeyMigration
 from maskvote.cloud.node import CloudNode
 from maskvote.protocol.config import CloudConfig
-from maskvote.runtime.credentials import load_credentials, load_fleet_secret, read_file
+from maskvote.runtime.credentials import load_credentials, read_file
 from maskvote.runtime.shell import ShellHooks, run_node
+
+# While a thread computes a reply, the event loop waits this long for the GIL after each system call.
+THREAD_SWITCH_INTERVAL_S = 0.0002
 
 
 def run_cloud(config: CloudConfig, hooks: ShellHooks = ShellHooks()) -> None:  # noqa: B008 (frozen)
+    sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
     credentials = load_credentials(config, "cloud")
     genesis = read_file(config.genesis_file)
-    fleet_secret = load_fleet_secret(config.fleet_secret_file) if config.fleet_secret_file.exists() else None
+
+    async def start_services(node: CloudNode) -> object:
+        KeyMigration(node, config.fleet_secret_file).start()
+        return await start_api(node, config)
+
     run_node(
-        config,
-        "cloud",
-        hooks,
-        lambda host: CloudNode(host, config, credentials, genesis, fleet_secret),
-        lambda node: start_api(node, config),
+        config, "cloud", hooks, lambda host: CloudNode(host, config, credentials, genesis), start_services
     )

@@ -16,11 +16,12 @@ from maskvote.cloud.gateway_session import GatewaySession
 from maskvote.cloud.gateway_watchdog import GatewayWatchdog
 from maskvote.cloud.heartbeats import HeartbeatMonitor
 from maskvote.cloud.migration import upgrade_parts
-from maskvote.cloud.pair_keys import get_sealed_keys, list_gateways_without_keys, start_key_migration
+from maskvote.cloud.pair_keys import get_sealed_keys, list_gateways_without_keys
 from maskvote.cloud.proposer import ChangeBuilder, DoneCallback, NotLeaderError, Proposer
 from maskvote.cloud.publisher import Publisher, precompute_round
 from maskvote.cloud.recovery import Recoverer
 from maskvote.cloud.relay import Relay
+from maskvote.cloud.release_adoption import ReleaseAdopter
 from maskvote.cloud.releaser import Releaser
 from maskvote.cloud.round_deadline import find_announced_deadline
 from maskvote.cloud.state import ClusterState
@@ -70,9 +71,8 @@ class CloudNode:
         config: CloudConfig,
         credentials: Credentials,
         genesis: bytes,
-        fleet_secret: bytes | None = None,
     ) -> None:
-        self.fleet_secret, self._cloud_directory = fleet_secret, CloudDirectory(config.cloud_addresses)
+        self.holds_fleet_secret, self._cloud_directory = False, CloudDirectory(config.cloud_addresses)
         self.host, self.index, self._config = host, credentials.index, config
         self.anchor, signing_key = credentials.anchor, credentials.signing_key
         self.log = QuorumLog(
@@ -111,6 +111,7 @@ class CloudNode:
         )
         self._heartbeats = HeartbeatMonitor(host.clock, self.log.suspect_peer)
         self.releaser = Releaser(host, self.state, self._proposer)
+        self._adopter = ReleaseAdopter(host, self.anchor, self.state, self._proposer)
         self._watchdog = GatewayWatchdog(
             host, config.election_timeout_s, self.state, self._publisher, self._coordinator
         )
@@ -122,8 +123,6 @@ class CloudNode:
 
     def start(self) -> None:
         self.log.start()
-        if self.fleet_secret is not None:
-            start_key_migration(self.host, self.state, self.fleet_secret, self._peers, self.submit_change)
         self._watchdog.start()
         start_scrubbing(self.host, self._repair_row)
         self._handle_log_change()
@@ -137,6 +136,9 @@ class CloudNode:
         if self.log.is_restoring and identity.name.startswith("gateway-"):
             return True
         return identity.name != get_cloud_name(self.index) and self.state.topology.is_authorized(identity)
+
+    def get_peer_identity(self, peer: str) -> Identity | None:
+        return self._peers.get(peer)
 
     def handle_connect(self, identity: Identity) -> None:
         self._peers[identity.name] = identity
@@ -185,6 +187,9 @@ class CloudNode:
                 self._heartbeats.handle_heartbeat(peer, message)
             case messages.GatewayState():
                 self._publisher.handle_state(index, message)
+                self._adopter.request_releases([self._publisher.sessions[index]])
+            case messages.ReleaseOffer():
+                self._adopter.handle_offer(message.release)
             case messages.RadioReport():
                 if (session := self._publisher.sessions[index]).state is not None:
                     session.state = msgspec.structs.replace(session.state, radio_use=message.radio_use)
@@ -322,6 +327,7 @@ class CloudNode:
         self._coordinator.reset_round()
         self._publisher.publish_state()
         self.releaser.update_job()
+        self._adopter.request_releases(self._publisher.sessions.values())
         self.field.handle_log_change()
         self._proposer.advance_log()
 

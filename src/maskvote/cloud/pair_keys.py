@@ -1,7 +1,6 @@
 """The part of the state that holds each gateway's sealed pair keys. A cloud node cannot read them."""
 
-from collections.abc import Callable, Mapping, Sequence
-from typing import TYPE_CHECKING
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
@@ -9,17 +8,11 @@ import numpy as np
 from maskvote.cloud.commands import EnrollNode
 from maskvote.cloud.state import Change, ClusterState
 from maskvote.errors import InputError
-from maskvote.protocol.keys import Identity, get_gateway_name
+from maskvote.protocol.keys import get_gateway_name
 from maskvote.protocol.registry import Fleet, Topology
-from maskvote.protocol.sealed_keys import KEY_ID_TYPE, KEY_TYPE, SealedKeys, compute_key_ids, seal_keys
-from maskvote.runtime.host import Host
-
-if TYPE_CHECKING:
-    from maskvote.cloud.proposer import ChangeBuilder, DoneCallback
+from maskvote.protocol.sealed_keys import KEY_ID_TYPE, KEY_TYPE, SealedKeys, compute_key_ids
 
 PAIR_KEYS_PART = "pair_keys"
-SEALING_INTERVAL_S = 0.1
-MAX_SEALED_KEYS_PER_ENTRY = 20_000  # about 0.1 s of the leader's event loop
 
 KeyTable = dict[int, SealedKeys]  # by gateway
 
@@ -139,33 +132,3 @@ def list_gateways_without_keys(state: ClusterState) -> list[int]:
 
     part_names = ["topology", "fleet", "next_fleet", PAIR_KEYS_PART]
     return state.compute_cached("gateways_without_keys", part_names, list_gateways)
-
-
-def start_key_migration(
-    host: Host,
-    state: ClusterState,
-    fleet_secret: bytes,
-    peers: Mapping[str, Identity],
-    submit_change: Callable[["ChangeBuilder", "DoneCallback"], None],
-) -> None:
-    """Seal the keys of a cluster that release 0.1.0 created, whose cloud bundles hold `fleet_secret`.
-
-    Its log lacks the gateways' public keys, so the leader takes each from that gateway's session.
-    """
-
-    def schedule_sealing(_: object = None) -> None:
-        host.clock.call_later(SEALING_INTERVAL_S, seal_missing_keys)
-
-    def seal_missing_keys() -> None:
-        additions, key_count = [], 0
-        for gateway in list_gateways_without_keys(state) if state.log.is_leader else ():
-            peer, request = peers.get(get_gateway_name(gateway)), get_required_keys(state)[gateway]
-            if peer and peer.generation == request.generation and key_count < MAX_SEALED_KEYS_PER_ENTRY:
-                additions.append(seal_keys(fleet_secret, request, peer.public_key))
-                key_count += len(request.get_key_ids())
-        if additions:
-            submit_change(lambda current: add_keys(current, additions), schedule_sealing)
-        else:
-            schedule_sealing()
-
-    schedule_sealing()

@@ -187,6 +187,12 @@ class ClusterState:
             "rosters", ["fleet", "topology"], lambda: self.fleet.build_rosters(len(self.topology.districts))
         )
 
+    def copy_with_log(self, log: QuorumLog) -> "ClusterState":
+        """Return a view of `log` that starts with this one's cached values, and adds none to it."""
+        state = ClusterState(log)
+        state._cache = dict(self._cache)
+        return state
+
     def read_part(self, name: str, part_type: type[T]) -> T:
         return self.compute_cached(
             name, [name], lambda: msgspec.msgpack.decode(self.log.get_part(name), type=part_type)

@@ -74,15 +74,15 @@ class LogReader:
         return self._storage.accepted == entry
 
     def has_part(self, name: str) -> bool:
-        return name in self._get_part_view().parts
+        return name in self.get_part_view().parts
 
     def get_part(self, name: str) -> bytes:
-        return self._get_part_view().parts[name]
+        return self.get_part_view().parts[name]
 
     def get_part_hash(self, name: str) -> bytes:
-        return self._get_part_view().hashes[name]
+        return self.get_part_view().hashes[name]
 
-    def _get_part_view(self) -> PartView:
+    def get_part_view(self) -> PartView:
         head = self._snapshot.head
         if self._part_view is None or self._part_view.entry is not head:
             self._part_view = PartView(head, self._storage.parts, self._upgrade_parts, self._iterate_records)
@@ -102,7 +102,7 @@ class LogReader:
 
     def _complete_changes(self, record: bytes, parts: PartChanges) -> PartChanges:
         """Add the upgraded parts and the compaction to the application's changes."""
-        snapshot, changes = self._snapshot, {**self._get_part_view().unstored, **parts}
+        snapshot, changes = self._snapshot, {**self.get_part_view().unstored, **parts}
         manifest = compact_manifest(snapshot, self.retained_entry_count, self._must_keep_entry)
         if manifest is not snapshot.manifest or MANIFEST_PART not in snapshot.head.part_hashes:
             changes[MANIFEST_PART] = msgspec.msgpack.encode(manifest)

@@ -97,6 +97,9 @@ class GatewayNode:
                 self._send_state(tuple(name for name in CLOUD_NAMES if name != peer))
             case messages.Resignation():
                 self._forget_leader(peer)
+            case messages.ReleaseRequest():
+                if self._held.release is not None:
+                    self.host.send(peer, messages.ReleaseOffer(self._held.release))
             case messages.RoundPreparation():
                 self._reporter.handle_preparation(message)
                 self._finish_update()

@@ -123,6 +123,14 @@ class GatewayState(Message, frozen=True, tag=50):
     leader: Annotated[str, msgspec.Meta(max_length=16)] | None = None
 
 
+class ReleaseRequest(Message, frozen=True, tag=80):
+    """Asks for the gateway's release, which a restore has discarded from the log."""
+
+
+class ReleaseOffer(Message, frozen=True, tag=81):
+    release: CertifiedRelease
+
+
 class RoundSchedule(Message, frozen=True, tag=51):
     """The deadline is relative, so that a gateway's wall clock does not matter.
 
@@ -343,6 +351,7 @@ CloudToGatewayMessage = (
     | CloudAddresses
     | RoundSchedule
     | Resignation
+    | ReleaseRequest
     | RoundUpdate
     | RoundPreparation
     | SummaryRequest
@@ -356,6 +365,7 @@ GatewayToCloudMessage = (
     WitnessReply
     | GatewayState
     | RadioReport
+    | ReleaseOffer
     | SummaryReport
     | TallyReport
     | UncountedVotes

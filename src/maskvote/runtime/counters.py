@@ -9,7 +9,7 @@ _SHARED_NAMES = """
     rejected_unauthorized_peer rejected_unread_messages
 """
 _CLOUD_NAMES = """
-    alarm_rule_failures
+    alarm_rule_failures rejected_release_offer
     aggregation_failures rejected_api_forbidden rejected_api_invalid rejected_broken_chain
     rejected_log_entry rejected_log_sender rejected_malformed_report rejected_part_hash
     rejected_unrequested_report rejected_witness_ballot rejected_witness_header relay_fallbacks

@@ -184,3 +184,13 @@ def test_malformed_requests_are_refused_and_stop_no_node(cluster):
     with pytest.raises(InputError, match="no restore is needed"):
         cluster.client.send_request(Request("POST", "/v1/recovery", body=b"text"))
     assert all(process.is_alive() for process in cluster.processes.values())
+
+
+def test_root_key_is_accepted_only_for_recovery(cluster):
+    client, authority = ApiClient(cluster.client.config_file), cluster.directory / "authority"
+    client.load_credential(authority / "root.crt", authority / "root.key")
+    for path in ("backup", "sensors", "alarms", "overview", "pair-keys"):
+        with pytest.raises(InputError, match="accepted only for recovery"):
+            client.get_json(path)
+    with pytest.raises(InputError, match="accepted only for recovery"):
+        client.run_command(commands.Pause())

@@ -13,8 +13,18 @@ from maskvote.cloud.operators import ROOT_OPERATOR, Operator, parse_operator
 from maskvote.protocol.keys import read_identity, read_public_key
 
 UNLISTED_BARRIER_TIMEOUT_S = 1.0
+# What `operators recover` and `restore --after-disk-loss` need. The only command is EnrollOperator.
+ROOT_KEY_PATHS = (
+    "/v1/status",
+    "/v1/operators",
+    "/v1/registry",
+    "/v1/commands",
+    "/v1/recovery",
+    "/v1/override",
+)
+ROOT_KEY_REFUSAL = "the root key is accepted only for recovery; run `maskvote operators recover`"
 
-Access = Literal["cloud", "read-only", "administrator"]
+Access = Literal["cloud", "status", "read-only", "administrator"]
 
 
 class ForbiddenError(Exception):
@@ -26,14 +36,16 @@ async def authorize_request(
 ) -> Operator:
     """Return the caller. `is_current` means that the request has passed a read barrier.
 
-    A current log must list the credential. Without a quorum, status and recovery also accept a confirmed
-    certificate that is newer than this node's log, which may be empty.
+    This node's log must list the credential. Only the status without a quorum is also given to a confirmed
+    certificate that is newer than the log, which may be empty.
     """
     tls = request.get_extra_info("ssl_object")
     if tls is None:
         raise ForbiddenError("the connection is closed")
     certificate = x509.load_der_x509_certificate(tls.getpeercert(binary_form=True))
     if read_public_key(certificate) == node.anchor.root_public_key:
+        if request.path not in ROOT_KEY_PATHS:
+            raise ForbiddenError(ROOT_KEY_REFUSAL)
         return ROOT_OPERATOR
     identity = read_identity(certificate)
     if (operator := parse_operator(identity)) is None:
@@ -49,7 +61,7 @@ async def authorize_request(
     if not operations.is_authorized(operator):
         if is_current:
             raise ForbiddenError(f"{subject} is not enrolled; repeat `maskvote operators issue`")
-        if identity.is_provisional:
+        if identity.is_provisional or access != "status":
             raise NotLeaderError(f"this cloud node cannot confirm {subject} without a quorum")
     if access == "administrator" and operator.role != access:
         raise ForbiddenError(f"operator {operator.name!r} is read-only; this requires an administrator")

@@ -8,6 +8,7 @@ import numpy as np
 
 from maskvote.aggregation.rounds import get_rule
 from maskvote.cloud.api import views
+from maskvote.cloud.api.streaming import iterate_in_slices
 from maskvote.cloud.commands_apply import get_operations
 from maskvote.cloud.commands_fleet import find_sensors, prepare_sensor_indexes
 from maskvote.cloud.state import ClusterState
@@ -23,8 +24,6 @@ from maskvote.protocol.releases import Release
 from maskvote.protocol.versions import Version
 from maskvote.release.gate import split_trusted_clips
 
-# Each yield may wait for a slice of other work, so a scan yields by elapsed time and not by record count.
-SCAN_SLICE_S = 0.005
 # Commands may follow the last round; the district figures of an older round would mislead.
 MAX_VERSIONS_SINCE_ROUND = 100
 REPAIR_TIMEOUT_S, REPAIR_POLL_INTERVAL_S = 2.0, 0.05
@@ -47,11 +46,7 @@ async def read_record(state: ClusterState, index: int) -> EntryRecord | None:
 
 async def scan_records(state: ClusterState) -> AsyncIterator[EntryRecord]:
     """Yield the committed records, newest first."""
-    slice_end_s = time.monotonic() + SCAN_SLICE_S
-    for index in reversed(state.log.list_indexes()):
-        if time.monotonic() >= slice_end_s:
-            await asyncio.sleep(0)
-            slice_end_s = time.monotonic() + SCAN_SLICE_S
+    async for index in iterate_in_slices(reversed(state.log.list_indexes())):
         if (record := await read_record(state, index)) is not None:
             yield record
 

@@ -192,7 +192,7 @@ class Reader:
     def get_gauges(self) -> dict[str, float]:
         """The last round's figures may be one scrape old, so that no scrape waits for them."""
         gauges = build_gauges(build_status(self._node)) | self.field.get_gauges()
-        gauges["holds_fleet_secret"] = self._node.fleet_secret is not None
+        gauges["holds_fleet_secret"] = self._node.holds_fleet_secret
         if self._node.log.is_caught_up:
             gauges["gateways_without_keys"] = len(self._node.list_keyless_gateways())
             self._refresh_overview_data()

@@ -1,23 +1,20 @@
 """The API's handlers for a backup, an override, and a restore after disk loss."""
 
 import asyncio
-import time
 import uuid
-from collections.abc import AsyncIterator, Iterable
-from typing import TypeVar
 
 import msgspec
 from aiohttp import web
 
 from maskvote.cloud import commands
 from maskvote.cloud.api.backup import BACKUP_FORMAT, Backup, encode_backup
-from maskvote.cloud.api.queries import SCAN_SLICE_S
 from maskvote.cloud.api.recovery_client import (
     OverrideRequest,
     RecoveryOptions,
     RecoveryResult,
     RestoreOptions,
 )
+from maskvote.cloud.api.streaming import create_streamed_response, iterate_in_slices
 from maskvote.cloud.api.writes import decode_body, read_body
 from maskvote.cloud.commands_apply import build_command_record
 from maskvote.cloud.node import CloudNode
@@ -29,27 +26,15 @@ from maskvote.errors import InputError
 
 MAX_OVERRIDE_SIZE_BYTES = 2**20
 
-ItemT = TypeVar("ItemT")
-
-
-async def _iterate_in_slices(items: Iterable[ItemT]) -> AsyncIterator[ItemT]:
-    slice_end_s = time.monotonic() + SCAN_SLICE_S
-    for item in items:
-        yield item
-        if time.monotonic() >= slice_end_s:
-            await asyncio.sleep(0)
-            slice_end_s = time.monotonic() + SCAN_SLICE_S
-
 
 async def get_backup(node: CloudNode, _: web.Request) -> web.Response:
     state, time_s = node.state, node.host.schedule_clock.get_time_s()
     learning, trusted = msgspec.msgpack.encode(state.learning), node.log.get_part("trusted")
     backup = Backup(node.anchor.cluster_id, time_s, state.version.number, learning, trusted, b"")
     size_bytes, pieces = encode_backup(
-        backup, [piece async for piece in _iterate_in_slices(node.log.export_snapshot())]
+        backup, [piece async for piece in iterate_in_slices(node.log.export_snapshot())]
     )
-    headers = {"Content-Length": str(size_bytes), "Content-Type": "application/octet-stream"}
-    return web.Response(body=_iterate_in_slices(pieces), headers=headers)
+    return create_streamed_response(pieces, size_bytes, "application/octet-stream")
 
 
 async def override_quorum(node: CloudNode, request: web.Request, operator: Operator) -> RecoveryResult:

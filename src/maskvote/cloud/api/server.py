@@ -12,8 +12,10 @@ from aiohttp import web
 from maskvote.cloud.api import recovery, writes
 from maskvote.cloud.api.authorization import Access, ForbiddenError, authorize_request
 from maskvote.cloud.api.barrier import require_read_barrier
+from maskvote.cloud.api.preparation import CommandPreparer
 from maskvote.cloud.api.reads import Reader, ReleasePendingError
 from maskvote.cloud.api.status import build_status
+from maskvote.cloud.api.streaming import create_json_response
 from maskvote.cloud.api.views import ErrorReply
 from maskvote.cloud.dashboard.page import compile_dashboard_templates
 from maskvote.cloud.node import CloudNode, NotLeaderError
@@ -47,10 +49,11 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
     ) -> Route:
         return Route("GET", path, lambda request, _: handler(request), access, needs_catch_up)
 
+    preparer = CommandPreparer(node.state, node.anchor)
     return [
-        read("/dashboard", reader.get_dashboard, needs_catch_up=False),
-        read("/v1/overview", reader.get_overview, needs_catch_up=False),
-        read("/v1/status", reader.get_status, needs_catch_up=False),
+        read("/dashboard", reader.get_dashboard, access="status", needs_catch_up=False),
+        read("/v1/overview", reader.get_overview, access="status", needs_catch_up=False),
+        read("/v1/status", reader.get_status, access="status", needs_catch_up=False),
         read("/v1/local-status", reader.get_local_status, access="cloud", needs_catch_up=False),
         read("/v1/rounds", reader.get_rounds),
         read("/v1/districts", reader.get_districts),
@@ -71,14 +74,14 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
         read("/v1/backup", partial(recovery.get_backup, node), access="administrator"),
         read("/v1/pair-keys", reader.get_key_requests),
         Route("POST", "/v1/pair-keys", partial(writes.add_pair_keys, node), "administrator"),
-        Route("POST", "/v1/commands", partial(writes.run_command, node), "administrator"),
+        Route("POST", "/v1/commands", partial(writes.run_command, node, preparer), "administrator"),
         Route("POST", "/v1/override", partial(recovery.override_quorum, node), "administrator", False),
         Route("POST", "/v1/recovery", partial(recovery.restore_log, node), "administrator", False),
     ]
 
 
-def _create_json_response(value: object, status: HTTPStatus = HTTPStatus.OK) -> web.Response:
-    return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")
+def _create_error_response(reply: ErrorReply, status: HTTPStatus) -> web.Response:
+    return web.Response(body=msgspec.json.encode(reply), status=status, content_type="application/json")
 
 
 async def handle_request(node: CloudNode, reader: Reader, route: Route, request: web.Request) -> web.Response:
@@ -91,26 +94,26 @@ async def handle_request(node: CloudNode, reader: Reader, route: Route, request:
     except ForbiddenError as error:
         node.host.counters["rejected_api_forbidden"] += 1
         node.host.record_event("request_forbidden", path=route.path, reason=str(error))
-        return _create_json_response(ErrorReply(str(error)), HTTPStatus.FORBIDDEN)
+        return _create_error_response(ErrorReply(str(error)), HTTPStatus.FORBIDDEN)
     except InputError as error:
         node.host.counters["rejected_api_invalid"] += 1
-        return _create_json_response(ErrorReply(str(error)), HTTPStatus.BAD_REQUEST)
+        return _create_error_response(ErrorReply(str(error)), HTTPStatus.BAD_REQUEST)
     except NotLeaderError as error:
         reply = ErrorReply(
             node.log.get_wait_reason() or str(error),
             reader.get_leader_address(),
             isinstance(error, ReleasePendingError),
         )
-        return _create_json_response(reply, HTTPStatus.SERVICE_UNAVAILABLE)
+        return _create_error_response(reply, HTTPStatus.SERVICE_UNAVAILABLE)
     except (StalledError, DamagedEntryError) as error:
-        return _create_json_response(ErrorReply(str(error)), HTTPStatus.SERVICE_UNAVAILABLE)
+        return _create_error_response(ErrorReply(str(error)), HTTPStatus.SERVICE_UNAVAILABLE)
     except StorageError as error:
         # aiohttp would answer 500 and go on; a node whose disk fails must stop.
         asyncio.get_running_loop().call_exception_handler({"message": route.path, "exception": error})
         raise
     if isinstance(result, bytes):
         return web.Response(body=result, content_type="application/octet-stream")
-    return result if isinstance(result, web.Response) else _create_json_response(result)
+    return result if isinstance(result, web.Response) else await create_json_response(result)
 
 
 async def start_api(node: CloudNode, config: CloudConfig) -> list[web.AppRunner]:

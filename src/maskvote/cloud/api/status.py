@@ -35,7 +35,7 @@ def build_status(node: CloudNode) -> Status:
         delayed_round = round_status.round_number if _is_round_open(node, round_status) else None
     if keyless not in reason:  # It may be why the round is delayed.
         reason += keyless
-    if node.fleet_secret is not None and log.is_caught_up and not keyless:
+    if node.holds_fleet_secret and log.is_caught_up and not keyless:
         reason += "; the sensor keys are sealed: delete fleet.secret from each cloud node, and restart it"
     progress = _build_progress(node, round_status) if log.is_caught_up else None
     return Status(

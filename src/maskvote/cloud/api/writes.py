@@ -6,18 +6,17 @@ from typing import TypeVar
 import msgspec
 from aiohttp import web
 
-from maskvote.cloud.commands import CommandRequest, CommandResult, ImportLabels
+from maskvote.cloud.api.authorization import ROOT_KEY_REFUSAL, ForbiddenError
+from maskvote.cloud.api.preparation import CommandPreparer, decode_json
+from maskvote.cloud.commands import CommandResult, EnrollOperator
 from maskvote.cloud.commands_apply import (
     RepeatedCommandError,
     build_command_change,
-    build_command_record,
-    get_operations,
 )
-from maskvote.cloud.commands_fleet import prepare_sensor_indexes
-from maskvote.cloud.field.label_import import prepare_import
 from maskvote.cloud.node import CloudNode, NotLeaderError
-from maskvote.cloud.operators import Operator
+from maskvote.cloud.operators import ROOT_OPERATOR, Operator
 from maskvote.cloud.pair_keys import add_keys
+from maskvote.cloud.precomputation import precompute_result
 from maskvote.cloud.proposer import ChangeBuilder
 from maskvote.cloud.state import Change, ClusterState
 from maskvote.errors import InputError
@@ -37,10 +36,7 @@ async def read_body(request: web.Request, max_size_bytes: int) -> bytes:
 
 
 async def decode_body(request: web.Request, body_type: type[BodyT], max_size_bytes: int) -> BodyT:
-    try:
-        return msgspec.json.decode(await read_body(request, max_size_bytes), type=body_type)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise InputError(f"invalid request: {error}") from error
+    return decode_json(await read_body(request, max_size_bytes), body_type)
 
 
 async def require_leadership(node: CloudNode, request: web.Request) -> None:
@@ -69,32 +65,33 @@ async def commit_change(node: CloudNode, build: ChangeBuilder) -> int | Exceptio
 async def add_pair_keys(node: CloudNode, request: web.Request, _: Operator) -> None:
     await require_leadership(node, request)
     additions = await decode_body(request, list[SealedKeys], MAX_COMMAND_SIZE_BYTES)
-    if isinstance(result := await commit_change(node, lambda state: add_keys(state, additions)), Exception):
+    build = await precompute_result(node.state, lambda state: add_keys(state, additions))
+    if isinstance(result := await commit_change(node, build), Exception):
         raise result
 
 
-async def run_command(node: CloudNode, request: web.Request, operator: Operator) -> CommandResult:
+async def run_command(
+    node: CloudNode, preparer: CommandPreparer, request: web.Request, operator: Operator
+) -> CommandResult:
     await require_leadership(node, request)
-    body = await decode_body(request, CommandRequest, MAX_COMMAND_SIZE_BYTES)
-    if hasattr(body.command, "sensors"):
-        await prepare_sensor_indexes(node.state)
-    # A client that timed out during the preparation would do so again on each retry.
-    is_committed = body.command_id in get_operations(node.state).command_indexes
-    if isinstance(body.command, ImportLabels) and not is_committed:
-        await prepare_import(node.state, body.command)
+    body, prepared = await preparer.prepare_command(
+        await read_body(request, MAX_COMMAND_SIZE_BYTES), operator
+    )
+    if operator == ROOT_OPERATOR and not isinstance(body.command, EnrollOperator):
+        raise ForbiddenError(ROOT_KEY_REFUSAL)
 
     def build_change(state: ClusterState) -> Change:
         # A delayed round may never close without the change, as when its invited sensors do not exist.
         is_immediate = body.is_immediate or node.get_status().is_delayed
         effective = msgspec.structs.replace(body, is_immediate=is_immediate)
         now_s = node.host.schedule_clock.get_time_s()
-        return build_command_change(state, node.anchor, operator, effective, now_s)
+        return build_command_change(state, node.anchor, operator, effective, now_s, prepared=prepared)
 
     result = await commit_change(node, build_change)
     index = result.entry_index if isinstance(result, RepeatedCommandError) else result
     if isinstance(index, Exception):
         raise index
-    record, expected = node.state.get_record(index), build_command_record(operator, body)
+    record, expected = node.state.get_record(index), prepared.record
     if record is None or record.command is None or not _is_same_command(record.command, expected):
         raise InputError(f"command_id {body.command_id!r} belongs to another command, in entry {index}")
     return CommandResult(body.command_id, index, record.version_number)

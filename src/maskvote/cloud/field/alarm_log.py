@@ -16,7 +16,7 @@ from maskvote.runtime.host import Host
 # unless more events are queued.
 MIN_BATCH_DELAY_S, BATCH_INTERVAL_PERIODS = 0.25, 0.1
 MAX_DAILY_EVENT_COUNT = 8  # per sensor; an honest one has about one per night at most
-MAX_ENTRY_EVENT_COUNT = 16384
+MAX_ENTRY_EVENT_COUNT = 4096  # An event takes 7 us of the event loop.
 MAX_RETAINED_EVENT_COUNT = 500_000  # besides each sensor's latest
 
 

@@ -13,7 +13,7 @@ from maskvote.protocol.keys import get_gateway_name
 from maskvote.runtime.host import Host
 
 PAGE_ROW_COUNT = 128  # 2 kB, which delays a round on a slow backhaul by under a second
-GATEWAYS_PER_STEP = 32
+GATEWAYS_PER_STEP, SENSORS_PER_STEP = 32, 20_000
 ROSTER_PARTS = ("fleet", "topology")
 
 
@@ -54,11 +54,13 @@ class Distributor:
         gateways, self._unchecked = list(self._unchecked), {}
         if not self._state.log.is_leader:
             return
-        for gateway in gateways[:GATEWAYS_PER_STEP]:
+        sizes = [len(list_gateway_sensors(self._state, gateway)) for gateway in gateways[:GATEWAYS_PER_STEP]]
+        step_count = 1 + int(np.searchsorted(np.cumsum(sizes[:-1]), SENSORS_PER_STEP))
+        for gateway in gateways[:step_count]:
             if gateway in self._requests and (update := self._build_update(gateway)).end != update.request:
                 del self._requests[gateway]
                 self._host.send(get_gateway_name(gateway), update)
-        self._schedule_checks(gateways[GATEWAYS_PER_STEP:])
+        self._schedule_checks(gateways[step_count:])
 
     def _build_update(self, gateway: int) -> FieldUpdate:
         state, request = self._state, self._requests[gateway]
@@ -112,5 +114,5 @@ class Distributor:
             groups = state.compute_cached(f"district_{table.name}", parts, group_by_district)
             selected = [groups[district] for district in list_gateway_districts(state, gateway)]
             positions = np.sort(np.concatenate([np.zeros(0, np.intp), *selected]))
-            cache[gateway] = positions, get_row_keys(rows[positions])
+            cache[gateway] = positions, get_row_keys(rows.take(positions))
         return cache[gateway]

@@ -1,6 +1,5 @@
 """The command that imports labels, and sets the strata from them."""
 
-import asyncio
 from typing import NamedTuple
 
 import msgspec
@@ -21,35 +20,24 @@ COMPACTION_INTERVAL_ROWS = 1_000_000
 MIN_COMPACTION_GAIN = 0.25
 
 
-class _ResolvedImport(NamedTuple):
+class ResolvedImport(NamedTuple):
     """`strata` is by sensor index, and valid where `is_named`. `kept` replaces the table's rows."""
 
-    command: ImportLabels
     changes: Rows
     is_named: NDArray[np.bool_]
     strata: NDArray[np.uint8]
     kept: Rows | None
 
 
-async def prepare_import(state: ClusterState, command: ImportLabels) -> None:
-    """Resolve `command` in a thread, since a large one would block the leader beyond an election timeout."""
-    prepared = _get_prepared_imports(state)
-    prepared[:] = [
-        await asyncio.to_thread(
-            _resolve_import, command, LABELS.read_rows(state), state.sensor_names, get_sensor_indexes(state)
-        )
-    ]
-
-
 def import_labels(state: ClusterState, command: ImportLabels) -> dict[str, object]:
+    return build_import_parts(
+        state, resolve_import(state, build_label_rows(command, get_sensor_indexes(state)))
+    )
+
+
+def build_import_parts(state: ClusterState, resolved: ResolvedImport) -> dict[str, object]:
     """Only what changes a label is stored, so importing a growing export again costs no radio."""
-    prepared, fleet = _get_prepared_imports(state), state.next_fleet
-    if prepared and prepared[0].command is command:
-        resolved = prepared.pop()
-    else:
-        resolved = _resolve_import(
-            command, LABELS.read_rows(state), state.sensor_names, get_sensor_indexes(state)
-        )
+    fleet = state.next_fleet
     if not len(resolved.changes):
         return {}
     parts = LABELS.append_rows(state, resolved.changes, resolved.kept)
@@ -59,14 +47,7 @@ def import_labels(state: ClusterState, command: ImportLabels) -> dict[str, objec
     return parts
 
 
-def _get_prepared_imports(state: ClusterState) -> list[_ResolvedImport]:
-    """Return a list that is replaced by an empty one whenever an input of _resolve_import changes."""
-    return state.compute_cached("prepared_imports", ["sensor_names", *LABELS.list_parts(state)], list)
-
-
-def _resolve_import(
-    command: ImportLabels, held: Rows, names: list[str], indexes: dict[str, int]
-) -> _ResolvedImport:
+def build_label_rows(command: ImportLabels, indexes: dict[str, int]) -> Rows:
     ranges = command.ranges
     sizes = [len(column) for column in (command.sensors, ranges.starts_s, ranges.ends_s, ranges.values)]
     if len(set(sizes)) > 1:
@@ -76,6 +57,14 @@ def _resolve_import(
     rows["start_s"], rows["end_s"] = ranges.starts_s, ranges.ends_s
     if len(empty := np.flatnonzero(rows["end_s"] <= rows["start_s"])):
         raise InputError(f"ends_s[{empty[0]}] is {rows['end_s'][empty[0]]}, expected more than its starts_s")
+    return rows
+
+
+def resolve_import(state: ClusterState, rows: Rows) -> ResolvedImport:
+    return resolve_rows(rows, LABELS.read_rows(state), state.sensor_names)
+
+
+def resolve_rows(rows: Rows, held: Rows, names: list[str]) -> ResolvedImport:
     is_named = np.zeros(len(names), np.bool_)
     is_named[rows["sensor"]] = True
     earlier = held[is_named[held["sensor"]]]
@@ -98,4 +87,4 @@ def _resolve_import(
         )
     if len(held) + len(changes) > MAX_LABEL_COUNT:
         raise InputError(f"{len(changes)} more label ranges would exceed the limit of {MAX_LABEL_COUNT}")
-    return _ResolvedImport(command, changes, is_named, compute_strata(combined, len(names)), kept)
+    return ResolvedImport(changes, is_named, compute_strata(combined, len(names)), kept)

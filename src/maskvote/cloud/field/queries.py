@@ -1,8 +1,10 @@
 """Builds the field views from a snapshot, so that a thread can do it while the node goes on."""
 
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,6 +21,7 @@ from maskvote.protocol.sensor_messages import MAX_SLEEP_S
 
 SILENCE_TIMEOUT_S = 2 * MAX_SLEEP_S
 RATE_NIGHT_COUNT = 7
+CONVERSION_ROW_COUNT = 4096
 FLEET_NAME = "(all)"
 
 Flags = NDArray[np.bool_]
@@ -117,21 +120,21 @@ def list_alarms(snapshot: FieldSnapshot, limit: int, is_limit_per_state: bool = 
             (None, "no_leak", "leak")[label],
             ("", "no recent recordings", "no radio contact")[note],
         )
-        for sensor, district, kind, start_s, score_bin, label, note in np.column_stack(columns)[
-            order
-        ].tolist()
+        for sensor, district, kind, start_s, score_bin, label, note in _iterate_rows(
+            np.column_stack(columns)[order]
+        )
     ]
     leak_count, uncertain_count = int((kinds == 0).sum()), int((kinds == 1).sum())
     has_release = snapshot.release_number is not None
     return views.Alarms(snapshot.time_s, leak_count, uncertain_count, int(is_silent.sum()), rows, has_release)
 
 
-def list_alarm_events(snapshot: FieldSnapshot, limit: int) -> list[views.AlarmEventRow]:
+def list_alarm_events(snapshot: FieldSnapshot, limit: int) -> Iterator[views.AlarmEventRow]:
     state_names = [state.name.lower() for state in AlarmState]
-    return [
+    return (
         views.AlarmEventRow(snapshot.sensor_names[sensor], sequence, state_names[state], start_s, logged_s)
-        for _, sensor, sequence, state, _, start_s, logged_s in snapshot.alarms[-limit:].tolist()
-    ]
+        for _, sensor, sequence, state, _, start_s, logged_s in _iterate_rows(snapshot.alarms[-limit:])
+    )
 
 
 def evaluate_release(snapshot: FieldSnapshot) -> views.Evaluation:
@@ -203,7 +206,7 @@ def count_labels(snapshot: FieldSnapshot) -> views.LabelProgress:
     return views.LabelProgress(views.LabelProgressRow(FLEET_NAME, *totals), rows)
 
 
-def list_labels(snapshot: FieldSnapshot, sensor_index: int | None, limit: int) -> list[views.LabelRow]:
+def list_labels(snapshot: FieldSnapshot, sensor_index: int | None, limit: int) -> Iterator[views.LabelRow]:
     """Return the labels in force, after all corrections."""
     rows = (
         snapshot.labels
@@ -211,10 +214,10 @@ def list_labels(snapshot: FieldSnapshot, sensor_index: int | None, limit: int) -
         else snapshot.labels[snapshot.labels["sensor"] == sensor_index]
     )
     value_names = [value.name.lower() for value in LabelValue]
-    return [
+    return (
         views.LabelRow(snapshot.sensor_names[sensor], start_s, end_s, value_names[value])
-        for _, sensor, start_s, end_s, value in resolve_labels(rows)[:limit].tolist()
-    ]
+        for _, sensor, start_s, end_s, value in _iterate_rows(resolve_labels(rows)[:limit])
+    )
 
 
 def build_field_overview(snapshot: FieldSnapshot, alarms_per_state: int) -> views.FieldOverview:
@@ -230,6 +233,12 @@ def build_field_gauges(snapshot: FieldSnapshot) -> dict[str, float]:
         "silent_sensors": evaluation.fleet.silent_count,
         "drift_alerts": sum(bool(row.drift) for row in (evaluation.fleet, *evaluation.districts)),
     }
+
+
+def _iterate_rows(rows: NDArray[Any]) -> Iterator[Any]:
+    """One `tolist` of all rows would hold the GIL throughout."""
+    for start in range(0, len(rows), CONVERSION_ROW_COUNT):
+        yield from rows[start : start + CONVERSION_ROW_COUNT].tolist()
 
 
 def _find_latest_labels(

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections.abc import Iterator
 
 from aiohttp import web
 
@@ -24,7 +25,7 @@ class FieldReader:
         limit = parse_limit(request, MAX_ROW_COUNT)
         return await asyncio.to_thread(queries.list_alarms, self.take_snapshot(), limit)
 
-    async def get_alarm_events(self, request: web.Request) -> list[views.AlarmEventRow]:
+    async def get_alarm_events(self, request: web.Request) -> Iterator[views.AlarmEventRow]:
         limit = parse_limit(request, MAX_ROW_COUNT)
         return await asyncio.to_thread(queries.list_alarm_events, self.take_snapshot(), limit)
 
@@ -34,7 +35,7 @@ class FieldReader:
     async def get_label_progress(self, _: web.Request) -> views.LabelProgress:
         return await asyncio.to_thread(queries.count_labels, self.take_snapshot())
 
-    async def get_labels(self, request: web.Request) -> list[views.LabelRow]:
+    async def get_labels(self, request: web.Request) -> Iterator[views.LabelRow]:
         name, limit = request.query.get("sensor"), parse_limit(request, MAX_ROW_COUNT)
         await prepare_sensor_indexes(self._node.state)
         sensor_index = None if name is None else int(find_sensors(self._node.state, [name])[0])

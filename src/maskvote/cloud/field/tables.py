@@ -50,7 +50,7 @@ class ChunkedTable:
 
     def append_rows(self, state: ClusterState, rows: Rows, kept: Rows | None = None) -> dict[str, object]:
         """Return the parts with which the next entry adds `rows`. `kept` replaces all earlier rows."""
-        rows = rows[np.argsort(rows["sensor"], kind="stable")]
+        rows = rows.take(np.argsort(rows["sensor"], kind="stable"))  # Indexing copies field by field.
         rows["entry"] = state.log.next_index
         names, data = [name for name in self.list_parts(state) if state.log.get_part(name)], rows.tobytes()
         index = len(names)

@@ -51,8 +51,7 @@ class Convergence:
                 or node.intake.certified.version.number != log.version_number
             ):
                 return f"{get_gateway_name(index)} does not serve version {log.version_number}"
-            # A restore of a backup without any release leaves the gateways with the one that they hold.
-            if log.release_number not in (0, node.intake.release and node.intake.release.release.number):
+            if log.release_number != (node.intake.release.release.number if node.intake.release else 0):
                 return f"P10 is broken: {get_gateway_name(index)} does not serve release {log.release_number}"
         for index, sensor in enumerate(cluster.sensors[: cluster.deployment.gateway_count]):
             if not self.has_gateway(index):

@@ -1,0 +1,109 @@
+"""Does the work that grows with a command's size off the event loop, before the command is proposed."""
+
+import asyncio
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple, TypeVar
+
+import msgspec
+
+from maskvote.cloud import commands
+from maskvote.cloud.commands_apply import (
+    PreparedCommand,
+    build_command_parts,
+    build_command_record,
+    get_operations,
+)
+from maskvote.cloud.commands_fleet import get_sensor_indexes, prepare_sensor_indexes
+from maskvote.cloud.field.label_import import build_import_parts, build_label_rows, resolve_import
+from maskvote.cloud.operators import Operator
+from maskvote.cloud.precomputation import precompute_result
+from maskvote.cloud.state import ClusterState
+from maskvote.errors import InputError
+from maskvote.protocol.entries import CommandRecord
+from maskvote.protocol.field_messages import Rows
+from maskvote.protocol.keys import TrustAnchor
+from maskvote.runtime.worker import ProcessWorker
+
+# Decoding holds the GIL for 6 ms per MB, so a larger body goes to a process (journal/event-loop-stalls.md).
+MAX_INLINE_BODY_SIZE_BYTES = 5 * 2**20
+
+BodyT = TypeVar("BodyT")
+
+
+class DecodedCommand(NamedTuple):
+    """`label_rows` is set for an import, and then replaces the lists of `request.command`."""
+
+    request: commands.CommandRequest
+    record: CommandRecord
+    label_rows: Rows | None = None
+
+
+def decode_json(body: bytes, body_type: type[BodyT]) -> BodyT:
+    try:
+        return msgspec.json.decode(body, type=body_type)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InputError(f"invalid request: {error}") from error
+
+
+def _convert_request(
+    request: commands.CommandRequest, operator: Operator, sensor_indexes: dict[str, int]
+) -> DecodedCommand:
+    record = build_command_record(operator, request)
+    if not isinstance(request.command, commands.ImportLabels):
+        return DecodedCommand(request, record)
+    emptied = commands.ImportLabels([], commands.LabelRanges([], [], []))
+    rows = build_label_rows(request.command, sensor_indexes)
+    return DecodedCommand(msgspec.structs.replace(request, command=emptied), record, rows)
+
+
+def decode_large_command(body: bytes, operator: Operator, names_part: bytes) -> DecodedCommand:
+    """Runs in the worker process."""
+    indexes = {name.casefold(): index for index, name in enumerate(msgspec.msgpack.decode(names_part))}
+    return _convert_request(decode_json(body, commands.CommandRequest), operator, indexes)
+
+
+class CommandPreparer:
+    """It has its own worker, since the node's may be busy with a release for many seconds."""
+
+    def __init__(self, state: ClusterState, anchor: TrustAnchor) -> None:
+        self._state, self._anchor, self._worker = state, anchor, ProcessWorker()
+
+    async def prepare_command(
+        self, body: bytes, operator: Operator
+    ) -> tuple[commands.CommandRequest, PreparedCommand]:
+        state, (request, record, rows) = self._state, await self._decode_command(body, operator)
+        command = request.command
+        build_parts: Callable[[ClusterState], dict[str, object]]
+        build_parts = partial(build_command_parts, anchor=self._anchor, command=command)
+        # A client that timed out during the preparation would do so again on each retry.
+        is_new = request.command_id not in get_operations(state).command_indexes
+        if rows is not None:
+            resolve = partial(resolve_import, rows=rows)
+            get_import = await precompute_result(state, resolve) if is_new else resolve
+            return request, PreparedCommand(
+                record, lambda current: build_import_parts(current, get_import(current))
+            )
+        if is_new and (
+            hasattr(command, "sensors") or isinstance(command, commands.AddTrusted | commands.Retrain)
+        ):
+            build_parts = await precompute_result(state, build_parts)
+        return request, PreparedCommand(record, build_parts)
+
+    async def _decode_command(self, body: bytes, operator: Operator) -> DecodedCommand:
+        """A sensor's index never changes, so the rows stay valid whatever commits meanwhile."""
+        if len(body) > MAX_INLINE_BODY_SIZE_BYTES:
+            await asyncio.sleep(0)  # Both joining and pickling the body copy it.
+            outcome: asyncio.Future[DecodedCommand] = asyncio.get_running_loop().create_future()
+            arguments = body, operator, self._state.log.get_part("sensor_names")
+            self._worker.submit_job(
+                decode_large_command, arguments, outcome.set_result, outcome.set_exception
+            )
+            decoded = await asyncio.shield(outcome)
+            await prepare_sensor_indexes(self._state)
+            return decoded
+        request, indexes = decode_json(body, commands.CommandRequest), {}
+        if hasattr(request.command, "sensors"):
+            await prepare_sensor_indexes(self._state)
+            indexes = get_sensor_indexes(self._state)
+        return await asyncio.to_thread(_convert_request, request, operator, indexes)

@@ -1,0 +1,63 @@
+"""Encodes and sends large replies in slices, between which the node handles its other events."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator, Iterable, Iterator
+from itertools import islice
+from typing import TypeVar
+
+import msgspec
+from aiohttp import web
+
+# Each yield may wait for a slice of other work, so a task yields by elapsed time and not by item count.
+SLICE_DURATION_S = 0.005
+BATCH_ITEM_COUNT, WRITE_SIZE_BYTES = 4096, 2**20
+
+ItemT = TypeVar("ItemT")
+
+
+async def iterate_in_slices(items: Iterable[ItemT]) -> AsyncIterator[ItemT]:
+    slice_end_s = time.monotonic() + SLICE_DURATION_S
+    for item in items:
+        yield item
+        if time.monotonic() >= slice_end_s:
+            await asyncio.sleep(0)
+            slice_end_s = time.monotonic() + SLICE_DURATION_S
+
+
+def encode_json_pieces(value: object) -> Iterator[bytes]:
+    """Yield the JSON of `value`. An iterator becomes an array, whose items need not all exist at once."""
+    if isinstance(value, list | Iterator):
+        items, separator = iter(value), b""
+        yield b"["
+        while batch := list(islice(items, BATCH_ITEM_COUNT)):
+            yield separator + msgspec.json.encode(batch)[1:-1]
+            separator = b","
+        yield b"]"
+    elif isinstance(value, msgspec.Struct):
+        encoded = {}
+        for name, field in msgspec.structs.asdict(value).items():
+            if isinstance(field, list) and len(field) > BATCH_ITEM_COUNT:
+                array = bytearray()
+                for piece in encode_json_pieces(field):
+                    array += piece
+                    yield b""
+                encoded[name] = msgspec.Raw(array)
+        yield msgspec.json.encode(msgspec.structs.replace(value, **encoded) if encoded else value)
+    else:
+        yield msgspec.json.encode(value)
+
+
+def create_streamed_response(pieces: Iterable[bytes], size_bytes: int, content_type: str) -> web.Response:
+    writes = (
+        piece[start : start + WRITE_SIZE_BYTES]
+        for piece in pieces
+        for start in range(0, len(piece), WRITE_SIZE_BYTES)
+    )
+    body = b"".join(writes) if size_bytes <= WRITE_SIZE_BYTES else iterate_in_slices(writes)
+    return web.Response(body=body, headers={"Content-Length": str(size_bytes), "Content-Type": content_type})
+
+
+async def create_json_response(value: object) -> web.Response:
+    pieces = [piece async for piece in iterate_in_slices(encode_json_pieces(value))]
+    return create_streamed_response(pieces, sum(map(len, pieces)), "application/json")

@@ -1,0 +1,55 @@
+"""After the restore of a backup without a release, the leader commits the one that the fleet still runs."""
+
+from collections.abc import Iterable
+from functools import partial
+
+import msgspec
+
+from maskvote.cloud.gateway_session import GatewaySession
+from maskvote.cloud.proposer import Proposer
+from maskvote.cloud.release_state import Candidate
+from maskvote.cloud.releaser import StaleResultError
+from maskvote.cloud.state import Change, ClusterState
+from maskvote.protocol.backhaul_messages import ReleaseRequest
+from maskvote.protocol.keys import TrustAnchor
+from maskvote.protocol.releases import CertifiedRelease, Release, is_release_certificate_valid
+from maskvote.runtime.host import Host
+
+
+def _is_release_lost(state: ClusterState, number: int) -> bool:
+    """Whether a restore discarded release `number`, and no other has replaced it or is about to."""
+    deployed_number = state.release.number if state.release else 0
+    is_replaced = any(job.is_forced for job in state.release_jobs)
+    return deployed_number < number < state.releases.min_number and not is_replaced
+
+
+def _build_adoption(release: Release, state: ClusterState) -> Change:
+    """The release keeps its number, so no sensor downloads it again, and an older one displaces none."""
+    if not _is_release_lost(state, release.number):
+        raise StaleResultError
+    releases, indexes = state.releases, state.releases.entry_indexes | {release.number: state.log.next_index}
+    if releases.unapproved is not None and releases.unapproved.release.number == release.number:
+        releases = msgspec.structs.replace(releases, unapproved=None, note="")
+    deployed = Candidate(release, state.version.publication)
+    return Change({"releases": msgspec.structs.replace(releases, deployed=deployed, entry_indexes=indexes)})
+
+
+class ReleaseAdopter:
+    def __init__(self, host: Host, anchor: TrustAnchor, state: ClusterState, proposer: Proposer) -> None:
+        self._host, self._anchor, self._state, self._proposer = host, anchor, state, proposer
+
+    def request_releases(self, sessions: Iterable[GatewaySession]) -> None:
+        state = self._state
+        for session in sessions if state.log.is_leader and state.releases.min_number else ():
+            if (key := session.state and session.state.release_key) and _is_release_lost(state, key[0]):
+                self._host.send(session.name, ReleaseRequest())
+
+    def handle_offer(self, offered: CertifiedRelease) -> None:
+        state = self._state
+        if not (state.log.is_leader and _is_release_lost(state, offered.release.number)):
+            return
+        is_key_set_current = offered.key_set.generation >= state.topology.key_set.generation
+        if is_key_set_current and is_release_certificate_valid(self._anchor, offered):
+            self._proposer.submit_change(partial(_build_adoption, offered.release), lambda _: None)
+        else:
+            self._host.counters["rejected_release_offer"] += 1
