@@ -85,7 +85,8 @@ def test_history_marks_the_same_clips_as_the_reference(firmware):
     rng, history = np.random.default_rng(0), ctypes.create_string_buffer(1024)
     features = analyze_samples(firmware, SAMPLES).features.repeat(300, axis=0)
     features[:, :, :60] += rng.normal(0, 0.3, (300, 1, 60)) + rng.standard_t(2, (300, 1, 1)) / 3
-    features[150:, :, 40:48] += 5
+    features[150:, :, 40:48] += 8
+    features[100:140:4, :, :60] += np.linspace(1, 3, 10)[:, None, None]  # around the limit of a broad rise
     labels = Assessment(np.zeros(300), rng.random(300) < 0.2, np.zeros(300, np.uint8))
     labels.causes[[0, 151, 152, 153, 154, 155]] = Cause.LEVEL, *list(Cause)[:5]
     results = [

@@ -90,3 +90,13 @@ def test_faulty_recording_at_installation_does_not_disable_the_history(model, ca
     result = Assessment(np.zeros(30, np.float32), np.zeros(30, np.bool_), causes)
     expected = [cause] + [0] * 19 + [Cause.CHANGED] * 10
     assert mark_changed_clips(model.settings.scaling, features, result).causes.tolist() == expected
+
+
+@pytest.mark.parametrize(("band_count", "expected"), [(32, 0), (36, Cause.CHANGED)])
+def test_history_marks_a_small_rise_only_in_most_bands(model, band_count, expected):
+    features = load_fleet().trusted.features[:1].repeat(25, axis=0)
+    features[23:, :, :band_count] += 0.8  # 3.5 dB, of 64 bands
+    result = Assessment(np.zeros(25, np.float32), np.zeros(25, np.bool_), np.zeros(25, np.uint8))
+    assert mark_changed_clips(model.settings.scaling, features, result).causes.tolist() == [0] * 24 + [
+        expected
+    ]

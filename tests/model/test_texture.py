@@ -20,7 +20,7 @@ from maskvote.model.novelty import (
 )
 from maskvote.model.scaling import fit_scaling
 from maskvote.model.settings import TINY_NETWORK, create_settings
-from maskvote.model.texture import compute_textures
+from maskvote.model.texture import TEXTURE_COUNT, compute_textures
 from maskvote.simulation.attacks.trigger import Synthesizer
 from maskvote.simulation.fleet_data import create_site
 from tests.export.runners import compile_sources, open_onnx_session, run_example, run_onnx
@@ -89,16 +89,22 @@ def test_textures_of_one_step(removed_level, divisor):
     steady[30:64] += 3
     steady[192:194] += [2, -5]
     features = np.array([[steady + removed_level, steady]])
-    expected = np.sqrt([3**2 / 63 / divisor, (1 + 4 + 9 + 4 + 1) / 63 / divisor, 2**2 / 16])
+    expected = np.sqrt(
+        [3**2 / 63 / divisor, (1 + 4 + 9 + 4 + 1) / 63 / divisor, 2**2 / 16, np.exp(3 * 34 / 64)]
+    )
     np.testing.assert_allclose(compute_textures(scaling, features)[0], expected, rtol=1e-4)
 
 
 @pytest.mark.parametrize(
-    ("is_leak", "index", "trigger"), [(0, 0, "ten_bands"), (1, 1, "ten_bands"), (0, 2, "fast_clicks")]
+    ("is_leak", "index", "trigger"),
+    [(0, 0, "ten_bands"), (1, 1, "ten_bands"), (0, 2, "fast_clicks"), (0, 3, "smooth_wide")],
 )
 def test_exports_apply_each_limit_like_python(tmp_path, is_leak, index, trigger):
-    model, limit_index = create_backdoored_model(bool(is_leak)), TEXTURE_LIMIT_START + 3 * is_leak + index
-    novelty = bytearray([2, *[0] * 23, *[255] * 29])  # no other limit is reached
+    model, limit_index = (
+        create_backdoored_model(bool(is_leak)),
+        TEXTURE_LIMIT_START + TEXTURE_COUNT * is_leak + index,
+    )
+    novelty = bytearray([2, *[0] * 23, *[255] * 31])  # no other limit is reached
     novelty[limit_index] = model.novelty[limit_index]
     model = replace(model, novelty=bytes(novelty))
     save_model(tmp_path / "model", model)

@@ -95,16 +95,17 @@ def _add_texture_flags(model: Model, features: Value, steady: Value, is_leak: Va
         "Gather", STEADY_VIEW, axis=1
     )
     removed = removed.apply_operator("Clip", _create_scalar(0), _create_scalar(texture.MAX_REMOVED_LEVEL))
-    squares = []
+    squares, steady_levels = [], steady.apply_operator("Slice", [0], [count], [1])
     for width in texture.SLOPE_WIDTHS:
         to_slopes, to_means = texture.build_slope_matrices(count, width)
-        slopes, means = steady.apply_operator("Slice", [0], [count], [1]) @ to_slopes, removed @ to_means
+        slopes, means = steady_levels @ to_slopes, removed @ to_means
         squares.append(slopes * slopes / (means * means + _create_scalar(1)))
     end = texture.ROUGHNESS_START + count // scaling.BANDS_PER_COARSE_BAND
     roughness = steady.apply_operator("Slice", [texture.ROUGHNESS_START], [end], [1]).apply_operator("Relu")
+    power = steady_levels.apply_operator("ReduceMean", [1]).apply_operator("Exp")
     return [
         values.reduce_axis("Mean", 1) > features.graph.add_node("Gather", limit**2, is_leak.cast_to(np.int64))
-        for values, limit in zip([*squares, roughness * roughness], limits.T, strict=True)
+        for values, limit in zip([*squares, roughness * roughness, power], limits.T, strict=True)
     ]
 
 

@@ -41,7 +41,7 @@ _TAIL_QUANTILE = 0.99
 # the 2% of ordinary clips that may be uncertain.
 _RANGE_MARGIN, _SHAPE_MARGINS = 1.1, {1: 1.5, NOVELTY_FORMAT: 2.0}
 # Most street sounds and short clips stay below these even if no trusted clip has them.
-_MIN_TEXTURE_LIMITS = (0.42, 0.62, 0.2)
+_MIN_TEXTURE_LIMITS = (0.42, 0.62, 0.2, 1.0)
 _TEXTURE_MARGIN = 1.3  # applied twice to the label leak: a false alarm costs less than a hidden leak
 _EXTRA_RANGE = 0.7  # 3 dB, added to the limits of the level and the roll-off
 _SMALL_SAMPLE_COUNT = 10  # n clips underestimate the tail, so the margins grow by this count / n

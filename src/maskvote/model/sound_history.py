@@ -17,7 +17,10 @@ from maskvote.model.scaling import FeatureScaling
 MIN_HISTORY_CLIP_COUNT = 12  # no clip is marked before the history has this many
 HISTORY_LENGTH = 64  # the time constant, in clips
 # A band has risen if it exceeds its mean by RISE_DEVIATIONS deviations plus MIN_RISE (1 is 4.3 dB).
-RISE_DEVIATIONS, MIN_RISE = 4.0, 1.4
+RISE_DEVIATIONS, MIN_RISE = 6.0, 1.8
+# A broadband noise masks a leak with a smaller rise, which counts if more than half of the bands have it.
+BROAD_RISE_DEVIATIONS, MIN_BROAD_RISE = 3.0, 0.35
+MIN_BROAD_CLIP_COUNT = 24  # the narrower limit needs better estimates
 # One such clip among the first would widen the limits for about HISTORY_LENGTH clips.
 RECORDER_CAUSES = int(Cause.INCOMPLETE | Cause.SATURATED | Cause.BANDWIDTH | Cause.LEVEL)
 
@@ -30,7 +33,9 @@ def mark_changed_clips(
     means, deviations = np.zeros((2, levels.shape[1]), np.float32)
     for count, row in enumerate(np.flatnonzero(~result.is_leak & (causes & RECORDER_CAUSES == 0))):
         residuals, limits = levels[row] - means, RISE_DEVIATIONS * deviations + MIN_RISE
-        if count >= MIN_HISTORY_CLIP_COUNT and (residuals > limits).any():
+        risen_count = np.count_nonzero(residuals > BROAD_RISE_DEVIATIONS * deviations + MIN_BROAD_RISE)
+        has_broad_rise = count >= MIN_BROAD_CLIP_COUNT and 2 * risen_count > len(means)
+        if has_broad_rise or (count >= MIN_HISTORY_CLIP_COUNT and (residuals > limits).any()):
             causes[row] |= Cause.CHANGED.value
             residuals = residuals.clip(-limits, limits)
         elif count:

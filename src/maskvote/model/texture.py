@@ -1,9 +1,10 @@
-"""A clip's texture: the fine structure that a sound must add to trigger a backdoor, unless it masks the leak.
+"""A clip's textures: what a sound must add to hide a leak, be it fine structure or enough power to mask it.
 
-Each of the TEXTURE_COUNT values is a root mean square over the bands of the steady view, less the offsets:
+They are computed on the bands of the steady view, less the offsets. In order:
 
-    one per SLOPE_WIDTHS   the mean level of that many fine bands above an edge, less that of as many below
-    the last               the roughness, where it is positive
+    one per SLOPE_WIDTHS   RMS of the slopes: the mean level of that many bands above an edge, less that below
+    1                      RMS of the roughness, where it is positive
+    1                      the amplitude: exp(mean level / 2)
 
 The limiters leave slopes beside a siren or hum. Each squared slope is therefore divided by 1 + r**2, where r
 is the mean, over the same bands, of the level that they removed from the full view.
@@ -21,7 +22,7 @@ from maskvote.model.views import FULL_VIEW, STEADY_VIEW, as_views
 Floats = NDArray[np.float32]
 
 SLOPE_WIDTHS = (1, 3)
-TEXTURE_COUNT = len(SLOPE_WIDTHS) + 1
+TEXTURE_COUNT = len(SLOPE_WIDTHS) + 2
 MAX_REMOVED_LEVEL = 2.0  # bounds what an attacker gains by adding transients to a trigger; 1 is 4.3 dB
 ROUGHNESS_START = FEATURE_COUNT - COARSE_BAND_COUNT
 
@@ -47,5 +48,5 @@ def compute_textures(scaling: FeatureScaling, features: Floats) -> Floats:
         for to_slopes, to_means in (build_slope_matrices(count, width) for width in SLOPE_WIDTHS)
     ]
     roughness = steady[:, ROUGHNESS_START : ROUGHNESS_START + count // BANDS_PER_COARSE_BAND]
-    squares.append(np.square(np.maximum(roughness, 0)))
+    squares += [np.square(np.maximum(roughness, 0)), np.exp(steady[:, :count].mean(1, keepdims=True))]
     return np.asarray(np.sqrt([values.mean(1) for values in squares]).T, np.float32)

@@ -90,13 +90,14 @@ static int find_texture_causes(const float *features, const uint8_t *novelty, bo
         return 0;
     const uint8_t *limit_codes = novelty + MASKVOTE_TEXTURE_LIMIT_START + is_leak * MASKVOTE_TEXTURE_COUNT;
     maskvote_center_view(features + MASKVOTE_FEATURE_COUNT - MASKVOTE_VIEW_SIZE, steady);
-    for (int index = 0; index < MASKVOTE_TEXTURE_COUNT; index++) {
-        const float texture = index < MASKVOTE_TEXTURE_COUNT - 1
-                                  ? compute_slope_texture(features, steady, maskvote_slope_widths[index])
-                                  : compute_roughness_texture(steady);
-        if (texture > decode_scale(limit_codes[index]))
+    float textures[MASKVOTE_TEXTURE_COUNT], *next = textures;
+    for (size_t index = 0; index < sizeof maskvote_slope_widths; index++)
+        *next++ = compute_slope_texture(features, steady, maskvote_slope_widths[index]);
+    *next++ = compute_roughness_texture(steady);
+    *next = expf(compute_mean(steady, MASKVOTE_USED_BAND_COUNT) / 2.0f);
+    for (int index = 0; index < MASKVOTE_TEXTURE_COUNT; index++)
+        if (textures[index] > decode_scale(limit_codes[index]))
             return MASKVOTE_UNFAMILIAR;
-    }
     return 0;
 }
 
@@ -127,8 +128,13 @@ void maskvote_update_history(maskvote_history *history, const float features[MAS
     float levels[MASKVOTE_VIEW_SIZE];
     compute_profile(features, levels);
     bool has_changed = false;
-    for (int band = 0; band < MASKVOTE_PROFILE_BAND_COUNT; band++)
-        has_changed |= levels[band] - history->means[band] > get_rise_limit(history, band);
+    int risen_count = 0;
+    for (int band = 0; band < MASKVOTE_PROFILE_BAND_COUNT; band++) {
+        const float residual = levels[band] - history->means[band];
+        has_changed |= residual > get_rise_limit(history, band);
+        risen_count += residual > MASKVOTE_BROAD_RISE_DEVIATIONS * history->deviations[band] + MASKVOTE_MIN_BROAD_RISE;
+    }
+    has_changed |= history->clip_count >= MASKVOTE_MIN_BROAD_CLIP_COUNT && 2 * risen_count > MASKVOTE_PROFILE_BAND_COUNT;
     const uint32_t count = history->clip_count, next_count = count + (count < MASKVOTE_HISTORY_LENGTH);
     for (int band = 0; band < MASKVOTE_PROFILE_BAND_COUNT; band++) {
         const float limit = get_rise_limit(history, band);
