@@ -2,9 +2,12 @@ from collections import Counter
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 from maskvote.gateway.radio_meter import BUCKET_DURATION_S, WINDOW_S, RadioMeter
+from maskvote.protocol import coap
 from maskvote.protocol.backhaul_messages import MAX_CHANNEL_OCCUPANCY, RadioUse
+from tests.sensor.radio_harness import RadioNetwork
 
 
 def create_meter(bits_per_second=8000):
@@ -46,3 +49,23 @@ def test_occupancy_stays_within_the_range_that_the_cloud_decodes():
     clock.time_s = 1.0
     meter.update_use(round_period_s=1, channel_count=1)
     assert meter.use.channel_occupancy == MAX_CHANNEL_OCCUPANCY
+
+
+@pytest.mark.parametrize(("loss_rate", "duplicate_rate"), [(0, 0), (0, 0.3), (0.3, 0.1)])
+def test_hourly_figure_matches_the_transmitted_datagrams(monkeypatch, loss_rate, duplicate_rate):
+    for name in ("LISTENING_BYTES", "UNANSWERED_LISTENING_BYTES"):
+        monkeypatch.setattr(coap, name, 0)
+    rng, shown_bytes, transmitted_bytes = np.random.default_rng(1), 0, 0
+    for _ in range(40):
+        network = RadioNetwork()
+        network.get_delays = lambda _: (
+            [0.01] * (rng.random() >= loss_rate) * (1 + (rng.random() < duplicate_rate))
+        )
+        agent = network.boot_sensor()
+        for _ in range(4):
+            network.run_wake(agent)
+        for gateway in network.gateways.values():
+            (meter := gateway.node.intake.radio_meter).update_use(round_period_s=60, channel_count=1)
+            shown_bytes += meter.use.hourly_bytes
+        transmitted_bytes += network.get_total_bytes()
+    assert shown_bytes == pytest.approx(transmitted_bytes, rel=0.05)

@@ -14,7 +14,6 @@ from maskvote.protocol import coap, oscore
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.coap import Block, Datagram, Message
 from maskvote.protocol.votes import VoteStatus
-from maskvote.training.plan_radio import SESSION_BYTES
 
 # The header, the empty OSCORE option, the inner code, two payload markers and the tag; the token is extra.
 REPLY_OVERHEAD_BYTES = 8 + oscore.TAG_SIZE_BYTES
@@ -22,6 +21,7 @@ BLOCK2_OVERHEAD_BYTES = 1 + messages.ETAG_SIZE_BYTES + 5
 MAX_BURST_PARTIAL_IV_BYTES = 2  # bounds the partial IVs of leading replies, and so their overhead
 # A gap in a session's sequence numbers shows requests that were lost, but occupied the channel.
 MAX_METERED_LOSS_COUNT = 3
+HELLO_BYTES, CHALLENGE_BYTES = 9 + coap.DATAGRAM_OVERHEAD_BYTES, 16 + coap.DATAGRAM_OVERHEAD_BYTES
 MAX_METERED_DUPLICATE_COUNT = 2  # of one request, since anyone can replay it
 
 _HELLO_OPTIONS = frozenset({coap.URI_HOST, coap.URI_PORT, coap.URI_PATH})
@@ -79,6 +79,7 @@ class SensorService:
         self._send_datagram = send_datagram
         self._boot_nonce = intake.host.get_random_bytes(messages.NONCE_SIZE_BYTES)
         self._sessions: dict[int, _Session] = {}
+        self._challenge_counts: dict[int, int] = {}  # by sensor, since its last session began
         self._updates = updates or UpdateCache(intake)
 
     def handle_datagram(self, data: bytes, address: Any) -> None:
@@ -158,15 +159,16 @@ class SensorService:
         plaintext = session.context.decrypt(option.partial_iv, datagram.message.payload)
         if not plaintext:
             return self._refuse_request(datagram, address, "unauthenticated", coap.BAD_REQUEST)
-        lost_count = min(sequence_number - session.highest_sequence_number - 1, MAX_METERED_LOSS_COUNT)
+        gap = sequence_number - max(session.highest_sequence_number, 0) - 1  # A session starts at 0 or 1.
+        lost_count = min(max(gap, 0), MAX_METERED_LOSS_COUNT)
         listening_bytes = coap.LISTENING_BYTES + lost_count * coap.UNANSWERED_LISTENING_BYTES
         self._intake.record_radio_use(
             sensor_index,
             lost_count * (len(data) + coap.DATAGRAM_OVERHEAD_BYTES),
             0 if _is_reply_suppressed(datagram) else listening_bytes,
         )
-        if session.highest_sequence_number < 0:  # The hello was not authenticated when it arrived.
-            self._intake.record_radio_use(sensor_index, 0, SESSION_BYTES + coap.LISTENING_BYTES)
+        if session.highest_sequence_number < 0:
+            self._meter_handshake(sensor_index)
         session.highest_sequence_number, session.request_tag = sequence_number, data[-oscore.TAG_SIZE_BYTES :]
         session.exchange_bytes = session.duplicate_count = 0
         self._sessions[sensor_index] = session
@@ -207,6 +209,7 @@ class SensorService:
     def _send_challenge(self, sensor_index: int, datagram: Datagram, address: Any, code: int) -> None:
         """It is not in an Echo option, which would make an RFC 9175 client repeat the same request."""
         nonce = self._get_challenge_nonce(sensor_index)
+        self._challenge_counts[sensor_index] = self._challenge_counts.get(sensor_index, 0) + 1
         challenge = messages.Challenge(nonce, self._max_datagram_bytes, self._intake.generation)
         self._send_unprotected(datagram, address, Message(code, {}, messages.encode_challenge(challenge)))
 
@@ -352,6 +355,15 @@ class SensorService:
         size_bytes = len(exchange.data) + len(data) + 2 * coap.DATAGRAM_OVERHEAD_BYTES
         self._meter_exchange(exchange, size_bytes)
         self._send_reply(data, exchange.address)
+
+    def _meter_handshake(self, sensor_index: int) -> None:
+        """Count the challenges once a request has authenticated them, and a lost hello per lost challenge."""
+        lost_count = min(self._challenge_counts.pop(sensor_index, 1) - 1, MAX_METERED_LOSS_COUNT)
+        self._intake.record_radio_use(
+            sensor_index,
+            (1 + lost_count) * (HELLO_BYTES + CHALLENGE_BYTES) + lost_count * HELLO_BYTES,
+            (1 + lost_count) * coap.LISTENING_BYTES + lost_count * coap.UNANSWERED_LISTENING_BYTES,
+        )
 
     def _meter_exchange(self, exchange: _Exchange, size_bytes: int) -> None:
         """A gateway cannot see duplicated replies, so it assumes as many as of their request."""
