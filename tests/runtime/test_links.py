@@ -72,7 +72,7 @@ async def connect_client(directory, client_name, link_timeout_s=60.0, protocol=l
     await transport.start(host, node)
     context = create_tls_context(create_config(client_name), is_server=False)
     context.set_alpn_protocols([protocol])
-    _, writer = await asyncio.open_connection(*split_address(address), ssl=context)
+    node.client_reader, writer = await asyncio.open_connection(*split_address(address), ssl=context)
     return host, node, writer
 
 
@@ -175,3 +175,25 @@ def test_large_frames_pass_in_both_directions_beside_failed_handshakes(tmp_path,
         assert node.peers == ["gateway-0"]
 
     uvloop.run(run_exchange())
+
+
+def test_large_frame_is_written_in_slices_and_keeps_its_order(tmp_path, monkeypatch):
+    messages = [b"first", bytes(range(256)) * (links.MAX_UNSLICED_SIZE_BYTES // 200), b"last"]
+    write_sizes, write_records = [], links.Session._write_records
+
+    def record_write(session, data):
+        write_sizes.append(len(data))
+        write_records(session, data)
+
+    async def run_client():
+        host, node, _writer = await connect_client(tmp_path, "gateway-0")
+        await wait_until(lambda: node.peers)
+        for message in messages:
+            host.transport.send(["gateway-0"], message)
+        assert len(write_sizes) == 1
+        expected = b"".join(map(encode_frame, messages))
+        assert await asyncio.wait_for(node.client_reader.readexactly(len(expected)), 30) == expected
+
+    monkeypatch.setattr(links.Session, "_write_records", record_write)
+    uvloop.run(run_client())
+    assert max(write_sizes) == links.SLICE_SIZE_BYTES

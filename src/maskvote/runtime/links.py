@@ -4,6 +4,7 @@ import asyncio
 import logging
 import random
 import socket
+from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import cast
@@ -30,6 +31,8 @@ KEEPALIVES_PER_TIMEOUT = 4
 # TLS delivers only whole records. A gateway's five sessions may share 20 kbit/s, where a record of the
 # default 16 kB would take three times link_timeout_s.
 GATEWAY_RECORD_SIZE_BYTES = 4096
+# Encrypting and sending takes up to 4 ms per MB, so a larger frame is written over several loop iterations.
+MAX_UNSLICED_SIZE_BYTES, SLICE_SIZE_BYTES = 5 * 2**20, 2**20
 MIN_REDIAL_DELAY_S, MAX_REDIAL_DELAY_S = 0.05, 0.8
 DIAL_TIMEOUT_S = 20.0
 WARNING_INTERVAL_S = 30.0
@@ -54,6 +57,7 @@ class Session(asyncio.Protocol):
         self.close_reason = "the peer closed the connection"
         self.silent_interval_count = 0
         self.has_sent = False
+        self._unwritten: deque[memoryview] = deque()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -95,6 +99,26 @@ class Session(asyncio.Protocol):
         if not self.transport.is_closing():
             self.has_sent = True
             self.links.host.counters["backhaul_bytes_sent"] += len(frame)
+            if len(frame) <= MAX_UNSLICED_SIZE_BYTES and not self._unwritten:
+                self._write_records(frame)
+                return
+            if not self._unwritten:
+                asyncio.get_running_loop().call_soon(self._write_slice)
+            self._unwritten.append(memoryview(frame))
+
+    def _write_slice(self) -> None:
+        remaining_bytes = SLICE_SIZE_BYTES
+        while self._unwritten and remaining_bytes > 0:
+            view = self._unwritten.popleft()
+            self._write_records(view[:remaining_bytes])
+            if len(view) > remaining_bytes:
+                self._unwritten.appendleft(view[remaining_bytes:])
+            remaining_bytes -= len(view)
+        if self._unwritten:
+            asyncio.get_running_loop().call_soon(self._write_slice)
+
+    def _write_records(self, frame: bytes | bytearray | memoryview) -> None:
+        if not self.transport.is_closing():
             size_bytes = GATEWAY_RECORD_SIZE_BYTES
             if len(frame) <= size_bytes or self.role == self.links.role == "cloud":
                 self.transport.write(frame)
