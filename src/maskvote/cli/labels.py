@@ -11,7 +11,7 @@ from maskvote.cli.operator_options import ChangeSession, CsvOption, LimitOption,
 from maskvote.cli.output import print_json, print_rows, print_structs
 from maskvote.errors import InputError
 from maskvote.recordings.dates import DateOrder
-from maskvote.time_format import format_time
+from maskvote.time_format import format_times
 
 
 def run_import_command(
@@ -66,9 +66,10 @@ def run_list_command(
     from maskvote.recordings.tables import normalize_identifier
 
     query = {"sensor": None if sensor is None else normalize_identifier(sensor), "limit": str(limit)}
+    labels = session.client.get_view("labels", list[LabelRow], query)
+    starts, ends = format_times([row.start_s for row in labels]), format_times([row.end_s for row in labels])
     rows = [
-        (row.sensor_id, format_time(row.start_s), format_time(row.end_s), row.label)
-        for row in session.client.get_view("labels", list[LabelRow], query)
+        (row.sensor_id, start, end, row.label) for row, start, end in zip(labels, starts, ends, strict=True)
     ]
     print_rows(("sensor_id", "start", "end", "label"), rows, session.is_json, is_csv)
 

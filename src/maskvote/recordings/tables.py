@@ -20,6 +20,8 @@ MAX_IDENTIFIER_LENGTH = 200
 _SEPARATORS = ",;\t|"
 _HEADER_SEARCH_LENGTH = 1 << 18
 _FORMULA_PREFIXES = ("=", "+", "-", "@", "\t", "\r", "\n")
+_FORMULA_CELL = re.compile(f"\0 *[{re.escape(''.join(_FORMULA_PREFIXES))}]")
+_WRITE_BATCH_ROW_COUNT = 1024
 _NAME_PUNCTUATION = re.compile(r"[\s_-]+")
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f]")
 # Spreadsheets and dataframes write long integers as 1.23E+11 or 9e+18, which drops digits, and 7 as 7.0.
@@ -267,7 +269,13 @@ def write_table(file: TextIO, header: Sequence[str], rows: Iterable[Sequence[obj
     plain = csv.writer(file, lineterminator="\n")
     quoted = csv.writer(file, lineterminator="\n", quoting=csv.QUOTE_NONNUMERIC)
     plain.writerow(header)
-    for row in rows:
-        # The csv module does not quote a carriage return unless it is part of the line terminator.
-        needs_quotes = any(isinstance(value, str) and "\r" in value for value in row)
-        (quoted if needs_quotes else plain).writerow(map(_escape_formula, row))
+    remaining = iter(rows)
+    while batch := list(islice(remaining, _WRITE_BATCH_ROW_COUNT)):
+        text = "\0".join(["", *[value for row in batch for value in row if isinstance(value, str)]])
+        if "\r" not in text and not _FORMULA_CELL.search(text):
+            plain.writerows(batch)
+            continue
+        for row in batch:
+            # The csv module does not quote a carriage return unless it is part of the line terminator.
+            needs_quotes = any(isinstance(value, str) and "\r" in value for value in row)
+            (quoted if needs_quotes else plain).writerow(map(_escape_formula, row))
