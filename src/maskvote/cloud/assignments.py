@@ -13,6 +13,8 @@ from maskvote.protocol.sealed_keys import SealedKeys, compute_key_ids
 from maskvote.training.cohort import STRATUM_COUNT
 
 ASSIGNMENT_PARTS = (PAIR_KEYS_PART, "parameters", "topology", "fleet")
+# A step takes about 15 ms. An assignment's fixed cost equals that of this many sensors.
+ASSIGNED_SENSORS_PER_STEP, ASSIGNMENT_OVERHEAD_SENSORS = 60_000, 1500
 
 
 def list_gateway_districts(state: ClusterState, gateway: int) -> list[int]:
@@ -39,6 +41,22 @@ def get_district_gateways(state: ClusterState) -> dict[int, Sequence[int]]:
     return state.compute_cached("district_gateways", ["topology", "fleet"], build_table)
 
 
+def count_affordable_gateways(state: ClusterState, nodes: Sequence[tuple[int, int]]) -> int:
+    """Return how many of `nodes`, each (gateway, generation), can get their assignments in one step."""
+    cache, sensor_count = _get_cached_assignments(state), 0
+    for count, (gateway, generation) in enumerate(nodes):
+        if sensor_count > ASSIGNED_SENSORS_PER_STEP:
+            return count
+        if (gateway, generation) not in cache:
+            rosters = (state.rosters[index] for index in list_gateway_districts(state, gateway))
+            sensor_count += ASSIGNMENT_OVERHEAD_SENSORS + sum(map(len, rosters))
+    return len(nodes)
+
+
+def _get_cached_assignments(state: ClusterState) -> dict[tuple[int, int], Assignment]:
+    return state.compute_cached("assignments", ASSIGNMENT_PARTS, dict)
+
+
 def get_assignment_digest(state: ClusterState, gateway: int, generation: int) -> bytes:
     """Return a hash of the assignment, so that an unchanged one is not sent again."""
     digests: dict[tuple[int, int], bytes] = state.compute_cached("assignment_digests", ASSIGNMENT_PARTS, dict)
@@ -49,7 +67,7 @@ def get_assignment_digest(state: ClusterState, gateway: int, generation: int) ->
 
 
 def build_assignment(state: ClusterState, gateway: int, generation: int) -> Assignment:
-    cache: dict[tuple[int, int], Assignment] = state.compute_cached("assignments", ASSIGNMENT_PARTS, dict)
+    cache = _get_cached_assignments(state)
     if (gateway, generation) not in cache:
         cache[gateway, generation] = _derive_assignment(state, gateway, generation)
     return cache[gateway, generation]

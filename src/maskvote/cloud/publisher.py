@@ -9,6 +9,7 @@ from maskvote.aggregation.rounds import prepare_round
 from maskvote.aggregation.rule import RoundPlan
 from maskvote.cloud.assignments import (
     build_assignment,
+    count_affordable_gateways,
     get_assignment_digest,
     get_district_gateways,
     list_gateway_districts,
@@ -292,7 +293,11 @@ class Publisher:
         shared = RoundUpdate(
             state.log.commit_index, None, certified, {}, b"", None, {}, None, self._get_schedule()
         )
-        for gateway in gateways:
+        gateways = [gateway for gateway in gateways if gateway in self.sessions]
+        nodes = [(gateway, self.sessions[gateway].generation) for gateway in gateways]
+        if (count := count_affordable_gateways(state, nodes)) < len(gateways):
+            self._host.clock.call_later(0, partial(self._update_gateways, gateways[count:], is_measurement))
+        for gateway in gateways[:count]:
             session = self.sessions[gateway]
             if session.state is None:
                 continue

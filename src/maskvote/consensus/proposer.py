@@ -30,6 +30,8 @@ from maskvote.runtime.host import Callback, Host
 # serves many gateways; their total cost would otherwise grow with the square of the fleet.
 PACED_WITNESS_COUNT, CONFIRMATION_INTERVAL_PER_WITNESS_S = 32, 0.00025
 
+MAX_INLINE_PART_SIZE_BYTES = 8 * 2**20
+
 HeaderSender = Callable[[Sequence[str], WitnessAccept], None]
 
 
@@ -223,7 +225,9 @@ class Proposer:
     def _send_accept(self, entry: Entry, changed: dict[bytes, bytes], is_restore: bool = False) -> None:
         self._base = self._storage.committed
         self._holders.clear()
-        self.in_flight = Accept(self.ballot, entry, changed, is_restore)
+        # The peers fetch a larger part in chunks, so that no heartbeat queues behind all of it.
+        inline = {digest: data for digest, data in changed.items() if len(data) <= MAX_INLINE_PART_SIZE_BYTES}
+        self.in_flight = Accept(self.ballot, entry, inline, is_restore)
         self._waiting_ticks = 0
         # An Accept promises nothing, so it bypasses the sync and the peers write while this node does.
         self._host.transport.send(self._context.peer_names, self.in_flight)

@@ -2,20 +2,23 @@
 
 import asyncio
 import threading
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
 
-from maskvote.cloud import commands
-from maskvote.cloud.api import preparation
+from maskvote.cloud import assignments, commands
+from maskvote.cloud.api import preparation, writes
 from maskvote.cloud.api.streaming import BATCH_ITEM_COUNT, encode_json_pieces
 from maskvote.cloud.api.views import SensorTable
 from maskvote.cloud.commands_fleet import find_sensors
 from maskvote.cloud.field.tables import LABELS
 from maskvote.cloud.precomputation import precompute_result
+from maskvote.consensus import proposer
 from maskvote.errors import InputError
 from tests.cloud.cluster_harness import Cluster
 from tests.provisioning.running_cluster import RunningCluster
+from tests.simulation.deterministic.scenarios import commit_rounds
 
 
 @pytest.mark.parametrize("item_count", [0, 1, BATCH_ITEM_COUNT, BATCH_ITEM_COUNT + 1, 3 * BATCH_ITEM_COUNT])
@@ -68,3 +71,54 @@ def test_command_that_the_worker_decodes_applies_once(tmp_path, monkeypatch):
             client.run_command(commands.ImportLabels(["s0-0", "s0-1"], ranges), command_id="import-1")
         with pytest.raises(InputError, match="'absent' is not in the registry"):
             client.run_command(commands.ImportLabels(["s0-0", "absent"], ranges))
+
+
+def test_assignments_are_built_in_steps_and_reach_every_gateway(monkeypatch):
+    monkeypatch.setattr(assignments, "ASSIGNED_SENSORS_PER_STEP", 0)
+    cluster, step_counts = Cluster(gateway_count=5, sensor_count=10), []
+    monkeypatch.setattr(
+        assignments, "_derive_assignment", derive := Mock(wraps=assignments._derive_assignment)
+    )
+    update_gateways = cluster.leader._publisher._update_gateways
+
+    def count_assignments(*arguments, **options):
+        derive.reset_mock()
+        update_gateways(*arguments, **options)
+        step_counts.append(derive.call_count)
+
+    monkeypatch.setattr(cluster.leader._publisher, "_update_gateways", count_assignments)
+    cluster.run_command(commands.RevokeSensors(cluster.state.sensor_names[:1]), is_immediate=True)
+    commit_rounds(cluster, 1)
+    assert (max(step_counts), sum(step_counts)) == (1, 5)
+    assert cluster.list_rounds()[-1].counted == b"\xfe\x03"
+
+
+def test_large_parts_are_fetched_and_not_sent_with_the_proposal(monkeypatch):
+    monkeypatch.setattr(proposer, "MAX_INLINE_PART_SIZE_BYTES", 0)
+    monkeypatch.setattr(proposer, "Accept", create_accept := Mock(wraps=proposer.Accept))
+    cluster = Cluster()
+    cluster.run_command(
+        commands.ImportLabels(cluster.state.sensor_names[:1], commands.LabelRanges([1], [2], [2]))
+    )
+    commit_rounds(cluster, 1)
+    assert {len(call.args[2]) for call in create_accept.call_args_list} == {0}
+    assert [len(LABELS.read_rows(cloud.node.state)) for cloud in cluster.clouds] == [1, 1, 1]
+
+
+@pytest.mark.parametrize(
+    ("gateway_count", "remaining_s", "phase", "expected_poll_count"),
+    [(400, 1, "report", 2), (400, 5, "collect", 0), (400, 1, "delayed", 0), (5, 1, "report", 0)],
+)
+def test_command_waits_for_the_closing_round_of_a_large_fleet(
+    monkeypatch, gateway_count, remaining_s, phase, expected_poll_count
+):
+    node = Mock(**{"host.schedule_clock.get_time_s.return_value": 0})
+    node.get_status.side_effect = [
+        Mock(
+            connected_gateways=range(gateway_count), deadline_s=remaining_s, phase=phase, round_number=number
+        )
+        for number in (7, 7, 7, 8)
+    ]
+    monkeypatch.setattr(asyncio, "sleep", sleep := AsyncMock())
+    asyncio.run(writes.wait_past_deadline(node))
+    assert sleep.await_count == expected_poll_count

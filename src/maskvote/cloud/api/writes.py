@@ -25,6 +25,10 @@ from maskvote.protocol.sealed_keys import SealedKeys
 
 MAX_COMMAND_SIZE_BYTES = 128 * 2**20
 COMMIT_TIMEOUT_S = 8.0
+# Around a large fleet's deadline the followers expect frequent heartbeats (cloud/heartbeats.py), which a
+# command's entry and the assignments that follow it would delay.
+DEADLINE_MARGIN_S, DEADLINE_POLL_INTERVAL_S, MAX_DEADLINE_POLL_COUNT = 2.0, 0.1, 30
+MIN_DEFERRING_GATEWAY_COUNT = 32
 
 BodyT = TypeVar("BodyT")
 
@@ -45,6 +49,21 @@ async def require_leadership(node: CloudNode, request: web.Request) -> None:
         raise NotLeaderError("this cloud node is not the leader")
 
 
+async def wait_past_deadline(node: CloudNode) -> None:
+    """Let a round that is about to close do so first."""
+    first = node.get_status()
+    if len(first.connected_gateways) < MIN_DEFERRING_GATEWAY_COUNT:
+        return
+    for _ in range(MAX_DEADLINE_POLL_COUNT):
+        status = node.get_status()
+        is_near = status.deadline_s - node.host.schedule_clock.get_time_s() < DEADLINE_MARGIN_S
+        if not (
+            is_near and status.phase in ("collect", "report") and status.round_number == first.round_number
+        ):
+            return
+        await asyncio.sleep(DEADLINE_POLL_INTERVAL_S)
+
+
 async def commit_change(node: CloudNode, build: ChangeBuilder) -> int | Exception:
     """Return the entry's index, or the reason why there is none."""
     outcome: asyncio.Future[int | Exception] = asyncio.get_running_loop().create_future()
@@ -55,6 +74,7 @@ async def commit_change(node: CloudNode, build: ChangeBuilder) -> int | Exceptio
             raise NotLeaderError("the command timed out in the queue")
         return build(state)
 
+    await wait_past_deadline(node)
     node.submit_change(build_change, outcome.set_result)
     await asyncio.wait([outcome], timeout=COMMIT_TIMEOUT_S)
     if is_abandoned := not outcome.done():
