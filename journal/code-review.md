@@ -28,6 +28,8 @@ commands. Each test below failed before its fix. Most bugs lay between two featu
 | A successor used the tallies with probes that it had fitted itself, although another processor can round differently. The test injects the difference. | The handover compares a hash | `cloud/test_round_closing.py` |
 | Sensors can declare lost votes of any round, and the leader looked up all those rounds in one step. | 32 lookups per step | `cloud/test_proposer.py` |
 | `labels import` refused the ID `+4670` as `labels list --csv` writes it. | One function removes the apostrophe | `field/test_label_files.py` |
+| A client did not verify the cloud registry that it remembers, so a stolen cloud key could make it refuse the real nodes. | [credentials.md](credentials.md#the-remembered-cloud-registry) | `cloud/api/test_known_clouds.py` |
+| A restored backup without any release left the fleet with its release, while `status` showed none and the gate had no reference. Releasing the restored version would bypass the gate, and showing the gateways' claims would serve no new sensor. | The leader commits the highest certified release that a gateway holds, under its own number. The random schedules lost their exemption for this case | `cloud/test_restored_releases.py` |
 
 The random schedules missed the first bug because they end with a further round, which repairs any missed update.
 `test_idle_schedules.py` now runs them after training; 1,500 seeds passed. They catch a gateway that ignores a new leader, but 400
@@ -36,11 +38,8 @@ release and advised `rollback`. That bypassed the gate.
 
 Seen by reading, and left:
 
-- A client does not verify the root's signature on the cloud registry that it remembers. A stolen cloud key at a known address
-  could make it refuse the real nodes until `known-clouds.json` is deleted.
 - Labels are unsigned, so forged ones last until the sensor meets that gateway's next key or gets a bundle without it.
 - A sensor whose recorder deletes clips keeps the previous release's scores for those nights, which can look like drift.
-- A restored backup without any release leaves the fleet with the release that it holds, while `status` shows none.
 - `consensus/log.py` has 425 lines, but one job: it routes events to the acceptor, the proposer and the election.
 
 ## Bugs of the third review

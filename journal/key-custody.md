@@ -29,9 +29,10 @@ command takes a public key from the cloud, so an impostor cannot have keys seale
 - CTR mode adds no tag per key. The log's hashes and TLS give integrity, and the counter binds a key to its sensor and key generation.
 - A sensor needs a new bundle whenever a gateway needs a new key for it. Writing bundles therefore uploads whatever keys are missing,
   which also completes an interrupted command. A gateway's keys are part of its enrollment.
-- An upgraded cluster has no table. Its leader still has the secret, and seals each gateway's keys to the key of its TLS session. The
-  operator deletes the file afterwards. Deleting it automatically was rejected: the backup from before the upgrade could then not be
-  restored without the authority.
+- An upgraded cluster has no table. Its leader still has the secret, and seals each gateway's keys to the key of its TLS session. At
+  first the operator had to delete the file, because a backup from before the upgrade has no table. Now each node saves the complete
+  table beside the secret, then deletes the secret, and a leader fills a restored log from that copy. A gateway that never connects
+  keeps the secret in place until it is revoked or replaced; `status` names it.
 
 ## Cost
 
