@@ -79,7 +79,9 @@ def build_cohort_parts(state: ClusterState, change: Change) -> dict[str, object]
 
     if "version" not in change.parts:
         return {}
-    cohort, version = state.cohort, get_next_part("version", state.version)
+    stored = get_next_part(PLAN_PART, state.read_part(PLAN_PART, StoredPlan))
+    cohort = Cohort(stored.plan, get_next_part(PROGRESS_PART, state.cohort.progress))
+    version = get_next_part("version", state.version)
     if change.round is not None:
         cohort = advance_cohort(cohort, state.sensor_cells, decode_bitmap(change.round.counted))
     inputs = (
@@ -91,6 +93,6 @@ def build_cohort_parts(state: ClusterState, change: Change) -> dict[str, object]
     # one.
     if version.is_training and not state.version.is_training:
         return plan_cohort_parts(*inputs, version.number)
-    if compute_inputs_digest(*inputs) != state.read_part(PLAN_PART, StoredPlan).inputs_digest:
+    if compute_inputs_digest(*inputs) != stored.inputs_digest:
         return plan_cohort_parts(*inputs, version.number, cohort)
     return {PROGRESS_PART: cohort.progress}

@@ -161,6 +161,7 @@ class CloudNode:
         if role == "gateway" and self._publisher.sessions.pop(index, None) is not None:
             self._coordinator.handle_disconnect(index)
             self.field.handle_disconnect(index)
+            self.recoverer.cohort_positions.pop(index, None)
 
     def handle_message(self, peer: str, message: Any, is_relayed: bool = False) -> None:
         if peer not in self._peers:
@@ -186,6 +187,7 @@ class CloudNode:
             case messages.Heartbeat():
                 self._heartbeats.handle_heartbeat(peer, message)
             case messages.GatewayState():
+                self.recoverer.cohort_positions.setdefault(index, message.cohort_position)
                 self._publisher.handle_state(index, message)
                 self._adopter.request_releases([self._publisher.sessions[index]])
             case messages.ReleaseOffer():

@@ -7,6 +7,7 @@ from functools import partial
 import msgspec
 
 from maskvote.cloud import commands
+from maskvote.cloud.cohort_recovery import build_resumed_cohort_parts
 from maskvote.cloud.commands_apply import build_command_change, get_operations
 from maskvote.cloud.commands_training import build_recovery_change
 from maskvote.cloud.operators import Operator
@@ -16,6 +17,7 @@ from maskvote.cloud.state import ClusterState
 from maskvote.consensus.backup import VerifiedBackup
 from maskvote.consensus.recovery import EntryContent, Recovery
 from maskvote.errors import StalledError
+from maskvote.protocol.backhaul_messages import CohortPosition
 from maskvote.protocol.config import CloudConfig
 from maskvote.protocol.entries import decode_record
 from maskvote.protocol.keys import Identity, KeySet, TrustAnchor, get_cloud_name, get_gateway_name
@@ -49,6 +51,7 @@ class Recoverer:
         self._log, self._peers, self._on_finish = state.log, peers, on_finish
         self._unused_backup: VerifiedBackup | None = None
         self._retention_timer: Timer | None = None
+        self.cohort_positions: dict[int, CohortPosition | None] = {}  # by connected gateway
 
     def submit_request(
         self,
@@ -124,6 +127,7 @@ class Recoverer:
             parts = {
                 **change.parts,
                 **build_recovery_change(state, now_s).parts,
+                **build_resumed_cohort_parts(state, self.cohort_positions),
                 "topology": self._adopt_key_set(topology, key_set),
             }
             arguments = record.arguments | {RESTORED_VERSION_ARGUMENT: state.version.number}

@@ -1,15 +1,18 @@
 """The latest committed state that a gateway has learned, and recent versions to take deltas from."""
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from maskvote.gateway import storage
 from maskvote.gateway.storage import ASSIGNMENT_TABLE, LEVELS_TABLE, RELEASE_TABLE, ROUND_TABLE, HeldRound
-from maskvote.protocol.backhaul_messages import Assignment, RoundKey, RoundUpdate
+from maskvote.protocol.backhaul_messages import Assignment, CohortPosition, RoundKey, RoundUpdate
 from maskvote.protocol.keys import TrustAnchor
 from maskvote.protocol.level_diffs import decode_level_diff, replace_levels
 from maskvote.protocol.releases import CertifiedRelease, is_release_certificate_valid
 from maskvote.protocol.versions import compute_version_hash, get_signed_content, is_certificate_valid
 from maskvote.runtime.host import Host
+from maskvote.training.cohort import compute_cursors
 
 RETAINED_VERSION_COUNT = 32
 
@@ -71,10 +74,22 @@ class HeldVersion:
             self.write_row(RELEASE_TABLE)
         if (version := update.certified.version).number >= self.key.round_number:
             self.deltas = {}
-        self._set_round(HeldRound(update.log_index, update.certified, update.assignment_digest))
+        self._set_round(
+            HeldRound(update.log_index, update.certified, update.assignment_digest, update.cohorts)
+        )
         self.write_row(ROUND_TABLE)
         self._host.store.put(LEVELS_TABLE, version.number, version.publication.levels)
         self._host.store.delete(LEVELS_TABLE, 0, version.number - RETAINED_VERSION_COUNT)
+
+    def build_cohort_position(self, open_voters: Iterable[int]) -> CohortPosition | None:
+        if self.round is None or not self.round.cohorts or not self.round.certified.version.is_training:
+            return None
+        cohorts = list(self.round.cohorts.values())
+        voters = [index for cohort in cohorts for index in cohort.progress.get_used_votes().tolist()]
+        if any(cohort.plan.has_spare_rounds() for cohort in cohorts):
+            voters += open_voters
+        cursors = {index: tuple(compute_cursors(part).tolist()) for index, part in self.round.cohorts.items()}
+        return CohortPosition(cohorts[0].plan.key, cohorts[0].progress.round_index, cursors, voters)
 
     def write_row(self, table: str) -> None:
         values = {ROUND_TABLE: self.round, ASSIGNMENT_TABLE: self.assignment, RELEASE_TABLE: self.release}

@@ -71,7 +71,7 @@ class GatewayNode:
     def handle_connect(self, identity: Identity) -> None:
         self._peers[identity.name] = identity
         if identity.name in CLOUD_NAMES:
-            self._send_state((identity.name,))
+            self._send_state((identity.name,), self._held.build_cohort_position(self._vote_log.payloads))
             self.intake.field.statuses.handle_connect(identity.name)
         self._districts.start_exchanges(identity.name, is_new_session=True)
 
@@ -298,7 +298,7 @@ class GatewayNode:
             if (use := self.intake.radio_meter.use) != previous_use:
                 self.host.broadcast(CLOUD_NAMES, messages.RadioReport(use))
 
-    def _send_state(self, clouds: tuple[str, ...]) -> None:
+    def _send_state(self, clouds: tuple[str, ...], position: messages.CohortPosition | None = None) -> None:
         schedule = self.intake.schedule
         state = messages.GatewayState(
             self._held.key.round_number - 1,
@@ -309,5 +309,6 @@ class GatewayNode:
             messages.get_release_key(self._held.release),
             None if schedule is None else replace(schedule, remaining_s=self.intake.get_remaining_s()),
             self.intake.leader,
+            position,
         )
         self.host.broadcast(clouds, state)

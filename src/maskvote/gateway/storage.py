@@ -10,6 +10,7 @@ from maskvote.protocol.versions import CertifiedVersion
 from maskvote.runtime.host import Host
 from maskvote.runtime.migrations import RowMigration, migrate_table
 from maskvote.runtime.store import MAX_KEY, scan_intact_rows
+from maskvote.training.cohort import Cohort
 
 CLUSTER_TABLE, ROUND_TABLE, ASSIGNMENT_TABLE = "cluster", "round_update", "assignment"
 RELEASE_TABLE, LEVELS_TABLE, VOTE_TABLE = "release", "levels", "vote_batches"
@@ -19,11 +20,15 @@ RowT = TypeVar("RowT")
 
 
 class HeldRound(msgspec.Struct, frozen=True):
-    """The row of ROUND_TABLE: the latest version, and the log index at which the gateway learned of it."""
+    """The row of ROUND_TABLE: the latest version, and the log index at which the gateway learned of it.
+
+    `cohorts` is by district. Only a restore of the cloud needs it, and a row without it is valid.
+    """
 
     log_index: int
     certified: CertifiedVersion
     assignment_digest: bytes
+    cohorts: dict[int, Cohort] = {}
 
 
 class _FirstRoundRow(msgspec.Struct, array_like=True, tag=52):

@@ -23,12 +23,13 @@ from maskvote.protocol.registry import ClusterParameters, District, NodeRecord
 from maskvote.protocol.releases import CertifiedRelease
 from maskvote.protocol.versions import CertifiedVersion
 from maskvote.protocol.votes import UncountedVote
-from maskvote.training.cohort import Cohort
+from maskvote.training.cohort import RING_SIZE, Cohort
 
 MAX_UNCOUNTED_BATCH_SIZE = 512  # A new leader decodes one batch from every gateway at once.
 MAX_CHANNEL_OCCUPANCY = 1e9
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**53)]
+RingIndex = Annotated[int, msgspec.Meta(ge=0, lt=RING_SIZE)]
 Digest = Annotated[bytes, msgspec.Meta(max_length=32)]
 UncountedBatch = Annotated[list[UncountedVote], msgspec.Meta(max_length=MAX_UNCOUNTED_BATCH_SIZE)]
 
@@ -105,12 +106,26 @@ class RadioReport(Message, frozen=True, tag=69):
     radio_use: RadioUse
 
 
+class CohortPosition(msgspec.Struct, frozen=True, array_like=True):
+    """The invitations of a gateway's open round, from which a restored cloud continues.
+
+    `cursors` has one cursor per stratum, by district. `voters` has a sensor's index once for each counted or
+    stored vote of its current invitation.
+    """
+
+    key: Annotated[int, msgspec.Meta(ge=0)]
+    round_index: RingIndex
+    cursors: dict[int, tuple[RingIndex, RingIndex, RingIndex]]
+    voters: list[Count]
+
+
 class GatewayState(Message, frozen=True, tag=50):
     """Sent to every cloud node. `nonce` is set until a fresh quorum has confirmed this boot's version.
 
     `release_key` is the held release's number and key generation. `schedule` is the open round on the
     gateway's monotonic clock, which a new leader adopts; it is None until a leader has sent one in this boot.
     `leader` sent the last RoundUpdate, and has not resigned.
+    Only a session's first state has `cohort_position`.
     """
 
     version_number: int
@@ -121,6 +136,7 @@ class GatewayState(Message, frozen=True, tag=50):
     release_key: tuple[int, int] | None = None
     schedule: "RoundSchedule | None" = None
     leader: Annotated[str, msgspec.Meta(max_length=16)] | None = None
+    cohort_position: CohortPosition | None = None
 
 
 class ReleaseRequest(Message, frozen=True, tag=80):

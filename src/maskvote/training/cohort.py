@@ -53,6 +53,11 @@ class CohortPlan(msgspec.Struct, frozen=True):
     def get_cells(self) -> NDArray[np.void]:
         return np.frombuffer(self.cells, CELL_DTYPE)
 
+    def has_spare_rounds(self) -> bool:
+        """Return whether an invitation can outlast its votes, so that used votes must be tracked."""
+        cells = self.get_cells()
+        return bool((cells["vote_limit"] < cells["length"]).any())
+
 
 class CohortProgress(msgspec.Struct, frozen=True):
     """`round_index` counts the closed rounds of the schedule.
@@ -120,7 +125,7 @@ def compute_phases(key: int, sensor_indexes: Indexes) -> Indexes:
     return (generate_words(key, sensor_indexes) >> np.uint64(64 - RING_BITS)).astype(np.int64)
 
 
-def _compute_cursors(cohort: Cohort) -> Indexes:
+def compute_cursors(cohort: Cohort) -> Indexes:
     cells = cohort.plan.get_cells()
     advances = cells["rate"].astype(np.int64) * cohort.progress.round_index
     return np.asarray((cells["cursor"] + advances) % RING_SIZE, np.int64)
@@ -132,7 +137,7 @@ def compute_invitations(cohort: Cohort, sensor_indexes: Indexes, cell_indexes: I
         cells[name].astype(np.int64)[cell_indexes] for name in ("rate", "length", "vote_limit")
     )
     phases = compute_phases(cohort.plan.key, sensor_indexes)
-    offsets = (_compute_cursors(cohort)[cell_indexes] - phases) & (RING_SIZE - 1)
+    offsets = (compute_cursors(cohort)[cell_indexes] - phases) & (RING_SIZE - 1)
     ages = offsets // rates
     used_counts = used.searchsorted(sensor_indexes, "right") - used.searchsorted(sensor_indexes)
     # Rounds before the schedule count as used, so that the first rounds invite no more votes than later ones.
@@ -170,18 +175,23 @@ def build_cohort(
 
 def continue_cohort(previous: Cohort, plan: CohortPlan) -> Cohort:
     """Adopt the rates of `plan` in mid-schedule. The key, the cursors and the used votes carry over."""
-    cells, cursors = plan.get_cells().copy(), _compute_cursors(previous)
+    cohort = Cohort(replace(plan, key=previous.plan.key), previous.progress)
+    return replace_cursors(cohort, compute_cursors(previous))
+
+
+def replace_cursors(cohort: Cohort, cursors: Indexes) -> Cohort:
+    """Return `cohort` with `cursors` in its open round, for as many cells as both have."""
+    cells = cohort.plan.get_cells().copy()
     shared = cells[: len(cursors)]
-    advances = shared["rate"].astype(np.int64) * previous.progress.round_index
+    advances = shared["rate"].astype(np.int64) * cohort.progress.round_index
     shared["cursor"] = (cursors[: len(shared)] - advances) % RING_SIZE
-    return Cohort(replace(plan, key=previous.plan.key, cells=cells.tobytes()), previous.progress)
+    return Cohort(replace(cohort.plan, cells=cells.tobytes()), cohort.progress)
 
 
 def advance_cohort(cohort: Cohort, sensor_cells: Indexes, voters: Indexes) -> Cohort:
     """Close a round that counted `voters`. `sensor_cells` int64[N] is from `get_cell_indexes`."""
     used = np.zeros(0, np.int64)
-    cells = cohort.plan.get_cells()
-    if (cells["vote_limit"] < cells["length"]).any():
+    if cohort.plan.has_spare_rounds():
         used = np.concatenate([cohort.progress.get_used_votes(), voters])
         used = used[used < len(sensor_cells)]
         used = used[sensor_cells[used] >= 0]
@@ -224,7 +234,7 @@ class CohortIndex:
         rates = cells["rate"].astype(np.int64)
         extension = count_extension_rounds(attempt, cohort.plan.extension_step)
         widths = np.minimum(rates * cells["length"] + rates * extension, RING_SIZE)
-        ends = (_compute_cursors(cohort) + rates * extension) % RING_SIZE + 1
+        ends = (compute_cursors(cohort) + rates * extension) % RING_SIZE + 1
         # An arc that crosses phase 0 is two ranges; otherwise the second one is empty.
         ranges = np.clip([ends - widths, ends, ends - widths + RING_SIZE, ends + RING_SIZE], 0, RING_SIZE)
         rows = self._positions.searchsorted(ranges + np.arange(len(cells)) * RING_SIZE)

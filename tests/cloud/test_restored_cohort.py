@@ -1,0 +1,73 @@
+"""The invitations after a restore from disk loss."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from maskvote.cloud import commands, recovery
+from maskvote.cloud.cohort_parts import PLAN_PART, PROGRESS_PART
+from maskvote.cloud.cohort_recovery import build_resumed_cohort_parts
+from maskvote.consensus.backup import decode_snapshot
+from maskvote.training.cohort import MAX_VOTES_PER_INVITATION, STRATUM_COUNT
+from tests.cloud.cluster_harness import Cluster
+from tests.cloud.test_restored_releases import restore_after_disk_loss
+from tests.simulation.deterministic.scenarios import commit_rounds
+
+PERIOD_S, GATEWAY_COUNT = 2.0, 5
+
+
+def create_cohort_cluster():
+    cluster = Cluster(GATEWAY_COUNT, 400, PERIOD_S, round_count=1)
+    cluster.run_command(commands.Configure(cohort_size=40))
+    commit_rounds(cluster, 3)
+    return cluster
+
+
+def measure_stall_periods(has_lost_configuration=False, restarts_gateways=False):
+    """Return the periods from the restore of a backup that is 8 rounds old to the next committed round."""
+    cluster = create_cohort_cluster()
+    backup = decode_snapshot(b"".join(cluster.leader.log.export_snapshot()))
+    if has_lost_configuration:
+        cluster.run_command(commands.Configure(cohort_size=30))
+    commit_rounds(cluster, 8)
+    cluster.scheduler.run_for(0.8 * PERIOD_S)
+    for machine in cluster.servers if restarts_gateways else cluster.clouds:
+        machine.kill()
+    cluster.scheduler.run_for(2 * PERIOD_S)
+    restore_after_disk_loss(cluster, backup)
+    start_s = cluster.scheduler.now_s
+    commit_rounds(cluster, 1)
+    return (cluster.scheduler.now_s - start_s) / PERIOD_S
+
+
+@pytest.mark.parametrize("option", [None, "has_lost_configuration", "restarts_gateways"])
+def test_first_round_after_a_restore_closes_at_its_deadline(option):
+    assert measure_stall_periods(**({option: True} if option else {})) < 1.5
+
+
+def test_invitations_of_the_backup_would_stall_the_round(monkeypatch):
+    monkeypatch.setattr(recovery, "build_resumed_cohort_parts", lambda *_: {})
+    assert measure_stall_periods() > 4
+
+
+def test_lying_gateway_moves_only_the_invitations_of_its_own_district():
+    cluster = create_cohort_cluster()
+    state = cluster.state
+    positions = {
+        machine.node.index: machine.node._held.build_cohort_position(()) for machine in cluster.gateways
+    }
+    expected, honest = build_resumed_cohort_parts(state, positions), positions[0]
+    assert expected[PROGRESS_PART].round_index == state.cohort.progress.round_index + 1
+    for forged in (None, replace(honest, key=1), replace(honest, round_index=2**30)):
+        parts = build_resumed_cohort_parts(state, positions | {0: forged})
+        assert parts == expected
+    cursors, voters = dict.fromkeys(range(-1, 9), (1, 2, 3)), list(range(1000)) * 50
+    parts = build_resumed_cohort_parts(
+        state, positions | {0: replace(honest, cursors=cursors, voters=voters)}
+    )
+    is_changed = parts[PLAN_PART].plan.get_cells() != expected[PLAN_PART].plan.get_cells()
+    assert set(np.flatnonzero(is_changed) // STRATUM_COUNT) == {0}
+    used_votes = parts[PROGRESS_PART].get_used_votes()
+    assert set(used_votes) - set(expected[PROGRESS_PART].get_used_votes()) <= set(state.rosters[0])
+    assert np.bincount(used_votes).max() <= MAX_VOTES_PER_INVITATION
+    assert not build_resumed_cohort_parts(state, dict.fromkeys(positions) | {0: replace(honest, key=1)})
