@@ -15,7 +15,7 @@ from maskvote.cloud.field.distribution import Distributor
 from maskvote.cloud.field.tables import LABELS
 from maskvote.cloud.releaser import Releaser
 from maskvote.cloud.version_lookup import CompactedVersionError, read_version_entry
-from maskvote.consensus import log, recovery, storage, witness_set
+from maskvote.consensus import log, recovery, replica, storage, witness_set
 from maskvote.consensus.proposer import Proposer
 from maskvote.consensus.read_barrier import ReadBarrier
 from maskvote.consensus.recovery import RecoveryProposer
@@ -81,7 +81,7 @@ def remove_witness_promise(monkeypatch):
 
 
 def remove_boot_id(monkeypatch):
-    monkeypatch.setattr(log, "Ballot", lambda counter, node, boot_id: Ballot(counter, node, bytes(8)))
+    monkeypatch.setattr(replica, "Ballot", lambda counter, node, boot_id: Ballot(counter, node, bytes(8)))
 
 
 def remove_60_percent_rule(monkeypatch):
