@@ -12,9 +12,9 @@ from maskvote.model.mask import LEVEL_COUNT, TOP_LEVEL
 from maskvote.model.model_file import Model, predict_clips
 from maskvote.model.settings import TINY_NETWORK
 from maskvote.release.computation import ReleaseInputs, compute_release, is_release_due
-from maskvote.release.gate import DEPLOYED_NAME
+from maskvote.release.gate import DEPLOYED_NAME, INITIAL_NAME, ReleaseState
 from maskvote.simulation.attacks.trigger import generate_triggered_clips
-from maskvote.training.optimizer import create_publication, initialize_optimizer
+from maskvote.training.optimizer import create_publication, get_positions, initialize_optimizer
 from maskvote.training.pretraining import create_pretrained_settings
 from tests.aggregation.fleet_harness import (
     load_fleet,
@@ -93,6 +93,14 @@ def test_poor_mask_is_withheld_and_leaves_the_gate_unchanged():
     result = release_state(state, 200, deployed=good.publication, gate=good.gate)
     assert DEPLOYED_NAME in result.note
     assert result.gate == good.gate
+
+
+def test_first_release_is_withheld_if_it_is_worse_than_version_0():
+    state = load_genesis()[1]
+    shares = np.clip(np.random.default_rng(0).normal(get_positions(state), 0.4), 0, 1)
+    result = release_state(replace(state, positions=shares.astype("<f2").tobytes()), 200)
+    assert INITIAL_NAME in result.note
+    assert result.gate == ReleaseState()
 
 
 @pytest.mark.parametrize("options", [TINY_NETWORK, {"width": 3}, {"width": 3, "mask_bits_per_weight": 3}])

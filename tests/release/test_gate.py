@@ -7,6 +7,7 @@ from maskvote.model.mask import Publication
 from maskvote.release.gate import (
     BEST_NAME,
     DEPLOYED_NAME,
+    INITIAL_NAME,
     TEACHER_NAME,
     ReleaseState,
     apply_gate,
@@ -76,6 +77,41 @@ def test_one_error_among_few_leak_clips_is_no_regression():
     assert not apply_gate(
         ReleaseState(), Publication(b"", 0, 0.0), labels, predictions, {DEPLOYED_NAME: labels}
     )[0]
+
+
+def draw_margin_pairs(separation):
+    """Yield (a candidate's margins, version 0's). Version 0 has a separation of 1.25, which gives 89%."""
+    for common, own, initial in np.random.default_rng(0).normal(size=(200, 3, len(LABELS))):
+        signs = np.where(LABELS, 1, -1)
+        yield 2.5 * (separation * signs + common + 0.25 * own), 2.5 * (1.25 * signs + common + 0.25 * initial)
+
+
+def measure_withheld_share(separation, name):
+    pairs = draw_margin_pairs(separation)
+    return np.mean([bool(explain_candidate(candidate, {name: initial})) for candidate, initial in pairs])
+
+
+def test_loss_of_three_points_to_version_0_is_detected_more_often_than_by_accuracy():
+    assert measure_withheld_share(1.1, INITIAL_NAME) > 0.8
+    assert measure_withheld_share(1.1, DEPLOYED_NAME) < 0.3
+
+
+def test_candidate_that_is_as_good_as_version_0_passes_at_the_stated_level():
+    assert measure_withheld_share(1.25, INITIAL_NAME) < 0.1
+    assert measure_withheld_share(1.4, INITIAL_NAME) == 0
+
+
+@pytest.mark.parametrize("factor", [0.4, 1, 4])
+def test_confidence_alone_is_no_regression(factor):
+    for _, initial in draw_margin_pairs(1.25):
+        assert not explain_candidate(factor * initial, {INITIAL_NAME: initial})
+
+
+def test_candidate_below_version_0_replaces_only_a_deployed_release_that_is_worse():
+    (candidate, initial), (worse, _) = next(draw_margin_pairs(1.05)), next(draw_margin_pairs(0.8))
+    assert not explain_candidate(candidate, {INITIAL_NAME: initial, DEPLOYED_NAME: worse})
+    better = next(draw_margin_pairs(1.1))[0]
+    assert INITIAL_NAME in explain_candidate(candidate, {INITIAL_NAME: initial, DEPLOYED_NAME: better})
 
 
 def test_swapped_labels_are_refused_but_missed_leaks_are_accepted():

@@ -15,6 +15,7 @@ from maskvote.release.detector import Detector, fit_detector, fit_threshold
 from maskvote.release.gate import (
     BEST_NAME,
     DEPLOYED_NAME,
+    INITIAL_NAME,
     TEACHER_NAME,
     ReleaseState,
     apply_gate,
@@ -99,21 +100,20 @@ def compute_release(inputs: ReleaseInputs) -> ReleaseResult:
     publication = Publication(levels, inputs.optimizer.step, threshold)
     detectors = {
         TEACHER_NAME: fit_detector(settings, shares, trusted),
+        INITIAL_NAME: _fit_initial_detector(settings, trusted),
         DEPLOYED_NAME: _load_detector(settings, inputs.deployed) if inputs.deployed else None,
         BEST_NAME: _load_detector(settings, best) if best else None,
     }
     references = {
-        name: detector.compute_margins(secret.features) > 0
-        for name, detector in detectors.items()
-        if detector
+        name: detector.compute_margins(secret.features) for name, detector in detectors.items() if detector
     }
-    predictions = _load_detector(settings, publication).compute_margins(secret.features) > 0
-    note, gate = apply_gate(inputs.gate, publication, secret.labels, predictions, references)
+    margins = _load_detector(settings, publication).compute_margins(secret.features)
+    note, gate = apply_gate(inputs.gate, publication, secret.labels, margins, references)
     return ReleaseResult(
         publication,
         fit_release_novelty(settings.scaling, trusted),
-        compute_balanced_accuracy(predictions, secret.labels),
-        compute_balanced_accuracy(references[TEACHER_NAME], secret.labels),
+        compute_balanced_accuracy(margins > 0, secret.labels),
+        compute_balanced_accuracy(references[TEACHER_NAME] > 0, secret.labels),
         note,
         gate,
     )

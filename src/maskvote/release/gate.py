@@ -11,7 +11,7 @@ import numpy as np
 
 from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips, list_training_rows
-from maskvote.model.evaluation import Flags, compute_balanced_accuracy, compute_recall
+from maskvote.model.evaluation import Flags, Scores, compute_balanced_accuracy, compute_recall
 from maskvote.model.mask import Publication
 from maskvote.model.model_file import Model, predict_clips
 from maskvote.model.settings import TrainingSettings
@@ -23,7 +23,13 @@ TOLERANCE_SCALE = 64.0
 # Recall also moves with the threshold, at no cost in balanced accuracy: 11.3 points for 100 leak clips.
 RECALL_TOLERANCE_SCALE = 113.0
 SWAPPED_LABEL_DEVIATIONS = 2.5
+# A one-sided paired test at 5%. A smaller rise of the cross-entropy, about 2 points of accuracy, always passes:
+# it may be the cost of learning materials that the trusted clips lack.
+PAIRED_TEST_DEVIATIONS, ALLOWED_LOSS_INCREASE = 1.645, 0.06
+MIN_PAIRED_CLIP_COUNT = 10  # per class; the normal approximation fails with fewer
+_MARGIN_SCALES = np.geomspace(0.1, 4, 30)
 TEACHER_NAME, DEPLOYED_NAME, BEST_NAME = "the unrounded version", "the deployed release", "an earlier release"
+INITIAL_NAME = "version 0"
 
 
 class ReleaseState(msgspec.Struct, frozen=True):
@@ -63,19 +69,55 @@ def _explain_regression(labels: Flags, predictions: Flags, references: Mapping[s
     return ""
 
 
+def _compute_calibrated_losses(margins: Scores, labels: Flags) -> Scores:
+    """Return each clip's term of the class-balanced cross-entropy, at the scale of `margins` that minimizes
+    it. A model thus gains nothing by being more or less confident."""
+    weights = 0.5 / np.bincount(labels)[labels.astype(np.intp)]
+    losses = weights * np.logaddexp(0, np.outer(_MARGIN_SCALES, np.where(labels, -margins, margins)))
+    return np.asarray(losses[losses.sum(axis=1).argmin()])
+
+
+def _compare_with_initial_version(
+    labels: Flags, candidate: Scores, initial: Scores, deployed: Scores | None = None
+) -> str:
+    """Return why `candidate` is worse than version 0, or "". Each array [n] holds scores less the threshold.
+
+    Sensors detect with version 0 until the first release. Paired losses detect a smaller regression than
+    accuracies do (journal/release-gate.md). A candidate that improves on `deployed` passes.
+    """
+    if np.bincount(labels, minlength=2).min() < MIN_PAIRED_CLIP_COUNT:
+        return ""
+    losses, initial_losses = (_compute_calibrated_losses(margins, labels) for margins in (candidate, initial))
+    if deployed is not None and losses.sum() <= _compute_calibrated_losses(deployed, labels).sum():
+        return ""
+    differences = losses - initial_losses
+    variance = sum(rows.sum() * differences[rows].var(ddof=1) for rows in (labels, ~labels))
+    if differences.sum() <= max(ALLOWED_LOSS_INCREASE, PAIRED_TEST_DEVIATIONS * math.sqrt(variance)):
+        return ""
+    return (
+        f"trusted cross-entropy rose to {losses.sum():.3f} from {initial_losses.sum():.3f} of {INITIAL_NAME}"
+    )
+
+
 def apply_gate(
     state: ReleaseState,
     candidate: Publication,
     labels: Flags,
-    predictions: Flags,
-    references: Mapping[str, Flags],
+    margins: Scores,
+    references: Mapping[str, Scores],
 ) -> tuple[str, ReleaseState]:
-    """Return (why `candidate` is withheld, or ""; the next state). `predictions` bool[n] are its own, and
-    `references` those of other masks by name, with BEST_NAME for `state.best`."""
-    note = _explain_regression(labels, predictions, references)
+    """Return (why `candidate` is withheld, or ""; the next state). `margins` [n] are its scores less its
+    threshold, and `references` those of other masks by name, with BEST_NAME for `state.best`."""
+    note = _explain_regression(
+        labels, margins > 0, {name: values > 0 for name, values in references.items() if name != INITIAL_NAME}
+    )
+    if not note and INITIAL_NAME in references:
+        note = _compare_with_initial_version(
+            labels, margins, references[INITIAL_NAME], references.get(DEPLOYED_NAME)
+        )
     accuracy, best_accuracy = (
-        compute_balanced_accuracy(flags, labels)
-        for flags in (predictions, references.get(BEST_NAME, predictions))
+        compute_balanced_accuracy(values > 0, labels)
+        for values in (margins, references.get(BEST_NAME, margins))
     )
     return note, state if note or accuracy < best_accuracy else ReleaseState(candidate)
 
