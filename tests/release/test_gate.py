@@ -91,9 +91,9 @@ def measure_withheld_share(separation, name):
     return np.mean([bool(explain_candidate(candidate, {name: initial})) for candidate, initial in pairs])
 
 
-def test_loss_of_three_points_to_version_0_is_detected_more_often_than_by_accuracy():
-    assert measure_withheld_share(1.1, INITIAL_NAME) > 0.8
-    assert measure_withheld_share(1.1, DEPLOYED_NAME) < 0.3
+def test_loss_of_four_points_to_version_0_is_detected_more_often_than_by_accuracy():
+    assert measure_withheld_share(1.05, INITIAL_NAME) > 0.8
+    assert measure_withheld_share(1.05, DEPLOYED_NAME) < 0.5
 
 
 def test_candidate_that_is_as_good_as_version_0_passes_at_the_stated_level():

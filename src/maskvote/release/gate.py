@@ -23,8 +23,8 @@ TOLERANCE_SCALE = 64.0
 # Recall also moves with the threshold, at no cost in balanced accuracy: 11.3 points for 100 leak clips.
 RECALL_TOLERANCE_SCALE = 113.0
 SWAPPED_LABEL_DEVIATIONS = 2.5
-# A one-sided paired test at 5%. A smaller rise of the cross-entropy, about 2 points of accuracy, always passes:
-# it may be the cost of learning materials that the trusted clips lack.
+# A one-sided paired test at 5%. A smaller rise of the cross-entropy, 2 to 3 points of accuracy, always
+# passes: it may be the cost of learning materials that the trusted clips lack.
 PAIRED_TEST_DEVIATIONS, ALLOWED_LOSS_INCREASE = 1.645, 0.06
 MIN_PAIRED_CLIP_COUNT = 10  # per class; the normal approximation fails with fewer
 _MARGIN_SCALES = np.geomspace(0.1, 4, 30)
