@@ -4,10 +4,13 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from maskvote.cloud.api.status import build_status
 from maskvote.gateway.radio_meter import BUCKET_DURATION_S, WINDOW_S, RadioMeter
 from maskvote.protocol import coap
 from maskvote.protocol.backhaul_messages import MAX_CHANNEL_OCCUPANCY, RadioUse
+from tests.cloud.cluster_harness import Cluster
 from tests.sensor.radio_harness import RadioNetwork
+from tests.simulation.deterministic.scenarios import commit_rounds
 
 
 def create_meter(bits_per_second=8000):
@@ -21,7 +24,7 @@ def test_a_round_that_a_command_ends_keeps_the_figures():
     meter.add_bytes(1, 3000)
     for clock.time_s in (60.0, 61.0):
         meter.update_use(round_period_s=60, channel_count=2)
-        assert meter.use == RadioUse(2, 12_000, 9000, 0.1, 12_050, 9050)
+        assert meter.use == RadioUse(2, 12_000, 9000, 0.1, 12_050, 9050, {0: 9050, 1: 3000})
 
 
 def test_hourly_figures_match_a_sum_over_every_datagram():
@@ -69,3 +72,16 @@ def test_hourly_figure_matches_the_transmitted_datagrams(monkeypatch, loss_rate,
             shown_bytes += meter.use.hourly_bytes
         transmitted_bytes += network.get_total_bytes()
     assert shown_bytes == pytest.approx(transmitted_bytes, rel=0.05)
+
+
+def test_status_adds_the_use_of_a_sensor_at_both_of_its_gateways():
+    cluster = Cluster()
+    primary, standby = (gateway.node.intake.radio_meter for gateway in cluster.gateways[:2])
+    primary.add_bytes(0, 7_000_000)
+    standby.add_bytes(0, 4_000_000)
+    standby.standby_sensors.add(0)
+    for sensor_index in range(10, 30):
+        standby.add_bytes(sensor_index, 5_000_000)
+    commit_rounds(cluster, 2)
+    radio = build_status(cluster.leader).radio
+    assert radio.hourly_max_s * radio.budget.bits_per_second / 8 == pytest.approx(11e6, rel=0.001)

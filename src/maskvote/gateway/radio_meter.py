@@ -1,5 +1,6 @@
 """Counts the radio traffic of authenticated sensors for the operator's view and for admission control."""
 
+import heapq
 from collections import defaultdict, deque
 from collections.abc import Callable
 
@@ -8,6 +9,7 @@ from msgspec.structs import replace
 from maskvote.protocol.backhaul_messages import MAX_CHANNEL_OCCUPANCY, RadioUse
 
 WINDOW_S, BUCKET_DURATION_S = 3600.0, 60.0
+TOP_SENSOR_COUNT = 6  # of all sensors, and again of those whose standby this gateway is
 
 
 class RadioMeter:
@@ -21,6 +23,7 @@ class RadioMeter:
         self._buckets: deque[tuple[float, defaultdict[int, int]]] = deque()  # (start_s, bytes by sensor)
         self.use = RadioUse()
         self.total_bytes = 0
+        self.standby_sensors: set[int] = set()
 
     def add_bytes(self, sensor_index: int, size_bytes: int, listening_bytes: int = 0) -> None:
         """`listening_bytes` count toward the sensor's hourly budget, but do not occupy the channel."""
@@ -45,8 +48,18 @@ class RadioMeter:
             self._period_bytes.clear()
             self._period_start_s = now_s
         self._expire_buckets(now_s)
-        sizes = self._window_bytes.values()
-        self.use = replace(self.use, hourly_bytes=sum(sizes), hourly_max_sensor_bytes=max(sizes, default=0))
+        window = self._window_bytes
+        top_bytes = {
+            index: window[index]
+            for group in (window, window.keys() & self.standby_sensors)
+            for index in heapq.nlargest(TOP_SENSOR_COUNT, group, key=window.__getitem__)
+        }
+        self.use = replace(
+            self.use,
+            hourly_bytes=sum(window.values()),
+            hourly_max_sensor_bytes=max(top_bytes.values(), default=0),
+            hourly_top_bytes=top_bytes,
+        )
 
     def _expire_buckets(self, now_s: float) -> None:
         while self._buckets and self._buckets[0][0] <= now_s - WINDOW_S:

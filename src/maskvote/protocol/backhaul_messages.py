@@ -90,7 +90,10 @@ class CloudAddresses(Message, frozen=True, tag=48):
 
 
 class RadioUse(Message, frozen=True):
-    """A gateway's radio traffic during about one round period and the last hour, in bytes with headers."""
+    """A gateway's radio traffic during about one round period and the last hour, in bytes with headers.
+
+    `hourly_top_bytes` has the busiest sensors by index, so that the cloud can add a sensor's two gateways.
+    """
 
     sensor_count: Count = 0
     total_bytes: Count = 0
@@ -98,6 +101,7 @@ class RadioUse(Message, frozen=True):
     channel_occupancy: Annotated[float, msgspec.Meta(ge=0, le=MAX_CHANNEL_OCCUPANCY)] = 0.0
     hourly_bytes: Count = 0
     hourly_max_sensor_bytes: Count = 0
+    hourly_top_bytes: Annotated[dict[int, Count], msgspec.Meta(max_length=64)] = {}
 
 
 class RadioReport(Message, frozen=True, tag=69):

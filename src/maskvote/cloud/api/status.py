@@ -1,5 +1,7 @@
 """One node's assessment of the cluster: its health, the reason, and the figures behind both."""
 
+from collections import Counter
+
 import numpy as np
 
 from maskvote.cloud.api.advice import find_advice
@@ -222,11 +224,15 @@ def _summarize_radio(node: CloudNode, status: RoundStatus, active_sensor_count: 
     budget = node.state.read_part(OPERATIONS_PART, Operations).radio_budget
     uses, seconds_per_byte = status.radio_use.values(), 8 / budget.bits_per_second
     heard_count = sum(use.sensor_count for use in uses)
+    hourly_bytes: Counter[int] = Counter()
+    for use in uses:
+        hourly_bytes.update(use.hourly_top_bytes)
+    hourly_max_bytes = max([0, *hourly_bytes.values(), *(use.hourly_max_sensor_bytes for use in uses)])
     return RadioSummary(
         budget,
         mean_s=seconds_per_byte * sum(use.total_bytes for use in uses) / max(1, heard_count),
         max_s=seconds_per_byte * max((use.max_sensor_bytes for use in uses), default=0),
         hourly_mean_s=seconds_per_byte * sum(use.hourly_bytes for use in uses) / max(1, active_sensor_count),
-        hourly_max_s=seconds_per_byte * max((use.hourly_max_sensor_bytes for use in uses), default=0),
+        hourly_max_s=seconds_per_byte * hourly_max_bytes,
         channel_occupancy={index: use.channel_occupancy for index, use in status.radio_use.items()},
     )
