@@ -1,6 +1,6 @@
 """A month in the field, on real cloud and gateway processes that fail, with the operator's own commands.
 
-Usage: python -m benchmarks.field.nights [--seed 901] [--sensors 2000] [--liar-share 0.1] ...
+Usage: python -m benchmarks.field.nights [--seed 911] [--sensors 2000] [--liar-share 0.1] ...
 
 A survey labels some sensors, and the first release is trained. Leaks start. Crews inspect each alarm on the
 next day, and their findings are imported. The season changes, and after the drift alert the fleet retrains.
@@ -17,7 +17,13 @@ import numpy as np
 
 from benchmarks.field.nodes import TIMEOUT_S, Nodes
 from benchmarks.field.sensors import Sensors
-from benchmarks.field.soundscape import assess_features, generate_soundscape, generate_test_clips
+from benchmarks.field.soundscape import (
+    add_fleet_options,
+    assess_features,
+    generate_fleet,
+    generate_soundscape,
+    generate_test_clips,
+)
 from maskvote.cloud.field.views import Alarms, Evaluation
 from maskvote.cloud.operators import RadioBudget
 from maskvote.errors import StalledError
@@ -27,7 +33,6 @@ from maskvote.provisioning.deployment import build_cluster_plan, provision_deplo
 from maskvote.provisioning.fleet_files import FleetFile
 from maskvote.provisioning.planning import plan_parameters
 from maskvote.runtime.shell import raise_descriptor_limit
-from maskvote.simulation.fleet_data import draw_district_sizes, generate_fleet_data
 from maskvote.time_format import format_time
 from maskvote.training.plan_radio import RadioSettings
 
@@ -41,15 +46,7 @@ FAULTS = (("leader", False), ("gateway", True), ("follower", True), ("gateway", 
 class Month:
     def __init__(self, options: argparse.Namespace, directory: Path) -> None:
         self._options, self._directory, self._rng = options, directory, np.random.default_rng(options.seed)
-        sizes = draw_district_sizes(options.seed, options.sensors, options.districts)
-        data = generate_fleet_data(
-            options.family,
-            options.seed,
-            sizes,
-            train_clips_per_sensor=1,
-            test_clips_per_sensor=1,
-            worker_count=options.workers,
-        )
+        data = generate_fleet(options)
         self._source, night_count = data.source, HISTORY_NIGHT_COUNT + options.nights
         self._season_night = HISTORY_NIGHT_COUNT + options.season_night
         self._soundscape = generate_soundscape(
@@ -279,21 +276,14 @@ class Month:
 
 def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    integers = {
-        "seed": 901,
-        "sensors": 2000,
-        "districts": 8,
-        "nights": 30,
-        "season-night": 20,
-        "rounds": None,
-    }
+    add_fleet_options(parser, sensor_count=2000, district_count=8)
+    integers = {"nights": 30, "season-night": 20, "rounds": None}
     for name, default in (
         integers | {"width": None, "workers": 2, "test-clips": 4000, "retraining-delay-nights": 4}
     ).items():
         parser.add_argument(f"--{name}", type=int, default=default)
     for name, default in {"liar-share": 0, "false-alarms-per-1000": 1, "pause-s": 2, "step-s": 3600}.items():
         parser.add_argument(f"--{name}", type=float, default=default)
-    parser.add_argument("--family", default="builtin")
     return parser.parse_args(arguments)
 
 

@@ -1,134 +1,158 @@
-"""Derives the alarm rule from 16 nights, and measures it on the next 20, without a cluster.
+"""False alarms and leak recall under the derived alarm rules, night by night, without a cluster.
 
-Usage: python -m benchmarks.field.operating_point MODEL [--seed 901] [--sensors 20000] [--family builtin]
+Usage: python -m benchmarks.field.operating_point [--seed 911] [--sensors 10000] [--family builtin]
 
-MODEL comes from `maskvote simulate` with the same seed and family. `--kept-shares` and `--support-shares`
-compare limits on the threshold; a support share of 1 leaves only the trusted clips' limit.
+It trains a release, and scores 16 nights of history, 16 more, and 16 of a new season without retraining. A
+night's rule comes from the statuses of the night before. `--scores FILE` keeps the scores for further runs.
 """
 
 import argparse
+import pickle
+from collections.abc import Callable
+from dataclasses import dataclass
 from functools import partial
 from itertools import product
 from pathlib import Path
-from unittest import mock
 
 import numpy as np
 
-from benchmarks.field.soundscape import assess_features, forge_margins, generate_soundscape
-from maskvote.field import operating_point
-from maskvote.field.nights import (
-    BACKSTOP_NIGHT_COUNT,
-    DEFAULT_RULE,
-    Night,
-    compute_score_bins,
-    find_alarm_change,
-    get_score_margin,
-)
-from maskvote.model.model_file import Model, load_model, predict_clips
+from benchmarks.field import soundscape
+from benchmarks.recordings.robustness import train_release
+from maskvote.cloud.field.calibration import derive_policy
+from maskvote.cloud.field.tables import AlarmPolicy
+from maskvote.field import nights
+from maskvote.field.operating_point import TAIL_LENGTH
+from maskvote.model.clips import LabelledClips
+from maskvote.model.model_file import Model
 from maskvote.model.sound_history import mark_changed_clips
-from maskvote.protocol.field_messages import STATUS_NIGHT_COUNT, AlarmRule, AlarmState
+from maskvote.protocol.field_backhaul import STATUS_ROW
+from maskvote.protocol.field_messages import LABEL_ROW, STATUS_NIGHT_COUNT, AlarmState
 from maskvote.runtime.process_pool import map_in_processes
-from maskvote.simulation.fleet_data import draw_district_sizes, generate_fleet_data
+from maskvote.simulation.scenario import BUILT_IN_SCENARIO, Scenario, SignalsTable
+from maskvote.simulation.training_setup import load_fleet_data
 
-NIGHT_COUNT, DISTRICT_COUNT = STATUS_NIGHT_COUNT + 20, 20
-
-
-def score_sensor(model: Model, features: np.ndarray) -> np.ndarray:
-    result = mark_changed_clips(
-        model.settings.scaling, features.astype(np.float32), assess_features(model, features)
-    )
-    return np.array([compute_score_bins(result.scores, model.publication.threshold), result.is_uncertain])
-
-
-def score_nights(model: Model, options: argparse.Namespace) -> tuple[np.ndarray, ...]:
-    """Return the bins and uncertain flags [sensor, night], the leaks' onsets, and the trusted leaks' bins."""
-    sizes, threshold = (
-        draw_district_sizes(options.seed, options.sensors, DISTRICT_COUNT),
-        model.publication.threshold,
-    )
-    data = generate_fleet_data(
-        options.family,
-        options.seed,
-        sizes,
-        train_clips_per_sensor=1,
-        test_clips_per_sensor=1,
-        worker_count=options.workers,
-    )
-    soundscape = generate_soundscape(data.source, NIGHT_COUNT, 0, NIGHT_COUNT, options.workers)
-    for sensor, features in soundscape.leaks.items():
-        soundscape.quiet[sensor, soundscape.onsets[sensor] :] = features[soundscape.onsets[sensor] :]
-    rows = np.array(
-        map_in_processes(partial(score_sensor, model), list(soundscape.quiet), options.workers, 64)
-    )
-    trusted_scores = predict_clips(model, data.trusted.features[data.trusted.labels])[0]
-    return rows[:, 0], rows[:, 1] > 0, soundscape.onsets, compute_score_bins(trusted_scores, threshold)
+FIRST_NIGHT, SEASON_NIGHT, NIGHT_COUNT = 16, 32, 48
+SEASONS = {"old season": (FIRST_NIGHT, SEASON_NIGHT), "new": (SEASON_NIGHT, NIGHT_COUNT)}
+LEAK_STRIDE = 10  # Every tenth sensor is replayed again with a leak from each season's first night.
+RECALL_NIGHTS = 3, 7, nights.BACKSTOP_NIGHT_COUNT
+LIAR_SHARE = 0.1
+# loud: as many loud false alarms as possible. mimic: one each, with the scores that raise the threshold most.
+# district: 35% of the sensors of some districts report the highest score, to raise those districts' offsets.
+LIAR_KINDS = ("none", "loud", "mimic", "district")
 
 
-def replay_rule(rule: AlarmRule, bins: np.ndarray, is_uncertain: np.ndarray, onsets: np.ndarray) -> str:
-    false_counts, delays = dict.fromkeys(AlarmState, 0), np.full(len(onsets), NIGHT_COUNT)
-    for sensor, onset in enumerate(onsets.tolist()):
-        state, nights = AlarmState.CLEAR, []
-        for night, pair in enumerate(zip(bins[sensor].tolist(), is_uncertain[sensor].tolist(), strict=True)):
-            nights.append(Night(0, *pair))
-            if change := find_alarm_change(state, nights, rule):
-                state = change[0]
-                false_counts[state] += STATUS_NIGHT_COUNT <= night < onset
-            if state and onset <= night:
-                delays[sensor] = min(delays[sensor], night - onset)
-    delays = delays[(onsets >= 3) & (onsets <= NIGHT_COUNT - BACKSTOP_NIGHT_COUNT)]
-    scale = 1000 / (np.clip(onsets, STATUS_NIGHT_COUNT, NIGHT_COUNT) - STATUS_NIGHT_COUNT).sum()
-    return (
-        f"{scale * false_counts[AlarmState.LEAK]:.2f} false and "
-        f"{scale * false_counts[AlarmState.UNCERTAIN]:.2f} "
-        f"uncertain alarms per 1,000; of {len(delays)} leaks, {np.mean(delays < 3):.0%} in 3 nights, "
-        f"{np.mean(delays < BACKSTOP_NIGHT_COUNT):.0%} in {BACKSTOP_NIGHT_COUNT}"
-    )
+@dataclass(frozen=True)
+class ScoredFleet:
+    """`quiet` and `leaks` are [sensor, 2, night]: the bins, and whether each night is uncertain."""
+
+    model: Model
+    trusted: LabelledClips
+    districts: np.ndarray
+    quiet: np.ndarray
+    leaks: np.ndarray
 
 
-def print_results(
-    options: argparse.Namespace,
-    bins: np.ndarray,
-    is_uncertain: np.ndarray,
-    onsets: np.ndarray,
-    leak_bins: np.ndarray,
-) -> None:
-    outcomes, first_nights = {}, np.arange(STATUS_NIGHT_COUNT)[::-1]
-    for kept_share, support_share, setting, liar_share in product(
-        options.kept_shares, options.support_shares, options.settings, (0, 0.1)
-    ):
-        reported, flags = bins[:, first_nights], is_uncertain[:, first_nights]
-        for sensor in range(int(liar_share * len(bins))):
-            reported[sensor], flags[sensor] = (
-                compute_score_bins(forge_margins(sensor, first_nights), 0),
-                False,
-            )
-        history = operating_point.NightHistory(reported, flags, np.zeros_like(reported))
-        with mock.patch.multiple(
-            operating_point,
-            KEPT_LEAK_SHARES=(kept_share, min(kept_share, operating_point.KEPT_LEAK_SHARES[1])),
-            MIN_SUPPORT_SHARE=support_share,
-        ):
-            point = operating_point.derive_operating_point(history, leak_bins, setting, DEFAULT_RULE)
-        rule = DEFAULT_RULE if point is None else point.rule
-        outcomes[rule] = outcomes.get(rule) or replay_rule(rule, bins, is_uncertain, onsets)
-        print(
-            f"{kept_share=} {support_share=} {setting=} {liar_share=}: "
-            f"{rule.night_count} x {get_score_margin(rule.threshold_bin):+}: {outcomes[rule]}"
+def score_sensor(model: Model, source: object, is_leak: bool, sensor: int) -> np.ndarray:
+    features = soundscape.render_sensor(source, np.arange(NIGHT_COUNT) >= SEASON_NIGHT, is_leak, sensor)
+    result = soundscape.assess_features(model, features)
+    result = mark_changed_clips(model.settings.scaling, features.astype(np.float32), result)
+    bins = nights.compute_score_bins(result.scores, model.publication.threshold)
+    return np.array([bins, result.is_uncertain])
+
+
+def score_fleet(options: argparse.Namespace) -> ScoredFleet:
+    signals = SignalsTable(family=options.family)
+    scenario = Scenario(seed=options.seed, fleet=BUILT_IN_SCENARIO.fleet, signals=signals)
+    model = train_release(scenario, load_fleet_data(scenario, worker_count=options.workers))
+    data = soundscape.generate_fleet(options)
+    quiet, leaks = (
+        map_in_processes(partial(score_sensor, model, data.source, is_leak), sensors, options.workers, 64)
+        for is_leak, sensors in (
+            (False, range(options.sensors)),
+            (True, range(0, options.sensors, LEAK_STRIDE)),
         )
-
-
-def run_benchmark() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("model", type=Path)
-    for name, default in {"seed": 901, "sensors": 20_000, "workers": 2, "family": "builtin"}.items():
-        parser.add_argument(f"--{name}", type=type(default), default=default)
-    parser.add_argument("--settings", type=float, nargs="+", default=[0.1, 1, 5])
-    parser.add_argument("--kept-shares", type=float, nargs="+", default=operating_point.KEPT_LEAK_SHARES[:1])
-    parser.add_argument(
-        "--support-shares", type=float, nargs="+", default=[operating_point.MIN_SUPPORT_SHARE]
     )
+    return ScoredFleet(model, data.trusted, data.sensor_districts, np.array(quiet), np.array(leaks))
+
+
+def select_liars(districts: np.ndarray, kind: str) -> np.ndarray:
+    draws = np.random.default_rng(0).random(len(districts))
+    if kind == "district":
+        return np.flatnonzero(draws[: int(LIAR_SHARE / 0.35 * len(draws))] < 0.35)
+    return np.flatnonzero(draws < LIAR_SHARE * (kind != "none"))
+
+
+def build_statuses(fleet: ScoredFleet, last_night: int, liar_kind: str) -> np.ndarray:
+    indexes = np.arange(last_night, max(-1, last_night - STATUS_NIGHT_COUNT), -1)
+    bins, flags = fleet.quiet[:, 0, indexes], fleet.quiet[:, 1, indexes].astype(int)
+    liars = select_liars(fleet.districts, liar_kind)
+    if liar_kind == "mimic":
+        medians = np.median(bins, axis=0)
+        offsets = medians[6:9] - np.median(fleet.quiet[:, 0, 0])
+        peaks = nights.THRESHOLD_BIN + np.random.default_rng(1).exponential(TAIL_LENGTH, (len(liars), 1))
+        bins[liars], bins[liars, 6:9] = medians, (peaks + offsets).clip(1, 255)
+    else:
+        forged = nights.compute_score_bins(soundscape.forge_margins(liars[:, None], indexes), 0)
+        bins[liars] = forged if liar_kind == "loud" else 255
+    statuses, flags[liars] = np.zeros(len(bins), STATUS_ROW), 0
+    statuses["sensor"], statuses["night"] = np.arange(len(bins)), STATUS_NIGHT_COUNT + last_night
+    statuses["night_bins"][:, : len(indexes)] = bins
+    statuses["uncertain_nights"] = flags @ (1 << np.arange(len(indexes)))
+    return statuses
+
+
+def derive_rules(fleet: ScoredFleet, setting: float, liar_kind: str) -> dict[int, list]:
+    """Return each district's rule, by night."""
+    policy, rules, district_count = AlarmPolicy(setting), {}, int(fleet.districts.max()) + 1
+    inputs = fleet.districts, district_count, np.zeros(0, LABEL_ROW), fleet.model, fleet.trusted
+    for night in range(FIRST_NIGHT - 1, NIGHT_COUNT):
+        policy = derive_policy(policy, build_statuses(fleet, night - 1, liar_kind), *inputs)
+        rules[night] = [nights.shift_rule(policy.rule, offset) for offset in policy.offsets.values()]
+    return rules
+
+
+def replay_rules(rules: dict[int, list], rows: np.ndarray, districts: np.ndarray, start: int) -> np.ndarray:
+    """Return the AlarmState that starts at [sensor, night], or 0, for sensors that record from `start`."""
+    started = np.zeros((len(rows), NIGHT_COUNT), int)
+    for sensor, district in enumerate(districts.tolist()):
+        state, history = AlarmState.CLEAR, [nights.Night(0, *pair) for pair in rows[sensor].T.tolist()]
+        for night in range(max(start, min(rules)), NIGHT_COUNT):
+            window = history[max(start, night + 1 - STATUS_NIGHT_COUNT) : night + 1]
+            if change := nights.find_alarm_change(state, window, rules[night][district]):
+                state = started[sensor, night] = change[0]
+    return started
+
+
+def measure_case(fleet: ScoredFleet, case: tuple[float, str]) -> str:
+    """The recall is that of honest sensors, in the districts of the liars if there are any."""
+    rules, parts, leak_districts = derive_rules(fleet, *case), [], fleet.districts[::LEAK_STRIDE]
+    started = replay_rules(rules, fleet.quiet, fleet.districts, 0)
+    attacked = fleet.districts[select_liars(fleet.districts, case[1])]
+    is_counted = np.isin(leak_districts, attacked) | (not len(attacked))
+    for name, (start, stop) in SEASONS.items():
+        leaks = replay_rules(rules, fleet.leaks[is_counted], leak_districts[is_counted], start)
+        recalls = (f"{100 * leaks[:, : start + count].any(axis=1).mean():.0f}" for count in RECALL_NIGHTS)
+        rates = 1000 * np.bincount(started[:, start:stop].ravel(), minlength=3) / started[:, start:stop].size
+        parts.append(f"{name}: {rates[1]:.2f} false, {rates[2]:.2f} uncertain, {'/'.join(recalls)}% found")
+    return f"setting {case[0]:<3} liars {case[1]:8} " + "; ".join(parts)
+
+
+def run_benchmark(measure: Callable[[ScoredFleet, tuple[float, str]], str] = measure_case) -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    soundscape.add_fleet_options(parser, sensor_count=10_000, district_count=20)
+    parser.add_argument("--settings", type=float, nargs="*", default=[0.1, 1])
+    parser.add_argument("--liars", choices=LIAR_KINDS, nargs="+", default=LIAR_KINDS)
+    parser.add_argument("--scores", type=Path)
     options = parser.parse_args()
-    print_results(options, *score_nights(load_model(options.model), options))
+    if options.scores and options.scores.exists():
+        fleet = ScoredFleet(**pickle.loads(options.scores.read_bytes()))
+    else:
+        fleet = score_fleet(options)
+        if options.scores:
+            options.scores.write_bytes(pickle.dumps(vars(fleet)))
+    print(f"Alarms per 1,000 sensors and night, and leaks found within {RECALL_NIGHTS} nights")
+    cases = list(product(options.settings, options.liars))
+    print(*map_in_processes(partial(measure, fleet), cases, options.workers), sep="\n")
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@ A signal family draws every clip independently. Here a background lasts 2 nights
 its sound until it is repaired, so a faint leak stays faint. Only the noise is new each night.
 """
 
+import argparse
 from dataclasses import dataclass
 from functools import partial
 
@@ -14,7 +15,13 @@ from maskvote.model.assessment import Assessment, assess_clips
 from maskvote.model.features import ClipAnalysis, extract_features
 from maskvote.model.model_file import Model
 from maskvote.runtime.process_pool import map_in_processes
-from maskvote.simulation.fleet_data import FleetSource, create_site
+from maskvote.simulation.fleet_data import (
+    FleetData,
+    FleetSource,
+    create_site,
+    draw_district_sizes,
+    generate_fleet_data,
+)
 
 BACKGROUND_CHANGE_PROBABILITY = 0.5
 LEAKS_PER_1000 = 2  # sensors and night
@@ -42,6 +49,30 @@ class Soundscape:
     onsets: np.ndarray  # the first night of each sensor's leak, which may be after the last night
 
 
+def generate_fleet(options: argparse.Namespace) -> FleetData:
+    """Return the sites and trusted clips for the options of add_fleet_options."""
+    return generate_fleet_data(
+        options.family,
+        options.seed,
+        draw_district_sizes(options.seed, options.sensors, options.districts),
+        train_clips_per_sensor=1,
+        test_clips_per_sensor=1,
+        worker_count=options.workers,
+    )
+
+
+def add_fleet_options(parser: argparse.ArgumentParser, sensor_count: int, district_count: int) -> None:
+    defaults = {
+        "family": "builtin",
+        "seed": 911,
+        "sensors": sensor_count,
+        "districts": district_count,
+        "workers": 2,
+    }
+    for name, default in defaults.items():
+        parser.add_argument(f"--{name}", type=type(default), default=default)
+
+
 def render_scenes(
     source: FleetSource, sensor: int, scenes: np.ndarray, is_leak: bool, is_new_season: np.ndarray
 ) -> np.ndarray:
@@ -59,7 +90,7 @@ def render_scenes(
     return extract_features(waveforms, source.sample_rate_hz).astype(np.float16)
 
 
-def _render_sensor(source: FleetSource, is_new_season: np.ndarray, is_leak: bool, sensor: int) -> np.ndarray:
+def render_sensor(source: FleetSource, is_new_season: np.ndarray, is_leak: bool, sensor: int) -> np.ndarray:
     is_changed = (
         np.random.default_rng([source.seed, sensor]).random(len(is_new_season))
         < BACKGROUND_CHANGE_PROBABILITY
@@ -78,7 +109,7 @@ def generate_soundscape(
     )
     leaking = np.flatnonzero(onsets < night_count).tolist()
     quiet, leaks = (
-        map_in_processes(partial(_render_sensor, source, is_new_season, is_leak), sensors, worker_count, 16)
+        map_in_processes(partial(render_sensor, source, is_new_season, is_leak), sensors, worker_count, 16)
         for is_leak, sensors in ((False, range(sensor_count)), (True, leaking))
     )
     return Soundscape(np.array(quiet), dict(zip(leaking, leaks, strict=True)), onsets)

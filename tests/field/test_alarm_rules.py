@@ -51,20 +51,18 @@ def test_bins_agree_with_the_per_clip_label_and_a_night_with_most_of_its_clips()
     ]
 
 
-@pytest.mark.parametrize("night_count", [1, 2, 3])
-def test_the_cloud_counts_the_alarms_that_the_sensors_would_raise_and_end(night_count):
-    rng, rule, bins = np.random.default_rng(1), AlarmRule(108, night_count), draw_bins(1, 300)
+@pytest.mark.parametrize("threshold_bin", [104, 112])
+def test_the_cloud_counts_the_sensors_that_end_an_alarm_at_this_or_a_higher_threshold(threshold_bin):
+    rng, bins = np.random.default_rng(1), draw_bins(1, 400)
     bins[rng.random(bins.shape) < 0.1] = 0
     is_uncertain = (rng.random(bins.shape) < 0.1) & (bins > 0)
     bins[:, -2:], is_uncertain[:, -2:], expected_count = 50, False, 0
     for sensor_bins, flags in zip(bins[:, ::-1], is_uncertain[:, ::-1], strict=True):
-        states = list_states(sensor_bins[sensor_bins > 0], flags[sensor_bins > 0], rule)
-        expected_count += "".join(str(state.value) for state in states).count("10")
-    history = NightHistory(bins, is_uncertain, np.zeros_like(bins))
-    assert history.estimate_rate(rule) * history.count_sensor_nights(night_count) == pytest.approx(
-        1000 * expected_count
-    )
-    assert expected_count > 25
+        heard = sensor_bins[sensor_bins > 0].tolist(), flags[sensor_bins > 0].tolist()
+        runs = (list_states(*heard, AlarmRule(value, 3)) for value in range(threshold_bin, max(heard[0])))
+        expected_count += any("10" in "".join(str(state.value) for state in states) for states in runs)
+    peak_counts = NightHistory(bins, is_uncertain, np.zeros_like(bins)).count_peaks()
+    assert peak_counts[threshold_bin + 1 :].sum() == expected_count > 25
 
 
 @pytest.mark.parametrize(
@@ -73,48 +71,93 @@ def test_the_cloud_counts_the_alarms_that_the_sensors_would_raise_and_end(night_
 def test_an_alarm_is_false_if_it_ends_without_a_repair_or_a_crew_finds_nothing(has_ended, label, is_false):
     bins = np.uint8([[90 if has_ended else 150] * 3 + [150] * 4 + [90] * 9])
     history = NightHistory(bins, np.zeros(bins.shape, bool), np.full_like(bins, label))
-    assert (history.estimate_rate(nights.DEFAULT_RULE) > 0) == is_false
+    assert history.count_peaks()[150] == is_false
 
 
+def derive_threshold(bins, setting=1, current_bin=nights.THRESHOLD_BIN):
+    return derive_operating_point(create_history(bins), LEAK_BINS, setting, current_bin).threshold_bin
+
+
+@pytest.mark.parametrize("offset", [0, 10])
 @pytest.mark.parametrize("setting", [0.2, 1, 5])
-def test_the_derived_rule_meets_the_setting_on_other_sensors_and_then_stays(setting):
-    point = derive_operating_point(
-        create_history(draw_bins(2, 20_000)), LEAK_BINS, setting, AlarmRule(255, 3)
+def test_the_derived_threshold_meets_the_setting_on_other_sensors(setting, offset):
+    threshold_bin = derive_threshold(draw_bins(2, 20_000) + offset, setting, 255)
+    later = create_history(draw_bins(3, 20_000) + offset)
+    rate = 1000 * later.count_peaks()[threshold_bin + 1 :].sum() / later.count_sensor_nights()
+    assert setting / 2 < rate < 2 * setting
+
+
+@pytest.mark.parametrize("forged_bin", [155, 170, 255])
+def test_loud_forged_alarms_are_reported_but_do_not_move_the_threshold(forged_bin):
+    bins = draw_bins(4, 5000) + 10
+    honest_bin, bins[:500, 4:10] = derive_threshold(bins), forged_bin
+    point = derive_operating_point(create_history(bins), LEAK_BINS, 1, nights.THRESHOLD_BIN)
+    assert abs(point.threshold_bin - honest_bin) <= 1 and point.estimated_per_1000 > 5
+
+
+def test_plausible_forged_alarms_cannot_raise_the_threshold_above_its_limit():
+    bins = draw_bins(4, 10_000)
+    bins[:1000, 4:10] = 129 + np.random.default_rng(4).exponential(12, (1000, 1))
+    assert np.mean(derive_threshold(bins, 0.05) < LEAK_BINS) == pytest.approx(0.4, abs=0.02)
+
+
+def test_no_rule_hides_a_leak_that_is_clearly_heard_for_two_weeks():
+    expected = [AlarmState.CLEAR] * 13 + [AlarmState.LEAK] * 7 + [AlarmState.CLEAR] * 2
+    assert list_states([129] * 19 + [100] * 3, [False] * 22, AlarmRule(255, 3)) == expected
+    assert list_states([145] * 19 + [100] * 3, [False] * 22, AlarmRule(255, 3, 255)) == expected
+
+
+@pytest.mark.parametrize(("score_bin", "night_count"), [(161, 3), (158, 7), (145, 11), (129, 14)])
+def test_a_fainter_leak_needs_more_nights_and_its_alarm_lasts(score_bin, night_count):
+    states = list_states(
+        [score_bin] * night_count + [129] * 3, [False] * (night_count + 3), AlarmRule(160, 3)
     )
-    later = create_history(draw_bins(3, 20_000))
-    assert setting / 2 < later.estimate_rate(point.rule) < 2 * setting and not point.is_limited
-    assert (
-        derive_operating_point(later, LEAK_BINS, later.estimate_rate(point.rule) * 1.2, point.rule).rule
-        == point.rule
-    )
-
-
-def test_lying_sensors_cannot_raise_the_threshold_above_most_trusted_leaks():
-    bins = draw_bins(4, 5000)
-    bins[:500, 4:10] = 255
-    point = derive_operating_point(create_history(bins), LEAK_BINS, 1, nights.DEFAULT_RULE)
-    assert point.is_limited and np.mean(point.rule.threshold_bin < LEAK_BINS) >= 0.85
-
-
-def test_a_fleet_that_is_noisy_throughout_may_raise_it_further():
-    point = derive_operating_point(create_history(draw_bins(4, 5000) + 30), LEAK_BINS, 1, nights.DEFAULT_RULE)
-    assert 0.7 <= np.mean(point.rule.threshold_bin < LEAK_BINS) < 0.75
-
-
-def test_no_rule_hides_a_leak_that_the_release_hears_for_two_weeks():
-    states = list_states([129] * 20 + [100] * 2, [False] * 22, AlarmRule(255, 3))
-    assert states == [AlarmState.CLEAR] * 13 + [AlarmState.LEAK] * 7 + [AlarmState.CLEAR] * 2
+    assert states == [AlarmState.CLEAR] * (night_count - 1) + [AlarmState.LEAK] * 4
 
 
 def test_a_small_fleet_keeps_its_rule():
-    assert (
-        derive_operating_point(create_history(draw_bins(5, 100)), LEAK_BINS, 1, nights.DEFAULT_RULE) is None
-    )
+    assert derive_operating_point(create_history(draw_bins(5, 100)), LEAK_BINS, 1, 128) is None
 
 
 def test_a_few_quiet_sensors_lower_the_threshold_only_to_its_limit():
-    point = derive_operating_point(create_history(draw_bins(5, 20)), LEAK_BINS, 1, AlarmRule(170, 3))
-    assert point.rule == AlarmRule(135, 3)
+    assert derive_threshold(draw_bins(5, 20), 1, 190) == 170
+
+
+DISTRICTS = np.repeat([0, 1, 2, 4], [4000, 990, 5, 5])
+
+
+def list_offsets(bins):
+    return create_history(bins).remove_offsets(DISTRICTS[: len(bins)], 5, np.uint8([103]))
+
+
+def test_offsets_rise_on_the_first_night_of_a_season_and_fall_three_nights_after_its_end():
+    for ages, expected in ((np.s_[:1], 24), (np.s_[2:], 24), (np.s_[3:], 0)):
+        bins = draw_bins(6, 5000)
+        bins[:, ages] += 24
+        assert list_offsets(bins) == pytest.approx([expected] * 5, abs=1)
+
+
+def test_a_season_within_the_history_does_not_change_the_threshold():
+    bins = draw_bins(6, 5000)
+    expected_bin = derive_threshold(bins)
+    bins[:, 5:10] += 24
+    history = create_history(bins)
+    history.remove_offsets(DISTRICTS, 5, np.uint8([103]))
+    assert abs(derive_operating_point(history, LEAK_BINS, 1, 128).threshold_bin - expected_bin) <= 1
+
+
+def test_a_district_follows_its_own_background_unless_one_leak_could_cause_it():
+    bins = draw_bins(7, 5000)
+    bins[4000:, :2] += 12
+    assert list_offsets(bins) == pytest.approx([0, 11, 2, 2, 2], abs=2)
+    assert list_offsets(bins[-20:]) == [0] * 5
+
+
+@pytest.mark.parametrize(("liar_count", "max_offset"), [(100, 1), (350, 5), (990, 21)])
+def test_lying_sensors_in_one_district_move_its_offset_little(liar_count, max_offset):
+    bins = draw_bins(8, 5000)
+    bins[4000 : 4000 + liar_count] = 255
+    assert list_offsets(bins)[1] <= max_offset
 
 
 def list_reasons(bins, evaluations=((0, 0, 0, 0),)):

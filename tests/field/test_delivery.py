@@ -1,13 +1,15 @@
 """Labels, alarms and statuses between production sensors, gateways and cloud nodes, in simulated time."""
 
+import msgspec
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from maskvote.cloud import commands, migration
-from maskvote.cloud.field import alarm_log, distribution, label_import, queries, tables
+from maskvote.cloud.field import alarm_log, calibration, distribution, label_import, queries, tables
 from maskvote.cloud.state import Change
-from maskvote.field import operating_point
-from maskvote.field.nights import DEFAULT_RULE
+from maskvote.field import background, operating_point
+from maskvote.field.nights import DEFAULT_RULE, DEFERRING_RULE
 from maskvote.protocol import field_messages
 from maskvote.protocol.field_backhaul import ALARM_ROW
 from maskvote.protocol.field_messages import NIGHT_LENGTH_S, AlarmMark, AlarmState, LabelDelivery
@@ -46,10 +48,17 @@ class FieldCluster:
         return self.sensors[sensor].node.field.get_label_values(CLIP_TIMES_S + clock_offset_s).tolist()
 
     def hear_nights(self, sensor, is_leak):
-        agent = self.sensors[sensor].node
-        scores = agent.release.publication.threshold + np.float32([-2] * 4 + [3 if is_leak else -2] * 4)
+        self.hear_margins(sensor, [-2] * 4 + [3 if is_leak else -2] * 4)
+
+    def hear_margins(self, sensor, margins):
+        agent, times_s = self.sensors[sensor].node, CLIP_TIMES_S[: len(margins)]
+        scores = agent.release.publication.threshold + np.float32(margins)
         agent.field.record_scores(
-            agent.release, CLIP_TIMES_S, scores, np.zeros(8, bool), agent.field.get_label_values(CLIP_TIMES_S)
+            agent.release,
+            times_s,
+            scores,
+            np.zeros(len(margins), bool),
+            agent.field.get_label_values(times_s),
         )
 
     def take_snapshot(self, delay_s=0):
@@ -144,10 +153,48 @@ def test_the_setting_becomes_a_rule_that_reaches_the_sensors(monkeypatch):
     for sensor in range(4):
         field.hear_nights(sensor, False)
     field.run_command(commands.Configure(false_alarms_per_1000=100))
-    field.wait_until(lambda: field.take_snapshot().policy.rule != DEFAULT_RULE)
+    field.wait_until(lambda: field.take_snapshot().policy.rule not in (DEFAULT_RULE, DEFERRING_RULE))
     rules = {field.take_snapshot().policy.rule}
     field.wait_until(lambda: {sensor.node.field._alarms.rule for sensor in field.sensors} == rules)
     assert field.list_alarm_states() == [0] * 4
+
+
+def test_a_sound_that_all_sensors_hear_shifts_their_rule_and_raises_no_alarm(monkeypatch):
+    monkeypatch.setattr(background, "MIN_SENSOR_COUNT", 4)
+    monkeypatch.setattr(calibration, "CALIBRATION_INTERVAL_S", 0)
+    field = FieldCluster()
+    for sensor in range(4):
+        field.hear_margins(sensor, [-2] * 5 + [1.5])
+    field.wait_until(lambda: all(sensor.node.field._alarms.rule != DEFAULT_RULE for sensor in field.sensors))
+    for sensor in range(4):
+        field.hear_margins(sensor, [-2] * 5 + [1 if sensor else 9] * 3)
+    assert [sensor.node.field.alarm_state for sensor in field.sensors] == [1, 0, 0, 0]
+
+
+def test_the_alarms_of_a_new_release_wait_for_its_rule(monkeypatch):
+    monkeypatch.setattr(operating_point, "MIN_EXPECTED_ALARM_COUNT", 0.003)
+    field = FieldCluster()
+    field.hear_nights(0, True)
+    assert field.sensors[0].node.field.alarm_state is AlarmState.CLEAR
+    assert field.take_snapshot().policy.note == tables.ROLLOUT_NOTE
+    field.wait_until(lambda: field.list_alarm_states() == [1, 0, 0, 0])
+
+
+def test_a_status_omits_the_nights_that_an_earlier_release_has_scored():
+    field = FieldCluster()
+    field.hear_margins(0, [3] * 6)
+    agent, zeros = field.sensors[0].node, np.zeros(1, np.uint8)
+    release = replace(agent.release, number=agent.release.number + 1)
+    for night in (6, 7):  # The recorder keeps only the latest clip.
+        scores = np.float32([release.publication.threshold - 2])
+        agent.field.record_scores(release, CLIP_TIMES_S[night : night + 1], scores, zeros > 0, zeros)
+        assert list(agent.field.build_status(0, b"", release.number).night_bins) == [112] * (night - 5)
+
+
+def test_a_rule_and_a_policy_without_the_later_fields_still_decode():
+    stored = msgspec.msgpack.encode({"false_alarms_per_1000": 1.0, "rule": [140, 2]})
+    policy = msgspec.msgpack.decode(stored, type=tables.AlarmPolicy)
+    assert (policy.rule, policy.offsets) == (field_messages.AlarmRule(140, 2, 128), {})
 
 
 def test_alarms_evaluation_and_silence():

@@ -59,7 +59,13 @@ def check_field_reports(data):
     list(queries.list_alarm_events(snapshot, 10))
     model = Model(state.parameters.settings, state.release.publication, state.release.number)
     calibration.derive_policy(
-        tables.AlarmPolicy(100), snapshot.statuses, snapshot.labels, model, state.trusted.features[:2]
+        tables.AlarmPolicy(100),
+        snapshot.statuses,
+        snapshot.districts,
+        len(state.rosters),
+        snapshot.labels,
+        model,
+        state.trusted,
     )
 
 

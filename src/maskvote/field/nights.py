@@ -1,7 +1,7 @@
 """From the scores of clips to the scores of nights, and from those to a sensor's alarm state."""
 
 from collections.abc import Callable, Sequence
-from itertools import takewhile
+from itertools import accumulate, takewhile
 
 import msgspec
 import numpy as np
@@ -12,10 +12,12 @@ from maskvote.protocol.field_messages import MAX_RULE_NIGHT_COUNT, NIGHT_LENGTH_
 BINS_PER_SCORE_UNIT = 8
 THRESHOLD_BIN = 128  # the highest bin of a score that the release does not call a leak
 QUIET_NIGHT_COUNT = 2  # consecutive quiet nights that end an alarm
-# So many nights that the release calls a leak start an alarm under any rule, so a forged one only delays it.
-BACKSTOP_NIGHT_COUNT = 14
+# So many nights above MAX_BACKSTOP_BIN start an alarm under any rule, so a forged one only delays it.
+BACKSTOP_NIGHT_COUNT, MAX_BACKSTOP_BIN = 14, THRESHOLD_BIN + 2 * BINS_PER_SCORE_UNIT
 # Applies until the fleet has reported enough nights for the cloud to derive a rule.
 DEFAULT_RULE = AlarmRule(THRESHOLD_BIN, MAX_RULE_NIGHT_COUNT)
+# Defers new alarms while the scores of a release are unknown. The derived rule then raises them.
+DEFERRING_RULE = AlarmRule(255, MAX_RULE_NIGHT_COUNT, MAX_BACKSTOP_BIN)
 
 
 class Night(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -54,6 +56,22 @@ def summarize_nights(
     return nights
 
 
+def shift_rule(rule: AlarmRule, offset: int) -> AlarmRule:
+    """Return the rule of a district whose scores lie `offset` bins higher."""
+    backstop_bin = min(rule.backstop_bin + max(offset, 0), MAX_BACKSTOP_BIN)
+    return AlarmRule(min(max(rule.threshold_bin + offset, 0), 255), rule.night_count, backstop_bin)
+
+
+def compute_run_threshold(rule: AlarmRule, night_count: int) -> int:
+    """Return the bin that `night_count` consecutive nights must exceed, for rule.night_count or more.
+
+    Few other sounds last as long as a leak, so a fainter one suffices with each further night.
+    """
+    drop = max(0, rule.threshold_bin - min(rule.backstop_bin, MAX_BACKSTOP_BIN))
+    extra_count = min(night_count, BACKSTOP_NIGHT_COUNT) - rule.night_count
+    return rule.threshold_bin - drop * extra_count**2 // (BACKSTOP_NIGHT_COUNT - rule.night_count) ** 2
+
+
 def find_alarm_change(
     state: AlarmState, nights: Sequence[Night], rule: AlarmRule
 ) -> tuple[AlarmState, list[Night]] | None:
@@ -65,19 +83,20 @@ def find_alarm_change(
     def list_latest_run(condition: Callable[[Night], bool]) -> list[Night]:
         return list(takewhile(condition, reversed(nights)))
 
-    if len(list_latest_run(lambda night: night.score_bin > THRESHOLD_BIN)) >= BACKSTOP_NIGHT_COUNT:
-        rule = DEFAULT_RULE
-
     def is_quiet(night: Night) -> bool:
-        return night.score_bin <= rule.threshold_bin and not night.is_uncertain
+        return night.score_bin <= quiet_bin and not night.is_uncertain
 
-    leak_nights = list_latest_run(lambda night: not (is_quiet(night) or night.is_uncertain))
-    suspect_nights, quiet_nights = (
-        list_latest_run(lambda night: not is_quiet(night)),
-        list_latest_run(is_quiet),
-    )
-    if len(leak_nights) >= rule.night_count and state is not AlarmState.LEAK:
-        return AlarmState.LEAK, leak_nights
+    quiet_bin = rule.threshold_bin
+    if state is AlarmState.LEAK:
+        quiet_bin = compute_run_threshold(rule, BACKSTOP_NIGHT_COUNT)
+    else:
+        certain_nights = list_latest_run(lambda night: not night.is_uncertain)
+        lowest_bins = list(accumulate((night.score_bin for night in certain_nights), min))
+        for count in range(len(certain_nights), rule.night_count - 1, -1):
+            if lowest_bins[count - 1] > compute_run_threshold(rule, count):
+                return AlarmState.LEAK, certain_nights[:count]
+    suspect_nights = list_latest_run(lambda night: not is_quiet(night))
+    quiet_nights = list_latest_run(is_quiet)
     if len(suspect_nights) >= MAX_RULE_NIGHT_COUNT and state is AlarmState.CLEAR:
         return AlarmState.UNCERTAIN, suspect_nights
     if len(quiet_nights) >= QUIET_NIGHT_COUNT and state is not AlarmState.CLEAR:

@@ -1,36 +1,40 @@
-"""Derives the alarm rule that gives a set rate of false alarms (journal/operating-point.md).
+"""Derives each district's alarm rule for a set rate of false alarms (journal/operating-point.md).
 
-Each candidate rule is replayed on the nights that the sensors report. A leak does not stop by itself, so an
-alarm counts as false if it ended without a leak label, or has a no-leak label. Reports may be forged, so the
-threshold stays below a limit that 10% of the sensors cannot raise far.
+A leak does not stop by itself, so a sound counts as a false alarm if it ended without a leak label, or has a
+no-leak label. A sensor's peak is the highest score that such a sound kept for the nights of an alarm, less
+its district's offset. The threshold is a quantile of the peaks, without those that are implausibly loud.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from maskvote.field.background import compute_offsets
 from maskvote.field.nights import BINS_PER_SCORE_UNIT, QUIET_NIGHT_COUNT, THRESHOLD_BIN
-from maskvote.protocol.field_messages import MAX_RULE_NIGHT_COUNT, AlarmRule, LabelValue
+from maskvote.protocol.field_messages import MAX_RULE_NIGHT_COUNT, STATUS_NIGHT_COUNT, LabelValue
 
 DEFAULT_FALSE_ALARMS_PER_1000 = 0.1  # sensors and night: 20 a night from 200,000 sensors
+BIN_COUNT = 256
 MIN_THRESHOLD_BIN = THRESHOLD_BIN - 2 * BINS_PER_SCORE_UNIT
-# Of the trusted leak clips that the release detects, the first share stays above the threshold. It may fall
-# to the second only at scores that MIN_SUPPORT_SHARE of the sensors reach: more than can be lying.
-KEPT_LEAK_SHARES = 0.9, 0.7
-MIN_SUPPORT_SHARE = 0.16
+KEPT_LEAK_SHARE = 0.4  # of the trusted leak clips stay above the threshold, whatever the sensors report
+# Scores are log odds, so sounds without a leak get about e times rarer with each unit above 0. The envelope
+# allows a slower decay, over TAIL_LENGTH, from each band of BAND_WIDTH bins to all higher ones.
+TAIL_LENGTH, BAND_WIDTH = 1.25 * BINS_PER_SCORE_UNIT, BINS_PER_SCORE_UNIT // 2
 MIN_EXPECTED_ALARM_COUNT = 5  # at the set rate, for the reports to tell one rule from another
-RATE_TOLERANCE = 1.3  # A rule within this factor of the setting is not replaced.
+EDGE_NIGHT_COUNT = 2 * QUIET_NIGHT_COUNT + MAX_RULE_NIGHT_COUNT - 1  # of a status, on which no peak starts
+RATE_TOLERANCE = 2.0  # The operator is told if the reported rate exceeds the setting by this factor.
 
 Bins = NDArray[np.uint8]
+Counts = NDArray[np.float64]
 
 
 class OperatingPoint(NamedTuple):
-    """`is_limited`: the threshold's limit keeps the estimate above the setting."""
+    """`threshold_bin` applies at an offset of 0. `estimated_per_1000` counts implausible peaks too."""
 
-    rule: AlarmRule
+    threshold_bin: int
     estimated_per_1000: float
-    is_limited: bool
 
 
 class NightHistory:
@@ -44,82 +48,88 @@ class NightHistory:
             np.ascontiguousarray(np.take_along_axis(values, order, 1).T)
             for values in (bins, is_uncertain, label_values)
         )
-        self._night_counts, self._highest_bins = np.count_nonzero(bins, axis=1), bins.max(axis=1, initial=0)
+        self._levels = self._bins.astype(np.int16)
 
-    def count_sensor_nights(self, rule_night_count: int) -> int:
+    def remove_offsets(
+        self, districts: NDArray[np.int64], district_count: int, trusted_no_leak_bins: Bins
+    ) -> list[int]:
+        """Subtract each night's offset, and return each district's highest one in the nights of an alarm."""
+        reference_bin = float(np.median(trusted_no_leak_bins)) if len(trusted_no_leak_bins) else THRESHOLD_BIN
+        offsets = compute_offsets(self._bins, districts, district_count, reference_bin)
+        self._levels = self._bins.astype(np.int16) - offsets[:, districts]
+        return list(offsets[-MAX_RULE_NIGHT_COUNT:].max(axis=0).tolist())
+
+    def count_sensor_nights(self) -> int:
         """Return the nights on which an alarm can start after quiet nights, and still be seen to end."""
-        return int(np.maximum(self._night_counts - (2 * QUIET_NIGHT_COUNT + rule_night_count - 1), 0).sum())
+        night_counts = np.count_nonzero(self._bins, axis=0)
+        return int(np.maximum(night_counts - EDGE_NIGHT_COUNT, 0).sum())
 
-    def get_supported_bin(self) -> int:
-        """Return the highest bin that MIN_SUPPORT_SHARE of the sensors have reached in any night."""
-        return (
-            int(np.quantile(self._highest_bins, 1 - MIN_SUPPORT_SHARE, method="lower"))
-            if self._bins.size
-            else 0
-        )
-
-    def estimate_rate(self, rule: AlarmRule) -> float:
-        """Return the false leak alarms per 1,000 sensors and night, as nights.find_alarm_change raises
-        them."""
-        sensors = np.flatnonzero(self._highest_bins > rule.threshold_bin)
-        leak_runs, quiet_runs, labels = np.zeros((3, len(sensors)), np.uint8)
-        is_clear, is_open = np.zeros((2, len(sensors)), np.bool_)
-        false_count = 0
-        for night in range(len(self._bins)):
-            bins, is_uncertain = self._bins[night, sensors], self._is_uncertain[night, sensors]
-            is_above = bins > rule.threshold_bin
-            leak_runs = (leak_runs + 1) * (is_above & ~is_uncertain)
-            quiet_runs = (quiet_runs + 1) * (~is_above & ~is_uncertain & (bins > 0))
-            labels = np.maximum(labels, self._labels[night, sensors] * is_above) * (is_open | (leak_runs > 0))
-            is_open |= is_clear & (leak_runs >= rule.night_count)
-            is_clear = (is_clear & ~is_open) | (quiet_runs >= QUIET_NIGHT_COUNT)
-            false_count += int(np.count_nonzero(is_open & is_clear & (labels != LabelValue.LEAK)))
-            is_open &= ~is_clear
-        false_count += int(np.count_nonzero(is_open & (labels == LabelValue.NO_LEAK)))
-        return 1000 * false_count / max(1, self.count_sensor_nights(rule.night_count))
+    def count_peaks(self) -> Counts:
+        """Return the number of sensors whose peak is in each bin."""
+        is_clear = (self._bins > 0) & ~self._is_uncertain
+        lows, highs = (np.where(is_clear, self._levels, np.int16(fill)) for fill in (0, 2 * BIN_COUNT))
+        held = _reduce_runs(np.minimum, lows, MAX_RULE_NIGHT_COUNT)
+        labels = _reduce_runs(np.maximum, self._labels.astype(np.int16), MAX_RULE_NIGHT_COUNT)
+        quiet, peaks = _reduce_runs(np.maximum, highs, QUIET_NIGHT_COUNT), np.zeros(held.shape[1], np.int16)
+        for start in range(QUIET_NIGHT_COUNT, len(held)):
+            quiet_bins = np.minimum(held[start] - 1, THRESHOLD_BIN)
+            has_started = (quiet[: start - QUIET_NIGHT_COUNT + 1] <= quiet_bins).any(axis=0)
+            has_ended = (quiet[start + MAX_RULE_NIGHT_COUNT :] <= quiet_bins).any(axis=0)
+            is_false = has_started & (has_ended | (labels[start] == LabelValue.NO_LEAK))
+            peaks = np.maximum(peaks, held[start] * is_false)
+        # A repair order may cover only a part of the leak's nights.
+        peaks = peaks[(peaks > 0) & (labels != LabelValue.LEAK).all(axis=0)]
+        return np.bincount(np.minimum(peaks, BIN_COUNT - 1), minlength=BIN_COUNT).astype(np.float64)
 
 
-def get_threshold_limit(history: NightHistory, trusted_leak_bins: Bins) -> int:
-    detected = np.sort(trusted_leak_bins[trusted_leak_bins > THRESHOLD_BIN])
-    if not len(detected):
+def limit_to_envelope(peak_counts: Counts) -> Counts:
+    """Return `peak_counts` without the loud peaks that the fainter ones do not make plausible.
+
+    Lying sensors can add peaks but remove few, so every band bounds the true counts of all higher bands.
+    """
+    limited, bound = peak_counts.copy(), math.inf
+    for start in range(THRESHOLD_BIN + 1, BIN_COUNT, BAND_WIDTH):
+        band = limited[start : start + BAND_WIDTH]
+        if (count := band.sum()) > bound:
+            band *= bound / count
+        bound = min(bound, count + math.sqrt(count) + 1) * math.exp(-BAND_WIDTH / TAIL_LENGTH)
+    return limited
+
+
+def can_resolve_rate(sensor_count: int, false_alarms_per_1000: float) -> bool:
+    """Whether full statuses of `sensor_count` sensors can tell one rule from another at this rate."""
+    sensor_nights = sensor_count * (STATUS_NIGHT_COUNT - EDGE_NIGHT_COUNT)
+    return false_alarms_per_1000 * sensor_nights / 1000 >= MIN_EXPECTED_ALARM_COUNT
+
+
+def get_threshold_limit(trusted_leak_bins: Bins) -> int:
+    if not len(trusted_leak_bins):
         return THRESHOLD_BIN
-    lowest, highest = (int(detected[int((1 - share) * len(detected))]) - 1 for share in KEPT_LEAK_SHARES)
-    return min(max(lowest, history.get_supported_bin()), highest)
+    return max(THRESHOLD_BIN, int(np.quantile(trusted_leak_bins, 1 - KEPT_LEAK_SHARE)) - 1)
 
 
 def derive_operating_point(
-    history: NightHistory, trusted_leak_bins: Bins, false_alarms_per_1000: float, current: AlarmRule
+    history: NightHistory, trusted_leak_bins: Bins, false_alarms_per_1000: float, current_bin: int
 ) -> OperatingPoint | None:
-    """Return the rule that finds most leaks at the set rate, or None if the reports cannot tell."""
-    limit_bin = get_threshold_limit(history, trusted_leak_bins)
-    sensor_nights = history.count_sensor_nights(MAX_RULE_NIGHT_COUNT)
-    # A small fleet can show that a rule is too lax, but not that a laxer one would do.
-    is_resolvable = false_alarms_per_1000 * sensor_nights >= 1000 * MIN_EXPECTED_ALARM_COUNT
-    current_rate = history.estimate_rate(current)
-    if current.threshold_bin <= limit_bin:
-        if not is_resolvable and current_rate * sensor_nights < 1000 * MIN_EXPECTED_ALARM_COUNT:
+    """Return the lowest threshold that meets the set rate, or None if the reports cannot tell."""
+    limit_bin = get_threshold_limit(trusted_leak_bins)
+    peak_counts, sensor_nights = history.count_peaks(), history.count_sensor_nights()
+    allowed_count, lowest_bin = false_alarms_per_1000 * sensor_nights / 1000, MIN_THRESHOLD_BIN
+    plausible_counts = limit_to_envelope(peak_counts)
+    alarm_counts = plausible_counts.sum() - plausible_counts.cumsum()  # by threshold
+    if allowed_count < MIN_EXPECTED_ALARM_COUNT:
+        # A small sample can show that a rule is too lax, but not that a laxer one would do.
+        if current_bin <= limit_bin and alarm_counts[current_bin] < MIN_EXPECTED_ALARM_COUNT:
             return None
-        if 1 / RATE_TOLERANCE <= current_rate / false_alarms_per_1000 <= RATE_TOLERANCE:
-            return OperatingPoint(current, current_rate, False)
-    candidates, lowest_bin = [], MIN_THRESHOLD_BIN if is_resolvable else min(current.threshold_bin, limit_bin)
-    for night_count in range(1 if is_resolvable else MAX_RULE_NIGHT_COUNT, MAX_RULE_NIGHT_COUNT + 1):
-        # The rate is not monotonic: below most sensors' scores, alarms never end.
-        for threshold_bin in range(limit_bin, lowest_bin - 1, -1):
-            rate = history.estimate_rate(rule := AlarmRule(threshold_bin, night_count))
-            if rate > false_alarms_per_1000:
-                break
-            candidates.append(OperatingPoint(rule, rate, False))
-    if not candidates:
-        strictest = AlarmRule(limit_bin, MAX_RULE_NIGHT_COUNT)
-        return OperatingPoint(strictest, history.estimate_rate(strictest), True)
-    return max(
-        candidates,
-        key=lambda point: (_estimate_recall(point.rule, trusted_leak_bins), point.estimated_per_1000),
+        allowed_count, lowest_bin = max(allowed_count, 1), current_bin
+    threshold_bin = next(
+        (index for index in range(lowest_bin, limit_bin) if alarm_counts[index] <= allowed_count), limit_bin
     )
+    reported_count = float(peak_counts[threshold_bin + 1 :].sum())
+    return OperatingPoint(threshold_bin, 1000 * reported_count / max(1, sensor_nights))
 
 
-def _estimate_recall(rule: AlarmRule, trusted_leak_bins: Bins) -> float:
-    """Return the share of leaks found in three nights, if half sound the same each night and half vary."""
-    share = float(np.mean(trusted_leak_bins > rule.threshold_bin))
-    run_probabilities = 1 - (1 - share) ** 3, share**2 * (2 - share), share**3
-    return (share + run_probabilities[rule.night_count - 1]) / 2
+def _reduce_runs(function: np.ufunc, values: NDArray[np.int16], length: int) -> NDArray[np.int16]:
+    """Return `function` over each run of `length` nights, by the run's first night."""
+    stop = len(values) - length + 1
+    return np.asarray(function.reduce([values[start : stop + start] for start in range(length)]))

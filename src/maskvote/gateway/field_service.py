@@ -6,6 +6,7 @@ from itertools import islice
 import msgspec
 import numpy as np
 
+from maskvote.field.nights import DEFAULT_RULE, shift_rule
 from maskvote.gateway.field_clock import CloudClock
 from maskvote.gateway.field_statuses import STATUS_TABLE, StatusForwarder
 from maskvote.protocol import field_messages as messages
@@ -93,7 +94,9 @@ class FieldService:
         self._update_count += 1
         self._send_request(self._position)
 
-    def handle_fetch(self, sensor_index: int, request: FetchRequest) -> dict[Section, bytes]:
+    def handle_fetch(
+        self, sensor_index: int, request: FetchRequest, district_index: int = 0
+    ) -> dict[Section, bytes]:
         """Record the sensor's status, and return the sections of its reply."""
         now_s, sections = self._cloud_clock.get_time_s(), {}
         self.statuses.record_fetch(sensor_index, request, now_s)
@@ -103,13 +106,16 @@ class FieldService:
         if status is not None:
             self._add_alarms(sensor_index, status, mark, now_s)
             self._sensor_states[sensor_index] = status.rule, status.mark
-        sensor_rule, sensor_mark = self._sensor_states.get(sensor_index, (self._position.rule, mark))
+        if (rule := self._position.rule) is not None:
+            rule = shift_rule(rule, self._position.offsets.get(district_index, 0))
+        assumed_rule = rule if request.held_release else DEFAULT_RULE
+        sensor_rule, sensor_mark = self._sensor_states.get(sensor_index, (assumed_rule, mark))
         needs_receipt = (
             not status.events[0].mark.is_after(mark) if status and status.events else sensor_mark != mark
         )
         if needs_receipt and self._is_complete:
             sections[Section.ALARM_RECEIPT] = messages.encode_mark(mark)
-        if (rule := self._position.rule) is not None and sensor_rule != rule:
+        if rule is not None and sensor_rule != rule:
             sections[Section.ALARM_RULE] = messages.encode_rule(rule)
         return sections
 

@@ -47,7 +47,8 @@ class UpdateCache:
         """Return the encoded reply and the update in it."""
         intake, version = self._intake, self._intake.certified.version
         lacks_release = intake.release is not None and intake.release.release.number > request.held_release
-        field_sections = intake.field.handle_fetch(sensor_index, request)
+        district = intake.districts.sensor_districts[sensor_index]
+        field_sections = intake.field.handle_fetch(sensor_index, request, district.index)
         is_abstaining = request.is_abstaining and Section.LABELS not in field_sections  # They may suffice.
         plan = self._planner.plan_wake(sensor_index, is_abstaining, lacks_release)
         is_invited = plan.participation is not Participation.NOT_INVITED

@@ -47,12 +47,16 @@ Digest = Annotated[bytes, msgspec.Meta(max_length=32)]
 
 
 class FieldPosition(msgspec.Struct, frozen=True, array_like=True):
-    """What a gateway holds: the rule, and the rows up to these keys for the sensors of `roster_digest`."""
+    """What a gateway holds: the rule, and the rows up to these keys for the sensors of `roster_digest`.
+
+    `offsets` shift the rule, in bins by district index.
+    """
 
     roster_digest: Digest = b""
     label_key: Key = 0
     alarm_key: Key = 0
     rule: AlarmRule | None = None
+    offsets: dict[int, int] = {}
 
 
 class FieldRequest(msgspec.Struct, frozen=True, array_like=True, tag=90):

@@ -59,7 +59,10 @@ class _PendingEvent(msgspec.Struct, frozen=True, array_like=True):
 
 
 class _AlarmRow(msgspec.Struct, array_like=True):
-    """`latest` is the last event, and `pending` those that the cloud has not confirmed."""
+    """`latest` is the last event, and `pending` those that the cloud has not confirmed.
+
+    An earlier release has scored the `nights` up to the index `last_stale_night`, whose clips are gone.
+    """
 
     rule: AlarmRule = DEFAULT_RULE
     latest: _PendingEvent = _PendingEvent(AlarmMark(), 0, 0)
@@ -67,6 +70,7 @@ class _AlarmRow(msgspec.Struct, array_like=True):
     nights: list[Night] = []
     scored_release: int = 0
     evaluation: tuple[int, ...] = ()
+    last_stale_night: int = -1
 
 
 class FieldState:
@@ -123,26 +127,32 @@ class FieldState:
         """Update the nights, the alarm and the evaluation from all clips, as `release` scores them."""
         row, bins = self._alarms, compute_score_bins(scores, release.publication.threshold)
         evaluation = self._count_outcomes(times_s, bins > THRESHOLD_BIN, label_values)
-        if (row.scored_release, row.evaluation) != (release.number, evaluation):
-            row.scored_release, row.evaluation = release.number, evaluation
-            self._store.save_row(ALARM_TABLE, row)
+        previous = row.scored_release, row.evaluation, row.last_stale_night
+        if row.scored_release != release.number and row.nights:
+            row.last_stale_night = row.nights[-1].index
+        row.scored_release, row.evaluation = release.number, evaluation
         # After the clock has stepped back, the latest clips are not those with the highest times.
         is_past = times_s <= self._get_time_s() + messages.NIGHT_LENGTH_S
         rows = is_past if is_past.any() else ~is_past
         nights = summarize_nights(times_s[rows], bins[rows], is_uncertain[rows], messages.STATUS_NIGHT_COUNT)
         # A recorder may delete its older clips.
         earlier = [night for night in row.nights if not nights or night.index < nights[0].index]
+        if nights:
+            row.last_stale_night = min(row.last_stale_night, nights[0].index - 1)
         nights = earlier + nights
         nights = [night for night in nights if nights[-1].index - night.index < messages.STATUS_NIGHT_COUNT]
         if nights != row.nights:
             row.nights = nights
             self._update_alarm()
+        elif previous != (row.scored_release, row.evaluation, row.last_stale_night):
+            self._store.save_row(ALARM_TABLE, row)
 
     def build_status(self, gateway_index: int, session_id: bytes, held_release: int) -> Status | None:
         """Return None if there is nothing to report, or if this session has already carried it."""
         row, now_s = self._alarms, self._get_time_s()
         is_scored = row.scored_release == held_release > 0
-        nights = row.nights if is_scored else []
+        # Stale nights continue an alarm's run, but in a status they would look like drift.
+        nights = [night for night in row.nights if is_scored and night.index > row.last_stale_night]
         if not is_scored and not row.pending and not self.uninformed_gateways:
             return None
         bins, uncertain_nights = bytearray(messages.STATUS_NIGHT_COUNT), 0

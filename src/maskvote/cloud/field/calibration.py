@@ -13,14 +13,16 @@ from maskvote.cloud.field.statuses import StatusTable, select_current_statuses, 
 from maskvote.cloud.field.tables import LABELS, POLICY_PART, AlarmPolicy, get_alarm_policy
 from maskvote.cloud.proposer import Proposer
 from maskvote.cloud.state import Change, ClusterState
+from maskvote.field import operating_point
 from maskvote.field.labels import get_night_labels
-from maskvote.field.nights import compute_score_bins
-from maskvote.field.operating_point import NightHistory, derive_operating_point
+from maskvote.field.nights import DEFAULT_RULE, compute_score_bins
+from maskvote.model.clips import LabelledClips
 from maskvote.model.model_file import Model, predict_clips
 from maskvote.protocol.field_messages import NIGHT_LENGTH_S, STATUS_NIGHT_COUNT, Rows
 from maskvote.runtime.host import Host
 
-CALIBRATION_INTERVAL_S = NIGHT_LENGTH_S / 4
+# With a poll interval of at most 11 h each way, one night's offsets reach the sensors before the next night.
+CALIBRATION_INTERVAL_S = NIGHT_LENGTH_S / 24
 SETTLING_DELAY_S = 3.0  # for the statuses that other gateways send at the same time
 MIN_ROLLOUT_SHARE = 0.8  # of the reporting sensors; the first to get a release are no fair sample
 LIMIT_NOTE = "a stricter rule would hide leaks; retrain, or check the sensors that raise the alarms"
@@ -29,21 +31,40 @@ logger = logging.getLogger(__name__)
 
 
 def derive_policy(
-    policy: AlarmPolicy, statuses: Rows, labels: Rows, model: Model, trusted_leaks: NDArray[np.float32]
+    policy: AlarmPolicy,
+    statuses: Rows,
+    districts: NDArray[np.int64],
+    district_count: int,
+    labels: Rows,
+    model: Model,
+    trusted: LabelledClips,
 ) -> AlarmPolicy:
-    """Runs in the worker process. `trusted_leaks` are the features of the trusted leak clips."""
-    ages = np.arange(STATUS_NIGHT_COUNT)
+    """Runs in the worker process. `districts` has the district index of each row of `statuses`."""
+    ages, setting = np.arange(STATUS_NIGHT_COUNT), policy.false_alarms_per_1000
     is_uncertain = (statuses["uncertain_nights"][:, None] >> ages & 1).astype(np.bool_)
     label_values = get_night_labels(labels, statuses["sensor"][:, None], statuses["night"][:, None] - ages)
-    history = NightHistory(statuses["night_bins"], is_uncertain, label_values)
-    leak_bins = compute_score_bins(predict_clips(model, trusted_leaks)[0], model.publication.threshold)
-    point = derive_operating_point(history, leak_bins, policy.false_alarms_per_1000, policy.rule)
-    if point is None:
-        return policy
-    note = LIMIT_NOTE if point.is_limited else ""
-    return replace(
-        policy, rule=point.rule, estimated_per_1000=float(f"{point.estimated_per_1000:.2g}"), note=note
-    )
+    history = operating_point.NightHistory(statuses["night_bins"], is_uncertain, label_values)
+    bins = compute_score_bins(predict_clips(model, trusted.features)[0], model.publication.threshold)
+    offsets = history.remove_offsets(districts, district_count, bins[~trusted.labels])
+    stable = {
+        index: _apply_deadband(policy.offsets.get(index, 0), value) for index, value in enumerate(offsets)
+    }
+    policy = replace(policy, offsets=stable, release_number=model.version)
+    leak_bins, threshold_bin = bins[trusted.labels], policy.rule.threshold_bin
+    if point := operating_point.derive_operating_point(history, leak_bins, setting, threshold_bin):
+        is_limited = point.estimated_per_1000 > operating_point.RATE_TOLERANCE * setting
+        estimate = float(f"{point.estimated_per_1000:.2g}")
+        threshold_bin = _apply_deadband(threshold_bin, point.threshold_bin)
+        policy = replace(policy, estimated_per_1000=estimate, note=LIMIT_NOTE if is_limited else "")
+    elif policy.estimated_per_1000 is None and operating_point.can_resolve_rate(len(statuses) // 2, setting):
+        # Half of a status's nights will suffice for this fleet. Until then, it has the strictest rule.
+        threshold_bin = operating_point.get_threshold_limit(leak_bins)
+    return replace(policy, rule=replace(DEFAULT_RULE, threshold_bin=threshold_bin))
+
+
+def _apply_deadband(held: int, derived: int) -> int:
+    """Ignore a fall of one bin, because each change of its rule costs a sensor one more status."""
+    return held if derived == held - 1 else derived
 
 
 class Calibrator:
@@ -84,9 +105,11 @@ class Calibrator:
             (
                 policy,
                 rows[indexes],
+                state.sensor_districts[indexes],
+                len(state.rosters),
                 LABELS.read_rows(state),
                 model,
-                state.trusted.features[state.trusted.labels],
+                state.trusted,
             ),
             partial(self._propose_policy, policy, release.number),
             self._handle_error,

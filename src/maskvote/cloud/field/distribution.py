@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.cloud.assignments import list_gateway_districts
-from maskvote.cloud.field.tables import ALARMS, LABELS, POLICY_PART, ChunkedTable, get_alarm_policy
+from maskvote.cloud.field.tables import ALARMS, LABELS, POLICY_PART, ChunkedTable, get_served_policy
 from maskvote.cloud.state import ClusterState
 from maskvote.protocol.field_backhaul import FieldPosition, FieldUpdate, get_row_keys
 from maskvote.protocol.keys import get_gateway_name
@@ -14,7 +14,7 @@ from maskvote.runtime.host import Host
 
 PAGE_ROW_COUNT = 128  # 2 kB, which delays a round on a slow backhaul by under a second
 GATEWAYS_PER_STEP, SENSORS_PER_STEP = 32, 20_000
-ROSTER_PARTS = ("fleet", "topology")
+ROSTER_PARTS, POLICY_PARTS = ("fleet", "topology"), (POLICY_PART, "releases")
 
 
 def list_gateway_sensors(state: ClusterState, gateway: int) -> NDArray[np.int64]:
@@ -39,7 +39,7 @@ class Distributor:
     def handle_log_change(self) -> None:
         state, hashes = self._state, tuple[bytes, ...]()
         if state.log.is_leader:
-            names = [*ROSTER_PARTS, *LABELS.list_parts(state), *ALARMS.list_parts(state), POLICY_PART]
+            names = [*ROSTER_PARTS, *LABELS.list_parts(state), *ALARMS.list_parts(state), *POLICY_PARTS]
             hashes = state.get_part_hashes(list(filter(state.log.has_part, names)))
         if hashes != self._part_hashes:
             self._part_hashes = hashes
@@ -70,10 +70,12 @@ class Distributor:
         held = request if request.roster_digest == digests[gateway] else FieldPosition()
         label_start, label_end, labels, has_more_labels = self._read_page(LABELS, gateway, held.label_key)
         alarm_start, alarm_end, alarms, has_more_alarms = self._read_page(ALARMS, gateway, held.alarm_key)
+        policy = get_served_policy(state)
+        offsets = {index: policy.offsets.get(index, 0) for index in list_gateway_districts(state, gateway)}
         return FieldUpdate(
             request,
             FieldPosition(label_key=label_start, alarm_key=alarm_start),
-            FieldPosition(digests[gateway], label_end, alarm_end, get_alarm_policy(state).rule),
+            FieldPosition(digests[gateway], label_end, alarm_end, policy.rule, offsets),
             not (has_more_labels or has_more_alarms),
             self._host.schedule_clock.get_time_s(),
             labels,

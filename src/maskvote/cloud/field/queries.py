@@ -11,11 +11,17 @@ from numpy.typing import NDArray
 
 from maskvote.cloud.field import views
 from maskvote.cloud.field.statuses import MAX_NIGHT_AGE, StatusTable, select_current_statuses
-from maskvote.cloud.field.tables import ALARMS, LABELS, AlarmPolicy, get_alarm_policy, get_latest_alarms
+from maskvote.cloud.field.tables import ALARMS, LABELS, AlarmPolicy, get_latest_alarms, get_served_policy
 from maskvote.cloud.state import ClusterState
 from maskvote.field.drift import compute_accuracy, compute_score_shifts, list_drift_reasons
 from maskvote.field.labels import resolve_labels
-from maskvote.field.nights import THRESHOLD_BIN, get_score_margin
+from maskvote.field.nights import (
+    BACKSTOP_NIGHT_COUNT,
+    THRESHOLD_BIN,
+    compute_run_threshold,
+    get_score_margin,
+    shift_rule,
+)
 from maskvote.protocol.field_messages import MAX_TIME_S, NIGHT_LENGTH_S, AlarmState, LabelValue, Rows
 from maskvote.protocol.sensor_messages import MAX_SLEEP_S
 
@@ -83,7 +89,7 @@ def take_snapshot(state: ClusterState, statuses: StatusTable, now_s: float) -> F
         LABELS.read_rows(state),
         statuses.list_reported_districts(),
         None if state.release is None else state.release.number,
-        get_alarm_policy(state),
+        get_served_policy(state),
     )
 
 
@@ -174,15 +180,18 @@ def evaluate_release(snapshot: FieldSnapshot) -> views.Evaluation:
         )
 
     districts = list(zip(snapshot.district_names, snapshot.rosters, snapshot.reported_districts, strict=True))
+    rule = shift_rule(policy.rule, round(np.median(list(policy.offsets.values()) or [0])))
     return views.Evaluation(
         snapshot.time_s,
         number,
         views.OperatingPointView(
             policy.false_alarms_per_1000,
             policy.estimated_per_1000,
-            get_score_margin(policy.rule.threshold_bin),
-            policy.rule.night_count,
+            get_score_margin(rule.threshold_bin),
+            rule.night_count,
             policy.note,
+            get_score_margin(compute_run_threshold(rule, BACKSTOP_NIGHT_COUNT)),
+            BACKSTOP_NIGHT_COUNT,
         ),
         build_row(FLEET_NAME, np.flatnonzero(snapshot.districts >= 0)),
         [build_row(name, roster) for name, roster, _ in districts],

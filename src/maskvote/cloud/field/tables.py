@@ -11,24 +11,30 @@ import msgspec
 import numpy as np
 
 from maskvote.cloud.state import ClusterState
-from maskvote.field.nights import DEFAULT_RULE
-from maskvote.field.operating_point import DEFAULT_FALSE_ALARMS_PER_1000
+from maskvote.field.nights import DEFAULT_RULE, DEFERRING_RULE
+from maskvote.field.operating_point import DEFAULT_FALSE_ALARMS_PER_1000, can_resolve_rate
 from maskvote.protocol.field_backhaul import ALARM_ROW
 from maskvote.protocol.field_messages import LABEL_ROW, AlarmRule, Rows
 
 POLICY_PART = "alarm_policy"
+ROLLOUT_NOTE = "new alarms wait until most sensors have reported their scores with this release"
 # New rows absorb the chunks before them, except a sealed one or one that is this much larger.
 CHUNK_GROWTH_FACTOR = 8
 SEALED_CHUNK_SIZE_BYTES = 8 * 2**20
 
 
 class AlarmPolicy(msgspec.Struct, frozen=True):
-    """The operator's setting, and the rule that the cloud has derived from it."""
+    """The operator's setting, and the rule that the cloud has derived from it for `release_number`.
+
+    `offsets` shift the rule, in bins by district index. The stored policy of an earlier format has neither.
+    """
 
     false_alarms_per_1000: float = DEFAULT_FALSE_ALARMS_PER_1000
     rule: AlarmRule = DEFAULT_RULE
     estimated_per_1000: float | None = None
     note: str = "the default rule applies until sensors have reported enough nights"
+    offsets: dict[int, int] = {}
+    release_number: int | None = None
 
 
 @dataclass(frozen=True)
@@ -68,6 +74,16 @@ LABELS, ALARMS = ChunkedTable("labels1", LABEL_ROW), ChunkedTable("alarms1", ALA
 
 def get_alarm_policy(state: ClusterState) -> AlarmPolicy:
     return state.read_part(POLICY_PART, AlarmPolicy) if state.log.has_part(POLICY_PART) else AlarmPolicy()
+
+
+def get_served_policy(state: ClusterState) -> AlarmPolicy:
+    """With the rule of another release, a large fleet could raise thousands of false alarms at once."""
+    policy, release = get_alarm_policy(state), state.release
+    if release is None or release.number == policy.release_number:
+        return policy
+    if not can_resolve_rate(state.fleet.sensor_count, policy.false_alarms_per_1000):
+        return policy
+    return AlarmPolicy(policy.false_alarms_per_1000, DEFERRING_RULE, note=ROLLOUT_NOTE)
 
 
 def set_false_alarm_rate(state: ClusterState, false_alarms_per_1000: float | None) -> dict[str, object]:

@@ -79,13 +79,18 @@ class EvaluationRow(msgspec.Struct, frozen=True):
 
 
 class OperatingPointView(msgspec.Struct, frozen=True):
-    """An alarm starts after `night_count` nights whose margin exceeds `threshold_margin`."""
+    """An alarm starts after `night_count` nights whose margin exceeds `threshold_margin`.
+
+    The margin falls to `backstop_margin` for `backstop_night_count` nights. Both are the median district's.
+    """
 
     false_alarms_per_1000: float
     estimated_per_1000: float | None
     threshold_margin: float
     night_count: int
     note: str
+    backstop_margin: float
+    backstop_night_count: int
 
 
 class Evaluation(msgspec.Struct, frozen=True):
