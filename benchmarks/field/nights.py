@@ -3,7 +3,8 @@
 Usage: python -m benchmarks.field.nights [--seed 911] [--sensors 2000] [--liar-share 0.1] ...
 
 A survey labels some sensors, and the first release is trained. Leaks start. Crews inspect each alarm on the
-next day, and their findings are imported. The season changes, and after the drift alert the fleet retrains.
+next day, and their findings are imported. The season changes. After the drift alert, crews survey
+`--drift-survey-share` of the sensors, as the alert advises, and the fleet retrains.
 """
 
 import argparse
@@ -122,6 +123,9 @@ class Month:
         if night == len(self._clip_times_s) - 3:
             sensors.muted = set(self._honest[:MUTED_SENSOR_COUNT].tolist())
         inspected = {sensor for (sensor, _), listed in self._alarm_nights.items() if listed == night - 1}
+        if self._drift_nights and night == self._drift_nights[0] + self._options.retraining_delay_nights - 1:
+            draws = np.random.default_rng([self._options.seed, night]).random(len(self._names))
+            inspected |= set(np.flatnonzero(draws < self._options.drift_survey_share).tolist())
         self._import_labels(
             [row for sensor in inspected - sensors.liars for row in self._inspect_sensor(sensor, night)]
         )
@@ -279,11 +283,12 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
     add_fleet_options(parser, sensor_count=2000, district_count=8)
     integers = {"nights": 30, "season-night": 20, "rounds": None}
     for name, default in (
-        integers | {"width": None, "workers": 2, "test-clips": 4000, "retraining-delay-nights": 4}
+        integers | {"width": None, "test-clips": 4000, "retraining-delay-nights": 4}
     ).items():
         parser.add_argument(f"--{name}", type=int, default=default)
     for name, default in {"liar-share": 0, "false-alarms-per-1000": 1, "pause-s": 2, "step-s": 3600}.items():
         parser.add_argument(f"--{name}", type=float, default=default)
+    parser.add_argument("--drift-survey-share", type=float, default=0.05)
     return parser.parse_args(arguments)
 
 

@@ -6,7 +6,7 @@ its district's offset. The threshold is a quantile of the peaks, without those t
 """
 
 import math
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -41,12 +41,15 @@ class NightHistory:
     """The reported nights, as [night, sensor] arrays, oldest first and without the nights that have no
     clip."""
 
+    _bins: Bins
+    _is_uncertain: NDArray[np.bool_]
+
     def __init__(self, bins: Bins, is_uncertain: NDArray[np.bool_], label_values: NDArray[np.uint8]) -> None:
         """The arguments are [sensor, night] arrays, latest night first."""
         order = np.argsort(bins == 0, axis=1, kind="stable")[:, ::-1]
+        columns: list[NDArray[Any]] = [bins, is_uncertain, label_values]
         self._bins, self._is_uncertain, self._labels = (
-            np.ascontiguousarray(np.take_along_axis(values, order, 1).T)
-            for values in (bins, is_uncertain, label_values)
+            np.ascontiguousarray(np.take_along_axis(values, order, 1).T) for values in columns
         )
         self._levels = self._bins.astype(np.int16)
 
