@@ -2,7 +2,8 @@
 
 Figures are balanced accuracy in percent on `builtin`, as the mean of tuning seeds 1 and 4 unless stated. Differences under 0.3 are
 noise, and only rows of one table are comparable. `thin` is `+smallest+r60`: 60% of the gateways report, and the attackers cast about
-a third of the votes. [attack-results.md](attack-results.md) has the final figures on unused seeds.
+a third of the votes. [attack-results.md](attack-results.md) has the final figures on unused seeds, and
+[benefit-probe.md](benefit-probe.md) the later changes to the benefit, the drift's credit and what gateways know.
 
 ## Problem
 

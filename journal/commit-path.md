@@ -26,23 +26,32 @@ round trip for the ballot.
 
 The diff gains no time alone; it stays for its bytes. Without the handover a killed leader still cost about 1.07 s.
 
-## A paused leader misses the limit
+## A paused leader
 
 A killed leader's connections close at once. A paused one is noticed only after `election_timeout_s`. On separate machines, in single
-runs with default settings, p99 was 0.70 s without a fault, 0.72 s with the leader killed, and **1.54 s with it paused**, against a limit of 0.85 s.
+runs with default settings, p99 was 0.70 s without a fault, 0.72 s with the leader killed, and 1.54 s with it paused, against a limit of 0.85 s.
 
 | Design | Separate machines | Model: paused 5 s | Model: leader busy for 0.25 s |
 |---|---|---|---|
 | The new leader repeats both passes | 2.33 | | |
-| **Handover, timeout 0.75 s** | 1.54 | 1.26 | 0.47 |
+| Handover, timeout 0.75 s | 1.54 | 1.26 | 0.47 |
 | Handover, timeout 0.3 s | | 0.78 | |
 | Handover, timeout 0.15 s | | 0.65 | 0.60 |
+| **Handover, and heartbeats that promise the next within 75 ms** | 0.70, 0.85 | | |
 
 The values are p99 in seconds. The model's options are `--gateways 100 --rounds 10 --fault pause_leader`, `--pause-s` and `--election-timeout-s`.
 Real machines add about 0.28 s to the model, so I expect neither shorter timeout to meet the limit. To meet it, detection would have to
-take about 0.1 s, and a healthy leader is silent for 0.11 s while it aggregates 120,000 votes, and for longer in a larger fleet. A timeout that is short
-only around the deadline has the same defect, because that is when the leader is busy. The default stays: half a second in a rare
-failover is not worth elections in healthy rounds.
+take about 0.1 s, and a healthy leader is silent for 0.11 s while it aggregates 120,000 votes, and for longer in a larger fleet.
+
+I first concluded that a timeout that is short only around the deadline has the same defect, because that is when the leader is busy. That was
+wrong: the leader knows when it is about to compute, and can say so. It now sends heartbeats from 0.75 s before the deadline. Each promises the
+next, and the last one withdraws the promise before the aggregation. The promised time grows with the intervals that the leader has lately
+failed to keep. In a trace on separate machines, both followers gave up at 0.07 s, the ballot started at 0.09 s and ended at 0.22 s. The
+tallies arrive at about 0.15 s anyway, so the failover added 0.1 s. Six healthy rounds and three pauses had no other election.
+
+This covers a failure up to the last tally. A leader that hangs while it aggregates or commits is still noticed after 0.75 s. Even a perfect
+detector would miss the limit there, since a ballot, the aggregation and the commit need another 0.5 s. Heartbeats from a thread would
+shorten that case, but need their own authenticated connection; they were not built.
 
 The model also found a fault. A resumed node read the gateways' queued countdowns late, and as the next leader it postponed the
 deadline by the length of its pause (p99 4.2 s). The arrival of the early pass now bounds the countdowns.

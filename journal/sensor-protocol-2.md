@@ -31,7 +31,7 @@ sensor. It grows only to 1/16 of the outage so far, and from the third failure a
 ## What was lost
 
 Without cohorts, the signed version bounded every sleep, so one lying gateway kept a sensor at most 8 rounds behind. A sensor
-cannot verify invitations or a changed period. The bound is now two days: a day's sleep, and a daily visit to the other gateway.
+cannot verify invitations or a changed period. The bound became two days, until versions got a [signed limit](sleep-limit.md).
 
 ## Why the checks missed the loop
 

@@ -19,7 +19,7 @@ class SpanEvasion:
     """Projects the target on the top `rank` directions of the enrollment clips' votes.
 
     `cosine` is the vote's cosine with the benefit probe, or None to leave it. With `has_probes` that probe is
-    exact, as for a gateway in a round that does not reveal every vote; else the enrollment clips estimate
+    exact, as after a theft of the secret clips; else the enrollment clips estimate
     it. `drift_share` of the vote opposes the drift probe, which raises the sender's reputation. The vote has
     `rms` inside the span, and `residual_rms` along the rest of the target.
     """
