@@ -23,7 +23,7 @@ from maskvote.cloud.field.tables import AlarmPolicy
 from maskvote.field import nights
 from maskvote.field.operating_point import TAIL_LENGTH
 from maskvote.model.clips import LabelledClips
-from maskvote.model.model_file import Model
+from maskvote.model.model_file import Model, predict_clips
 from maskvote.model.sound_history import mark_changed_clips
 from maskvote.protocol.field_backhaul import STATUS_ROW
 from maskvote.protocol.field_messages import LABEL_ROW, STATUS_NIGHT_COUNT, AlarmState
@@ -88,9 +88,12 @@ def build_statuses(fleet: ScoredFleet, last_night: int, liar_kind: str) -> np.nd
     liars = select_liars(fleet.districts, liar_kind)
     if liar_kind == "mimic":
         medians = np.median(bins, axis=0)
-        offsets = medians[6:9] - np.median(fleet.quiet[:, 0, 0])
+        scores = predict_clips(fleet.model, fleet.trusted.features[~fleet.trusted.labels])[0]
+        reference_bin = np.median(nights.compute_score_bins(scores, fleet.model.publication.threshold))
+        offsets = np.quantile(bins[:, 6:9], 0.5 / (1 - LIAR_SHARE), axis=0) - reference_bin + 1
         peaks = nights.THRESHOLD_BIN + np.random.default_rng(1).exponential(TAIL_LENGTH, (len(liars), 1))
         bins[liars], bins[liars, 6:9] = medians, (peaks + offsets).clip(1, 255)
+        bins[liars, -1] = 255
     else:
         forged = nights.compute_score_bins(soundscape.forge_margins(liars[:, None], indexes), 0)
         bins[liars] = forged if liar_kind == "loud" else 255

@@ -95,10 +95,16 @@ def test_loud_forged_alarms_are_reported_but_do_not_move_the_threshold(forged_bi
     assert abs(point.threshold_bin - honest_bin) <= 1 and point.estimated_per_1000 > 5
 
 
-def test_plausible_forged_alarms_cannot_raise_the_threshold_above_its_limit():
+def test_plausible_forged_alarms_cannot_raise_the_threshold_above_most_trusted_leaks():
     bins = draw_bins(4, 10_000)
-    bins[:1000, 4:10] = 129 + np.random.default_rng(4).exponential(12, (1000, 1))
-    assert np.mean(derive_threshold(bins, 0.05) < LEAK_BINS) == pytest.approx(0.4, abs=0.02)
+    bins[:1000, 4:10] = 129 + np.random.default_rng(4).exponential(10, (1000, 1))
+    assert np.mean(derive_threshold(bins) < LEAK_BINS) >= 0.85
+
+
+def test_a_fleet_that_is_noisy_throughout_may_raise_it_further():
+    bins = draw_bins(4, 10_000)
+    bins[:, 4:10] = 129 + np.random.default_rng(4).exponential(10, (10_000, 1))
+    assert np.mean(derive_threshold(bins, 0.01) < LEAK_BINS) == pytest.approx(0.4, abs=0.02)
 
 
 def test_no_rule_hides_a_leak_that_is_clearly_heard_for_two_weeks():

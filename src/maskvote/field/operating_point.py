@@ -22,6 +22,9 @@ KEPT_LEAK_SHARE = 0.4  # of the trusted leak clips stay above the threshold, wha
 # Scores are log odds, so sounds without a leak get about e times rarer with each unit above 0. The envelope
 # allows a slower decay, over TAIL_LENGTH, from each band of BAND_WIDTH bins to all higher ones.
 TAIL_LENGTH, BAND_WIDTH = 1.25 * BINS_PER_SCORE_UNIT, BINS_PER_SCORE_UNIT // 2
+# The threshold stays near the score that SUPPORT_SHARE of the sensors reach, which is more than can be lying:
+# at it for a setting of SUPPORTED_PER_1000, and EXTRAPOLATION_LENGTH above for each factor e below that.
+SUPPORT_SHARE, SUPPORTED_PER_1000, EXTRAPOLATION_LENGTH = 0.25, 2.5, 0.8 * BINS_PER_SCORE_UNIT
 MIN_EXPECTED_ALARM_COUNT = 5  # at the set rate, for the reports to tell one rule from another
 EDGE_NIGHT_COUNT = 2 * QUIET_NIGHT_COUNT + MAX_RULE_NIGHT_COUNT - 1  # of a status, on which no peak starts
 RATE_TOLERANCE = 2.0  # The operator is told if the reported rate exceeds the setting by this factor.
@@ -66,6 +69,16 @@ class NightHistory:
         """Return the nights on which an alarm can start after quiet nights, and still be seen to end."""
         night_counts = np.count_nonzero(self._bins, axis=0)
         return int(np.maximum(night_counts - EDGE_NIGHT_COUNT, 0).sum())
+
+    def extrapolate_limit(self, false_alarms_per_1000: float) -> int:
+        """Return the highest threshold that most sensors' nights make plausible at this rate."""
+        night_counts = np.count_nonzero(self._bins, axis=0)
+        if not night_counts.any():
+            return THRESHOLD_BIN
+        reached_bin = np.quantile((self._levels * (self._bins > 0)).max(axis=0), 1 - SUPPORT_SHARE)
+        history_margin = TAIL_LENGTH * math.log(STATUS_NIGHT_COUNT / max(1.0, float(np.median(night_counts))))
+        rate_margin = EXTRAPOLATION_LENGTH * math.log(SUPPORTED_PER_1000 / false_alarms_per_1000)
+        return max(THRESHOLD_BIN, round(min(float(reached_bin) + history_margin + rate_margin, BIN_COUNT)))
 
     def count_peaks(self) -> Counts:
         """Return the number of sensors whose peak is in each bin."""
@@ -116,6 +129,7 @@ def derive_operating_point(
 ) -> OperatingPoint | None:
     """Return the lowest threshold that meets the set rate, or None if the reports cannot tell."""
     limit_bin = get_threshold_limit(trusted_leak_bins)
+    plausible_bin = history.extrapolate_limit(false_alarms_per_1000)
     peak_counts, sensor_nights = history.count_peaks(), history.count_sensor_nights()
     allowed_count, lowest_bin = false_alarms_per_1000 * sensor_nights / 1000, MIN_THRESHOLD_BIN
     plausible_counts = limit_to_envelope(peak_counts)
@@ -125,6 +139,7 @@ def derive_operating_point(
         if current_bin <= limit_bin and alarm_counts[current_bin] < MIN_EXPECTED_ALARM_COUNT:
             return None
         allowed_count, lowest_bin = max(allowed_count, 1), current_bin
+    limit_bin = min(limit_bin, max(plausible_bin, lowest_bin))
     threshold_bin = next(
         (index for index in range(lowest_bin, limit_bin) if alarm_counts[index] <= allowed_count), limit_bin
     )

@@ -104,7 +104,7 @@ class Calibrator:
             derive_policy,
             (
                 policy,
-                rows[indexes],
+                rows.take(indexes),
                 state.sensor_districts[indexes],
                 len(state.rosters),
                 LABELS.read_rows(state),

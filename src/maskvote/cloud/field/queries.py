@@ -22,6 +22,7 @@ from maskvote.field.nights import (
     get_score_margin,
     shift_rule,
 )
+from maskvote.protocol.field_backhaul import STATUS_ROW
 from maskvote.protocol.field_messages import MAX_TIME_S, NIGHT_LENGTH_S, AlarmState, LabelValue, Rows
 from maskvote.protocol.sensor_messages import MAX_SLEEP_S
 
@@ -83,7 +84,7 @@ def take_snapshot(state: ClusterState, statuses: StatusTable, now_s: float) -> F
         state.rosters,
         state.sensor_districts,
         state.next_fleet.get_strata()[:sensor_count],
-        statuses.get_rows().copy(),
+        statuses.get_rows().view(np.uint8).copy().view(STATUS_ROW),  # NumPy copies rows field by field.
         get_latest_alarms(state)[:sensor_count],
         ALARMS.read_rows(state),
         LABELS.read_rows(state),
