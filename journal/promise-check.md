@@ -39,7 +39,7 @@ They also had two partitions, one of them one-way; a paused cloud machine; packe
 | Commit | Seed | Acknowledged votes in the first three clusters | Accuracy without attack; worst attack | Product faults |
 |---|---|---|---|---|
 | 5b83ace | 911 | 831,944 | 92.5; 92.5 | Finding 1 |
-| ae5100b | 921 | 828,963 | 93.5; 92.8 | Finding 1 again; a 21 s stall, which is [not fixed](#not-fixed) |
+| ae5100b | 921 | 828,963 | 93.5; 92.8 | Finding 1 again; a 21 s stall, which was [fixed later](#fixed-later) |
 | f521a15 | 921 | 776,933 | 93.3; 92.9 | None; the same stall took 18 s |
 
 The attacks were `adaptive`, `label_flip`, `hide_leaks`, `bit_flip` and `alie`, by 10% of the sensors. Their schedules ended after the
@@ -70,16 +70,16 @@ Each is fixed. All but the first came from runs on one machine and from reading 
    tally has the earlier trust. In 808 audits the error reached 2.23 times its limit (3 fails); under the gateway's own trust that case
    had 0.28, and none over 1.12. A report now fails only under both. The clipping is unchanged.
 
-### Not fixed
+### Fixed later
 
 After a restore, the full-size cluster waited 21 s for a round, against the check's limit of 4 periods (20 s), and 18 s in the next
-run. Too few invited sensors were awake. The likely cause is that the backup's invitations repeat, and their sensors have voted
-and sleep; an older backup could then cost up to the longest sleep. Meanwhile each change to the fleet ended the delayed round.
+run. The backup's invitations repeated, and their sensors had voted and slept. A restore now
+[continues the fleet's invitations](recovery-ballot.md#invitations-after-a-restore).
 
 A comparison of each fault test with its form in 0.1 found four that had lost coverage, now restored: 60 schedule seeds in place of
 25, no skipping of entries after a restore, a malformed backup sent to an empty cluster, and the status while gateways refuse a
-version. Two reductions stand. CI runs 125 schedules per core in place of 4,000, to fit its time limit. A gateway that forges sleep
-times can delay a sensor by two days in place of 8 rounds, since sleeps now follow the invitations.
+version. One reduction stands: CI runs 125 schedules per core in place of 4,000, to fit its time limit. A gateway that forges sleep
+times could also delay a sensor by two days in place of 8 rounds. That is fixed by a [signed sleep limit](sleep-limit.md).
 
 ### Mistakes in the checker
 

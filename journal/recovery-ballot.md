@@ -40,6 +40,34 @@ gateways needs the third cloud node, and that a header grows by 115 bytes at 400
 
 The three-node rule is tight: spin forks the log with an override and two empty cloud disks.
 
+## Invitations after a restore
+
+With 200,000 sensors and a period of 5 s, the first round after a restore took 18 and 21 s. The backup held the cohort's position too, so
+the round invited sensors that had used those invitations in the lost rounds, and slept until their next ones. A delay extends the
+invitations by one round each time it doubles, so the stall grows quickly with the backup's age, up to the longest sleep.
+
+| Option | Verdict |
+|---|---|
+| Advance the position by the time since the backup | Not built: a lost pause, delay or `configure` makes it wrong |
+| Wait for the longest sleep, as a new schedule does | Not built: always about 48 periods |
+| Start a new order of invitations | Not built: its sensors sleep too |
+| **Ask the gateways** | Each stores its districts' cohorts with the version, and sends the position when it connects |
+
+A majority of the connected gateways decides the order's key and the round. One gateway sets only its own districts' cursors and used
+votes, so a liar cannot move the others. The fleet's open round counts as closed, because its voters already sleep.
+
+`tests/cloud/test_restored_cohort.py` has 400 sensors, a cohort of 40, no missed wakes, and a backup that is 8 rounds old. Periods from the restore
+to the next committed round, in simulated time, on one seed:
+
+| | Backup's position | Fleet's position |
+|---|---|---|
+| Cloud disks lost | 15.2 | 1.2 |
+| A `configure` is lost too | 14.1 | 1.1 |
+| Every gateway restarts too | 15.2 | 1.2 |
+
+Two waits remain. If the fleet had finished the schedule, its sensors wake only to poll. And a command that ends an open round, such as
+a rollback, discards votes whose sensors then sleep, which can delay the next round; I did not measure that.
+
 ## Why the earlier checks missed these
 
 - The spin model left out both commands, and said so. They looked like an operator's decision to give up a guarantee, so nobody

@@ -10,7 +10,7 @@ from collections import Counter, defaultdict
 import numpy as np
 
 from benchmarks.multi_machine import command_checks, delivery_checks, vote_checks
-from benchmarks.multi_machine.deployment import generate_template_fleet, load_deployment
+from benchmarks.multi_machine.deployment import generate_training_fleet, load_deployment
 from benchmarks.multi_machine.run_record import LEDGER_KINDS, compute_specified_hash, load_run_record
 from maskvote.model.model_file import Model, predict_clips
 
@@ -327,8 +327,9 @@ def summarize_run(record):
 
 
 def measure_accuracy(deployment, record):
-    """Return the last release's balanced accuracy in percent, on the template sensors' test clips."""
-    entries, clips = record.get_release_entries(), generate_template_fleet(deployment.seed).test
+    """Return the last release's balanced accuracy in percent, on the training fleet's test clips."""
+    fleet = generate_training_fleet(deployment.seed, deployment.district_sizes, deployment.has_own_clips)
+    entries, clips = record.get_release_entries(), fleet.test
     if not entries:
         raise SystemExit("the final log has no release")
     model = Model(deployment.enrollment.parameters.settings, entries[max(entries)].release.publication, 0)

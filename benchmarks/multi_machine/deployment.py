@@ -1,6 +1,7 @@
 """Provisions the cluster of a run, and the file that tells every machine about it."""
 
 import math
+import os
 import time
 from dataclasses import dataclass
 from functools import cached_property
@@ -14,21 +15,29 @@ from maskvote.model.clips import encode_clips
 from maskvote.protocol.registry import ClusterParameters, Topology
 from maskvote.provisioning.cluster import ClusterPlan, NodeAddresses, create_ring_districts, provision_cluster
 from maskvote.sensor.config import Enrollment, create_enrollment
-from maskvote.simulation.fleet_data import generate_fleet_data
-from maskvote.simulation.scenario import FleetTable, ModelTable, Scenario, draw_district_sizes
+from maskvote.simulation.attacks.placement import create_adversary
+from maskvote.simulation.clip_cache import ClipCache
+from maskvote.simulation.fleet_data import FleetSource, OnDemandClips, generate_fleet_data
+from maskvote.simulation.scenario import Attack, FleetTable, ModelTable, Scenario, draw_district_sizes
 from maskvote.simulation.signals import DEFAULT_FAMILY
 from maskvote.simulation.training_setup import create_registry, create_scenario_settings
 from maskvote.training.plan import choose_cohort_size
 
 DEPLOYMENT_FILE_NAME = "deployment.bin"
 TEMPLATE_DISTRICT_COUNT, TEMPLATES_PER_DISTRICT = 12, 20
+TEMPLATE_ROUND_COUNT = 200
 SIZE_SPREAD, MAX_DISTRICT_SIZE = 1.8, 7000
+FULL_SIZE_ATTACK = Attack(kind="adaptive", share=0.1, placement="random", district_share=0.35)
 UNLIMITED_BUDGET = RadioBudget(1e12, 3600.0)  # `configure` would refuse a period of seconds on a real radio.
 
 
 @dataclass(frozen=True)
 class Deployment:
-    """`templates` are the encoded clips of the trained sensors from whose expected votes the clients draw."""
+    """`templates` are the encoded clips of the trained sensors from whose expected votes the clients draw.
+
+    With `has_own_clips`, every honest sensor trains on its own clips, and only attackers use the templates.
+    The `attackers` are then placed as in scenarios/full_size.toml.
+    """
 
     enrollment: Enrollment
     fleet_secret: bytes
@@ -36,6 +45,8 @@ class Deployment:
     district_sizes: tuple[int, ...]
     templates: tuple[bytes, ...]
     seed: int = 1
+    has_own_clips: bool = False
+    attackers: frozenset[int] = frozenset()
 
     @cached_property
     def sensor_districts(self):
@@ -87,24 +98,39 @@ def generate_template_fleet(seed):
     return generate_fleet_data(DEFAULT_FAMILY, seed, sizes, worker_count=2)
 
 
+def generate_training_fleet(seed, district_sizes, has_own_clips):
+    if has_own_clips:
+        return generate_fleet_data(DEFAULT_FAMILY, seed, district_sizes, worker_count=os.cpu_count())
+    return generate_template_fleet(seed)
+
+
+def open_own_clips(deployment):
+    """Return each sensor's training clips, which are generated when they are indexed."""
+    return OnDemandClips(
+        FleetSource(DEFAULT_FAMILY, deployment.seed, deployment.district_sizes), ClipCache(None)
+    )
+
+
 def provision_run(arguments):
     sizes = draw_district_sizes(
         arguments.seed, arguments.sensors, arguments.gateways, SIZE_SPREAD, MAX_DISTRICT_SIZE
     )
-    data = generate_template_fleet(arguments.seed)
+    data = generate_training_fleet(arguments.seed, sizes, arguments.own_clips)
     scenario = Scenario(
         seed=arguments.seed,
-        rounds=arguments.rounds,
+        rounds=arguments.rounds or (None if arguments.own_clips else TEMPLATE_ROUND_COUNT),
         fleet=FleetTable(district_sizes=sizes),
         model=ModelTable(width=arguments.width),
+        attacks=(FULL_SIZE_ATTACK,) if arguments.own_clips else (),
     )
     settings = create_scenario_settings(scenario, data.trusted)
     cohort_size = arguments.cohort_size or choose_cohort_size(arguments.sensors)
     districts = np.repeat(np.arange(len(sizes)), sizes)
-    template_indexes = get_template_index(np.arange(len(districts)), districts)
+    sensors = np.arange(len(districts))
+    clip_indexes = sensors if arguments.own_clips else get_template_index(sensors, districts)
     plan = ClusterPlan(
         parameters=ClusterParameters(settings, arguments.period_s, cohort_size, arguments.seed),
-        strata=create_registry(data).get_strata()[template_indexes].tobytes(),
+        strata=create_registry(data).get_strata()[clip_indexes].tobytes(),
         trusted=data.trusted,
         sensor_districts=districts,
         sensor_names=[get_sensor_name(sensor) for sensor in range(arguments.sensors)],
@@ -118,9 +144,18 @@ def provision_run(arguments):
     enrollment = create_enrollment(
         cluster.anchor, cluster.topology.key_set, plan.parameters, cluster.genesis_version, data.trusted
     )
-    templates = tuple(encode_clips(clips) for clips in data.train)
+    count = TEMPLATE_DISTRICT_COUNT * TEMPLATES_PER_DISTRICT
+    templates = tuple(encode_clips(data.train[index * len(data.train) // count]) for index in range(count))
+    attackers = frozenset(np.flatnonzero(create_adversary(scenario, None).is_attacker).tolist())
     deployment = Deployment(
-        enrollment, cluster.fleet_secret, cluster.topology, sizes, templates, arguments.seed
+        enrollment,
+        cluster.fleet_secret,
+        cluster.topology,
+        sizes,
+        templates,
+        arguments.seed,
+        arguments.own_clips,
+        attackers,
     )
     (arguments.deployment / DEPLOYMENT_FILE_NAME).write_bytes(msgspec.msgpack.encode(deployment))
     print(f"The largest district, with {max(sizes)} sensors, has the primary gateway-{np.argmax(sizes)}")

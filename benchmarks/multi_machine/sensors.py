@@ -1,4 +1,4 @@
-"""Blocks of production sensor agents on their own wake schedules, with synthetic votes and attackers."""
+"""Blocks of production sensor agents on their own wake schedules, with trained votes and attackers."""
 
 import asyncio
 import contextlib
@@ -16,7 +16,12 @@ import msgspec
 import numpy as np
 import uvloop
 
-from benchmarks.multi_machine.deployment import generate_template_fleet, get_template_index, load_deployment
+from benchmarks.multi_machine.deployment import (
+    generate_template_fleet,
+    get_template_index,
+    load_deployment,
+    open_own_clips,
+)
 from benchmarks.multi_machine.event_log import EventLog
 from benchmarks.multi_machine.log_model import DAY_S, FIRST_LABEL_DAY, LABEL_DAY_COUNT
 from benchmarks.multi_machine.run_record import LEDGER_KINDS
@@ -58,8 +63,8 @@ FIELD_KINDS = ("alarm_changed", "alarm_acknowledged")
 class SharedRadio:
     """One socket for all sensors of a worker. It maps their message IDs to its own, as a NAT maps ports."""
 
-    def __init__(self, topology, agents, meter):
-        self._agents, self._meter = agents, meter
+    def __init__(self, topology, agents, meter, loss_rate):
+        self._agents, self._meter, self._loss_rate = agents, meter, loss_rate
         addresses = (split_address(gateway.client_address) for gateway in topology.gateways)
         self._addresses = [(socket.gethostbyname(host), port) for host, port in addresses]
         self._requests, self._message_id = {}, 0
@@ -70,6 +75,8 @@ class SharedRadio:
 
     def send_request(self, sensor, gateway, data):
         self._meter(sensor, gateway, data)
+        if random.random() < self._loss_rate:
+            return
         self._message_id = self._message_id + 1 & 0xFFFF
         relayed_id = self._message_id.to_bytes(2)
         self._requests[relayed_id] = sensor, gateway, data[2:4]
@@ -85,7 +92,8 @@ class SharedRadio:
             if (request := self._requests.get(data[2:4])) and source == self._addresses[request[1]]:
                 sensor, gateway, message_id = request
                 self._meter(sensor, gateway, data)
-                self._agents[sensor].handle_datagram(gateway, data[:2] + message_id + data[4:])
+                if random.random() >= self._loss_rate:
+                    self._agents[sensor].handle_datagram(gateway, data[:2] + message_id + data[4:])
 
 
 class UnreliableSensor(SensorAgent):
@@ -125,6 +133,7 @@ class SensorWorker:
         self._settings = deployment.enrollment.parameters.settings
         self._enrollment_clips = decode_clips(deployment.enrollment.shared_clips)
         self._templates = [decode_clips(clips) for clips in deployment.templates]
+        self._own_clips = open_own_clips(deployment) if deployment.has_own_clips else None
         name = f"sensors-{sensors.start}"
         self._events = EventLog(arguments.records, name)
         self._events.append_event(
@@ -140,7 +149,9 @@ class SensorWorker:
         clock = LoopClock(time.monotonic)
         self._host = create_sensor_host(store, clock, LoopClock(self._events.get_time_s), self._record_event)
         self._agents, self._results, self._undrained = {}, Counter(), None
-        self._radio = SharedRadio(deployment.topology, self._agents, self._meter_datagram)
+        self._radio = SharedRadio(
+            deployment.topology, self._agents, self._meter_datagram, arguments.loss_rate
+        )
         self._round_number, self._pending = 1, defaultdict(set)  # By sensor, the rounds without an outcome.
         self._get_expected_vote = lru_cache(1024)(self._compute_expected_vote)
         self._schedulers = {}
@@ -257,18 +268,22 @@ class SensorWorker:
         return send_marked_datagram
 
     def _is_attacker(self, sensor):
-        return sensor % ATTACKER_STRIDE < self._arguments.attacker_percent
+        return (
+            sensor in self._deployment.attackers
+            or sensor % ATTACKER_STRIDE < self._arguments.attacker_percent
+        )
 
     def _compute_vote(self, sensor, version):
         if self._undrained is not None:
             return None
         self._round_number = max(self._round_number, version.number + 1)
-        template = (
-            None
-            if self._is_attacker(sensor)
-            else get_template_index(sensor, int(self._deployment.sensor_districts[sensor]))
-        )
-        expected = self._get_expected_vote(version.publication, template)
+        if self._is_attacker(sensor):
+            expected = self._get_expected_vote(version.publication, None)
+        elif self._own_clips is not None:
+            expected = self._train_locally(version.publication, self._own_clips, sensor)
+        else:
+            template = get_template_index(sensor, int(self._deployment.sensor_districts[sensor]))
+            expected = self._get_expected_vote(version.publication, template)
         expected = expected if expected.ndim == 1 else expected[sensor % len(expected)]
         return encode_vote(self._settings, version.number + 1, sensor, expected)
 
@@ -286,8 +301,11 @@ class SensorWorker:
             )
             view = AttackView(*context, indexes, votes, indexes, votes, np.random.default_rng(0))
             return KINDS[self._arguments.attack](view)
-        shared_clips = select_substitute_clips(self._enrollment_clips, template)
-        return compute_expected_vote(self._settings, publication, self._templates[template], shared_clips)
+        return self._train_locally(publication, self._templates, template)
+
+    def _train_locally(self, publication, clip_sets, index):
+        shared_clips = select_substitute_clips(self._enrollment_clips, index)
+        return compute_expected_vote(self._settings, publication, clip_sets[index], shared_clips)
 
     def _handle_wake_end(self, sensor, result):
         self._results[result.name] += 1
