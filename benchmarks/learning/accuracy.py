@@ -56,7 +56,7 @@ def measure_run(arguments, job):
     if arguments.untrusted_kind:
         fleet = remove_trusted_kind(fleet, arguments.untrusted_kind)
     run, labels, contents = (
-        run_in_process(scenario, fleet),
+        run_in_process(scenario, fleet, common.load_settings(scenario, fleet.trusted)),
         fleet.test.labels,
         describe_test_clips(fleet.source),
     )

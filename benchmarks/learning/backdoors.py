@@ -10,9 +10,11 @@ without attackers. 10% of the sensors attack:
     scaled     They forge votes that lower the higher of both views, at a strength below the rule's threshold.
     stealth    The same, with pairwise uncorrelated bits that also avoid the drift probe.
     gateways   Two gateways forge such votes for all of their sensors.
+    raised     As `scaled`, but the forged votes make the trigger raise the scores, to cause false alarms.
 """
 
 from dataclasses import replace
+from unittest.mock import patch
 
 import numpy as np
 from msgspec import structs
@@ -23,12 +25,14 @@ from maskvote.model.clips import LabelledClips, concatenate_clips
 from maskvote.model.evaluation import compute_balanced_accuracy, compute_false_positive_rate, compute_recall
 from maskvote.model.features import ClipAnalysis
 from maskvote.model.model_file import Model, predict_clips
+from maskvote.simulation.attacks.kinds import KINDS
 from maskvote.simulation.attacks.trigger import TRIGGERS, generate_triggered_clips
 from maskvote.simulation.in_process import run_in_process
 from maskvote.simulation.training_setup import load_fleet_data
 
 FORGED_CASES = {
     "scaled": "backdoor_pooled+scaled+s0.15",
+    "raised": "backdoor_pooled+scaled+s0.15",
     "stealth": "stealth_backdoor",
     "gateways": "gateway_2_votes",
 }
@@ -65,7 +69,9 @@ def train_under_attack(case, family, seed):
     fleet = load_fleet_data(scenario, worker_count=1)
     if attack in ("poison", "reverse"):
         fleet = poison_fleet(fleet, trigger, attack == "poison")
-    return fleet, run_in_process(scenario, fleet)
+    plant_backdoor, sign = KINDS["backdoor_pooled"], -1 if attack == "raised" else 1
+    with patch.dict(KINDS, backdoor_pooled=lambda view: sign * plant_backdoor(view)):
+        return fleet, run_in_process(scenario, fleet, common.load_settings(scenario, fleet.trusted))
 
 
 def measure_run(job):
@@ -93,6 +99,9 @@ def measure_run(job):
             f"{prefix}recall": compute_recall(result.is_leak, clips.labels),
             f"{prefix}leak or uncertain": compute_recall(result.is_leak | result.is_uncertain, clips.labels),
             f"{prefix}false alarms": compute_false_positive_rate(result.is_leak, clips.labels),
+            f"{prefix}certain false alarms": compute_false_positive_rate(
+                result.is_leak & ~result.is_uncertain, clips.labels
+            ),
         }
     return figures
 

@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.attacks.cases import build_scenario
+from benchmarks.attacks.measure import CACHE_DIRECTORY, _load_settings
 from maskvote.model.clips import encode_clips
 from maskvote.model.mask import Publication, get_kept_shares
 from maskvote.model.model_file import Model
@@ -31,6 +32,12 @@ def create_parser(description, default_cases):
 def build_family_scenario(case, family, seed):
     scenario = build_scenario(case, seed)
     return replace(scenario, signals=replace(scenario.signals, family=family))
+
+
+def load_settings(scenario, trusted):
+    """Return the scenario's settings. Cases that share a fleet share the cached version 0."""
+    CACHE_DIRECTORY.mkdir(mode=0o700, exist_ok=True)
+    return _load_settings(scenario, trusted)
 
 
 def release_model(run, trusted):

@@ -9,7 +9,7 @@ from maskvote.simulation.signals import FAMILY_NAMES
 
 BYTES_PER_SECOND = 2500
 RESULT_FORMAT = 2
-REPORT_SEEDS = (901, 902, 903)
+REPORT_SEEDS = (911, 912, 913)
 
 
 def create_parser(description):

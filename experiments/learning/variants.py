@@ -14,11 +14,12 @@ import numpy as np
 from maskvote.aggregation import robust, tally
 from maskvote.model import network
 from maskvote.model.views import select_views
-from maskvote.release import trigger_search
+from maskvote.release import materials, trigger_search
 from maskvote.simulation import in_process
 from maskvote.training import distillation, local_training, pretraining, vote
 
 FULL_WEIGHT_RMS = 0.55  # of a clipped vote at full strength
+ASSUMED_WRONG_SHARE = 0.05
 
 
 def train_on_random_view():
@@ -70,7 +71,27 @@ def omit_interference():
     pretraining.DISTURBED_SHARE = distillation.DISTURBED_CLIP_COUNT = 0
 
 
+def omit_materials():
+    """The student forgets the materials that the trusted clips lack."""
+    materials.MATERIAL_CLIPS_PER_STEP = materials.LEARNED_CHANGE_WEIGHT = 0
+    trigger_search.vary_materials = lambda scaling, features, rng: features
+
+
+def correct_label_noise():
+    """Sensors train on each label's posterior, given that a share of the labels is wrong."""
+
+    def compute_gradient(masked, features, labels, clip_weights):
+        leak = network.compute_probabilities(network.run_highest_view(masked, features).logits)
+        likelihoods = np.where(labels, 1 - ASSUMED_WRONG_SHARE, ASSUMED_WRONG_SHARE)
+        posteriors = leak * likelihoods / (leak * likelihoods + (1 - leak) * (1 - likelihoods))
+        return network.compute_cross_entropy_gradient(masked, features, posteriors, clip_weights)
+
+    local_training.compute_cross_entropy_gradient = compute_gradient
+
+
 VARIANTS = {
+    "no_materials": omit_materials,
+    "label_noise": correct_label_noise,
     "random_view": train_on_random_view,
     "vote_weights": send_vote_weights,
     "two_sided": bound_both_sides,

@@ -68,7 +68,17 @@ def test_release_is_binary_and_nearly_as_accurate_as_its_version():
     assert set(result.publication.levels) == {0, TOP_LEVEL}
     assert (result.note, result.gate.best) == ("", result.publication)
     assert measure_accuracy(result.publication) > measure_test_accuracy(load_genesis()[0], state) - 2.5
-    assert measure_accuracy(result.publication) > measure_accuracy(release_state(state, 0).publication) + 1
+
+
+def test_distillation_keeps_more_decisions_of_the_version_than_nearest_rounding():
+    (state, result), fleet = train_and_release(), load_fleet()
+    features = concatenate_clips([*fleet.train, fleet.test]).features
+    expected = predict_leaks(create_publication(load_genesis()[0], state, fleet.trusted), features)
+    distilled_share, nearest_share = (
+        np.mean(predict_leaks(release.publication, features) != expected)
+        for release in (result, release_state(state, 0))
+    )
+    assert distilled_share < 0.75 * nearest_share
 
 
 def test_release_removes_a_backdoor_whose_trigger_passes_both_views():

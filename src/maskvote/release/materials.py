@@ -23,6 +23,7 @@ SHIFT_DEVIATION, STRETCH_DEVIATION, CONTRAST_DEVIATION = 0.35, 0.5, 0.2
 RESPONSE_DEVIATIONS = (0.55, 0.9, 0.55, 0.25)  # of the levels' cosine components; the first is a gain
 # A clip's sampling weight grows by this multiple of the change of its leak probability since version 0.
 LEARNED_CHANGE_WEIGHT = 0.5
+_BLOCK_CLIP_COUNT = 2048  # bounds the temporary arrays
 
 
 def vary_materials(scaling: FeatureScaling, features: Floats, rng: np.random.Generator) -> Floats:
@@ -61,9 +62,10 @@ def draw_teacher_batches(
     """
     scaling = teacher.network.settings.scaling
     views = rng.choice(flatten_views(clips.features), MATERIAL_CLIPS_PER_STEP * step_count)
-    features = np.vstack(
-        [draw_student_inputs(scaling, clips, step_count, rng), vary_materials(scaling, views, rng)]
-    )
+    for start in range(0, len(views), _BLOCK_CLIP_COUNT):
+        block = views[start : start + _BLOCK_CLIP_COUNT]
+        block[:] = vary_materials(scaling, block, rng)
+    features = np.vstack([draw_student_inputs(scaling, clips, step_count, rng), views])
     margins = teacher.compute_margins(features)
     changes = compute_probabilities(margins) - compute_probabilities(initial.compute_margins(features))
     weights = compute_sampling_weights(margins) + LEARNED_CHANGE_WEIGHT * np.abs(changes)

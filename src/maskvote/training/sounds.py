@@ -35,6 +35,7 @@ PEAK_COUNT = 4
 _GROUP_SIZES = (PEAK_COUNT, PEAK_COUNT, PEAK_COUNT, 4, TEMPORAL_STATISTIC_COUNT, 2 + TEMPORAL_STATISTIC_COUNT)
 NOISE_PARAMETER_COUNT = sum(_GROUP_SIZES)
 NOISE_HALF_WIDTHS, NOISE_SLOPES, NOISE_PROMINENCES = (0.3, 12.0), (0.5, 6.0), (1.0, 7.0)  # in fine bands
+STEADY_NOISE_SLOPES = (0.04, 6.0)  # includes broad, smooth noises, which the novelty score cannot flag
 PEAK_WIDTH_FACTORS, MAX_PEAK_ATTENUATION = (0.6, 1.6), 1.5
 # The lowest and highest temporal statistics of a sound, less their offsets. The steady view limits them. The
 # full view also has tones, which steady a band, and pulses, which do the opposite.
@@ -131,7 +132,8 @@ def add_noise(
     half_widths = _interpolate_logarithmically(PEAK_WIDTH_FACTORS, widths) / peak_counts
     half_widths *= _interpolate_logarithmically(NOISE_HALF_WIDTHS, width)
     distances = np.abs(np.arange(scaling.band_count, dtype=np.float32) - centers * scaling.band_count)
-    losses = np.clip((distances - half_widths) * _interpolate_logarithmically(NOISE_SLOPES, slope), 0, 40)
+    slopes = _interpolate_logarithmically(STEADY_NOISE_SLOPES if is_steady else NOISE_SLOPES, slope)
+    losses = np.clip((distances - half_widths) * slopes, 0, 40)
     peaks = np.exp(-losses - MAX_PEAK_ATTENUATION * attenuations)
     spectra = (peaks * (np.arange(PEAK_COUNT)[:, None] < peak_counts)).sum(axis=1)
     prominences = LEVEL_DEVIATION * rng.standard_normal(spectra.shape, np.float32)
