@@ -63,8 +63,15 @@ def test_damaged_row_is_refused_until_it_is_rewritten(store, change):
 
 
 def test_row_under_a_damaged_key_is_refused(store):
+    execute_script(store.path, "UPDATE rows SET key = 7 WHERE key = 4")
+    assert find_damaged_rows(store) == [("rows", 7)]
+
+
+def test_flipped_bit_of_a_key_stops_the_store_before_its_row_seems_absent(store):
     execute_script(store.path, "UPDATE rows SET key = 6 WHERE key = 4")
-    assert find_damaged_rows(store) == [("rows", 6)]
+    for read_row in (find_damaged_rows, lambda store: store.get("rows", 4), reopen_store):
+        with pytest.raises(StorageError, match=r"the key of row 4 .* move the state directory away"):
+            read_row(store)
 
 
 def test_scrubbing_finds_old_and_new_damage_across_batches(store):

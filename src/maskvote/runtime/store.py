@@ -140,6 +140,7 @@ class SqliteStore:
                 with closing(self._connection.execute(f"{statement} ORDER BY key", (first_key,))) as rows:
                     for key, value, checksum in rows:
                         if checksum != _compute_checksum(table, key, value):
+                            self._refuse_damaged_key(table, key, value, checksum)
                             damaged_rows.append((table, key))
                         elif max_size_bytes <= 0:
                             return damaged_rows, (table, key)
@@ -184,6 +185,16 @@ class SqliteStore:
         for table, statement in self._execute("SELECT name, sql FROM sqlite_master"):
             if statement != f'CREATE TABLE "{table}" ({COLUMNS})':
                 raise StorageError(f"{self.path} is damaged (the schema of {table!r}); {DAMAGE_ADVICE}")
+        find_damaged_rows(self)  # A damaged key must be found before the first read misses its row.
+
+    def _refuse_damaged_key(self, table: str, key: int, value: object, checksum: object) -> None:
+        """Fail if a flipped bit of `key` explains the checksum: the written row then seems absent."""
+        for written_key in (key ^ 1 << bit for bit in range(MAX_KEY.bit_length())):
+            if checksum == _compute_checksum(table, written_key, value):
+                self._failure = StorageError(
+                    f"{self.path} is damaged (the key of row {written_key} of {table!r}); {DAMAGE_ADVICE}"
+                )
+                raise self._failure
 
     def _add_checksums(self) -> None:
         """Migrate from format 1 in one transaction, which also covers user_version."""
