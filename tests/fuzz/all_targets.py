@@ -1,6 +1,13 @@
 """Every fuzz target, by name."""
 
-from tests.fuzz import backhaul_targets, field_targets, file_targets, radio_targets, round_targets
+from tests.fuzz import (
+    backhaul_targets,
+    field_targets,
+    file_targets,
+    radio_targets,
+    round_targets,
+    storage_targets,
+)
 
-MODULES = (radio_targets, backhaul_targets, round_targets, field_targets, file_targets)
+MODULES = (radio_targets, backhaul_targets, round_targets, field_targets, file_targets, storage_targets)
 TARGETS = {name: target for module in MODULES for name, target in module.TARGETS.items()}

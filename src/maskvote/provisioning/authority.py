@@ -10,7 +10,6 @@ from typing import Any, Literal
 
 import msgspec
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import (
     Encoding,
@@ -32,7 +31,7 @@ from maskvote.protocol.keys import (
     read_identity,
 )
 from maskvote.provisioning.files import create_private_directory, encode_toml, write_private_file
-from maskvote.runtime.credentials import read_file
+from maskvote.runtime.credentials import CREDENTIAL_ERRORS, decode_root_certificate, read_file
 
 ROOT_VALIDITY_DAYS = 30 * 365
 CERTIFICATE_VALIDITY_DAYS = 5 * 365
@@ -94,9 +93,9 @@ def load_authority(directory: Path) -> Authority:
     config = load_config(directory / "authority.toml", AuthorityConfig)
     try:
         key = load_pem_private_key((directory / "root.key").read_bytes(), None)
-        certificate = x509.load_pem_x509_certificate((directory / "root.crt").read_bytes())
+        certificate = decode_root_certificate((directory / "root.crt").read_bytes())
         fleet_secret = (directory / "fleet.secret").read_bytes()
-    except (OSError, TypeError, ValueError) as error:
+    except (OSError, *CREDENTIAL_ERRORS) as error:
         raise InputError(f"{directory}: cannot read the authority: {error}") from error
     if not isinstance(key, Ed25519PrivateKey) or key.public_key() != certificate.public_key():
         raise InputError(f"{directory}: root.key does not match root.crt")
@@ -124,7 +123,7 @@ def read_issued_identity(authority: Authority, certificate_file: Path) -> Identi
         certificate = x509.load_pem_x509_certificate(content)
         certificate.verify_directly_issued_by(authority.root_certificate)
         return read_identity(certificate)
-    except (ValueError, TypeError, InvalidSignature) as error:
+    except CREDENTIAL_ERRORS as error:
         raise InputError(
             f"{certificate_file}: not a node's or operator's certificate from {authority.directory}"
         ) from error

@@ -18,7 +18,7 @@ from maskvote.protocol.config import CloudConfig, GatewayConfig, load_config
 from maskvote.protocol.keys import read_identity
 from maskvote.provisioning.bundles import NODE_CONFIG_FILE_NAME
 from maskvote.recordings.tables import sort_naturally
-from maskvote.runtime.credentials import read_file
+from maskvote.runtime.credentials import CREDENTIAL_ERRORS, read_file
 from maskvote.runtime.launcher import Job, Process, stop_processes
 from maskvote.runtime.logs import configure_logging
 from maskvote.runtime.store import SqliteStore
@@ -37,7 +37,7 @@ def list_node_jobs(cluster_directory: Path) -> dict[str, Job]:
         certificate_file = config_file.with_name("node.crt")
         try:
             identity = read_identity(x509.load_pem_x509_certificate(read_file(certificate_file)))
-        except ValueError as error:
+        except CREDENTIAL_ERRORS as error:
             raise InputError(f"{certificate_file}: not a node's certificate: {error}") from error
         bundles.append((identity.generation, identity.name, config_file))
     if not bundles:

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
+from cryptography.exceptions import InternalError, InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
@@ -19,6 +19,16 @@ from maskvote.protocol.keys import (
     TrustAnchor,
     parse_node_name,
     read_identity,
+)
+
+# What `cryptography` raises for a damaged certificate or key. It parses some fields only when they are read.
+CREDENTIAL_ERRORS = (
+    ValueError,
+    TypeError,
+    InternalError,
+    InvalidSignature,
+    UnsupportedAlgorithm,
+    x509.InvalidVersion,
 )
 
 
@@ -48,12 +58,22 @@ def load_fleet_secret(path: Path) -> bytes:
     return secret
 
 
+def decode_root_certificate(pem: bytes) -> x509.Certificate:
+    """Raise one of CREDENTIAL_ERRORS if it is damaged. TLS does not check a root's own signature."""
+    root = x509.load_pem_x509_certificate(pem)
+    try:
+        root.verify_directly_issued_by(root)
+    except (ValueError, InvalidSignature) as error:
+        raise ValueError("the root certificate is damaged, or not self-signed") from error
+    return root
+
+
 def load_credentials(config: NodeConfig, role: Role) -> Credentials:
     """Raise InputError unless the files hold an Ed25519 key and its root-signed certificate for `role`."""
     paths = (config.root_certificate_file, config.certificate_file, config.private_key_file)
     root_pem, certificate_pem, key_pem = map(read_file, paths)
     try:
-        root = x509.load_pem_x509_certificate(root_pem)
+        root = decode_root_certificate(root_pem)
         certificate = x509.load_pem_x509_certificate(certificate_pem)
         certificate.verify_directly_issued_by(root)
         identity, root_key = read_identity(certificate), root.public_key()
@@ -64,7 +84,7 @@ def load_credentials(config: NodeConfig, role: Role) -> Credentials:
             raise ValueError("the private key does not belong to the certificate")
         if parse_node_name(identity.name)[0] != role:
             raise ValueError(f"the certificate is for {identity.name}, not for a {role} node")
-    except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm) as error:
+    except CREDENTIAL_ERRORS as error:
         reason = str(error) or "the root did not sign the certificate"
         raise InputError(f"{', '.join(map(str, paths))}: {reason}") from error
     return Credentials(
@@ -89,8 +109,12 @@ def create_tls_context(config: NodeConfig, is_server: bool) -> ssl.SSLContext:
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.check_hostname = False
     context.verify_mode = ssl.CERT_REQUIRED
-    context.load_verify_locations(config.root_certificate_file)
-    context.load_cert_chain(config.certificate_file, config.private_key_file)
+    paths = (config.root_certificate_file, config.certificate_file, config.private_key_file)
+    try:
+        context.load_verify_locations(config.root_certificate_file)
+        context.load_cert_chain(config.certificate_file, config.private_key_file)
+    except OSError as error:  # OpenSSL refuses some PEM text that `cryptography` accepts.
+        raise InputError(f"{', '.join(map(str, paths))}: OpenSSL cannot load them: {error}") from error
     if is_server:
         context.num_tickets = 0
     return context

@@ -1,0 +1,149 @@
+"""Fuzz targets for what a node reads from its own disk: certificates, keys and its SQLite files.
+
+An input is a list of edits to a valid file, since random bytes would not pass the first header.
+"""
+
+import base64
+import shutil
+import struct
+from contextlib import closing, suppress
+from functools import cache
+from pathlib import Path
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from maskvote.errors import InputError, StorageError
+from maskvote.protocol.config import NodeConfig
+from maskvote.protocol.keys import Identity
+from maskvote.provisioning import authority as authorities
+from maskvote.provisioning.bundles import NODE_CONFIG_FILE_NAME
+from maskvote.provisioning.local_cluster import list_node_jobs
+from maskvote.runtime.credentials import create_tls_context, find_validity_problem, load_credentials
+from maskvote.runtime.store import STORE_FILE_NAME, SqliteStore, find_damaged_rows
+from tests.fuzz.file_targets import get_scratch_directory
+from tests.fuzz.target import Target
+
+EDIT = struct.Struct(">HB")  # an offset and an XOR mask
+PEM_FILE_NAMES = ("root.crt", "root.key", "node.crt", "node.key")
+PAGE_SIZE_BYTES = 512  # SQLite's smallest, so that a small file has interior and overflow pages
+# Each is one transaction of {(table, key): value}; None deletes the row.
+COMMITS = (
+    {("state", 0): b"promise", ("parts", 2**60): bytes(range(256)) * 5, ("parts", 7): bytes(900)},
+    {("entries", 3 * key): bytes([key]) * 30 for key in range(40)},
+    {("state", 0): b"later promise", ("state", 2): b"accepted", ("parts", 7): None},
+)
+
+
+def apply_edits(content, data):
+    edited = bytearray(content)
+    for offset, mask in EDIT.iter_unpack(data[: len(data) - len(data) % EDIT.size]):
+        edited[offset % len(edited)] ^= mask
+    return bytes(edited)
+
+
+@cache
+def create_bundle():
+    """Return the configuration of a node whose directory also holds its authority, and the PEM files."""
+    directory = Path(get_scratch_directory().name, "nodes", "gateway-0")
+    authority = authorities.create_authority(directory, {}, {})
+    key = Ed25519PrivateKey.from_private_bytes(bytes(32))
+    (directory / "root.crt").unlink()
+    authorities.write_credentials(authority, Identity("gateway-0", 1, b"", True), key, directory, "node")
+    (directory / NODE_CONFIG_FILE_NAME).touch()
+    config = NodeConfig(
+        format=1,
+        cluster_id=authority.config.cluster_id,
+        bind_address="a:1",
+        cloud_addresses=["a:1"] * 3,
+        state_directory=directory,
+        root_certificate_file=directory / "root.crt",
+        certificate_file=directory / "node.crt",
+        private_key_file=directory / "node.key",
+    )
+    files = {name: (directory / name).read_bytes() for name in PEM_FILE_NAMES}
+    return config, files, load_credentials(config, "gateway")
+
+
+def check_certificates(data):
+    """The first byte selects a file, and its PEM text or its DER content."""
+    (config, files, expected), selector = create_bundle(), int.from_bytes(data[:1])
+    directory, name = config.state_directory, PEM_FILE_NAMES[selector % len(PEM_FILE_NAMES)]
+    if selector & 4:
+        damaged = apply_edits(files[name], data[1:])
+    else:
+        header, *lines, footer = files[name].splitlines(keepends=True)
+        damaged = (
+            header + base64.encodebytes(apply_edits(base64.b64decode(b"".join(lines)), data[1:])) + footer
+        )
+    for file_name, content in (files | {name: damaged}).items():
+        (directory / file_name).write_bytes(content)
+    with suppress(InputError):
+        credentials = load_credentials(config, "gateway")
+        assert (credentials.identity, credentials.anchor) == (expected.identity, expected.anchor)
+        assert find_validity_problem(config.certificate_file) is None
+        create_tls_context(config, is_server=True)
+    with suppress(InputError):
+        authority = authorities.load_authority(directory)
+        assert authority.anchor == expected.anchor
+        # A damaged root would be copied into each new bundle, and named as its issuer.
+        authority.root_certificate.verify_directly_issued_by(authority.root_certificate)
+        assert authorities.read_issued_identity(authority, config.certificate_file) == expected.identity
+    with suppress(InputError):
+        list_node_jobs(directory.parents[1])
+
+
+@cache
+def create_store_files():
+    """Return the files after a clean close, the files after a kill, and the rows after each commit."""
+    directory, states = Path(get_scratch_directory().name, "intact-store"), [{}]
+    with closing(SqliteStore(directory, PAGE_SIZE_BYTES)) as store:
+        for commit in COMMITS:
+            for (table, key), value in commit.items():
+                store.delete(table, key, key + 1) if value is None else store.put(table, key, value)
+            store.sync()
+            states.append({row: value for row, value in (states[-1] | commit).items() if value is not None})
+        killed_files = {path.name: path.read_bytes() for path in directory.iterdir()}
+    return {STORE_FILE_NAME: store.path.read_bytes()}, killed_files, states
+
+
+def check_store(data):
+    """Each read fails or is right. SQLite reads a damaged WAL as an earlier commit, like an old disk."""
+    closed_files, killed_files, states = create_store_files()
+    files, name, states = (
+        (killed_files, f"{STORE_FILE_NAME}-wal", states)
+        if int.from_bytes(data[:1]) % 4 == 3
+        else (closed_files, STORE_FILE_NAME, states[-1:])
+    )
+    directory = Path(get_scratch_directory().name, "damaged-store")
+    shutil.rmtree(directory, ignore_errors=True)
+    directory.mkdir()
+    for file_name, content in (files | {name: apply_edits(files[name], data[1:])}).items():
+        (directory / file_name).write_bytes(content)
+    with suppress(StorageError), closing(SqliteStore(directory, PAGE_SIZE_BYTES)) as store:
+        # Several flipped bits of a key cannot be told from a damaged value, so that row is only reported.
+        if int.from_bytes(data[EDIT.size :: EDIT.size]).bit_count() > 1 and find_damaged_rows(store):
+            return
+        for table, key in sorted({row for commit in COMMITS for row in commit}):
+            with suppress(StorageError):
+                value = store.get(table, key)
+                states = [state for state in states if state.get((table, key)) == value]
+            assert states, f"get({table!r}, {key}) returned {value!r}"
+        for table in ("state", "parts", "entries"):
+            with suppress(StorageError):
+                rows = [((table, key), value) for key, value in store.scan(table)]
+                states = [
+                    state
+                    for state in states
+                    if rows == sorted(item for item in state.items() if item[0][0] == table)
+                ]
+            assert states, f"scan({table!r}) returned {len(rows)} rows"
+
+
+def build_edit_seeds():
+    return [bytes([selector]) + edit for selector in range(8) for edit in (b"", EDIT.pack(40, 1))]
+
+
+TARGETS = {
+    "certificates": Target(check_certificates, build_edit_seeds, 1 + 8 * EDIT.size),
+    "store": Target(check_store, build_edit_seeds, 1 + 4 * EDIT.size),
+}
