@@ -39,8 +39,9 @@ def list_counted_keys(record):
     return np.concatenate([get_vote_keys(number, list_counted_sensors(entry)) for number, entry in entries])
 
 
-def list_uncounted_keys(record, outcomes=(LATE, LOST)):
-    votes = [vote for entry in record.entries for vote in entry.uncounted if vote.outcome in outcomes]
+def list_uncounted_keys(record, outcomes=(LATE, LOST), stop_index=None):
+    entries = record.entries[:stop_index]
+    votes = [vote for entry in entries for vote in entry.uncounted if vote.outcome in outcomes]
     return get_vote_keys([vote.round_number for vote in votes], [vote.sensor_index for vote in votes])
 
 
@@ -85,7 +86,9 @@ def check_counted_votes_were_sent(record):
 def check_acknowledged_votes_have_outcomes(record):
     acknowledged = get_row_keys(select_ended_acknowledgments(record)[0])
     counted, uncounted = list_counted_keys(record), list_uncounted_keys(record)
-    uncounted = uncounted[~np.isin(uncounted >> 32, record.list_discarded_rounds())]  # A restore undid those.
+    # Entries after a restore may list the votes of the rounds that it undid.
+    earlier = list_uncounted_keys(record, stop_index=record.discarded_indexes.stop)
+    uncounted = np.union1d(earlier, uncounted[~np.isin(uncounted >> 32, record.list_discarded_rounds())])
     unaccounted = acknowledged[~np.isin(acknowledged, np.concatenate([counted, uncounted]))]
     return [
         *describe_votes(unaccounted, "were acknowledged, but the log has no outcome for them"),
@@ -97,7 +100,9 @@ def check_told_outcomes(record):
     rows = record.tables["outcomes"]
     keys, is_counted = get_row_keys(rows), np.isin(get_row_keys(rows), list_counted_keys(record))
     is_told_counted = rows["outcome"] == COUNTED
-    is_counted &= is_told_counted | ~np.isin(rows["round"], record.list_discarded_rounds())
+    restored_s = record.list_second_copy_times_s()[record.discarded_indexes.stop] - CLOCK_MARGIN_S
+    is_undone = np.isin(rows["round"], record.list_discarded_rounds()) & (record.outcome_times_s > restored_s)
+    is_counted &= is_told_counted | ~is_undone
     return [
         *describe_votes(keys[is_told_counted & ~is_counted], "were told to be counted, but are not"),
         *describe_votes(

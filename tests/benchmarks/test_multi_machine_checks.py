@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.multi_machine import checks
+from benchmarks.multi_machine import checks, vote_checks
 from benchmarks.multi_machine.__main__ import create_parser
 from benchmarks.multi_machine.command_checks import compute_record_digest
 from benchmarks.multi_machine.disk_damage import find_damaged_rows, flip_stored_bit
@@ -371,6 +371,18 @@ def test_restore_may_discard_entries_whose_copies_are_lost():
     for name in ("cloud-0", "cloud-1"):
         record.events["supervisor"].append(create_event("fault", 25, node=name, action="wipe_disk"))
     assert list_failed_checks(record) == []
+
+
+@pytest.mark.parametrize("time_s", [25, 35])
+def test_restore_excuses_a_second_outcome_only_after_it(time_s):
+    record, is_early = create_record(), time_s < 30
+    append_restore(record)
+    for name in ("cloud-0", "cloud-1"):
+        record.events[name].append(create_event("entry_accepted", 30, index=5, hash="ab"))
+    set_entry(4 if is_early else 5, uncounted=(UncountedVote(2, 4, Outcome.LOST),))(record)
+    record.tables["outcomes"]["outcome"][-1], record.outcome_times_s[-1] = Outcome.LOST, time_s
+    assert bool(vote_checks.check_acknowledged_votes_have_outcomes(record)) == is_early
+    assert bool(vote_checks.check_told_outcomes(record)) == is_early
 
 
 def test_entries_that_a_restore_discarded_come_from_the_history():
