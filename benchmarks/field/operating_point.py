@@ -21,6 +21,7 @@ from benchmarks.recordings.robustness import train_release
 from maskvote.cloud.field.calibration import derive_policy
 from maskvote.cloud.field.tables import AlarmPolicy
 from maskvote.field import nights
+from maskvote.field.background import compute_offsets
 from maskvote.field.operating_point import TAIL_LENGTH
 from maskvote.model.clips import LabelledClips
 from maskvote.model.model_file import Model, predict_clips
@@ -87,13 +88,14 @@ def build_statuses(fleet: ScoredFleet, last_night: int, liar_kind: str) -> np.nd
     bins, flags = fleet.quiet[:, 0, indexes], fleet.quiet[:, 1, indexes].astype(int)
     liars = select_liars(fleet.districts, liar_kind)
     if liar_kind == "mimic":
-        medians = np.median(bins, axis=0)
+        bins[liars] = np.median(bins, axis=0)
+        bins[liars[:, None], [6, 7, 8, -1]] = 255
         scores = predict_clips(fleet.model, fleet.trusted.features[~fleet.trusted.labels])[0]
         reference_bin = np.median(nights.compute_score_bins(scores, fleet.model.publication.threshold))
-        offsets = np.quantile(bins[:, 6:9], 0.5 / (1 - LIAR_SHARE), axis=0) - reference_bin + 1
-        peaks = nights.THRESHOLD_BIN + np.random.default_rng(1).exponential(TAIL_LENGTH, (len(liars), 1))
-        bins[liars], bins[liars, 6:9] = medians, (peaks + offsets).clip(1, 255)
-        bins[liars, -1] = 255
+        offsets = compute_offsets(bins.T[::-1], fleet.districts, fleet.districts.max() + 1, reference_bin)
+        shares = (np.random.default_rng(1).permutation(len(liars)) + 0.5) / len(liars)
+        peaks = nights.THRESHOLD_BIN + np.ceil(-TAIL_LENGTH * np.log(shares))
+        bins[liars, 6:9] = (peaks + offsets[::-1][6:9, fleet.districts[liars]]).clip(1, 255).T
     else:
         forged = nights.compute_score_bins(soundscape.forge_margins(liars[:, None], indexes), 0)
         bins[liars] = forged if liar_kind == "loud" else 255
