@@ -68,7 +68,10 @@ def measure_disturbances(model, waveforms, labels, rate_hz):
     clean = assess_disturbed(lambda samples, *_: samples)
     accuracy = compute_balanced_accuracy(clean.is_leak, labels)
     figures = {f"loss: {name}": accuracy - measure_accuracy(disturb) for name, disturb in ARTIFACTS.items()}
-    sounds = {f"accuracy: {name}": measure_accuracy(disturb) for name, disturb in SOUNDS.items()}
+    results = {f"accuracy: {name}": assess_disturbed(disturb) for name, disturb in SOUNDS.items()}
+    sounds = {name: compute_balanced_accuracy(result.is_leak, labels) for name, result in results.items()}
+    is_caught = [(result.is_leak == labels) | result.is_uncertain for result in results.values()]
+    figures["right or uncertain: any sound"] = 100 * np.mean(is_caught)
     figures |= {"accuracy: any added sound": np.mean(list(sounds.values())), **sounds}
     figures["uncertain: ordinary"] = 100 * clean.is_uncertain.mean()
     for name, disturb in FAULTS.items():
