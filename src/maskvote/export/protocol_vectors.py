@@ -111,6 +111,7 @@ def _create_gateway_state(
     return SimpleNamespace(
         host=host,
         generation=0,
+        districts=SimpleNamespace(sensor_districts={}),
         is_serving=True,
         is_stale=False,
         is_revoked=lambda sensor_index: False,
