@@ -43,12 +43,13 @@ def start_recording(path: Path, _: object) -> None:
         traces[trace] += round(1000 * (sampled_cpu_s - previous_cpu_s))
 
     def handle_tick(start_s: float, start_cpu_s: float) -> None:
+        nonlocal traces
+        finished, traces = traces, Counter()  # The signal handler can run while `finished` is read.
         if (duration_s := time.monotonic() - start_s - TICK_INTERVAL_S) > MIN_STALL_S:
             busy_s = min(duration_s, time.process_time() - start_cpu_s)
-            stall = Stall(busy_s, duration_s, time.monotonic(), traces.most_common(TRACE_COUNT))
+            stall = Stall(busy_s, duration_s, time.monotonic(), finished.most_common(TRACE_COUNT))
             with path.open("a") as file:
                 print(json.dumps(stall), file=file)
-        traces.clear()
         loop.call_later(TICK_INTERVAL_S, handle_tick, time.monotonic(), time.process_time())
 
     loop = asyncio.get_running_loop()

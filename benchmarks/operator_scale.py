@@ -59,7 +59,12 @@ class Benchmark:
 
     def measure_action(self, label: str, action: Callable[[], object]) -> None:
         start_s, election_count = time.monotonic(), count_elections(CLUSTER)
-        action()
+        try:
+            action()
+        finally:
+            for node, process in self.processes.items():
+                if not process.is_alive():
+                    raise SystemExit(f"{node} ended: {(CLUSTER / f'run/{node}.log').read_text()[-3000:]}")
         duration_s = time.monotonic() - start_s
         time.sleep(self._settling_s)
         stalls = read_stalls(STALLS_FILE, start_s) or [Stall(0, 0, 0, [])]
