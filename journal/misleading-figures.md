@@ -18,8 +18,23 @@ without their mean, searched with a k-d tree.
 | Two recordings of white noise, 5 s; 60 s | 0.11 or more; 0.032 or more |
 
 A fixed limit of 0.01 missed resampled copies, and one of 0.12 would reject long recordings of a steady sound. The limit is therefore
-0.12 divided by the square root of the duration in seconds. It still misses some resampled one-second clips. Copies are left out of the
+0.12 divided by the square root of the duration in seconds. Copies are left out of the
 test set, because a warning would leave the wrong accuracy in `summary.json`.
+
+Spectra cannot find overlapping windows of one recording, the usual way in which a split leaks. Cross-correlating all pairs is quadratic,
+and music fingerprints rely on spectral peaks, which here are the hum that unrelated clips share. `recordings/fingerprints.py` hashes the
+noise itself, after each peak of the whitened envelope. Percent found in the worst of six families (`python -m benchmarks.recordings.copies 911`):
+
+| Copy | Spectrum | Fingerprint |
+|---|---|---|
+| Resampled to 44.1 kHz | 57 | 100 |
+| 333 samples cut off | 83 | 100 |
+| The second half | 0 | 97 |
+| That half, spliced to half of another clip | 0 | 63 |
+| Another clip of the same sensor (900 clips) | 0 | 0 |
+
+A splice changes the whitening filter. With one hash key per code it was found in 11%, with each word as a key in 42%, and with a smoother
+filter and denser, shorter codes in 60%. The fingerprints cost a second read, 0.3 to 0.7 ms per second of audio. The spectra stay for clips under 0.2 s.
 
 ## A resolved scenario without its recordings
 

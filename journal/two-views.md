@@ -77,8 +77,34 @@ a real trade of whistling leaks for fewer false alarms; it was not tested under 
 The target of 89 with an added sound holds on the first four families (89.5) and not on all six (86.9). Band noise leaves
 56 on `field` and 52 on `hydrophone`, and a tone 64 on `field`, whose leaks are resonances and whistles. Five filter
 settings (above), seven combinations and the distillation's added sounds did not close the gap; the best combination gains 3
-points and loses 11 of whistling recall. One clip cannot show that such a sound is not a leak. Surging leaks lose 2 points
+points and loses 11 of whistling recall. Surging leaks lose 2 points
 of recall against specification 1 on average, and more than 6 on one of two seeds.
+
+### The roofline
+
+We had assumed that one clip cannot separate such a noise from a resonant leak. That was wrong. A dense CNN on all pooled
+clips, by the added sounds in its training set (`experiments/recordings/added_sound_roofline.py`, seed 1):
+
+| Trained with | Any added sound, six families | Band noise: `field`, `hydrophone` | Resonant recall on `field` |
+|---|---|---|---|
+| None, like the fleet | 83.6 | 55, 52 | 94.9 |
+| Knocks, beeps, sirens, bursts and hum | 89.3 | 57, 52 | 93.7 |
+| Those, tones and band noise | 91.8 | 88, 90 | 90.3 |
+
+The release beats the CNN that has the same clips by 3 points; 89 takes training on five of the seven test sounds. The
+features can separate band noise, but only labelled examples say on which side it lies. The fleet learns from them too:
+with band noise in half of the clips of a quarter of the sensors, the release rose from 61 to 85 on `field` and from 53 to
+81 on `hydrophone`. That cost 0.2 and 0.7 points of clean accuracy, and at most 3.5 of one kind's recall.
+
+Without examples, we tried to mark these false alarms as [uncertain](uncertain-clips.md), with limits from the trusted
+leaks that mark 0.8% of ordinary clips. Percent of `field`'s clips with band noise that are right or uncertain:
+
+| The release's limits | Distance from leaks | Neighbors | Mahalanobis, 24 cosines | Curvature | Slope over 6 bands |
+|---|---|---|---|---|---|
+| 63 | 65 | 72 | 75 | 77 | 82 |
+
+The last one fell to 68 with a margin that the cloud can set, and then marked up to 4% of ordinary clips when few districts
+are trusted. It was not kept. None moved the tone from 75. A sensor's history cannot help, since a leak is a new sound too.
 
 ## Speed
 
@@ -96,5 +122,10 @@ real loss did: glibc returned each batch's arrays to the kernel, and the page fa
 from 6.3 to 9.5 s. Batches of 2^17 samples were fastest (2^15: 27% slower, 2^18: 36%). A native module was not built:
 FFTs are a third of the time, and installing must not need a compiler.
 
+Batches of 128 clips left fewer than 512 clips on one core, however long they were. A batch now also ends at 4 MiB of files.
+In three alternating runs on 32 cores (`benchmarks/recordings/api_speed.py`), 200 clips of a minute fell from 8.1-8.7 s to
+1.4 s, and ten of ten minutes at 48 kHz from 29-30 s to 4.2-5.4 s. 100,000 short clips stayed at 5.0-5.8 s. One long clip still uses one core.
+
 On a microcontroller the cost is real: 48 million instructions per second of audio instead of 10, and at 48 kHz 262 kB
-of RAM instead of 62.
+of RAM instead of 62. The block is 197 kB of that, and the tone limiter transforms it whole. Shorter blocks or decimation
+would change every stored model's scores, so they need a new specification. The other buffers already share their memory.
