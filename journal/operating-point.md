@@ -8,6 +8,8 @@ At 5% false positives per clip, 200,000 sensors raise 10,000 false alarms a nigh
 The signal families draw each clip independently, which makes any rule over several nights look perfect. The benchmark therefore
 keeps a background for 2 nights on average, and a leak's sound for good. That persistence is an assumption.
 
+The next three sections describe the first design. [The second](#the-second-design) replaced its limit and its rules of 1 or 2 nights.
+
 ## Estimating the rate
 
 Counting all alarms as false fails once real leaks outnumber the setting. Counting those that end by themselves, or that a crew
@@ -40,9 +42,82 @@ of the leaks were then found within 14 nights, against 91% and 91% without liars
 Not built: rules of up to 7 nights would keep the threshold low, but let liars delay every alarm by 4 nights. Medians over districts
 fail against liars in all districts. Ignoring alarms that even the limit cannot remove fails against liars just below it.
 
-`python -m benchmarks.field.operating_point MODEL --kept-shares ... --support-shares ...` compares such limits.
-
 ## A fault that only the whole month showed
 
 After a new release, the first few statuses replaced a rule that was above the new limit, and 219 of 1,500 sensors raised an alarm that
 night. A derivation now waits for 80% of the rollout, and a sample too small to resolve the setting never relaxes the rule further.
+
+## The second design
+
+The first left three wrong results: a new season raised 5 to 7 times the set rate, `field` stayed at 1.2 false alarms for a setting
+of 0.1, and liars cost 7 to 28 points of three-night recall. The figures below are from seed 1, with 4,000 sensors (`hydrophone`: 2,500).
+`field` was used for tuning here, so it is no longer held out for the alarm rule. `hydrophone` was inspected, but set no constant.
+
+### Seasons
+
+The season moves `builtin`'s scores without a leak by 2.9 at the median and 3.1 at the 99th percentile, and those of leaks by only 0.7.
+The median therefore measures what the tail needs, on the first night, and 10% liars move it only to the 56th percentile. Districts
+moved by 2.1 to 3.7, so each also follows its own lower quartile, less three standard errors. The price is recall until the fleet retrains.
+
+An alarm needs 3 nights so that the offset arrives first. With a rule that was two nights old, the season's second night still had
+42 alarms instead of 5, from one loud old night and two new ones; the season's mean was 1.84 at a setting of 1. The cloud now derives
+hourly instead of every 6 hours, and a rule that is one night old gives 1.23.
+
+### Own history: a wrong guess
+
+The guess was that `field`'s false alarms come from lasting sources at a few sensors. They do not: a sensor's mean explains a quarter
+of the variance. Three-night recall on `field`, with the threshold fitted to each rate, and 26 nights of history:
+
+| The lowest of 3 nights' scores, and | 1 per 1,000 | 0.1 |
+|---|---|---|
+| nothing else | 69% | 38% |
+| less half of the sensor's own median | 72% | 35% |
+| less a quarter of its own maximum | 71% | 39% |
+| above all of its earlier nights | 68% | 38% |
+| less the district's median | 68% | 37% |
+| plus the rise of its band levels | 67% | 49% |
+| plus the distance to its nearest earlier spectrum | 67% | 50% |
+
+With 13 nights the last two gave 39% and 41%, and on `builtin` none gained over 2 points. None was built. The column for 0.1 rests on about 3 alarms.
+
+What separates a leak is that it lasts. The threshold now falls with each night, to the backstop. Recall on `field` at 0.1:
+
+| Fall | Threshold | 3 nights | 7 | 10 | 14 |
+|---|---|---|---|---|---|
+| One step at night 14 | 4.6 | 26% | 32% | 33% | 86% |
+| **Quadratic** | 4.6 | 26% | 35% | 53% | 86% |
+| Linear | 5.3 | 18% | 43% | 66% | 86% |
+
+The quadratic fall adds almost no false alarms, which matters because 16 nights cannot show that a long run ends. So 0.1 is reachable on
+`field`, but with this model's scores it costs more than half of the three-night recall.
+
+### Liars
+
+*Loud* liars fake three loud nights in five. *Imitating* liars know the design: each fakes one alarm, and together they form the heaviest
+tail that it accepts. Each cell has the false alarms without liars, and the three-night recall with no, loud and imitating liars. The setting is
+0.13, the lowest that 4,000 sensors resolve (`python -m experiments.alarm_thresholds`).
+
+| Design | `builtin` | `field` |
+|---|---|---|
+| The first limit, from the trusted leaks | 0.11; 70, 67, 67% | **1.08**; 70, 53, 53% |
+| Extrapolate from the score that a quarter of the sensors reach, and ignore the tail | **0.03**; 65, 61, 61% | **0.28**; 48, 39, 39% |
+| Envelope: the count in each band of scores bounds all higher bands | 0.12; 70, 74, 39% | 0.19; 39, 46, 28% |
+| Envelope, limited by the loudest trusted no-leak clip | 0.12; 70, 74, 66% | 0.19; 39, 46, 30% |
+| **Envelope, limited by the extrapolation** | 0.12; 70, 74, 57% | 0.20; 40, 46, 30% |
+
+The extrapolation alone gave 0.16 on `builtin` at a setting of 1. The fourth design rests on one clip: the two families' trusted clips
+have the same 99th percentile (1.9 and 1.8), though they need thresholds of 1.9 and 4.5.
+
+**The roofline.** In 12 nights, 10% of `field`'s sensors hold a score above 0 for three nights, against 2% of `builtin`'s. Liars at 10% of
+a `builtin` fleet can thus report `field`'s whole tail. A rule that tells fleets apart by that tail, and meets the setting on `field`, then picks `field`'s thresholds on
+`builtin`: 2.2 and 4.0 for the settings 1 and 0.1, which cost about 11 and 22 points. On `hydrophone`, whose leaks vary more between nights, imitating liars cost
+46 points in 3 nights and 7 in 14.
+
+Not built: a memory of months, in which each sensor counts once. Imitating liars need all of their sensors in every window, so it
+would dilute them, but only after those months.
+
+### Releases
+
+A sensor rescored its nights with a new release at once, under the old rule. A first release, or a rollback in a new season, could thus
+raise thousands of alarms. Gateways now serve a deferring rule until the release has its own. A sensor also keeps the nights whose clips
+are deleted; with their old scores they looked like drift, so its status now omits them.
