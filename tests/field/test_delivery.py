@@ -180,6 +180,14 @@ def test_the_alarms_of_a_new_release_wait_for_its_rule(monkeypatch):
     field.wait_until(lambda: field.list_alarm_states() == [1, 0, 0, 0])
 
 
+def test_the_interim_releases_of_a_long_schedule_defer_no_alarms(monkeypatch):
+    monkeypatch.setattr(operating_point, "MIN_EXPECTED_ALARM_COUNT", 0.003)
+    monkeypatch.setattr(tables, "RELEASE_INTERVAL", 1)
+    field = FieldCluster()
+    field.hear_nights(0, True)
+    assert field.sensors[0].node.field.alarm_state is AlarmState.LEAK
+
+
 def test_a_status_omits_the_nights_that_an_earlier_release_has_scored():
     field = FieldCluster()
     field.hear_margins(0, [3] * 6)

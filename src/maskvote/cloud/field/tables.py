@@ -15,6 +15,7 @@ from maskvote.field.nights import DEFAULT_RULE, DEFERRING_RULE
 from maskvote.field.operating_point import DEFAULT_FALSE_ALARMS_PER_1000, can_resolve_rate
 from maskvote.protocol.field_backhaul import ALARM_ROW
 from maskvote.protocol.field_messages import LABEL_ROW, AlarmRule, Rows
+from maskvote.release.computation import RELEASE_INTERVAL
 
 POLICY_PART = "alarm_policy"
 ROLLOUT_NOTE = "new alarms wait until most sensors have reported their scores with this release"
@@ -81,7 +82,11 @@ def get_served_policy(state: ClusterState) -> AlarmPolicy:
     policy, release = get_alarm_policy(state), state.release
     if release is None or release.number == policy.release_number:
         return policy
-    if not can_resolve_rate(state.fleet.sensor_count, policy.false_alarms_per_1000):
+    # The interim releases of a long schedule may follow each other faster than the fleet reports.
+    is_interim = release.publication.step in range(
+        RELEASE_INTERVAL, state.parameters.settings.round_count, RELEASE_INTERVAL
+    )
+    if is_interim or not can_resolve_rate(state.fleet.sensor_count, policy.false_alarms_per_1000):
         return policy
     return AlarmPolicy(policy.false_alarms_per_1000, DEFERRING_RULE, note=ROLLOUT_NOTE)
 
