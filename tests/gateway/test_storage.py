@@ -7,6 +7,7 @@ from maskvote.gateway import storage
 from maskvote.gateway.held_version import RETAINED_VERSION_COUNT, HeldVersion
 from maskvote.gateway.vote_log import VoteLog, get_vote_key
 from maskvote.protocol.keys import TrustAnchor
+from maskvote.protocol.releases import CertifiedRelease
 from maskvote.protocol.votes import Outcome, UncountedVote
 from maskvote.runtime.host import SCRUB_INTERVAL_S, Host
 from maskvote.runtime.store import find_damaged_rows
@@ -119,3 +120,12 @@ def test_sensor_whose_version_is_no_longer_retained_gets_a_delta_from_version_0(
     network.run_rounds(RETAINED_VERSION_COUNT + 2, changed_share=0.001)
     assert network.run_wake(agent) is WakeResult.VOTE_SAVED
     assert agent.version == network.version and not agent.host.counters["rejected_certificate"]
+
+
+def test_each_release_replaces_the_stored_one():
+    network = RadioNetwork()
+    for _ in range(3):
+        network.commit_round()
+        network.publish_release()
+        ((_, row),) = network.gateways[0].store.scan(storage.RELEASE_TABLE)
+        assert msgspec.msgpack.decode(row, type=CertifiedRelease).release == network.release

@@ -158,6 +158,16 @@ def test_district_whose_gateways_stay_dead_is_reported_by_its_missing_report(tmp
     assert 0 not in check_history(tmp_path / "run").rounds[1].record.reporters
 
 
+@pytest.mark.parametrize("action", ["kill", "wipe_disk"])
+def test_round_waits_for_a_district_that_its_turnout_needs(tmp_path, action):
+    faults = [create_fault(2, "report", f"gateway:{index}", action, duration_s=3.0) for index in (0, 1)]
+    summary = run_scenario_keys(tmp_path, **LARGE_DISTRICT, fault=faults)
+    assert summary["delayed_rounds"] == 1
+    lost_count = summary["votes_reported_uncounted"]
+    assert [row["votes_counted"] for row in summary["rounds"]] == [516, 516 - lost_count, 516]
+    assert lost_count <= (0 if action == "kill" else 516 * 2 // 3)
+
+
 def test_twelfth_gateway_ends_the_delay_and_the_round_keeps_its_votes(tmp_path):
     summary = run_named_scenario("gateway_quorum", tmp_path)
     assert [row["reporting_gateways"] for row in summary["rounds"]] == [20, 12, 12]

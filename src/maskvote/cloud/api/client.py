@@ -21,6 +21,7 @@ from maskvote.cloud.operators import CLOUD_SERVER_NAME
 from maskvote.errors import InputError, StalledError
 from maskvote.protocol.config import Address, load_config, split_address
 from maskvote.protocol.keys import Identity, TrustAnchor, read_anchor, read_identity
+from maskvote.runtime.credentials import CREDENTIAL_ERRORS, decode_root_certificate
 
 DEFAULT_TIMEOUT_S = 20.0
 CONNECT_TIMEOUT_S = 2.0
@@ -75,8 +76,8 @@ class ApiClient:
         try:
             self._context.load_verify_locations(self._root_certificate_file)
             self._context.load_cert_chain(certificate_file, private_key_file)
-            return read_anchor(x509.load_pem_x509_certificate(self._root_certificate_file.read_bytes()))
-        except (OSError, ValueError) as error:
+            return read_anchor(decode_root_certificate(self._root_certificate_file.read_bytes()))
+        except (OSError, *CREDENTIAL_ERRORS) as error:
             raise InputError(f"{self.config_file}: cannot load the key and certificates: {error}") from error
 
     def get_view(self, path: str, view_type: type[ViewT], query: Query | None = None) -> ViewT:
