@@ -183,3 +183,10 @@ def test_drift_needs_most_sensors_and_more_than_noise():
     assert "the median score rose" in list_reasons(bins) and "had a leak or uncertain night" in list_reasons(
         bins
     )
+
+
+@pytest.mark.parametrize("score_bin", [120, 140])
+def test_a_new_release_does_not_end_the_alarm_of_a_faint_leak(score_bin):
+    heard, rule = [nights.Night(86400 * index, score_bin, False) for index in range(5)], AlarmRule(116, 3)
+    assert nights.find_alarm_change(AlarmState.CLEAR, heard, rule)[0] is AlarmState.LEAK
+    assert nights.find_alarm_change(AlarmState.LEAK, heard, nights.DEFERRING_RULE) is None

@@ -16,7 +16,7 @@ QUIET_NIGHT_COUNT = 2  # consecutive quiet nights that end an alarm
 BACKSTOP_NIGHT_COUNT, MAX_BACKSTOP_BIN = 14, THRESHOLD_BIN + 2 * BINS_PER_SCORE_UNIT
 # Applies until the fleet has reported enough nights for the cloud to derive a rule.
 DEFAULT_RULE = AlarmRule(THRESHOLD_BIN, MAX_RULE_NIGHT_COUNT)
-# Defers new alarms while the scores of a release are unknown. The derived rule then raises them.
+# Defers the start and end of leak alarms while the scores of a release are unknown, until a rule is derived.
 DEFERRING_RULE = AlarmRule(255, MAX_RULE_NIGHT_COUNT, MAX_BACKSTOP_BIN)
 
 
@@ -88,6 +88,8 @@ def find_alarm_change(
 
     quiet_bin = rule.threshold_bin
     if state is AlarmState.LEAK:
+        if rule == DEFERRING_RULE:  # Its thresholds would make a faint leak seem quiet.
+            return None
         quiet_bin = compute_run_threshold(rule, BACKSTOP_NIGHT_COUNT)
     else:
         certain_nights = list_latest_run(lambda night: not night.is_uncertain)
