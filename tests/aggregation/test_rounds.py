@@ -42,6 +42,20 @@ def test_gateway_filters_with_the_same_trust_as_the_cloud_if_no_clip_is_secret()
     assert abs(np.mean((dequantize_vector(tally.mean_vote) - fleet.signal) * direction)) < 0.01
 
 
+def test_gateway_applies_the_same_drift_probe_as_the_cloud(monkeypatch):
+    configure_rule(monkeypatch, reputation_memory=0.0, allowance_gain=0.0)  # Only the cloud has these.
+    fleet = SyntheticFleet([40] * 4)
+    fleet.trusted = LabelledClips(
+        fleet.trusted.features, fleet.trusted.labels, np.ones(len(fleet.trusted), bool)
+    )
+    for _ in range(3):
+        expected = fleet.draw_expected_votes()
+        expected[:15] = fleet.draw_direction()
+        fleet.complete_round(passes := fleet.run_passes(fleet.encode_round(expected)))
+    trust = np.array(list(decode_tally(passes.tallies[0]).trust)) / FULL_TRUST
+    np.testing.assert_allclose(trust, fleet.get_sensor_trust()[:40], atol=0.01)
+
+
 def test_report_order_does_not_change_the_state():
     fleet = SyntheticFleet([30] * 6)
     passes = fleet.run_passes(fleet.encode_round(fleet.draw_expected_votes()))
