@@ -1,8 +1,10 @@
 """A gateway's half of the two aggregation passes."""
 
 from collections.abc import Collection
-from dataclasses import replace
+from dataclasses import dataclass, field, replace
+from itertools import islice
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -28,6 +30,20 @@ Report = SummaryReport | TallyReport
 PASS_MEMORY_BYTES = 4 * 2**20
 
 
+@dataclass
+class _HeldTally:
+    """`result` is the bitmap and the tally that answered `request` when `stored_count` votes were stored."""
+
+    request: TallyRequest
+    partial: PartialTally = field(default_factory=PartialTally)
+    stored_count: int = 0
+    result: tuple[bytes, bytes | None] = (b"", None)
+
+
+def _remove_delivery_options(request: TallyRequest) -> TallyRequest:
+    return msgspec.structs.replace(request, delay_s=0.0, is_broadcast=False)
+
+
 def _build_report(
     request: Request, voters: bytes | None, is_merged: bool, content: bytes | None, abstention_count: int
 ) -> Report:
@@ -43,8 +59,7 @@ class Reporter:
         self._preparation: RoundPreparation | None = None
         # By district, the last report's bitmap and votes. The second pass usually asks for the same.
         self._selections: dict[int, tuple[bytes, DistrictVotes]] = {}
-        # By district, a held request's collection ID and the part of its tally that is already counted.
-        self._partial_tallies: dict[int, tuple[int, PartialTally]] = {}
+        self._held_tallies: dict[int, _HeldTally] = {}  # by district
 
     def handle_preparation(self, preparation: RoundPreparation) -> None:
         if preparation.key != self._held.key:
@@ -56,7 +71,7 @@ class Reporter:
 
     def prepare_tally(self, request: TallyRequest) -> None:
         """Count the stored votes now, so that only later ones remain for the deadline."""
-        self._partial_tallies[request.district] = request.collection_id, PartialTally()
+        self._held_tallies[request.district] = _HeldTally(_remove_delivery_options(request))
         self.build_report(request)
 
     def build_report(self, request: Request) -> Report:
@@ -70,22 +85,38 @@ class Reporter:
         ):
             return _build_report(request, None, False, None, 0)
         is_merged = intake.districts.replicators[district.index].is_merged
-        selection, abstention_count = (
-            self._select_votes(district, request),
-            self._count_abstentions(district, request),
+        voters, content = (
+            self._summarize_votes(district, request, preparation)
+            if isinstance(request, SummaryRequest)
+            else self._tally_votes(district, request)
         )
-        if selection is None:
-            return _build_report(request, b"", is_merged, None, abstention_count)
-        (voters, votes), rule = selection, get_rule(intake.parameters.settings)
-        if isinstance(request, SummaryRequest):
-            content = rule.summarize_district(preparation.plan, votes)
-        else:
-            collection_id, partial_tally = self._partial_tallies.get(district.index, (None, None))
-            votes = replace(
-                votes, partial_tally=partial_tally if collection_id == request.collection_id else None
+        return _build_report(request, voters, is_merged, content, self._count_abstentions(district, request))
+
+    def _summarize_votes(
+        self, district: ServedDistrict, request: SummaryRequest, preparation: RoundPreparation
+    ) -> tuple[bytes, bytes | None]:
+        if (selection := self._select_votes(district, request)) is None:
+            return b"", None
+        rule = get_rule(self._intake.parameters.settings)
+        return selection[0], rule.summarize_district(preparation.plan, selection[1])
+
+    def _tally_votes(self, district: ServedDistrict, request: TallyRequest) -> tuple[bytes, bytes | None]:
+        """A held tally stands unless the district has a new vote. A round's votes are only appended."""
+        stored, held = self._intake.vote_log.payloads, self._held_tallies.get(district.index)
+        if held is None or held.request != _remove_delivery_options(request):
+            held = _HeldTally(request)
+        has_new_vote = not district.positions.keys().isdisjoint(islice(stored, held.stored_count, None))
+        if has_new_vote and (selection := self._select_votes(district, request)) is not None:
+            rule, votes = (
+                get_rule(self._intake.parameters.settings),
+                replace(selection[1], partial_tally=held.partial),
             )
-            content = rule.tally_district(request.shared_probes, request.district_probes, votes)
-        return _build_report(request, voters, is_merged, content, abstention_count)
+            held.result = (
+                selection[0],
+                rule.tally_district(request.shared_probes, request.district_probes, votes),
+            )
+        held.stored_count = len(stored)
+        return held.result
 
     def _count_abstentions(self, district: ServedDistrict, request: Request) -> int:
         """A sensor that has abstained and then voted counts as a voter."""
