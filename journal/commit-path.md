@@ -70,6 +70,21 @@ deadline by the length of its pause (p99 4.2 s). The arrival of the early pass n
 This is slower than the baseline. Tallies take 117 ms to arrive, aggregation 114 ms (93 in the rule, with its audit of late votes), the commit about
 65 ms and the publication 55 ms.
 
+With the final rule (d180ba9), three alternating runs gave **0.56** / 0.35 / 0.37 s against 0.34 / 0.29 / 0.29 for `f7e13b8`. The first misses the
+limit; its virtual CPUs waited seven times as long for the host as the second's. Median ms in the last two:
+
+| | `f7e13b8` | d180ba9 |
+|---|---|---|
+| Until the leader has the tallies | 150, 164 | 112, 113 |
+| Aggregation | 24, 26 | 111, 115 |
+| of which the refit for late votes | | 50, 54 |
+| Commit and publication | 79, 85 | 118, 123 |
+
+Without network delay, the early pass thus saves no more than its refit costs. Outside the rule, the gateways' tallies take 0.6 CPU seconds
+and their records of late votes up to 0.4, which is 30 ms on 32 cores. A gateway now reuses its held tally if the district has no new vote,
+as in 216 of 399 districts. I expect under 10 ms from that, and did not time it alone. Untried: refitting from the first pass's directions,
+with one iteration in place of four.
+
 A million sensors behind 2,000 gateways (`--scenario scenarios/load/headroom.toml --rounds 2`, one run) commit with p50 1.92 s and p99 2.30 s, without a violation.
 
 ## Reconnecting
