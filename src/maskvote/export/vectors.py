@@ -16,6 +16,7 @@ from maskvote.model.model_file import Model
 from maskvote.model.network import generate_weights
 from maskvote.model.public_random import generate_words
 from maskvote.protocol.mask_codec import encode_levels
+from maskvote.protocol.model_codec import encode_release_levels, encode_version_levels
 from maskvote.training.vote import encode_vote
 
 FORMAT_VERSION = 2
@@ -86,7 +87,20 @@ def _build_codec_vectors(model: Model) -> dict[str, Any]:
         ),
         "snapshot_shorter_than_delta": (bytes(len(levels)), levels),
     }
+    settings, mask = model.settings, bytes(top * (2 * level > top) for level in moved)
+    voted = np.frombuffer(levels, np.uint8).copy()
+    voted[settings.voted_indexes] = np.frombuffer(moved, np.uint8)[settings.voted_indexes]
     return {
+        **{
+            key: [
+                {"name": name, "levels": new, "base": levels, "encoded": encode(settings, new, base)}
+                for name, base in (("without_base", None), ("with_base", levels))
+            ]
+            for key, new, encode in (
+                ("versions", voted.tobytes(), encode_version_levels),
+                ("releases", mask, encode_release_levels),
+            )
+        },
         "cases": [
             {"name": name, "levels": new, "base": base, "encoded": encode_levels(new, base)}
             for name, (new, base) in cases.items()
