@@ -129,6 +129,7 @@ def test_blocks_assemble_in_any_order_and_may_overlap(order, overlap_bytes):
             b"etag",
             coap.Block(20 * index, coap.BYTE_RANGE, index < 4),
             data[20 * index :][: 20 + overlap_bytes],
+            (0, 0),
         )
         for index in order
     ]

@@ -3,8 +3,11 @@ does."""
 
 import pytest
 
+from maskvote.protocol.sensor_messages import ClockReading
 from maskvote.sensor.agent import WakeResult
-from tests.sensor.radio_harness import RadioNetwork
+from maskvote.sensor.migration import migrate_state
+from maskvote.sensor.state import LEDGER_TABLE, encode_row
+from tests.sensor.radio_harness import MemoryStore, RadioNetwork
 
 
 def run_powered_wake(network, clock_offset_s=0.0):
@@ -61,3 +64,37 @@ def test_time_without_power_does_not_age_the_charges_after_it():
     network.set_impairments()
     network.run_operation((agent := network.boot_sensor()).fetch)
     assert 0 < later_bytes < agent.budget.get_used_bytes() < earlier_bytes
+
+
+@pytest.mark.parametrize("step_s", [600, 86400])
+@pytest.mark.parametrize("is_uplink_lost", [True, False])
+def test_budget_holds_if_the_wall_clock_leaps_at_each_boot_while_no_gateway_answers(step_s, is_uplink_lost):
+    network = RadioNetwork()
+    network.get_delays = lambda item: [0.01 if item.is_uplink and not is_uplink_lost else None] * 2
+    for boot_index in range(900):
+        network.start_scheduler(network.boot_sensor(clock_offset_s=step_s * boot_index))
+        network.clock.advance_time(5)
+    assert 5 < network.get_worst_hour_s() <= 30
+
+
+@pytest.mark.parametrize("outage_round_count", [12, 55, 120])
+def test_it_returns_at_once_after_an_outage_without_a_wall_clock(outage_round_count):
+    network, results = RadioNetwork(), []
+    for round_index in range(outage_round_count + 14):
+        network.set_impairments(loss_rate=round_index < outage_round_count)
+        start_s = network.clock.time_s
+        results.append(run_powered_wake(network, -start_s))
+        assert network.clock.time_s - start_s < 180
+        network.run_rounds(1, changed_share=0.001)
+    assert set(results[outage_round_count:]) == {WakeResult.VOTE_SAVED}
+
+
+@pytest.mark.parametrize("later_fields", [[], [5.0, [[b"boot", 9], 1.0, 6.0, {70: 100}], 0.0, 2]])
+def test_a_ledger_of_format_1_keeps_its_charges(later_fields):
+    network, store = RadioNetwork(), MemoryStore()
+    store.put(LEDGER_TABLE, 0, encode_row([2.0, {70: 500}, 3, *later_fields]))
+    migrate_state(store, None, network.enrollment)
+    budget = network.boot_sensor(store=store).budget
+    assert (budget.get_used_bytes(), budget.reservation_count) == (500, 3)
+    budget.apply_clock_reading(ClockReading(b"boot", 9000), 0)
+    assert budget.get_used_bytes() == (400 if later_fields else 500)

@@ -66,6 +66,7 @@ class SensorAgent:
         self._last_client: GatewayClient | None = None
         self._next_client: GatewayClient | None = None  # Set while the last gateway may withhold versions.
         self._is_stopped = False
+        self._drop_untrusted_labels()
 
     @property
     def version(self) -> Version:
@@ -143,6 +144,9 @@ class SensorAgent:
 
         def handle_reply(client: GatewayClient, reply: FetchReply | VoteStatus) -> bool:
             assert isinstance(reply, FetchReply)
+            self._drop_untrusted_labels()
+            if request.label_cursor != self.field.label_cursor:  # The reply continues the dropped labels.
+                reply.sections.pop(Section.LABELS, None)
             age_s = None if is_resumed else clock.get_time_s() - wake_s
             if reply.sections and (reason := self._apply_sections(client, reply.sections, age_s)):
                 self.host.counters[f"rejected_{reason}"] += 1
@@ -166,7 +170,12 @@ class SensorAgent:
                         "gateway_incompatible", gateway_index=client.gateway_index, reason=reason
                     )
             self.timing.handle_failure(wake_s, failure is Failure.UNREACHABLE)
-            self._finish_wake(on_done, WakeResult[failure.name])
+            finish_wake = partial(self._finish_wake, on_done, WakeResult[failure.name])
+            uptime_s = min(budget.take_required_uptime_s(), self.next_wake_s - clock.get_time_s())
+            if uptime_s > 0:  # The device may power off once the wake has ended.
+                clock.call_later(uptime_s, partial(self._finish_uptime, finish_wake))
+            else:
+                finish_wake()
 
         # A round is skipped unless its vote is affordable too; the cap lets a tiny budget follow versions.
         vote_cost = budget.get_cost_bytes(self.settings.vote_size_bytes + MAX_SHORT_REPLY_BYTES)
@@ -175,16 +184,23 @@ class SensorAgent:
         )
         self._link.run_operation(Operation(clients, start_fetch, handle_reply, handle_failure, spare_bytes))
 
+    def _finish_uptime(self, finish_wake: Callable[[], None]) -> None:
+        if not self._is_stopped:
+            self.budget.save_ledger()
+            finish_wake()
+
+    def _drop_untrusted_labels(self) -> None:
+        self.field.retain_label_sources([client.gateway_key for client in self._link.list_clients()])
+
     def _build_request(self, client: GatewayClient) -> FetchRequest:
         models, record = self.models, self._record
-        gateways = [(entry.gateway_index, entry.generation) for entry in self._link.list_clients()]
         return FetchRequest(
             held_version=models.base.number,
             acknowledged_round=record.acknowledged_round,
             key_generation=models.key_set.generation,
             unlogged_round=min(record.unlogged_rounds, default=0),
             held_release=models.verified_release_number,
-            label_cursor=self.field.get_request_cursor(gateways),
+            label_cursor=self.field.label_cursor,
             is_abstaining=self.is_abstaining,
             needs_clock=self.budget.needs_clock,
             needs_version=self.timing.needs_version,
@@ -201,9 +217,7 @@ class SensorAgent:
         if reason := self.models.apply_sections(sections):
             return reason
         try:
-            self.field.apply_sections(
-                sections, max_age_s is not None, (client.gateway_index, client.generation)
-            )
+            self.field.apply_sections(sections, max_age_s is not None, client.gateway_key)
             if Section.CLOCK in sections and max_age_s is not None:
                 self.budget.apply_clock_reading(
                     messages.decode_clock_reading(sections[Section.CLOCK]), max_age_s

@@ -1,11 +1,9 @@
 """The sensor's airtime budget: a durable ledger of bytes over a sliding hour of monotonic time.
 
 The ledger's clock stops while the power is off. A gateway's monotonic clock then proves how much time has
-passed. The sensor's wall clock, which can step, counts for a few minutes at a time
-(journal/airtime-ledger.md).
+passed. The wall clock can step at every boot, so it is never used (journal/airtime-ledger.md).
 """
 
-import math
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -26,11 +24,8 @@ MAX_REPLY_DELAY_S = 3600
 BUCKET_LENGTH_S = 60
 # A lost request reserves its whole burst for two hours, so small datagrams share the limit of a large one.
 MAX_BURST_BYTES = 1024
-# The most that one jump of the wall clock advances the ledger. Charges last that much longer.
-MAX_WALL_CLOCK_CREDIT_S = 240
-# A wall clock that gains more than this on a gateway's is not used until the present charges have expired.
-MAX_WALL_CLOCK_RATE, MAX_WALL_CLOCK_GAIN_S = 1.01, 120
 CLOCK_REQUEST_SHARE = 0.25  # of the budget, from which a gateway is asked for its clock
+OUTAGE_SHARE = 0.6  # of the budget, at which the ledger of a sensor that powers off levels out in an outage
 
 
 class ClockSample(msgspec.Struct, frozen=True, array_like=True):
@@ -38,7 +33,6 @@ class ClockSample(msgspec.Struct, frozen=True, array_like=True):
 
     reading: ClockReading
     time_s: float
-    wall_time_s: float
     charges: dict[int, int]
 
 
@@ -46,17 +40,12 @@ class Ledger(msgspec.Struct, array_like=True):
     """`time_s` counts only time that the sensor ran. `charges` maps an expiry bucket to bytes.
 
     `reservation_count` never decreases, so that a StartMarker can recognize an old copy.
-    `wall_offset_s` is the wall clock less `time_s`, and `step_time_s` is when that clock was last seen to
-    step. `credited_count` is `reservation_count` as of its last credit.
     """
 
     time_s: float = 0.0
     charges: dict[int, int] = {}
     reservation_count: int = 0
-    wall_offset_s: float = math.inf
     sample: ClockSample | None = None
-    step_time_s: float = -math.inf
-    credited_count: int = 0
 
 
 @dataclass(slots=True)
@@ -85,7 +74,7 @@ class AirtimeBudget:
         burst_length = get_burst_length(self.max_datagram_bytes, min(MAX_BURST_BYTES, affordable_bytes))
         self.burst_length = min(burst_length, config.max_burst_length)
         # A training schedule of less than an hour may use the whole hour's budget.
-        window_s = min(CHARGE_LIFETIME_S + MAX_WALL_CLOCK_CREDIT_S, schedule_length_s)
+        window_s = min(CHARGE_LIFETIME_S, schedule_length_s)
         # The end of the budget only ever pays for reservations.
         paced_bytes = self.capacity_bytes - self.get_cost_bytes(self.burst_length * self.max_datagram_bytes)
         self.pacer = Pacer(paced_bytes, window_s, config.sensor_index)
@@ -93,18 +82,28 @@ class AirtimeBudget:
         stored = store.load_row(LEDGER_TABLE, Ledger)
         ledger, self.was_stored = stored or Ledger(), stored is not None
         self._charges, self.reservation_count = Counter(ledger.charges), ledger.reservation_count
-        self._wall_offset_s, self._step_time_s = ledger.wall_offset_s, ledger.step_time_s
-        self._sample, self._credited_count = ledger.sample, ledger.credited_count
-        self._has_unchecked_credit = False
+        self._sample = ledger.sample
         # No time passes between the last save and this boot.
         self._time_offset_s = ledger.time_s - self._host.duration_clock.get_time_s()
         if self._host.counters["damaged_rows"] > damaged_row_count:
             self.reserve_capacity()
             self.save_ledger()
+        self._boot_bytes = self.get_used_bytes()  # 0 once a gateway has answered
 
     @property
     def needs_clock(self) -> bool:
-        return self.get_used_bytes() > CLOCK_REQUEST_SHARE * self.capacity_bytes or self._has_unchecked_credit
+        return self.get_used_bytes() > CLOCK_REQUEST_SHARE * self.capacity_bytes
+
+    def take_required_uptime_s(self) -> float:
+        """Return how long to keep running after a wake that reached no gateway; 0 after the first call.
+
+        Only running time drains the ledger then, so powering off at once would fill it with retries.
+        """
+        boot_bytes, self._boot_bytes = self._boot_bytes, 0
+        if boot_bytes <= CLOCK_REQUEST_SHARE * self.capacity_bytes:
+            return 0.0
+        added_share = max(0, self.get_used_bytes() - boot_bytes) / max(1, self.capacity_bytes)
+        return added_share / OUTAGE_SHARE * (MAX_REPLY_DELAY_S + CHARGE_LIFETIME_S)
 
     def get_cost_bytes(self, size_bytes: int) -> int:
         return self._copy_count * (size_bytes + DATAGRAM_OVERHEAD_BYTES)
@@ -113,7 +112,6 @@ class AirtimeBudget:
         return self.capacity_bytes - self.get_used_bytes()
 
     def get_used_bytes(self) -> int:
-        self._follow_wall_clock()
         current_bucket = self._get_bucket(0)
         for bucket in [bucket for bucket in self._charges if bucket < current_bucket]:
             del self._charges[bucket]
@@ -136,7 +134,7 @@ class AirtimeBudget:
             reservation = Reservation(
                 self._get_bucket(MAX_REPLY_DELAY_S + CHARGE_LIFETIME_S), reply_cost, share_bytes
             )
-            self._add_charge(self._get_bucket(CHARGE_LIFETIME_S + MAX_WALL_CLOCK_CREDIT_S), request_cost)
+            self._add_charge(self._get_bucket(CHARGE_LIFETIME_S), request_cost)
             self._add_charge(reservation.bucket, reply_cost)
             self.reservation_count += 1
         self.save_ledger()
@@ -150,64 +148,33 @@ class AirtimeBudget:
 
     def apply_clock_reading(self, reading: ClockReading, max_age_s: float) -> None:
         """Age the charges before the previous reading by the time that the ledger has missed since then."""
-        sample, wall_time_s = self._sample, self._host.schedule_clock.get_time_s()
-        self._has_unchecked_credit = False
+        sample = self._sample
         if sample is not None and sample.reading.clock_id == reading.clock_id:
             elapsed_s = reading.time_s - sample.reading.time_s - 1  # Both are rounded down to seconds.
-            if wall_time_s - sample.wall_time_s > MAX_WALL_CLOCK_RATE * elapsed_s + MAX_WALL_CLOCK_GAIN_S:
-                self._step_time_s = self._get_time_s()
-                self._sample = msgspec.structs.replace(sample, wall_time_s=wall_time_s)
-                self.save_ledger()
             missed_s = elapsed_s - (self._get_time_s() - sample.time_s)
             bucket_count = int(missed_s // BUCKET_LENGTH_S)
             aged = Counter(sample.charges) & self._charges
             if bucket_count < 1 and aged:
                 return
             self._charges -= aged
-            self._step_time_s -= max(0.0, missed_s)
             self._charges.update({bucket - bucket_count: size_bytes for bucket, size_bytes in aged.items()})
-        self._sample = ClockSample(reading, self._get_time_s() - max_age_s, wall_time_s, dict(+self._charges))
+        self._sample = ClockSample(reading, self._get_time_s() - max_age_s, dict(+self._charges))
         self.save_ledger()
 
     def settle_reply(self, reservation: Reservation, reply_bytes: int, is_complete: bool) -> None:
         """Charge an authenticated reply, and release its share, or the whole rest if no reply is missing."""
         released_bytes = reservation.size_bytes if is_complete else reservation.share_bytes
         reservation.size_bytes -= released_bytes
+        self._boot_bytes = 0
         if reservation.bucket in self._charges:
             self._add_charge(reservation.bucket, -released_bytes)
-        self._add_charge(
-            self._get_bucket(CHARGE_LIFETIME_S + MAX_WALL_CLOCK_CREDIT_S), self.get_cost_bytes(reply_bytes)
-        )
+        self._add_charge(self._get_bucket(CHARGE_LIFETIME_S), self.get_cost_bytes(reply_bytes))
         self.save_ledger()
 
     def save_ledger(self) -> None:
         charges = {bucket: size_bytes for bucket, size_bytes in self._charges.items() if size_bytes}
-        ledger = Ledger(
-            self._get_time_s(),
-            charges,
-            self.reservation_count,
-            self._wall_offset_s,
-            self._sample,
-            self._step_time_s,
-            self._credited_count,
-        )
+        ledger = Ledger(self._get_time_s(), charges, self.reservation_count, self._sample)
         self._store.save_row(LEDGER_TABLE, ledger)
-
-    def _follow_wall_clock(self) -> None:
-        """Count some of the time that only the wall clock saw, so that an outage cannot fill the ledger.
-
-        There is at most one credit per request, which lets a gateway that answers check each one.
-        """
-        wall_time_s = self._host.schedule_clock.get_time_s()
-        missed_s = wall_time_s - self._get_time_s() - self._wall_offset_s
-        if missed_s < -MAX_WALL_CLOCK_GAIN_S and self._wall_offset_s < math.inf:
-            self._step_time_s = self._get_time_s()
-        is_trusted = self._get_time_s() - self._step_time_s > MAX_REPLY_DELAY_S + CHARGE_LIFETIME_S
-        if missed_s > 1 and is_trusted and self._credited_count < self.reservation_count:
-            self._time_offset_s += min(missed_s, MAX_WALL_CLOCK_CREDIT_S)
-            self._credited_count = self.reservation_count
-            self._has_unchecked_credit = True
-        self._wall_offset_s = wall_time_s - self._get_time_s()
 
     def _add_charge(self, bucket: int, size_bytes: int) -> None:
         self._charges[bucket] += size_bytes

@@ -121,6 +121,10 @@ class GatewayClient:
         return self._context is not None
 
     @property
+    def gateway_key(self) -> tuple[int, int]:
+        return self.gateway_index, self.generation
+
+    @property
     def download(self) -> PartialDownload | None:
         return self._buffer.prefix
 
@@ -327,8 +331,11 @@ class GatewayClient:
         request.received_end += len(reply.payload)
         request.received_ivs += (reply_iv,)
         self._is_pinned = True
-        if (data := self._buffer.add_block(etag, block, reply.payload)) is not None:
-            return messages.decode_fetch_reply(data)
+        if (data := self._buffer.add_block(etag, block, reply.payload, self.gateway_key)) is not None:
+            fetched = messages.decode_fetch_reply(data)
+            if self._buffer.source is None:  # Another gateway's labels would pass as this one's.
+                fetched.sections.pop(messages.Section.LABELS, None)
+            return fetched
         return Progress.WAIT if reply_iv else Progress.CONTINUE
 
     def _build_upload(self, extra_bytes: int = 0) -> Message:

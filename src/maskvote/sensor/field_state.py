@@ -34,7 +34,6 @@ MAX_VOTED_CLIP_COUNT = 4096
 CLOCK_TOLERANCE_S = 120
 EVALUATION_WINDOW_S = 90 * messages.NIGHT_LENGTH_S
 MAX_STATUS_COUNT = 2**16 - 1
-UNKNOWN_CURSOR = 2**32 - 1  # A gateway answers it with all of the sensor's labels.
 
 GatewayKey = tuple[int, int]  # (index, generation)
 
@@ -100,9 +99,11 @@ class FieldState:
     def alarm_state(self) -> AlarmState:
         return self._alarms.latest.mark.state
 
-    def get_request_cursor(self, gateways: Collection[GatewayKey]) -> int:
-        """Labels are not signed, so those of a gateway that was replaced or removed are fetched again."""
-        return self._labels.cursor if set(self._labels.sources).issubset(gateways) else UNKNOWN_CURSOR
+    def retain_label_sources(self, gateways: Collection[GatewayKey]) -> None:
+        """Labels are not signed, so drop all if one of their sources is no longer among `gateways`."""
+        if not set(self._labels.sources).issubset(gateways):
+            self._labels = _LabelRow(voted_times_s=self._labels.voted_times_s)
+            self._store.save_row(LABEL_TABLE, self._labels)
 
     def get_label_values(self, times_s: NDArray[np.int64]) -> NDArray[np.uint8]:
         """Return the imported LabelValue of the clips that were recorded at `times_s`."""

@@ -1,4 +1,6 @@
-"""Converts the state directory of maskvote 0.1, in which a release was a version with a flag."""
+"""Converts earlier state directories. In maskvote 0.1, a release was a version with a flag."""
+
+from typing import Any
 
 import msgspec
 
@@ -22,6 +24,13 @@ class _FlaggedVersionRow(msgspec.Struct, array_like=True):
     cluster_id: bytes
     version: _FlaggedVersion
     key_set: KeySet
+
+
+def _drop_wall_clock_fields(_: int, value: bytes) -> bytes:
+    """Format 1 had three fields, and optionally a wall clock offset and a sample with a wall clock time."""
+    fields = decode_row(value, list[Any])
+    sample = fields[4] if len(fields) > 4 else None
+    return encode_row([*fields[:3], sample and [*sample[:2], sample[3]]])
 
 
 def migrate_state(store: Store, config: SensorConfig, enrollment: Enrollment) -> None:
@@ -52,9 +61,9 @@ def migrate_state(store: Store, config: SensorConfig, enrollment: Enrollment) ->
     migrate_table(store, state.VERSION_TABLE, [convert_version])
     migrate_table(store, state.VOTE_TABLE, [drop_kept_vote])
     migrate_table(store, state.DOWNLOAD_TABLE, [lambda _, __: None])
+    migrate_table(store, state.LEDGER_TABLE, [_drop_wall_clock_fields])
     for table in (
         state.GENERATION_TABLE,
-        state.LEDGER_TABLE,
         state.WAKE_TABLE,
         state.LABEL_TABLE,
         state.ALARM_TABLE,
