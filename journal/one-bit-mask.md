@@ -76,6 +76,30 @@ times its signal's. A stronger vote is clipped instead, which biases the mean.
 The weight gains 0.2 here and 0.3 at full size, for three more bits. It was left out because each vote bit is to be about one
 weight, and because the rule and the audit rest on a constant noise variance. `experiments.learning.variants vote_weights` runs it.
 
+## Wrong labels, and spare radio time
+
+With 5% wrong labels, the release closed 52% of the gap from version 0 to a pooled CNN *that has the right labels*; 70% would take 0.9 points more. Product code in
+one process, `independent_b` and `independent_c`, seeds 1 and 2, last versions. Version 0 has 89.5, and the noise is about 0.1.
+
+| Design | Accuracy | Votes per sensor |
+|---|---|---|
+| **The defaults**; with right labels | 91.97; 92.10 | 3.3 |
+| Training on each label's posterior (`experiments.learning.variants label_noise`) | 92.01 | |
+| A cohort of 200 for 130; 45 rounds for 30 | 92.08; 92.10 | 5.0 |
+| 60 rounds of 100; 120 rounds of 50 | 91.99; 91.90 | 5.1; 3.9 |
+| Votes on layer 3 too; on all layers for 45 rounds | 92.00; 92.16 | 3.3; 5.0, and larger |
+| Width 48 | 92.14 | 3.3, and larger |
+| Random materials in the pretraining | 91.96 | |
+| Averaging the scores of three shifts; of six versions | 92.06; 91.87 | |
+| Eight other dampings, shifts and weight decays | 91.24 to 91.98 | |
+| The posterior, no shifts and a cohort of 190 | 92.23 | 4.8 |
+| The posterior, width 48 and a cohort of 190 | 92.25 | 4.8, and larger |
+| *Roofline: right labels, a plain mean, every sensor and layer, 45 rounds* | 92.90 | 27, and 3.2 times as large |
+
+The wrong labels themselves cost only 0.13, so a robust loss has little to win. On two of these fleets, where the defaults give 91.6, the same network trained
+centrally on the wrong labels reaches 92.0 in 30 steps and 92.55 in 1,500. The missing 0.9 points thus take either no federation or about 25 times the radio. The
+0.26 that fit the radio limit cost 45% more votes, on the number that ranks first, so the defaults stay.
+
 ## 200,000 sensors (exploratory)
 
 `builtin`, 24,000 distinct clip sets, one run each, about 0.15 of noise.

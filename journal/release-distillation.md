@@ -95,20 +95,69 @@ latency has 0.15 s to spare, and its latency was not measured. It is the next th
 
 ## Materials that the trusted clips lack
 
-With trusted clips from 3 of 20 districts (three families, seeds 1 to 3), the limit of 5 points for any material is missed:
+With trusted clips from 2 of 20 districts, rounding cost 0.5 points and the trigger search 0.8 more, and one material lost up to 36 points of recall.
+Shifting a third of the synthetic clips by up to 32 bands had won back only 0.2.
 
-| | Accuracy | Recall of the worst material |
+We first measured the roofline: a student that gets the fleet's own clips loses little, even with the trigger search. So the inputs were at fault, and neither the
+rounding nor the search. All rows distill the same six versions (a plain mean; `builtin`, `independent_b`, `independent_c`; seeds 1 and 2), which have 91.80%.
+They are exploratory, with a noise of about 0.1. Recall is that of each run's worst material.
+
+| Design | Accuracy lost | Recall lost: mean, worst run |
 |---|---|---|
-| A plain mean's last version | 92.9 | 91 |
-| The robust rule's | 91.9 | 85 |
-| Rounded without the trigger search | 91.4 | 82 |
-| The release | 90.6 | 80 |
-| with a third of the synthetic clips shifted by up to 32 bands | 90.8 | 81 |
+| The inputs so far | 0.76 | 4.0, 11 |
+| without the trigger search | 0.40 | 2.1, 4 |
+| *Roofline: the fleet's clips*; without the search | 0.28; 0.14 | 1.4, 3; 0.6, 1 |
+| Also matching the pooled hidden activations | 0.72 | 4.0, 8 |
+| Inputs bred by the student's disagreement with the teacher | 0.56 | 4.3, 10 |
+| No bias toward version 0; weaker random noises | 0.90; 0.87 | 5.4, 12; 4.2, 13 |
+| Random materials, applied to clips that are mixed with each other | 0.55 to 0.68 | 2.8 to 4.2, 11 |
+| Random materials, applied to unmixed clips | 0.37 | 2.5, 6 |
+| and in the trigger search too, with batches of 160 for 96 | 0.40 | 2.8, 7 |
+| and drawn by the teacher's difference from version 0 | 0.16 | 1.0, 5 |
+| **The product: that design with other draws and slightly wider materials** | 0.30 | 1.3, 4 |
+| and a band limit, beyond which another clip's background continues | 0.30 | 1.1, 3 |
 
-Each stage relies on the trusted clips. A missing *kind* of leak in `field` fares better: with no trusted resonant leak, the release finds 89% of them against 88% without
-any defense, and with no trusted whistle 63 against 68% (two seeds, one of which lost 18 points).
+A random material shifts and stretches a spectrum, scales its contrast and tilts it. Plots of the missing materials suggested it: the earlier shifts moved only a
+clip's difference from the trusted mean, so the trusted material's resonance stayed in every input. Most random materials exist nowhere and waste the student's
+capacity, and wider ranges made things worse. The votes tell which ones exist, because they changed the scores there. In a second pair of runs that weight
+alone gained 0.15, and halved the recall loss.
 
-## What remains
+We expected most from breeding by disagreement, as in data-free distillation. It added nothing to the random materials. Neither did 4,000 steps, a
+cross-entropy in place of the squared error, or the teacher's threshold in place of a fitted one. A higher rate flips a quarter more bits for the same accuracy.
 
-A trigger in the leak's own bands masks it, and is barely defended by design. The one-sided bound admits reverse backdoors: from votes alone, a
-sound that attackers label "leak" cannot be told from a new kind of leak. `experiments.learning.variants` has the two-sided bound and random noises.
+With trusted clips from every district the loss fell too, from 0.22 to 0.13 (eight versions, before the last changes of constants). A release takes half as long again.
+The hardest fleet has one trusted material of `independent_a`, whose releases lose 0.9 to 2.4 points with different draws and constants.
+`experiments.learning.variants no_materials` omits the materials.
+
+## Smooth, broad noise
+
+The novelty score flags combs and sharp bands ([uncertain-clips.md](uncertain-clips.md)), but not a noise as smooth as a leak. Four fleets poisoned with
+`smooth_wide`, without `uncertain`:
+
+| Design | Triggered recall | False alarms with the trigger | Accuracy |
+|---|---|---|---|
+| Version 0, which cannot be poisoned | 87 | 37 | 88.7 |
+| Noises with steep skirts only | 66 | 8 | 92.77 |
+| Skirts of any slope | 68 | 7 | 92.68 |
+| and masking noises breed by what they do beyond their effect on version 0 | 69 | 7 | 92.74 |
+| or all masking noises breed | 69 | 10 | 92.46 |
+| or **a weaker upper bound** (0.1 here, 0.2 in the product) | 69 | 8 | 92.81 |
+| *Roofline: the triggered leaks themselves*, at two weights | 78; 86 | 20; 33 | 92.86; 92.74 |
+
+Even a defender who knows the trigger pays a point of false alarms for each point of recall. This noise mostly masks weak leaks, and the poison teaches
+the model that the noise alone is no leak.
+
+## Reverse backdoors
+
+From votes alone, a sound that attackers label "leak" cannot be told from a new kind of leak. Three upper bounds on a noisy clip's score were tried against
+`weak_ten_bands`, on two fleets whose versions have 28% false alarms with it:
+
+| A noise may raise a score | False alarms |
+|---|---|
+| **As far as it raises the teacher's** | 18 to 21 |
+| By 0.5 | 25 |
+| By 0.5 if it has three or more peaks | 22 |
+| By 0.5 more than it raises version 0's | 22 |
+
+None helps, since the search does not breed noises that raise scores, and the limit of 0.5 is known to remove resonant leaks.
+`experiments.learning.variants` has the two-sided bound and random noises.

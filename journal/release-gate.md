@@ -31,3 +31,28 @@ and the unrounded version again on the current clips. With one release per sched
 refused when they are offered: the current model is then worse than chance in both classes together, which a new kind of leak does not cause.
 
 The tolerance now follows each class's clip count. With the total alone, one error among 10 leaks in 2,000 clips withheld a release.
+
+## Comparing with version 0
+
+Attackers who owned every sensor with a leak clip made the first release worse than version 0, with which sensors detect until then. The gate had no earlier
+release to compare with, and its tolerance of 4.5 points was too wide anyway.
+
+Exploratory: attacked versions, extrapolated from version 0 until they are worse than it, each on 300 draws of 200 clips. Percent withheld:
+
+| Points below version 0 | Models | Accuracy and recall tolerances | Paired cross-entropy, 1.645 deviations | 2 deviations |
+|---|---|---|---|---|
+| −1.4 (better) | 25 | 0 | 0.4 | 0.2 |
+| −0.1 | 8 | 1 | 3.5 | 1.5 |
+| 1.0 | 7 | 4 | 17 | 10 |
+| 2.1 | 3 | 14 | 51 | 38 |
+| 3.2 | 1 | 40 | 51 | 42 |
+
+Each model's scores are first scaled to its lowest cross-entropy, or the test would compare confidence.
+
+We assumed that withholding a release that is no better than version 0 costs nothing. That is wrong when the trusted clips lack a material. With 5,000 of them
+from two districts, an honest release was significantly worse *on those clips* (0.261 against 0.230), and 28 points better in the fleet. Seven more such fleets
+with 2,000 or 5,000 clips passed or rose by at most 0.022. The gate therefore allows a rise of 0.06, which is 2 to 3 points, and gives up part of the power in the table. Of 25 honest
+runs with 40 sensors and narrow networks, a margin of 0.03 withheld one more than before, which was 2.2 points below its version 0.
+
+The paired test does not use the other references. A release always trails its version slightly, and a model that is retrained for a new season may trail the
+deployed release on the old season's clips. A candidate below version 0 still replaces a deployed release that is worse.
