@@ -81,6 +81,17 @@ def test_a_gateway_that_withholds_versions_delays_them_by_a_few_rounds(fields):
     assert agent.version.number > 32
 
 
+@pytest.mark.parametrize("fields", [{}, {"sleep_s": messages.MAX_SLEEP_S}])
+def test_the_same_bound_holds_for_a_sensor_that_powers_off_between_wakes(fields):
+    network = RadioNetwork()
+    for round_index in range(41):
+        network.run_rounds(1, changed_share=0.001)
+        network.run_wake(agent := network.boot_sensor())
+        assert network.version.number - agent.version.number <= 8
+        if round_index == 0:
+            forge_replies(network, sections={}, **fields)
+
+
 @pytest.mark.parametrize("sleep_s", [600, 86000, messages.MAX_SLEEP_S])
 def test_a_gateway_that_forges_every_field_delays_a_release_by_at_most_two_days(sleep_s):
     network = RadioNetwork()

@@ -64,7 +64,6 @@ class SensorAgent:
         self._link = RadioLink(store, config, self.budget, self.timing, send_datagram)
         self._record = store.load_row(VOTE_TABLE, VoteRecord) or VoteRecord()
         self._last_client: GatewayClient | None = None
-        self._next_client: GatewayClient | None = None  # Set while the last gateway may withhold versions.
         self._is_stopped = False
         self._drop_untrusted_labels()
 
@@ -109,7 +108,8 @@ class SensorAgent:
 
     def fetch(self, on_done: DoneCallback) -> None:
         """Send the status, learn what is new and the last vote's outcome, and resend an unsaved vote."""
-        clients, self._next_client = self._link.list_clients(self._next_client), None
+        clients, suspected_gateway = self._link.list_clients(), self.timing.take_suspected_gateway()
+        clients.sort(key=lambda client: client.gateway_index == suspected_gateway)
         if uninformed := self.field.uninformed_gateways:
             clients.sort(key=lambda client: client.gateway_index not in uninformed)
         elif self.timing.start_cross_check():
@@ -228,8 +228,7 @@ class SensorAgent:
 
     def _handle_round_state(self, client: GatewayClient, reply: FetchReply, on_done: DoneCallback) -> None:
         record, self._last_client = self._record, client
-        if self.timing.handle_reply(reply, self.version):
-            self._next_client = self._link.list_clients(client)[-1]
+        self.timing.handle_reply(reply, self.version, client.gateway_index)
         self.schedule_alarm_report()
         self._record_outcomes(reply)
         is_kept = record.vote is not None and record.vote.round_number == self.version.number + 1

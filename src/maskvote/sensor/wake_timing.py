@@ -19,7 +19,8 @@ MIN_SLEEP_PERIODS = 1 / 128
 class _WakeRow(msgspec.Struct, frozen=True, array_like=True):
     """What the last reply said, and the outage since then in units of its retry interval.
 
-    `cross_check_time_s` is on the wall clock, which also runs while the power is off.
+    Times are on the wall clock, which also runs while the power is off. `suspected_gateway` seems to withhold
+    versions.
     """
 
     round_period_s: float
@@ -27,6 +28,8 @@ class _WakeRow(msgspec.Struct, frozen=True, array_like=True):
     retry_periods: int = 1
     outage_length: float = 0.0
     was_sleep_limited: bool = False
+    current_until_s: float | None = None
+    suspected_gateway: int | None = None
 
 
 class WakeTiming:
@@ -41,7 +44,8 @@ class WakeTiming:
         if row is None:
             self.save_rows()
         self.next_wake_s = self.deadline_s = self._host.duration_clock.get_time_s()
-        self._lag_monitor = VersionLagMonitor(version, self.next_wake_s)
+        stored_s, wall_time_s = self._row.current_until_s, self._host.schedule_clock.get_time_s()
+        self._lag_monitor = VersionLagMonitor(version, wall_time_s if stored_s is None else stored_s)
 
     @property
     def round_period_s(self) -> float:
@@ -61,8 +65,7 @@ class WakeTiming:
         """Whether the limit on the sleep may have changed without an invitation."""
         return self._row.was_sleep_limited
 
-    def handle_reply(self, reply: FetchReply, version: Version) -> bool:
-        """Return whether this gateway seems to withhold versions."""
+    def handle_reply(self, reply: FetchReply, version: Version, gateway_index: int) -> None:
         now_s, max_sleep_s = self._host.duration_clock.get_time_s(), version.max_sleep_s or MAX_SLEEP_S
         period_s, is_limited = (
             min(reply.round_period_s, max_sleep_s / INVITED_SLEEP_PERIODS),
@@ -82,7 +85,17 @@ class WakeTiming:
         self.next_wake_s = now_s + max(min(reply.sleep_s, max_sleep_s), MIN_SLEEP_PERIODS * period_s)
         self.deadline_s = now_s + reply.remaining_s
         is_invited |= version.invites_everyone and version.is_training
-        return (is_invited and self._lag_monitor.check_lag(version, now_s, period_s)) or is_forged
+        monitor, wall_time_s = self._lag_monitor, self._host.schedule_clock.get_time_s()
+        is_suspected = (is_invited and monitor.check_lag(version, wall_time_s, period_s)) or is_forged
+        self._update_row(
+            current_until_s=monitor.current_until_s, suspected_gateway=gateway_index if is_suspected else None
+        )
+
+    def take_suspected_gateway(self) -> int | None:
+        """Return, once, the gateway that the next fetch should try last."""
+        gateway_index = self._row.suspected_gateway
+        self._update_row(suspected_gateway=None)
+        return gateway_index
 
     def handle_failure(self, wake_s: float, is_unreachable: bool) -> None:
         """Schedule the repetition of a fetch that began at `wake_s`."""
@@ -111,7 +124,7 @@ class WakeTiming:
     def _draw_share(self) -> float:
         return int.from_bytes(self._host.get_random_bytes(2)) / 2**16
 
-    def _update_row(self, **changes: float) -> None:
+    def _update_row(self, **changes: float | None) -> None:
         if (row := msgspec.structs.replace(self._row, **changes)) != self._row:
             self._row = row
             self.save_rows()
