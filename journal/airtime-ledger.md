@@ -44,6 +44,11 @@ stays within the budget, never that it goes on voting.
 | A gateway's monotonic clock, asked for above 25% use | Exact and kept. It ages only the charges before the previous reading; advancing the whole ledger would expire new ones. It needs a gateway, so an outage still fills the ledger |
 | A reserve of 10% that two idle hours on the wall clock free | Safe, but a sensor was still over budget 3 hours after a 20-hour outage, and every sensor lost 10% |
 | Up to 4 minutes per jump of the wall clock, with charges 4 minutes longer | Returns at once, and is safe for one step. With a step at every boot it used 6.9 of 4 s, and 13.4 of 12 s |
-| The same, once per request, and not for two hours after a step is seen | Kept: both tests hold. A step shows as a jump back, or against a gateway's clock |
+| The same, once per request, and not for two hours after a step is seen | Both tests held, but a step shows only as a jump back, or against a gateway's clock. With a leap forward at each boot, 5 s apart, and no reply, it used 109 of 30 s, and 256 s if the replies were sent and lost |
+| No wall clock. A sensor that boots with over 25% used and reaches no gateway keeps running until it has paid for its retries | Kept: the same loops stay within 30 s, and a sensor votes in the first round after outages of 2, 9 and 20 hours |
 
-What remains is a clock that leaps forward at each of hundreds of boots an hour while no gateway answers.
+No bound on the wall clock's credit can do both. To a sensor without a gateway, 120 wakes in 20 hours look exactly like 120 boots in
+one hour, and their retries reserve about 120 kB of the 75 kB. Only running time tells them apart.
+
+The price is power: such a wake lasts up to 3 minutes, with the radio off. A device that cuts the power before the wake has ended keeps
+its budget, but a long outage then fills its ledger, and it is silent until it has run for long enough.
