@@ -2,6 +2,7 @@
 
 from tests.fuzz import (
     backhaul_targets,
+    export_targets,
     field_targets,
     file_targets,
     radio_targets,
@@ -9,5 +10,13 @@ from tests.fuzz import (
     storage_targets,
 )
 
-MODULES = (radio_targets, backhaul_targets, round_targets, field_targets, file_targets, storage_targets)
+MODULES = (
+    radio_targets,
+    backhaul_targets,
+    round_targets,
+    field_targets,
+    file_targets,
+    storage_targets,
+    export_targets,
+)
 TARGETS = {name: target for module in MODULES for name, target in module.TARGETS.items()}
