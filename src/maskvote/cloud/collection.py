@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from maskvote.aggregation.revealed_tallies import compute_revealed_tallies
 from maskvote.aggregation.rounds import complete_round, get_rule
 from maskvote.aggregation.rule import FirstPass
 from maskvote.aggregation.weights import concatenate_voters
@@ -289,11 +290,27 @@ class Collection:
         inputs = get_round_plan(self._state), _get_contents(summaries), self._get_voters(summaries)
         if (first_pass := self._call_rule(partial(self._rule.fit_probes, *inputs))) is None:
             return
+        is_revealed = first_pass.plan.sample_share >= 1
+        if is_revealed and not self.is_early and self._publisher.measure_backhaul().is_slow:
+            self._tally_summaries(first_pass)
+            return
         if self.is_early and self._publisher.is_redundant():
             self._share_summaries(summaries, compute_probes_hash(first_pass))
         self._request_tallies(first_pass)
         if self.is_early:
             self._host.record_event("early_pass_ended", round_number=self._key.round_number, has_probes=True)
+
+    def _tally_summaries(self, first_pass: FirstPass) -> None:
+        """Replace the second pass, whose messages take a slow line longer than the tallies take this node."""
+        summaries = self._summaries = self.current_pass.reports
+        inputs = self._rule, first_pass, _get_contents(summaries), self._get_voters(summaries)
+        if (tallies := self._call_rule(partial(compute_revealed_tallies, *inputs))) is None:
+            return
+        self._first_pass = first_pass
+        self.current_pass = self._create_pass({}, self._on_stall, self._finish_second_pass)
+        for index, summary in summaries.items():
+            self.current_pass.set_report(index, replace(summary, content=tallies.get(index)))
+        self.current_pass.start()
 
     def _share_summaries(self, summaries: Mapping[int, Report], probes_hash: bytes) -> None:
         self._is_broadcast, reports = True, []

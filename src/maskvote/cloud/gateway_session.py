@@ -43,6 +43,12 @@ class GatewaySession:
         self.update_sent_s = None
         is_whole = self.last_update is not None and self.last_update.base_number is None
         if (
+            not is_whole
+            and self.is_slow()
+            and MAX_UPDATE_DURATION_S / 2 < duration_s <= MAX_UPDATE_DURATION_S
+        ):
+            return  # A diff takes about this long at 20 kbit/s, so it does not refute a slow result.
+        if (
             is_whole
             or not self._has_rate()
             or duration_s > max(self.update_duration_s, MAX_UPDATE_DURATION_S)
@@ -52,6 +58,9 @@ class GatewaySession:
     def needs_measurement(self) -> bool:
         """A slow result is checked again, since a pause or a busy start can cause one."""
         return not self._has_rate() or self.update_duration_s > MAX_UPDATE_DURATION_S
+
+    def is_slow(self) -> bool:
+        return MAX_UPDATE_DURATION_S < self.update_duration_s < math.inf
 
     def _has_rate(self) -> bool:
         update = self.measured_update

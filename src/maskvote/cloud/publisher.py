@@ -248,11 +248,9 @@ class Publisher:
             session.sent_preparation = session.sent_update
             invited_counts = get_invited_sensors(state, 0).district_counts
             invited_count = sum(map(invited_counts.item, list_gateway_districts(state, gateway)))
-            deltas = (
-                get_sensor_deltas(state)
-                if has_deltas and invited_count >= MIN_SHARED_DELTA_INVITED_COUNT
-                else {}
-            )
+            # A gateway encodes the deltas in less time than a slow line needs to carry them.
+            has_deltas &= invited_count >= MIN_SHARED_DELTA_INVITED_COUNT and not session.is_slow()
+            deltas = get_sensor_deltas(state) if has_deltas else {}
             preparation = RoundPreparation(state.round_key, get_round_plan(state).message, deltas)
             self._fan_out.send_directly(session.name, preparation)
 

@@ -14,7 +14,7 @@ import msgspec
 from maskvote.consensus.chain import compute_hash
 from maskvote.consensus.storage import ACCEPTED_KEY, ENTRY_TABLE, PART_TABLE, STATE_TABLE
 from maskvote.gateway.vote_log import SENSOR_INDEX_BITS, VOTE_TABLE, Payloads, VoteLog, get_vote_key
-from maskvote.protocol.backhaul_messages import TallyReport, UncountedVotesReceipt
+from maskvote.protocol.backhaul_messages import SummaryReport, TallyReport, UncountedVotesReceipt
 from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.protocol.entries import EntryRecord, RoundRecord, decode_record
 from maskvote.protocol.keys import get_gateway_name
@@ -136,8 +136,21 @@ class Checker:
                 for vote in message.votes
                 if vote.outcome is Outcome.UNKNOWN
             )
-        elif isinstance(message, TallyReport) and message.voters:
+        elif (
+            isinstance(message, SummaryReport | TallyReport)
+            and message.voters
+            and self._has_all_votes(message)
+        ):
             self._tally_voters[name, message.key.round_number, message.district].append(message.voters)
+
+    def _has_all_votes(self, report: SummaryReport | TallyReport) -> bool:
+        """The leader can tally a summary itself only if that reveals the payload of every voter."""
+        if isinstance(report, TallyReport):
+            return True
+        vote_size_bytes = len(min(next(iter(self._sent_votes.values()), {b""})))
+        return (
+            len(report.content or b"") == int.from_bytes(report.voters or b"").bit_count() * vote_size_bytes
+        )
 
     def observe_event(self, name: str, kind: str, fields: dict[str, Any]) -> None:
         if kind == "nonce_used":

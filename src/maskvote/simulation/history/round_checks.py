@@ -7,6 +7,7 @@ from dataclasses import dataclass, replace
 import msgspec
 
 from maskvote.aggregation import rounds
+from maskvote.aggregation.config import RuleConfig
 from maskvote.cloud.cohort_parts import PLAN_PART, PROGRESS_PART, StoredPlan, compute_inputs_digest
 from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips, decode_clips
@@ -106,11 +107,13 @@ def list_committed_rounds(history: History) -> list[CommittedRound]:
 def check_quorums(history: History, committed_rounds: list[CommittedRound]) -> Iterator[Violation]:
     asked_gateways = defaultdict(set)
     for source, request in history.iterate_records(records.ReportRequested):
-        if request.pass_number == 2:
-            asked_gateways[request.round_number].add(source.name)
+        asked_gateways[request.round_number, request.pass_number].add(source.name)
     for committed in committed_rounds:
         number, record, registry = committed.version.number, committed.record, committed.registry
-        asked = {
-            index for index in record.reporters.values() if get_gateway_name(index) in asked_gateways[number]
-        }
+        # A round whose first pass revealed every vote needs no second pass.
+        is_revealed = (
+            record.summarized is None and len(decode_bitmap(record.counted)) <= RuleConfig().sample_size
+        )
+        names = asked_gateways[number, 2] | (asked_gateways[number, 1] if is_revealed else set())
+        asked = {index for index in record.reporters.values() if get_gateway_name(index) in names}
         yield from check_round(number, record, registry.topology, registry.fleet, registry.cohort, asked)
