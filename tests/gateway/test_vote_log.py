@@ -1,9 +1,10 @@
 import pytest
 
 from maskvote.errors import StorageError
-from maskvote.gateway.vote_log import VOTE_TABLE, VoteLog
+from maskvote.gateway.vote_log import VOTE_TABLE, VoteLog, get_vote_key
 from maskvote.runtime.host import Host
 from maskvote.runtime.store import SqliteStore
+from tests.gateway.test_wakes import District
 from tests.runtime.fakes import ManualClock, RecordingTransport
 
 
@@ -75,3 +76,16 @@ def test_no_flush_acknowledges_a_vote_whose_write_failed(tmp_path, monkeypatch):
         with pytest.raises(StorageError):
             host.flush()
     assert outputs == []
+
+
+def test_last_round_of_a_schedule_is_deleted_without_a_timer():
+    district = District(20, 20)
+    host = district.node.host
+    district.node.intake.vote_log.add_vote(1, b"vote", is_copy=False)
+    host.flush()
+    assert len(host.store.scan(VOTE_TABLE)) == 1
+    district.network.commit_round(counted=[1], is_training=False)
+    assert not host.store.scan(VOTE_TABLE)
+    host.store.put(VOTE_TABLE, get_vote_key(1, 0), b"left by a crash before the deletion")
+    district.network.publish_release()
+    assert not host.store.scan(VOTE_TABLE)

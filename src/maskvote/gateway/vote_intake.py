@@ -19,8 +19,6 @@ from maskvote.protocol.versions import CertifiedVersion
 from maskvote.protocol.votes import Outcome, VoteStatus
 from maskvote.runtime.host import Host
 
-LAST_ROUND_DELETION_DELAY_S = 1.0  # The deletion's write would delay the sync of the new version.
-
 
 class VoteIntake:
     """GatewayNode updates it and SensorService queries it, once `is_serving` is set."""
@@ -56,6 +54,7 @@ class VoteIntake:
         self._declared_revoked = set(filter(self.is_revoked, self._declared_revoked))
         self.outcomes.record_counted_votes(update.counted_votes)
         self.apply_schedule(update.schedule)
+        self._delete_last_votes()
 
     def apply_schedule(self, schedule: RoundSchedule) -> None:
         if schedule.round_number == self._held.key.round_number:
@@ -66,11 +65,19 @@ class VoteIntake:
         self.abstainers.clear()
         self.outcomes.record_late_votes(self.vote_log.round_number, self.vote_log.payloads)
         self.vote_log.open_round(self._held.key.round_number)
-        if not self.certified.version.is_training:  # No first vote will come to delete them.
-            self.host.clock.call_later(LAST_ROUND_DELETION_DELAY_S, self.vote_log.delete_ended_rounds)
+        self._delete_last_votes()
         for replicator in self.districts.replicators.values():
             replicator.handle_new_round()
         self.update_radio_use()
+
+    def _delete_last_votes(self) -> None:
+        """After a schedule, no first vote deletes the last round's votes.
+
+        The deletion shares the sync of the update that ends the wait for the release, so it does not delay
+        the version. A restarted gateway gets that update again.
+        """
+        if not self.certified.version.is_training and not self.is_release_pending:
+            self.vote_log.delete_ended_rounds()
 
     def update_radio_use(self) -> None:
         channel_count = self.parameters.radio.channel_count if self.parameters.radio else 1
@@ -86,6 +93,10 @@ class VoteIntake:
     @property
     def is_stale(self) -> bool:
         return self.leader is None and self.get_remaining_s() <= 0
+
+    @property
+    def is_release_pending(self) -> bool:
+        return self.schedule is not None and self.schedule.is_release_pending
 
     @property
     def release(self) -> CertifiedRelease | None:
