@@ -23,7 +23,7 @@ from maskvote.runtime.sockets import bind_sockets, connect_socket
 from maskvote.runtime.tls_server import TlsServerConnection
 
 # Raised with every incompatible change of a backhaul message. Nodes with different values refuse each other.
-ALPN_PROTOCOL = "maskvote/3"
+ALPN_PROTOCOL = "maskvote/4"
 MAX_FRAME_SIZE_BYTES = {"cloud": 256 * 2**20, "gateway": 64 * 2**20}
 # A peer that sends keepalives but reads nothing would otherwise grow the write buffer without bound.
 MAX_BUFFERED_FRAME_COUNT = 2
@@ -286,5 +286,7 @@ class Links:
                     delay_s = MIN_REDIAL_DELAY_S
             if delay_s == MAX_REDIAL_DELAY_S and loop.time() >= first_warning_s:
                 self.log_warning(f"cannot keep a session to {peer} at {address}", reason)
-            await asyncio.sleep(delay_s * random.uniform(0.5, 1))
+            is_due = asyncio.Event()
+            self.host.clock.call_later(delay_s * random.uniform(0.5, 1), is_due.set)
+            await is_due.wait()
             delay_s = min(2 * delay_s, MAX_REDIAL_DELAY_S)

@@ -36,6 +36,7 @@ class ShellHooks:
     """Where the simulator attaches to a production node. A deployed node sets none of them."""
 
     schedule_clock: Clock | None = None
+    clock: Clock | None = None
     observer: Observer | None = None
     route_address: Callable[[str, str], str] | None = None
     filter_message: Callable[[str, Any], Any] | None = None
@@ -77,7 +78,7 @@ def run_node(
     async def serve() -> None:
         stopped = install_stop_handlers()
         links = Links(config, role, hooks.route_address, hooks.filter_message)
-        clock = LoopClock(time.monotonic)
+        clock = hooks.clock or LoopClock(time.monotonic)
         host = Host(
             store,
             links,

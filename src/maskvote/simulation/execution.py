@@ -77,6 +77,7 @@ def run_plan_on_cluster(
             summary = summaries.build_summary(plan, check_history(directory.history), session.measurements)
             summary |= {
                 "stall_reason": session.stall_reason,
+                "skipped_seconds": round(shared_state.skipped_s[0], 3),
                 "wall_seconds": round(time.monotonic() - started_s, 3),
             }
             _write_results(plan, directory, session, summary, source)

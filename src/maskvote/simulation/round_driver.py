@@ -14,7 +14,7 @@ from maskvote.errors import StalledError
 from maskvote.simulation.availability import draw_online_sensors
 from maskvote.simulation.cluster.faults import FaultInjector
 from maskvote.simulation.cluster.local_cluster import LocalCluster
-from maskvote.simulation.cluster.messages import PrepareRound
+from maskvote.simulation.cluster.messages import NodeStatus, PrepareRound
 from maskvote.simulation.labels import build_label_imports
 from maskvote.simulation.run_plan import RunPlan
 from maskvote.simulation.sensor_driver import SensorDriver
@@ -36,7 +36,7 @@ REJOIN_TIMEOUT_S = 1.5
 
 @dataclass
 class RoundTiming:
-    """time.monotonic() at the round's first wake and at its last deadline."""
+    """The network time at the round's first wake and at its last deadline."""
 
     started_s: float
     deadline_s: float | None = None
@@ -50,6 +50,7 @@ class RoundDriver:
     ) -> None:
         self._plan, self._cluster, self._sensors, self._faults = plan, cluster, sensors, faults
         self._observed, self._adversary = cluster.observed, plan.availability.adversary
+        self._clock = cluster.network_clock
         self.serving_cpu_ms: Counter[str] = Counter()  # by role, during the rounds
         self.timings: dict[int, RoundTiming] = {}
 
@@ -93,7 +94,7 @@ class RoundDriver:
         attempt, deadline_s = 0, float(observed.version.deadline_s)
         first_deadline_s = deadline_s
         await self._wait_for_gateway_quorum(round_number)
-        timing = self.timings[round_number] = RoundTiming(time.monotonic())
+        timing = self.timings[round_number] = RoundTiming(self._clock.get_time_s())
 
         def is_committed_or_delayed() -> bool:
             delay = observed.delays.get(round_number)
@@ -144,6 +145,8 @@ class RoundDriver:
         )
         await self._wait_until(lambda: not observed.is_release_pending, description, RELEASE_TIMEOUT_S)
         await self._wait_until(observed.have_gateways_got_release, "the live gateways wait for the release")
+        # A withheld release reaches the gateways only as the end of their wait.
+        await self._wait_for_gateway_statuses(lambda status: not status.is_release_pending)
 
     async def roll_out_release(self, can_advance_time: bool) -> None:
         """Let the sensors fetch the last release and their outcomes, and wait until those are logged."""
@@ -186,14 +189,14 @@ class RoundDriver:
                 deadline_s - time_s if self._plan.scenario.faults else CATCH_UP_TIMEOUT_S,
             )
             # The gateways have their requests for the second pass once they have answered.
-            await asyncio.sleep(self._plan.scenario.backhaul.round_trip_ms / 1000)
+            await self._clock.sleep(self._plan.scenario.backhaul.round_trip_ms / 1000)
             await self._cluster.fetch_statuses(self._cluster.gateways)
 
         async def pass_deadline() -> None:
             await self._cluster.fetch_statuses(leaders)  # The answer follows the preparation.
             if self._cluster.time_s < deadline_s and self._observed.version.number < round_number:
                 self._faults.end_phase("collect")
-                self.timings[round_number].deadline_s = time.monotonic()
+                self.timings[round_number].deadline_s = self._clock.get_time_s()
             self._cluster.advance_time(deadline_s)
 
         await self._sensors.run_attempt(round_number, attempt, deadline_s, run_early_pass, pass_deadline)
@@ -208,22 +211,28 @@ class RoundDriver:
 
     async def _wait_for_schedule(self, round_number: int, attempt: int) -> None:
         """Wait until the live gateways know of the delay, since the attempt decides whom they invite."""
+        await self._wait_for_gateway_statuses(
+            lambda status: status.attempt >= attempt or self._observed.version.number >= round_number
+        )
+
+    async def _wait_for_gateway_statuses(self, is_expected: Callable[[NodeStatus], bool]) -> None:
         limit_s = time.monotonic() + (
             1.0 if self._plan.scenario.faults else self._cluster.timeouts.stall_timeout_s
         )
-        while time.monotonic() < limit_s and self._observed.version.number < round_number:
+        while time.monotonic() < limit_s:
             gateways = [self._cluster.gateways[index] for index in self._observed.live_gateways]
-            if all(
-                status.attempt >= attempt
-                for status in (await self._cluster.fetch_statuses(gateways)).values()
-            ):
+            if all(map(is_expected, (await self._cluster.fetch_statuses(gateways)).values())):
                 return
             await asyncio.sleep(POLL_INTERVAL_S / 20)
 
     async def _wait_at_most(self, is_done: Callable[[], bool], timeout_s: float) -> None:
-        limit_s = time.monotonic() + timeout_s
-        while not is_done() and time.monotonic() < limit_s:
-            await self._cluster.wait_for_change(POLL_INTERVAL_S)
+        timeout = asyncio.create_task(self._clock.sleep(timeout_s))
+        timeout.add_done_callback(lambda _: self._cluster.notify_change())
+        try:
+            while not is_done() and not timeout.done():
+                await self._cluster.wait_for_change(POLL_INTERVAL_S)
+        finally:
+            timeout.cancel()
 
     async def _wait_until(
         self, is_done: Callable[[], bool], description: str, extra_timeout_s: float = 0.0

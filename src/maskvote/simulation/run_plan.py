@@ -145,7 +145,7 @@ def _create_plan(
         planner.validate_schedule(schedule)
     except InputError as error:
         notes.append(f"`maskvote init` would refuse these settings: {error}")
-    if bit_rate := scenario.backhaul.bits_per_second:
+    if (bit_rate := scenario.backhaul.bits_per_second) and not scenario.backhaul.can_skip_idle_time():
         notes.append(
             f"backhaul.bits_per_second = {bit_rate:g} throttles in wall-clock time: a round lasts "
             f"{8e5 / bit_rate:.3g} s longer for each 100 kB that its busiest gateway transfers."

@@ -1,6 +1,7 @@
 """The tables of a scenario file. scenario_file.py reads and validates one."""
 
 import math
+import sys
 from statistics import NormalDist
 from typing import Annotated, Literal
 
@@ -95,6 +96,13 @@ class BackhaulTable(Table, frozen=True, kw_only=True):
 
     bits_per_second: BitRate | None = None
     round_trip_ms: Annotated[float, Meta(ge=0, le=10_000)] = 0.0
+    # Off: a throttled run then skips the time in which every process waits for the backhaul. Turn it on to
+    # watch a run at its real speed, or to check the skipping (journal/slow-backhaul.md).
+    real_time: bool = False
+
+    def can_skip_idle_time(self) -> bool:
+        """Idle processes are recognized through Linux's /proc."""
+        return self.bits_per_second is not None and not self.real_time and sys.platform == "linux"
 
 
 class AggregationTable(Table, frozen=True, kw_only=True):

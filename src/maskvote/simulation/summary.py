@@ -189,7 +189,7 @@ def _count_release_holders(verdict: Verdict, observed: ObservedState) -> int:
 
 
 def build_summary(plan: RunPlan, verdict: Verdict, measurements: Measurements) -> dict[str, Any]:
-    """Return every key but `wall_seconds` and `stall_reason`."""
+    """Return every key but `wall_seconds`, `skipped_seconds` and `stall_reason`."""
     is_honest, airtime, votes = ~plan.availability.adversary.is_attacker, verdict.airtime, verdict.votes
     radio = measure_radio_use(plan, verdict, measurements.periods, measurements.observed.version.number)
     rounds, backhaul_bytes = (

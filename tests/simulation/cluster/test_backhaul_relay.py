@@ -7,6 +7,8 @@ import pytest
 
 from maskvote.protocol.config import split_address
 from maskvote.simulation.cluster.backhaul_relay import BackhaulRelay
+from maskvote.simulation.cluster.network_clock import NetworkClock
+from maskvote.simulation.cluster.shared_state import SharedState
 from maskvote.simulation.scenario import BackhaulTable
 
 
@@ -19,7 +21,7 @@ async def connect_to_echo_server(backhaul, peers):
             while data := await reader.read(4096):
                 writer.write(data)
 
-    relay = BackhaulRelay(backhaul)
+    relay = BackhaulRelay(backhaul, NetworkClock(SharedState(), backhaul))
     async with await asyncio.start_server(echo_bytes, "127.0.0.1", 0) as server:
         address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
         routes = [await relay.open_route("gateway-0", peer, address) for peer in peers]
@@ -33,10 +35,8 @@ async def connect_to_echo_server(backhaul, peers):
 def test_links_of_one_gateway_share_its_bit_rate():
     async def measure_transfer():
         data, started_s = os.urandom(10_000), time.monotonic()
-        async with connect_to_echo_server(BackhaulTable(bits_per_second=400_000), ["cloud-0", "cloud-1"]) as (
-            _,
-            streams,
-        ):
+        backhaul = BackhaulTable(bits_per_second=400_000, real_time=True)
+        async with connect_to_echo_server(backhaul, ["cloud-0", "cloud-1"]) as (_, streams):
             for _, writer in streams:
                 writer.write(data)
             assert [await reader.readexactly(len(data)) for reader, _ in streams] == [data, data]

@@ -1,7 +1,9 @@
 """The promises under faults, on real processes, sockets and disks."""
 
 import sqlite3
+import sys
 from contextlib import closing
+from functools import partial
 from itertools import product
 
 import numpy as np
@@ -15,13 +17,16 @@ from maskvote.runtime.store import STORE_FILE_NAME
 from maskvote.simulation.history import records
 from maskvote.simulation.history.checker import check_history
 from maskvote.simulation.history.loading import load_history
+from tests.simulation import scenario_runs
 from tests.simulation.scenario_runs import (
     FAULT_SCENARIO_DIRECTORY,
     create_fault,
     list_version_hashes,
     read_summary,
-    run_scenario_keys,
 )
+
+# The default one-bit mask. The default width would add half a minute of distillation to each run.
+run_scenario_keys = partial(scenario_runs.run_scenario_keys, model={"width": 6})
 
 FLEET = {"sensors": 60, "districts": 5}
 ACTIONS = ("kill", "pause", "partition", "wipe_disk", "restore_old_disk")
@@ -236,6 +241,21 @@ def test_throttled_backhaul_slows_the_round_but_changes_no_mask(tmp_path):
     )
     assert list_version_hashes(summary) == list_version_hashes(run_scenario_keys(tmp_path / "fast", **keys))
     assert summary["commit_latency_s"]["p50"] > 3 * 0.05  # Two passes and the witnesses, one round trip each.
+
+
+def test_slow_backhaul_needs_no_second_pass_and_its_idle_time_is_skipped(tmp_path):
+    keys = {"rounds": 3, "fleet": {"sensors": 60, "districts": 2}, "availability": {"miss_rate": 0.0}}
+    bit_rate = 5000
+    summary = run_scenario_keys(tmp_path / "slow", **keys, backhaul={"bits_per_second": bit_rate})
+    assert list_version_hashes(summary) == list_version_hashes(run_scenario_keys(tmp_path / "fast", **keys))
+    requests = load_history(tmp_path / "slow/run").iterate_records(records.ReportRequested)
+    assert {request.pass_number for _, request in requests} == {1}
+    transfer_times_s = [
+        row["votes_counted"] / 2 * summary["vote_bit_count"] / bit_rate for row in summary["rounds"]
+    ]
+    for row, transfer_s in zip(summary["rounds"], transfer_times_s, strict=True):
+        assert row["commit_latency_s"] > transfer_s > 1
+    assert (summary["skipped_seconds"] > sum(transfer_times_s)) == (sys.platform == "linux")
 
 
 def test_no_gateway_table_grows_with_the_rounds(tmp_path):

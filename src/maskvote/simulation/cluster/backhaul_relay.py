@@ -6,6 +6,7 @@ from collections import defaultdict
 from functools import partial
 
 from maskvote.protocol.config import split_address
+from maskvote.simulation.cluster.network_clock import NetworkClock
 from maskvote.simulation.scenario import BackhaulTable
 
 LOOPBACK_HOST = "127.0.0.1"
@@ -17,8 +18,8 @@ MAX_CHUNKS_IN_FLIGHT = 256
 class BackhaulRelay:
     """A partition holds bytes back silently, as lost packets do: neither end sees a reset until it heals."""
 
-    def __init__(self, backhaul: BackhaulTable) -> None:
-        self._backhaul = backhaul
+    def __init__(self, backhaul: BackhaulTable, clock: NetworkClock) -> None:
+        self._backhaul, self._clock = backhaul, clock
         self._partitioned: set[str] = set()
         self._healed = asyncio.Event()
         self._idle_from_s: defaultdict[tuple[str, str], float] = defaultdict(float)
@@ -77,7 +78,7 @@ class BackhaulRelay:
     async def _relay_direction(
         self, sender: str, receiver: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
-        loop = asyncio.get_running_loop()
+        clock = self._clock
         ends = ((sender, "transmit"), (receiver, "receive"))
         lines = [end for end in ends if end[0].startswith("gateway")]
         bit_rate = self._backhaul.bits_per_second if lines else None
@@ -90,16 +91,16 @@ class BackhaulRelay:
             with contextlib.suppress(OSError):
                 while chunk := await reader.read(chunk_size_bytes or UNTHROTTLED_CHUNK_SIZE_BYTES):
                     if bit_rate:
-                        await asyncio.sleep(self._reserve_lines(lines, 8 * len(chunk) / bit_rate))
-                    await in_flight.put((loop.time() + delay_s, chunk))
-            await in_flight.put((loop.time() + delay_s, b""))
+                        await clock.sleep(self._reserve_lines(lines, 8 * len(chunk) / bit_rate))
+                    await in_flight.put((clock.get_time_s() + delay_s, chunk))
+            await in_flight.put((clock.get_time_s() + delay_s, b""))
 
         reading = asyncio.create_task(read_chunks())
         try:
             while True:
                 arrival_s, chunk = await in_flight.get()
                 if delay_s:
-                    await asyncio.sleep(arrival_s - loop.time())
+                    await clock.sleep(arrival_s - clock.get_time_s())
                 await self._wait_until_connected(sender, receiver)
                 if not chunk or writer.is_closing():
                     break
@@ -113,7 +114,7 @@ class BackhaulRelay:
 
     def _reserve_lines(self, lines: list[tuple[str, str]], duration_s: float) -> float:
         """Queue a transmission on each (gateway, direction) of `lines`; return the seconds until it ends."""
-        now_s = asyncio.get_running_loop().time()
+        now_s = self._clock.get_time_s()
         for line in lines:
             self._idle_from_s[line] = max(now_s, self._idle_from_s[line]) + duration_s
         return max(self._idle_from_s[line] for line in lines) - now_s

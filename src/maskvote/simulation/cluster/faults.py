@@ -48,6 +48,7 @@ class FaultInjector:
         self._active: list[ActiveFault] = []
         self.last_change_s = 0.0
         cluster.on_breakpoint = self._handle_breakpoint
+        cluster.needs_real_time = lambda: self.is_healing  # `duration_s` counts wall-clock seconds.
 
     @property
     def is_healing(self) -> bool:

@@ -25,6 +25,7 @@ from maskvote.runtime.shell import raise_descriptor_limit
 from maskvote.simulation.cluster import messages
 from maskvote.simulation.cluster.backhaul_relay import LOOPBACK_HOST, BackhaulRelay
 from maskvote.simulation.cluster.fork_server import ForkServer
+from maskvote.simulation.cluster.network_clock import NetworkClock
 from maskvote.simulation.cluster.node_handle import NodeHandle
 from maskvote.simulation.cluster.node_process import NodeLaunch
 from maskvote.simulation.cluster.observed_state import ObservedState
@@ -55,7 +56,9 @@ class LocalCluster:
         self._wakeup_times_s: dict[NodeHandle, float] = {}
         self._changed = asyncio.Event()
         self._failure: str | None = None
-        self._relay = BackhaulRelay(plan.scenario.backhaul)
+        self.network_clock = NetworkClock(shared_state, plan.scenario.backhaul)
+        self._timer_task: asyncio.Task[None] | None = None
+        self._relay = BackhaulRelay(plan.scenario.backhaul, self.network_clock)
         self._shared.time_s[0] = START_TIME_S
         self.timeouts = select_timeouts(plan.scenario, plan.is_load_test)
         self._check_descriptor_limit(len(plan.district_names))
@@ -66,6 +69,8 @@ class LocalCluster:
         self.gateways: list[NodeHandle] = []
         self.ended_counters: dict[str, Counter[str]] = {}  # by node, summed over its killed processes
         self.on_breakpoint: Callable[[NodeHandle, messages.Breakpoint], None] = lambda node, point: None
+        self.needs_real_time: Callable[[], bool] = lambda: False
+        self.sensor_process_ids: list[int] = []
 
     @property
     def nodes(self) -> list[NodeHandle]:
@@ -86,11 +91,15 @@ class LocalCluster:
             self.clouds.append(await self._create_node(get_cloud_name(index), path, CloudConfig))
         for index, path in enumerate(provisioned.gateway_config_files):
             self.gateways.append(await self._create_node(get_gateway_name(index), path, GatewayConfig))
+        if self.network_clock.can_skip:
+            self._timer_task = asyncio.create_task(self._run_network_timers())
         for node in self.nodes:
             node.start()
             await asyncio.sleep(0)
 
     async def stop(self) -> None:
+        if self._timer_task is not None:
+            self._timer_task.cancel()
         for node in self.nodes:
             node.send_signal(signal.SIGKILL)
         for node in self.nodes:
@@ -163,6 +172,15 @@ class LocalCluster:
         if node.role == "gateway":
             self._update_gateway(node)
         self.notify_change()
+
+    async def _run_network_timers(self) -> None:
+        nodes = self.nodes
+        await self.network_clock.run_timers(
+            len(nodes),
+            lambda index: nodes[index].send(messages.RunTimers()),
+            lambda: [*self.sensor_process_ids, *(node.process_id for node in nodes if node.process_id)],
+            self.needs_real_time,
+        )
 
     def _handle_callback_error(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
         """A fault that failed to start or end must stop the run, not only be logged."""
@@ -261,7 +279,8 @@ class LocalCluster:
         }
         config: CloudConfig | GatewayConfig = load_config(config_file, config_type)
         niceness = LOAD_TEST_GATEWAY_NICENESS if self._is_load_test and config_type is GatewayConfig else 0
-        launch = NodeLaunch(name, config, routes, self._directory.history, niceness)
+        timer_index = len(self.nodes) if self.network_clock.can_skip else None
+        launch = NodeLaunch(name, config, routes, self._directory.history, niceness, timer_index)
         return NodeHandle(
             launch, self._fork_server, self._directory.logs, self._handle_message, self.report_crash
         )

@@ -9,7 +9,7 @@ from maskvote.simulation.attacks.lying_gateway import GatewayForgery
 
 @dataclass(frozen=True)
 class RunTimers:
-    """The logical time has reached a WakeupRequest."""
+    """The logical time has reached a WakeupRequest, or the network time the node's next timer."""
 
 
 @dataclass(frozen=True)
@@ -62,7 +62,7 @@ class BreakpointHit:
 
 @dataclass(frozen=True)
 class NodeEvent:
-    """`time_s` is time.monotonic(), which all processes of a machine share."""
+    """`time_s` is the network time."""
 
     kind: str
     fields: dict[str, Any]
@@ -78,3 +78,4 @@ class NodeStatus:
     counters: dict[str, int]
     cpu_s: float
     learning: LearningState | None = None
+    is_release_pending: bool = False  # as a gateway tells its sensors

@@ -47,6 +47,10 @@ class NodeHandle:
         return self._process is not None
 
     @property
+    def process_id(self) -> int | None:
+        return None if self._process is None else self._process.pid
+
+    @property
     def is_reachable(self) -> bool:
         return self.is_running and not self.is_paused and not self.is_partitioned
 

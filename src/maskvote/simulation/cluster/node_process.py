@@ -49,13 +49,17 @@ FORWARDED_KINDS = frozenset(
 
 @dataclass(frozen=True)
 class NodeLaunch:
-    """`routes` maps a peer to the relay address through which this node dials it."""
+    """`routes` maps a peer to the relay address through which this node dials it.
+
+    `timer_index` is the node's element of `SharedState.timer_due_times_s`, or None if no time is skipped.
+    """
 
     name: str
     config: CloudConfig | GatewayConfig
     routes: Mapping[str, str]
     history_directory: Path
     niceness: int
+    timer_index: int | None = None
 
 
 def run_node_process(launch: NodeLaunch, channel: Connection) -> None:
@@ -64,6 +68,7 @@ def run_node_process(launch: NodeLaunch, channel: Connection) -> None:
     agent = NodeAgent(launch, channel)
     hooks = ShellHooks(
         schedule_clock=agent.clock,
+        clock=agent.network_clock,
         observer=agent.handle_event,
         route_address=launch.routes.get,
         filter_message=agent.forge_report if isinstance(launch.config, GatewayConfig) else None,
@@ -85,8 +90,15 @@ class NodeAgent:
         self._breakpoints: tuple[messages.Breakpoint, ...] = ()
         self._hit_counts: Counter[messages.Breakpoint] = Counter()
         self._forgery: messages.SetForgery | None = None
-        time_s = get_shared_state().time_s
-        self.clock = LogicalClock(lambda: time_s[0], self._request_wakeup)
+        shared = get_shared_state()
+        self.clock = LogicalClock(lambda: shared.time_s[0], self._request_wakeup)
+        self.network_clock: LogicalClock | None = None
+        if (timer_index := launch.timer_index) is not None:
+
+            def publish_timer(due_s: float) -> None:
+                shared.timer_due_times_s[timer_index] = due_s
+
+            self.network_clock = LogicalClock(shared.get_network_time_s, publish_timer)
 
     def handle_at_arrival_time(self, handle_datagram: Callable[..., None], *arguments: object) -> None:
         """Within a period the cloud's clock stands still, so a gateway's advances only for sensors."""
@@ -105,7 +117,7 @@ class NodeAgent:
             return
         self._recorder.record_event(kind, fields)
         if kind in FORWARDED_KINDS:
-            self._channel.send(messages.NodeEvent(kind, fields, time.monotonic()))
+            self._channel.send(messages.NodeEvent(kind, fields, get_shared_state().get_network_time_s()))
         for point in self._breakpoints:
             if (
                 (point.kind, point.round_number) == (kind, fields.get("round_number"))
@@ -157,6 +169,8 @@ class NodeAgent:
         match request:
             case messages.RunTimers():
                 asyncio.get_running_loop().call_soon(self.clock.run_due_timers)
+                if self.network_clock is not None:
+                    asyncio.get_running_loop().call_soon(self.network_clock.run_due_timers)
             case messages.SetBreakpoints():
                 self._breakpoints = request.breakpoints
             case messages.SetForgery():
@@ -171,7 +185,10 @@ class NodeAgent:
     def _build_status(self, request: messages.StatusRequest) -> messages.NodeStatus:
         counters = dict(self._node.host.counters)
         if isinstance(self._node, GatewayNode):
-            return messages.NodeStatus(self._node.intake.attempt, None, counters, time.process_time())
+            intake = self._node.intake
+            return messages.NodeStatus(
+                intake.attempt, None, counters, time.process_time(), None, intake.is_release_pending
+            )
         status = self._node.get_status()
         learning = self._node.state.learning if request.includes_learning else None
         return messages.NodeStatus(

@@ -1,9 +1,11 @@
 """The logical time and each gateway's radio state, in memory that all of a run's processes share."""
 
 import mmap
+import time
 from enum import IntEnum
 from functools import cache
 
+from maskvote.protocol.keys import CLOUD_NODE_COUNT
 from maskvote.simulation.scenario import MAX_DISTRICT_COUNT
 
 START_TIME_S = 1_800_000_000.0
@@ -18,7 +20,8 @@ class RadioState(IntEnum):
 
 
 class SharedState:
-    """`time_s` has one element; the other arrays are indexed by gateway.
+    """`time_s` and `skipped_s` have one element. Each node, cloud nodes first, writes the network time of
+    its next timer to `timer_due_times_s`. The other arrays are indexed by gateway.
 
     The sensors' processes write `gateway_times_s`, the arrival time of each gateway's latest request, which
     runs ahead of `time_s` within a period, and `channel_loads`. The controller writes the rest.
@@ -26,10 +29,17 @@ class SharedState:
 
     def __init__(self) -> None:
         self.time_s = memoryview(mmap.mmap(-1, 8)).cast("d")
+        self.skipped_s = memoryview(mmap.mmap(-1, 8)).cast("d")
+        node_count = CLOUD_NODE_COUNT + MAX_DISTRICT_COUNT
+        self.timer_due_times_s = memoryview(mmap.mmap(-1, 8 * node_count)).cast("d")
         self.gateway_times_s = memoryview(mmap.mmap(-1, 8 * MAX_DISTRICT_COUNT)).cast("d")
         self.channel_loads = memoryview(mmap.mmap(-1, 8 * MAX_DISTRICT_COUNT)).cast("d")
         self.radio_ports = memoryview(mmap.mmap(-1, 2 * MAX_DISTRICT_COUNT)).cast("H")
         self.radio_states = memoryview(mmap.mmap(-1, MAX_DISTRICT_COUNT))
+
+    def get_network_time_s(self) -> float:
+        """See network_clock.py. All processes of a machine share time.monotonic()."""
+        return time.monotonic() + self.skipped_s[0]
 
 
 @cache

@@ -139,6 +139,7 @@ class SensorPool:
             )
             log_file = self._directory.logs / f"{name}.log"
             process = self._fork_server.start_process(partial(run_worker_process, launch), log_file)
+            self._cluster.sensor_process_ids.append(process.pid)
             self._workers.append(worker := Worker(name, indexes, process))
             watch_channel(process.channel, partial(self._read_message, worker))
 
