@@ -27,7 +27,7 @@ NO_QUORUM_TIMEOUT_S = 4.0
 RETRY_TIMEOUT_S = 4.0
 # A round that stays delayed for this many periods, and for this many budget windows, cannot progress.
 MAX_DELAY_PERIODS, MAX_DELAY_S = 100, 3 * 3600
-MAX_FINAL_HEAL_WAIT_S = 15.0
+MAX_HEAL_WAIT_S = 15.0
 CATCH_UP_TIMEOUT_S = 30.0
 RELEASE_TIMEOUT_S = 300.0  # in addition to the stall timeout
 # Sensors take no wall-clock time to wake, so a gateway that has just come back gets this long to catch up.
@@ -109,6 +109,9 @@ class RoundDriver:
         while True:
             await self._collect_votes(round_number, attempt, deadline_s)
             await self._wait_until(is_committed_or_delayed, f"round {round_number} waits for its commit")
+            if attempt == 0 and observed.version.number < round_number and self._faults.is_healing:
+                await self._wait_for_timed_faults(round_number)
+                timing.lacked_gateways = True
             await self._wait_for_gateway_quorum(round_number)
             if timing.lacked_gateways:
                 await self._wait_at_most(lambda: observed.version.number >= round_number, RETRY_TIMEOUT_S)
@@ -130,7 +133,7 @@ class RoundDriver:
     async def heal_cluster(self) -> None:
         """End the temporary faults, and wait until their nodes have caught up."""
         faults, observed = self._faults, self._observed
-        await self._wait_at_most(lambda: not faults.is_healing, MAX_FINAL_HEAL_WAIT_S)
+        await self._wait_at_most(lambda: not faults.is_healing, MAX_HEAL_WAIT_S)
         faults.heal_faults()
         if faults.has_quorum(includes_healing=False):
             await self._wait_until(
@@ -208,6 +211,19 @@ class RoundDriver:
             lambda: observed.version.number >= round_number or len(observed.live_gateways) >= quorum_size,
             f"round {round_number} waits for {quorum_size} of {len(self._cluster.gateways)} gateways",
         )
+
+    async def _wait_for_timed_faults(self, round_number: int) -> None:
+        """Let a short outage end before the sensors run the delayed round's next period.
+
+        The cloud's clock stands still within a period, so a commit there would shorten the next round.
+        """
+        faults, observed = self._faults, self._observed
+
+        def has_ended() -> bool:
+            are_live = len(observed.live_gateways) >= faults.count_available_nodes("gateway", True)
+            return observed.version.number >= round_number or (are_live and not faults.is_healing)
+
+        await self._wait_at_most(has_ended, MAX_HEAL_WAIT_S)
 
     async def _wait_for_schedule(self, round_number: int, attempt: int) -> None:
         """Wait until the live gateways know of the delay, since the attempt decides whom they invite."""
