@@ -4,7 +4,7 @@ from collections.abc import Callable, Mapping
 
 import numpy as np
 
-from maskvote.cloud.field.distribution import list_gateway_sensors
+from maskvote.cloud.assignments import list_gateway_districts
 from maskvote.cloud.field.tables import ALARMS, get_latest_alarms
 from maskvote.cloud.proposer import Proposer
 from maskvote.cloud.state import Change, ClusterState
@@ -32,9 +32,8 @@ def build_alarm_change(state: ClusterState, reports: Mapping[int, Rows], now_s: 
     daily_counts = np.bincount(held["sensor"][is_recent], minlength=len(latest))
     sequences, added = latest["sequence"].copy(), []
     for gateway, rows in reports.items():
-        is_valid = np.isin(rows["sensor"], list_gateway_sensors(state, gateway)) & (
-            rows["state"] < len(AlarmState)
-        )
+        rows = rows[(rows["sensor"] < state.fleet.sensor_count) & (rows["state"] < len(AlarmState))]
+        is_valid = np.isin(state.sensor_districts[rows["sensor"]], list_gateway_districts(state, gateway))
         for _, sensor, sequence, alarm_state, score_bin, start_s, _ in rows[is_valid].tolist():
             is_new = AlarmMark(sequence).is_after(AlarmMark(int(sequences[sensor])))
             if is_new and daily_counts[sensor] < MAX_DAILY_EVENT_COUNT:
