@@ -9,11 +9,14 @@ in each round, and a command ends a round before anyone has used it.
 | Design | Seed | Busiest sensor, page / meter | Mean sensor, page / meter |
 |---|---|---|---|
 | Each gateway sums a sliding hour per sensor, in buckets of a minute | 1 | 9.3 / 11.7 s | 4.2 / 5.6 s |
-| The same, plus the listening time that the sensor's ledger charges (chosen) | 901 | 9.8 / 11.3 s | 4.9 / 5.4 s |
+| The same, plus the listening time that the sensor's ledger charges | 901 | 9.8 / 11.3 s | 4.9 / 5.4 s |
+| Plus handshakes and duplicates | 911 | 9.1 / 11.4 s | 3.90 / 3.93 s |
+| Plus the sum over a sensor's two gateways (chosen) | 912 | 9.2 / 9.8 s | 4.06 / 4.12 s |
 
-One run each, for the hour before the last round's commit. The seeds differ, so the gain of the second step is approximate.
-The page still reads 13% low. The gateway does not count duplicated datagrams, which the meter charges, nor the losses beyond
-3 per gap in the sequence numbers. Asking each sensor for its ledger would be exact, but costs radio bytes on every wake; it
+One run each, for the hour before the last round's commit. The seeds differ, so each gain is approximate.
+Duplicates explained the mean, but not the busiest sensor, which had spent a third of its time at its standby. Each gateway now names
+its 6 busiest sensors, and 6 more of those whose standby it is. The busiest still reads 6% low, since a gateway must estimate the requests that it never hears.
+Asking each sensor for its ledger would be exact, but costs radio bytes on every wake; it
 was not built.
 
 A gateway sent its figures only with a new version, so the page never showed a rollout, which is the largest use.
