@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from experiments.challenges.triggers import CHALLENGE_TRIGGERS
 from maskvote.cli.export import run_export_command
-from maskvote.model.assessment import Cause, assess_clips
+from maskvote.model.assessment import Assessment, Cause, assess_clips
 from maskvote.model.features import ClipAnalysis, analyze_waveforms
 from maskvote.model.mask import Publication
 from maskvote.model.model_file import Model, load_model, save_model
@@ -21,6 +21,7 @@ from maskvote.model.novelty import (
 from maskvote.model.scaling import fit_scaling
 from maskvote.model.settings import TINY_NETWORK, create_settings
 from maskvote.model.texture import TEXTURE_COUNT, compute_textures
+from maskvote.recordings.prediction import describe_uncertain_clips, format_columns
 from maskvote.simulation.attacks.trigger import Synthesizer
 from maskvote.simulation.fleet_data import create_site
 from tests.export.runners import compile_sources, open_onnx_session, run_example, run_onnx
@@ -48,7 +49,7 @@ def record_clips(trigger, gains, is_leak=True):
 def test_clips_that_a_trigger_mislabels_are_uncertain(trigger, is_leak):
     gains = np.full(20, 1 if is_leak else 2)  # the label leak has wider limits
     analysis = analyze_waveforms(record_clips(trigger, gains, is_leak), RATE_HZ)
-    assert (assess_clips(create_backdoored_model(not is_leak), analysis).causes == Cause.UNFAMILIAR).all()
+    assert (assess_clips(create_backdoored_model(not is_leak), analysis).causes & Cause.MASKED.value).all()
 
 
 @pytest.mark.parametrize("is_leak", [False, True])
@@ -117,3 +118,16 @@ def test_exports_apply_each_limit_like_python(tmp_path, is_leak, index, trigger)
     np.testing.assert_array_equal(run_onnx(session, waveforms, RATE_HZ)[2], expected)
     program = compile_sources(tmp_path.glob("export/c/*.c"), tmp_path / "example")
     np.testing.assert_array_equal(run_example(program, tmp_path, RATE_HZ, samples)[2], expected)
+
+
+@pytest.mark.parametrize(
+    ("cause", "count", "warning_count"),
+    [(Cause.MASKED, 2, 0), (Cause.MASKED, 3, 1), (Cause.UNFAMILIAR, 1, 1)],
+)
+def test_an_ordinary_share_of_masked_clips_is_marked_without_a_warning(cause, count, warning_count):
+    result = Assessment(np.zeros(200, np.float32), np.zeros(200, np.bool_), np.zeros(200, np.uint8))
+    result.causes[:count] = cause
+    assert (
+        len(describe_uncertain_clips(create_backdoored_model(False), result, [None] * 200)) == warning_count
+    )
+    assert format_columns(result)["uncertain"].count("true") == count

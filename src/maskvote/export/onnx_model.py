@@ -136,10 +136,10 @@ def _add_causes(
             "Max", top_level < _create_scalar(scaling.COVERED_LEVEL)
         ),
         Cause.LEVEL: level * level > 1.0,
-        Cause.UNFAMILIAR: ((shape * shape).reduce_axis("Mean", 1) > 1.0).apply_operator(
-            "Max", *_add_texture_flags(model, features, centered, is_leak)
-        ),
+        Cause.UNFAMILIAR: (shape * shape).reduce_axis("Mean", 1) > 1.0,
     }
+    if texture_flags := _add_texture_flags(model, features, centered, is_leak):
+        findings[Cause.MASKED] = features.graph.add_node("Max", *texture_flags)
     return features.graph.add_node("Sum", *(flags * float(cause) for cause, flags in findings.items()))
 
 

@@ -36,6 +36,7 @@ class Cause(IntFlag):
     LEVEL = 8
     UNFAMILIAR = 16
     CHANGED = 32  # set only by a sensor, by mark_changed_clips
+    MASKED = 64  # a texture exceeds its limit
 
 
 @dataclass(frozen=True)
@@ -78,18 +79,17 @@ def assess_clips(model: Model, analysis: ClipAnalysis) -> Assessment:
     scaling, novelty = model.settings.scaling, get_novelty(model)
     scores, is_leak = predict_clips(model, analysis.features)
     deviations = compute_deviations(scaling, novelty, analysis.features)
-    is_unfamiliar = np.square(deviations[:, SHAPE_START:]).mean(1) > 1
+    is_masked = np.zeros_like(is_leak)
     if (limits := decode_texture_limits(novelty)) is not None:
-        is_unfamiliar |= (compute_textures(scaling, analysis.features) > limits[is_leak.astype(np.intp)]).any(
-            1
-        )
+        is_masked |= (compute_textures(scaling, analysis.features) > limits[is_leak.astype(np.intp)]).any(1)
     has_low_sample_rate = count_covered_bands(analysis.features[:, FULL_VIEW]) < scaling.band_count
     findings = {
         Cause.INCOMPLETE: analysis.usable_shares < MIN_USABLE_SHARE,
         Cause.SATURATED: analysis.saturated_shares > MAX_SATURATED_SHARE,
         Cause.BANDWIDTH: has_low_sample_rate | (deviations[:, ROLLOFF_INDEX] < -1),
         Cause.LEVEL: np.abs(deviations[:, LEVEL_INDEX]) > 1,
-        Cause.UNFAMILIAR: is_unfamiliar,
+        Cause.UNFAMILIAR: np.square(deviations[:, SHAPE_START:]).mean(1) > 1,
+        Cause.MASKED: is_masked,
     }
     causes = np.array(list(findings), np.uint8) @ np.array(list(findings.values()), np.uint8)
     return Assessment(scores, is_leak, causes)

@@ -18,7 +18,10 @@ _EXPLANATIONS = {
     Cause.BANDWIDTH: "their highest band is weak, as with a sample rate below the model's {rate_hz:.0f} Hz",
     Cause.LEVEL: "they are far louder or quieter than the trusted clips; check the gain and the sample scale",
     Cause.UNFAMILIAR: "the sound is unlike that of the trusted clips",
+    Cause.MASKED: "a steady noise may hide or imitate a leak",
 }
+# Ordinary clips reach this share of Cause.MASKED, so a warning would accompany every large manifest.
+_ORDINARY_MASKED_SHARE = 0.01
 
 
 def assess_files(
@@ -45,9 +48,11 @@ def format_columns(result: Assessment) -> dict[str, Sequence[object]]:
 
 
 def describe_uncertain_clips(model: Model, result: Assessment, paths: Sequence[Path | None]) -> list[str]:
-    """Return one warning for each Cause that is some clip's first."""
+    """Return one warning for each Cause that is some clip's first, except for an ordinary share of MASKED."""
     rate_hz = 2 * get_band_edges(FINE_BAND_COUNT)[model.settings.scaling.band_count]
     first_causes = result.causes & -result.causes
+    if np.count_nonzero(is_masked := first_causes == Cause.MASKED) <= _ORDINARY_MASKED_SHARE * len(paths):
+        first_causes[is_masked] = 0
     return [
         f"{len(rows)} of {len(paths)} clips (first: {paths[rows[0]] or 'samples'}) are uncertain "
         f"({get_cause_name(cause.value)}): {explanation.format(rate_hz=rate_hz)}"

@@ -48,7 +48,8 @@ typedef enum {
     MASKVOTE_BANDWIDTH = 4,
     MASKVOTE_LEVEL = 8,
     MASKVOTE_UNFAMILIAR = 16,
-    MASKVOTE_CHANGED = 32
+    MASKVOTE_CHANGED = 32,
+    MASKVOTE_MASKED = 64
 } maskvote_cause;
 
 /* The exported model, or a later release of the same cluster. */

@@ -97,7 +97,7 @@ static int find_texture_causes(const float *features, const uint8_t *novelty, bo
     *next = expf(compute_mean(steady, MASKVOTE_USED_BAND_COUNT) / 2.0f);
     for (int index = 0; index < MASKVOTE_TEXTURE_COUNT; index++)
         if (textures[index] > decode_scale(limit_codes[index]))
-            return MASKVOTE_UNFAMILIAR;
+            return MASKVOTE_MASKED;
     return 0;
 }
 
