@@ -3,10 +3,60 @@
 The experiments that this entry names changed code that has since been replaced. They run at f7e13b8 (0.1.0).
 
 The fault tests crash, pause and cut off honest nodes. They have no node that stays connected and misbehaves, no file that is
-intact and wrong, and no user with odd input. Four reviews looked for such cases.
+intact and wrong, and no user with odd input. Five reviews looked for such cases.
 The second also read the standards' texts, ran the product on its own scenarios and recordings, and read the speed work since 03132be.
 The third read the ONNX and C generators, `learning/`, the rest of `simulation/` apart from the signal families and process start-up,
 and the changes from 33a6f2c to 16a5744. It also checked the changed fault tests.
+
+## Bugs of the fifth review
+
+It read what the fourth had left out (the C filters, FFT, statistics and vote, the ONNX graph builder, the vector generators and both
+convergence checks), the libraries' texts, and the later changes to the cluster, the sensor and the alarm rule. Each test failed before its fix.
+
+| Found by | Bug | Fix | Test |
+|---|---|---|---|
+| flipping bits | A flipped bit in a row's key made `get` return nothing for the true key, as if a promise or format number had never been written: 50 of 13,637 flips. The scrubber reported only the wrong key. The earlier test had accepted any report. | A row whose checksum fits a key one bit away stops the node, like a damaged page. The whole store is verified when it opens | `runtime/test_damage.py` |
+| flipping bits | A damaged `root.crt` loaded, and the authority would have copied it into new bundles: 1,785 of 9,944 flips. | Its own signature is verified | `runtime/test_credentials.py` |
+| flipping bits | `InvalidVersion`, `InternalError`, `UnsupportedAlgorithm` and `ssl.SSLError` are no `ValueError`, and gave tracebacks. | One tuple of errors for every reader | `runtime/test_credentials.py` |
+| reading | The rule that defers alarms after a new release also ended every open alarm with scores up to 2 above the threshold. | It ends none | `field/test_alarm_rules.py` |
+
+Rewriting the damaged key would keep the node running, but could bring back a row that was deleted while it was hidden. Several flipped
+bits in one key still look like a damaged value. SQLite reads a damaged WAL as an earlier commit, which a node treats like an old disk.
+
+The C code and the generators had no fault. `export/test_sanitizers.py` runs 64 degenerate clips and a vote under the sanitizers, for three networks.
+
+### Fault tests compared with release 0.1.0
+
+| Change | Result |
+|---|---|
+| CI ran 125 schedules per core | 4,000 again. At 0.8 s each, they take about half an hour on 2 cores |
+| Three removed guards had moved from random schedules to directed scenarios | They are in both. Seeds 1, 36 and 57 caught them |
+| Two district-loss tests got a larger fleet | P4 rightly delays the original fleet's round: it stalls without a violation. That fleet is a test again, with an outage that ends |
+| The table-growth test allows 0 or 1 release row | A new test publishes three releases, and catches a planted row per release |
+| Two restore tests were replaced | The new ones catch a reused release number, and a dropped release job |
+| The multi-machine checker exempted the rounds that a restore discards | **Weaker:** it passed a vote that was both counted and lost before the restore. Now only later outcomes are exempt |
+| It judges a saved vote by the deadline | Right for the early first pass. It no longer checks that votes count if they are saved after a pause has passed the deadline |
+| Its final wait was longer | No check changed. The delivery deadline and the longest sleep have their own |
+| The tiers' trust was compared in the first round only | **Weaker:** a gateway without the drift probe passed all 100 aggregation tests. A new test catches it |
+| The slow-backhaul tests lost their second pass when small rounds began to skip it | They run with one pass and with two |
+| The forged-sleep tests were restored | As strict as before |
+| The plan's test allows 8.5 hours | It stands: the plan takes 8.3 hours, which misses the goal of 8 |
+
+### Texts
+
+| Opened | Result |
+|---|---|
+| RFC 7252, 5.8 and 5.9 | 2.05 is meant for GET only. The protocol page now lists that difference |
+| RFC 7959, 2.3 to 2.5; RFC 8613, 5.4 to 7.4 | No new difference |
+| Draft 14 of RFC 9175, 2.2 to 2.4; the RFC itself was not available | A client repeats its request after a 4.01 with Echo, so the challenge belongs in the payload |
+| SQLite 3.40: `quick_check`, valid WAL frames, varints, POSIX locks | `quick_check` finds a damaged key only if it is out of order |
+| Manual pages: `fsync`, `syncfs`, `rename`, `IP_PKTINFO`, `ipv6` | As used. Before Linux 5.8, `syncfs` reports no write errors; outputs of over 256 files rely on it |
+| Python 3.11: `SSLObject`, `pause_reading`, the loop's exception context, `csv`; uvloop's callback handles | As used |
+| ONNX opset 18: the schemas of Range, DFT, TopK, Compress, ReduceMean, CumSum and Cast | As used, and defined for float64 |
+| aiohttp's `Request.read`, soundfile's `read`, prometheus_client's content type | As used |
+
+Not opened: RFC 5280, RFC 8446, RFC 4180, the Prometheus format's specification, and the manuals of `cryptography` and libsndfile.
+The exceptions of `cryptography` were found by running it.
 
 ## Bugs of the fourth review
 
@@ -39,8 +89,6 @@ release and advised `rollback`. That bypassed the gate.
 Seen by reading, and left:
 
 - Labels are unsigned, so forged ones last until the sensor meets that gateway's next key or gets a bundle without it.
-- A sensor whose recorder deletes clips keeps the previous release's scores for those nights, which can look like drift.
-- `consensus/log.py` has 425 lines, but one job: it routes events to the acceptor, the proposer and the election.
 
 ## Bugs of the third review
 

@@ -1,5 +1,8 @@
 """One round with a large district behind throttled backhauls, with the default timeouts."""
 
+import pytest
+
+from maskvote.cloud.collection import Collection
 from maskvote.protocol.backhaul_messages import VoteInventory
 from maskvote.protocol.votes import VoteStatus
 from tests.simulation.deterministic.throttled_cluster import ROUND_PERIOD_S, create_throttled_cluster
@@ -7,6 +10,13 @@ from tests.simulation.deterministic.throttled_cluster import ROUND_PERIOD_S, cre
 DISTRICT_SIZES = (200, 8, 8, 8, 8)
 SLOW_BIT_RATE, FAST_BIT_RATE = 20e3, 100e6
 LARGEST_SUMMARY_S = 19.7  # 200 votes with their ranks and the segments' headers, at SLOW_BIT_RATE
+
+
+@pytest.fixture(autouse=True, params=[1, 2])
+def set_pass_count(request, monkeypatch):
+    """These rounds reveal every vote and need one pass. A round above the rule's sample_size needs two."""
+    if request.param == 2:
+        monkeypatch.setattr(Collection, "_tally_summaries", Collection._request_tallies)
 
 
 def run_until_deadline(monkeypatch, bit_rates, burst_lead_s, district_sizes=DISTRICT_SIZES):
