@@ -75,7 +75,9 @@ def test_an_alarm_is_false_if_it_ends_without_a_repair_or_a_crew_finds_nothing(h
 
 
 def derive_threshold(bins, setting=1, current_bin=nights.THRESHOLD_BIN):
-    return derive_operating_point(create_history(bins), LEAK_BINS, setting, current_bin).threshold_bin
+    return derive_operating_point(
+        create_history(bins), LEAK_BINS, setting, AlarmRule(current_bin, 3)
+    ).rule.threshold_bin
 
 
 @pytest.mark.parametrize("offset", [0, 10])
@@ -91,8 +93,8 @@ def test_the_derived_threshold_meets_the_setting_on_other_sensors(setting, offse
 def test_loud_forged_alarms_are_reported_but_do_not_move_the_threshold(forged_bin):
     bins = draw_bins(4, 5000) + 10
     honest_bin, bins[:500, 4:10] = derive_threshold(bins), forged_bin
-    point = derive_operating_point(create_history(bins), LEAK_BINS, 1, nights.THRESHOLD_BIN)
-    assert abs(point.threshold_bin - honest_bin) <= 1 and point.estimated_per_1000 > 5
+    point = derive_operating_point(create_history(bins), LEAK_BINS, 1, nights.DEFAULT_RULE)
+    assert abs(point.rule.threshold_bin - honest_bin) <= 1 and point.estimated_per_1000 > 5
 
 
 def test_plausible_forged_alarms_cannot_raise_the_threshold_above_most_trusted_leaks():
@@ -101,16 +103,21 @@ def test_plausible_forged_alarms_cannot_raise_the_threshold_above_most_trusted_l
     assert np.mean(derive_threshold(bins) < LEAK_BINS) >= 0.85
 
 
+def test_lying_sensors_cannot_raise_the_threshold_above_most_trusted_leaks():
+    bins = draw_bins(4, 5000)
+    bins[:500, 4:10] = 255
+    point = derive_operating_point(create_history(bins), LEAK_BINS, 1, nights.DEFAULT_RULE)
+    assert point.is_limited and np.mean(point.rule.threshold_bin < LEAK_BINS) >= 0.85
+
+
 def test_a_fleet_that_is_noisy_throughout_may_raise_it_further():
-    bins = draw_bins(4, 10_000)
-    bins[:, 4:10] = 129 + np.random.default_rng(4).exponential(10, (10_000, 1))
-    assert np.mean(derive_threshold(bins, 0.01) < LEAK_BINS) == pytest.approx(0.4, abs=0.02)
+    point = derive_operating_point(create_history(draw_bins(4, 5000) + 30), LEAK_BINS, 1, nights.DEFAULT_RULE)
+    assert 0.7 <= np.mean(point.rule.threshold_bin < LEAK_BINS) < 0.75
 
 
-def test_no_rule_hides_a_leak_that_is_clearly_heard_for_two_weeks():
-    expected = [AlarmState.CLEAR] * 13 + [AlarmState.LEAK] * 7 + [AlarmState.CLEAR] * 2
-    assert list_states([129] * 19 + [100] * 3, [False] * 22, AlarmRule(255, 3)) == expected
-    assert list_states([145] * 19 + [100] * 3, [False] * 22, AlarmRule(255, 3, 255)) == expected
+def test_no_rule_hides_a_leak_that_the_release_hears_for_two_weeks():
+    states = list_states([129] * 20 + [100] * 2, [False] * 22, AlarmRule(255, 3))
+    assert states == [AlarmState.CLEAR] * 13 + [AlarmState.LEAK] * 7 + [AlarmState.CLEAR] * 2
 
 
 @pytest.mark.parametrize(("score_bin", "night_count"), [(161, 3), (158, 7), (145, 11), (129, 14)])
@@ -122,11 +129,14 @@ def test_a_fainter_leak_needs_more_nights_and_its_alarm_lasts(score_bin, night_c
 
 
 def test_a_small_fleet_keeps_its_rule():
-    assert derive_operating_point(create_history(draw_bins(5, 100)), LEAK_BINS, 1, 128) is None
+    assert (
+        derive_operating_point(create_history(draw_bins(5, 100)), LEAK_BINS, 1, nights.DEFAULT_RULE) is None
+    )
 
 
 def test_a_few_quiet_sensors_lower_the_threshold_only_to_its_limit():
-    assert derive_threshold(draw_bins(5, 20), 1, 190) == 170
+    point = derive_operating_point(create_history(draw_bins(5, 20)), LEAK_BINS, 1, AlarmRule(170, 3))
+    assert point.rule == AlarmRule(135, 3)
 
 
 DISTRICTS = np.repeat([0, 1, 2, 4], [4000, 990, 5, 5])
@@ -149,7 +159,13 @@ def test_a_season_within_the_history_does_not_change_the_threshold():
     bins[:, 5:10] += 24
     history = create_history(bins)
     history.remove_offsets(DISTRICTS, 5, np.uint8([103]))
-    assert abs(derive_operating_point(history, LEAK_BINS, 1, 128).threshold_bin - expected_bin) <= 1
+    assert (
+        abs(
+            derive_operating_point(history, LEAK_BINS, 1, nights.DEFAULT_RULE).rule.threshold_bin
+            - expected_bin
+        )
+        <= 1
+    )
 
 
 def test_a_district_follows_its_own_background_unless_one_leak_could_cause_it():

@@ -162,6 +162,7 @@ def test_the_setting_becomes_a_rule_that_reaches_the_sensors(monkeypatch):
 def test_a_sound_that_all_sensors_hear_shifts_their_rule_and_raises_no_alarm(monkeypatch):
     monkeypatch.setattr(background, "MIN_SENSOR_COUNT", 4)
     monkeypatch.setattr(calibration, "CALIBRATION_INTERVAL_S", 0)
+    monkeypatch.setattr(operating_point, "get_threshold_limits", lambda _: [130, 138])
     field = FieldCluster()
     for sensor in range(4):
         field.hear_margins(sensor, [-2] * 5 + [1.5])
@@ -169,6 +170,7 @@ def test_a_sound_that_all_sensors_hear_shifts_their_rule_and_raises_no_alarm(mon
     for sensor in range(4):
         field.hear_margins(sensor, [-2] * 5 + [1 if sensor else 9] * 3)
     assert [sensor.node.field.alarm_state for sensor in field.sensors] == [1, 0, 0, 0]
+    assert {sensor.node.field._alarms.rule.threshold_bin for sensor in field.sensors} == {138}
 
 
 def test_the_alarms_of_a_new_release_wait_for_its_rule(monkeypatch):
@@ -199,10 +201,10 @@ def test_a_status_omits_the_nights_that_an_earlier_release_has_scored():
         assert list(agent.field.build_status(0, b"", release.number).night_bins) == [112] * (night - 5)
 
 
-def test_a_rule_and_a_policy_without_the_later_fields_still_decode():
+def test_a_policy_without_offsets_still_decodes():
     stored = msgspec.msgpack.encode({"false_alarms_per_1000": 1.0, "rule": [140, 2]})
     policy = msgspec.msgpack.decode(stored, type=tables.AlarmPolicy)
-    assert (policy.rule, policy.offsets) == (field_messages.AlarmRule(140, 2, 128), {})
+    assert (policy.rule, policy.offsets) == (field_messages.AlarmRule(140, 2), {})
 
 
 def test_alarms_evaluation_and_silence():

@@ -12,12 +12,12 @@ from maskvote.protocol.field_messages import MAX_RULE_NIGHT_COUNT, NIGHT_LENGTH_
 BINS_PER_SCORE_UNIT = 8
 THRESHOLD_BIN = 128  # the highest bin of a score that the release does not call a leak
 QUIET_NIGHT_COUNT = 2  # consecutive quiet nights that end an alarm
-# So many nights above MAX_BACKSTOP_BIN start an alarm under any rule, so a forged one only delays it.
-BACKSTOP_NIGHT_COUNT, MAX_BACKSTOP_BIN = 14, THRESHOLD_BIN + 2 * BINS_PER_SCORE_UNIT
+# So many nights that the release calls a leak start an alarm under any rule, so a forged one only delays it.
+BACKSTOP_NIGHT_COUNT = 14
 # Applies until the fleet has reported enough nights for the cloud to derive a rule.
 DEFAULT_RULE = AlarmRule(THRESHOLD_BIN, MAX_RULE_NIGHT_COUNT)
 # Defers the start and end of leak alarms while the scores of a release are unknown, until a rule is derived.
-DEFERRING_RULE = AlarmRule(255, MAX_RULE_NIGHT_COUNT, MAX_BACKSTOP_BIN)
+DEFERRING_RULE = AlarmRule(254, MAX_RULE_NIGHT_COUNT)
 
 
 class Night(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -58,8 +58,7 @@ def summarize_nights(
 
 def shift_rule(rule: AlarmRule, offset: int) -> AlarmRule:
     """Return the rule of a district whose scores lie `offset` bins higher."""
-    backstop_bin = min(rule.backstop_bin + max(offset, 0), MAX_BACKSTOP_BIN)
-    return AlarmRule(min(max(rule.threshold_bin + offset, 0), 255), rule.night_count, backstop_bin)
+    return AlarmRule(min(max(rule.threshold_bin + offset, 0), 255), rule.night_count)
 
 
 def compute_run_threshold(rule: AlarmRule, night_count: int) -> int:
@@ -67,7 +66,7 @@ def compute_run_threshold(rule: AlarmRule, night_count: int) -> int:
 
     Few other sounds last as long as a leak, so a fainter one suffices with each further night.
     """
-    drop = max(0, rule.threshold_bin - min(rule.backstop_bin, MAX_BACKSTOP_BIN))
+    drop = max(0, rule.threshold_bin - THRESHOLD_BIN)
     extra_count = min(night_count, BACKSTOP_NIGHT_COUNT) - rule.night_count
     return rule.threshold_bin - drop * extra_count**2 // (BACKSTOP_NIGHT_COUNT - rule.night_count) ** 2
 
@@ -84,13 +83,13 @@ def find_alarm_change(
         return list(takewhile(condition, reversed(nights)))
 
     def is_quiet(night: Night) -> bool:
-        return night.score_bin <= quiet_bin and not night.is_uncertain
+        return night.score_bin <= rule.threshold_bin and not night.is_uncertain
 
-    quiet_bin = rule.threshold_bin
     if state is AlarmState.LEAK:
         if rule == DEFERRING_RULE:  # Its thresholds would make a faint leak seem quiet.
             return None
-        quiet_bin = compute_run_threshold(rule, BACKSTOP_NIGHT_COUNT)
+        if nights and nights[-1].score_bin > THRESHOLD_BIN:
+            return None
     else:
         certain_nights = list_latest_run(lambda night: not night.is_uncertain)
         lowest_bins = list(accumulate((night.score_bin for night in certain_nights), min))

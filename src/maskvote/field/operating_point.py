@@ -13,18 +13,18 @@ from numpy.typing import NDArray
 
 from maskvote.field.background import compute_offsets
 from maskvote.field.nights import BINS_PER_SCORE_UNIT, QUIET_NIGHT_COUNT, THRESHOLD_BIN
-from maskvote.protocol.field_messages import MAX_RULE_NIGHT_COUNT, STATUS_NIGHT_COUNT, LabelValue
+from maskvote.protocol.field_messages import MAX_RULE_NIGHT_COUNT, STATUS_NIGHT_COUNT, AlarmRule, LabelValue
 
 DEFAULT_FALSE_ALARMS_PER_1000 = 0.1  # sensors and night: 20 a night from 200,000 sensors
 BIN_COUNT = 256
 MIN_THRESHOLD_BIN = THRESHOLD_BIN - 2 * BINS_PER_SCORE_UNIT
-KEPT_LEAK_SHARE = 0.4  # of the trusted leak clips stay above the threshold, whatever the sensors report
+# Of the trusted leak clips that the release detects, the first share stays above the threshold. It may fall
+# to the second only at scores that MIN_SUPPORT_SHARE of the sensors reach: more than can be lying.
+KEPT_LEAK_SHARES = 0.9, 0.7
+MIN_SUPPORT_SHARE = 0.16
 # Scores are log odds, so sounds without a leak get about e times rarer with each unit above 0. The envelope
 # allows a slower decay, over TAIL_LENGTH, from each band of BAND_WIDTH bins to all higher ones.
 TAIL_LENGTH, BAND_WIDTH = 1.25 * BINS_PER_SCORE_UNIT, BINS_PER_SCORE_UNIT // 2
-# The threshold stays near the score that SUPPORT_SHARE of the sensors reach, which is more than can be lying:
-# at it for a setting of SUPPORTED_PER_1000, and EXTRAPOLATION_LENGTH above for each factor e below that.
-SUPPORT_SHARE, SUPPORTED_PER_1000, EXTRAPOLATION_LENGTH = 0.25, 2.5, 0.8 * BINS_PER_SCORE_UNIT
 MIN_EXPECTED_ALARM_COUNT = 5  # at the set rate, for the reports to tell one rule from another
 EDGE_NIGHT_COUNT = 2 * QUIET_NIGHT_COUNT + MAX_RULE_NIGHT_COUNT - 1  # of a status, on which no peak starts
 RATE_TOLERANCE = 2.0  # The operator is told if the reported rate exceeds the setting by this factor.
@@ -34,10 +34,11 @@ Counts = NDArray[np.float64]
 
 
 class OperatingPoint(NamedTuple):
-    """`threshold_bin` applies at an offset of 0. `estimated_per_1000` counts implausible peaks too."""
+    """`rule` applies at an offset of 0. `is_limited`: the estimate, which counts all peaks, is too high."""
 
-    threshold_bin: int
+    rule: AlarmRule
     estimated_per_1000: float
+    is_limited: bool
 
 
 class NightHistory:
@@ -70,15 +71,10 @@ class NightHistory:
         night_counts = np.count_nonzero(self._bins, axis=0)
         return int(np.maximum(night_counts - EDGE_NIGHT_COUNT, 0).sum())
 
-    def extrapolate_limit(self, false_alarms_per_1000: float) -> int:
-        """Return the highest threshold that most sensors' nights make plausible at this rate."""
-        night_counts = np.count_nonzero(self._bins, axis=0)
-        if not night_counts.any():
-            return THRESHOLD_BIN
-        reached_bin = np.quantile((self._levels * (self._bins > 0)).max(axis=0), 1 - SUPPORT_SHARE)
-        history_margin = TAIL_LENGTH * math.log(STATUS_NIGHT_COUNT / max(1.0, float(np.median(night_counts))))
-        rate_margin = EXTRAPOLATION_LENGTH * math.log(SUPPORTED_PER_1000 / false_alarms_per_1000)
-        return max(THRESHOLD_BIN, round(min(float(reached_bin) + history_margin + rate_margin, BIN_COUNT)))
+    def get_supported_bin(self) -> int:
+        """Return the highest bin that MIN_SUPPORT_SHARE of the sensors have reached in any night."""
+        highest_bins = (self._levels * (self._bins > 0)).max(axis=0)
+        return int(np.quantile(highest_bins, 1 - MIN_SUPPORT_SHARE, method="lower")) if self._bins.size else 0
 
     def count_peaks(self) -> Counts:
         """Return the number of sensors whose peak is in each bin."""
@@ -87,8 +83,10 @@ class NightHistory:
         held = _reduce_runs(np.minimum, lows, MAX_RULE_NIGHT_COUNT)
         labels = _reduce_runs(np.maximum, self._labels.astype(np.int16), MAX_RULE_NIGHT_COUNT)
         quiet, peaks = _reduce_runs(np.maximum, highs, QUIET_NIGHT_COUNT), np.zeros(held.shape[1], np.int16)
+        # A sound has ended at a score that is no leak's, or that is usual in this fleet.
+        usual_bin = max(THRESHOLD_BIN, int(np.quantile(lows[-1], 0.75))) if lows.size else THRESHOLD_BIN
         for start in range(QUIET_NIGHT_COUNT, len(held)):
-            quiet_bins = np.minimum(held[start] - 1, THRESHOLD_BIN)
+            quiet_bins = np.minimum(held[start] - 1, usual_bin)
             has_started = (quiet[: start - QUIET_NIGHT_COUNT + 1] <= quiet_bins).any(axis=0)
             has_ended = (quiet[start + MAX_RULE_NIGHT_COUNT :] <= quiet_bins).any(axis=0)
             is_false = has_started & (has_ended | (labels[start] == LabelValue.NO_LEAK))
@@ -118,18 +116,21 @@ def can_resolve_rate(sensor_count: int, false_alarms_per_1000: float) -> bool:
     return false_alarms_per_1000 * sensor_nights / 1000 >= MIN_EXPECTED_ALARM_COUNT
 
 
-def get_threshold_limit(trusted_leak_bins: Bins) -> int:
-    if not len(trusted_leak_bins):
-        return THRESHOLD_BIN
-    return max(THRESHOLD_BIN, int(np.quantile(trusted_leak_bins, 1 - KEPT_LEAK_SHARE)) - 1)
+def get_threshold_limits(trusted_leak_bins: Bins) -> list[int]:
+    """Return the highest threshold for each of KEPT_LEAK_SHARES."""
+    detected = np.sort(trusted_leak_bins[trusted_leak_bins > THRESHOLD_BIN])
+    if not len(detected):
+        return [THRESHOLD_BIN] * len(KEPT_LEAK_SHARES)
+    return [int(detected[int((1 - share) * len(detected))]) - 1 for share in KEPT_LEAK_SHARES]
 
 
 def derive_operating_point(
-    history: NightHistory, trusted_leak_bins: Bins, false_alarms_per_1000: float, current_bin: int
+    history: NightHistory, trusted_leak_bins: Bins, false_alarms_per_1000: float, current: AlarmRule
 ) -> OperatingPoint | None:
     """Return the lowest threshold that meets the set rate, or None if the reports cannot tell."""
-    limit_bin = get_threshold_limit(trusted_leak_bins)
-    plausible_bin = history.extrapolate_limit(false_alarms_per_1000)
+    lowest_limit, highest_limit = get_threshold_limits(trusted_leak_bins)
+    limit_bin = min(max(lowest_limit, history.get_supported_bin()), highest_limit)
+    current_bin = current.threshold_bin
     peak_counts, sensor_nights = history.count_peaks(), history.count_sensor_nights()
     allowed_count, lowest_bin = false_alarms_per_1000 * sensor_nights / 1000, MIN_THRESHOLD_BIN
     plausible_counts = limit_to_envelope(peak_counts)
@@ -139,12 +140,12 @@ def derive_operating_point(
         if current_bin <= limit_bin and alarm_counts[current_bin] < MIN_EXPECTED_ALARM_COUNT:
             return None
         allowed_count, lowest_bin = max(allowed_count, 1), current_bin
-    limit_bin = min(limit_bin, max(plausible_bin, lowest_bin))
     threshold_bin = next(
         (index for index in range(lowest_bin, limit_bin) if alarm_counts[index] <= allowed_count), limit_bin
     )
-    reported_count = float(peak_counts[threshold_bin + 1 :].sum())
-    return OperatingPoint(threshold_bin, 1000 * reported_count / max(1, sensor_nights))
+    rate = 1000 * float(peak_counts[threshold_bin + 1 :].sum()) / max(1, sensor_nights)
+    rule = AlarmRule(threshold_bin, MAX_RULE_NIGHT_COUNT)
+    return OperatingPoint(rule, rate, rate > RATE_TOLERANCE * false_alarms_per_1000)
 
 
 def _reduce_runs(function: np.ufunc, values: NDArray[np.int16], length: int) -> NDArray[np.int16]:

@@ -12,7 +12,6 @@ from maskvote.protocol.varints import PayloadReader, encode_signed_varint, encod
 NIGHT_LENGTH_S = 86400
 STATUS_NIGHT_COUNT = 16
 MAX_RULE_NIGHT_COUNT = 3
-RULE_SIZE_BYTES = 3
 MAX_PENDING_ALARM_COUNT = 8  # per sensor
 MAX_TIME_S = 2**32 - 1
 MAX_SENSOR_LABEL_COUNT = 4096
@@ -53,14 +52,10 @@ class LabelDelivery(msgspec.Struct, frozen=True):
 
 
 class AlarmRule(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """An alarm starts after `night_count` consecutive nights with a score bin above `threshold_bin`.
-
-    For longer runs of nights, the threshold falls to `backstop_bin`.
-    """
+    """An alarm starts after `night_count` consecutive nights with a score bin above `threshold_bin`."""
 
     threshold_bin: Annotated[int, msgspec.Meta(ge=0, le=255)]
     night_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_RULE_NIGHT_COUNT)]
-    backstop_bin: Annotated[int, msgspec.Meta(ge=0, le=255)] = 128
 
 
 class AlarmMark(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -125,15 +120,13 @@ def decode_labels(data: bytes) -> LabelDelivery:
 
 
 def encode_rule(rule: AlarmRule) -> bytes:
-    return bytes([rule.threshold_bin, rule.night_count, rule.backstop_bin])
+    return bytes([rule.threshold_bin, rule.night_count])
 
 
 def decode_rule(data: bytes) -> AlarmRule:
-    if len(data) != RULE_SIZE_BYTES or not 1 <= data[1] <= MAX_RULE_NIGHT_COUNT:
-        raise ValueError(
-            f"alarm rule {data[:4].hex()} is not a bin, 1 to {MAX_RULE_NIGHT_COUNT} nights and a bin"
-        )
-    return AlarmRule(*data)
+    if len(data) != 2 or not 1 <= data[1] <= MAX_RULE_NIGHT_COUNT:
+        raise ValueError(f"alarm rule {data[:3].hex()} is not a bin and 1 to {MAX_RULE_NIGHT_COUNT} nights")
+    return AlarmRule(data[0], data[1])
 
 
 def encode_mark(mark: AlarmMark) -> bytes:
@@ -161,7 +154,7 @@ def encode_status(status: Status) -> bytes:
 
 def decode_status(data: bytes) -> Status:
     reader, events = PayloadReader(data), []
-    rule, mark = decode_rule(reader.read_bytes(RULE_SIZE_BYTES)), _read_mark(reader)
+    rule, mark = decode_rule(reader.read_bytes(2)), _read_mark(reader)
     *evaluation, night_age, uncertain_nights, night_count = (reader.read_varint(16) for _ in range(7))
     night_bins = reader.read_bytes(night_count)
     while not reader.is_at_end:

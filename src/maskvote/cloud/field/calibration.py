@@ -46,20 +46,23 @@ def derive_policy(
     history = operating_point.NightHistory(statuses["night_bins"], is_uncertain, label_values)
     bins = compute_score_bins(predict_clips(model, trusted.features)[0], model.publication.threshold)
     offsets = history.remove_offsets(districts, district_count, bins[~trusted.labels])
-    stable = {
-        index: _apply_deadband(policy.offsets.get(index, 0), value) for index, value in enumerate(offsets)
-    }
-    policy = replace(policy, offsets=stable, release_number=model.version)
     leak_bins, threshold_bin = bins[trusted.labels], policy.rule.threshold_bin
-    if point := operating_point.derive_operating_point(history, leak_bins, setting, threshold_bin):
-        is_limited = point.estimated_per_1000 > operating_point.RATE_TOLERANCE * setting
+    lowest_limit, highest_limit = operating_point.get_threshold_limits(leak_bins)
+    if point := operating_point.derive_operating_point(history, leak_bins, setting, policy.rule):
         estimate = float(f"{point.estimated_per_1000:.2g}")
-        threshold_bin = _apply_deadband(threshold_bin, point.threshold_bin)
-        policy = replace(policy, estimated_per_1000=estimate, note=LIMIT_NOTE if is_limited else "")
+        policy = replace(policy, estimated_per_1000=estimate, note=LIMIT_NOTE if point.is_limited else "")
+        threshold_bin = point.rule.threshold_bin
     elif policy.estimated_per_1000 is None and operating_point.can_resolve_rate(len(statuses) // 2, setting):
-        # Half of a status's nights will suffice for this fleet. Until then, it has the strictest rule.
-        threshold_bin = operating_point.get_threshold_limit(leak_bins)
-    return replace(policy, rule=replace(DEFAULT_RULE, threshold_bin=threshold_bin))
+        # Half of a status's nights will suffice for this fleet. Until then, it has a strict rule.
+        threshold_bin = lowest_limit
+    if threshold_bin < lowest_limit:
+        threshold_bin = _apply_deadband(policy.rule.threshold_bin, threshold_bin)
+    limited_offsets = {
+        index: min(_apply_deadband(policy.offsets.get(index, 0), offset), highest_limit - threshold_bin)
+        for index, offset in enumerate(offsets)
+    }
+    rule = replace(DEFAULT_RULE, threshold_bin=threshold_bin)
+    return replace(policy, rule=rule, offsets=limited_offsets, release_number=model.version)
 
 
 def _apply_deadband(held: int, derived: int) -> int:
