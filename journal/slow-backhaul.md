@@ -78,3 +78,44 @@ The machine was busy, so the last row is the best estimate: about 3% more gatewa
 A burst cannot be `saved` within `replication_timeout_s`: the line copies 10 votes a second, and announces 300. The load test's
 sensors resend within seconds, mostly before the announcement arrives. A roster bitmap would be 40 times smaller, but has no checksums,
 and deployed sensors resend minutes later.
+
+## A small fleet, where every vote is revealed
+
+**Problem.** A scenario with districts of 120, 80 and 55 sensors, all invited, took 80 s a round at 20 kbit/s, against 38 s in 0.1.0: 55 minutes for
+its 40 rounds. The guesses were hedged requests, copies to followers and relays. A trace of every message showed **none of them**. A vote has grown
+from 228 to 582 bytes, and crosses the line twice.
+
+| Largest gateway, about 107 votes | Before, kB a round | After | Seconds after | Needed because |
+|---|---|---|---|---|
+| Vote copies, up | 64 | 64 | 26, before the deadline | `saved` means two disks |
+| First pass, up | 63 | 63 | 25 | Below 1,280 invited sensors the rule sees every vote |
+| Probes, down | 17.3 | 0 | | |
+| Tally, up | 4.8 | 0 | | |
+| Deltas for sensors, down | 2.7 in round 4, growing to 8 deltas | 0 | | |
+| Version, down | 2.4 | 2.4 | 1 | |
+
+If the first pass reveals every vote, the audit replaces each tally by the cloud's own sum, so the second pass carried no information. On a slow
+backhaul the leader now computes the tallies (`aggregation/revealed_tallies.py`), with identical versions. The time from the deadline to the version fell
+from about 36 s to 26.6 s, against a roofline of 26.2 s for this design. That is still above 0.1.0's 21.9 s, and the 156 kB a round above its 98 kB.
+
+| Other option | Verdict |
+|---|---|
+| Send each vote to the cloud as it arrives | Not built. The latency would be about 2 s, with the same bytes |
+| Count the cloud's copy as the second one | Not built. It halves the bytes, but needs a durable vote store on the leader and a new failover argument |
+| Repeat the whole update as soon as a slow line is free, to measure its rate | Failed. A gateway's unrelated `GatewayState` confirmed it after 0.8 s, the line counted as fast, and a round with a large district did not commit in its period. Instead, a level diff that takes 0.5 to 1 s no longer overturns a slow result |
+
+### Skipping idle time in the simulator
+
+Since the line's roofline is 50 s a round, the simulator skips the time in which every process sleeps (`simulation/cluster/network_clock.py`). The relay
+and the nodes' timers share one clock, which jumps to the next transmission's end or the next timer. Running the line faster by a factor was rejected,
+because it would multiply every computation's time too. A fault's `duration_s` is in wall-clock seconds, so nothing is skipped while it lasts.
+
+Six rounds of that scenario, with a gateway killed in round 5; one run each, on a machine that was oversubscribed 6 to 10 times:
+
+| | Wall time, s | Commit latency by round, s |
+|---|---|---|
+| 0.1.0 | 242 | 21.9, 21.3, 22.5, 21.9, 32.0, 21.8 |
+| `real_time = true` | 582 | 29.1, 25.8, 26.9, 27.3, 50.7, 26.5 |
+| Default | 89 | 28.8, 25.8, 26.8, 27.0, 50.7, 26.3 |
+
+The last two have the same masks. All 40 rounds took 253 and 417 s on that machine, and about 100 CPU seconds in the nodes and sensors.
