@@ -32,6 +32,21 @@ Gateways send them to all three cloud nodes, paced by the round trip. Sending on
 
 ## Measurements
 
+With the [second design](operating-point.md#the-second-design) of the alarm rule, before its backstop and limits were restored
+(`python -m benchmarks.field.nights`, setting 1):
+
+| | Seed 911 | 911, 10% lying loudly | 913 | 912, no survey after the alert |
+|---|---|---|---|---|
+| False alarms per 1,000, old; new season | 1.3; 0.9 | 1.1; 0.9 | 0.7; 1.2 | 0.7; 1.8 |
+| Leaks found in 3 nights | 43 of 53 | 35 of 45 | 55 of 67 | 41 of 51 |
+| Accuracy in the new season, before; after retraining | 83.8; 89.1 | 83.1; 88.2 | 79.1; 84.6 | 80.8; 82.4 |
+
+Retraining needs no-leak labels of the new season. Under the first design, crews brought them back from its false alarms, and liars
+cut the gain by suppressing those. Now the rule suppresses them itself, so the benchmark's crews survey 5% of the sensors after the alert:
+about as many visits as those false alarms took. The gain is still lower than before.
+
+### The first design
+
 All use synthetic sounds, one clip a night, and the setting 1. `python -m benchmarks.field.nights --seed N` runs 2,000 sensors for
 30 nights on real nodes, with 15 kills or disk wipes. The season changes on night 21, and the fleet then retrains.
 
@@ -42,7 +57,7 @@ All use synthetic sounds, one clip a night, and the setting 1. `python -m benchm
 | Accuracy in the new season, before; after retraining | 78.8; 87.2 | 73.9; 87.4 | 79.2; 88.6 | 77.0; 78.2 |
 
 Each run alerted on night 21 and lost no acknowledged label or alarm. Status added 0.025 s of radio a day.
-`python -m benchmarks.field.operating_point MODEL --sensors 10000` follows 396 leaks without a cluster:
+An offline replay of 10,000 sensors followed 396 leaks without a cluster:
 
 | Signal family | False; uncertain alarms per 1,000 | Leaks found in 3; 14 nights | With 10% lying |
 |---|---|---|---|

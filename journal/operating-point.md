@@ -8,7 +8,7 @@ At 5% false positives per clip, 200,000 sensors raise 10,000 false alarms a nigh
 The signal families draw each clip independently, which makes any rule over several nights look perfect. The benchmark therefore
 keeps a background for 2 nights on average, and a leak's sound for good. That persistence is an assumption.
 
-The next three sections describe the first design. [The second](#the-second-design) replaced its limit and its rules of 1 or 2 nights.
+The next three sections describe the first design. [The second](#the-second-design) keeps its limit and backstop, and replaces its estimate and its rules of 1 or 2 nights.
 
 ## Estimating the rate
 
@@ -101,16 +101,29 @@ tail that it accepts. Each cell has the false alarms without liars, and the thre
 |---|---|---|
 | The first limit, from the trusted leaks | 0.11; 70, 67, 67% | **1.08**; 70, 53, 53% |
 | Extrapolate from the score that a quarter of the sensors reach, and ignore the tail | **0.03**; 65, 61, 61% | **0.28**; 48, 39, 39% |
-| Envelope: the count in each band of scores bounds all higher bands | 0.12; 70, 74, 39% | 0.19; 39, 46, 28% |
+| Envelope: the count in each band of scores bounds all higher bands; 40% of the trusted leaks are kept | 0.12; 70, 74, 39% | 0.19; 39, 46, 28% |
 | Envelope, limited by the loudest trusted no-leak clip | 0.12; 70, 74, 66% | 0.19; 39, 46, 30% |
-| **Envelope, limited by the extrapolation** | 0.12; 70, 74, 57% | 0.20; 40, 46, 30% |
+| Envelope, limited by the extrapolation | 0.12; 70, 74, 57% | 0.20; 40, 46, 30% |
 
 The extrapolation alone gave 0.16 on `builtin` at a setting of 1. The fourth design rests on one clip: the two families' trusted clips
 have the same 99th percentile (1.9 and 1.8), though they need thresholds of 1.9 and 4.5.
 
+**The choice** is the envelope under the first limit. The last row was built first, with a backstop that followed the season by up to 2. It
+gave up two guarantees: that 70% of the trusted leaks pass the threshold, and that no forged rule hides a faint leak. A hidden leak
+is worse than a false alarm, so both were restored, and the limit also bounds the offsets. On `builtin` (seed 911, 10,000 sensors, setting 0.1):
+
+| | False alarms, old; new season | Three-night recall, old; new | With imitating liars | 14 nights, new season |
+|---|---|---|---|---|
+| Limited by the extrapolation | 0.11; 0.08 | 76; 50% | 55; 23% | 74% |
+| **The first limit and backstop** | 0.11; 0.22 | 76; 60% | 69; 60% | 86% |
+
+So `field` stays at 1.0 for a setting of 0.1. The fixed backstop can add false alarms from a season's 14th night until the fleet
+retrains; the benchmark covers only three such nights. Liars at 35% of a district raise its offset: under the looser limit its honest sensors found
+63% in three nights, where the whole fleet without liars found 76%. That case was not repeated.
+
 **The roofline.** In 12 nights, 10% of `field`'s sensors hold a score above 0 for three nights, against 2% of `builtin`'s. Liars at 10% of
 a `builtin` fleet can thus report `field`'s whole tail. A rule that tells fleets apart by that tail, and meets the setting on `field`, then picks `field`'s thresholds on
-`builtin`: 2.2 and 4.0 for the settings 1 and 0.1, which cost about 11 and 22 points. On `hydrophone`, whose leaks vary more between nights, imitating liars cost
+`builtin`: 2.2 and 4.0 for the settings 1 and 0.1, which cost about 11 and 22 points. On `hydrophone`, whose leaks vary more between nights, imitating liars under the looser limit cost
 46 points in 3 nights and 7 in 14.
 
 Not built: a memory of months, in which each sensor counts once. Imitating liars need all of their sensors in every window, so it
