@@ -39,6 +39,7 @@ The C code and the generators had no fault. `export/test_sanitizers.py` runs 64 
 | Its final wait was longer | No check changed. The delivery deadline and the longest sleep have their own |
 | The tiers' trust was compared in the first round only | **Weaker:** a gateway without the drift probe passed all 100 aggregation tests. A new test catches it |
 | The slow-backhaul tests lost their second pass when small rounds began to skip it | They run with one pass and with two |
+| The alarm rule's tests had followed a movable backstop and a higher limit on the threshold | **Weaker:** a forged rule could hide a faint leak indefinitely. Both limits and their tests are back |
 | The forged-sleep tests were restored | As strict as before |
 | The plan's test allows 8.5 hours | It stands: the plan takes 8.3 hours, which misses the goal of 8 |
 
@@ -257,6 +258,18 @@ For release 0.2.0, 24 targets ran for at least 600 s each, on one loaded core, a
 `field_reports` and `mask_codec` reached the memory limit, and were continued from their corpus. The leak is in Atheris, which keeps
 the result of each instrumented array comparison: 20,000 comparisons of 10,000 elements added 190 MB. Without Atheris, 4,000 and 1,500
 inputs of these targets added none.
+
+After the fifth review's fixes, 20 targets ran for 600 s each, at low priority on an overloaded machine, and found nothing.
+`certificates`, `store` and `c_decoder` are new. The C decoder also passed 1.3 million mutated codes under the sanitizers.
+`sensor`, `command` and `enrollment` were not rerun, and the field targets ran while the alarm rule had a third byte.
+
+| Target | Inputs | Target | Inputs | Target | Inputs | Target | Inputs |
+|---|---|---|---|---|---|---|---|
+| `c_decoder` | 491,505 | `fleet_files` | 110,343 | `link` | 1,766 | `scenario` | 727,413 |
+| `certificates` | 28,247 | `frames` | 1,392,496 | `lying_gateway` | 346 | `sealed_keys` | 1,865,726 |
+| `config` | 307,279 | `gateway` | 8,234 | `model` | 34,726 | `sensor_messages` | 184,511 |
+| `field_exchange` | 7,646 | `genesis` | 1,475,007 | `oscore_option` | 16,350,839 | `store` | 60,224 |
+| `field_reports` | 13,002 | `label_imports` | 29,249 | `round_parts` | 2,936,523 | `table` | 422,778 |
 
 ## Structure
 
