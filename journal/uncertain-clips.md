@@ -116,3 +116,28 @@ rise of 3 deviations + 1.5 dB in more than half of the bands. With textures, 100
 | **6 + 7.8 dB; after 24 clips** | 1.6, 2.0 | 75, 86 | 85 |
 
 An attacker who raises the sound over hundreds of clips is not marked.
+
+## On an unused seed
+
+    python -m benchmarks.recordings.uncertainty --seeds 911 --families builtin independent_c field hydrophone
+
+`hydrophone` took no part in setting the limits. Percent of a poisoned release's triggered clips whose label is right or
+uncertain, as the mean (worst family):
+
+| Trigger | Format 1 | With textures | On a sensor |
+|---|---|---|---|
+| Ten bands | 31 (8) | 97 (92) | 98 (92) |
+| 9 dB lower | 51 (23) | 89 (82) | 90 (85) |
+| Pulses at 37 Hz | 79 (50) | 95 (93) | 96 (93) |
+| One band | 78 (51) | 92 (84) | 93 (85) |
+| One smooth peak | 82 (70) | 85 (76) | 87 (79) |
+| Smooth, broad noise | 80 (74) | 83 (**74**) | 89 (78) |
+| Reverse: no-leak clips with the weak ten bands | 54 (15) | 56 (14) | 56 (14) |
+| Ordinary clips uncertain | 0.6 (1.0) | 0.6 (0.9) | 0.9 (1.4) |
+| with 2 of 20 districts trusted | 0.8 (1.8) | 1.0 (1.5) | 1.1 (1.5) |
+
+The backdoors themselves remain: with ten bands, only 7 to 65% of the leaks are labelled `leak`. Reverse backdoors are
+hardly marked, because the limits of that label must admit resonant leaks.
+
+A texture first counted as `unfamiliar`. One ordinary clip in 664 then made `predict` warn, so it has its own cause,
+`masked`, which warns only above 1% of the clips.
