@@ -64,7 +64,18 @@ in place of a quarter, attackers who filled half of the least online districts e
 Opposing the drift no longer earns reputation. In an uncovered fleet the drift is the honest signal, so that credit went to the attackers.
 
 **What remains.** If two gateways with a quarter of the sensors attack the very material that the trusted clips lack, nothing says which side is right. Seed 901
-still loses 3 to 5 points there; the plain mean loses 8.4, and an oracle 0.4. A missing material in under a quarter of the districts gets only the floor on its trust.
+still loses 3 to 5 points there; the plain mean loses 8.4, and an oracle 0.4.
+
+**The tuning seeds hid two cases.** Seeds 911 to 913 then showed a cost of up to 2 points on `builtin`, and up to 8 on `independent_a`, where the earlier rule lost
+up to 8.7.
+
+| Cause | Evidence | Why it stands |
+|---|---|---|
+| The missing material is in about a quarter of the fleet or less, so the allowance is small | Its drift is 2 to 4.5, and it keeps 30 to 60% of its weight | A smaller share is one that attackers reach |
+| Its honest votes are outliers | On `independent_a`, their mean score on the fitted probes is 8 to 11. Over two seeds, 9% of the honest sensors and 22% of the districts are listed as suspects | Attackers who never sleep can be the majority of the votes in districts with 27% of the sensors, so a common share of outliers excuses nothing |
+
+Untried: a basis that also spans the votes of the release's synthetic materials; a quantile of each district's scores in place of their mean, which would allow a
+smaller share; and reporting outliers without harm as uncovered.
 
 ## Gateways get a probe from the shared clips
 
