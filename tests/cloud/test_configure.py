@@ -61,6 +61,15 @@ def test_enrollment_beyond_a_gateways_rollout_capacity_is_refused():
     assert cluster.state.next_fleet.sensor_count == 3
 
 
+def test_version_can_adopt_a_district_of_its_own_entry():
+    cluster = Cluster()
+    cluster.run_command(
+        commands.EnrollSensors(["new"], ["east"], (commands.DistrictAssignment("east", 0, 1),)),
+        is_immediate=True,
+    )
+    assert cluster.state.fleet.sensor_count == 4 and cluster.state.version.max_sleep_s > 0
+
+
 def test_new_district_that_respells_another_is_refused():
     cluster = Cluster()
     name = cluster.state.topology.districts[0].name

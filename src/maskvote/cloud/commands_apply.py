@@ -84,7 +84,10 @@ def build_command_change(
     if isinstance(learning, LearningState):
         fleet = next_fleet if isinstance(next_fleet, Fleet) else None
         parameters = next_parameters if isinstance(next_parameters, ClusterParameters) else None
-        version_parts = build_version_change(state, learning, now_s, fleet, parameters=parameters).parts
+        topology = part if isinstance(part := parts.get("topology"), Topology) else None
+        version_parts = build_version_change(
+            state, learning, now_s, fleet, parameters=parameters, topology=topology
+        ).parts
         parts = {**version_parts, **parts, "learning": version_parts["learning"]}
     parts[OPERATIONS_PART] = Operations(
         _update_operators(operations.operators, operator, request.command),

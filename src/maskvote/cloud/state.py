@@ -273,10 +273,11 @@ def build_version_change(
     fleet: Fleet | None = None,
     closes_round: bool = False,
     parameters: ClusterParameters | None = None,
+    topology: Topology | None = None,
 ) -> Change:
     """Return the change that ends the open round and publishes `learning`.
 
-    `fleet` and `parameters` default to the state's next ones.
+    `fleet` and `parameters` default to the state's next ones, and `topology` to its current one.
     With `closes_round`, `learning` is the result of the open round's votes.
     """
     parts: dict[str, object] = {} if fleet is None else {"next_fleet": fleet}
@@ -303,9 +304,9 @@ def build_version_change(
         start_s + (period_s if learning.is_finished else open_round.get_duration_s(period_s)), 3
     )
     build_planner = partial(
-        create_planner, parameters.settings, parameters.radio, fleet, state.topology.districts
+        create_planner, parameters.settings, parameters.radio, fleet, (topology or state.topology).districts
     )
-    if "fleet" in parts or "parameters" in parts:
+    if topology or "fleet" in parts or "parameters" in parts:
         planner = build_planner()
     else:
         planner = state.compute_cached("planner", ["parameters", "fleet", "topology"], build_planner)
