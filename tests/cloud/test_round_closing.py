@@ -161,6 +161,16 @@ def test_healthy_leader_that_sends_heartbeats_is_not_replaced():
     assert max(timeouts_s) > 0 == timeouts_s[-1]
 
 
+def test_heartbeats_start_only_after_the_probes_are_fitted():
+    cluster, sent = start_distant_cluster()
+    commit_rounds(cluster, 1)
+    cluster.leader._coordinator._heartbeats._election_timeout_s = 10.0  # longer than the early pass's lead
+    sent.clear()
+    commit_rounds(cluster, 1)
+    kinds = [type(message) for message in sent]
+    assert kinds.index(TallyRequest) < kinds.index(Heartbeat)
+
+
 def test_leader_that_was_paused_does_not_delay_the_next_failover():
     cluster, _ = start_distant_cluster()
     cluster.backhaul.link_timeout_s = 10.0  # The sessions outlast the pause, and their messages queue.

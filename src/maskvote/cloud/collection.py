@@ -62,8 +62,10 @@ class Collection:
         attempt: int,
         on_stall: Callback,
         on_finish: Callback,
+        on_handover: Callback,
         early_deadline_s: float | None = None,
     ) -> None:
+        self._on_handover = on_handover
         self._host, self._config, self._state, self._publisher = host, config, state, publisher
         self._attempt, self._on_stall, self._on_finish = attempt, on_stall, on_finish
         self._key, self._id = state.round_key, int.from_bytes(host.get_random_bytes(COLLECTION_ID_SIZE_BYTES))
@@ -297,6 +299,8 @@ class Collection:
         if self.is_early and self._publisher.is_redundant():
             self._share_summaries(summaries, compute_probes_hash(first_pass))
         self._request_tallies(first_pass)
+        if self._is_broadcast:
+            self._host.call_after_sync(self._on_handover)
         if self.is_early:
             self._host.record_event("early_pass_ended", round_number=self._key.round_number, has_probes=True)
 

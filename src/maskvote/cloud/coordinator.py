@@ -5,7 +5,7 @@ from typing import Literal
 from maskvote.cloud.assignments import list_gateway_districts
 from maskvote.cloud.collection import Collection
 from maskvote.cloud.handover import Handover, create_handover
-from maskvote.cloud.heartbeats import HeartbeatSender
+from maskvote.cloud.heartbeats import WRITE_DELAY_S, HeartbeatSender
 from maskvote.cloud.publisher import UPDATE_PARTS, Publisher
 from maskvote.cloud.round_deadline import (
     Deadline,
@@ -28,7 +28,6 @@ REDIAL_GRACE_S = 1.5
 # On a fast backhaul the first pass runs this long before the deadline, or this share of the period.
 EARLY_PASS_LEAD_S, EARLY_PASS_LEAD_PERIODS = 3.0, 0.15
 MIN_EARLY_PASS_LEAD_S = 0.25
-WRITE_DELAY_S = 0.001
 
 
 def get_early_pass_lead_s(round_period_s: float) -> float:
@@ -197,8 +196,6 @@ class Coordinator:
     def _start_early_collection(self) -> None:
         is_due = self.collection is None and self.get_remaining_s() >= MIN_EARLY_PASS_LEAD_S
         if is_due and self._publisher.is_published() and not self._publisher.measure_backhaul().is_slow:
-            if self._publisher.is_redundant():
-                self._heartbeats.start(self.get_remaining_s())
             self._start_collection(early_deadline_s=self.deadline_s)
         else:
             self._host.record_event("early_pass_ended", round_number=self._round_number, has_probes=False)
@@ -262,6 +259,7 @@ class Coordinator:
             self.attempt,
             self._delay_round,
             self._handle_finish,
+            self._start_heartbeats,
             self.deadline_s if handover else early_deadline_s,
         )
         if handover is None or early_deadline_s is not None:
@@ -271,12 +269,17 @@ class Coordinator:
             self.collection.continue_handover(handover)
             self.collection.current_pass.resume()
 
+    def _start_heartbeats(self) -> None:
+        """Fitting the probes blocks the event loop for longer than a heartbeat allows, so this follows it."""
+        if self.collection is not None and not self.collection.is_complete:
+            self._heartbeats.start(self.get_remaining_s())
+
     def _handle_finish(self) -> None:
         assert self.collection is not None
         had_heartbeats = self._heartbeats.stop()
         if self.collection.is_complete:
             self._cancel_timers()
-            if had_heartbeats:  # The event loop sends the last one only when it has control.
+            if had_heartbeats:
                 self._host.clock.call_later(WRITE_DELAY_S, self._on_result)
             else:
                 self._on_result()

@@ -16,6 +16,7 @@ HEARTBEATS_PER_TIMEOUT = 4
 MIN_TIMEOUT_SHARE = 0.1  # of election_timeout_s
 # The timeout is at least this multiple of the longest recent interval, which decays by this factor per round.
 INTERVAL_MARGIN, INTERVAL_DECAY = 1.5, 0.5
+WRITE_DELAY_S = 0.001  # lets the event loop write the queued messages
 
 _CLOUD_NAMES = tuple(map(get_cloud_name, range(CLOUD_NODE_COUNT)))
 
@@ -30,7 +31,7 @@ class HeartbeatSender:
     def start(self, remaining_s: float) -> None:
         """Send heartbeats for one election timeout on each side of a deadline that is `remaining_s` away."""
         self.stop()
-        delay_s = max(0.0, remaining_s - self._election_timeout_s)
+        delay_s = max(WRITE_DELAY_S, remaining_s - self._election_timeout_s)
         self._timer = self._host.duration_clock.call_later(delay_s, self._send_heartbeat)
 
     def stop(self) -> bool:
