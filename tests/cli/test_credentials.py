@@ -217,6 +217,26 @@ def test_restore_needs_a_listed_credential_or_the_root_key_and_names_a_newer_gat
     assert "lack sensor keys" not in cluster.client.get_status().reason
 
 
+def test_restore_refuses_a_listed_caller_that_the_backup_revokes(cluster, tmp_path):
+    """A cloud node with an empty disk lists the administrator of entry 0 again."""
+    successor, backup = tmp_path / "successor", tmp_path / "backup"
+    cluster.run("operators", "issue", "successor", "-o", successor, *ADMINISTRATOR)
+    cluster.run("operators", "revoke", "admin", credentials=successor)
+    cluster.run("backup", backup, credentials=successor)
+    cluster.kill_nodes(*CLOUDS)
+    for name in CLOUDS:
+        shutil.rmtree(cluster.directory / "nodes" / name / "state")
+        cluster.start_node(name)
+    restore_log = partial(cluster.run, "restore", backup, "--after-disk-loss")
+    with pytest.raises(InputError, match=r"(?m)'admin' is revoked$"):
+        wait_until(restore_log, "a refusal")
+    root_key_option = ("--authority", cluster.directory / "authority")
+    wait_until(partial(restore_log, *root_key_option, credentials=successor), "a restore")
+    assert wait_until(partial(is_accepted, cluster, successor), "a leader")
+    with pytest.raises(InputError, match="'admin' is revoked"):
+        cluster.run("rounds")
+
+
 def test_damaged_fleet_secret_issues_no_keys(tmp_path):
     authority.create_authority(tmp_path, {}, {})
     (tmp_path / "fleet.secret").write_bytes(bytes(32))

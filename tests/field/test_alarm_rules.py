@@ -1,3 +1,5 @@
+from itertools import pairwise
+
 import numpy as np
 import pytest
 
@@ -87,6 +89,24 @@ def test_the_derived_threshold_meets_the_setting_on_other_sensors(setting, offse
     later = create_history(draw_bins(3, 20_000) + offset)
     rate = 1000 * later.count_peaks()[threshold_bin + 1 :].sum() / later.count_sensor_nights()
     assert setting / 2 < rate < 2 * setting
+
+
+@pytest.mark.parametrize("offset", [0, 10])
+@pytest.mark.parametrize("setting", [0.2, 1, 5])
+def test_the_sensors_raise_alarms_at_the_set_rate_and_the_rule_is_stable(setting, offset):
+    history, bins = create_history(draw_bins(2, 20_000) + offset), draw_bins(3, 20_000) + offset
+    point = derive_operating_point(history, LEAK_BINS, setting, AlarmRule(255, 3))
+    can_alarm = (bins > point.rule.threshold_bin).sum(axis=1) >= point.rule.night_count
+    alarm_count = sum(
+        transition == (AlarmState.CLEAR, AlarmState.LEAK)
+        for sensor_bins in bins[can_alarm, ::-1].tolist()
+        for transition in pairwise(list_states(sensor_bins, [False] * 16, point.rule))
+    )
+    rate = 1000 * alarm_count / bins[:, point.rule.night_count - 1 :].size
+    assert setting / 2 < rate < 2 * setting and not point.is_limited
+    later = create_history(bins)
+    estimate = 1000 * later.count_peaks()[point.rule.threshold_bin + 1 :].sum() / later.count_sensor_nights()
+    assert derive_operating_point(later, LEAK_BINS, 1.2 * estimate, point.rule).rule == point.rule
 
 
 @pytest.mark.parametrize("forged_bin", [155, 170, 255])
