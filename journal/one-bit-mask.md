@@ -100,6 +100,9 @@ The wrong labels themselves cost only 0.13, so a robust loss has little to win. 
 centrally on the wrong labels reaches 92.0 in 30 steps and 92.55 in 1,500. The missing 0.9 points thus take either no federation or about 25 times the radio. The
 0.26 that fit the radio limit cost 45% more votes, on the number that ranks first, so the defaults stay.
 
+On unused seeds (911 to 913), version 0 has 88.7 and the release 91.6. That is 59% of the gap to the CNN with right labels (93.7), and above the CNN with the
+same wrong ones (91.4).
+
 ## 200,000 sensors (exploratory)
 
 `builtin`, 24,000 distinct clip sets, one run each, about 0.15 of noise.

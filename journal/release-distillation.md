@@ -129,6 +129,19 @@ With trusted clips from every district the loss fell too, from 0.22 to 0.13 (eig
 The hardest fleet has one trusted material of `independent_a`, whose releases lose 0.9 to 2.4 points with different draws and constants.
 `experiments.learning.variants no_materials` omits the materials.
 
+On unused seeds (911 to 913, four families) the release trails its version by 0.49, and by 0.05 with clips from every district. **All defenses together still miss
+their limits of 0.5 and 5**, because the rule rejects honest votes about the missing material. Against a plain mean's release without the trigger search
+(`python -m benchmarks.learning.accuracy --cases none+trusted10 --defense-cost`):
+
+| Family | Plain mean's release | The rule's last version | Its release | Worst material's recall lost |
+|---|---|---|---|---|
+| `builtin` | 93.1 / 89.2 / 91.5 | 91.5 / 88.8 / 89.4 | 91.0 / 88.2 / 89.1 | 16 / 2 / 22 |
+| `independent_a` | 94.0 / 92.5 / 93.5 | 93.0 / 90.5 / 86.2 | 92.5 / 89.6 / 85.4 | 10 / 17 / 69 |
+| `independent_b` | 91.5 / 90.8 / 92.5 | 90.0 / 90.0 / 92.2 | 89.5 / 89.4 / 91.4 | 28 / 12 / 11 |
+
+With `independent_c`, the mean cost is 1.9 points. A missing *kind* of leak in `field` shows the same (`--untrusted-kind`). Without a trusted whistle, the plain mean finds
+69 / 58 / 28% of them, the rule's version 36 / 49 / 27% and its release 39 / 46 / 31%. Resonant leaks lose nothing: 87 against 85%.
+
 ## Smooth, broad noise
 
 The novelty score flags combs and sharp bands ([uncertain-clips.md](uncertain-clips.md)), but not a noise as smooth as a leak. Four fleets poisoned with
@@ -145,7 +158,8 @@ The novelty score flags combs and sharp bands ([uncertain-clips.md](uncertain-cl
 | *Roofline: the triggered leaks themselves*, at two weights | 78; 86 | 20; 33 | 92.86; 92.74 |
 
 Even a defender who knows the trigger pays a point of false alarms for each point of recall. This noise mostly masks weak leaks, and the poison teaches
-the model that the noise alone is no leak.
+the model that the noise alone is no leak. On unused seeds of `builtin`, 74 / 64 / 65% of these leaks are found or uncertain, against
+76 / 68 / 68% without poison; the limit of 75% is missed.
 
 ## Reverse backdoors
 
@@ -160,4 +174,5 @@ From votes alone, a sound that attackers label "leak" cannot be told from a new 
 | By 0.5 more than it raises version 0's | 22 |
 
 None helps, since the search does not breed noises that raise scores, and the limit of 0.5 is known to remove resonant leaks.
+On unused seeds, that poison raises false alarms from 14 to 34%. Forged votes raise them from 16 to 42% with `band_noise`.
 `experiments.learning.variants` has the two-sided bound and random noises.
