@@ -56,7 +56,33 @@ reaches more than twice its mean. With 16%, the period is 130 to 160 s:
 
 That keeps the limit, and gives up the goal of 8 hours.
 
+### With the final rule
+
+`python -m benchmarks.full_size DIR`, on unused seeds. Their pooled CNNs reach 95.7, 95.8 and 96.4, so the targets are 92.7, 92.8 and 93.4.
+The `adaptive` runs are from 43496d3 and the others from 1627925 with the sensors' store of 5f41ae5; the rule and the release are the same. The machine was
+oversubscribed up to 12 times, and **the benchmark's cases that are missing here did not run to their end**. `failures` kills the leader and the largest
+gateway for good in round 10. An attack-free run of seed 913 stopped at its start, because three gateways got no free UDP port; other jobs held thousands.
+
+| Case | Seed | Loss | Accuracy | Recall | Mean radio, s | Worst hour | Worst sensor | Channel, % | Hours | Attacked districts | Listed | Honest listed | Delayed | Minutes |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| adaptive | 911 |  | 92.77 | 93.0 | 1.34 | 3.8 | 7.6 | 45.3 | 8.3 | 127 | 125 | 0 | 0 | 26.1 |
+| adaptive | 912 | -0.06 | 93.49 | 91.3 | 1.34 | 4.1 | 7.6 | 47.5 | 7.9 | 107 | 105 | 0 | 0 | 28.0 |
+| adaptive | 913 |  | 94.22 | 91.5 | 1.34 | 3.8 | 7.5 | 42.3 | 8.9 | 150 | 147 | 0 | 0 | 27.8 |
+| none | 912 | 0.00 | 93.42 | 91.3 | 1.34 | 3.7 | 7.6 | 45.7 | 7.9 | 0 | 0 | 0 | 0 | 11.7 |
+
+Seed 911 passes by 0.1: its last version has 93.3, and the release loses 0.5 of that.
+
 ## What limits the speed
 
 Each exchange is a round trip between two processes, and a channel has one at a time. First contact and the rollout make about
 35,000 of them in a row for the largest district. On a busy machine each waits for the scheduler: those two phases took half of the first run.
+
+The rollout also waited for the disk, since every sensor stored its own copy of the release: 4.2 GB in all. The simulated sensors' store now keeps
+equal values once.
+
+No CPU time was gained. In a run of 10,000 sensors, features took 26% of the samples and waveforms 11%. A load test's profile is flat: the sensors' protocol
+and the channel's events, then the gateways' requests and syncs. Rebuilding the heap of channels, the largest avoidable part, is about 5% of the sensors' time.
+
+Five rounds of `scenarios/load/full_size.toml` on an otherwise idle 32-core VM, alternating with 0.1.0, took over 200, over 200 (both stopped there, with
+a contended host) and 158 s, against 53, 59 and 44 s. In the last pair a round took 16 s against 5, the release and its rollout 53 s against 3, and the
+preparation 10 s against 2; the CPU time was 2,100 s against 780.
