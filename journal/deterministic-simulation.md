@@ -116,3 +116,9 @@ development. It took 26 minutes on 12 to 26 loaded cores of an AMD EPYC VM.
 | 1009360, 1016229 (2 of about 17,000) | The lost gateways returned after an override was proposed. Its next ballot refused it, and an ordinary leader then committed the entry | A recovery whose entry is undecided reports an unknown outcome, never a refusal |
 
 Each has a directed test. Seeds 1,000,000 to 1,024,999 then passed at 7935b10.
+
+## An accepted entry with a damaged part
+
+Seed 2010503 stopped for good without losing a commit. Two cloud nodes had accepted an entry that the witnesses named. One then got an old disk, and the other
+restarted with a damaged part that the entry shared with its parent. It dropped the entry, although the third node soon supplied that part. It now sets the entry
+aside, and holds it again once its parent is repaired.

@@ -84,6 +84,8 @@ class LogStorage:
         self.promised: Ballot = read_row(self._store, STATE_TABLE, PROMISED_KEY, Ballot) or NULL_BALLOT
         self.accepted: Entry | None = None
         self.accepted_header: Header | None = None
+        # An accepted entry with a damaged part, which the repair of its parent may supply.
+        self._incomplete_accepted: tuple[Header, Entry] | None = None
         self._load_accepted()
         self.snapshot = trace_snapshot(genesis, genesis_parts, self.links)
         self.committed = genesis
@@ -99,6 +101,8 @@ class LogStorage:
             self.promised = max(self.promised, header.ballot)
             if is_entry_intact(entry) and self.find_missing_part(entry) is None:
                 self.accepted_header, self.accepted = header, entry
+            elif is_entry_intact(entry):
+                self._incomplete_accepted = row
 
     def _load_committed(self) -> None:
         index = read_row(self._store, STATE_TABLE, COMMIT_KEY, Natural)
@@ -204,6 +208,8 @@ class LogStorage:
         self._store.put(STATE_TABLE, PROMISED_KEY, _encode(ballot))
 
     def accept(self, ballot: Ballot, entry: Entry) -> None:
+        if self._incomplete_accepted is not None and self._incomplete_accepted[1].index <= entry.index:
+            self._incomplete_accepted = None
         self.accepted = entry
         self.accepted_header = Header(entry.index, ballot, entry.hash, self.get_incarnation(entry))
         self._store.put(STATE_TABLE, ACCEPTED_KEY, _encode((self.accepted_header, entry)))
@@ -228,6 +234,21 @@ class LogStorage:
         if self.incomplete_index is not None and self.incomplete_index <= entry.index:
             self.incomplete_index = None
         self._host.record_event("log_committed", index=entry.index, hash=entry.hash)
+        self._recover_accepted()
+
+    def _recover_accepted(self) -> None:
+        """Hold the entry again once it is complete, since it may be the only copy that the witnesses name."""
+        if self._incomplete_accepted is None:
+            return
+        header, entry = self._incomplete_accepted
+        if (
+            entry.parent_hash == self.committed.hash
+            and self.accepted is None
+            and self.find_missing_part(entry) is None
+        ):
+            self.accept(header.ballot, entry)
+        elif entry.index <= self.committed.index:
+            self._incomplete_accepted = None
 
     def delete_unused_parts(self, pending_entries: Iterable[Entry | None]) -> None:
         if self.incomplete_index is not None or len(self.parts) == len(
@@ -235,7 +256,8 @@ class LogStorage:
         ):
             return
         unused = dict.fromkeys(self.parts)
-        for entry in (self.committed, self.accepted, *pending_entries):
+        incomplete = None if self._incomplete_accepted is None else self._incomplete_accepted[1]
+        for entry in (self.committed, self.accepted, incomplete, *pending_entries):
             for part_hash in entry.part_hashes.values() if entry is not None else ():
                 unused.pop(part_hash, None)
         for part_hash in unused:
