@@ -12,18 +12,21 @@ from maskvote.export.vectors import build_test_vectors
 from maskvote.model.assessment import Assessment, Cause, assess_clips
 from maskvote.model.features import analyze_waveforms, extract_features
 from maskvote.model.model_file import predict_clips
+from maskvote.model.novelty import fit_release_novelty
 from maskvote.model.settings import TINY_NETWORK
 from maskvote.model.sound_history import mark_changed_clips
 from tests.export import runners
 from tests.export.runners import OK, Firmware, compile_sources, open_onnx_session, run_example, run_onnx
-from tests.recordings.clip_files import create_model, generate_samples
+from tests.recordings.clip_files import create_model, generate_samples, generate_trusted_clips
 
 SAMPLES = generate_samples(1, 8000, 1.4)
 
 
 @pytest.fixture(scope="module", params=[1, 2], ids="specification_{}".format)
 def firmware(request, tmp_path_factory):
-    return Firmware(create_model(feature_version=request.param), tmp_path_factory.mktemp("c"))
+    model = create_model(feature_version=request.param)
+    novelty = fit_release_novelty(model.settings.scaling, generate_trusted_clips((8000,), request.param))
+    return Firmware(msgspec.structs.replace(model, novelty=novelty), tmp_path_factory.mktemp("c"))
 
 
 def analyze_samples(firmware, samples, sample_rate_hz=8000):
@@ -65,6 +68,9 @@ def test_c_and_onnx_agree_on_disturbed_clips_and_on_every_cause(firmware):
     )
     clips = [disturb(SAMPLES, 8000, rng) for disturb in (ARTIFACTS | SOUNDS | FAULTS).values()]
     clips += [np.pad(SAMPLES, 9000), np.pad(SAMPLES[:60], 500), 2.0**31 * SAMPLES, np.diff(SAMPLES, 3)]
+    is_in_comb = np.fft.rfftfreq(len(SAMPLES), 1 / 8000) % 400 < 100
+    comb = np.fft.irfft(np.fft.rfft(rng.normal(size=len(SAMPLES))) * is_in_comb, len(SAMPLES))
+    clips.append(SAMPLES + 3 * SAMPLES.std() / comb.std() * comb)
     found_causes = 0
     for samples in clips:
         expected, result = (
@@ -77,8 +83,9 @@ def test_c_and_onnx_agree_on_disturbed_clips_and_on_every_cause(firmware):
         assert [result.score, scores[0]] == pytest.approx(2 * expected.scores.tolist(), abs=tolerance)
         assert result.causes == causes[0] == expected.causes[0]
         found_causes |= result.causes
-    is_silence_kept = firmware.model.settings.scaling.feature_version == 1
-    assert found_causes + is_silence_kept * Cause.INCOMPLETE == ~Cause.CHANGED
+    # Specification 1 keeps silence, and has no texture limits.
+    is_first = firmware.model.settings.scaling.feature_version == 1
+    assert found_causes + is_first * (Cause.INCOMPLETE | Cause.MASKED) == ~Cause.CHANGED
 
 
 def test_history_marks_the_same_clips_as_the_reference(firmware):
