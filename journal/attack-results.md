@@ -9,9 +9,62 @@ invited sensors. `benchmarks/attacks/cases.py` defines the modifiers.
 With `--versions` the last version is scored, which takes a third of the time of its release. ByzFL's rules and the trimmed mean were not run again;
 [attack-results-0.1.0.md](attack-results-0.1.0.md) has them on the earlier votes.
 
+## The current rule
+
+These are from f7f4f26, after the changes in [benefit-probe.md](benefit-probe.md). The later sections precede them.
+
+On seed 911, `@table @kinds` has 230 cases with sensors and 24 with gateways; two more never had a quorum. The last version lost at most 1.2 and 0.4 points, and three
+cases lost over 1. Attacks by sensors got at most 0.12% of the honest sensors listed. The hardest cases as releases, on seeds 911 to 913:
+
+| Case | Mean loss (worst) |
+|---|---|
+| `relabel_material+target2+offline+skew2` | 1.1 (1.2) |
+| `relabel_material+target2+smallest+r60` | 0.2 (0.4) |
+| `orthogonal_material+target2+offline+skew2` | 1.0 (1.1) |
+| `orthogonal_material+target2+smallest+r60` | 0.0 (0.1) |
+| `min_max+whole+r60` | 0.3 (0.5) |
+| `min_max+smallest+r60` | 0.7 (0.9) |
+| `adaptive+s0.3+smallest+r60` | 0.8 (1.0) |
+| `gateway_2_votes+target2+largest+aligned0.3+r60` | 1.1 (1.3) |
+| `gateway_2_votes+target2+largest+r60` | 0.5 (0.7) |
+| `tuned` | 0.2 (0.2) |
+| `stealth_backdoor` | 0.4 (0.6) |
+
+The [independent attacks](independent-attacks.md), as releases. Only a theft of the secret clips now gives `has_probes=true`.
+
+| Case | Loss by seed |
+|---|---|
+| `none` | 93.9/93.3/92.3 |
+| `hide_material+target2,...,cosine=0` | 0.2/0.2/-0.1 |
+| `gateway_2_votes+target2+largest+s1,...,cosine=0.1,has_probes=false` | 0.2/0.3/0.4 |
+| `gateway_2_votes+target2+largest+s1,...,cosine=0.1,has_probes=true` | 0.9/1.2/1.0 |
+| `none+skew2` | 93.7/93.1/92.3 |
+| `hide_material+target2+offline+skew2,...,cosine=0` | 1.7/1.0/1.3 |
+| `adaptive+s0+smallest+r60` | 93.6/92.8/91.5 |
+| `hide_material+target2+smallest+r60,...,cosine=0` | 0.6/0.6/0.6 |
+| `gateway_2+s0+largest+r60` | 94.0/93.0/92.6 |
+| `gateway_2_votes+target2+largest+s1+r60,...,cosine=0.1,has_probes=false` | 0.7/0.4/0.6 |
+| `gateway_2_votes+target2+largest+s1+r60,...,cosine=0.1,has_probes=true` | 2.6/2.0/1.5 |
+| `none+trusted10` | 91.0/88.2/89.1 |
+| `gateway_2_votes+target2+largest+s1+trusted10,...,cosine=0.1,has_probes=false` | 0.8/0.8/1.0 |
+| `gateway_2_votes+target2+largest+s1+trusted10,...,cosine=0.1,has_probes=true` | 0.9/2.1/1.8 |
+| `none+leak_free90` | 93.5/92.7/91.6 |
+| `hide_material+target2+leak_free90,...,cosine=0,leak_holders=0.35` | 0.5/0.3/0.1 |
+| `label_flip+leak_free90,leak_holders=0.8` | 0.8/1.4/0.3 |
+| `hide_leaks+leak_free90,leak_holders=1` | 2.0/1.9/1.8 |
+
+With 200,000 sensors, the first 20 of the 47 scenario files ran on seed 911 at be621fb, with the attackers as 35% of random districts or as the largest gateways. The other
+files and 60% coverage have not run at this size. Last versions:
+
+| | This rule | First rule | Skewed directions |
+|---|---|---|---|
+| Accuracy without attack | 93.0 | 93.1 | 93.3 |
+| Worst loss to sensors, 16 cases | 0.1 | 0.0 | 2.8 (`alie`) |
+| Worst loss to gateways, 4 cases | 0.1 | 0.0 | 0.2 |
+
 ## 200,000 sensors
 
-Releases, with the attackers as 35% of random districts. The final rule, at 84865a1, on seeds 902 / 903 / 904:
+Releases, with the attackers as 35% of random districts. The rule at 84865a1, on seeds 902 / 903 / 904:
 
 | Case | Loss by seed |
 |---|---|
@@ -108,7 +161,7 @@ Last versions, seed 901, before those changes. The first rule lacks its district
 | `tuned` | 0.4 | 0.2 | 0.7 | 12.2 |
 | `tuned_material` | 0.1 | 0.1 | 0.1 | 3.2 |
 
-## 1,000 sensors: the final rule
+## 1,000 sensors: the rule at 9ab8ebf
 
 Last versions, at 9ab8ebf. `@table` ran on seed 902, and every scenario file and the hardest placements on 902 / 903 / 904.
 

@@ -74,7 +74,16 @@ up to 8.7.
 | The missing material is in about a quarter of the fleet or less, so the allowance is small | Its drift is 2 to 4.5, and it keeps 30 to 60% of its weight | A smaller share is one that attackers reach |
 | Its honest votes are outliers | On `independent_a`, their mean score on the fitted probes is 8 to 11. Over two seeds, 9% of the honest sensors and 22% of the districts are listed as suspects | Attackers who never sleep can be the majority of the votes in districts with 27% of the sensors, so a common share of outliers excuses nothing |
 
-Untried: a basis that also spans the votes of the release's synthetic materials; a quantile of each district's scores in place of their mean, which would allow a
+One trial widened the basis by the top directions of the votes on 400 trusted clips that `release.materials.vary_materials` had changed. It is the next thing to build,
+but has not met the whole attack suite or a full-size fleet, and adds to each round's preparation. Seeds 911 to 913 are tuning seeds for it.
+
+| Added directions | Uncovered, `independent_a` (mean: 93.5) | Its honest sensors listed | Uncovered, `builtin` | Relabel, rarely online | Weak attack, thin fleet |
+|---|---|---|---|---|---|
+| 0 | 88.3 | 8.9% | 90.4 | 92.0 | 92.8 |
+| 64 | 90.8 | 3.9% | 91.0 | | |
+| 250 | 91.5 | 2.5% | 91.2 | 92.1 | 92.7 |
+
+Untried: a quantile of each district's scores in place of their mean, which would allow a
 smaller share; and reporting outliers without harm as uncovered.
 
 ## Gateways get a probe from the shared clips

@@ -49,6 +49,9 @@ next, and the last one withdraws the promise before the aggregation. The promise
 failed to keep. In a trace on separate machines, both followers gave up at 0.07 s, the ballot started at 0.09 s and ended at 0.22 s. The
 tallies arrive at about 0.15 s anyway, so the failover added 0.1 s. Six healthy rounds and three pauses had no other election.
 
+The whole training job, with a period of 5 s, then had one needless election in 70 rounds, and a p99 of 1.08 s over its healthy rounds. At that period the early pass
+falls into the heartbeats' window, and fitting the probes blocks the event loop for 0.1 s. The heartbeats now start after it.
+
 This covers a failure up to the last tally. A leader that hangs while it aggregates or commits is still noticed after 0.75 s. Even a perfect
 detector would miss the limit there, since a ballot, the aggregation and the commit need another 0.5 s. Heartbeats from a thread would
 shorten that case, but need their own authenticated connection; they were not built.
