@@ -50,7 +50,8 @@ failed to keep. In a trace on separate machines, both followers gave up at 0.07 
 tallies arrive at about 0.15 s anyway, so the failover added 0.1 s. Six healthy rounds and three pauses had no other election.
 
 The whole training job, with a period of 5 s, then had one needless election in 70 rounds, and a p99 of 1.08 s over its healthy rounds. At that period the early pass
-falls into the heartbeats' window, and fitting the probes blocks the event loop for 0.1 s. The heartbeats now start after it.
+falls into the heartbeats' window, and fitting the probes blocks the event loop for 0.1 s. The heartbeats now start after it. The same job, on seed 911, then had no needless election
+or delayed round. Its p99 was 0.80 s over 64 healthy rounds, 0.70 s over two kills and 0.75 s over two pauses. The two runs' releases scored 93.1 and 92.9%, against a target of 92.7.
 
 This covers a failure up to the last tally. A leader that hangs while it aggregates or commits is still noticed after 0.75 s. Even a perfect
 detector would miss the limit there, since a ballot, the aggregation and the commit need another 0.5 s. Heartbeats from a thread would
@@ -89,6 +90,8 @@ as in 216 of 399 districts. I expect under 10 ms from that, and did not time it 
 with one iteration in place of four.
 
 A million sensors behind 2,000 gateways (`--scenario scenarios/load/headroom.toml --rounds 2`, one run) commit with p50 1.92 s and p99 2.30 s, without a violation.
+
+A later comparison gave 0.61 / 0.37 / 0.42 s at d0ab881 against 1.12 / 0.26 / 0.26 s. In the first pair, the VM waited over 800 CPU seconds for its host.
 
 ## Reconnecting
 

@@ -41,9 +41,10 @@ They also had two partitions, one of them one-way; a paused cloud machine; packe
 | 5b83ace | 911 | 831,944 | 92.5; 92.5 | Finding 1 |
 | ae5100b | 921 | 828,963 | 93.5; 92.8 | Finding 1 again; a 21 s stall, which was [fixed later](#fixed-later) |
 | f521a15 | 921 | 776,933 | 93.3; 92.9 | None; the same stall took 18 s |
+| 63ba267 | 931 | 870,371 | 93.4; 92.2 | Two checks broken after the loss of all cloud disks, [not yet explained](#open-after-the-fourth-run); the stall took 12 s |
 
 The attacks were `adaptive`, `label_flip`, `hide_leaks`, `bit_flip` and `alie`, by 10% of the sensors. Their schedules ended after the
-long cloud outage and before the later faults. In the last run, the first three clusters had 270 commands, 3 overrides and 3 restores
+long cloud outage and before the later faults. In the third run, the first three clusters had 270 commands, 3 overrides and 3 restores
 among them, 13,946 checked reads, 45 releases, 4,880 label deliveries, 8,745 alarm events, and 460 process and disk faults, 101 of them flipped bits.
 
 Not covered on separate machines: replaced keys and added gateways, moved sensors, `retrain`, a restore on a running cluster, a
@@ -80,6 +81,19 @@ A comparison of each fault test with its form in 0.1 found four that had lost co
 25, no skipping of entries after a restore, a malformed backup sent to an empty cluster, and the status while gateways refuse a
 version. One reduction stands: CI runs 125 schedules per core in place of 4,000, to fit its time limit. A gateway that forges sleep
 times could also delay a sensor by two days in place of 8 rounds. That is fixed by a [signed sleep limit](sleep-limit.md).
+
+### Open after the fourth run
+
+Eight of its nine clusters kept every check. The full-size one broke two, both after all three cloud disks were wiped and a backup restored:
+
+- **P10.** 66 wakes ended with the previous release; those that were printed are from one district, 2 to 6 s after the restore. The missing release had been committed
+  about 12 s before the loss, and the restore discarded it. The next release followed the restore after 27 s.
+- **Alarms.** Three open alarms from discarded entries were still missing at the end, among 5,331 acknowledged events. One was acknowledged 28 s *after* the restore, probably from a gateway's
+  outdated marks. The other two may only have lacked their second wake, as in the second run.
+
+The scenarios on one machine found that enrolling sensors in a new district failed since versions had a sleep limit; that is fixed. Run 22 at a time on overloaded cores, they also
+gave timeouts and port clashes, and one report of unequal replicas while the last entry reached the three nodes within 13 ms. With their own network namespaces and a fair
+share of the cores, those runs passed.
 
 ### Mistakes in the checker
 
