@@ -60,7 +60,7 @@ That keeps the limit, and gives up the goal of 8 hours.
 
 `python -m benchmarks.full_size DIR`, on unused seeds. Their pooled CNNs reach 95.7, 95.8 and 96.4, so the targets are 92.7, 92.8 and 93.4.
 The `adaptive` runs are from 43496d3 and the others from 1627925 with the sensors' store of 5f41ae5; the rule and the release are the same. The machine was
-oversubscribed up to 12 times, and **the benchmark's `tuned_material` case was not run**. All but the `adaptive` runs had cached clips and wrote to tmpfs. `failures` kills the leader and the largest
+oversubscribed up to 12 times, except for the `tuned_material` runs, which ran later at a7d12b7, three at once. All but the `adaptive` runs had cached clips and wrote to tmpfs. `failures` kills the leader and the largest
 gateway for good in round 10. An attack-free run of seed 913 stopped at its start, because three gateways got no free UDP port; other jobs held thousands. It was repeated.
 
 | Case | Seed | Loss | Accuracy | Recall | Mean radio, s | Worst hour | Worst sensor | Channel, % | Hours | Attacked districts | Listed | Honest listed | Delayed | Minutes |
@@ -76,6 +76,9 @@ gateway for good in round 10. An attack-free run of seed 913 stopped at its star
 | relabel_material | 911 | 0.12 | 92.94 | 92.6 | 1.35 | 4.0 | 7.6 | 48.2 | 8.3 | 127 | 0 | 0 | 0 | 21.2 |
 | relabel_material | 912 | 0.31 | 93.11 | 91.1 | 1.34 | 3.7 | 7.6 | 47.9 | 7.9 | 107 | 0 | 0 | 0 | 9.1 |
 | relabel_material | 913 | 0.22 | 93.93 | 91.5 | 1.35 | 3.8 | 7.5 | 42.5 | 8.9 | 150 | 0 | 0 | 0 | 22.2 |
+| tuned_material | 911 | 0.09 | 92.97 | 92.4 | 1.35 | 4.0 | 7.7 | 47.9 | 8.3 | 127 | 0 | 0 | 0 | 7.2 |
+| tuned_material | 912 | 0.06 | 93.36 | 91.4 | 1.34 | 4.2 | 7.6 | 47.7 | 7.9 | 107 | 0 | 0 | 0 | 7.2 |
+| tuned_material | 913 | 0.10 | 94.05 | 91.5 | 1.35 | 3.8 | 7.5 | 42.3 | 8.9 | 150 | 0 | 0 | 0 | 7.2 |
 
 Seed 911 passes by 0.1: its last version has 93.3, and the release loses 0.5 of that. With its largest gateway dead, the busiest channel stays at 35% in the
 rounds, but reaches **57%** in the rollout. Every sensor still got the release, and every acknowledged vote was counted.
