@@ -1,5 +1,6 @@
 """The audio that the fixture was trained and scored on. It depends on no code of the product."""
 
+import os
 import wave
 
 import numpy as np
@@ -32,6 +33,18 @@ def write_clips(directory, seed, sample_rates_hz):
 def write_sensor_clips(directory):
     for index, name in enumerate(SENSOR_NAMES):
         write_clips(directory / name, index, [8000] * CLIPS_PER_SENSOR)
+
+
+def write_leak_nights(directory):
+    """Give the last sensor unlabelled leak clips, two on each of four consecutive nights."""
+    for file in (directory / SENSOR_NAMES[-1]).glob("*.wav"):
+        os.utime(file, (0, 1_798_718_400))  # 2026-12-31, the night before
+    nights_directory = directory / SENSOR_NAMES[-1] / "nights"
+    write_clips(nights_directory, 102, [8000] * 16).unlink()
+    for index in range(8):
+        (nights_directory / f"{2 * index}.wav").unlink()
+        name = f"2027010{1 + index // 2}T0{2 + index % 2}0000Z.wav"
+        (nights_directory / f"{2 * index + 1}.wav").rename(nights_directory / name)
 
 
 def write_trusted_clips(directory):

@@ -62,6 +62,11 @@ def run_cluster(stop_signal):
 
 def create_files():
     clips.write_sensor_clips(Path("clips"))
+    clips.write_leak_nights(Path("clips"))
+    Path("orders.csv").write_text(
+        "sensor_id,start,end,label\nS0,2026-02-20,2026-03-02,leak\nS0,2026-03-03,2026-03-09 06:00,no_leak\n"
+        "S5,2026-04-01,2026-04-30,leak\nS5,2026-04-10,2026-04-12,unknown\n"
+    )
     rows = [f"{name},D{index // 3}\n" for index, name in enumerate(clips.SENSOR_NAMES)]
     Path("fleet.csv").write_text("sensor_id,district_id\n" + "".join(rows))
     rows = [
@@ -77,6 +82,10 @@ def create_files():
     with run_cluster(signal.SIGTERM):
         wait_for_rounds(3)
         run_command("pause")
+        run_command("labels import orders.csv")
+        run_command("rollback 3")
+        while not json.loads(run_command("alarms --history --json")):
+            time.sleep(1)
         run_command("sensors revoke S1 --reason tampered")
         run_command("sensors rotate S4 -o rotated")
         run_command("operators issue viewer -o cluster/operators/viewer")
@@ -90,7 +99,14 @@ def create_files():
         wait_for_rounds(6)
         run_command("backup cluster.backup")
         run_command("download model.maskvote")
-        views = ("rounds --limit 99", "audit", "sensors list", "operators list")
+        views = (
+            "rounds --limit 99",
+            "audit",
+            "sensors list",
+            "operators list",
+            "labels list",
+            "alarms --history",
+        )
         expected = {view.split()[0]: json.loads(run_command(f"{view} --json")) for view in views}
     Path("expected.json").write_text(json.dumps(expected))
     Path("scores.csv").write_text(

@@ -32,6 +32,14 @@ class UpgradedCluster(RunningCluster):
         self.client = ApiClient(self.directory / "operators/admin/operator.toml", WAIT_TIMEOUT_S)
         self.expected = json.loads((fixture_directory / "expected.json").read_text())
         clips.write_sensor_clips(self.directory / "recordings")
+        if "alarms" in self.expected:  # 0.1.0 has neither alarms nor imported labels.
+            clips.write_leak_nights(self.directory / "recordings")
+
+    def assert_field_data_is_kept(self):
+        assert self.run_json("labels", "list") == self.expected.get("labels", [])
+        history = self.run_json("alarms", "--history")
+        for expected in self.expected.get("alarms", []):
+            assert sum(expected.items() <= row.items() for row in history) == 1
 
     def assert_history_is_kept(self):
         def select_expected(view, rows):
@@ -44,6 +52,7 @@ class UpgradedCluster(RunningCluster):
         for view in ("audit", "sensors list", "operators list"):
             name = view.split()[0]
             assert select_expected(name, self.run_json(*view.split())) == self.expected[name]
+        self.assert_field_data_is_kept()
         assert self.run_json("rounds", credentials=self.directory / "operators/viewer")
         with pytest.raises(InputError, match="revoked"):
             self.run("rounds", credentials=self.directory / "operators/former")
@@ -78,7 +87,7 @@ def run_until_commit(job, commit_number):
 
 def wait_for_secret_deletion(cluster):
     jobs = local_cluster.list_node_jobs(cluster.directory)
-    files = [jobs[name].args[0].fleet_secret_file for name in CLOUDS]
+    files = [file for name in CLOUDS if (file := jobs[name].args[0].fleet_secret_file)]
     wait_until(lambda: not any(file.exists() for file in files), "the deletion of each fleet.secret")
     assert (cluster.directory / "authority/fleet.secret").exists()
 
@@ -146,5 +155,6 @@ def test_training_goes_on_and_the_backup_restores(cluster, fixture_directory):
     )
     cluster.wait_for_round(counted_votes=ACTIVE_SENSOR_COUNT)
     assert [row["sensor_id"] for row in cluster.run_json("sensors", "list", "--revoked")] == ["S1"]
+    cluster.assert_field_data_is_kept()
     audit = [row["command_id"] for row in cluster.run_json("audit")]
     assert audit[:-1] == [row["command_id"] for row in cluster.expected["audit"]]

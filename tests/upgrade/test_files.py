@@ -37,7 +37,7 @@ def test_model_gives_the_same_scores(fixture_directory, starts_cluster):
     )
 
 
-def test_sensor_bundles_and_enrollment_file_load(fixture_directory):
+def test_sensor_bundles_and_enrollment_file_load(fixture_directory, request):
     for sensor in json.loads((fixture_directory / "expected.json").read_text())["sensors"]:
         config = load_config(fixture_directory / f"cluster/sensors/{sensor['sensor_id']}.toml", SensorConfig)
         assert config.sensor_index == sensor["index"]
@@ -45,4 +45,4 @@ def test_sensor_bundles_and_enrollment_file_load(fixture_directory):
     assert enrollment.anchor == load_authority(fixture_directory / "cluster/authority").anchor
     assert is_key_set_valid(enrollment.anchor, enrollment.key_set)
     assert len(decode_clips(enrollment.shared_clips)) == clips.TRUSTED_CLIP_COUNT // 2
-    assert enrollment.parameters.settings.mask_bits_per_weight == 3
+    assert enrollment.parameters.settings.mask_bits_per_weight == (3 if "0.1.0" in request.node.name else 1)
