@@ -27,7 +27,7 @@ from maskvote.protocol.field_messages import (
 )
 from maskvote.protocol.releases import Release
 from maskvote.protocol.sensor_messages import Section
-from maskvote.sensor.state import ALARM_TABLE, LABEL_TABLE, SensorStore
+from maskvote.sensor.state import ALARM_TABLE, INFORMED_TABLE, LABEL_TABLE, SensorStore
 
 MAX_VOTED_CLIP_COUNT = 4096
 # A smaller difference from the cloud's clock is within the error of measuring it over the radio.
@@ -73,15 +73,13 @@ class _AlarmRow(msgspec.Struct, array_like=True):
 
 
 class FieldState:
-    """`uninformed_gateways` have not been told of the current alarm. Both are, so neither can hide it."""
-
     __slots__ = (
         "_alarms",
         "_gateway_indexes",
+        "_informed_gateways",
         "_labels",
         "_sent_statuses",
         "_store",
-        "uninformed_gateways",
     )
 
     def __init__(self, store: SensorStore, gateway_indexes: tuple[int, ...]) -> None:
@@ -89,7 +87,13 @@ class FieldState:
         self._labels = store.load_row(LABEL_TABLE, _LabelRow) or _LabelRow()
         self._alarms = store.load_row(ALARM_TABLE, _AlarmRow) or _AlarmRow()
         self._sent_statuses: dict[int, tuple[bytes, int, Status]] = {}
-        self.uninformed_gateways = gateway_indexes if self._alarms.pending and self.alarm_state else ()
+        self._informed_gateways = store.load_row(INFORMED_TABLE, tuple[int, ...]) or ()
+
+    @property
+    def uninformed_gateways(self) -> tuple[int, ...]:
+        """The gateways that have not been told of the open alarm. Both are, so neither can hide it."""
+        indexes = self._gateway_indexes if self.alarm_state else ()
+        return tuple(index for index in indexes if index not in self._informed_gateways)
 
     @property
     def label_cursor(self) -> int:
@@ -188,9 +192,13 @@ class FieldState:
             self.skip_gateway(gateway_index)
 
     def skip_gateway(self, gateway_index: int) -> None:
-        self.uninformed_gateways = tuple(
-            index for index in self.uninformed_gateways if index != gateway_index
-        )
+        if gateway_index in self.uninformed_gateways:
+            self._set_informed_gateways((*self._informed_gateways, gateway_index))
+
+    def repeat_alarm(self, gateway_index: int) -> None:
+        """Tell a gateway of the open alarm again, since its receipt shows that the log lacks it."""
+        if self._alarms.pending:
+            self._set_informed_gateways(tuple(set(self._informed_gateways) - {gateway_index}))
 
     def apply_sections(
         self, sections: dict[Section, bytes], is_time_current: bool, source: GatewayKey
@@ -207,6 +215,11 @@ class FieldState:
     def save_rows(self) -> None:
         self._store.save_row(LABEL_TABLE, self._labels)
         self._store.save_row(ALARM_TABLE, self._alarms)
+        self._set_informed_gateways(self._informed_gateways)
+
+    def _set_informed_gateways(self, gateway_indexes: tuple[int, ...]) -> None:
+        self._informed_gateways = gateway_indexes
+        self._store.save_row(INFORMED_TABLE, gateway_indexes or None)
 
     def _add_labels(self, delivery: LabelDelivery, is_time_current: bool, source: GatewayKey) -> None:
         row = self._labels
@@ -262,7 +275,7 @@ class FieldState:
             AlarmMark(row.latest.mark.sequence % messages.SEQUENCE_MODULUS + 1, state), start_s, score_bin
         )
         row.pending = [*row.pending, row.latest][-messages.MAX_PENDING_ALARM_COUNT :]
-        self.uninformed_gateways = () if state is AlarmState.CLEAR else self._gateway_indexes
+        self._set_informed_gateways(())
         self._store.record_event("alarm_changed", sequence=row.latest.mark.sequence, state=state)
 
     def _count_outcomes(
