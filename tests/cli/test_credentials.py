@@ -121,11 +121,11 @@ def test_node_key_works_only_if_its_command_committed(cluster, tmp_path):
     wait_for_refusal(cluster, 1)
 
     with expect_timeout(is_committed=True):
-        cluster.run("nodes", "replace", "gateway-1")
+        cluster.run("nodes", "replace", "gateway-1", "--command-id", "second-key")
     cluster.stop_nodes("gateway-1")
     cluster.start_node("gateway-1")
     wait_until(lambda: cluster.is_sensor_served(cluster.directory / "sensors/s1-0.toml"), "the new keys")
-    cluster.run("nodes", "replace", "gateway-1")
+    cluster.run("nodes", "replace", "gateway-1", "--command-id", "second-key")
     assert [row["arguments"]["generation"] for row in cluster.run_json("audit")] == [1, 2]
 
 

@@ -74,7 +74,7 @@ def run_revoke_command(session: FleetSession, sensors: NamesArgument = None, fil
     """Refuse these sensors from the next round on."""
     from maskvote.cloud.commands import RevokeSensors
 
-    names = _collect_names(sensors, file)
+    names = _collect_names(session, sensors, file)
     session.commit_command(RevokeSensors(names), f"Sensors revoked: {len(names):,}.")
 
 
@@ -84,7 +84,7 @@ def run_reinstate_command(
     """Accept revoked sensors again, with the keys that they had."""
     from maskvote.cloud.commands import ReinstateSensors
 
-    names = _collect_names(sensors, file)
+    names = _collect_names(session, sensors, file)
     session.commit_command(ReinstateSensors(names), f"Sensors reinstated: {len(names):,}.")
 
 
@@ -100,7 +100,7 @@ def run_move_command(
     from maskvote.cloud.commands import MoveSensors
     from maskvote.recordings.tables import normalize_identifier
 
-    command = MoveSensors(_collect_names(sensors, file), normalize_identifier(district))
+    command = MoveSensors(_collect_names(session, sensors, file), normalize_identifier(district))
     _commit_with_bundles(session, command, "Sensors moved", authority, output_directory)
 
 
@@ -114,7 +114,7 @@ def run_rotate_command(
     """Replace the sensors' keys, and write their bundles. The old keys stop working with the next round."""
     from maskvote.cloud.commands import RotateSensorKeys
 
-    command = RotateSensorKeys(_collect_names(sensors, file))
+    command = RotateSensorKeys(_collect_names(session, sensors, file))
     _commit_with_bundles(session, command, "Keys replaced", authority, output_directory)
 
 
@@ -130,7 +130,7 @@ def run_bundle_command(
     members = [] if district is None else [row[0] for row in _list_sensors(session, district) if not row[3]]
     if district is not None and not members:
         raise InputError(f"--district {district!r} has no active sensor")
-    names = _collect_names([*(sensors or ()), *members], file)
+    names = _collect_names(session, [*(sensors or ()), *members], file)
     with create_directory(output_directory, is_private=True) as staged:
         _write_bundles(session, session.load_authority(authority), names, staged)
     if session.is_json:
@@ -139,11 +139,16 @@ def run_bundle_command(
         print(f"Bundles written to {output_directory}: {len(names):,}.")
 
 
-def _collect_names(sensors: list[str] | None, file: Path | None) -> list[str]:
+def _collect_names(session: Session, sensors: list[str] | None, file: Path | None) -> list[str]:
     from maskvote.provisioning.fleet_files import read_sensor_names
     from maskvote.recordings.tables import normalize_identifier
 
-    names = [*map(normalize_identifier, sensors or ()), *(read_sensor_names(file) if file else ())]
+    arguments = {name: normalize_identifier(name) for name in sensors or ()}
+    if any(name != normalized for name, normalized in arguments.items()):
+        # The API of release 0.2.0 stored an ID as it was sent, even beside its normalized spelling.
+        stored = {row[0].casefold() for row in _list_sensors(session, None)}
+        arguments |= {name: name for name in arguments if name.casefold() in stored}
+    names = [*arguments.values(), *(read_sensor_names(file) if file else ())]
     if not names:
         raise InputError("name at least one sensor, or pass --file")
     return list({name.casefold(): name for name in names}.values())
@@ -157,13 +162,15 @@ def _commit_with_bundles(
     output_directory: Path,
     error_prefix: str = "",
 ) -> None:
+    from maskvote.provisioning.issuance import lock_authority
+
     issuer, is_committed = session.load_authority(authority), False
     message = f"{summary}: {len(command.sensors):,}. Install their bundles from {output_directory}."
     if _is_completed(session, output_directory):
         session.commit_command(command, message)
         return
     try:
-        with create_directory(output_directory, is_private=True) as staged:
+        with lock_authority(issuer), create_directory(output_directory, is_private=True) as staged:
             try:
                 session.commit_command(command, message)
             except InputError as error:

@@ -26,7 +26,9 @@ def run_list_command(session: Session, is_csv: CsvOption = False) -> None:
     """List the cloud nodes and gateways, with their states and addresses."""
     from maskvote.cloud.api.views import NodeRow
 
-    status = session.client.get_status()
+    session.get_registry()  # Unlike the status, it waits for a quorum.
+    if not (status := session.client.get_status()).is_current:
+        raise StalledError(status.reason)
     print_structs(NodeRow, [*status.clouds, *status.gateways], session.is_json, is_csv)
 
 
@@ -125,19 +127,22 @@ def _enroll_node(
 ) -> None:
     """`name` is None for a new gateway. `options` are in the order of the fields of NodeAddresses."""
     from maskvote.provisioning.bundles import NODE_CONFIG_FILE_NAME
+    from maskvote.provisioning.issuance import lock_authority
     from maskvote.provisioning.replacement import build_enrollment, confirm_node, issue_node
 
-    issuer, topology = session.load_authority(authority), session.get_registry().topology
-    bundle, addresses = issue_node(issuer, topology, name, options, output_directory, session.command_id)
-    node = bundle.identity.name
-    first_step = f"Stop the old {node} if it runs, then run" if name else f"To start {node}, run"
-    message = f"{first_step}: maskvote {node.split('-')[0]} {bundle.directory / NODE_CONFIG_FILE_NAME}"
-    try:
-        command = build_enrollment(issuer, session.client, topology, bundle.identity, addresses)
-        session.commit_command(command, message, bundle.command_id)
-    except InputError:
-        if bundle.is_new:
-            shutil.rmtree(bundle.directory, ignore_errors=True)
-        raise
-    confirm_node(issuer, bundle, addresses)
+    issuer = session.load_authority(authority)
+    with lock_authority(issuer):
+        topology = session.get_registry().topology
+        bundle, addresses = issue_node(issuer, topology, name, options, output_directory, session.command_id)
+        node = bundle.identity.name
+        first_step = f"Stop the old {node} if it runs, then run" if name else f"To start {node}, run"
+        message = f"{first_step}: maskvote {node.split('-')[0]} {bundle.directory / NODE_CONFIG_FILE_NAME}"
+        try:
+            command = build_enrollment(issuer, session.client, topology, bundle.identity, addresses)
+            session.commit_command(command, message, bundle.command_id)
+        except InputError:
+            if bundle.is_new:
+                shutil.rmtree(bundle.directory, ignore_errors=True)
+            raise
+        confirm_node(issuer, bundle, addresses)
     _report_health(session)

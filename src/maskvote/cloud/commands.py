@@ -10,6 +10,7 @@ from maskvote.cloud.operators import CloudRegistry, OperatorName, OperatorRole
 from maskvote.errors import InputError
 from maskvote.protocol.config import Address
 from maskvote.protocol.keys import KeySet
+from maskvote.recordings.tables import normalize_identifier
 
 MAX_SENSOR_COUNT = 2_000_000
 MAX_DISTRICT_COUNT = 10_000
@@ -221,7 +222,10 @@ class CommandResult(msgspec.Struct, frozen=True):
 
 
 def validate_names(names: Sequence[str]) -> None:
-    """Refuse control characters, which a terminal would interpret."""
+    """Refuse control characters, which a terminal would interpret, and spellings that no command looks up."""
     if _CONTROL_CHARACTER.search("".join(names)):
         name = next(name for name in names if _CONTROL_CHARACTER.search(name))
         raise InputError(f"name {name!r} contains a control character")
+    for name in names:
+        if name != (normalized := normalize_identifier(name)):
+            raise InputError(f"name {name!a} is not normalized; expected {normalized!a}")

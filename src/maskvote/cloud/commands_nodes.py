@@ -23,10 +23,11 @@ def assign_districts(
     topology: Topology, assignments: Sequence[commands.DistrictAssignment], may_reassign: bool
 ) -> Topology:
     """Create the districts that do not exist. An existing one changes its gateways only if `may_reassign`."""
-    commands.validate_names(names := [assignment.name for assignment in assignments])
+    districts = {district.name.casefold(): district for district in topology.districts}
+    names = [assignment.name for assignment in assignments if assignment.name.casefold() not in districts]
+    commands.validate_names(names)
     if respelled := find_respelled_district([district.name for district in topology.districts], names):
         raise InputError("district {!r} {}".format(*respelled))
-    districts = {district.name.casefold(): district for district in topology.districts}
     for assignment in assignments:
         existing = districts.get(assignment.name.casefold())
         district = District(
@@ -83,7 +84,11 @@ def find_node_record(topology: Topology, name: str) -> NodeRecord | None:
 def enroll_node(topology: Topology, anchor: TrustAnchor, command: commands.EnrollNode) -> Topology:
     previous = find_node_record(topology, command.node)
     expected_generation = 0 if previous is None else previous.generation + 1
-    if command.generation != expected_generation:
+    # A gateway skips the generations that a restore has discarded. A cloud node's follow the key set's.
+    may_skip = previous is not None and command.node.startswith("gateway-")
+    if command.generation < expected_generation or (
+        command.generation > expected_generation and not may_skip
+    ):
         raise InputError(
             f"{command.node}: generation is {command.generation}, expected {expected_generation}"
         )

@@ -345,7 +345,12 @@ class CloudNode:
             )
         if (command := entry.command) is not None:
             self.host.record_event(
-                "command_committed", index=index, operator=command.operator, action=command.action
+                "command_committed",
+                index=index,
+                operator=command.operator,
+                action=command.action,
+                command_id=command.command_id,
+                arguments=command.arguments,
             )
 
     def _set_dial_targets(self) -> None:

@@ -6,8 +6,10 @@ too.
 """
 
 import dataclasses
+import fcntl
 import hashlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -32,6 +34,15 @@ class IssuedBundle:
     @property
     def directory(self) -> Path:
         return self.certificate_file.parent
+
+
+@contextmanager
+def lock_authority(authority: Authority) -> Iterator[None]:
+    """Run one issuing command at a time, since two would take each other's bundle for an earlier attempt."""
+    with (authority.directory / "authority.toml").open("rb") as file:
+        with suppress(OSError):  # NFS refuses an exclusive lock on a read-only descriptor.
+            fcntl.flock(file, fcntl.LOCK_EX)
+        yield
 
 
 def find_bundle(authority: Authority, certificate_file: Path) -> IssuedBundle | None:

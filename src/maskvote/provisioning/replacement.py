@@ -54,18 +54,22 @@ def issue_node(
         raise InputError(f"node {name!r} does not exist; `maskvote nodes add` adds a gateway")
     node = name or get_gateway_name(len(topology.gateways))
     record = find_node_record(topology, node)
-    identity = Identity(node, 0 if record is None else record.generation + 1)
+    parent = authority.directory.parent / "nodes"
+    files = sorted(parent.glob(f"{name or 'gateway-*'}.*/{CERTIFICATE_FILE_NAME}"))
+    earlier = [found for file in files if (found := find_bundle(authority, file)) is not None]
+    identity = Identity(node, 0 if record is None else _select_generation(node, record, earlier))
     if directory is None:
-        parent = authority.directory.parent / "nodes"
-        earlier = sorted(parent.glob(f"{name or 'gateway-*'}.*/{CERTIFICATE_FILE_NAME}"))
+        added_address = options[0] if name is None else None
         repeated = (
-            file.parent for file in earlier if _is_repeated(authority, topology, file, options, command_id)
+            found.directory for found in earlier if _is_repeated(topology, found, added_address, command_id)
         )
         directory = next(repeated, parent / f"{node}.{identity.generation}")
     if (bundle := find_bundle(authority, directory / CERTIFICATE_FILE_NAME)) is not None:
         node, is_added_gateway = bundle.identity.name, name is None and bundle.identity.generation == 0
         if node != name and not is_added_gateway:
             raise InputError(f"{directory}: the output directory holds the bundle of another node, {node}")
+        if name is not None and bundle.command_id != command_id:
+            _require_unused_key(bundle, identity.generation)
     addresses = resolve_addresses(authority, node, find_node_record(topology, node), options)
     cloud_addresses, (role, index) = [cloud.address for cloud in topology.clouds], parse_node_name(node)
     if role == "cloud":
@@ -109,22 +113,39 @@ def confirm_node(authority: Authority, bundle: IssuedBundle, addresses: NodeAddr
         write_file(addresses_file, msgspec.json.encode(addresses))
 
 
+def _select_generation(name: str, record: NodeRecord, earlier: Sequence[IssuedBundle]) -> int:
+    """A restored log may lack a gateway's last replacements, and its pair keys derive from the generation."""
+    generations = [
+        bundle.identity.generation
+        for bundle in earlier
+        if bundle.identity.name == name and name.startswith("gateway-") and not bundle.identity.is_provisional
+    ]
+    return max([record.generation, *generations]) + 1
+
+
+def _require_unused_key(bundle: IssuedBundle, next_generation: int) -> None:
+    """A key that was ever enrolled may be the one that the operator wants refused."""
+    if not bundle.identity.is_provisional or bundle.identity.generation < next_generation:
+        raise InputError(
+            f"{bundle.directory}: the output directory holds generation {bundle.identity.generation} of "
+            f"{bundle.identity.name}, from an earlier command; pass an empty --output-directory for a new "
+            f"key, or --command-id {bundle.command_id} to repeat that command"
+        )
+
+
 def _is_repeated(
-    authority: Authority,
-    topology: Topology,
-    certificate_file: Path,
-    options: Sequence[str | None],
-    command_id: str | None,
+    topology: Topology, bundle: IssuedBundle, added_address: str | None, command_id: str | None
 ) -> bool:
-    """Whether the bundle is of this command: it has its ID, or was enrolled by an attempt that got no
-    reply."""
-    bundle = find_bundle(authority, certificate_file)
-    if bundle is None or command_id is not None:
-        return bundle is not None and bundle.command_id == command_id
+    """Whether the bundle has this command's ID, or is of a `nodes add` that committed but got no reply.
+
+    A `nodes replace` without an ID is never taken for a repetition, since it must refuse the enrolled key.
+    """
+    if command_id is not None:
+        return bundle.command_id == command_id
     if not (bundle.identity.is_provisional and topology.is_authorized(bundle.identity)):
         return False
     record = find_node_record(topology, bundle.identity.name)
-    return record is not None and options[0] in (None, record.address)
+    return record is not None and (record.generation, record.address) == (0, added_address)
 
 
 def _replace_key(authority: Authority, key_set: KeySet, index: int, public_key: bytes) -> KeySet:

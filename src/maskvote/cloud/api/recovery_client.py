@@ -39,6 +39,14 @@ class RecoveryResult(CommandResult, frozen=True):
 
 
 def run_recovery(client: ApiClient, options: RecoveryOptions, backup: bytes | None = None) -> RecoveryResult:
+    try:
+        return _request_ballot(client, options, backup)
+    except (StalledError, KeyboardInterrupt) as error:
+        advice = f"The command may still commit; repeat it with --command-id {options.command_id}."
+        raise StalledError(f"{str(error) or 'interrupted'}\n{advice}") from error
+
+
+def _request_ballot(client: ApiClient, options: RecoveryOptions, backup: bytes | None) -> RecoveryResult:
     """Ask the cloud nodes in turn, since only some may reach the others. The order is the same in every
     call."""
     client.select_node()
@@ -69,4 +77,4 @@ def run_recovery(client: ApiClient, options: RecoveryOptions, backup: bytes | No
         time.sleep(RETRY_DELAY_S)
     lines = [f"no cloud node could commit the command within {client.timeout_s:g} s:"]
     lines += [f"  {address}: {reason}" for address, reason in reasons.items()]
-    raise StalledError("\n".join([*lines, f"Repeat it with --command-id {options.command_id}."]))
+    raise StalledError("\n".join(lines))

@@ -12,6 +12,7 @@ from maskvote.cloud.commands import CommandResult, EnrollOperator
 from maskvote.cloud.commands_apply import (
     RepeatedCommandError,
     build_command_change,
+    get_operations,
 )
 from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.cloud.operators import ROOT_OPERATOR, Operator
@@ -82,11 +83,17 @@ async def commit_change(node: CloudNode, build: ChangeBuilder) -> int | Exceptio
     return outcome.result()
 
 
-async def add_pair_keys(node: CloudNode, request: web.Request, _: Operator) -> None:
+async def add_pair_keys(node: CloudNode, request: web.Request, operator: Operator) -> None:
     await require_leadership(node, request)
     additions = await decode_body(request, list[SealedKeys], MAX_COMMAND_SIZE_BYTES)
     build = await precompute_result(node.state, lambda state: add_keys(state, additions))
-    if isinstance(result := await commit_change(node, build), Exception):
+
+    def build_change(state: ClusterState) -> Change:
+        if not get_operations(state).is_authorized(operator):  # The body may follow the headers by hours.
+            raise ForbiddenError(f"the credential of operator {operator.name!r} is revoked")
+        return build(state)
+
+    if isinstance(result := await commit_change(node, build_change), Exception):
         raise result
 
 
@@ -119,7 +126,8 @@ async def run_command(
 
 def _is_same_command(first: CommandRecord, second: CommandRecord) -> bool:
     """A retry may give another reason. Other arguments would be reported as applied, and not be."""
-    if first.digest:
+    # The arguments identify a node's enrollment, whose retry carries the key set of that later time.
+    if first.digest and not (first.action == "enroll_node" and first.arguments.get("public_key")):
         return first.digest == second.digest
     no_reason = {"reason": ""}
     return first.action == second.action and first.arguments | no_reason == second.arguments | no_reason

@@ -1,0 +1,91 @@
+"""`nodes replace` refuses the enrolled key, whatever bundles earlier commands have left."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from maskvote.cli.membership import run_add_command
+from maskvote.cli.operator_options import ChangeSession
+from maskvote.errors import InputError, StalledError
+from maskvote.protocol.config import read_toml
+from maskvote.protocol.keys import Identity
+from maskvote.provisioning.addresses import allocate_local_addresses
+from maskvote.provisioning.authority import issue_certificate, load_authority
+from tests.cli.test_credentials import expect_timeout
+from tests.provisioning.running_cluster import WAIT_TIMEOUT_S, RunningCluster, wait_until
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with RunningCluster(tmp_path / "cluster") as running:
+        yield running
+
+
+def get_generation(cluster, name):
+    return next(row["generation"] for row in cluster.run_json("nodes", "list") if row["node"] == name)
+
+
+@pytest.mark.parametrize("name", ["gateway-1", "cloud-2"])
+def test_output_directory_with_the_enrolled_bundle_is_refused(cluster, tmp_path, name):
+    cluster.run("nodes", "replace", name, "-o", tmp_path / "confirmed")
+    with expect_timeout(is_committed=True):
+        cluster.run("nodes", "replace", name, "-o", tmp_path / "provisional")
+    for directory in ("confirmed", "provisional"):
+        with pytest.raises(InputError, match=f"holds generation . of {name}, from an earlier command"):
+            cluster.run("nodes", "replace", name, "-o", tmp_path / directory)
+    assert get_generation(cluster, name) == 2
+
+
+def test_replacement_after_an_unanswered_one_issues_another_key(cluster):
+    with expect_timeout(is_committed=True):
+        cluster.run("nodes", "replace", "gateway-1")
+    cluster.run("nodes", "replace", "gateway-1")
+    assert get_generation(cluster, "gateway-1") == 2
+
+
+def test_replacement_skips_a_confirmed_generation_that_the_log_lacks(cluster):
+    directory = cluster.directory / "nodes/gateway-1.2"
+    directory.mkdir()
+    authority = load_authority(cluster.directory / "authority")
+    identity = Identity("gateway-1", 2, authority.anchor.root_public_key)
+    (directory / "node.crt").write_bytes(issue_certificate(authority, identity))
+    cluster.run("nodes", "replace", "gateway-1")
+    assert get_generation(cluster, "gateway-1") == 3
+
+
+def test_replacement_is_repeatable_after_that_of_another_cloud_node(cluster):
+    arguments = ("nodes", "replace", "cloud-1", "--command-id", "ticket-4711")
+    first = cluster.run_json(*arguments)
+    cluster.stop_nodes("cloud-1")
+    cluster.start_node("cloud-1")
+    cluster.wait_for_nodes()
+    cluster.run("nodes", "replace", "cloud-2")
+    assert cluster.run_json(*arguments) == first
+
+
+def test_concurrent_additions_get_their_own_bundles(cluster):
+    session, nodes = ChangeSession(cluster.directory, WAIT_TIMEOUT_S), allocate_local_addresses(2)
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda node: run_add_command(session, node.address, node.client_address), nodes))
+    rows = cluster.run_json("nodes", "list")[-2:]
+    bound = [read_toml(cluster.get_config_file(f"{row['node']}.0"))["bind_address"] for row in rows]
+    assert bound == [row["address"] for row in rows]
+    assert set(bound) == {node.address for node in nodes}
+
+
+def test_node_list_needs_a_quorum(cluster):
+    cluster.kill_nodes("cloud-0", "cloud-1")
+    with pytest.raises(StalledError):
+        cluster.run("nodes", "list", timeout_s=0)
+
+
+def test_log_line_of_a_command_has_its_id_and_arguments(cluster):
+    cluster.run("sensors", "revoke", "s0-1", "--reason", "stolen", "--command-id", "ticket-4711")
+
+    def find_line():
+        lines = (cluster.directory / "run/cloud-0.log").read_text().split("\n")[:-1]
+        return next((json.loads(line) for line in lines if "command_committed" in line), None)
+
+    line = wait_until(find_line, "the log line")
+    assert (line["command_id"], line["arguments"]["sensors"]) == ("ticket-4711", ["s0-1"])
