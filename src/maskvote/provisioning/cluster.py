@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from numpy.typing import NDArray
 
 from maskvote.aggregation.rounds import LearningState
+from maskvote.atomic_files import PRIVATE_DIRECTORY_MODE
 from maskvote.cloud.operators import OPERATIONS_PART, Operations, Operator, RadioBudget
 from maskvote.cloud.pair_keys import PAIR_KEYS_PART, list_key_requests
 from maskvote.cloud.state import build_genesis_content
@@ -31,7 +32,7 @@ from maskvote.provisioning.bundles import (
     write_node_bundle,
     write_operator_bundle,
 )
-from maskvote.provisioning.files import create_private_directory, write_private_file
+from maskvote.provisioning.files import write_private_file
 from maskvote.runtime.process_pool import map_in_processes
 
 MIN_SENSORS_PER_PROCESS = 50_000
@@ -93,7 +94,7 @@ def create_ring_districts(names: Sequence[str]) -> tuple[District, ...]:
 
 def provision_cluster(plan: ClusterPlan, output_directory: Path) -> ProvisionedCluster:
     """Write authority/, nodes/NAME/ and operators/admin/ into `output_directory`, with fresh random keys."""
-    create_private_directory(output_directory)
+    output_directory.mkdir(PRIVATE_DIRECTORY_MODE, parents=True, exist_ok=True)
     authority = create_authority(
         output_directory / "authority", dict(plan.cloud_overrides), dict(plan.gateway_overrides)
     )

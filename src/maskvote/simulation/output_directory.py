@@ -10,11 +10,12 @@ from contextlib import contextmanager
 from dataclasses import astuple, dataclass
 from pathlib import Path
 
-from maskvote.atomic_files import write_file
+from maskvote.atomic_files import PRIVATE_DIRECTORY_MODE
 from maskvote.errors import InputError
 from maskvote.simulation.history.files import HISTORY_DIRECTORY_NAME
 
 DEFAULT_PARENT_DIRECTORY = Path("runs")
+MARKER_FILE_NAME = ".maskvote-run"  # in each subdirectory that a run creates, and that a later one may delete
 SCENARIO_HEADER = "# The scenario of the maskvote run in this directory, with all defaults.\n"
 
 
@@ -23,12 +24,12 @@ class RunDirectory:
     """The paths, in the order in which a later run deletes them."""
 
     summary_file: Path
-    cluster: Path
-    history: Path
-    logs: Path
     scores_file: Path
     model_file: Path
     report_file: Path
+    cluster: Path
+    history: Path
+    logs: Path
     scenario_file: Path
 
 
@@ -55,32 +56,57 @@ def open_run_directory(path: Path | None, command_name: str) -> Iterator[RunDire
 def _prepare_directory(path: Path, descriptor: int) -> RunDirectory:
     names = (
         "summary.json",
-        "cluster",
-        HISTORY_DIRECTORY_NAME,
-        "logs",
         "test-scores.csv",
         "model.maskvote",
         "report.html",
+        "cluster",
+        HISTORY_DIRECTORY_NAME,
+        "logs",
     )
     directory = RunDirectory(*(path.absolute() / name for name in (*names, "resolved-scenario.toml")))
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        marker = directory.scenario_file
-        is_earlier_run = marker.is_file() and marker.read_bytes().startswith(SCENARIO_HEADER.encode())
-        for output in filter(Path.exists, astuple(directory)):
-            if not is_earlier_run:
-                raise InputError(
-                    f"--output-directory = '{path}': it contains {output.name}, but no earlier run"
-                )
-            if output.is_dir():
-                shutil.rmtree(output)
-            elif output != marker:  # It marks the directory as a run's, also if this one is interrupted.
-                output.unlink()
-        if not is_earlier_run:
-            write_file(marker, SCENARIO_HEADER)
-        directory.logs.mkdir()
+        _delete_earlier_run(path, directory)
+        for subdirectory in (directory.logs, directory.history, directory.cluster):
+            subdirectory.mkdir(PRIVATE_DIRECTORY_MODE if subdirectory == directory.cluster else 0o777)
+            (subdirectory / MARKER_FILE_NAME).touch()
     except BlockingIOError as error:
         raise InputError(f"--output-directory = '{path}': another run is using it") from error
     except OSError as error:
         raise InputError(f"--output-directory = '{path}': {error}") from error
     return directory
+
+
+def _is_run_subdirectory(path: Path) -> bool:
+    """An empty one is what an interrupted creation or deletion leaves."""
+    return (
+        path.is_dir()
+        and not path.is_symlink()
+        and ((path / MARKER_FILE_NAME).exists() or not any(path.iterdir()))
+    )
+
+
+def _delete_earlier_run(path: Path, directory: RunDirectory) -> None:
+    """Raise InputError, and delete nothing, unless a run has created each existing output."""
+    outputs: list[Path] = list(filter(os.path.lexists, astuple(directory)))
+    subdirectories = (directory.cluster, directory.history, directory.logs)
+    has_earlier_run = any((subdirectory / MARKER_FILE_NAME).exists() for subdirectory in subdirectories)
+    for output in outputs:
+        if output in subdirectories:
+            is_replaceable = _is_run_subdirectory(output)
+        elif output == directory.scenario_file:  # Users copy this file, so it says nothing about the others.
+            is_replaceable = output.read_bytes().startswith(SCENARIO_HEADER.encode())
+        else:
+            is_replaceable = has_earlier_run
+        if not is_replaceable:
+            raise InputError(
+                f"--output-directory = '{path}': it contains {output.name}, but no earlier run has marked "
+                "that as its own; choose another directory, or delete it yourself"
+            )
+    for output in outputs:
+        if output in subdirectories:
+            for entry in sorted(output.iterdir(), key=lambda entry: entry.name == MARKER_FILE_NAME):
+                (shutil.rmtree if entry.is_dir() and not entry.is_symlink() else os.unlink)(entry)
+            output.rmdir()
+        elif output != directory.scenario_file:  # It may be this run's input, and is replaced atomically.
+            output.unlink()
