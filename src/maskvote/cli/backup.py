@@ -10,7 +10,7 @@ import msgspec
 import typer
 
 from maskvote.cli.operator_options import AuthorityOption, ChangeSession, Session
-from maskvote.cli.output import print_json
+from maskvote.cli.output import print_json, redirect_messages
 from maskvote.errors import InputError, StalledError
 from maskvote.time_format import format_time
 
@@ -36,11 +36,12 @@ def run_backup_command(
             f"Warning: the backup lacks the old log entries {lost}, which are damaged on every cloud node.",
             file=sys.stderr,
         )
-    write_file(output, data, is_private=True, can_replace=False)
-    if session.is_json:
-        print_json({"version": backup.version, "path": str(output), "size_bytes": len(data)})
-    else:
-        print(f"Wrote a backup of version {backup.version} to {output} ({len(data):,} bytes).")
+    with redirect_messages(output):
+        write_file(output, data, is_private=True, can_replace=False)
+        if session.is_json:
+            print_json({"version": backup.version, "path": str(output), "size_bytes": len(data)})
+        else:
+            print(f"Wrote a backup of version {backup.version} to {output} ({len(data):,} bytes).")
 
 
 def run_restore_command(

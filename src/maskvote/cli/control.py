@@ -7,8 +7,7 @@ from typing import Annotated
 import typer
 
 from maskvote.cli.operator_options import ChangeSession, Session
-from maskvote.cli.output import print_json
-from maskvote.errors import InputError
+from maskvote.cli.output import print_json, redirect_messages
 
 ConfirmLabelsOption = Annotated[
     bool, typer.Option("--confirm-labels", help="Accept clips that the model classifies worse than chance.")
@@ -96,11 +95,9 @@ def run_download_command(
     from maskvote.model.model_file import Model, save_model
 
     model = session.client.get_view("model", Model, {"version": version})
-    try:
+    with redirect_messages(output):
         save_model(output, model)
-    except OSError as error:
-        raise InputError(f"{output}: cannot write the model file: {error.strerror}") from error
-    if session.is_json:
-        print_json({"version": model.version, "path": str(output)})
-    else:
-        print(f"Wrote version {model.version} to {output}.")
+        if session.is_json:
+            print_json({"version": model.version, "path": str(output)})
+        else:
+            print(f"Wrote version {model.version} to {output}.")

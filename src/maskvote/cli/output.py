@@ -1,8 +1,11 @@
 """Tables, JSON and CSV on standard output."""
 
 import io
+import os
 import sys
 from collections.abc import Sequence
+from contextlib import AbstractContextManager, nullcontext, redirect_stdout, suppress
+from pathlib import Path
 
 import msgspec
 
@@ -15,6 +18,14 @@ def _select_utf8_output() -> None:
     """JSON and CSV are read back as UTF-8, so they must not follow the locale."""
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(encoding="utf-8", errors="backslashreplace")
+
+
+def redirect_messages(output_file: Path) -> AbstractContextManager[object]:
+    """Print to standard error if `output_file` is standard output, whose reader expects the file alone."""
+    with suppress(OSError):
+        if os.path.samestat(output_file.stat(), os.fstat(1)):
+            return redirect_stdout(sys.stderr)
+    return nullcontext()
 
 
 def print_json(value: object) -> None:
