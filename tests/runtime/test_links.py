@@ -1,9 +1,13 @@
 """A cloud node's Links on uvloop, against TLS clients on the loopback interface."""
 
 import asyncio
+import os
+import select
+import socket
 import ssl
 import time
 from contextlib import suppress
+from datetime import timedelta
 
 import pytest
 import uvloop
@@ -197,3 +201,43 @@ def test_large_frame_is_written_in_slices_and_keeps_its_order(tmp_path, monkeypa
     monkeypatch.setattr(links.Session, "_write_records", record_write)
     uvloop.run(run_client())
     assert max(write_sizes) == links.SLICE_SIZE_BYTES
+
+
+@pytest.mark.parametrize(("start_days", "end_days"), [(400, 800), (-800, -400)], ids=["behind", "ahead"])
+def test_session_opens_whatever_the_wall_clock_says(tmp_path, monkeypatch, start_days, end_days):
+    monkeypatch.setattr("maskvote.provisioning.authority.CLOCK_SKEW", timedelta(days=-start_days))
+    for name in ("ROOT_VALIDITY_DAYS", "CERTIFICATE_VALIDITY_DAYS"):
+        monkeypatch.setattr(f"maskvote.provisioning.authority.{name}", end_days)
+
+    async def run_client():
+        _, node, writer = await connect_client(tmp_path, "gateway-0")
+        writer.write(encode_frame(UncountedVotes([])))
+        await wait_until(lambda: node.messages)
+        assert node.peers == ["gateway-0"]
+
+    uvloop.run(run_client())
+
+
+def test_reply_to_a_message_before_a_corrupted_record_only_ends_the_session(tmp_path):
+    async def run_client():
+        host, node, writer = await connect_client(tmp_path, "gateway-0")
+        await wait_until(lambda: node.peers)
+        corrupted_record = b"\x17\x03\x03\x00\x20" + bytes(32)
+        connection = host.transport._sessions["gateway-0"].transport
+        connection._transport.pause_reading()
+
+        def reply(peer, message):
+            host.transport.send([peer], message)
+            node.messages.append(message)
+
+        node.handle_message = reply
+        writer.write(encode_frame(UncountedVotes([])))
+        with socket.socket(fileno=os.dup(connection.get_extra_info("socket").fileno())) as tcp_socket:
+            record = await asyncio.to_thread(
+                lambda: select.select([tcp_socket], [], [], 30) and tcp_socket.recv(4096)
+            )
+        connection.data_received(record + corrupted_record)
+        await wait_until(lambda: not node.peers)
+        assert (node.messages, host.counters["rejected_failed_message"]) == ([UncountedVotes([])], 0)
+
+    uvloop.run(run_client())

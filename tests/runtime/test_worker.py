@@ -70,3 +70,27 @@ def test_inline_worker_uses_the_arguments_as_they_were_submitted():
     values.append(3)
     clock.advance_time()
     assert outcomes == [3, ValueError]
+
+
+@pytest.mark.parametrize("is_cancelled", [True, False])
+def test_stopped_worker_is_replaced_while_a_large_job_is_sent(monkeypatch, is_cancelled):
+    async def run_jobs():
+        worker = ProcessWorker()
+        process = psutil.Process(await submit_job(worker, os.getpid))
+        process.suspend()
+        try:
+            if is_cancelled:
+                job = worker.submit_job(len, (bytes(2**24),), pytest.fail, pytest.fail)
+                await asyncio.sleep(0.2)
+                job.cancel()
+            else:
+                monkeypatch.setattr("maskvote.runtime.worker.JOB_TIMEOUT_S", 0.2)
+                monkeypatch.setattr("maskvote.runtime.worker.logger.warning", lambda *_: monkeypatch.undo())
+            result = submit_job(worker, len, bytes(2**24))
+            async with asyncio.timeout(60):
+                assert await result == 2**24
+        finally:
+            if process.is_running():
+                process.kill()
+
+    uvloop.run(run_jobs())

@@ -21,6 +21,8 @@ from maskvote.protocol.keys import (
     read_identity,
 )
 
+# OpenSSL's flag, for which the `ssl` module has no name.
+X509_V_FLAG_NO_CHECK_TIME = 0x200000
 # What `cryptography` raises for a damaged certificate or key. It parses some fields only when they are read.
 CREDENTIAL_ERRORS = (
     ValueError,
@@ -93,7 +95,7 @@ def load_credentials(config: NodeConfig, role: Role) -> Credentials:
 
 
 def find_validity_problem(certificate_file: Path) -> str | None:
-    """Say why peers will refuse the certificate, if this machine's clock is right."""
+    """Say why the operator API or its clients will refuse the certificate, if this clock is right."""
     expiry = x509.load_pem_x509_certificate(read_file(certificate_file)).not_valid_after_utc
     if expiry >= datetime.datetime.now(datetime.UTC):
         return None
@@ -104,11 +106,15 @@ def find_validity_problem(certificate_file: Path) -> str | None:
 
 
 def create_tls_context(config: NodeConfig, is_server: bool) -> ssl.SSLContext:
-    """Require a certificate from the cluster's root. Callers check its subject; host names play no part."""
+    """Require a certificate from the cluster's root. Callers check its subject; host names play no part.
+
+    Neither does its validity period: a node's wall clock may be wrong, and the log lists the current keys.
+    """
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.check_hostname = False
     context.verify_mode = ssl.CERT_REQUIRED
+    context.verify_flags |= X509_V_FLAG_NO_CHECK_TIME
     paths = (config.root_certificate_file, config.certificate_file, config.private_key_file)
     try:
         context.load_verify_locations(config.root_certificate_file)

@@ -11,6 +11,7 @@ from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import Any, Protocol, TypeVar
 
+from maskvote.errors import StorageError
 from maskvote.protocol.keys import Identity
 from maskvote.runtime.store import Store
 
@@ -159,7 +160,10 @@ class Host:
         self._outputs.append(callback)
 
     def flush(self) -> None:
-        """Sync the store, then release the events, then their effects. A failed sync discards both."""
+        """Sync the store, then release the events, then their effects. A failed sync discards both.
+
+        The outputs have different owners, so all of them run before the first one's exception is raised.
+        """
         for write in self._writes:  # After a failure they stay queued, so no later flush can omit them.
             write()
         events, outputs, self._events, self._outputs = self._events, self._outputs, [], []
@@ -167,8 +171,16 @@ class Host:
         self.store.sync()
         for kind, fields in events:
             self._observer(kind, fields)
+        first_error: Exception | None = None
         for output in outputs:
-            output()
+            try:
+                output()
+            except StorageError:  # The node stops.
+                raise
+            except Exception as error:
+                first_error = first_error or error
+        if first_error is not None:
+            raise first_error
 
     def _schedule_flush(self) -> None:
         if not self._is_flush_scheduled:

@@ -52,12 +52,16 @@ class TlsServerConnection(asyncio.Protocol, asyncio.Transport):
         self.writelines((data,))
 
     def writelines(self, list_of_data: Iterable[Buffer]) -> None:
-        """Each buffer starts a TLS record."""
-        for data in list_of_data:
-            offset = self._tls.write(data)
-            while offset < len(data):
-                offset += self._tls.write(memoryview(data)[offset:])
-        self._transport.write(self._outgoing.read())
+        """Each buffer starts a TLS record. As with any transport, a failure ends the connection silently."""
+        try:
+            for data in list_of_data:
+                offset = self._tls.write(data)
+                while offset < len(data):
+                    offset += self._tls.write(memoryview(data)[offset:])
+        except ssl.SSLError:  # OpenSSL refuses all I/O after a fatal error, also one of a read.
+            self.abort()
+        else:
+            self._transport.write(self._outgoing.read())
 
     def abort(self) -> None:
         self._transport.abort()

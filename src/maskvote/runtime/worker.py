@@ -6,11 +6,12 @@ import logging
 import os
 import pickle
 import queue
+import socket
 import subprocess
 import sys
 import threading
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from multiprocessing import Pipe
 from multiprocessing.connection import Connection
@@ -19,6 +20,7 @@ from typing import Any
 MAX_ATTEMPT_COUNT = 3
 JOB_TIMEOUT_S = 1800.0
 POLL_INTERVAL_S = 0.1
+EXIT_TIMEOUT_S = 5.0  # SIGKILL does not end an uninterruptible wait.
 NICENESS = 5  # The node's own process has priority on a shared core.
 
 logger = logging.getLogger(__name__)
@@ -103,14 +105,9 @@ class ProcessWorker:
         if self._child is None:
             self._child = _start_child()
         channel = self._child[1]
-        channel.send_bytes(job.request)
-        # Counting intervals, not seconds, lets a job outlast a pause of the whole machine.
-        for _ in range(round(JOB_TIMEOUT_S / POLL_INTERVAL_S)):
-            if channel.poll(POLL_INTERVAL_S):
-                return channel.recv_bytes()
-            if job.is_cancelled:
-                break
-        raise TimeoutError(f"no result within {JOB_TIMEOUT_S} s")
+        with _limit_exchange(channel, job):
+            channel.send_bytes(job.request)
+            return channel.recv_bytes()
 
     def _stop_child(self) -> int | None:
         if self._child is None:
@@ -118,7 +115,36 @@ class ProcessWorker:
         (process, channel), self._child = self._child, None
         process.kill()
         channel.close()
-        return process.wait()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(EXIT_TIMEOUT_S)
+        return process.returncode
+
+
+@contextlib.contextmanager
+def _limit_exchange(channel: Connection, job: _Job) -> Iterator[None]:
+    """Interrupt any read or write of `channel` with TimeoutError after JOB_TIMEOUT_S or a cancellation."""
+    finished, interrupted = threading.Event(), threading.Event()
+
+    def watch_job() -> None:
+        # Counting intervals, not seconds, lets a job outlast a pause of the whole machine.
+        for _ in range(round(JOB_TIMEOUT_S / POLL_INTERVAL_S)):
+            if finished.wait(POLL_INTERVAL_S):
+                return
+            if job.is_cancelled:
+                break
+        interrupted.set()
+        with contextlib.suppress(OSError), socket.socket(fileno=os.dup(channel.fileno())) as connection:
+            connection.shutdown(socket.SHUT_RDWR)
+
+    watchdog = threading.Thread(target=watch_job, daemon=True)
+    watchdog.start()
+    try:
+        yield
+    finally:
+        finished.set()
+        watchdog.join()
+        if interrupted.is_set():
+            raise TimeoutError(f"no result within {JOB_TIMEOUT_S} s")
 
 
 def _start_child() -> tuple[subprocess.Popen[bytes], Connection]:

@@ -1,6 +1,7 @@
 """Decides whether a request's certificate is a valid credential. TLS has shown that the root key signed
 it."""
 
+from datetime import UTC, datetime
 from typing import Literal
 
 from aiohttp import web
@@ -31,6 +32,16 @@ class ForbiddenError(Exception):
     pass
 
 
+def _require_unexpired(certificate: x509.Certificate) -> None:
+    """TLS ignores the validity period, since a clock that is behind must lock out nobody."""
+    expiry, now = certificate.not_valid_after_utc, datetime.now(UTC)
+    if expiry < now:
+        raise ForbiddenError(
+            f"the credential expired on {expiry:%Y-%m-%d}, and this node's date is {now:%Y-%m-%d}; "
+            "run `maskvote renew`, or correct the node's clock"
+        )
+
+
 async def authorize_request(
     node: CloudNode, request: web.Request, access: Access, is_current: bool
 ) -> Operator:
@@ -46,12 +57,14 @@ async def authorize_request(
     if read_public_key(certificate) == node.anchor.root_public_key:
         if request.path not in ROOT_KEY_PATHS:
             raise ForbiddenError(ROOT_KEY_REFUSAL)
+        _require_unexpired(certificate)
         return ROOT_OPERATOR
     identity = read_identity(certificate)
     if (operator := parse_operator(identity)) is None:
         if access == "cloud" and identity.name.startswith("cloud-") and node.is_authorized(identity):
             return Operator(identity.name, "read-only")
         raise ForbiddenError(f"the certificate of {identity.name} is not an operator's credential")
+    _require_unexpired(certificate)
     operations, subject = get_operations(node.state), f"the credential of operator {operator.name!r}"
     if not (is_current or operations.is_authorized(operator) or operations.is_revoked(operator)):
         is_current = await pass_read_barrier(node, UNLISTED_BARRIER_TIMEOUT_S)
