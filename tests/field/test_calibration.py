@@ -62,3 +62,9 @@ def test_sampling_noise_changes_the_rule_at_most_once(setting):
         threshold_bins.append(policy.rule.threshold_bin)
         assert policy.note == ""
     assert np.count_nonzero(np.diff(threshold_bins)) <= 1
+
+
+@pytest.mark.parametrize("held_bin", [112, 129, 134])
+def test_a_small_fleet_keeps_no_threshold_or_estimate_that_its_reports_do_not_support(held_bin):
+    policy = derive_policy(AlarmPolicy(0.1, AlarmRule(held_bin, 3), 0.0, ""), draw_bins(2, 20))
+    assert (policy.rule.threshold_bin, policy.estimated_per_1000) == (THRESHOLD_BIN, None)

@@ -179,6 +179,8 @@ def test_the_alarms_of_a_new_release_wait_for_its_rule(monkeypatch):
     field.hear_nights(0, True)
     assert field.sensors[0].node.field.alarm_state is AlarmState.CLEAR
     assert field.take_snapshot().policy.note == tables.ROLLOUT_NOTE
+    for sensor in (1, 2, 3):
+        field.hear_nights(sensor, False)
     field.wait_until(lambda: field.list_alarm_states() == [1, 0, 0, 0])
 
 

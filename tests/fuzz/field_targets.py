@@ -10,6 +10,7 @@ import numpy as np
 
 from maskvote.cloud import commands
 from maskvote.cloud.field import alarm_log, calibration, label_import, queries, tables
+from maskvote.cloud.field.status_cache import STATUS_CACHE_TABLE
 from maskvote.cloud.field.statuses import StatusTable
 from maskvote.cloud.field.views import list_alarm_cells
 from maskvote.errors import InputError
@@ -43,6 +44,7 @@ def check_field_reports(data):
     """A gateway sends `data` as its status rows and as its alarm rows."""
     field = get_field_cluster()
     node, snapshot = field.cluster.find_leader().node, field.take_snapshot()
+    node.host.store.delete(STATUS_CACHE_TABLE)
     state, table = node.state, StatusTable(node.host, node.state)
     table.handle_report(0, StatusReport(data, True, b""))
     snapshot = replace(snapshot, statuses=table.get_rows())

@@ -48,6 +48,12 @@ def run_alarms_command(
         print(
             "No version is released yet, so no sensor detects leaks; see `maskvote status`.", file=sys.stderr
         )
+    if view.unreported_districts:
+        print(
+            f"{len(view.unreported_districts)} districts have not reported since this cloud node started, "
+            "so their alarms may be missing or outdated; see `maskvote districts list`.",
+            file=sys.stderr,
+        )
     rows = list_alarm_cells(view)
     if not (session.is_json or is_csv):
         print(

@@ -7,11 +7,13 @@ from zoneinfo import ZoneInfo
 
 import typer
 
-from maskvote.cli.operator_options import ChangeSession, CsvOption, LimitOption, Session
+from maskvote.cli.operator_options import ChangeSession, CsvOption, Session
 from maskvote.cli.output import print_json, print_rows, print_structs
 from maskvote.errors import InputError
 from maskvote.recordings.dates import DateOrder
 from maskvote.time_format import format_times
+
+LABEL_PAGE_SIZE = 500_000  # above MAX_SENSOR_LABEL_COUNT, so that each page advances
 
 
 def run_import_command(
@@ -58,15 +60,23 @@ def run_status_command(session: Session, is_csv: CsvOption = False) -> None:
 def run_list_command(
     session: Session,
     sensor: Annotated[str | None, typer.Argument(help="A sensor's ID. Default: all sensors.")] = None,
-    limit: LimitOption = 2_000_000,
+    limit: Annotated[int | None, typer.Option(min=1, help="The most rows to print. Default: all.")] = None,
     is_csv: CsvOption = False,
 ) -> None:
     """List the labels in force, after all corrections. `labels import` reads the CSV."""
     from maskvote.cloud.field.views import LabelRow
     from maskvote.recordings.tables import normalize_identifier
 
-    query = {"sensor": None if sensor is None else normalize_identifier(sensor), "limit": str(limit)}
-    labels = session.client.get_view("labels", list[LabelRow], query)
+    page_size = min(LABEL_PAGE_SIZE, limit or LABEL_PAGE_SIZE)
+    query = {"sensor": None if sensor is None else normalize_identifier(sensor), "limit": str(page_size)}
+    labels = page = session.client.get_view("labels", list[LabelRow], query)
+    while len(page) == page_size and len(labels) != limit:
+        # The next page repeats the last sensor, so that each sensor's rows are from one read.
+        last_sensor = page[-1].sensor_id
+        while labels and labels[-1].sensor_id == last_sensor:
+            labels.pop()
+        page = session.client.get_view("labels", list[LabelRow], query | {"first_sensor": last_sensor})
+        labels += page[: None if limit is None else limit - len(labels)]
     starts, ends = format_times([row.start_s for row in labels]), format_times([row.end_s for row in labels])
     rows = [
         (row.sensor_id, start, end, row.label) for row, start, end in zip(labels, starts, ends, strict=True)

@@ -22,6 +22,7 @@ from maskvote.protocol.keys import TrustAnchor
 from maskvote.protocol.registry import ClusterParameters, Fleet, Topology
 
 MAX_AUDITED_NAMES = 10_000
+MAX_AUDITED_IMPORT_NAMES = 10  # An export may be imported hourly, and every command's record is permanent.
 MAX_RESTORED_STEP = 2**31
 
 Parts = dict[str, object]
@@ -118,6 +119,10 @@ def build_command_record(operator: Operator, request: commands.CommandRequest) -
             arguments[name] = value.hex()
         elif isinstance(value, bytes) and value:
             arguments[f"{name}_size_bytes"] = len(value)
+        elif isinstance(command, commands.ImportLabels) and name == "sensors":
+            names = list(dict.fromkeys(value))
+            arguments |= {"row_count": len(value), "sensor_count": len(names)}
+            arguments[name] = names[:MAX_AUDITED_IMPORT_NAMES]
         elif name == "sensors":
             arguments |= {"sensor_count": len(value), name: value[:MAX_AUDITED_NAMES]}
         elif isinstance(value, list | tuple):

@@ -12,6 +12,7 @@ from maskvote.cloud.certifier import Certifier
 from maskvote.cloud.coordinator import Coordinator, Phase
 from maskvote.cloud.fan_out import FanOut
 from maskvote.cloud.field.service import FieldCoordinator
+from maskvote.cloud.field.status_cache import STATUS_CACHE_TABLE
 from maskvote.cloud.gateway_session import GatewaySession
 from maskvote.cloud.gateway_watchdog import GatewayWatchdog
 from maskvote.cloud.heartbeats import HeartbeatMonitor
@@ -131,6 +132,8 @@ class CloudNode:
     def _repair_row(self, table: str, key: int) -> None:
         if table in LOG_TABLES:
             self.log.repair_row(table, key)
+        elif table == STATUS_CACHE_TABLE:
+            self.field.statuses.cache.repair_row(key)
 
     def is_authorized(self, identity: Identity) -> bool:
         if self.log.is_restoring and identity.name.startswith("gateway-"):

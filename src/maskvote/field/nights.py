@@ -16,7 +16,7 @@ QUIET_NIGHT_COUNT = 2  # consecutive quiet nights that end an alarm
 BACKSTOP_NIGHT_COUNT = 14
 # Applies until the fleet has reported enough nights for the cloud to derive a rule.
 DEFAULT_RULE = AlarmRule(THRESHOLD_BIN, MAX_RULE_NIGHT_COUNT)
-# Defers the start and end of leak alarms while the scores of a release are unknown, until a rule is derived.
+# Defers the start of leak alarms and the end of all alarms, until a rule is derived for a new release.
 DEFERRING_RULE = AlarmRule(254, MAX_RULE_NIGHT_COUNT)
 
 
@@ -86,8 +86,6 @@ def find_alarm_change(
         return night.score_bin <= rule.threshold_bin and not night.is_uncertain
 
     if state is AlarmState.LEAK:
-        if rule == DEFERRING_RULE:  # Its thresholds would make a faint leak seem quiet.
-            return None
         if nights and nights[-1].score_bin > THRESHOLD_BIN:
             return None
     else:
@@ -100,6 +98,7 @@ def find_alarm_change(
     quiet_nights = list_latest_run(is_quiet)
     if len(suspect_nights) >= MAX_RULE_NIGHT_COUNT and state is AlarmState.CLEAR:
         return AlarmState.UNCERTAIN, suspect_nights
-    if len(quiet_nights) >= QUIET_NIGHT_COUNT and state is not AlarmState.CLEAR:
+    # The threshold of DEFERRING_RULE would make every certain night quiet.
+    if len(quiet_nights) >= QUIET_NIGHT_COUNT and state is not AlarmState.CLEAR and rule != DEFERRING_RULE:
         return AlarmState.CLEAR, quiet_nights
     return None

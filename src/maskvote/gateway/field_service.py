@@ -6,6 +6,7 @@ from itertools import islice
 import msgspec
 import numpy as np
 
+from maskvote.field.labels import compact_labels, resolve_labels
 from maskvote.field.nights import DEFAULT_RULE, shift_rule
 from maskvote.gateway.field_clock import CloudClock
 from maskvote.gateway.field_statuses import STATUS_TABLE, StatusForwarder
@@ -28,6 +29,7 @@ from maskvote.runtime.store import scan_intact_rows
 ALARM_TABLE = "pending_alarms"
 FIELD_TABLES = (ALARM_TABLE, STATUS_TABLE)
 ALARM_BATCH_DELAY_S, ALARM_RETRY_DELAY_S = 0.25, 60.0
+MAX_UNCOMPACTED_ROW_COUNT = 64  # per sensor; they fit one datagram
 
 
 class _PendingAlarm(msgspec.Struct, frozen=True, array_like=True):
@@ -80,8 +82,7 @@ class FieldService:
         self._marks = self._marks if update.start.alarm_key else {}
         labels, alarms = decode_rows(update.labels, LABEL_ROW), decode_rows(update.alarms, ALARM_ROW)
         for rows in np.split(labels, np.flatnonzero(np.diff(labels["sensor"])) + 1) if len(labels) else ():
-            sensor_index = int(rows["sensor"][0])
-            self._labels[sensor_index] = self._labels.get(sensor_index, b"") + rows.tobytes()
+            self._add_labels(int(rows["sensor"][0]), rows.tobytes())
         for _, sensor_index, sequence, state, *_ in alarms.tolist():
             mark = self._marks[sensor_index] = AlarmMark(sequence, AlarmState(state))
             if pending := self._pending.get(sensor_index):
@@ -106,6 +107,8 @@ class FieldService:
         if status is not None:
             self._add_alarms(sensor_index, status, mark, now_s)
             self._sensor_states[sensor_index] = status.rule, status.mark
+        elif not request.held_release:  # The sensor may have lost its state since its last status.
+            self._sensor_states.pop(sensor_index, None)
         if (rule := self._position.rule) is not None:
             rule = shift_rule(rule, self._position.offsets.get(district_index, 0))
         assumed_rule = rule if request.held_release else DEFAULT_RULE
@@ -119,23 +122,33 @@ class FieldService:
             sections[Section.ALARM_RULE] = messages.encode_rule(rule)
         return sections
 
+    def _add_labels(self, sensor_index: int, added: bytes) -> None:
+        """Compact a sensor's rows whenever their number passes a power of 2."""
+        held = self._labels.get(sensor_index, b"")
+        rows = decode_rows(held + added, LABEL_ROW)
+        has_doubled = len(rows).bit_length() > (len(held) // LABEL_ROW.itemsize).bit_length()
+        if has_doubled and len(rows) > MAX_UNCOMPACTED_ROW_COUNT:
+            rows = compact_labels(rows)
+        self._labels[sensor_index] = rows.tobytes()
+
     def _select_labels(self, sensor_index: int, cursor: int, now_s: int) -> LabelDelivery | None:
         data = self._labels.get(sensor_index, b"")
         latest_entry = int.from_bytes(data[-LABEL_ROW.itemsize :][:4], "little")
-        # A sensor shifts its labels by the delivery's time, so a wrong time would misplace them permanently.
+        # A sensor measures its clock's error with the delivery's time.
         if cursor == latest_entry or not self._cloud_clock.is_confirmed():
             return None
-        rows = decode_rows(data, LABEL_ROW).tolist()
-        is_reset = cursor > 0 and all(row[0] != cursor for row in rows)
-        if is_reset and not self._is_cursor_invalid(sensor_index, cursor):
+        rows = decode_rows(data, LABEL_ROW)
+        is_reset = cursor > 0 and cursor not in rows["entry"]
+        if cursor > latest_entry and not self._is_cursor_invalid(sensor_index, cursor):
             return None
-        return LabelDelivery(
-            latest_entry, is_reset, now_s, [row[2:] for row in rows if is_reset or row[0] > cursor]
-        )
+        selected = rows if is_reset else rows[rows["entry"] > cursor]
+        resolved = resolve_labels(rows) if len(selected) > MAX_UNCOMPACTED_ROW_COUNT else selected
+        if len(resolved) < len(selected):
+            is_reset, selected = True, resolved
+        return LabelDelivery(latest_entry, is_reset, now_s, [row[2:] for row in selected.tolist()])
 
     def _is_cursor_invalid(self, sensor_index: int, cursor: int) -> bool:
-        """An unknown cursor may be from a partner that is ahead, so it is invalid only after another
-        update."""
+        """A higher cursor may be from a partner that is ahead, so it is invalid only after an update."""
         if self._unknown_cursors.get(sensor_index, (None,))[0] != cursor:
             self._unknown_cursors[sensor_index] = cursor, self._update_count
             self._refresh_position()

@@ -51,6 +51,8 @@ class UpdateCache:
         field_sections = intake.field.handle_fetch(sensor_index, request, district.index)
         is_abstaining = request.is_abstaining and Section.LABELS not in field_sections  # They may suffice.
         plan = self._planner.plan_wake(sensor_index, is_abstaining, lacks_release)
+        if lacks_release and not plan.includes_release:  # The rule does not fit the held release's scores.
+            field_sections.pop(Section.ALARM_RULE, None)
         is_invited = plan.participation is not Participation.NOT_INVITED
         # A sensor that is ahead would take the status of this gateway's round for that of its own.
         is_behind = request.held_version > version.number

@@ -14,7 +14,7 @@ STATUS_NIGHT_COUNT = 16
 MAX_RULE_NIGHT_COUNT = 3
 MAX_PENDING_ALARM_COUNT = 8  # per sensor
 MAX_TIME_S = 2**32 - 1
-MAX_SENSOR_LABEL_COUNT = 4096
+MAX_SENSOR_LABEL_COUNT = 8192  # ranges in force
 # Sequence numbers wrap around (RFC 1982), so nobody can use them up. An odd modulus orders every pair.
 SEQUENCE_MODULUS = 2**16 - 1
 

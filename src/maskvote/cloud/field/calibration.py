@@ -9,8 +9,13 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from maskvote.cloud.field.alarm_log import NoChangeError
-from maskvote.cloud.field.statuses import StatusTable, select_current_statuses, select_recent_statuses
-from maskvote.cloud.field.tables import LABELS, POLICY_PART, AlarmPolicy, get_alarm_policy
+from maskvote.cloud.field.statuses import (
+    MAX_NIGHT_AGE,
+    StatusTable,
+    select_current_statuses,
+    select_recent_statuses,
+)
+from maskvote.cloud.field.tables import LABELS, POLICY_PART, SMALL_SAMPLE_NOTE, AlarmPolicy, get_alarm_policy
 from maskvote.cloud.proposer import Proposer
 from maskvote.cloud.state import Change, ClusterState
 from maskvote.field import operating_point
@@ -38,9 +43,16 @@ def derive_policy(
     labels: Rows,
     model: Model,
     trusted: LabelledClips,
+    sensor_count: int = 0,
 ) -> AlarmPolicy:
-    """Runs in the worker process. `districts` has the district index of each row of `statuses`."""
+    """Runs in the worker process. `districts` has the district index of each row of `statuses`.
+
+    `sensor_count` sensors have ever sent a status, if more than `statuses` has.
+    """
     ages, setting = np.arange(STATUS_NIGHT_COUNT), policy.false_alarms_per_1000
+    if not operating_point.can_resolve_rate(max(sensor_count, len(statuses)), setting):
+        # No later sample of this fleet could correct the rule of an earlier setting, release or season.
+        policy = replace(policy, rule=DEFAULT_RULE, estimated_per_1000=None)
     is_uncertain = (statuses["uncertain_nights"][:, None] >> ages & 1).astype(np.bool_)
     label_values = get_night_labels(labels, statuses["sensor"][:, None], statuses["night"][:, None] - ages)
     history = operating_point.NightHistory(statuses["night_bins"], is_uncertain, label_values)
@@ -52,10 +64,12 @@ def derive_policy(
         estimate = float(f"{point.estimated_per_1000:.2g}")
         policy = replace(policy, estimated_per_1000=estimate, note=LIMIT_NOTE if point.is_limited else "")
         threshold_bin = point.rule.threshold_bin
-    elif policy.estimated_per_1000 is None and operating_point.can_resolve_rate(len(statuses) // 2, setting):
-        # Half of a status's nights will suffice for this fleet. Until then, it has a strict rule.
-        threshold_bin = lowest_limit
-    if threshold_bin < lowest_limit:
+    elif policy.estimated_per_1000 is None:
+        # If half of a status's nights will suffice for this fleet, it has a strict rule until then.
+        is_strict = operating_point.can_resolve_rate(len(statuses) // 2, setting)
+        threshold_bin = lowest_limit if is_strict else DEFAULT_RULE.threshold_bin
+        policy = replace(policy, note=SMALL_SAMPLE_NOTE)
+    if threshold_bin < lowest_limit and policy.estimated_per_1000 is not None:
         threshold_bin = _apply_deadband(policy.rule.threshold_bin, threshold_bin)
     limited_offsets = {
         index: min(_apply_deadband(policy.offsets.get(index, 0), offset), highest_limit - threshold_bin)
@@ -75,6 +89,7 @@ class Calibrator:
         self._host, self._state, self._proposer, self._statuses = host, state, proposer, statuses
         self._inputs: tuple[float, int] | None = None  # (setting, release number) of the last derivation
         self._due_s, self._status_count = -math.inf, 0
+        self._rollout = 0, 0.0  # a release's number, and when this node first waited for its statuses
         self._is_running = False
 
     def schedule_derivation(self) -> None:
@@ -95,8 +110,7 @@ class Calibrator:
         )
         is_current = select_current_statuses(rows, release.number, self._host.schedule_clock.get_time_s())
         indexes = np.flatnonzero(is_current & (state.sensor_districts >= 0))
-        is_reporting = select_recent_statuses(rows, self._host.schedule_clock.get_time_s())
-        if len(indexes) < MIN_ROLLOUT_SHARE * np.count_nonzero(is_reporting & (state.sensor_districts >= 0)):
+        if len(indexes) < MIN_ROLLOUT_SHARE * self._count_expected_statuses(rows, release.number):
             return
         inputs = policy.false_alarms_per_1000, release.number
         if inputs == self._inputs and now_s < self._due_s and len(indexes) <= 2 * self._status_count:
@@ -113,10 +127,21 @@ class Calibrator:
                 LABELS.read_rows(state),
                 model,
                 state.trusted,
+                np.count_nonzero((rows["status_s"] > 0) & (state.sensor_districts >= 0)),
             ),
             partial(self._propose_policy, policy, release.number),
             self._handle_error,
         )
+
+    def _count_expected_statuses(self, rows: Rows, release_number: int) -> int:
+        """Count the sensors with recent nights, and for MAX_NIGHT_AGE days those without a first status."""
+        now_s, elapsed_s = self._host.schedule_clock.get_time_s(), self._host.duration_clock.get_time_s()
+        max_age_s, is_expected = MAX_NIGHT_AGE * NIGHT_LENGTH_S, select_recent_statuses(rows, now_s)
+        if self._rollout[0] != release_number:
+            self._rollout = release_number, elapsed_s
+        if elapsed_s - self._rollout[1] < max_age_s:
+            is_expected |= (rows["status_s"] == 0) & (rows["contact_s"] > max(0, now_s - max_age_s))
+        return int(np.count_nonzero(is_expected & (self._state.sensor_districts >= 0)))
 
     def _propose_policy(self, previous: AlarmPolicy, release_number: int, policy: AlarmPolicy) -> None:
         def build_change(state: ClusterState) -> Change:

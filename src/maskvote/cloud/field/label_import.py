@@ -11,10 +11,10 @@ from maskvote.cloud.commands_fleet import find_indexes, get_sensor_indexes
 from maskvote.cloud.field.tables import LABELS
 from maskvote.cloud.state import ClusterState
 from maskvote.errors import InputError
-from maskvote.field.labels import compact_labels, compute_strata, find_label_changes
+from maskvote.field.labels import compact_labels, compute_strata, find_label_changes, resolve_labels
 from maskvote.protocol.field_messages import LABEL_ROW, MAX_SENSOR_LABEL_COUNT, Rows
 
-MAX_LABEL_COUNT = 10_000_000
+MAX_LABEL_COUNT = 10_000_000  # ranges in force
 COMPACTION_INTERVAL_ROWS = 1_000_000
 # A compaction replicates the whole table again. Unless a limit requires it, it must free this share.
 MIN_COMPACTION_GAIN = 0.25
@@ -70,21 +70,34 @@ def resolve_rows(rows: Rows, held: Rows, names: list[str]) -> ResolvedImport:
     earlier = held[is_named[held["sensor"]]]
     changes = find_label_changes(earlier, rows[np.argsort(rows["sensor"], kind="stable")])
     combined, kept = np.concatenate([earlier, changes]), None
+    _validate_range_counts(held, is_named, combined, names)
     is_compaction_due = len(held) % COMPACTION_INTERVAL_ROWS + len(changes) >= COMPACTION_INTERVAL_ROWS
     is_over_limit = (
         np.bincount(combined["sensor"], minlength=1).max() > MAX_SENSOR_LABEL_COUNT
         or len(held) + len(changes) > MAX_LABEL_COUNT
     )
     min_freed_count = 0 if is_over_limit else MIN_COMPACTION_GAIN * len(held)
-    compacted = compact_labels(held) if is_compaction_due or is_over_limit else held
+    compacted = compact_labels(held) if len(changes) and (is_compaction_due or is_over_limit) else held
     if len(held) - len(compacted) > min_freed_count:
-        held = kept = compacted
-        combined = np.concatenate([held[is_named[held["sensor"]]], changes])
-    if (counts := np.bincount(combined["sensor"], minlength=1)).max() > MAX_SENSOR_LABEL_COUNT:
+        kept = compacted
+    return ResolvedImport(changes, is_named, compute_strata(combined, len(names)), kept)
+
+
+def _validate_range_counts(held: Rows, is_named: NDArray[np.bool_], combined: Rows, names: list[str]) -> None:
+    """The limits apply to the ranges in force. `combined` has the named sensors' rows after the import."""
+    counts = np.bincount(resolve_labels(combined)["sensor"], minlength=1)
+    if counts.max() > MAX_SENSOR_LABEL_COUNT:
         raise InputError(
             f"sensor {names[counts.argmax()]!r} would have {counts.max()} label ranges, "
-            f"expected at most {MAX_SENSOR_LABEL_COUNT}; use longer ranges"
+            f"expected at most {MAX_SENSOR_LABEL_COUNT}; use longer ranges, or withdraw old ones"
         )
-    if len(held) + len(changes) > MAX_LABEL_COUNT:
-        raise InputError(f"{len(changes)} more label ranges would exceed the limit of {MAX_LABEL_COUNT}")
-    return ResolvedImport(changes, is_named, compute_strata(combined, len(names)), kept)
+    is_replaced, total_count = is_named[held["sensor"]], int(counts.sum())
+    # A row adds at most 2 ranges, since it can split an earlier one.
+    if total_count + 2 * np.count_nonzero(~is_replaced) <= MAX_LABEL_COUNT:
+        return
+    if (added_count := total_count - len(resolve_labels(held[is_replaced]))) <= 0:
+        return
+    if total_count + len(resolve_labels(held[~is_replaced])) > MAX_LABEL_COUNT:
+        raise InputError(
+            f"{added_count} more label ranges would exceed the limit of {MAX_LABEL_COUNT}; withdraw old ones"
+        )

@@ -28,7 +28,7 @@ from maskvote.protocol.sensor_messages import MAX_SLEEP_S
 
 SILENCE_TIMEOUT_S = 2 * MAX_SLEEP_S
 RATE_NIGHT_COUNT = 7
-CONVERSION_ROW_COUNT = 4096
+CONVERSION_ROW_COUNT, RESOLUTION_ROW_COUNT = 4096, 2**19
 FLEET_NAME = "(all)"
 
 Flags = NDArray[np.bool_]
@@ -56,18 +56,27 @@ class FieldSnapshot:
     @cached_property
     def is_unreachable(self) -> Flags:
         contact_s = self.statuses["contact_s"]
-        is_old_cluster = self.cluster_age_s > SILENCE_TIMEOUT_S
-        is_overdue = np.where(contact_s > 0, contact_s < self.time_s - SILENCE_TIMEOUT_S, is_old_cluster)
-        return np.asarray(is_overdue & (self.districts >= 0) & self.reported_districts[self.districts])
+        is_never_heard = self.reported_districts[self.districts] & (self.cluster_age_s > SILENCE_TIMEOUT_S)
+        is_overdue = np.where(contact_s > 0, contact_s < self.time_s - SILENCE_TIMEOUT_S, is_never_heard)
+        return np.asarray(is_overdue & (self.districts >= 0))
+
+    @cached_property
+    def mute_starts_s(self) -> NDArray[np.int64]:
+        """The end of each sensor's latest night, or without any night the time of its first status."""
+        nights = self.statuses["night"].astype(np.int64)
+        return np.where(nights > 0, (nights + 1) * NIGHT_LENGTH_S, self.statuses["status_s"])
 
     @cached_property
     def is_silent(self) -> Flags:
         """A sensor is also silent if it reports, but has stopped recording."""
-        rows = self.statuses
-        is_mute = (rows["status_s"] > 0) & (rows["night"] < self.time_s // NIGHT_LENGTH_S - MAX_NIGHT_AGE)
-        return np.asarray(
-            self.is_unreachable | (is_mute & (self.districts >= 0) & self.reported_districts[self.districts])
-        )
+        is_overdue = self.mute_starts_s <= (self.time_s // NIGHT_LENGTH_S - MAX_NIGHT_AGE) * NIGHT_LENGTH_S
+        is_mute = (self.statuses["status_s"] > 0) & is_overdue & (self.districts >= 0)
+        return np.asarray(self.is_unreachable | is_mute)
+
+    @cached_property
+    def unreported_districts(self) -> list[str]:
+        districts = zip(self.district_names, self.rosters, self.reported_districts, strict=True)
+        return [name for name, roster, is_reported in districts if len(roster) and not is_reported]
 
     @cached_property
     def alarm_states(self) -> NDArray[np.uint8]:
@@ -104,7 +113,7 @@ def list_alarms(snapshot: FieldSnapshot, limit: int, is_limit_per_state: bool = 
         snapshot.statuses[sensors],
         snapshot.is_unreachable[sensors],
     )
-    mute_s = (statuses["night"].astype(np.int64) + 1) * NIGHT_LENGTH_S * (statuses["night"] > 0)
+    mute_s = snapshot.mute_starts_s[sensors]
     starts_s = np.where(kinds < 2, events["start_s"], np.where(is_unreachable, statuses["contact_s"], mute_s))
     is_newer = (statuses["night"] >= events["start_s"] // NIGHT_LENGTH_S) & (statuses["night_bins"][:, 0] > 0)
     bins = np.where(is_newer, statuses["night_bins"][:, 0], events["score_bin"]).astype(np.int64) * (
@@ -132,8 +141,9 @@ def list_alarms(snapshot: FieldSnapshot, limit: int, is_limit_per_state: bool = 
         )
     ]
     leak_count, uncertain_count = int((kinds == 0).sum()), int((kinds == 1).sum())
+    counts = leak_count, uncertain_count, int(is_silent.sum())
     has_release = snapshot.release_number is not None
-    return views.Alarms(snapshot.time_s, leak_count, uncertain_count, int(is_silent.sum()), rows, has_release)
+    return views.Alarms(snapshot.time_s, *counts, rows, has_release, snapshot.unreported_districts)
 
 
 def list_alarm_events(snapshot: FieldSnapshot, limit: int) -> Iterator[views.AlarmEventRow]:
@@ -148,10 +158,11 @@ def evaluate_release(snapshot: FieldSnapshot) -> views.Evaluation:
     statuses, number, policy = snapshot.statuses, snapshot.release_number, snapshot.policy
     is_reporting = select_current_statuses(statuses, number or -1, snapshot.time_s)
     evaluations = statuses["evaluation"] * (statuses["status_release"] == (number or -1))[:, None]
-    # Imported labels say which sensors can have clips of a class, so no other sensor can invent them.
+    # Imported labels say which sensors can have clips of a class, so no other sensor can fake a drift alert.
+    verified = evaluations.copy()
     for is_leak, can_have_clips in enumerate((snapshot.strata > 0, snapshot.strata == LabelValue.LEAK)):
         if can_have_clips.any():
-            evaluations[~can_have_clips, is_leak::2] = 0
+            verified[~can_have_clips, is_leak::2] = 0
     holds_release, is_uncertain = statuses["release"] == number, (statuses["uncertain_nights"] & 1) > 0
     is_suspect = is_uncertain | (statuses["night_bins"][:, 0] > THRESHOLD_BIN)
     shifts, alarms = compute_score_shifts(statuses["night_bins"]), snapshot.alarms
@@ -163,6 +174,7 @@ def evaluate_release(snapshot: FieldSnapshot) -> views.Evaluation:
 
     def build_row(name: str, sensors: NDArray[np.int64]) -> views.EvaluationRow:
         reporting, accuracy = sensors[is_reporting[sensors]], compute_accuracy(evaluations[sensors])
+        verified_accuracy = compute_accuracy(verified[sensors])
         return views.EvaluationRow(
             name,
             len(sensors),
@@ -177,10 +189,9 @@ def evaluate_release(snapshot: FieldSnapshot) -> views.Evaluation:
             _scale_mean(is_uncertain[reporting]),
             int((snapshot.alarm_states[sensors] == AlarmState.LEAK).sum()),
             int(snapshot.is_silent[sensors].sum()),
-            "; ".join(list_drift_reasons(shifts[reporting], is_suspect[reporting], accuracy)),
+            "; ".join(list_drift_reasons(shifts[reporting], is_suspect[reporting], verified_accuracy)),
         )
 
-    districts = list(zip(snapshot.district_names, snapshot.rosters, snapshot.reported_districts, strict=True))
     rule = shift_rule(policy.rule, round(np.median(list(policy.offsets.values()) or [0])))
     return views.Evaluation(
         snapshot.time_s,
@@ -195,8 +206,8 @@ def evaluate_release(snapshot: FieldSnapshot) -> views.Evaluation:
             BACKSTOP_NIGHT_COUNT,
         ),
         build_row(FLEET_NAME, np.flatnonzero(snapshot.districts >= 0)),
-        [build_row(name, roster) for name, roster, _ in districts],
-        [name for name, roster, is_reported in districts if len(roster) and not is_reported],
+        list(map(build_row, snapshot.district_names, snapshot.rosters)),
+        snapshot.unreported_districts,
     )
 
 
@@ -216,17 +227,19 @@ def count_labels(snapshot: FieldSnapshot) -> views.LabelProgress:
     return views.LabelProgress(views.LabelProgressRow(FLEET_NAME, *totals), rows)
 
 
-def list_labels(snapshot: FieldSnapshot, sensor_index: int | None, limit: int) -> Iterator[views.LabelRow]:
-    """Return the labels in force, after all corrections."""
-    rows = (
-        snapshot.labels
-        if sensor_index is None
-        else snapshot.labels[snapshot.labels["sensor"] == sensor_index]
-    )
+def list_labels(snapshot: FieldSnapshot, sensors: range, limit: int | None) -> Iterator[views.LabelRow]:
+    """Return the first `limit` labels in force of the sensors with these indexes, after all corrections."""
+    rows = snapshot.labels
+    rows = rows[(sensors.start <= rows["sensor"]) & (rows["sensor"] < sensors.stop)]
+    row_counts, blocks, start = np.bincount(rows["sensor"]).cumsum(), [rows[:0]], sensors.start
+    while start < len(row_counts) and sum(map(len, blocks)) < (limit or math.inf):
+        stop = int(np.searchsorted(row_counts, row_counts[start] + RESOLUTION_ROW_COUNT)) + 1
+        blocks.append(resolve_labels(rows[(start <= rows["sensor"]) & (rows["sensor"] < stop)]))
+        start = stop
     value_names = [value.name.lower() for value in LabelValue]
     return (
         views.LabelRow(snapshot.sensor_names[sensor], start_s, end_s, value_names[value])
-        for _, sensor, start_s, end_s, value in _iterate_rows(resolve_labels(rows)[:limit])
+        for _, sensor, start_s, end_s, value in _iterate_rows(np.concatenate(blocks)[:limit])
     )
 
 

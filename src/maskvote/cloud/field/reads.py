@@ -36,10 +36,14 @@ class FieldReader:
         return await asyncio.to_thread(queries.count_labels, self.take_snapshot())
 
     async def get_labels(self, request: web.Request) -> Iterator[views.LabelRow]:
-        name, limit = request.query.get("sensor"), parse_limit(request, MAX_ROW_COUNT)
-        await prepare_sensor_indexes(self._node.state)
-        sensor_index = None if name is None else int(find_sensors(self._node.state, [name])[0])
-        return await asyncio.to_thread(queries.list_labels, self.take_snapshot(), sensor_index, limit)
+        """Without `limit` the answer is complete. `first_sensor` omits the sensors enrolled before it."""
+        state, limit = self._node.state, parse_limit(request) if "limit" in request.query else None
+        await prepare_sensor_indexes(state)
+        sensors = range(len(state.sensor_names))
+        if (name := request.query.get("sensor", request.query.get("first_sensor"))) is not None:
+            index = int(find_sensors(state, [name])[0])
+            sensors = range(index, index + 1 if "sensor" in request.query else sensors.stop)
+        return await asyncio.to_thread(queries.list_labels, self.take_snapshot(), sensors, limit)
 
     def get_gauges(self) -> dict[str, float]:
         """The values may be one scrape old, so that no scrape waits for them."""

@@ -4,6 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.cloud.assignments import list_gateway_districts
+from maskvote.cloud.field.status_cache import StatusCache
 from maskvote.cloud.state import ClusterState
 from maskvote.protocol.field_backhaul import (
     CONTACT_SIZE_BYTES,
@@ -24,7 +25,8 @@ class StatusTable:
     def __init__(self, host: Host, state: ClusterState) -> None:
         self._host, self._state = host, state
         self._boot_id = host.get_random_bytes(BOOT_ID_SIZE_BYTES)
-        self._rows = np.zeros(0, STATUS_ROW)
+        self.cache = StatusCache(host, lambda: self._rows)
+        self._rows = self.cache.load_rows()
         self._complete_gateways: set[int] = set()
         self._boot_s = host.duration_clock.get_time_s()
         self.has_statuses = False
@@ -70,7 +72,10 @@ class StatusTable:
         ):
             rows[name] = np.minimum(rows[name], now_s)
             is_newer = (rows[name] > 0) & (rows[name] >= np.minimum(held[name][rows["sensor"]], now_s))
+            if name == "status_s":  # One gateway's status without nights must not replace the other's.
+                is_newer &= (rows["night"] > 0) | (held[name][rows["sensor"]] == 0)
             held_bytes[rows["sensor"][is_newer], columns] = row_bytes[is_newer, columns]
+        self.cache.schedule_write(rows["sensor"])
         self.has_statuses |= bool(rows["status_s"].any())
 
 

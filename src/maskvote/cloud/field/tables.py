@@ -19,6 +19,7 @@ from maskvote.release.computation import RELEASE_INTERVAL
 
 POLICY_PART = "alarm_policy"
 ROLLOUT_NOTE = "new alarms wait until most sensors have reported their scores with this release"
+SMALL_SAMPLE_NOTE = "sensors have reported too few nights to derive the threshold from the setting"
 # New rows absorb the chunks before them, except a sealed one or one that is this much larger.
 CHUNK_GROWTH_FACTOR = 8
 SEALED_CHUNK_SIZE_BYTES = 8 * 2**20
@@ -33,7 +34,7 @@ class AlarmPolicy(msgspec.Struct, frozen=True):
     false_alarms_per_1000: float = DEFAULT_FALSE_ALARMS_PER_1000
     rule: AlarmRule = DEFAULT_RULE
     estimated_per_1000: float | None = None
-    note: str = "the default rule applies until sensors have reported enough nights"
+    note: str = SMALL_SAMPLE_NOTE
     offsets: dict[int, int] = {}
     release_number: int | None = None
 
@@ -93,11 +94,12 @@ def get_served_policy(state: ClusterState) -> AlarmPolicy:
 
 def set_false_alarm_rate(state: ClusterState, false_alarms_per_1000: float | None) -> dict[str, object]:
     """Return the changed parts. The rule follows with the next derivation."""
-    if false_alarms_per_1000 is None:
+    policy = get_alarm_policy(state)
+    if false_alarms_per_1000 in (None, policy.false_alarms_per_1000):
         return {}
     return {
         POLICY_PART: msgspec.structs.replace(
-            get_alarm_policy(state), false_alarms_per_1000=false_alarms_per_1000
+            policy, false_alarms_per_1000=false_alarms_per_1000, estimated_per_1000=None
         )
     }
 

@@ -29,7 +29,8 @@ class AlarmRow(msgspec.Struct, frozen=True, gc=False):
 class Alarms(msgspec.Struct, frozen=True):
     """The counts cover all alarms, also those beyond the request's limit.
 
-    Sensors raise no leak alarm until `has_release` is true.
+    Sensors raise no leak alarm until `has_release` is true. No gateway of `unreported_districts` has sent
+    its statuses since this node started, so their silent sensors may be missing or outdated.
     """
 
     time_s: float
@@ -38,6 +39,7 @@ class Alarms(msgspec.Struct, frozen=True):
     silent_count: int
     alarms: list[AlarmRow]
     has_release: bool
+    unreported_districts: list[str] = []
 
 
 def list_alarm_cells(view: Alarms) -> list[tuple[object, ...]]:

@@ -1,0 +1,106 @@
+"""What `alarms` and `evaluate` list, and the alarm rule, across restarts, releases and settings."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from maskvote.cloud import commands
+from maskvote.cloud.field import queries, status_cache, tables
+from maskvote.field import nights, operating_point
+from maskvote.gateway.rollout import AdmissionControl
+from maskvote.protocol.field_messages import NIGHT_LENGTH_S, AlarmRule, AlarmState
+from maskvote.protocol.sensor_messages import FetchRequest, Section
+from tests.field.test_delivery import CLIP_TIMES_S, FieldCluster
+
+
+def list_silent_sensors(field, delay_s=0):
+    alarms = queries.list_alarms(field.take_snapshot(delay_s), 9).alarms
+    return [row.sensor_id for row in alarms if row.note == "no recent recordings"]
+
+
+@pytest.mark.parametrize("downtime_s", [0, 2 * status_cache.MAX_CACHE_AGE_S])
+def test_a_restarted_cloud_lists_the_silent_sensors_of_an_unreported_district(downtime_s):
+    field = FieldCluster()
+    field.hear_margins(0, [-2])
+    field.wait_until(lambda: list_silent_sensors(field))
+    field.cluster.scheduler.run_for(5)
+    for gateway in field.cluster.gateways:
+        gateway.node.intake.field.statuses._schedule_report = lambda *_: None
+    for cloud in field.cluster.clouds:
+        cloud.cut_power()
+        cloud.set_clock_offset(downtime_s)
+        cloud.boot()
+    field.wait_until(lambda: True)
+    assert list_silent_sensors(field) == ([] if downtime_s else [field.sensors[0].name])
+    snapshot = field.take_snapshot()
+    assert queries.list_alarms(snapshot, 9).unreported_districts == snapshot.district_names
+
+
+def test_a_sensor_without_a_clip_is_silent_only_after_three_nights():
+    field = FieldCluster()
+    field.hear_margins(0, [])
+    field.wait_until(lambda: field.take_snapshot().statuses["status_s"][0])
+    for night_count in range(5):
+        snapshot = field.take_snapshot(night_count * NIGHT_LENGTH_S)
+        snapshot.statuses["contact_s"] = snapshot.time_s
+        assert snapshot.is_silent[0] == (night_count > 3)
+
+
+@pytest.mark.parametrize("state", [AlarmState.LEAK, AlarmState.UNCERTAIN])
+def test_no_alarm_ends_while_a_release_has_no_rule(state):
+    heard = [nights.Night(NIGHT_LENGTH_S * index, 160, index == 0) for index in range(3)]
+    assert nights.find_alarm_change(state, heard, nights.DEFERRING_RULE) is None
+
+
+def test_the_alarms_of_the_first_release_wait_for_most_sensors(monkeypatch):
+    monkeypatch.setattr(operating_point, "MIN_EXPECTED_ALARM_COUNT", 0.003)
+    field = FieldCluster()
+    for sensor in range(4):
+        field.cluster.scheduler.run_for(20)
+        assert field.take_snapshot().policy.note == tables.ROLLOUT_NOTE
+        field.hear_nights(sensor, sensor == 0)
+    field.wait_until(lambda: field.list_alarm_states() == [1, 0, 0, 0])
+
+
+def test_a_small_fleet_returns_to_the_default_threshold_with_the_setting(monkeypatch):
+    monkeypatch.setattr(operating_point, "MIN_EXPECTED_ALARM_COUNT", 0.5)
+    field = FieldCluster()
+    for sensor in range(4):
+        field.hear_margins(sensor, [-5] * 8)
+    field.run_command(commands.Configure(false_alarms_per_1000=100))
+    field.wait_until(lambda: field.take_snapshot().policy.rule.threshold_bin < nights.THRESHOLD_BIN)
+    field.run_command(commands.Configure(false_alarms_per_1000=0.1))
+    field.wait_until(lambda: field.take_snapshot().policy.rule == nights.DEFAULT_RULE)
+    policy = field.take_snapshot().policy
+    assert (policy.estimated_per_1000, policy.note) == (None, tables.SMALL_SAMPLE_NOTE)
+
+
+def test_an_import_for_another_sensor_keeps_locally_labelled_clips_in_the_evaluation():
+    field = FieldCluster()
+    agent, values = field.sensors[0].node, np.uint8([1, 2] * 4)
+    agent.field.record_scores(agent.release, CLIP_TIMES_S, np.zeros(8, np.float32), values < 0, values)
+    field.import_labels((1, 0, 1, 2))
+    field.wait_until(lambda: field.take_snapshot().statuses["night"][0])
+    assert queries.evaluate_release(field.take_snapshot()).fleet.clip_count == 8
+
+
+def test_a_sensor_that_has_lost_its_state_gets_the_rule_with_the_release():
+    field, rule = FieldCluster(), AlarmRule(140, 3)
+    agent, service = field.sensors[0].node, field.cluster.gateways[0].node.intake.field
+    field.hear_nights(0, is_leak=False)
+    status = replace(agent.field.build_status(0, b"", agent.release.number), rule=rule)
+    service._position = replace(service._position, rule=rule)
+    assert not service.handle_fetch(0, FetchRequest(0, held_release=agent.release.number, status=status))
+    assert Section.ALARM_RULE in service.handle_fetch(0, FetchRequest(0))
+
+
+def test_a_sensor_whose_download_is_deferred_keeps_the_rule_of_its_release(monkeypatch):
+    field = FieldCluster()
+    field.hear_nights(0, is_leak=False)
+    field.cluster.scheduler.run_for(10)
+    monkeypatch.setattr(operating_point, "MIN_EXPECTED_ALARM_COUNT", 0.003)
+    monkeypatch.setattr(AdmissionControl, "admit_download", lambda *_: False)
+    field.run_command(commands.RollBack(1))
+    field.cluster.scheduler.run_for(20)
+    assert field.take_snapshot().policy.rule == nights.DEFERRING_RULE
+    assert field.sensors[0].node.field._alarms.rule == nights.DEFAULT_RULE
