@@ -4,8 +4,10 @@ import numpy as np
 import pytest
 
 from maskvote.cloud import commands
+from maskvote.cloud.trusted_clips import remove_copies
 from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips, encode_clips, list_training_rows, subsample_clips
+from maskvote.model.features import FEATURE_COUNT
 from maskvote.model.model_file import Model, predict_clips
 from maskvote.release.gate import split_trusted_clips
 from tests.cloud.cluster_harness import Cluster
@@ -74,3 +76,11 @@ def test_invalid_changes_are_refused_and_change_nothing():
         with pytest.raises(InputError, match=message):
             cluster.run_command(command_type(encode_clips(clips)))
     assert cluster.state.trusted is trusted
+
+
+def test_stored_clip_with_both_labels_does_not_block_additions():
+    features = np.random.default_rng(0).normal(size=(3, 2, FEATURE_COUNT)).astype(np.float32)
+    clips = LabelledClips(features[[0, 0, 1, 2]], np.array([True, False, True, False]))
+    assert len(remove_copies(clips, stored_count=2)) == 3
+    with pytest.raises(InputError, match="the other label"):
+        remove_copies(clips, stored_count=1)

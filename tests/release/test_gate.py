@@ -4,6 +4,7 @@ import pytest
 from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips
 from maskvote.model.mask import Publication
+from maskvote.model.model_file import Model, predict_clips
 from maskvote.release.gate import (
     BEST_NAME,
     DEPLOYED_NAME,
@@ -129,3 +130,21 @@ def test_gate_clips_are_held_out_except_the_only_clip_of_a_class():
     )
     training, gate = split_trusted_clips(clips)
     assert (training.features.ravel().tolist(), gate.features.ravel().tolist()) == ([0, 1, 3], [1, 2, 4])
+
+
+@pytest.mark.parametrize("leak_count", [1, 2, 3])
+@pytest.mark.parametrize("is_found", [True, False], ids=["found leaks", "missed leaks"])
+def test_swapped_batch_with_few_leaks_is_refused(leak_count, is_found):
+    (settings, _, publication), clips = load_genesis(), load_fleet().test
+    is_leak = predict_clips(Model(settings, publication, 0), clips.features)[1]
+    leak_rows = np.flatnonzero(clips.labels & (is_leak == is_found))[:leak_count]
+    batch = clips.select_rows(np.append(leak_rows, np.flatnonzero(~clips.labels)[:150]))
+    validate_trusted_labels(settings, publication, batch)
+    with pytest.raises(InputError, match="swapped"):
+        validate_trusted_labels(settings, publication, LabelledClips(batch.features, ~batch.labels))
+
+
+def test_many_missed_leaks_are_accepted_if_the_other_label_is_confirmed():
+    (settings, _, publication), clips = load_genesis(), load_fleet().test
+    quiet = clips.features[~clips.labels][:170]
+    validate_trusted_labels(settings, publication, LabelledClips(quiet, np.arange(170) < 150))

@@ -2,11 +2,11 @@
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.spatial import KDTree
 
 from maskvote.cloud.commands import MAX_TRUSTED_CLIP_COUNT
 from maskvote.cloud.state import ClusterState
 from maskvote.errors import InputError
+from maskvote.model.clip_copies import FINGERPRINT_SIZE, compute_fingerprints, find_original_rows, mark_known
 from maskvote.model.clips import (
     LabelledClips,
     concatenate_clips,
@@ -15,46 +15,19 @@ from maskvote.model.clips import (
     list_training_rows,
     subsample_clips,
 )
-from maskvote.model.views import as_views
 from maskvote.release.gate import validate_trusted_labels
 
 # The fingerprints of the shared clips that are no longer trusted. Sensors may still hold them.
 RETIRED_PART = "retired_shared_clips"
-# A fingerprint is the shape of the spectrum in these bands (70 to 620 Hz), which a change of gain, container
-# or processor leaves within the tolerance. Its unit is the natural logarithm of the power.
-FINGERPRINT_START, FINGERPRINT_SIZE, FINGERPRINT_TOLERANCE = 8, 32, 0.02
-MAX_NEIGHBOR_COUNT = 16
 LABEL_CHECK_CLIP_COUNT = 200
 
 Flags = NDArray[np.bool_]
-Fingerprints = NDArray[np.float32]
 
 
-def compute_fingerprints(clips: LabelledClips) -> Fingerprints:
-    """Return float32[n, FINGERPRINT_SIZE]."""
-    levels = as_views(clips.features)[:, 0, FINGERPRINT_START : FINGERPRINT_START + FINGERPRINT_SIZE]
-    return np.asarray(levels - levels.mean(axis=1, keepdims=True), np.float32)
-
-
-def mark_known(queries: Fingerprints, known: Fingerprints) -> Flags:
-    distances = KDTree(known).query(queries, p=np.inf, distance_upper_bound=FINGERPRINT_TOLERANCE)[0]
-    return np.asarray(np.isfinite(distances))
-
-
-def remove_copies(clips: LabelledClips) -> LabelledClips:
-    """Keep the first of equal clips, since a copy with the other role would expose a secret clip."""
-    fingerprints, first_rows, groups = np.unique(
-        compute_fingerprints(clips), axis=0, return_index=True, return_inverse=True
-    )
-    # A bounded query prunes far better than query_pairs, which takes a second for 10,000 clips.
-    neighbors = KDTree(fingerprints).query(
-        fingerprints, MAX_NEIGHBOR_COUNT, p=np.inf, distance_upper_bound=FINGERPRINT_TOLERANCE
-    )[1]
-    first_rows = np.append(first_rows, len(clips))  # The last row stands for a missing neighbor.
-    while ((lowest_rows := first_rows[neighbors].min(axis=1)) < first_rows[:-1]).any():
-        first_rows[:-1] = lowest_rows
-    originals = first_rows[groups.ravel()]
-    if conflict_count := np.count_nonzero(clips.labels != clips.labels[originals]):
+def remove_copies(clips: LabelledClips, stored_count: int = 0) -> LabelledClips:
+    """Keep the first of equal clips. The first `stored_count` are already trusted, and cause no refusal."""
+    originals = find_original_rows(clips)
+    if conflict_count := np.count_nonzero((clips.labels != clips.labels[originals])[stored_count:]):
         raise InputError(
             f"{conflict_count} of the clips repeat a trusted clip with the other label; check whether leak "
             "and no_leak are swapped, or correct labels by replacing the set with `retrain --trusted`"
@@ -94,7 +67,8 @@ def change_trusted_clips(
             validate_trusted_labels(settings, reference, subsample_clips(offered, LABEL_CHECK_CLIP_COUNT))
         except InputError as error:
             raise InputError(f"{error}; if they are right, add --confirm-labels") from error
-    clips = remove_copies(concatenate_clips([current, offered]) if is_addition else offered)
+    stored = [current] if is_addition else []
+    clips = remove_copies(concatenate_clips([*stored, offered]), sum(map(len, stored)))
     if len(clips) > MAX_TRUSTED_CLIP_COUNT:
         raise InputError(f"{len(clips)} trusted clips would exceed the limit of {MAX_TRUSTED_CLIP_COUNT}")
     known, fingerprints = compute_fingerprints(current), compute_fingerprints(clips)

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.errors import InputError
+from maskvote.model.clip_copies import find_original_rows
 from maskvote.model.clips import LabelledClips
 from maskvote.model.views import FEATURE_VERSION
 from maskvote.recordings.audio import load_features
@@ -112,6 +113,55 @@ def require_both_labels(table: Table, labels: NDArray[np.bool_], description: st
             )
 
 
+def _remove_repeated_rows(
+    table: Table, rows: Rows, original_rows: Rows, labels: NDArray[np.bool_]
+) -> tuple[NDArray[np.bool_], list[str]]:
+    """Return (whether each of `rows` is its own original; notes). `labels` is indexed by row."""
+    for position in np.flatnonzero(labels[rows] != labels[original_rows])[:1]:
+        raise table.create_error(
+            int(rows[position]),
+            "path",
+            f"has the audio of line {table.line_numbers[original_rows[position]]}, but the other label",
+        )
+    is_original = rows == original_rows
+    return is_original, [
+        f"Ignoring {np.count_nonzero(~is_original)} repeated trusted clips: line "
+        f"{table.line_numbers[rows[position]]} has the audio of line "
+        f"{table.line_numbers[original_rows[position]]}."
+        for position in np.flatnonzero(~is_original)[:1]
+    ]
+
+
+def _remove_repeated_paths(
+    manifest: Manifest, rows: Rows, labels: NDArray[np.bool_]
+) -> tuple[Rows, list[str]]:
+    """Return (the first row of each path, sorted by path; notes)."""
+    rows, first_rows = sort_rows_by_path(manifest, rows), dict[Path, int]()
+    original_rows = np.array([first_rows.setdefault(manifest.paths[row], row) for row in rows.tolist()])
+    is_original, notes = _remove_repeated_rows(manifest.table, rows, original_rows, labels)
+    return rows[is_original], notes
+
+
+def remove_copied_clips(
+    table: Table, rows: Rows, features: NDArray[np.float32], labels: NDArray[np.bool_]
+) -> tuple[LabelledClips, list[str]]:
+    """Return (the distinct clips among the `features` of `rows`, notes). `labels` is indexed by row.
+
+    Raise InputError if two copies have different labels.
+    """
+    clips = LabelledClips(features, labels[rows])
+    is_original, notes = _remove_repeated_rows(table, rows, rows[find_original_rows(clips)], labels)
+    return clips.select_rows(is_original), notes
+
+
+def _load_distinct_clips(
+    manifest: Manifest, rows: Rows, labels: NDArray[np.bool_], feature_version: int, notes: list[str]
+) -> tuple[LabelledClips, list[str]]:
+    features = load_manifest_features(manifest, rows, feature_version)
+    clips, copy_notes = remove_copied_clips(manifest.table, rows, features, labels)
+    return clips, notes + copy_notes
+
+
 def select_trusted_rows(
     manifest: Manifest,
     rows: Rows,
@@ -121,8 +171,8 @@ def select_trusted_rows(
 ) -> tuple[Rows, list[str]]:
     """Return (at most `max_count` of `rows`, notes for the user)."""
     require_both_labels(manifest.table, labels[rows], "validation clips")
-    selected = sample_balanced_rows(sort_rows_by_path(manifest, rows), labels, max_count, seed)
-    notes = []
+    rows, notes = _remove_repeated_paths(manifest, rows, labels)
+    selected = sample_balanced_rows(rows, labels, max_count, seed)
     if len(selected) < len(rows):
         notes.append(f"Using {len(selected)} of the {len(rows)} validation clips, drawn at random.")
     label_counts = np.bincount(labels[selected])
@@ -141,7 +191,7 @@ def load_trusted_clips(
     """Return (clips, notes for the user). With a `split` column, only validation rows are candidates."""
     manifest, rows, labels = _read_trusted_rows(manifest_path)
     rows, notes = select_trusted_rows(manifest, rows, labels, seed)
-    return LabelledClips(load_manifest_features(manifest, rows, feature_version), labels[rows]), notes
+    return _load_distinct_clips(manifest, rows, labels, feature_version, notes)
 
 
 def load_all_trusted_clips(
@@ -156,7 +206,7 @@ def load_all_trusted_clips(
         rows = sort_rows_by_path(manifest, rows)
     else:
         rows, notes = select_trusted_rows(manifest, rows, labels, 0, max_count)
-    return LabelledClips(load_manifest_features(manifest, rows, feature_version), labels[rows]), notes
+    return _load_distinct_clips(manifest, rows, labels, feature_version, notes)
 
 
 def _read_trusted_rows(manifest_path: Path) -> tuple[Manifest, Rows, NDArray[np.bool_]]:

@@ -8,6 +8,7 @@ from collections.abc import Mapping
 
 import msgspec
 import numpy as np
+from scipy.special import bdtrc
 
 from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips, list_training_rows
@@ -22,7 +23,8 @@ MIN_ACCURACY = 55.0
 TOLERANCE_SCALE = 64.0
 # Recall also moves with the threshold, at no cost in balanced accuracy: 11.3 points for 100 leak clips.
 RECALL_TOLERANCE_SCALE = 113.0
-SWAPPED_LABEL_DEVIATIONS = 2.5
+SWAPPED_LABEL_DEVIATIONS, SWAPPED_LABEL_LEVEL = 2.5, 0.01
+MAX_ERROR_RATE = 0.3  # of a usable model, in one class
 # A one-sided paired test at 5%. A smaller rise of the cross-entropy, 2 to 3 points of accuracy, always
 # passes: it may be the cost of learning materials that the trusted clips lack.
 PAIRED_TEST_DEVIATIONS, ALLOWED_LOSS_INCREASE = 1.645, 0.06
@@ -134,16 +136,23 @@ def validate_trusted_labels(
 ) -> None:
     """Raise InputError if `publication` is clearly worse than chance on `clips`, as with swapped labels.
 
-    A model that misses a new kind of leak errs in one class only, and passes.
+    A model that misses a new kind of leak errs in one class only, and passes. That takes enough clips of
+    the other class to show that the model is right about them.
     """
     is_leak = predict_clips(Model(settings, publication, 0), clips.features)[1]
     leak_count = int(clips.labels.sum())
     if not 0 < leak_count < len(clips):
         return
-    accuracy = compute_balanced_accuracy(is_leak, clips.labels)
+    is_wrong, accuracy = is_leak != clips.labels, compute_balanced_accuracy(is_leak, clips.labels)
     chance_deviation = 25 * math.sqrt(1 / leak_count + 1 / (len(clips) - leak_count))
-    if accuracy < 50 - SWAPPED_LABEL_DEVIATIONS * chance_deviation:
+    is_below_chance = accuracy < 50 - SWAPPED_LABEL_DEVIATIONS * chance_deviation
+    is_mostly_wrong = is_wrong.mean() > 0.5 + SWAPPED_LABEL_DEVIATIONS * 0.5 / math.sqrt(len(clips))
+    rare_rows = clips.labels == (2 * leak_count < len(clips))
+    # The model itself errs on some clips, so a few that agree with their label do not rule out a swap.
+    agreement_probability = bdtrc(np.count_nonzero(~is_wrong[rare_rows]) - 1, rare_rows.sum(), MAX_ERROR_RATE)
+    is_rare_label_confirmed = agreement_probability < SWAPPED_LABEL_LEVEL
+    if is_below_chance or (is_mostly_wrong and not is_rare_label_confirmed):
         raise InputError(
-            f"the current model has a balanced accuracy of {accuracy:.1f}% on these {len(clips)} trusted "
-            "clips, far below the 50% of chance; check whether the labels leak and no_leak are swapped"
+            f"the current model contradicts the labels of {np.count_nonzero(is_wrong)} of these {len(clips)} "
+            "trusted clips, far more than by chance; check whether the labels leak and no_leak are swapped"
         )

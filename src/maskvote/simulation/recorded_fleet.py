@@ -25,6 +25,7 @@ from maskvote.recordings.manifests import (
     parse_labels,
     parse_splits,
     read_manifest,
+    remove_copied_clips,
     require_both_labels,
     sample_balanced_rows,
     select_trusted_rows,
@@ -233,7 +234,10 @@ def load_fleet_data(fleet: RecordedFleet) -> tuple[FleetData, list[str]]:
     def select_clips(rows: Rows) -> LabelledClips:
         return clips.select_rows(np.searchsorted(used_rows, rows))
 
-    notes, training_rows = [], np.concatenate([fleet.train_rows, fleet.trusted_rows])
+    trusted, notes = remove_copied_clips(
+        fleet.manifest.table, fleet.trusted_rows, select_clips(fleet.trusted_rows).features, fleet.labels
+    )
+    training_rows = np.concatenate([fleet.train_rows, fleet.trusted_rows])
     test_paths, training_paths = (
         [fleet.manifest.paths[row] for row in rows.tolist()] for rows in (fleet.test_rows, training_rows)
     )
@@ -260,7 +264,7 @@ def load_fleet_data(fleet: RecordedFleet) -> tuple[FleetData, list[str]]:
         train=[select_clips(rows) for rows in np.split(fleet.train_rows, bounds)],
         sensor_districts=np.repeat(np.arange(len(fleet.district_sizes)), fleet.district_sizes),
         district_materials=("unknown",) * len(fleet.district_sizes),
-        trusted=select_clips(fleet.trusted_rows),
+        trusted=trusted,
         test=select_clips(test_rows),
         test_districts=fleet.row_districts[test_rows],
         test_names=[fleet.manifest.table.columns["path"][row] for row in test_rows.tolist()],

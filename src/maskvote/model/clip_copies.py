@@ -1,0 +1,52 @@
+"""Finds copies among trusted clips. A copy with the other role would expose a secret clip."""
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.spatial import KDTree
+
+from maskvote.model.clips import LabelledClips
+from maskvote.model.features import FINE_BAND_COUNT
+from maskvote.model.scaling import COVERED_LEVEL
+from maskvote.model.views import FULL_VIEW, as_views
+
+# A fingerprint is the shape of the spectrum in these bands (70 to 620 Hz), which a change of gain, container
+# or processor leaves within the tolerance. Its unit is the natural logarithm of the power.
+FINGERPRINT_START, FINGERPRINT_SIZE, FINGERPRINT_TOLERANCE = 8, 32, 0.02
+MAX_NEIGHBOR_COUNT = 16
+# Clips with different labels can share a background. They are copies only if all bands agree within this.
+SPECTRUM_TOLERANCE = 0.5
+
+Fingerprints = NDArray[np.float32]
+
+
+def compute_fingerprints(clips: LabelledClips) -> Fingerprints:
+    """Return float32[n, FINGERPRINT_SIZE]."""
+    levels = as_views(clips.features)[:, FULL_VIEW, FINGERPRINT_START : FINGERPRINT_START + FINGERPRINT_SIZE]
+    return np.asarray(levels - levels.mean(axis=1, keepdims=True), np.float32)
+
+
+def mark_known(queries: Fingerprints, known: Fingerprints) -> NDArray[np.bool_]:
+    distances = KDTree(known).query(queries, p=np.inf, distance_upper_bound=FINGERPRINT_TOLERANCE)[0]
+    return np.asarray(np.isfinite(distances))
+
+
+def find_original_rows(clips: LabelledClips) -> NDArray[np.intp]:
+    """Return, for each clip, the first row with the same audio. The two labels may differ."""
+    fingerprints, first_rows, groups = np.unique(
+        compute_fingerprints(clips), axis=0, return_index=True, return_inverse=True
+    )
+    # A bounded query prunes far better than query_pairs, which takes a second for 10,000 clips.
+    neighbors = KDTree(fingerprints).query(
+        fingerprints, MAX_NEIGHBOR_COUNT, p=np.inf, distance_upper_bound=FINGERPRINT_TOLERANCE
+    )[1]
+    first_rows = np.append(first_rows, len(clips))  # The last row stands for a missing neighbor.
+    while ((lowest_rows := first_rows[neighbors].min(axis=1)) < first_rows[:-1]).any():
+        first_rows[:-1] = lowest_rows
+    originals = first_rows[groups.ravel()]
+    levels, first_distinct_rows = as_views(clips.features)[:, FULL_VIEW, :FINE_BAND_COUNT], dict[int, int]()
+    for row in np.flatnonzero(clips.labels != clips.labels[originals]).tolist():
+        pair = levels[[row, originals[row]]]
+        differences = (pair[0] - pair[1])[(pair > COVERED_LEVEL).all(axis=0)]
+        if len(differences) and np.ptp(differences) > SPECTRUM_TOLERANCE:
+            originals[row] = first_distinct_rows.setdefault(int(originals[row]), row)
+    return np.asarray(originals)
