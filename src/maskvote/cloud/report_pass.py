@@ -87,6 +87,7 @@ class ReportPass(Generic[ContentT]):
         self._open_districts = set(candidates)
         # Until its estimated transfer time, a request is not timed out and, on a slow backhaul, not hedged.
         self._extended: set[tuple[int, int]] = set()
+        self._extended_districts: set[int] = set()  # the open ones with such a request outstanding
         self._started_s = clock.get_time_s()
         self._timers: list[Timer] = []
         self._stall_s, self._has_votes = 0.0, False
@@ -116,6 +117,7 @@ class ReportPass(Generic[ContentT]):
     def suspend(self) -> None:
         self._cancel_timers()
         self._extended.clear()
+        self._extended_districts.clear()
         self.is_suspended, self._has_quorum_timers = True, False
         self._is_hedged = self._is_timed_out = False
 
@@ -213,10 +215,15 @@ class ReportPass(Generic[ContentT]):
                 is_open |= report is None or is_on_time
                 if is_on_time and (is_optional or not self._is_redundant):
                     break
+        self._open_districts.discard(district)
+        self._extended_districts.discard(district)
         if is_open and not is_optional:
             self._open_districts.add(district)
-        else:
-            self._open_districts.discard(district)
+            if self._extended and any(
+                (district, gateway) in self._extended and (district, gateway) in self._outstanding
+                for gateway in self._candidates[district]
+            ):
+                self._extended_districts.add(district)
 
     def _is_on_time(self, district: int, gateway: int) -> bool:
         return self._directory.is_responsive(gateway) and (
@@ -238,9 +245,7 @@ class ReportPass(Generic[ContentT]):
         self._check_timeout()
 
     def _is_waiting(self) -> bool:
-        if not self._is_timed_out:
-            return bool(self._open_districts)
-        return any(district in self._open_districts for district, _ in self._extended & self._outstanding)
+        return bool(self._extended_districts if self._is_timed_out else self._open_districts)
 
     def _check_progress(self) -> None:
         if self._is_finished or self.is_suspended:

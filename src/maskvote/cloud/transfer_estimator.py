@@ -27,19 +27,23 @@ class TransferEstimator:
     def __init__(self, state: ClusterState, publisher: Publisher) -> None:
         self._state, self._publisher = state, publisher
         self.max_pass_duration_s = MAX_PERIOD_SHARE * state.parameters.round_period_s
+        self._estimates_s: dict[int, float] = {}  # by gateway
 
     def is_backhaul_slow(self) -> bool:
         return self._quorum_update[0] > MAX_UPDATE_DURATION_S
 
     def estimate_transfer_s(self, gateway: int) -> float:
-        """Count both districts of `gateway` and their preparation, which may all precede a report."""
+        """Count all districts of `gateway` and their preparation, which may all precede a report."""
+        if gateway not in self._estimates_s:
+            self._estimates_s[gateway] = self._compute_transfer_s(gateway)
+        return self._estimates_s[gateway]
+
+    def _compute_transfer_s(self, gateway: int) -> float:
         state, (duration_s, update_size_bytes) = self._state, self._quorum_update
-        settings, sample_share = state.parameters.settings, get_round_plan(state).sample_share
-        size_bytes = 0.0
-        for district in list_gateway_districts(state, gateway):
-            invited_count = get_invited_sensors(state, 0).district_counts.item(district)
-            vote_bytes = sample_share * settings.vote_size_bytes + BYTES_PER_INVITATION
-            size_bytes += invited_count * vote_bytes + settings.vote_bit_count
+        settings, districts = state.parameters.settings, list_gateway_districts(state, gateway)
+        invited_count = int(get_invited_sensors(state, 0).district_counts[districts].sum())
+        vote_bytes = get_round_plan(state).sample_share * settings.vote_size_bytes + BYTES_PER_INVITATION
+        size_bytes = invited_count * vote_bytes + len(districts) * settings.vote_bit_count
         return TRANSFER_MARGIN * duration_s * size_bytes / update_size_bytes
 
     @cached_property

@@ -1,0 +1,16 @@
+from maskvote.cloud import transfer_estimator
+from maskvote.cloud.transfer_estimator import TransferEstimator
+from tests.cloud.cluster_harness import Cluster
+
+
+def test_cost_of_a_pass_does_not_grow_with_the_square_of_the_districts_per_gateway(monkeypatch):
+    leader, calls = Cluster().leader, []
+    get_invited_sensors = transfer_estimator.get_invited_sensors
+    monkeypatch.setattr(
+        transfer_estimator,
+        "get_invited_sensors",
+        lambda *arguments: calls.append(arguments) or get_invited_sensors(*arguments),
+    )
+    estimator = TransferEstimator(leader.state, leader._publisher)
+    estimates_s = {estimator.estimate_transfer_s(0) for _ in range(100)}
+    assert len(calls) == len(estimates_s) == 1 and min(estimates_s) > 0
