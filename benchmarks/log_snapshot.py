@@ -40,7 +40,7 @@ def run_benchmark(directory, entry_count, record_size_bytes):
     host = Host(store, None, clock, clock, lambda kind, fields: None)
     genesis = create_entry(None, 0, b"", {f"part {index}": bytes([index]) for index in range(16)})
     storage = LogStorage(host, *genesis)
-    reader = LogReader(storage, keep_parts, lambda record: record[0] == 0)
+    reader = LogReader(storage, keep_parts, lambda record: record[0] == 0, lambda parts, records: {})
 
     def commit_entry():
         record = bytes([reader.next_index % PERMANENT_INTERVAL]) * record_size_bytes

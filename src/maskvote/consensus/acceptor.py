@@ -26,8 +26,6 @@ class Acceptor:
 
     def advance(self, live: Mapping[int, Status], leader: int | None) -> bool:
         """Take the next step that the state allows. Return True if one was taken."""
-        if self._fetcher.source not in live:
-            self._fetcher.source = None
         return self._catch_up(live, leader) or self._accept_offer()
 
     def delete_unused_parts(self) -> None:
@@ -37,8 +35,11 @@ class Acceptor:
     def _catch_up(self, live: Mapping[int, Status], leader: int | None) -> bool:
         if not live:
             return False
-        # A follower asks only its leader, whose Accept may be in transit when the other follower commits.
-        peer = max(live, key=lambda index: (index == leader, live[index].commit_index))
+        # A follower asks only a serving leader, whose Accept may be in transit when the other follower
+        # commits. A leader in phase 1 may itself need the entries from this node.
+        peer = max(
+            live, key=lambda index: (index == leader and live[index].is_serving, live[index].commit_index)
+        )
         if live[peer].commit_index <= self._storage.committed.index:
             return False
         entry = self._fetcher.fetch_committed(peer, live[peer].commit_index, live[peer].commit_hash)

@@ -23,6 +23,7 @@ class Election:
         self._leaderless_ticks = 0
         self._isolated_ticks = 0
         self._deficit_ticks = 0.0
+        self._blocked_ticks = 0
         self.live: dict[int, Status] = {}
 
     @property
@@ -58,7 +59,7 @@ class Election:
 
     def record_ballot(self) -> None:
         self._ballots_since_commit += 1
-        self._leaderless_ticks = self._isolated_ticks = 0
+        self._leaderless_ticks = self._isolated_ticks = self._blocked_ticks = 0
 
     def record_commit(self) -> None:
         self._ballots_since_commit = 0
@@ -71,6 +72,7 @@ class Election:
         self._has_seen_ballot |= own.proposer is not None
         is_leaderless = own.proposer is None and own.can_campaign and self._has_leaderless_peer()
         self._leaderless_ticks = self._leaderless_ticks + 1 if is_leaderless else 0
+        self._blocked_ticks = self._blocked_ticks + 1 if self._can_supply_missing_entry(own) else 0
         # The better node may be reachable only through the third one.
         indirect_counts = [status.peer_witness_count for status in self.live.values()]
         best_count = max([self.get_peer_witness_count(), *indirect_counts])
@@ -96,9 +98,20 @@ class Election:
             return self._leaderless_ticks > 2 * self.timeout_ticks
         return self._has_seen_ballot or self._leaderless_ticks >= self._node_index * TICKS_PER_TIMEOUT
 
+    def should_replace_proposer(self) -> bool:
+        """The proposer has waited for an entry that it cannot reach, and this node can."""
+        return self._blocked_ticks > self.timeout_ticks
+
     def should_resign(self) -> bool:
         """For a proposer: it has no peer, or another node has reached the witnesses better."""
         return not self.live or self._isolated_ticks > self.timeout_ticks or self.is_outranked
+
+    def _can_supply_missing_entry(self, own: Status) -> bool:
+        missing_hashes = {status.missing_hash for status in self.live.values()}
+        return own.proposer != self._node_index and any(
+            status.accepted is not None and status.accepted.entry_hash in missing_hashes
+            for status in (own, *self.live.values())
+        )
 
     def _has_leaderless_peer(self) -> bool:
         return any(status.proposer is None for status in self.live.values())

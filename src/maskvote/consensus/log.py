@@ -11,6 +11,7 @@ from maskvote.consensus.recovery_attempt import RecoveryAttempt, RecoveryCallbac
 from maskvote.consensus.replica import Replica
 from maskvote.consensus.snapshot import Snapshot
 from maskvote.protocol.keys import KeySet
+from maskvote.protocol.log_messages import Ballot
 from maskvote.runtime.host import Callback
 
 
@@ -21,6 +22,10 @@ class QuorumLog(Replica):
     def is_restoring(self) -> bool:
         """This node runs a restore, which must hear every gateway that the root key has certified."""
         return self._attempt is not None and self._attempt.recovery.backup is not None
+
+    @property
+    def promised_ballot(self) -> Ballot:
+        return self._storage.promised
 
     def is_peer_live(self, peer: str) -> bool:
         return self._peers[peer] in self._election.live

@@ -4,10 +4,11 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
 from maskvote.consensus.chain import create_entry
 from maskvote.consensus.storage import LogStorage
-from maskvote.consensus.transfer import Fetcher
+from maskvote.consensus.transfer import MIN_CHUNK_SIZE_BYTES, Fetcher
 from maskvote.consensus.witness_set import WitnessSet, encode_members, read_membership
 from maskvote.protocol.keys import KeySet, TrustAnchor
 from maskvote.protocol.log_messages import (
@@ -30,9 +31,20 @@ from maskvote.runtime.host import Callback, Host
 # serves many gateways; their total cost would otherwise grow with the square of the fleet.
 PACED_WITNESS_COUNT, CONFIRMATION_INTERVAL_PER_WITNESS_S = 32, 0.00025
 
-MAX_INLINE_PART_SIZE_BYTES = 8 * 2**20
+# Of all parts in one Accept. The peers fetch the others in chunks, which survive the end of a session.
+MAX_INLINE_PART_SIZE_BYTES = 2 * 2**20
 
 HeaderSender = Callable[[Sequence[str], WitnessAccept], None]
+
+
+def select_inline_parts(parts: Mapping[bytes, bytes], is_repeated: bool) -> dict[bytes, bytes]:
+    """Return the smallest parts, up to the limit. An earlier copy of a repeated Accept may have failed on its
+    size."""
+    remaining_bytes, inline = MIN_CHUNK_SIZE_BYTES if is_repeated else MAX_INLINE_PART_SIZE_BYTES, {}
+    for digest, data in sorted(parts.items(), key=lambda item: len(item[1])):
+        if (remaining_bytes := remaining_bytes - len(data)) >= 0:
+            inline[digest] = data
+    return inline
 
 
 @dataclass(frozen=True)
@@ -70,7 +82,13 @@ class Proposer:
         self._confirming_callbacks: list[Callback] = []
         self._confirmers: set[str] = set()
         self._holders: set[int] = set()
+        self._new_entry_hash = b""
         self._request_witnesses(self._storage.committed)
+
+    @property
+    def missing_hash(self) -> bytes | None:
+        """The entry that phase 1 waits for, unless only a restore can commit it."""
+        return None if self._missing is None or self._missing.is_restore else self._missing.entry_hash
 
     def is_witness(self, name: str) -> bool:
         return name in self.members
@@ -101,7 +119,8 @@ class Proposer:
 
     def handle_peer_connect(self, name: str) -> None:
         if self.in_flight is not None:
-            self._host.send(name, self.in_flight)
+            parts = select_inline_parts(self.in_flight.parts, is_repeated=True)
+            self._host.send(name, replace(self.in_flight, parts=parts))
 
     def handle_witness_connect(self, name: str) -> None:
         """Repeat the open requests. The header also restores a witness that lost its disk."""
@@ -214,6 +233,7 @@ class Proposer:
     def propose(self, record: bytes, parts: Mapping[str, bytes | None]) -> int:
         committed = self._storage.committed
         entry, new_parts = create_entry(committed, committed.index + 1, record, parts)
+        self._new_entry_hash = entry.hash
         self._start_slot(entry, new_parts)
         return entry.index
 
@@ -225,8 +245,7 @@ class Proposer:
     def _send_accept(self, entry: Entry, changed: dict[bytes, bytes], is_restore: bool = False) -> None:
         self._base = self._storage.committed
         self._holders.clear()
-        # The peers fetch a larger part in chunks, so that no heartbeat queues behind all of it.
-        inline = {digest: data for digest, data in changed.items() if len(data) <= MAX_INLINE_PART_SIZE_BYTES}
+        inline = select_inline_parts(changed, is_repeated=entry.hash != self._new_entry_hash)
         self.in_flight = Accept(self.ballot, entry, inline, is_restore)
         self._waiting_ticks = 0
         # An Accept promises nothing, so it bypasses the sync and the peers write while this node does.

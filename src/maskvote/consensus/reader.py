@@ -14,17 +14,25 @@ from maskvote.protocol.log_messages import Entry
 MAX_ENTRY_SIZE_BYTES = 255 * 2**20
 
 PartChanges = Mapping[str, bytes | None]  # None removes the part.
+# Gets the parts by name and the ascending records that compaction drops, and returns what must stay of them.
+RecordArchiver = Callable[[Mapping[str, bytes], Sequence[bytes]], PartChanges]
 
 
 class LogReader:
     """`upgrade_parts` converts the parts of an earlier release.
 
     Compaction keeps the latest `retained_entry_count` entries, and those whose record `is_permanent` accepts.
+    The others pass through `archive_records`.
     """
 
     def __init__(
-        self, storage: LogStorage, upgrade_parts: PartUpgrade, is_permanent: Callable[[bytes], bool]
+        self,
+        storage: LogStorage,
+        upgrade_parts: PartUpgrade,
+        is_permanent: Callable[[bytes], bool],
+        archive_records: RecordArchiver,
     ) -> None:
+        self._archive_records = archive_records
         self._storage, self._upgrade_parts, self._is_permanent = storage, upgrade_parts, is_permanent
         self.retained_entry_count = RETAINED_ENTRY_COUNT
         self._recovery_base: tuple[Snapshot, int] | None = None
@@ -103,14 +111,20 @@ class LogReader:
     def _complete_changes(self, record: bytes, parts: PartChanges) -> PartChanges:
         """Add the upgraded parts and the compaction to the application's changes."""
         snapshot, changes = self._snapshot, {**self.get_part_view().unstored, **parts}
-        manifest = compact_manifest(snapshot, self.retained_entry_count, self._must_keep_entry)
+        records: dict[int, bytes] = {}
+
+        def must_keep_entry(index: int) -> bool:
+            if (examined := self.get_intact_record(index)) is not None:
+                records[index] = examined
+            return examined is None or self._is_permanent(examined)
+
+        manifest, dropped_indexes = compact_manifest(snapshot, self.retained_entry_count, must_keep_entry)
+        if dropped_indexes:
+            dropped_records = [records[index] for index in dropped_indexes]
+            changes.update(self._archive_records(self.get_part_view().parts, dropped_records))
         if manifest is not snapshot.manifest or MANIFEST_PART not in snapshot.head.part_hashes:
             changes[MANIFEST_PART] = msgspec.msgpack.encode(manifest)
         size_bytes = len(record) + sum(len(data or b"") for data in changes.values())
         if size_bytes > MAX_ENTRY_SIZE_BYTES:
             raise InputError(f"the log entry has {size_bytes} bytes; the limit is {MAX_ENTRY_SIZE_BYTES}")
         return changes
-
-    def _must_keep_entry(self, index: int) -> bool:
-        record = self.get_intact_record(index)
-        return record is None or self._is_permanent(record)

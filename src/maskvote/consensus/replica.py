@@ -12,7 +12,7 @@ from maskvote.consensus.genesis import read_genesis
 from maskvote.consensus.part_view import PartUpgrade, keep_parts
 from maskvote.consensus.proposer import HeaderSender, Proposer, ProposerContext
 from maskvote.consensus.read_barrier import ReadBarrier
-from maskvote.consensus.reader import LogReader
+from maskvote.consensus.reader import LogReader, RecordArchiver
 from maskvote.consensus.recovery import RecoveryProposer
 from maskvote.consensus.recovery_attempt import RecoveryAttempt
 from maskvote.consensus.repair import Repairer
@@ -45,6 +45,7 @@ class Replica(LogReader):
         send_header: HeaderSender | None = None,
         upgrade_parts: PartUpgrade = keep_parts,
         is_permanent: Callable[[bytes], bool] = lambda record: True,
+        archive_records: RecordArchiver = lambda parts, records: {},
     ) -> None:
         self._host = host
         self._node_index = node_index
@@ -56,10 +57,11 @@ class Replica(LogReader):
         self._peers = {
             get_cloud_name(index): index for index in range(CLOUD_NODE_COUNT) if index != node_index
         }
-        super().__init__(LogStorage(host, *read_genesis(anchor, genesis)), upgrade_parts, is_permanent)
+        storage = LogStorage(host, *read_genesis(anchor, genesis))
+        super().__init__(storage, upgrade_parts, is_permanent, archive_records)
         self._witnesses = WitnessSet(*read_membership(self._storage.committed, self._storage.parts))
         self._election = Election(node_index)
-        self._fetcher = Fetcher(host, self._storage)
+        self._fetcher = Fetcher(host, self._storage, self._election.live)
         resources = (tuple(self._peers), self._storage, self._witnesses, self._fetcher)
         self._context = ProposerContext(
             host, anchor, signing_key, *resources, send_header or host.broadcast, self._advance
@@ -200,6 +202,9 @@ class Replica(LogReader):
 
     def _handle_tick(self) -> None:
         self._host.clock.call_later(self._tick_interval_s, self._handle_tick)
+        for peer in self._host.partial_read_peers & self._peers.keys():  # Its status queues behind a message.
+            self._host.partial_read_peers.remove(peer)
+            self._election.record_contact(self._peers[peer])
         self._election.handle_tick(
             self._sent_status, self._witnesses.is_quorum_reachable(), len(self._witnesses.members)
         )
@@ -267,7 +272,8 @@ class Replica(LogReader):
         if self._attempt is not None:
             return self._step_recovery(self._attempt)
         if proposer is None:
-            if self.leader_index is not None or not self._can_campaign() or not election.should_campaign():
+            is_due = self.leader_index is None and election.should_campaign()
+            if not (is_due or election.should_replace_proposer()) or not self._can_campaign():
                 return False
             self._start_ballot(Proposer)
             return True
@@ -337,7 +343,8 @@ class Replica(LogReader):
             heard_peers=self._election.list_heard_peers(),
             proposer=None if proposer is None else storage.promised.node,
             is_serving=self.is_leader,
-            can_campaign=self._can_campaign(),
+            # A node that lacks an entry must not outrank the one that can supply it.
+            can_campaign=self._can_campaign() and not (self._proposer and self._proposer.missing_hash),
             read_sequence=self._reads.get_open_sequence(),
             is_recovering=isinstance(self._proposer, RecoveryProposer),
             wait_reason=None if self._proposer is None else self.get_wait_reason(),
@@ -345,4 +352,5 @@ class Replica(LogReader):
             connected_witnesses=self._witnesses.get_connected_bitmap(),
             peer_witness_count=self._election.get_peer_witness_count(),
             damaged_indexes=tuple(self._repairer.list_damaged_indexes()[: messages.MAX_REPORTED_INDEX_COUNT]),
+            missing_hash=None if proposer is None else proposer.missing_hash,
         )

@@ -85,12 +85,15 @@ def trace_snapshot(head: Entry, parts: Mapping[bytes, bytes], links: Mapping[int
 
 def compact_manifest(
     snapshot: Snapshot, retained_count: int, is_permanent: Callable[[int], bool]
-) -> Manifest:
-    """Return the next entry's manifest: the latest `retained_count` entries and the permanent ones stay."""
+) -> tuple[Manifest, list[int]]:
+    """Return the next entry's manifest, and the ascending indexes that it drops.
+
+    The latest `retained_count` entries and the permanent ones stay.
+    """
     manifest, batch_size = snapshot.manifest, -(-retained_count // COMPACTION_BATCH_DIVISOR)
     unexamined = [index for index in snapshot.hashes if index >= manifest.examined_index]
     if len(unexamined) < retained_count + batch_size:
-        return manifest
+        return manifest, []
     dropped = {index for index in unexamined[:batch_size] if not is_permanent(index)}
     chain_index = max(manifest.chain_index, unexamined[batch_size])
     listed = {
@@ -98,4 +101,4 @@ def compact_manifest(
         for index, value in snapshot.hashes.items()
         if index < chain_index and index not in dropped
     }
-    return Manifest(manifest.incarnation, chain_index, unexamined[batch_size], listed)
+    return Manifest(manifest.incarnation, chain_index, unexamined[batch_size], listed), sorted(dropped)

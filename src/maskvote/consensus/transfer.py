@@ -1,9 +1,10 @@
 """Chunked transfer of a snapshot between cloud nodes, one request at a time."""
 
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Container
 
 from maskvote.consensus.chain import compute_hash, is_entry_intact
+from maskvote.consensus.election import TICKS_PER_TIMEOUT
 from maskvote.consensus.storage import LogStorage
 from maskvote.protocol.keys import get_cloud_name
 from maskvote.protocol.log_messages import (
@@ -16,14 +17,21 @@ from maskvote.protocol.log_messages import (
 )
 from maskvote.runtime.host import Host
 
-CHUNK_SIZE_BYTES = 4 * 2**20
+# Every other message of a session queues behind a chunk. Its size therefore doubles after a reply within one
+# election timeout, and halves after one that took more than two.
+MIN_CHUNK_SIZE_BYTES, CHUNK_SIZE_BYTES = 2**18, 4 * 2**20
 ENTRY_OVERHEAD_BYTES = 512
 
 
+def _measure_entry(entry: Entry) -> int:
+    return len(entry.record) + ENTRY_OVERHEAD_BYTES
+
+
 def build_fetch_reply(storage: LogStorage, request: FetchEntries | FetchPart) -> Entries | PartChunk:
+    chunk_size_bytes = min(request.chunk_size_bytes, CHUNK_SIZE_BYTES)
     if isinstance(request, FetchPart):
         data = storage.parts.get(request.part_hash)
-        stop = request.offset + CHUNK_SIZE_BYTES
+        stop = request.offset + chunk_size_bytes
         if data is None:
             return PartChunk(request.part_hash, request.offset, None, True)
         return PartChunk(request.part_hash, request.offset, data[request.offset : stop], stop >= len(data))
@@ -33,8 +41,8 @@ def build_fetch_reply(storage: LogStorage, request: FetchEntries | FetchPart) ->
             absent_indexes.append(index)
             continue
         entries.append(entry)
-        size_bytes += len(entry.record) + ENTRY_OVERHEAD_BYTES
-        if size_bytes >= CHUNK_SIZE_BYTES:
+        size_bytes += _measure_entry(entry)
+        if size_bytes >= chunk_size_bytes:
             break
     return Entries(entries, absent_indexes, storage.accepted)
 
@@ -43,17 +51,20 @@ class Fetcher:
     """Each `fetch_*` method returns its result if this node has it, and otherwise requests the next chunk.
 
     `absent_indexes` has, by peer, the entries that it did not have when it was last asked for them.
+
+    Only `live_peers` are asked. A request is never repeated within its session, since it cannot be lost there
+    and the link may only be slow.
     """
 
-    def __init__(self, host: Host, storage: LogStorage) -> None:
-        self._host = host
-        self._storage = storage
+    def __init__(self, host: Host, storage: LogStorage, live_peers: Container[int]) -> None:
+        self._host, self._storage, self._live_peers = host, storage, live_peers
+        self._request_ages_ticks: dict[int, int] = {}  # by peer, of its unanswered request
+        self._chunk_sizes_bytes: defaultdict[int, int] = defaultdict(lambda: MIN_CHUNK_SIZE_BYTES)
         self._is_backing_off = False
         self._part_hash = b""
         self._part_data = bytearray()
         self._peer_accepted: Entry | None = None
         self.absent_indexes: defaultdict[int, set[int]] = defaultdict(set)
-        self.source: int | None = None
         self.target: Entry | None = None
 
     def fetch_committed(self, peer: int, index: int, entry_hash: bytes | None) -> Entry | None:
@@ -88,33 +99,56 @@ class Fetcher:
         if part_hash is not None:
             if part_hash != self._part_hash:
                 self._part_hash, self._part_data = part_hash, bytearray()
-            self._send_request(peer, FetchPart(part_hash, len(self._part_data)))
+            self._send_request(
+                peer, FetchPart(part_hash, len(self._part_data), self._chunk_sizes_bytes[peer])
+            )
         return part_hash is None
 
     def request_entries(self, peer: int, indexes: Collection[int]) -> None:
         """The newest come first, since each entry has the hash of its predecessor."""
-        self._send_request(peer, FetchEntries(sorted(indexes, reverse=True)[:MAX_FETCHED_ENTRY_COUNT]))
+        newest = sorted(indexes, reverse=True)[:MAX_FETCHED_ENTRY_COUNT]
+        self._send_request(peer, FetchEntries(newest, self._chunk_sizes_bytes[peer]))
 
     def _send_request(self, peer: int, request: FetchEntries | FetchPart) -> None:
-        if self.source is None and not self._is_backing_off:
-            self.source = peer
+        is_waiting = any(other in self._live_peers for other in self._request_ages_ticks)
+        if peer in self._live_peers and not is_waiting and not self._is_backing_off:
+            self._request_ages_ticks[peer] = 0
             self._host.send(get_cloud_name(peer), request)
 
     def handle_reply(self, peer: int, reply: Entries | PartChunk) -> None:
         has_progressed = (
             self._add_entries(peer, reply) if isinstance(reply, Entries) else self._add_chunk(reply)
         )
-        if peer == self.source:
-            self.source = None
+        if (age_ticks := self._request_ages_ticks.pop(peer, None)) is not None:
             self._is_backing_off = not has_progressed
+            self._adapt_chunk_size(peer, reply, age_ticks)
+
+    def _adapt_chunk_size(self, peer: int, reply: Entries | PartChunk, age_ticks: int) -> None:
+        size_bytes = self._chunk_sizes_bytes[peer]
+        reply_size_bytes = (
+            sum(map(_measure_entry, reply.committed))
+            if isinstance(reply, Entries)
+            else len(reply.data or b"")
+        )
+        if age_ticks > 2 * TICKS_PER_TIMEOUT:
+            self._chunk_sizes_bytes[peer] = max(MIN_CHUNK_SIZE_BYTES, size_bytes // 2)
+        elif (
+            age_ticks <= TICKS_PER_TIMEOUT
+            and size_bytes <= reply_size_bytes
+            and size_bytes < CHUNK_SIZE_BYTES
+        ):
+            self._chunk_sizes_bytes[peer] = 2 * size_bytes
 
     def handle_tick(self) -> None:
         self._is_backing_off = False
+        for peer in self._request_ages_ticks:
+            self._request_ages_ticks[peer] += 1
 
     def forget_peer(self, peer: int) -> None:
+        """Call when a session starts or ends."""
         self.absent_indexes.pop(peer, None)
-        if self.source == peer:
-            self.source = None
+        self._request_ages_ticks.pop(peer, None)
+        self._chunk_sizes_bytes.pop(peer, None)
 
     def _add_entries(self, peer: int, reply: Entries) -> bool:
         absent, links = self.absent_indexes[peer], self._storage.links

@@ -12,6 +12,7 @@ MAX_FETCHED_ENTRY_COUNT = 4096
 MAX_REPORTED_INDEX_COUNT = 10
 
 Natural = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
+ChunkSize = Annotated[int, msgspec.Meta(ge=1, le=2**62)]
 CloudIndex = Annotated[int, msgspec.Meta(ge=0, lt=CLOUD_NODE_COUNT)]
 Digest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 BootId = Annotated[bytes, msgspec.Meta(min_length=BOOT_ID_SIZE_BYTES, max_length=BOOT_ID_SIZE_BYTES)]
@@ -104,6 +105,8 @@ class Status(msgspec.Struct, frozen=True, array_like=True, tag=1):
     `read_sequence` is the sender's latest read that awaits a ReadIndex, or 0.
     A proposer raises `ping_count` to make its peers ping the witnesses.
     `peer_witness_count` is the most witness sessions of any live peer of the sender that can campaign.
+    `missing_hash` names the entry that the proposer waits for, since none of its peers holds it. Its
+    acceptors echo it.
     """
 
     boot_id: BootId
@@ -123,6 +126,7 @@ class Status(msgspec.Struct, frozen=True, array_like=True, tag=1):
     connected_witnesses: GatewayBitmap = b""
     peer_witness_count: Natural = 0
     damaged_indexes: Annotated[tuple[Natural, ...], msgspec.Meta(max_length=MAX_REPORTED_INDEX_COUNT)] = ()
+    missing_hash: Digest | None = None
 
     @property
     def witness_count(self) -> int:
@@ -130,7 +134,7 @@ class Status(msgspec.Struct, frozen=True, array_like=True, tag=1):
 
 
 class Accept(msgspec.Struct, frozen=True, array_like=True, tag=2):
-    """Phase 2 between cloud nodes. `parts` holds, by hash, the changed parts.
+    """Phase 2 between cloud nodes. `parts` holds, by hash, the small changed parts.
 
     With `is_restore`, the entry follows a backup instead of the committed entry.
     """
@@ -151,6 +155,7 @@ class ReadIndex(msgspec.Struct, frozen=True, array_like=True, tag=3):
 
 class FetchEntries(msgspec.Struct, frozen=True, array_like=True, tag=4):
     indexes: Annotated[list[Natural], msgspec.Meta(max_length=MAX_FETCHED_ENTRY_COUNT)]
+    chunk_size_bytes: ChunkSize
 
 
 class Entries(msgspec.Struct, frozen=True, array_like=True, tag=5):
@@ -164,6 +169,7 @@ class Entries(msgspec.Struct, frozen=True, array_like=True, tag=5):
 class FetchPart(msgspec.Struct, frozen=True, array_like=True, tag=6):
     part_hash: Digest
     offset: Natural
+    chunk_size_bytes: ChunkSize
 
 
 class PartChunk(msgspec.Struct, frozen=True, array_like=True, tag=7):

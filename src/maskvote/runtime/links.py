@@ -86,8 +86,9 @@ class Session(asyncio.Protocol):
         except MALFORMED_FRAME_ERRORS as error:
             self.reject("malformed_message", str(error))
             return
-        if self.role == "gateway" and self._reader.has_partial_frame:
-            self.links.host.counters["partial_gateway_reads"] += 1
+        if self._reader.has_partial_frame:
+            self.links.host.partial_read_peers.add(self.peer)
+            self.links.host.counters["partial_gateway_reads"] += self.role == "gateway"
         for message in messages:
             if self.peer is not None:
                 self.links.deliver_message(self, self.peer, message)
