@@ -12,6 +12,7 @@ from maskvote.cloud.commands import Configure
 from maskvote.cloud.operators import OPERATIONS_PART, Operations
 from maskvote.cloud.release_state import Candidate, ReleaseJob
 from maskvote.cloud.state import Change, ClusterState, build_version_change
+from maskvote.cloud.version_archive import find_archived_version
 from maskvote.cloud.version_lookup import read_version_entry
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.errors import InputError
@@ -42,6 +43,8 @@ def _refuse_lost_entry(state: ClusterState, version_number: int) -> Iterator[Non
 def find_version(state: ClusterState, number: int) -> Version:
     if number == state.version.number:  # Compaction may have dropped its entry, as during a long pause.
         return state.version
+    if (archived := find_archived_version(state.log.get_part_view().parts, number)) is not None:
+        return archived
     with _refuse_lost_entry(state, number):
         data = read_version_entry(state.log, number)
     record = None if data is None else decode_record(data)

@@ -53,3 +53,16 @@ def _get_oldest_round(state: ClusterState) -> int:
         return number
 
     return state.compute_cached("oldest_catch_up_round", ["version"], find_round)
+
+
+def find_latest_round(state: ClusterState) -> int:
+    """Return the latest version that a round created, or 0 if none of the recent ones."""
+
+    def find_round() -> int:
+        latest = state.version.number
+        for number in range(latest, max(0, latest - MAX_CATCH_UP_ROUND_COUNT), -1):
+            if (record := state.find_version_record(number)) is not None and record.round is not None:
+                return number
+        return 0
+
+    return state.compute_cached("latest_round", ["version"], find_round)

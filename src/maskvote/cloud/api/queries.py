@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import AsyncIterator
+from itertools import islice
 
 import numpy as np
 
@@ -12,6 +13,7 @@ from maskvote.cloud.api.streaming import iterate_in_slices
 from maskvote.cloud.commands_apply import get_operations
 from maskvote.cloud.commands_fleet import find_sensors, prepare_sensor_indexes
 from maskvote.cloud.state import ClusterState
+from maskvote.cloud.version_archive import iterate_archived_versions
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.model.clips import LabelledClips
 from maskvote.model.evaluation import compute_balanced_accuracy, compute_false_positive_rate, compute_recall
@@ -75,17 +77,28 @@ async def list_versions(state: ClusterState, limit: int) -> list[views.VersionRo
             rows.append(_describe_version(record, version, release, verdict))
             if len(rows) == limit:
                 break
-    return rows[::-1]
+    oldest_number = rows[-1].version if len(rows) == limit else 0
+    by_number = {row.version: row for row in rows}
+    archive = islice(iterate_archived_versions(state.log.get_part_view().parts), limit)
+    async for item in iterate_in_slices(archive):
+        if (number := item.version.number) < oldest_number:
+            break
+        source, mask_hash = (
+            "round" if item.is_round else "pending_change",
+            compute_mask_hash(item.version.publication),
+        )
+        by_number.setdefault(number, views.VersionRow(number, item.time_s, source, False, mask_hash))
+    return [by_number[number] for number in sorted(by_number)[-limit:]]
 
 
 def _describe_version(
     record: EntryRecord, version: Version, release: Release | None, verdict: GateRecord | None
 ) -> views.VersionRow:
-    source = "round" if record.round else "recovery" if version.number else "genesis"
+    source = "round" if record.round else "recovery" if record.gate else "pending_change"
     fields = (
         version.number,
         record.time_s,
-        record.command.action if record.command else source,
+        record.command.action if record.command else source if version.number else "genesis",
         release is not None,
         compute_mask_hash(version.publication),
     )
@@ -193,13 +206,20 @@ async def trace_votes(state: ClusterState, name: str, limit: int) -> views.Senso
     """Return what became of a sensor's vote in each of the latest `limit` rounds, oldest first."""
     await prepare_sensor_indexes(state)
     index, outcomes, rows = int(find_sensors(state, [name])[0]), {}, []
-    async for record in scan_records(state):  # An uncounted vote is recorded with or after its round.
+    # An uncounted vote is recorded with or after its round, so any later entry that is gone may have held it.
+    default_outcome, next_index = "none", state.log.commit_index + 1
+    async for entry_index in iterate_in_slices(reversed(state.log.list_indexes())):
+        if (record := await read_record(state, entry_index)) is None:
+            continue
+        if entry_index + 1 < next_index:
+            default_outcome = "unknown"
+        next_index = entry_index
         for vote in record.uncounted:
             if vote.sensor_index == index:
                 outcomes[vote.round_number] = vote.outcome.name.lower()
         if record.version is not None and record.version.number > 0:
             is_counted = record.round is not None and is_bit_set(record.round.counted, index)
-            outcome = "counted" if is_counted else outcomes.get(record.version.number, "none")
+            outcome = "counted" if is_counted else outcomes.get(record.version.number, default_outcome)
             rows.append(views.VoteRow(record.version.number, outcome))
             if len(rows) == limit:
                 break

@@ -106,8 +106,9 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class VersionRow(msgspec.Struct, frozen=True):
-    """`source` is "round", "genesis", "recovery" or a command's action. Only rounds have the counts.
+    """`source` is "round", "genesis", "recovery", "pending_change" or a command's action.
 
+    Only the rounds whose entries compaction has kept have the counts.
     `note` says why the version is not released. `failed_audit_gateways` names, separated by spaces, the
     gateways whose tally contradicted their own first pass. `release_sha256` is the hash of the version's
     release, if it has one. `source_version` is the target of a rollback.
@@ -175,7 +176,10 @@ class Suspects(msgspec.Struct, frozen=True):
 
 
 class VoteRow(msgspec.Struct, frozen=True):
-    """`outcome` is "counted", "late", "lost", or "none" if no vote of the sensor is on record."""
+    """`outcome` is "counted", "late", "lost", or "none" if no vote of the sensor is on record.
+
+    It is "unknown" if the round counted no vote of the sensor, and the log lacks an entry that may say more.
+    """
 
     round: int
     outcome: str
