@@ -67,7 +67,7 @@ class StatusCache:
             chunk = rows[index * CHUNK_ROW_COUNT :][:CHUNK_ROW_COUNT]
             store.put(STATUS_CACHE_TABLE, FIRST_CHUNK_KEY + index, chunk.tobytes())
         store.put(STATUS_CACHE_TABLE, TIME_KEY, self._get_time_s().to_bytes(4))
-        self._host.call_after_sync(lambda: None)
+        self._host.flush()
         self._start_timer(WRITE_DELAY_S if self._unsaved else IDLE_WRITE_INTERVAL_S)
 
     def _get_time_s(self) -> int:
