@@ -11,14 +11,18 @@ from maskvote.protocol.sensor_messages import FetchReply, FetchRequest, Particip
 from maskvote.protocol.versions import Version, compute_version_hash
 from maskvote.protocol.votes import Outcome, VoteStatus
 from maskvote.runtime.host import Host
-from maskvote.sensor.budget import AirtimeBudget
+from maskvote.sensor.budget import BUCKET_LENGTH_S, AirtimeBudget
 from maskvote.sensor.client import MAX_SHORT_REPLY_BYTES, GatewayClient
 from maskvote.sensor.config import Enrollment, SensorConfig
 from maskvote.sensor.field_state import FieldState
 from maskvote.sensor.held_models import HeldModels
 from maskvote.sensor.link import Failure, Operation, RadioLink
+from maskvote.sensor.persistent_clock import PersistentClock
 from maskvote.sensor.state import VOTE_TABLE, SensorStore, VoteRecord
 from maskvote.sensor.wake_timing import WakeTiming
+
+# Fetches in one wake after the first: one in a confirmed session, and one with the event that a reply caused.
+MAX_REPEAT_COUNT = 2
 
 _INCOMPATIBILITIES = {
     coap.NOT_FOUND: "it uses another format of the sensor protocol; upgrade the older side",
@@ -43,7 +47,8 @@ class SensorAgent:
     """`host.clock` times replies, and `host.duration_clock` the budget and the wakes.
 
     Its owner sets `is_abstaining` while there are too few labelled clips to vote, and passes the scores of
-    the clips to `field`. Results are delivered after the store is synced.
+    the clips to `field`. Results are delivered after the store is synced. All that a later wake depends on is
+    stored, so a restart between two wakes changes only the sessions.
     """
 
     def __init__(
@@ -52,16 +57,19 @@ class SensorAgent:
         config: SensorConfig,
         enrollment: Enrollment,
         send_datagram: Callable[[int, bytes], None],
+        count_addresses: Callable[[int], int] = lambda _: 1,
     ) -> None:
         parameters = enrollment.parameters
         self.host, self.sensor_index, self.settings = host, config.sensor_index, parameters.settings
         self.has_standby, self.is_abstaining = len(config.gateways) > 1, False
         self._store = store = SensorStore(host, config.sensor_index)
         self.models = HeldModels(store, config, enrollment)
-        self.timing = WakeTiming(store, parameters.round_period_s, self.version)
+        self.clock = PersistentClock(store)
+        self.timing = WakeTiming(store, self.clock, parameters.round_period_s, self.version)
         self.field = FieldState(store, tuple(gateway.index for gateway in config.gateways))
-        self.budget = AirtimeBudget(store, config, self.settings.round_count * self.timing.round_period_s)
-        self._link = RadioLink(store, config, self.budget, self.timing, send_datagram)
+        self.budget = AirtimeBudget(store, config, self.clock)
+        self._update_pacing()
+        self._link = RadioLink(store, config, self.budget, self.timing, send_datagram, count_addresses)
         self._record = store.load_row(VOTE_TABLE, VoteRecord) or VoteRecord()
         self._last_client: GatewayClient | None = None
         self._is_stopped = False
@@ -95,26 +103,28 @@ class SensorAgent:
         self._link.expire_timeout()
 
     def stop(self) -> None:
-        """Send nothing more, and record the time up to now in the budget's ledger."""
+        """Send nothing more, and record the time up to now."""
         self._is_stopped = True
         self._link.cancel_operation()
+        self.clock.save_row(self.next_wake_s)
         self.budget.save_ledger()
 
     def save_rows(self) -> None:
         """Rewrite every stored row from memory, which repairs a damaged one."""
         for part in (self.models, self.timing, self.field, self._link):
             part.save_rows()
+        self.clock.save_row(self.next_wake_s)
         self._save_record()
 
     def fetch(self, on_done: DoneCallback) -> None:
         """Send the status, learn what is new and the last vote's outcome, and resend an unsaved vote."""
-        clients, suspected_gateway = self._link.list_clients(), self.timing.take_suspected_gateway()
-        clients.sort(key=lambda client: client.gateway_index == suspected_gateway)
-        if uninformed := self.field.uninformed_gateways:
-            clients.sort(key=lambda client: client.gateway_index not in uninformed)
-        elif self.timing.start_cross_check():
-            clients = self._link.list_clients()[::-1]
-        self._run_fetch(clients, on_done)
+        self.timing.start_cross_check(self._link.gateway_in_use)
+        suspected, uninformed = self.timing.suspected_gateway, self.field.uninformed_gateways
+        clients = self._link.list_clients()
+        clients.sort(key=lambda client: client.gateway_index not in uninformed)
+        clients.sort(key=lambda client: client.gateway_index == suspected)
+        is_cross_check = suspected is not None or clients[0].gateway_index in uninformed
+        self._run_fetch(clients, on_done, is_cross_check=is_cross_check)
 
     def schedule_alarm_report(self) -> None:
         """Advance the next wake if a gateway has yet to learn of the current alarm."""
@@ -133,14 +143,24 @@ class SensorAgent:
 
     # Fetching
 
-    def _run_fetch(self, clients: list[GatewayClient], on_done: DoneCallback) -> None:
+    def _run_fetch(
+        self,
+        clients: list[GatewayClient],
+        on_done: DoneCallback,
+        repeat_count: int = 0,
+        is_cross_check: bool = False,
+    ) -> None:
         budget, clock, request = self.budget, self.host.duration_clock, FetchRequest(0)
         wake_s, is_resumed, first_client = clock.get_time_s(), False, clients[0]
+        reservation_count = budget.reservation_count
 
         def start_fetch(client: GatewayClient) -> None:
             nonlocal is_resumed, request
             is_resumed, request = self._link.download is not None, self._build_request(client)
-            client.start_fetch(request, self._link.download)
+            status = request.status or self.field.build_status(
+                client.gateway_index, b"", request.held_release
+            )
+            client.start_fetch(request, self._link.download, status)
 
         def handle_reply(client: GatewayClient, reply: FetchReply | VoteStatus) -> bool:
             assert isinstance(reply, FetchReply)
@@ -151,38 +171,63 @@ class SensorAgent:
             if reply.sections and (reason := self._apply_sections(client, reply.sections, age_s)):
                 self.host.counters[f"rejected_{reason}"] += 1
                 return False
-            if is_resumed:  # The reply's header is old, and a newer version may exist.
-                self._run_fetch(self._link.list_clients(client), on_done)
-                return True
-            if request.status is not None and client.is_status_sent:
-                self.field.record_delivery(
-                    client.gateway_index, client.id_context, request.held_release, request.status
-                )
             if client is not first_client:
                 self.field.skip_gateway(first_client.gateway_index)
-            self._handle_round_state(client, reply, on_done)
+            if is_resumed:  # The reply's header is old, and a newer version may exist.
+                self._run_fetch(self._link.list_clients(client), on_done, repeat_count)
+            elif self._confirm_status(client, request, reply) or repeat_count == MAX_REPEAT_COUNT:
+                self.field.skip_gateway(client.gateway_index)
+                self._handle_round_state(client, reply, on_done)
+            else:
+                self._run_fetch(self._link.list_clients(client), on_done, repeat_count + 1)
             return True
 
         def handle_failure(failure: Failure) -> None:
-            for client in self._link.list_clients():
-                if reason := _INCOMPATIBILITIES.get(client.error_code):
-                    self._store.record_event(
-                        "gateway_incompatible", gateway_index=client.gateway_index, reason=reason
-                    )
-            self.timing.handle_failure(wake_s, failure is Failure.UNREACHABLE)
-            finish_wake = partial(self._finish_wake, on_done, WakeResult[failure.name])
-            uptime_s = min(budget.take_required_uptime_s(), self.next_wake_s - clock.get_time_s())
-            if uptime_s > 0:  # The device may power off once the wake has ended.
-                clock.call_later(uptime_s, partial(self._finish_uptime, finish_wake))
-            else:
-                finish_wake()
+            if failure is Failure.OVER_BUDGET and budget.reservation_count > reservation_count:
+                # Otherwise a gateway with an endless reply would be the first one in every wake.
+                self.field.skip_gateway(first_client.gateway_index)
+                self.timing.end_cross_check()
+            self._handle_failed_fetch(failure, wake_s, on_done)
 
         # A round is skipped unless its vote is affordable too; the cap lets a tiny budget follow versions.
         vote_cost = budget.get_cost_bytes(self.settings.vote_size_bytes + MAX_SHORT_REPLY_BYTES)
         spare_bytes = min(
             vote_cost + 2 * budget.get_cost_bytes(MAX_SHORT_REPLY_BYTES), budget.capacity_bytes // 4
         )
-        self._link.run_operation(Operation(clients, start_fetch, handle_reply, handle_failure, spare_bytes))
+        operation = Operation(clients, start_fetch, handle_reply, handle_failure, spare_bytes)
+        operation.is_cross_check = is_cross_check
+        self._link.run_operation(operation)
+
+    def _confirm_status(self, client: GatewayClient, request: FetchRequest, reply: FetchReply) -> bool:
+        """Return False if the gateway lacks the fetch's status, or the alarm as the reply has left it."""
+        gateway_index, session_id, field = client.gateway_index, client.id_context, self.field
+        if client.sent_status is not None:
+            field.record_delivery(gateway_index, session_id, request.held_release, client.sent_status)
+        elif client.has_status:
+            return False
+        if Section.ALARM_RECEIPT in reply.sections:
+            field.repeat_alarm(gateway_index)
+        return gateway_index not in field.uninformed_gateways
+
+    def _handle_failed_fetch(self, failure: Failure, wake_s: float, on_done: DoneCallback) -> None:
+        for client in self._link.list_clients():
+            if reason := _INCOMPATIBILITIES.get(client.error_code):
+                self._store.record_event(
+                    "gateway_incompatible", gateway_index=client.gateway_index, reason=reason
+                )
+        timing, clock = self.timing, self.host.duration_clock
+        timing.handle_failure(wake_s, failure is Failure.UNREACHABLE, self.version)
+        if failure is Failure.OVER_BUDGET:  # A forged period must not make this a busy loop.
+            self.next_wake_s = max(self.next_wake_s, wake_s + min(BUCKET_LENGTH_S, timing.longest_period_s))
+        finish_wake = partial(self._finish_wake, on_done, WakeResult[failure.name])
+        uptime_s = min(wake_s + self.budget.take_required_uptime_s(), self.next_wake_s) - clock.get_time_s()
+        if uptime_s > 0:  # The device may power off once the wake has ended.
+            clock.call_later(uptime_s, partial(self._finish_uptime, finish_wake))
+        else:
+            finish_wake()
+
+    def _update_pacing(self) -> None:
+        self.budget.set_schedule_length(self.settings.round_count * self.timing.longest_period_s)
 
     def _finish_uptime(self, finish_wake: Callable[[], None]) -> None:
         if not self._is_stopped:
@@ -229,6 +274,7 @@ class SensorAgent:
     def _handle_round_state(self, client: GatewayClient, reply: FetchReply, on_done: DoneCallback) -> None:
         record, self._last_client = self._record, client
         self.timing.handle_reply(reply, self.version, client.gateway_index)
+        self._update_pacing()
         self.schedule_alarm_report()
         self._record_outcomes(reply)
         is_kept = record.vote is not None and record.vote.round_number == self.version.number + 1
@@ -325,6 +371,7 @@ class SensorAgent:
 
     def _finish_wake(self, on_done: DoneCallback, result: WakeResult) -> None:
         self.next_wake_s = self.budget.pacer.delay_wake(self.next_wake_s, self.timing.round_period_s)
+        self.clock.save_row(self.next_wake_s)
         self.host.call_after_sync(partial(self._deliver_result, on_done, result))
 
     def _deliver_result(self, on_done: DoneCallback, result: WakeResult) -> None:

@@ -1,9 +1,11 @@
 """The sensor's airtime budget: a durable ledger of bytes over a sliding hour of monotonic time.
 
-The ledger's clock stops while the power is off. A gateway's monotonic clock then proves how much time has
-passed. The wall clock can step at every boot, so it is never used (journal/airtime-ledger.md).
+The ledger's clock stops while the power is off. That time counts as far as both a gateway's monotonic clock
+and the sensor's PersistentClock show it: the first may be forged, and the second can leap at every boot
+(journal/airtime-ledger.md).
 """
 
+import math
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -15,6 +17,7 @@ from maskvote.protocol.sensor_messages import MAX_BURST_LENGTH, MIN_DATAGRAM_BYT
 from maskvote.sensor.client import MAX_SHORT_REPLY_BYTES
 from maskvote.sensor.config import SensorConfig
 from maskvote.sensor.pacing import Pacer
+from maskvote.sensor.persistent_clock import PersistentClock
 from maskvote.sensor.state import LEDGER_TABLE, SensorStore
 
 # An hour and a margin for a fast clock (1.6%) or a datagram's time in flight.
@@ -29,23 +32,29 @@ OUTAGE_SHARE = 0.6  # of the budget, at which the ledger of a sensor that powers
 
 
 class ClockSample(msgspec.Struct, frozen=True, array_like=True):
-    """A gateway took `reading` after the ledger's `time_s`, and all of `charges` were made before it came."""
+    """A gateway took `reading` after the ledger's `time_s`, and all of `charges` were made before it came.
+
+    It came at `persistent_time_s` on the PersistentClock, which maskvote 0.2.0 did not have.
+    """
 
     reading: ClockReading
     time_s: float
     charges: dict[int, int]
+    persistent_time_s: float = -math.inf
 
 
 class Ledger(msgspec.Struct, array_like=True):
     """`time_s` counts only time that the sensor ran. `charges` maps an expiry bucket to bytes.
 
     `reservation_count` never decreases, so that a StartMarker can recognize an old copy.
+    `pacer_empty_time_s` is on the PersistentClock.
     """
 
     time_s: float = 0.0
     charges: dict[int, int] = {}
     reservation_count: int = 0
     sample: ClockSample | None = None
+    pacer_empty_time_s: float = -math.inf
 
 
 @dataclass(slots=True)
@@ -64,8 +73,8 @@ def get_burst_length(max_datagram_bytes: int, max_burst_bytes: int = MAX_BURST_B
 class AirtimeBudget:
     """A sensor cannot see what the link duplicates, so it charges each datagram 1 + max_duplicates times."""
 
-    def __init__(self, store: SensorStore, config: SensorConfig, schedule_length_s: float) -> None:
-        self._store, self._host = store, store.host
+    def __init__(self, store: SensorStore, config: SensorConfig, clock: PersistentClock) -> None:
+        self._store, self._host, self._clock = store, store.host, clock
         self._copy_count = 1 + config.max_duplicates
         self.capacity_bytes = int(config.seconds_per_hour * config.bits_per_second / 8)
         # A small budget gets small blocks, so that a few lost replies do not reserve all of it.
@@ -73,36 +82,42 @@ class AirtimeBudget:
         self.max_datagram_bytes = max(MIN_DATAGRAM_BYTES, min(config.max_datagram_bytes, affordable_bytes))
         burst_length = get_burst_length(self.max_datagram_bytes, min(MAX_BURST_BYTES, affordable_bytes))
         self.burst_length = min(burst_length, config.max_burst_length)
-        # A training schedule of less than an hour may use the whole hour's budget.
-        window_s = min(CHARGE_LIFETIME_S, schedule_length_s)
         # The end of the budget only ever pays for reservations.
         paced_bytes = self.capacity_bytes - self.get_cost_bytes(self.burst_length * self.max_datagram_bytes)
-        self.pacer = Pacer(paced_bytes, window_s, config.sensor_index)
+        self.pacer = Pacer(paced_bytes, CHARGE_LIFETIME_S, config.sensor_index)
         damaged_row_count = self._host.counters["damaged_rows"]
         stored = store.load_row(LEDGER_TABLE, Ledger)
         ledger, self.was_stored = stored or Ledger(), stored is not None
         self._charges, self.reservation_count = Counter(ledger.charges), ledger.reservation_count
         self._sample = ledger.sample
+        # The limit applies only if the clock's row was lost.
+        max_empty_time_s = clock.get_time_s() + MAX_REPLY_DELAY_S + CHARGE_LIFETIME_S
+        self.pacer.empty_time_s = min(ledger.pacer_empty_time_s, max_empty_time_s) - clock.offset_s
         # No time passes between the last save and this boot.
         self._time_offset_s = ledger.time_s - self._host.duration_clock.get_time_s()
         if self._host.counters["damaged_rows"] > damaged_row_count:
             self.reserve_capacity()
             self.save_ledger()
         self._boot_bytes = self.get_used_bytes()  # 0 once a gateway has answered
+        self._added_bytes = 0  # since the boot
 
     @property
     def needs_clock(self) -> bool:
         return self.get_used_bytes() > CLOCK_REQUEST_SHARE * self.capacity_bytes
 
+    def set_schedule_length(self, length_s: float) -> None:
+        """A training schedule of less than an hour may use the whole hour's budget."""
+        self.pacer.window_s = min(CHARGE_LIFETIME_S, length_s)
+
     def take_required_uptime_s(self) -> float:
-        """Return how long to keep running after a wake that reached no gateway; 0 after the first call.
+        """Return how long a wake that reached no gateway must last; 0 after the first call.
 
         Only running time drains the ledger then, so powering off at once would fill it with retries.
         """
         boot_bytes, self._boot_bytes = self._boot_bytes, 0
         if boot_bytes <= CLOCK_REQUEST_SHARE * self.capacity_bytes:
             return 0.0
-        added_share = max(0, self.get_used_bytes() - boot_bytes) / max(1, self.capacity_bytes)
+        added_share = self._added_bytes / max(1, self.capacity_bytes)
         return added_share / OUTAGE_SHARE * (MAX_REPLY_DELAY_S + CHARGE_LIFETIME_S)
 
     def get_cost_bytes(self, size_bytes: int) -> int:
@@ -148,17 +163,18 @@ class AirtimeBudget:
 
     def apply_clock_reading(self, reading: ClockReading, max_age_s: float) -> None:
         """Age the charges before the previous reading by the time that the ledger has missed since then."""
-        sample = self._sample
-        if sample is not None and sample.reading.clock_id == reading.clock_id:
+        sample, now_s = self._sample, self._clock.get_time_s()
+        is_comparable = sample is not None and sample.reading.clock_id == reading.clock_id
+        if sample is not None and is_comparable and sample.persistent_time_s <= now_s:
             elapsed_s = reading.time_s - sample.reading.time_s - 1  # Both are rounded down to seconds.
-            missed_s = elapsed_s - (self._get_time_s() - sample.time_s)
+            missed_s = min(elapsed_s, now_s - sample.persistent_time_s) - (self._get_time_s() - sample.time_s)
             bucket_count = int(missed_s // BUCKET_LENGTH_S)
             aged = Counter(sample.charges) & self._charges
             if bucket_count < 1 and aged:
                 return
             self._charges -= aged
             self._charges.update({bucket - bucket_count: size_bytes for bucket, size_bytes in aged.items()})
-        self._sample = ClockSample(reading, self._get_time_s() - max_age_s, dict(+self._charges))
+        self._sample = ClockSample(reading, self._get_time_s() - max_age_s, dict(+self._charges), now_s)
         self.save_ledger()
 
     def settle_reply(self, reservation: Reservation, reply_bytes: int, is_complete: bool) -> None:
@@ -173,11 +189,13 @@ class AirtimeBudget:
 
     def save_ledger(self) -> None:
         charges = {bucket: size_bytes for bucket, size_bytes in self._charges.items() if size_bytes}
-        ledger = Ledger(self._get_time_s(), charges, self.reservation_count, self._sample)
+        empty_time_s = self.pacer.empty_time_s + self._clock.offset_s
+        ledger = Ledger(self._get_time_s(), charges, self.reservation_count, self._sample, empty_time_s)
         self._store.save_row(LEDGER_TABLE, ledger)
 
     def _add_charge(self, bucket: int, size_bytes: int) -> None:
         self._charges[bucket] += size_bytes
+        self._added_bytes += size_bytes
         self.pacer.add_bytes(size_bytes, self._host.duration_clock.get_time_s())
 
     def _get_time_s(self) -> float:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from maskvote.protocol import coap, oscore
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.coap import Block, Message
-from maskvote.protocol.field_messages import truncate_status
+from maskvote.protocol.field_messages import Status, truncate_status
 from maskvote.protocol.keys import derive_pair_key
 from maskvote.protocol.sensor_messages import FetchReply, FetchRequest, Vote
 from maskvote.protocol.votes import VoteStatus
@@ -55,8 +55,9 @@ class GatewayClient:
 
     `generation` is the highest gateway generation that has proved its key. `download` holds the blocks of an
     unfinished fetch. `authenticated_id` is the message ID of the last datagram handled, if it was authentic,
-    and `is_reply_complete` is whether every reply to that request has then arrived. `is_status_sent` is
-    whether the fetch's status fit the datagram, and `error_code` is that of the operation's last refusal.
+    and `is_reply_complete` is whether every reply to that request has then arrived. `sent_status` is
+    the fetch's status, if a request carried as much of it as a confirmed session can. `error_code` is that of
+    the operation's last refusal.
     """
 
     __slots__ = (
@@ -70,6 +71,7 @@ class GatewayClient:
         "_is_specification_accepted",
         "_is_upload_burst_allowed",
         "_max_datagram_bytes",
+        "_new_session_status",
         "_pending",
         "_restart_count",
         "_secret",
@@ -85,8 +87,8 @@ class GatewayClient:
         "generation",
         "id_context",
         "is_reply_complete",
-        "is_status_sent",
         "message_id",
+        "sent_status",
         "sequence_number",
     )
 
@@ -111,7 +113,9 @@ class GatewayClient:
         self._buffer = DownloadBuffer()
         self._context: oscore.SecurityContext | None = None
         self._is_confirmed = self._is_pinned = self._is_upload_burst_allowed = self.is_reply_complete = False
-        self._is_specification_accepted = self.is_status_sent = False
+        self._is_specification_accepted = False
+        self.sent_status: Status | None = None
+        self._new_session_status: Status | None = None
         self.error_code = 0
         self._fetch: FetchRequest | None = None
         self._pending: tuple[_Request, ...] = ()
@@ -121,6 +125,11 @@ class GatewayClient:
         return self._context is not None
 
     @property
+    def has_status(self) -> bool:
+        """Whether the last fetch had a status to send."""
+        return self._fetch is not None and self._fetch.status is not None
+
+    @property
     def gateway_key(self) -> tuple[int, int]:
         return self.gateway_index, self.generation
 
@@ -128,11 +137,19 @@ class GatewayClient:
     def download(self) -> PartialDownload | None:
         return self._buffer.prefix
 
-    def start_fetch(self, request: FetchRequest, download: PartialDownload | None = None) -> None:
-        """If `download` is resumed, the times and flags in the reply are as old as its first block."""
+    def start_fetch(
+        self,
+        request: FetchRequest,
+        download: PartialDownload | None = None,
+        new_session_status: Status | None = None,
+    ) -> None:
+        """If `download` is resumed, the times and flags in the reply are as old as its first block.
+
+        If `request` has no status and the fetch opens a session, it carries `new_session_status`.
+        """
         self._fetch, self._buffer, self._upload = request, DownloadBuffer(download), b""
         self._pending, self._restart_count, self._is_pinned = (), 0, False
-        self.is_status_sent, self.error_code = False, 0
+        self.sent_status, self._new_session_status, self.error_code = None, new_session_status, 0
 
     def start_vote(self, vote: Vote) -> None:
         self._fetch, self._buffer.prefix, self._upload = None, None, messages.encode_vote_request(vote)
@@ -274,6 +291,8 @@ class GatewayClient:
         self._upload_limit_bytes = min(self._max_datagram_bytes, challenge.max_datagram_bytes)
         self._session_generation, self.sequence_number, self._pending = challenge.generation, 0, ()
         self._is_confirmed = self._is_pinned = self._is_specification_accepted = False
+        if self._fetch is not None and self._fetch.status is None:
+            self._fetch = replace(self._fetch, status=self._new_session_status)
         return self._restart_upload()
 
     def _restart_upload(self, offset: int = 0) -> Progress:
@@ -300,12 +319,20 @@ class GatewayClient:
         """The specification is sent once per session, and as much of the status as fits the datagram."""
         if self._is_specification_accepted:
             request = replace(request, specification=b"")
-        if request.status is not None:
-            used_bytes = max(1, len(messages.encode_fetch_request(replace(request, status=None))))
-            max_size_bytes = self._get_payload_limit_bytes() - BLOCK_OPTION_BYTES - used_bytes
-            request = replace(request, status=truncate_status(request.status, max_size_bytes))
-        self.is_status_sent = request.status is not None
-        return messages.encode_fetch_request(request)
+        if (status := request.status) is None:
+            return messages.encode_fetch_request(request)
+        fitted = self._fit_status(request, status)
+        if fitted.status is None and self._is_confirmed:  # An alarm has precedence over all that can wait.
+            alarm = replace(status, night_age=0, night_bins=b"", uncertain_nights=0, evaluation=(0, 0, 0, 0))
+            fitted = self._fit_status(replace(request, unlogged_round=0), alarm)
+        is_sent = fitted.status is status or (fitted.status is not None and self._is_confirmed)
+        self.sent_status = status if is_sent else None
+        return messages.encode_fetch_request(fitted)
+
+    def _fit_status(self, request: FetchRequest, status: Status) -> FetchRequest:
+        used_bytes = max(1, len(messages.encode_fetch_request(replace(request, status=None))))
+        max_size_bytes = self._get_payload_limit_bytes() - BLOCK_OPTION_BYTES - used_bytes
+        return replace(request, status=truncate_status(status, max_size_bytes))
 
     def _get_payload_limit_bytes(self) -> int:
         id_context_bytes = messages.MAX_ID_CONTEXT_SIZE_BYTES + 2  # with its two length bytes

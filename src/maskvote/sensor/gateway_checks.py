@@ -13,15 +13,15 @@ class VersionLagMonitor:
     `current_until_s` is the time until which the held version can have been the latest one.
     """
 
-    __slots__ = ("_deadline_s", "current_until_s")
+    __slots__ = ("current_until_s", "deadline_s")
 
     def __init__(self, version: Version, now_s: float) -> None:
-        self._deadline_s, self.current_until_s = version.deadline_s, now_s
+        self.deadline_s, self.current_until_s = version.deadline_s, now_s
 
     def check_lag(self, version: Version, now_s: float, round_period_s: float) -> bool:
         """Call after each invitation. Return True, and restart the measurement, above the limit."""
-        current_until_s = self.current_until_s + max(0, version.deadline_s - self._deadline_s)
+        current_until_s = self.current_until_s + max(0, version.deadline_s - self.deadline_s)
         is_lagging = now_s - current_until_s > MAX_VERSION_LAG_PERIODS * round_period_s
-        self._deadline_s = version.deadline_s
+        self.deadline_s = version.deadline_s
         self.current_until_s = now_s if is_lagging else min(current_until_s, now_s)
         return is_lagging

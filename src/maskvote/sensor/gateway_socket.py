@@ -5,7 +5,7 @@ import asyncio
 import socket
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -18,11 +18,14 @@ from maskvote.sensor.config import GatewayAddress
 RESOLUTION_LIFETIME_S = 300.0
 MAX_QUEUE_TIME_S = 30.0  # within the margin of the budget's charges
 
-SocketAddress = tuple[socket.AddressFamily, Any]
+SocketAddress = tuple[socket.AddressFamily, tuple[Any, ...]]
 
 
 class GatewaySocket:
     """After a request without a reply, the next one goes to the next address, and the name is resolved again.
+
+    `addresses` are in the order of the next attempts. `on_change` follows each change of them, so that a
+    later process can continue with `known_addresses`.
 
     The sockets are not connected: a gateway that is down would raise POLLERR, and uvloop then stops reading.
     """
@@ -33,18 +36,20 @@ class GatewaySocket:
         max_datagram_bytes: int,
         on_datagram: Callable[[bytes], None],
         counters: dict[str, int],
+        known_addresses: Sequence[SocketAddress] = (),
+        on_change: Callable[[], None] = lambda: None,
     ) -> None:
         self._gateway, self._max_datagram_bytes = gateway, max_datagram_bytes
-        self._on_datagram, self._counters = on_datagram, counters
+        self._on_datagram, self._counters, self._on_change = on_datagram, counters, on_change
         self._host_name, self._port = split_address(gateway.address)
         self._loop = asyncio.get_running_loop()
         self._sockets: dict[socket.AddressFamily, socket.socket] = {}
-        self._addresses: list[SocketAddress] = []
+        self.addresses = list(known_addresses)
         self._queue: list[tuple[float, bytes]] = []
         self._expiry_s = 0.0
         self._is_resolving = self._is_unanswered = self._is_numeric = self._has_warned = False
         try:
-            self._addresses, self._is_numeric = self._resolve_name(socket.AI_NUMERICHOST), True
+            self.addresses, self._is_numeric = self._resolve_name(socket.AI_NUMERICHOST), True
         except ValueError as error:  # The name has no IDNA encoding, so it can never resolve.
             raise InputError(f"gateway {gateway.index}: address = {gateway.address!r}: {error}") from error
         except OSError:
@@ -54,18 +59,15 @@ class GatewaySocket:
         """A failure is a lost datagram, which the agent retries."""
         if self._is_unanswered or time.monotonic() >= self._expiry_s:
             self._start_resolution()
-        if not self._addresses:
+        if not self.addresses:
             self._queue = [*self._queue, (time.monotonic(), data)][-MAX_BURST_LENGTH:]
             return
-        if self._is_unanswered:
-            self._addresses.append(self._addresses.pop(0))
         self._is_unanswered = not is_leading_datagram(data)
-        for _ in range(len(self._addresses)):
-            family, address = self._addresses[0]
+        for index, (family, address) in enumerate(self.addresses):
             with suppress(OSError):  # as for an IPv6 address on a host without an IPv6 route
                 self._get_socket(family).sendto(data, address)
+                self._rotate_addresses(index + self._is_unanswered)  # A reply rotates them back.
                 return
-            self._addresses.append(self._addresses.pop(0))
 
     def close(self) -> None:
         self._queue = []
@@ -85,11 +87,21 @@ class GatewaySocket:
             data, source = udp_socket.recvfrom(self._max_datagram_bytes + 1)
         except OSError:
             return
-        if any(source[:2] == address[:2] for _, address in self._addresses):
-            self._is_unanswered = False
-            self._on_datagram(data)
-        else:
-            self._counters["rejected_source_address"] += 1
+        for index, (_, address) in enumerate(self.addresses):
+            if source[:2] == address[:2]:
+                self._is_unanswered = False
+                self._rotate_addresses(index)
+                self._on_datagram(data)
+                return
+        self._counters["rejected_source_address"] += 1
+
+    def _rotate_addresses(self, first_index: int) -> None:
+        self._set_addresses(self.addresses[first_index:] + self.addresses[:first_index])
+
+    def _set_addresses(self, addresses: list[SocketAddress]) -> None:
+        if addresses != self.addresses:
+            self.addresses = addresses
+            self._on_change()
 
     def _resolve_name(self, flags: int = 0) -> list[SocketAddress]:
         records = socket.getaddrinfo(self._host_name, self._port, type=socket.SOCK_DGRAM, flags=flags)
@@ -121,8 +133,8 @@ class GatewaySocket:
                 )
             self._has_warned = True
             return
-        current = self._addresses[:1]
-        self._addresses = sorted(result, key=lambda address: address not in current)
+        retained = [address for address in self.addresses if address in result]
+        self._set_addresses(list(dict.fromkeys(retained + result)))
         self._expiry_s, self._has_warned = time.monotonic() + RESOLUTION_LIFETIME_S, False
         for queued_s, data in queue:
             if time.monotonic() - queued_s < MAX_QUEUE_TIME_S:

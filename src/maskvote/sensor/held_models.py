@@ -20,7 +20,8 @@ class HeldModels:
         for row in filter(None, rows):
             require_same_cluster(config, enrollment, row.cluster_id)
             self.key_set = max(self.key_set, row.key_set, key=lambda key_set: key_set.generation)
-        self.base = self.version = enrollment.genesis if held_version is None else held_version.version
+        self.version = enrollment.genesis if held_version is None else held_version.version
+        self.base = self.version if held_version is None or held_version.is_base else enrollment.genesis
         self.release = None if held_release is None else held_release.release
         self._is_release_verified = held_release is not None and held_release.is_verified
         self._min_version = self._min_release = 0
@@ -47,8 +48,9 @@ class HeldModels:
             reason = self._verify_and_store(sections)
         except ValueError:
             reason = "malformed_update"
-        if reason in ("malformed_update", "certificate"):  # The base itself may be damaged.
+        if reason in ("malformed_update", "certificate") and self.base.number:  # It may itself be damaged.
             self.base = self._enrollment.genesis
+            self._save_version()
         return reason
 
     def save_rows(self) -> None:
@@ -91,9 +93,8 @@ class HeldModels:
         return self._enrollment.genesis.publication.levels, self.base.publication.levels
 
     def _save_version(self) -> None:
-        self._store.save_row(
-            VERSION_TABLE, HeldVersion(self._enrollment.cluster_id, self.version, self.key_set)
-        )
+        row = HeldVersion(self._enrollment.cluster_id, self.version, self.key_set, self.base is self.version)
+        self._store.save_row(VERSION_TABLE, row)
 
     def _save_release(self) -> None:
         row = self.release and HeldRelease(

@@ -1,6 +1,6 @@
 """Runs one fetch or vote against a list of gateways: budget, timeouts, retries and failover."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import Enum
 from functools import partial
@@ -12,13 +12,12 @@ from maskvote.sensor.budget import AirtimeBudget, Reservation
 from maskvote.sensor.client import GatewayClient, Progress
 from maskvote.sensor.config import SensorConfig
 from maskvote.sensor.download import PartialDownload
+from maskvote.sensor.gateway_checks import CROSS_CHECK_INTERVAL_S
 from maskvote.sensor.state import DOWNLOAD_TABLE, GENERATION_TABLE, SensorStore
 from maskvote.sensor.wake_timing import WakeTiming
 
 DEFAULT_REPLY_TIMEOUT_S = 2.0  # ACK_TIMEOUT of RFC 7252
-# In round periods: the longest default timeout, and the time until a failed primary is tried again.
-MAX_TIMEOUT_PERIODS = 0.25
-FAILBACK_PERIODS = 3.5
+MAX_TIMEOUT_PERIODS = 0.25  # of a default timeout, in the longest round period so far
 MAX_OPTIONAL_ATTEMPTS = 2
 
 
@@ -31,7 +30,8 @@ class Failure(Enum):
 class Operation:
     """`start` begins the request on one client. `on_reply` returns False to try the next gateway.
 
-    `spare_bytes` of the budget must remain after each exchange. An optional operation gets fewer attempts.
+    `spare_bytes` of the budget must remain after each exchange. An optional operation gets fewer attempts,
+    and a cross-check gets all of them even at a primary that has failed.
     """
 
     clients: list[GatewayClient]
@@ -40,12 +40,15 @@ class Operation:
     on_failure: Callable[[Failure], None]
     spare_bytes: int = 0
     is_optional: bool = False
+    is_cross_check: bool = False
     attempt_count: int = 0
     has_reply: bool = False  # from the current gateway
     reservations: dict[int, Reservation] = field(default_factory=dict)
 
 
 class RadioLink:
+    """`count_addresses` returns how many addresses of a gateway `send_datagram` tries in turn."""
+
     def __init__(
         self,
         store: SensorStore,
@@ -53,9 +56,11 @@ class RadioLink:
         budget: AirtimeBudget,
         timing: WakeTiming,
         send_datagram: Callable[[int, bytes], None],
+        count_addresses: Callable[[int], int],
     ) -> None:
         self._store, self._host, self._config = store, store.host, config
         self.budget, self._timing, self._send_datagram = budget, timing, send_datagram
+        self._count_addresses = count_addresses
         self.download = store.load_row(DOWNLOAD_TABLE, PartialDownload)
         self._generations = store.load_row(GENERATION_TABLE, dict[int, int]) or {}
         self._clients = [
@@ -70,7 +75,6 @@ class RadioLink:
             )
             for gateway in config.gateways
         ]
-        self._failback_s: float | None = None  # Set from a failure of the primary until it answers again.
         self._operation: Operation | None = None
         self._timer: Timer | None = None
 
@@ -78,11 +82,14 @@ class RadioLink:
     def is_busy(self) -> bool:
         return self._operation is not None
 
+    @property
+    def gateway_in_use(self) -> int:
+        """The primary's index, or the standby's if the primary has not answered since it failed."""
+        return self._clients[-1 if self._timing.has_primary_failed else 0].gateway_index
+
     def list_clients(self, first: GatewayClient | None = None) -> list[GatewayClient]:
         """Return the clients in the order to try: `first`, else the primary unless it failed recently."""
-        now_s = self._host.duration_clock.get_time_s()
-        has_failed_over = self._failback_s is not None and now_s < self._failback_s
-        order: Sequence[GatewayClient] = self._clients[::-1] if has_failed_over else self._clients
+        order = self._clients[::-1] if self._timing.is_standby_preferred else self._clients
         return sorted(order, key=lambda client: client is not first)
 
     def run_operation(self, operation: Operation) -> None:
@@ -113,7 +120,7 @@ class RadioLink:
             self.budget.settle_reply(reservation, len(data), client.is_reply_complete)
             self._save_progress(client)
             if client is self._clients[0]:
-                self._failback_s = None
+                self._timing.prefer_primary()
         if result is Progress.WAIT:
             return
         self._cancel_timer()
@@ -133,20 +140,26 @@ class RadioLink:
         if operation is None or self._timer is None:
             return
         self._cancel_timer()
-        if operation.attempt_count < self._get_attempt_limit(operation):
+        client, attempt_count = operation.clients[0], operation.attempt_count
+        is_probe = self._timing.is_in_outage and not operation.has_reply
+        if attempt_count >= self._get_attempt_limit(operation):
+            # The gateway has probably restarted, and a hello is the cheapest way to probe it next time.
+            client.end_session()
+            self._fail_over(operation)
+        elif is_probe and attempt_count >= self._count_addresses(client.gateway_index):
+            # An outage costs one datagram per address, but a slow reply gets the time of all attempts.
+            operation.attempt_count += 1
+            timeout_s = self._compute_timeout_s(operation.attempt_count, 0)
+            self._timer = self._host.clock.call_later(timeout_s, self.expire_timeout)
+        else:
             self._host.counters["retries"] += 1
             self._send_request(operation)
-        else:
-            # The gateway has probably restarted, and a hello is the cheapest way to probe it next time.
-            operation.clients[0].end_session()
-            self._fail_over(operation)
 
     def _get_attempt_limit(self, operation: Operation) -> int:
         """A primary that has failed is probed with one datagram, unless it is the last chance."""
-        if self._timing.is_in_outage and not operation.has_reply:
-            return 1
-        has_failed = operation.clients[0] is self._clients[0] and self._failback_s is not None
-        if has_failed and (len(operation.clients) > 1 or operation.is_optional):
+        has_failed = operation.clients[0] is self._clients[0] and self._timing.has_primary_failed
+        has_alternative = len(operation.clients) > 1 or operation.is_optional
+        if has_failed and has_alternative and not operation.is_cross_check:
             return 1
         limit = self._config.attempts_per_gateway
         return min(limit, MAX_OPTIONAL_ATTEMPTS) if operation.is_optional else limit
@@ -157,8 +170,10 @@ class RadioLink:
         self._start_next_gateway(operation)
 
     def _record_failure(self, client: GatewayClient) -> None:
-        failback_s = self._host.duration_clock.get_time_s() + FAILBACK_PERIODS * self._timing.round_period_s
-        self._failback_s = failback_s if client is self._clients[0] else None
+        if client is self._clients[0]:
+            self._timing.prefer_standby()
+        else:
+            self._timing.prefer_primary()
 
     def _start_next_gateway(self, operation: Operation) -> None:
         if not operation.clients:
@@ -186,6 +201,8 @@ class RadioLink:
             if operation.attempt_count:  # Otherwise a silent gateway would use up every hour's budget.
                 client.end_session()
                 self._record_failure(client)
+            elif operation.has_reply and client.download is not None and client is not self._clients[0]:
+                self._timing.prefer_standby(CROSS_CHECK_INTERVAL_S)  # Only it may be able to resume this.
             self._fail_operation(operation, Failure.OVER_BUDGET)
             return
         operation.reservations[client.message_id] = reservation
@@ -229,7 +246,7 @@ class RadioLink:
         timeout_s *= 1 + self._host.get_random_bytes(1)[0] / 512
         timeout_s += 8 * exchange_bytes / self._config.bits_per_second
         if self._config.reply_timeout_s is None:
-            return min(timeout_s, MAX_TIMEOUT_PERIODS * self._timing.round_period_s)
+            return min(timeout_s, MAX_TIMEOUT_PERIODS * self._timing.longest_period_s)
         return timeout_s
 
     def _cancel_timer(self) -> None:

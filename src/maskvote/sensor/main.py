@@ -48,13 +48,12 @@ def run_sensor(config: SensorConfig, is_single_wake: bool = False) -> None:
         stopped = install_stop_handlers()
 
         def handle_idle(sleep_s: float) -> None:
-            if is_single_wake and not stopped.done():
+            if not stopped.done():
                 print(f"{sleep_s:.3f}")
                 stopped.set_result(None)
 
-        process = SensorProcess(
-            create_process_host(store, _log_sensor_event), config, enrollment, handle_idle
-        )
+        host = create_process_host(store, _log_sensor_event)
+        process = SensorProcess(host, config, enrollment, handle_idle if is_single_wake else None)
         process.start()
         await stopped
         process.stop()

@@ -33,6 +33,11 @@ def _drop_wall_clock_fields(_: int, value: bytes) -> bytes:
     return encode_row([*fields[:3], sample and [*sample[:2], sample[3]]])
 
 
+def _keep_row(_: int, value: bytes) -> bytes:
+    """The next format only appends fields that have defaults."""
+    return value
+
+
 def migrate_state(store: Store, config: SensorConfig, enrollment: Enrollment) -> None:
     """Call this before the first read. The changes become durable together, with the next sync."""
 
@@ -58,13 +63,16 @@ def migrate_state(store: Store, config: SensorConfig, enrollment: Enrollment) ->
         )
 
     migrate_table(store, state.RELEASE_TABLE, [convert_release])
-    migrate_table(store, state.VERSION_TABLE, [convert_version])
+    migrate_table(store, state.VERSION_TABLE, [convert_version, _keep_row])
     migrate_table(store, state.VOTE_TABLE, [drop_kept_vote])
     migrate_table(store, state.DOWNLOAD_TABLE, [lambda _, __: None])
-    migrate_table(store, state.LEDGER_TABLE, [_drop_wall_clock_fields])
+    migrate_table(store, state.LEDGER_TABLE, [_drop_wall_clock_fields, _keep_row])
+    migrate_table(store, state.WAKE_TABLE, [_keep_row])
     for table in (
         state.GENERATION_TABLE,
-        state.WAKE_TABLE,
+        state.INFORMED_TABLE,
+        state.CLOCK_TABLE,
+        state.ADDRESS_TABLE,
         state.LABEL_TABLE,
         state.ALARM_TABLE,
     ):

@@ -20,11 +20,12 @@ from maskvote.runtime.logs import log_event
 from maskvote.runtime.scrubbing import start_scrubbing
 from maskvote.sensor.agent import SensorAgent, WakeResult
 from maskvote.sensor.config import Enrollment, SensorConfig
-from maskvote.sensor.gateway_socket import GatewaySocket
+from maskvote.sensor.gateway_socket import GatewaySocket, SocketAddress
 from maskvote.sensor.local_clips import CLIP_TABLE, ClipSet, LocalClips, score_clips, write_scores
 from maskvote.sensor.migration import migrate_state
 from maskvote.sensor.schedule import WakeScheduler
 from maskvote.sensor.start_marker import StartMarker
+from maskvote.sensor.state import ADDRESS_TABLE, SensorStore
 from maskvote.training.local_training import can_vote, compute_expected_vote
 from maskvote.training.vote import encode_vote
 
@@ -37,7 +38,10 @@ MAX_VOTE_CLIPS_PER_CLASS = 256
 
 
 class SensorProcess:
-    """`on_idle` gets the time to the next wake whenever neither a wake nor a scan is in progress."""
+    """`on_idle` gets the time to the next wake whenever neither a wake nor a scan is in progress.
+
+    The device may then power off for that time.
+    """
 
     def __init__(
         self,
@@ -53,14 +57,21 @@ class SensorProcess:
         migrate_state(host.store, config, enrollment)
         self._start_marker = StartMarker(host, config, enrollment.cluster_id)
         self._start_marker.ensure_ledger()
-        self._agent = agent = SensorAgent(host, config, enrollment, self._send_datagram)
+        self._agent = agent = SensorAgent(
+            host, config, enrollment, self._send_datagram, self._count_addresses
+        )
+        agent.clock.can_power_off = on_idle is not None
         self._start_marker.restrict_models(agent)
+        self._store = SensorStore(host, config.sensor_index)
+        addresses = self._store.load_row(ADDRESS_TABLE, dict[str, list[SocketAddress]]) or {}
         self._sockets = {
             gateway.index: GatewaySocket(
                 gateway,
                 config.max_datagram_bytes,
                 partial(agent.handle_datagram, gateway.index),
                 host.counters,
+                addresses.get(gateway.address, ()),
+                self._save_addresses,
             )
             for gateway in config.gateways
         }
@@ -96,11 +107,21 @@ class SensorProcess:
         self._start_marker.record_progress(self._agent)
         self._sockets[gateway_index].send_datagram(data)
 
+    def _count_addresses(self, gateway_index: int) -> int:
+        return len(self._sockets[gateway_index].addresses)
+
+    def _save_addresses(self) -> None:
+        if not self._is_stopped:
+            gateways = self._config.gateways
+            addresses = {gateway.address: self._sockets[gateway.index].addresses for gateway in gateways}
+            self._store.save_row(ADDRESS_TABLE, addresses)
+
     def _repair_row(self, table: str, key: int) -> None:
         if table == CLIP_TABLE:
             self._files.discard_cached_clip(key)
         else:
             self._agent.save_rows()
+            self._save_addresses()
 
     def _get_label_values(self, clips: ClipSet) -> NDArray[np.uint8]:
         """An imported label overrides labels.csv, which the operator cannot correct from afar."""
@@ -141,7 +162,7 @@ class SensorProcess:
         if self._agent.budget.get_used_bytes():  # After a reset, only the time up to the last save counts.
             self._agent.budget.save_ledger()
         self._start_scan()
-        interval_s = min(MAX_SCAN_INTERVAL_S, self._agent.timing.round_period_s)
+        interval_s = min(MAX_SCAN_INTERVAL_S, self._agent.timing.longest_period_s)
         self._host.clock.call_later(interval_s, self._scan_periodically)
 
     def _start_scan(self) -> None:

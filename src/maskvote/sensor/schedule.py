@@ -19,7 +19,6 @@ class WakeScheduler:
         self._agent, self._clock = agent, agent.host.duration_clock
         self._compute_vote, self._on_wake_end = compute_vote, on_wake_end
         self._timer: Timer | None = None
-        self._retried_version: int | None = None
         self._wake_s: float | None = None  # None unless the sensor sleeps
         self._has_abstained = False
 
@@ -60,13 +59,8 @@ class WakeScheduler:
             else:
                 agent.submit_vote(payload, self._handle_result)
             return
-        now_s, wake_s = self._clock.get_time_s(), agent.next_wake_s
-        is_unsaved = result is WakeResult.UNREACHABLE or (
-            result is WakeResult.VOTE_RECEIVED and agent.has_standby
-        )
-        if is_unsaved and now_s < agent.timing.deadline_s and self._retried_version != agent.version.number:
-            self._retried_version = agent.version.number  # One extra wake per round, halfway to the deadline.
-            wake_s = min(wake_s, (now_s + agent.timing.deadline_s) / 2)
-        self._sleep_until(wake_s)
+        if result is WakeResult.UNREACHABLE or (result is WakeResult.VOTE_RECEIVED and agent.has_standby):
+            agent.timing.schedule_vote_retry(agent.version.number)
+        self._sleep_until(agent.next_wake_s)
         if self._on_wake_end is not None:
             self._on_wake_end(result)

@@ -5,7 +5,6 @@ the ledger's `reservation_count` as of the last transmission, so such a ledger i
 also holds the highest version and release, so that the sensor does not detect with a withdrawn release.
 """
 
-import math
 import os
 import struct
 import zlib
@@ -19,6 +18,7 @@ from maskvote.runtime.host import Host
 from maskvote.sensor.agent import SensorAgent
 from maskvote.sensor.budget import AirtimeBudget
 from maskvote.sensor.config import SensorConfig
+from maskvote.sensor.persistent_clock import PersistentClock
 from maskvote.sensor.state import SensorStore
 
 # The file is a format byte, the fields and, in format 2, a CRC-32. It is overwritten within one disk sector.
@@ -41,7 +41,7 @@ class StartMarker:
 
     def ensure_ledger(self) -> None:
         """Reserve the whole budget if the ledger may lack charges. Call this before the agent is created."""
-        budget = AirtimeBudget(self._store, self._config, math.inf)
+        budget = AirtimeBudget(self._store, self._config, PersistentClock(self._store))
         with self._convert_errors():
             marks = self._read_marks(budget.reservation_count)
             create_synced_directory(self._path.parent)

@@ -23,11 +23,15 @@ RowT = TypeVar("RowT")
 
 
 class HeldVersion(msgspec.Struct, frozen=True, array_like=True):
-    """The highest verified version, and the highest key set that has signed one."""
+    """The highest verified version, and the highest key set that has signed one.
+
+    `is_base` is False after a delta against `version` has failed.
+    """
 
     cluster_id: bytes
     version: Version
     key_set: KeySet
+    is_base: bool = True
 
 
 class HeldRelease(msgspec.Struct, frozen=True, array_like=True):

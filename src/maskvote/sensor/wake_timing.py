@@ -1,4 +1,4 @@
-"""When a sensor wakes next, and when it must ask its other gateway."""
+"""When a sensor wakes next, and which gateway it asks first."""
 
 import msgspec
 
@@ -6,6 +6,7 @@ from maskvote.protocol.cohorts import INVITED_SLEEP_PERIODS
 from maskvote.protocol.sensor_messages import MAX_SLEEP_S, FetchReply, Participation, Section
 from maskvote.protocol.versions import Version
 from maskvote.sensor.gateway_checks import CROSS_CHECK_INTERVAL_S, VersionLagMonitor
+from maskvote.sensor.persistent_clock import PersistentClock
 from maskvote.sensor.state import WAKE_TABLE, SensorStore
 
 # The retry interval is at least this share of the outage so far. The fleet's retries then grow only with the
@@ -14,13 +15,15 @@ OUTAGE_BACKOFF_SHARE = 1 / 16
 MAX_BACKOFF_FACTOR = 48
 RETRY_JITTER = 0.25
 MIN_SLEEP_PERIODS = 1 / 128
+FAILBACK_PERIODS = 3.5  # until a failed primary is tried first again
 
 
 class _WakeRow(msgspec.Struct, frozen=True, array_like=True):
     """What the last reply said, and the outage since then in units of its retry interval.
 
-    Times are on the wall clock, which also runs while the power is off. `suspected_gateway` seems to withhold
-    versions.
+    Times are on the PersistentClock. `suspected_gateway` may be withholding updates. `failback_s` is set from
+    a failure of the primary until it answers again. `checked_deadline_s` is that of the version which the lag
+    monitor saw last, and `retried_version` is the last one whose round had an extra wake.
     """
 
     round_period_s: float
@@ -30,90 +33,135 @@ class _WakeRow(msgspec.Struct, frozen=True, array_like=True):
     was_sleep_limited: bool = False
     current_until_s: float | None = None
     suspected_gateway: int | None = None
+    longest_period_s: float = 0.0
+    deadline_s: float | None = None
+    failback_s: float | None = None
+    checked_deadline_s: int | None = None
+    retried_version: int | None = None
 
 
 class WakeTiming:
-    """`next_wake_s` and `deadline_s` are on the host's `duration_clock`."""
+    """`next_wake_s` and `deadline_s` are on the host's `duration_clock`. All other state is stored."""
 
-    __slots__ = ("_host", "_lag_monitor", "_row", "_store", "deadline_s", "next_wake_s")
+    __slots__ = ("_clock", "_enrolled_period_s", "_host", "_row", "_store", "next_wake_s")
 
-    def __init__(self, store: SensorStore, enrolled_period_s: float, version: Version) -> None:
-        self._store, self._host = store, store.host
-        row = store.load_row(WAKE_TABLE, _WakeRow)
-        self._row = row or _WakeRow(enrolled_period_s, self._host.schedule_clock.get_time_s())
-        if row is None:
-            self.save_rows()
-        self.next_wake_s = self.deadline_s = self._host.duration_clock.get_time_s()
-        stored_s, wall_time_s = self._row.current_until_s, self._host.schedule_clock.get_time_s()
-        self._lag_monitor = VersionLagMonitor(version, wall_time_s if stored_s is None else stored_s)
+    def __init__(
+        self, store: SensorStore, clock: PersistentClock, enrolled_period_s: float, version: Version
+    ) -> None:
+        self._store, self._host, self._clock = store, store.host, clock
+        self._enrolled_period_s, now_s = enrolled_period_s, clock.get_time_s()
+        self._row = store.load_row(WAKE_TABLE, _WakeRow) or _WakeRow(enrolled_period_s, now_s)
+        if self._row.current_until_s is None:
+            self._update_row(current_until_s=now_s)
+        if self._row.checked_deadline_s is None:
+            self._update_row(checked_deadline_s=version.deadline_s)
+        self.next_wake_s = self._host.duration_clock.get_time_s()
 
     @property
     def round_period_s(self) -> float:
+        """The period in the last reply. It is not signed, and may be as short as MIN_PERIOD_S."""
         return self._row.round_period_s
+
+    @property
+    def longest_period_s(self) -> float:
+        """The longest period so far. No gateway can shorten it, so it scales timeouts and intervals."""
+        return max(self._enrolled_period_s, self._row.longest_period_s, self._row.round_period_s)
+
+    @property
+    def deadline_s(self) -> float:
+        stored_s = self._row.deadline_s
+        return (self._clock.get_time_s() if stored_s is None else stored_s) - self._clock.offset_s
 
     @property
     def is_in_outage(self) -> bool:
         """Whether at least two consecutive wakes have reached no gateway."""
         return self._row.outage_length >= 2
 
-    def draw_report_delay_s(self) -> float:
-        """Return a random delay for an unscheduled wake, since many sensors record at the same hour."""
-        return self._get_retry_interval_s() * self._draw_share()
-
     @property
     def needs_version(self) -> bool:
         """Whether the limit on the sleep may have changed without an invitation."""
         return self._row.was_sleep_limited
 
+    @property
+    def suspected_gateway(self) -> int | None:
+        """The gateway that fetches try last, until one of them has tried the other."""
+        return self._row.suspected_gateway
+
+    @property
+    def has_primary_failed(self) -> bool:
+        return self._row.failback_s is not None
+
+    @property
+    def is_standby_preferred(self) -> bool:
+        return self._row.failback_s is not None and self._clock.get_time_s() < self._row.failback_s
+
+    def draw_report_delay_s(self) -> float:
+        """Return a random delay for an unscheduled wake, since many sensors record at the same hour."""
+        return self._get_retry_interval_s() * self._draw_share()
+
     def handle_reply(self, reply: FetchReply, version: Version, gateway_index: int) -> None:
-        now_s, max_sleep_s = self._host.duration_clock.get_time_s(), version.max_sleep_s or MAX_SLEEP_S
-        period_s, is_limited = (
-            min(reply.round_period_s, max_sleep_s / INVITED_SLEEP_PERIODS),
-            reply.sleep_s > max_sleep_s,
-        )
+        now_s, max_sleep_s = self._clock.get_time_s(), _get_max_sleep_s(version)
+        period_s = min(reply.round_period_s, max_sleep_s / INVITED_SLEEP_PERIODS)
+        is_limited = reply.sleep_s > max_sleep_s
         # An honest gateway sends its version, and so the limit that it follows, on request or invitation.
         is_invited = reply.participation is not Participation.NOT_INVITED
         is_forged = is_limited and (self.needs_version or is_invited or Section.VERSION in reply.sections)
         if is_forged:
             self._host.counters["rejected_sleep_time"] += 1
+        row, is_lagging = self._row, False
+        assert row.current_until_s is not None and row.checked_deadline_s is not None
+        monitor = VersionLagMonitor(version, row.current_until_s)
+        monitor.deadline_s = row.checked_deadline_s
+        if is_invited or (version.invites_everyone and version.is_training):
+            is_lagging = monitor.check_lag(version, now_s, period_s)
         self._update_row(
             round_period_s=period_s,
+            longest_period_s=max(self.longest_period_s, period_s),
             retry_periods=min(reply.retry_periods, int(max_sleep_s / period_s)),
             outage_length=0.0,
             was_sleep_limited=is_limited,
+            deadline_s=now_s + reply.remaining_s,
+            current_until_s=monitor.current_until_s,
+            checked_deadline_s=monitor.deadline_s,
+            suspected_gateway=gateway_index if is_lagging or is_forged else None,
         )
-        self.next_wake_s = now_s + max(min(reply.sleep_s, max_sleep_s), MIN_SLEEP_PERIODS * period_s)
-        self.deadline_s = now_s + reply.remaining_s
-        is_invited |= version.invites_everyone and version.is_training
-        monitor, wall_time_s = self._lag_monitor, self._host.schedule_clock.get_time_s()
-        is_suspected = (is_invited and monitor.check_lag(version, wall_time_s, period_s)) or is_forged
-        self._update_row(
-            current_until_s=monitor.current_until_s, suspected_gateway=gateway_index if is_suspected else None
-        )
+        sleep_s = max(min(reply.sleep_s, max_sleep_s), MIN_SLEEP_PERIODS * period_s)
+        self.next_wake_s = self._host.duration_clock.get_time_s() + sleep_s
 
-    def take_suspected_gateway(self) -> int | None:
-        """Return, once, the gateway that the next fetch should try last."""
-        gateway_index = self._row.suspected_gateway
-        self._update_row(suspected_gateway=None)
-        return gateway_index
-
-    def handle_failure(self, wake_s: float, is_unreachable: bool) -> None:
-        """Schedule the repetition of a fetch that began at `wake_s`."""
-        factor = min(max(1.0, OUTAGE_BACKOFF_SHARE * self._row.outage_length), MAX_BACKOFF_FACTOR)
+    def handle_failure(self, wake_s: float, is_unreachable: bool, version: Version) -> None:
+        """Schedule the repetition of a fetch that began at `wake_s`, within the longest sleep."""
+        max_factor = MAX_BACKOFF_FACTOR * self.longest_period_s / self.round_period_s
+        factor = min(max(1.0, OUTAGE_BACKOFF_SHARE * self._row.outage_length), max_factor)
         self._update_row(outage_length=self._row.outage_length + factor * is_unreachable)
-        delay_s = min(factor * self._get_retry_interval_s(), MAX_SLEEP_S)
+        delay_s = min(factor * self._get_retry_interval_s(), _get_max_sleep_s(version))
         self.next_wake_s = wake_s + delay_s * (1 - RETRY_JITTER * self._draw_share() * self.is_in_outage)
 
     def advance_wake(self, delay_s: float) -> None:
         self.next_wake_s = min(self.next_wake_s, self._host.duration_clock.get_time_s() + delay_s)
 
-    def start_cross_check(self) -> bool:
-        """Return True once per CROSS_CHECK_INTERVAL_S. A step of the wall clock adds at most one check."""
-        now_s = self._host.schedule_clock.get_time_s()
-        is_due = abs(now_s - self._row.cross_check_time_s) >= CROSS_CHECK_INTERVAL_S
-        if is_due:
-            self._update_row(cross_check_time_s=now_s)
-        return is_due
+    def schedule_vote_retry(self, version_number: int) -> None:
+        """Add one wake per round, halfway to the deadline."""
+        remaining_s = self.deadline_s - self._host.duration_clock.get_time_s()
+        if remaining_s > 0 and self._row.retried_version != version_number:
+            self._update_row(retried_version=version_number)
+            self.advance_wake(remaining_s / 2)
+
+    def prefer_standby(self, duration_s: float | None = None) -> None:
+        """Try the standby first for `duration_s`, by default FAILBACK_PERIODS."""
+        duration_s = duration_s or FAILBACK_PERIODS * self.round_period_s
+        self._update_row(failback_s=self._clock.get_time_s() + duration_s)
+
+    def prefer_primary(self) -> None:
+        self._update_row(failback_s=None)
+
+    def start_cross_check(self, gateway_index: int) -> None:
+        """Suspect the gateway in use once per CROSS_CHECK_INTERVAL_S."""
+        now_s = self._clock.get_time_s()
+        if abs(now_s - self._row.cross_check_time_s) >= CROSS_CHECK_INTERVAL_S:
+            self._update_row(cross_check_time_s=now_s, suspected_gateway=gateway_index)
+
+    def end_cross_check(self) -> None:
+        self._update_row(suspected_gateway=None)
 
     def save_rows(self) -> None:
         self._store.save_row(WAKE_TABLE, self._row)
@@ -128,3 +176,7 @@ class WakeTiming:
         if (row := msgspec.structs.replace(self._row, **changes)) != self._row:
             self._row = row
             self.save_rows()
+
+
+def _get_max_sleep_s(version: Version) -> int:
+    return version.max_sleep_s or MAX_SLEEP_S
