@@ -12,7 +12,8 @@ import pytest
 from benchmarks.recordings.disturbances import ARTIFACTS, SOUNDS
 from maskvote.cli.export import run_export_command
 from maskvote.cli.predict import run_predict_command
-from maskvote.model.model_file import save_model
+from maskvote.model.model_file import load_model, save_model
+from maskvote.recordings.prediction import assess_files
 from tests.export.runners import compile_sources, open_onnx_session, run_example, run_onnx
 from tests.recordings.clip_files import create_model, generate_samples, write_clip
 
@@ -98,3 +99,14 @@ def test_compiled_c_agrees_with_predict(reference, tmp_path):
     program = compile_sources(reference.directory.glob("c/*.c"), tmp_path / "example")
     results = [run_example(program, tmp_path, rate, clips) for rate, clips in reference.clips.items()]
     assert_agreement("C", reference, results)
+
+
+@pytest.mark.parametrize("rate", [8000, 44100])
+def test_compiled_c_agrees_with_predict_after_a_loud_first_sample(reference, tmp_path, rate):
+    clips = [np.rint(generate_samples(seed, rate, 1, seed % 2) * 300).astype(np.int16) for seed in range(8)]
+    for samples in clips:
+        samples[0] = 30_000
+    paths = [write_clip(tmp_path / f"{index}.wav", samples, rate) for index, samples in enumerate(clips)]
+    expected = assess_files(load_model(reference.directory.parent / "model.maskvote"), paths).scores
+    program = compile_sources(reference.directory.glob("c/*.c"), tmp_path / "example")
+    np.testing.assert_allclose(run_example(program, tmp_path, rate, clips)[0], expected, rtol=0, atol=1e-4)

@@ -23,10 +23,14 @@ static inline float clamp_value(float value, float lowest, float highest)
 
 static inline float compute_mean(const float *values, uint32_t count)
 {
-    float sum = 0.0f; /* relative to values[0], so that a large offset costs no precision */
-    for (uint32_t index = 1; index < count; index++)
-        sum += values[index] - values[0];
-    return values[0] + sum / (float)count;
+    /* Kahan summation: an offset or a pop makes the sum so large that it would round the signal away. */
+    float sum = 0.0f, error = 0.0f;
+    for (uint32_t index = 0; index < count; index++) {
+        const float term = values[index] - error, next_sum = sum + term;
+        error = (next_sum - sum) - term;
+        sum = next_sum;
+    }
+    return sum / (float)count;
 }
 
 /* maskvote_fft.c. A `length` divides MASKVOTE_BLOCK_FRAME_COUNT * frame_length, and is a multiple of 2. */
