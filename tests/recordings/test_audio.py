@@ -6,6 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from maskvote.errors import InputError
+from maskvote.model.assessment import MIN_USABLE_SHARE
 from maskvote.recordings import audio
 from maskvote.recordings.audio import load_clip_features, load_features, read_waveform
 from tests.recordings.clip_files import generate_samples, write_clip
@@ -142,7 +143,7 @@ def test_slightly_truncated_file_gives_its_remaining_audio_or_is_named(tmp_path,
     samples = read_waveform(paths[0]).samples
     np.testing.assert_array_equal(samples, expected[: len(samples)])
     assert len(samples) / len(expected) == pytest.approx(share, abs=0.001)
-    assert audio.analyze_file(paths[0]).usable_shares[0] == pytest.approx(share, abs=0.001)
+    assert 0 < audio.analyze_file(paths[0]).usable_shares[0] < MIN_USABLE_SHARE
     with pytest.raises(InputError, match=r"a\.flac: the clip is truncated"):
         load_clip_features(paths[1])
 

@@ -6,6 +6,8 @@ import struct
 import numpy as np
 import pytest
 import soundfile
+from hypothesis import given, settings
+from hypothesis import strategies as st
 
 from maskvote.errors import InputError
 from maskvote.model.assessment import Cause
@@ -79,7 +81,8 @@ COMPLETE_FILES = {
 def test_complete_audio_is_read_whatever_its_header_says(tmp_path, name):
     (tmp_path / name).write_bytes(COMPLETE_FILES[name])
     np.testing.assert_array_equal(read_waveform(tmp_path / name).samples, SAMPLES)
-    assert analyze_file(tmp_path / name).usable_shares[0] >= 0.5
+    is_like_truncated_file = name in (f"wav_{2 * SIZE_BYTES}", "flac_20000")
+    assert (analyze_file(tmp_path / name).usable_shares[0] < 0.5) == is_like_truncated_file
 
 
 @pytest.mark.parametrize("container", sorted(soundfile.available_formats().keys() - {"RAW", "SD2"}))
@@ -140,3 +143,57 @@ def test_the_length_limit_holds_without_a_declared_length(tmp_path, monkeypatch,
     (tmp_path / name).write_bytes(COMPLETE_FILES[name])
     with pytest.raises(InputError, match="expected at most 9000"):
         read_waveform(tmp_path / name)
+
+
+def read_complete_samples(path, content):
+    """Return None if the clip is refused or incomplete."""
+    path.write_bytes(content)
+    try:
+        return read_waveform(path).samples if analyze_file(path).usable_shares[0] >= 0.5 else None
+    except InputError:
+        return None
+
+
+@settings(derandomize=True, deadline=None, max_examples=300)
+@given(
+    st.sampled_from(sorted(decoding.CONTAINERS)),
+    st.sampled_from(["stale", "truncated", "joined"]),
+    st.integers(1, len(SAMPLES) - 100),
+    st.sampled_from([0, 0.9, -0.5]),
+    st.sampled_from([1, 40, 2000]),
+    st.sampled_from([1, 1, 0.05, 0]),
+)
+def test_a_clip_is_read_whole_or_incomplete_or_refused(
+    tmp_path_factory, container, damage, frame_count, pop, pop_frame_count, later_gain
+):
+    samples = SAMPLES + pop * np.exp(-np.arange(len(SAMPLES)) / pop_frame_count)
+    samples[frame_count : min(frame_count + 3000, len(samples) - 50)] *= later_gain
+    intact, first, second = (
+        encode_samples(container, None, part) for part in (samples, *np.split(samples, [frame_count]))
+    )
+    header_size = {"FLAC": 42, "OGG": 0, "MP3": 200}.get(container, len(intact) - SIZE_BYTES)
+    content = {
+        "stale": first[:header_size] + intact[header_size:],
+        "truncated": intact[: len(intact) * frame_count // len(SAMPLES)],
+        "joined": first + second,
+    }[damage]
+    path = tmp_path_factory.getbasetemp() / "clip"
+    if (actual := read_complete_samples(path, content)) is not None:
+        np.testing.assert_array_equal(actual, read_complete_samples(path, intact))
+
+
+@pytest.mark.parametrize("container", ["WAV", "W64", "AIFF", "AU", "CAF"])
+@pytest.mark.parametrize("frame_count", [0, 512])
+def test_stale_header_is_corrected_after_a_pop(tmp_path, container, frame_count):
+    samples = SAMPLES + np.rint(16000 * np.exp(-np.arange(len(SAMPLES)) / 4)) / 32768
+    intact, first = (encode_samples(container, samples=part) for part in (samples, samples[:frame_count]))
+    header_size = len(intact) - SIZE_BYTES
+    actual = read_complete_samples(tmp_path / "clip", first[:header_size] + intact[header_size:])
+    np.testing.assert_array_equal(actual, samples)
+
+
+def test_mp3_without_a_length_frame_is_read_to_its_end(tmp_path):
+    samples = np.concatenate([generate_samples(1, duration_s=1), SAMPLES / 1000])
+    data = encode_samples("MP3", None, samples, bitrate_mode="VARIABLE", compression_level=0.0)
+    stream = data[data.index(data[:2], 4) :]
+    assert b"Xing" not in stream and len(read_complete_samples(tmp_path / "clip", stream)) >= len(samples)

@@ -35,6 +35,7 @@ MIN_DURATION_S = 0.05
 MAX_AMPLITUDE = 2.0**32
 MAX_CHANNEL_COUNT = 1024  # as in libsndfile
 _CHUNK_SAMPLE_COUNT = 1 << 22  # of all channels together; each full chunk has its own channel weights
+_MAX_INCOMPLETE_SHARE = 0.99 * MIN_USABLE_SHARE
 _RETAINED_SIZE_BYTES = 30 << 20
 _CLIPS_PER_TASK = 128
 _TASK_SIZE_BYTES = 1 << 22  # about 0.25 s of analysis
@@ -139,7 +140,9 @@ def _analyze_batch(
     for (index, duration_s), share in zip(durations_s.items(), analysis.usable_shares.tolist(), strict=True):
         if share < min(min_present_share, MIN_DURATION_S / duration_s):
             problems.setdefault(index, f"is silent: less than {MIN_DURATION_S} s of it is audio")
-    analysis.usable_shares[:] *= np.array(present_shares, np.float32)
+    # Any missing audio may be the part with the leak, so it makes the clip incomplete.
+    factors = [share if share == 1 else min(share, _MAX_INCOMPLETE_SHARE) for share in present_shares]
+    analysis.usable_shares[:] *= np.array(factors, np.float32)
     return analysis, problems
 
 

@@ -13,10 +13,18 @@ from dataclasses import dataclass
 MAX_CHUNK_COUNT = 1000  # before the data chunk; a zero-filled file would parse as millions
 # A recorder that streams its file cannot seek back, and leaves 0 or a size near 2**31 or 2**32.
 MIN_PLACEHOLDER_SIZE_BYTES = 0x7F000000
-_HEADER_SIZE_BYTES, _TRAILER_SIZE_BYTES = 4096, 1 << 16
-_UNCOMPRESSED_FORMAT_TAGS = (1, 3, 6, 7, 0xFFFE)  # integer, float, A-law, mu-law, extensible
-_CHUNK_HEADER = re.compile(rb"\0?[A-Za-z0-9_ ]{4}(....)", re.DOTALL)
-_METADATA_HEADER = re.compile(rb"(?:LIST|id3 |ID3 |cue |bext|iXML|guan|wamd)(....)", re.DOTALL)
+_TRAILER_SIZE_BYTES, _SEARCH_SIZE_BYTES, _HIDDEN_SIZE_BYTES = 1 << 16, 1 << 20, 1 << 30
+_CHUNK_NAME = re.compile(rb"[A-Za-z0-9_ (][A-Za-z0-9_ ][A-Za-z0-9_ )][A-Za-z0-9_ ]")
+_METADATA_NAME = re.compile(rb"LIST|id3 |ID3 |cue |bext|iXML|guan|wamd")
+# Each is long enough not to occur in audio by chance. In Ogg, it is the first page of a stream.
+_FILE_START = re.compile(
+    rb"(?:RIF[FX]|RF64)....WAVE|FORM....AIF[FC]|caff\0\x01\0\0|riff\x2e\x91\xcf\x11|\.snd\0\0|dns\...\0\0"
+    rb"|fLaC[\0\x80]\0\0\x22|OggS\0\x02\0\0",
+    re.DOTALL,
+)
+_MPEG_HEADER = re.compile(rb"\xff[\xe2-\xe7\xf2-\xf7\xfa-\xff][\x10-\xeb]")
+_MPEG_LENGTH_FRAME = re.compile(rb"Xing|Info")
+_UNKNOWN_PRESENT_SHARE = 0.5  # of a truncated file that declares no length
 _TAG_SIGNATURES = (b"ID3", b"TAG", b"APETAGEX")
 _FLAC_LENGTH_OFFSET, _FLAC_LENGTH_BITS = 21, 36  # in STREAMINFO (RFC 9639, section 8.2); 0 means unknown
 
@@ -26,14 +34,61 @@ class ClipError(Exception):
 
 
 @dataclass(frozen=True)
+class _ChunkFormat:
+    size_code: str  # for `struct`
+    first_offset: int = 12
+    data_name: bytes = b"data"
+    alignment_bytes: int = 2
+    data_prefix_size_bytes: int = 0  # of the fields that precede the audio in its chunk
+    name_size_bytes: int = 4
+    counted_header_size_bytes: int = 0  # that a chunk's size includes
+
+
+_CHUNK_FORMATS = {
+    b"RIFF": _ChunkFormat("<I"),
+    b"RF64": _ChunkFormat("<I"),
+    b"RIFX": _ChunkFormat(">I"),
+    b"FORM": _ChunkFormat(">I", data_name=b"SSND", data_prefix_size_bytes=8),
+    b"caff": _ChunkFormat(">Q", 8, alignment_bytes=1, data_prefix_size_bytes=4),
+    b"riff": _ChunkFormat("<Q", 40, alignment_bytes=8, name_size_bytes=16, counted_header_size_bytes=24),
+    # AU has no chunks, but the audio's offset and size after its signature.
+    b".snd": _ChunkFormat(">I", data_name=b""),
+    b"dns.": _ChunkFormat("<I", data_name=b""),
+}
+
+
+@dataclass(frozen=True)
 class Layout:
-    """What the header of a WAV or FLAC file says, and the bytes that replace its length field."""
+    """What a file's header says, and the bytes that replace its length field."""
 
     patch_offset: int = 0
     patch: bytes = b""
-    declared_frame_count: int = 0  # if the patch hides it; 0 if unknown
+    declared_frame_count: int = 0  # of a FLAC file, whose patch hides it; 0 if unknown
+    audio_sizes_bytes: tuple[int, int] = (0, 0)  # declared and present, if the patch enlarges the first
     present_share: float = 1.0  # of the declared bytes
+    hides_size: bool = False  # from which the decoder would estimate the length of an MP3 stream
     unpadded_frame_count: int = 0  # of a codec with fixed blocks; 0 if unknown
+
+
+class FileContent:
+    """A file's bytes, read on demand. With mmap, a recorder that truncates the file would cause SIGBUS."""
+
+    def __init__(self, descriptor: int, size_bytes: int) -> None:
+        self._descriptor, self._size_bytes = descriptor, size_bytes
+
+    def __len__(self) -> int:
+        return self._size_bytes
+
+    def __getitem__(self, span: slice) -> bytes:
+        start, end, _ = span.indices(self._size_bytes)
+        return os.pread(self._descriptor, max(0, end - start), start)
+
+    def find_pattern(self, pattern: re.Pattern[bytes], start: int) -> int | None:
+        """Return the offset of the first match, which spans at most 64 bytes."""
+        for offset in range(start, self._size_bytes, _SEARCH_SIZE_BYTES):
+            if match := pattern.search(self[offset : offset + _SEARCH_SIZE_BYTES + 64]):
+                return offset + match.start()
+        return None
 
 
 class PatchedFile(io.RawIOBase):
@@ -44,12 +99,16 @@ class PatchedFile(io.RawIOBase):
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
         try:
+            if whence == os.SEEK_END and self._layout.hides_size:
+                offset += _HIDDEN_SIZE_BYTES
             return self._file.seek(offset, whence)
         except OSError:  # a damaged header gave an invalid offset; the decoder's callback cannot raise
             return -1
 
     def read(self, size: int = -1) -> bytes:
         start, data = self._file.tell(), bytearray(self._file.read(size))
+        if self._layout.hides_size and not data and start > _HIDDEN_SIZE_BYTES:
+            return bytes(size)  # The decoder looks for a tag at the apparent end.
         for index, value in enumerate(self._layout.patch, self._layout.patch_offset - start):
             if 0 <= index < len(data):
                 data[index] = value
@@ -61,86 +120,143 @@ class PatchedFile(io.RawIOBase):
         return len(data)
 
 
-class _WavReader:
-    def __init__(self, descriptor: int, size_bytes: int, header: bytes) -> None:
-        self._descriptor, self._size_bytes, self._header = descriptor, size_bytes, header
-        self._order = ">" if header.startswith(b"RIFX") else "<"
+class _ChunkReader:
+    """Finds the audio of a WAV, AIFF, CAF, Wave64 or AU file."""
 
-    def _read_bytes(self, offset: int, size: int) -> bytes:
-        if offset + size <= len(self._header):
-            return self._header[offset : offset + size]
-        return os.pread(self._descriptor, size, offset).ljust(size, b"\0")
+    def __init__(self, content: FileContent, chunk_format: _ChunkFormat) -> None:
+        self._content, self._size_bytes, self._format = content, len(content), chunk_format
+        self._header_size_bytes = chunk_format.name_size_bytes + struct.calcsize(chunk_format.size_code)
 
-    def _read_integer(self, offset: int, code: str = "I") -> int:
-        return int(struct.unpack(self._order + code, self._read_bytes(offset, struct.calcsize(code)))[0])
+    def _read_integer(self, offset: int, code: str) -> int:
+        size = struct.calcsize(code)
+        return int(struct.unpack(code, self._content[offset : offset + size].ljust(size, b"\0"))[0])
+
+    def _read_chunk_size(self, offset: int) -> int:
+        size = self._read_integer(offset + self._format.name_size_bytes, self._format.size_code)
+        return max(0, size - self._format.counted_header_size_bytes)
 
     def _locate_chunks(self) -> dict[bytes, int]:
         """Return the offset of each chunk's content, up to the data chunk."""
-        offsets, offset = {}, 12
+        offsets, offset = {}, self._format.first_offset
         for _ in range(MAX_CHUNK_COUNT):
-            if offset + 8 > self._size_bytes:
+            if offset + self._header_size_bytes > self._size_bytes:
                 raise ClipError(f"is truncated: its {self._size_bytes} bytes contain no data chunk")
-            offsets[self._read_bytes(offset, 4)], size = offset + 8, self._read_integer(offset + 4)
-            if b"data" in offsets:
+            offsets[self._content[offset : offset + 4]] = offset + self._header_size_bytes
+            if self._format.data_name in offsets:
                 return offsets
-            offset += 8 + size + size % 2
+            size = self._read_chunk_size(offset)
+            offset += self._header_size_bytes + size + -size % self._format.alignment_bytes
         raise ClipError(f"is damaged: none of its first {MAX_CHUNK_COUNT} chunks is a data chunk")
 
-    def _is_chunk(self, match: re.Match[bytes] | None, offset: int) -> bool:
-        """Whether a chunk header, matched in the bytes from `offset`, has a size that fits in the file."""
-        if match is None:
-            return False
-        return offset + match.end() + self._read_integer(offset + match.start(1)) <= self._size_bytes
+    def _is_chunk(self, offset: int) -> bool:
+        """Whether a chunk starts at `offset`, and has a size that fits in the file."""
+        end = offset + self._header_size_bytes + self._read_chunk_size(offset)
+        return end <= self._size_bytes and bool(_CHUNK_NAME.match(self._content[offset : offset + 4]))
 
     def _find_audio_end(self, start: int) -> int:
         """Return the offset of the metadata that follows the audio, or the file's size."""
         offset = max(start, self._size_bytes - _TRAILER_SIZE_BYTES)
-        matches = _METADATA_HEADER.finditer(self._read_bytes(offset, self._size_bytes - offset))
-        ends = (offset + match.start() for match in matches if self._is_chunk(match, offset))
-        return next(ends, self._size_bytes)
+        offsets = (offset + match.start() for match in _METADATA_NAME.finditer(self._content[offset:]))
+        return next(filter(self._is_chunk, offsets), self._size_bytes)
 
     def _is_audio_end(self, offset: int) -> bool:
-        if offset + 1 >= self._size_bytes:
+        """Writers differ in whether they pad the audio to the alignment."""
+        aligned = offset + -offset % max(2, self._format.alignment_bytes)
+        if aligned >= self._size_bytes and not self._content[offset : self._size_bytes - 1].strip(b"\0"):
             return offset <= self._size_bytes
-        following = self._read_bytes(offset, 9)
-        return following.startswith(_TAG_SIGNATURES) or self._is_chunk(_CHUNK_HEADER.match(following), offset)
+        return any(
+            self._content[end : end + 8].startswith(_TAG_SIGNATURES) or self._is_chunk(end)
+            for end in (offset, aligned)
+        )
 
     def read_layout(self) -> Layout:
-        chunks = self._locate_chunks()
-        start, format_offset = chunks[b"data"], chunks.get(b"fmt ", 0)
-        size_offset, code = (chunks[b"ds64"] + 8, "Q") if b"ds64" in chunks else (start - 4, "I")
-        declared = self._read_integer(size_offset, code)
-        is_compressed = self._read_integer(format_offset, "H") not in _UNCOMPRESSED_FORMAT_TAGS
-        if self._is_audio_end(start + declared):
-            has_count = is_compressed and b"fact" in chunks
-            return Layout(unpadded_frame_count=self._read_integer(chunks[b"fact"]) if has_count else 0)
-        present = min(self._find_audio_end(start) - start, 256 ** struct.calcsize(code) - 1)
-        patch = struct.pack(self._order + code, present)
+        code, counted_size_bytes, fact_offset = (
+            self._format.size_code,
+            self._format.counted_header_size_bytes,
+            None,
+        )
+        if not self._format.data_name:
+            start, size_offset = self._read_integer(4, code), 8
+        else:
+            chunks = self._locate_chunks()
+            start, fact_offset = chunks[self._format.data_name], chunks.get(b"fact")
+            size_offset = start - struct.calcsize(code)
+            if b"ds64" in chunks:
+                size_offset, code = chunks[b"ds64"] + 8, "<Q"
+        declared = max(0, self._read_integer(size_offset, code) - counted_size_bytes)
+        if declared and self._is_audio_end(start + declared):
+            unpadded_count = self._read_integer(fact_offset, code[0] + "I") if fact_offset else 0
+            return Layout(unpadded_frame_count=unpadded_count)
+        max_size_bytes = 256 ** struct.calcsize(code) - 1 - counted_size_bytes
+        present = min(max(0, self._find_audio_end(start) - start), max_size_bytes)
+        patch, prefix = struct.pack(code, present + counted_size_bytes), self._format.data_prefix_size_bytes
         if declared <= present:
-            frame_size = max(1, self._read_integer(format_offset + 12, "H"))
-            return Layout(size_offset, patch, 0 if is_compressed else declared // frame_size)
-        return Layout(size_offset, patch, present_share=compute_present_share(present, declared))
+            return Layout(size_offset, patch, audio_sizes_bytes=(declared - prefix, present - prefix))
+        # Some recorders write the size of the file, or of its outer chunk, in place of the audio's.
+        is_whole = declared >= MIN_PLACEHOLDER_SIZE_BYTES or declared in (
+            self._size_bytes,
+            self._size_bytes - 8,
+        )
+        return Layout(size_offset, patch, present_share=1.0 if is_whole else present / declared)
 
 
-def compute_present_share(present_bytes: int, declared_bytes: int) -> float:
-    is_truncated = 0 <= present_bytes < declared_bytes < MIN_PLACEHOLDER_SIZE_BYTES
-    return present_bytes / declared_bytes if is_truncated else 1.0
-
-
-def read_layout(descriptor: int, size_bytes: int) -> Layout | None:
-    """Return None for a container other than WAV and FLAC."""
-    header, start = os.pread(descriptor, _HEADER_SIZE_BYTES, 0), 0
-    if header[:4] in (b"RIFF", b"RIFX", b"RF64") and header[8:12] == b"WAVE":
-        return _WavReader(descriptor, size_bytes, header).read_layout()
-    if header.startswith(b"ID3"):  # the tag's size has 7 bits per byte
-        start = 10 + sum(byte << 7 * index for index, byte in enumerate(header[9:5:-1]))
-        header = os.pread(descriptor, _HEADER_SIZE_BYTES, start)
-    if not header.startswith(b"fLaC"):
-        return None
-    field = int.from_bytes(header[_FLAC_LENGTH_OFFSET : _FLAC_LENGTH_OFFSET + 5])
+def _read_flac_layout(content: FileContent, start: int) -> Layout:
+    offset = start + _FLAC_LENGTH_OFFSET
+    field = int.from_bytes(content[offset : offset + 5])
     frame_count = field % 2**_FLAC_LENGTH_BITS
     # An encoder may copy a streamed WAV file's placeholder. No noise compresses to half a bit per sample.
-    is_placeholder = frame_count >= max(MIN_PLACEHOLDER_SIZE_BYTES // 8, 16 * size_bytes)
-    return Layout(
-        start + _FLAC_LENGTH_OFFSET, (field - frame_count).to_bytes(5), 0 if is_placeholder else frame_count
-    )
+    is_placeholder = frame_count >= max(MIN_PLACEHOLDER_SIZE_BYTES // 8, 16 * len(content))
+    return Layout(offset, (field - frame_count).to_bytes(5), 0 if is_placeholder else frame_count)
+
+
+def _read_ogg_layout(content: FileContent) -> Layout:
+    """A whole stream ends with a complete page that has the end-of-stream flag (RFC 3533, section 6)."""
+    page = content[-2 * _TRAILER_SIZE_BYTES :].rpartition(b"OggS\0")[2]
+    segment_count = int.from_bytes(page[21:22])
+    is_whole = 22 + segment_count + sum(page[22 : 22 + segment_count]) <= len(page) and page[0] & 4
+    return Layout(present_share=1.0 if is_whole else _UNKNOWN_PRESENT_SHARE)
+
+
+def _skip_tags(content: FileContent, offset: int) -> int:
+    """Return the offset after the ID3 and APE tags that start at `offset`."""
+    for _ in range(MAX_CHUNK_COUNT):
+        header = content[offset : offset + 16]
+        if header.startswith(b"ID3"):  # the tag's size has 7 bits per byte
+            offset += 10 + sum(byte << 7 * index for index, byte in enumerate(header[9:5:-1]))
+        elif header.startswith(b"APETAGEX"):
+            offset += 32 + int.from_bytes(header[12:], "little")
+        elif header.startswith(b"TAG"):
+            offset += 128
+        else:
+            break
+    return offset
+
+
+def read_layout(content: FileContent) -> Layout:
+    start = _skip_tags(content, 0)
+    header = content[start : start + 64]
+    if header.startswith(b"fLaC"):
+        return _read_flac_layout(content, start)
+    if header.startswith(b"OggS"):
+        return _read_ogg_layout(content)
+    if not start and header[:4] in _CHUNK_FORMATS and _FILE_START.match(header):
+        return _ChunkReader(content, _CHUNK_FORMATS[header[:4]]).read_layout()
+    return Layout(hides_size=bool(_MPEG_HEADER.match(header)) and not _MPEG_LENGTH_FRAME.search(header))
+
+
+def compute_decoded_share(content: FileContent, end_offset: int, is_mpeg: bool) -> float:
+    """Return the share of the bytes before any audio that a decoder, which read up to `end_offset`, left out.
+
+    A decoder stops at the end of the first of several concatenated files. Only the MPEG decoder does not read
+    ahead, and only its files lack a signature.
+    """
+    if is_mpeg:
+        offset = content.find_pattern(_MPEG_HEADER, _skip_tags(content, end_offset))
+    elif match := _FILE_START.match(content[(start := _skip_tags(content, 0)) : start + 64]):
+        # A literal prefix makes the search fast.
+        signature = re.escape(match[0][:4])
+        pattern = re.compile(b"%b(?<=(?=%b)....)" % (signature, _FILE_START.pattern), re.DOTALL)
+        offset = content.find_pattern(pattern, start + 1)
+    else:
+        offset = None
+    return 1.0 if offset is None else offset / len(content)

@@ -1,9 +1,8 @@
 """Decodes an audio file in chunks."""
 
 import os
-import re
 import stat
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -11,7 +10,14 @@ import numpy as np
 import soundfile
 from numpy.typing import NDArray
 
-from maskvote.recordings.containers import ClipError, Layout, PatchedFile, compute_present_share, read_layout
+from maskvote.recordings.containers import (
+    ClipError,
+    FileContent,
+    Layout,
+    PatchedFile,
+    compute_decoded_share,
+    read_layout,
+)
 
 Floats = NDArray[np.float32]
 
@@ -23,9 +29,8 @@ _UNKNOWN_FRAME_COUNT = 2**63 - 1
 _MAX_PADDING_FRAME_COUNT = 8192
 # What follows the declared end is audio if its level is within this factor of the level before that end.
 _MAX_LEVEL_STEP, _MIN_LEVEL_FRAME_COUNT, _LEVEL_FRAME_COUNT = 4, 64, 2048
-# From libsndfile's log, which is its only report of a truncated file.
-_CORRECTED_SIZE = re.compile(r"(?:riff|SSND|Data Size|data) +: (\d+) \(should be (\d+)\)")
-_UNFINISHED_STREAM = "end-of-stream"
+_MIN_RANDOM_STEP = 0.4  # of full scale; the median step of random bytes is 0.59
+_UNCOMPRESSED_SUBTYPES = ("PCM", "FLOAT", "DOUBLE", "ULAW", "ALAW")
 
 
 class _SequentialSoundFile(soundfile.SoundFile):  # type: ignore[misc]
@@ -36,50 +41,63 @@ class _SequentialSoundFile(soundfile.SoundFile):  # type: ignore[misc]
 
 def _is_continuation(channels: Floats, index: int) -> bool:
     """Whether the frames from `index` continue the audio, and are neither padding nor other data."""
-    before, after = (
-        channels[max(0, index - _LEVEL_FRAME_COUNT) : index],
-        channels[index:][:_LEVEL_FRAME_COUNT],
-    )
-    if not (np.isfinite(before).all() and np.isfinite(after).all()):
+    start = max(0, index - _LEVEL_FRAME_COUNT)
+    window = channels[start : index + _LEVEL_FRAME_COUNT]
+    if not np.isfinite(window).all():
         return False
-    mean = before.mean(0, dtype=np.float64)
-    level, next_level = (float(np.sqrt(np.square(part - mean).mean())) for part in (before, after))
-    if len(before) < _MIN_LEVEL_FRAME_COUNT or not level:
+    if index < _MIN_LEVEL_FRAME_COUNT:
         return True
-    is_quiet = len(after) >= _MIN_LEVEL_FRAME_COUNT and _MAX_LEVEL_STEP * (after - mean).std(0).max() < level
-    return not is_quiet and next_level <= _MAX_LEVEL_STEP * level
+    # The median step between frames ignores pops and offsets. In very quiet audio it is 0.
+    steps = np.abs(np.diff(window.astype(np.float64), axis=0)).max(1)
+    before, after = np.split(steps, [index - start - 1])
+    level, next_level = (float(np.median(part) or part[1:].sum() / len(part)) for part in (before, after))
+    is_quiet = len(after) >= _MIN_LEVEL_FRAME_COUNT and _MAX_LEVEL_STEP * next_level < level
+    return not level or (not is_quiet and next_level <= _MAX_LEVEL_STEP * level)
+
+
+def _is_filler(channels: Floats) -> bool:
+    """Whether the frames are constant or random bytes, as in preallocated space, and cannot be audio."""
+    if not np.isfinite(channels).all() or (channels == channels[0]).all():
+        return True
+    return bool(np.median(np.abs(np.diff(channels.astype(np.float64), axis=0))) > _MIN_RANDOM_STEP)
 
 
 class Decoder:
-    """`duration_s` and `present_share`, its share of the declared audio, are final after the last chunk."""
+    """`duration_s` and `present_share` are final after the last chunk.
 
-    def __init__(self, sound: _SequentialSoundFile, layout: Layout | None) -> None:
-        self._sound, self._layout = sound, layout or Layout()
+    `present_share` is 1 only if the chunks hold all audio that the file declares or contains.
+    """
+
+    def __init__(
+        self, sound: _SequentialSoundFile, layout: Layout, get_decoded_share: Callable[[], float]
+    ) -> None:
+        self._sound, self._get_decoded_share = sound, get_decoded_share
         self.sample_rate_hz: int = sound.samplerate
         self.channel_count: int = sound.channels
         self.duration_s = 0.0
-        self.present_share = layout.present_share if layout else self._read_present_share()
-        self._known_count: int = 0 if sound.frames == _UNKNOWN_FRAME_COUNT else sound.frames
+        if sound.format not in CONTAINERS:
+            raise ClipError(f"has the format {sound.format_info}, expected WAV or FLAC")
+        self.present_share = layout.present_share
+        is_known = sound.frames != _UNKNOWN_FRAME_COUNT and not layout.hides_size
+        self._known_count: int = sound.frames if is_known else 0
+        self._declared_count = layout.declared_frame_count
         if not MIN_SAMPLE_RATE_HZ <= self.sample_rate_hz <= MAX_SAMPLE_RATE_HZ:
             raise ClipError(
                 f"has a sample rate of {self.sample_rate_hz} Hz, expected {MIN_SAMPLE_RATE_HZ} to "
                 f"{MAX_SAMPLE_RATE_HZ}"
             )
-        self._check_length(self._known_count or self._layout.declared_frame_count)
-        unpadded_count = self._layout.unpadded_frame_count
-        if unpadded_count and 0 < self._known_count - unpadded_count < _MAX_PADDING_FRAME_COUNT:
-            self._known_count = unpadded_count
-
-    def _read_present_share(self) -> float:
-        if self._sound.format not in CONTAINERS:
-            raise ClipError(f"has the format {self._sound.format_info}, expected WAV or FLAC")
-        log = self._sound.extra_info
-        if _UNFINISHED_STREAM in log.lower():
-            return 0.0
-        sizes = _CORRECTED_SIZE.findall(log)
-        return min(
-            (compute_present_share(int(present), int(declared)) for declared, present in sizes), default=1.0
+        self._check_length(self._known_count or self._declared_count)
+        (declared_bytes, present_bytes), unpadded_count = (
+            layout.audio_sizes_bytes,
+            layout.unpadded_frame_count,
         )
+        if not sound.subtype.startswith(_UNCOMPRESSED_SUBTYPES):
+            if unpadded_count and 0 < self._known_count - unpadded_count < _MAX_PADDING_FRAME_COUNT:
+                self._known_count = unpadded_count
+            elif sound.format in ("AIFF", "CAF") and present_bytes > 0:  # Their codecs obey a second length.
+                self.present_share *= max(0, declared_bytes) / present_bytes
+        elif declared_bytes > 0 and 0 < self._known_count <= present_bytes:
+            self._declared_count = declared_bytes // (present_bytes // self._known_count)
 
     def _check_length(self, frame_count: int) -> None:
         if (sample_count := frame_count * self.channel_count) > MAX_SAMPLE_COUNT:
@@ -91,25 +109,37 @@ class Decoder:
             return channels[: self._sound.buffer_read_into(channels.data, "float32")]
         except soundfile.LibsndfileError as error:
             # The FLAC decoder reports a tag after the last frame as an error.
-            if 0 < self._layout.declared_frame_count == self._sound.tell():
-                return channels[: self._layout.declared_frame_count - start]
+            if 0 < self._declared_count == self._sound.tell():
+                return channels[: self._declared_count - start]
             raise ClipError(f"is truncated or damaged: {error.error_string}") from error
 
-    def iterate_chunks(self, chunk_frame_count: int) -> Iterator[Floats]:
-        """Yield float32[at most chunk_frame_count, channel_count], with full scale 1."""
-        start, declared_count = 0, self._layout.declared_frame_count
+    def _iterate_all_frames(self, chunk_frame_count: int) -> Iterator[Floats]:
+        start = 0
         while count := min(chunk_frame_count, (self._known_count or _UNKNOWN_FRAME_COUNT) - start):
-            channels, end = self._read_frames(start, count), declared_count - start
-            if self._known_count and 0 < end < len(channels) and not _is_continuation(channels, end):
-                channels = channels[:end]
+            channels = self._read_frames(start, count)
             start += len(channels)
             self._check_length(start)
             if len(channels):
                 yield channels
             if len(channels) < count:
                 break
-        self.duration_s = start / self.sample_rate_hz
-        self.present_share *= min(1.0, start / (declared_count or self._known_count or 1))
+
+    def iterate_chunks(self, chunk_frame_count: int) -> Iterator[Floats]:
+        """Yield float32[at most chunk_frame_count, channel_count], with full scale 1."""
+        kept_count, skipped_count, is_ended = 0, 0, False
+        for channels in self._iterate_all_frames(chunk_frame_count):
+            end = self._declared_count - kept_count
+            if self._known_count and 0 < end < len(channels) and not _is_continuation(channels, end):
+                yield channels[:end]
+                kept_count, channels, is_ended = self._declared_count, channels[end:], True
+            if not is_ended:
+                kept_count += len(channels)
+                yield channels
+            elif not _is_filler(channels):
+                skipped_count += len(channels)
+        self.duration_s = kept_count / self.sample_rate_hz
+        expected_count = (self._declared_count or self._known_count or kept_count) + skipped_count
+        self.present_share *= min(kept_count / max(1, expected_count), self._get_decoded_share())
 
 
 @contextmanager
@@ -120,11 +150,14 @@ def open_decoder(path: Path) -> Iterator[Decoder]:
         if not stat.S_ISREG(status.st_mode):
             raise ClipError("is not a regular file")
         with path.open("rb", buffering=0) as file:
-            layout = read_layout(file.fileno(), status.st_size)
+            content = FileContent(file.fileno(), status.st_size)
+            layout = read_layout(content)
             # libsndfile closes the descriptor that it receives, also when opening fails.
-            source = PatchedFile(file, layout) if layout and layout.patch else os.dup(file.fileno())
+            source = PatchedFile(file, layout) if layout.patch or layout.hides_size else os.dup(file.fileno())
             with _SequentialSoundFile(source, "r") as sound:
-                yield Decoder(sound, layout)
+                yield Decoder(
+                    sound, layout, lambda: compute_decoded_share(content, file.tell(), sound.format == "MP3")
+                )
     except soundfile.LibsndfileError as error:
         raise ClipError(f"is not a readable WAV or FLAC file: {error.error_string}") from error
     except FileNotFoundError as error:

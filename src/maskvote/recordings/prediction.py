@@ -13,7 +13,7 @@ from maskvote.recordings.audio import map_clip_batches
 from maskvote.recordings.manifests import LABEL_NAMES, Manifest
 
 _EXPLANATIONS = {
-    Cause.INCOMPLETE: "the file is truncated, or most of its audio is silence or dropouts",
+    Cause.INCOMPLETE: "part of the file is missing or undecodable, or most of it is silence or dropouts",
     Cause.SATURATED: "the samples are clipped; check the recorder's gain",
     Cause.BANDWIDTH: "their highest band is weak, as with a sample rate below the model's {rate_hz:.0f} Hz",
     Cause.LEVEL: "they are far louder or quieter than the trusted clips; check the gain and the sample scale",
