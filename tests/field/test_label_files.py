@@ -55,7 +55,7 @@ def test_times_zones_and_single_instants(tmp_path):
         "2031-07-01 12:30:00 to 2031-07-01 22:00:00",
         "2031-01-01 01:00:00 to 2031-01-01 01:00:01",
     ]
-    assert read_ranges(tmp_path, ("47909.5", "47910")) == ["2031-03-02 12:00:00 to 2031-03-03 00:00:00"]
+    assert read_ranges(tmp_path, ("47909.5", "47910.25")) == ["2031-03-02 12:00:00 to 2031-03-03 06:00:00"]
     assert read_ranges(tmp_path, ("03/04/2031",) * 2, order=DateOrder.MONTH_FIRST)[0].startswith("2031-03-04")
 
 
@@ -67,6 +67,14 @@ def test_times_zones_and_single_instants(tmp_path):
             [("14/03/2031", "15/03/2031"), ("03/01/2031", "03/15/2031")],
             "line 3: column 'end'.* are day-first",
         ),
+        ([("47909.5", "47910")], "write 2031-03-03 to include it, or 2031-03-02 to exclude it"),
+        (
+            [("2031-03-02 00:00", "2031-03-04 00:00"), ("47909.5",) * 2],
+            "line 2: .* that whole day or its start",
+        ),
+        ([("27-01-05", "27-01-06")], "the year may be first or last"),
+        ([("27/01/05", "27/01/06"), ("14/03/2031",) * 2], "the year may be first or last"),
+        ([("20.02.2031", "3/2/2031 2:30 PM")], "day and month are ambiguous"),
         ([("2031-02-30", "2031-03-14")], "day is out of range"),
         ([("2031-03-14", "2031-03-13")], "is before the start"),
         ([("2031-03-02 14:00 CET", "2031-03-14")], "in place of '14:00 cet'"),
@@ -122,3 +130,34 @@ def test_invalid_time_is_refused_after_a_valid_one_of_the_same_hour(tmp_path, in
     ranges = [(f"2031-03-02 {start}", "2031-03-03") for start in ("14:30:10", invalid_time)]
     with pytest.raises(InputError, match=f"line 3: column 'start': value '2031-03-02 {invalid_time}'"):
         read_ranges(tmp_path, *ranges)
+
+
+ROWS = [
+    ("47909", "47909"),
+    ("47909", "47911"),
+    ("47900", "47901.25"),
+    ("2031-03-03", "2031-03-09 06:00"),
+    ("2031-03-03", "2031-03-09 00:00"),
+    ("2031-03-02 00:00:00", "2031-03-02 00:00:00"),
+    ("2031-03-02 00:00:00", "2031-03-04 00:00:00"),
+    ("02.03.2031", "04.03.2031"),
+    ("3/20/2031", "3/21/2031 2:30 PM"),
+    ("20-03-2031", "21-03-2031"),
+]
+
+
+@pytest.mark.parametrize("row", ROWS)
+def test_a_row_means_the_same_beside_any_other_or_is_refused(tmp_path, row):
+    expected = read_ranges(tmp_path, row)
+    for other_row in ROWS:
+        try:
+            assert read_ranges(tmp_path, other_row, row)[1:] == expected
+        except InputError as error:
+            assert ROWS[6] in (row, other_row) and "that whole day or its start" in str(error)
+
+
+def test_month_first_option_does_not_swap_dotted_dates_of_a_mixed_file(tmp_path):
+    dotted, order = ("02.03.2031", "02.04.2031"), DateOrder.MONTH_FIRST
+    assert read_ranges(tmp_path, dotted, order=order)[0].startswith("2031-02-03")
+    with pytest.raises(InputError, match="may not apply to dates with dots"):
+        read_ranges(tmp_path, dotted, ("3/2/2031",) * 2, order=order)

@@ -30,6 +30,14 @@ def read_bytes(directory, content, required=("sensor_id", "district_id"), **opti
         '"Fleet, 2026\r\n,\r\n\r\nsensor_id,district_id\r\n\r\ns1,Åby\r\n,\r\n  \r\ns 2,d2\r\n,,,\r\n',
         'note,district_id,sensor_id,\n"a, b\nc", "Åby",s1,\n,d2,s 2\n',
         "sensor_id,district_id\ns1,Åby,,\nsensor_id,district_id\ns 2,d2\n",
+        '\ufeffsensor_id,district_id\r\ns1,Åby\r\n\ufeff"sensor_id","district_id"\r\ns 2,d2\r\n',
+        "sensor_id,district_id\ns1,Åby\nSensor ID,District ID,Note\ns 2,d2,x\n",
+        "Exported,1 May\nsensor_id,district_id\ns1,Åby\nExported,2 May\nsensor_id,district_id\ns 2,d2\n",
+        "s1\nsensor_id,district_id\ns1,Åby\nsensor_id,district_id\ns 2,d2\n",
+        "sensor_id,district_id\n---------,-----------\ns1,Åby\ns 2,d2\n",
+        'sensor_id,district_id,note\ns1,Åby,"Main St 4, Harbor\nDug, clamped, tested"\ns 2,d2,\n',
+        'sensor_id,"depth\n(m)",district_id\ns1,2,Åby\ns 2,3,d2\n',
+        'sensor_id,district_id,"depth\n(m, at most)"\ns1,Åby,2\ns 2,d2,3\n',
     ],
 )
 def test_variants_equal_the_clean_file(tmp_path, content):
@@ -48,6 +56,11 @@ def test_variants_equal_the_clean_file(tmp_path, content):
         ('sensor_id,district_id,note\ns1,d1,"open\ns2,d2,x\n', "line 2: .*quote"),
         ('sensor_id,district_id,note,x\ns1,d1,"open,\ns2,d2,x,\n', "line 2: .*quote"),
         ('sensor_id,district_id,note,x\ns1,d1,"open,\ns2,d2,"b",\ns3,d3,,\n', "line 2: .*quote"),
+        ('sensor_id,district_id,note\ns1,d1,"6 inch\ns2,d2\n', "line 2: .*quote"),
+        ('sensor_id,district_id,note\ns1,d1,"main\ns2,d2,6"\n', "line 2: .*whole rows"),
+        ('note,sensor_id,district_id\n"main,s1,d1\n6",s2,d2\n', "line 2: .*whole rows"),
+        ("s1,d1\nsensor_id,district_id\nt2,d2\n", "line 1 resembles a row"),
+        ("sensor_id,district_id\ns1,d1\ndistrict_id,sensor_id\nd2,s2\n", "line 3: this header has other"),
         ("sensor_id,district_id\ns1,Åby\n".encode("cp1252"), "line 2: byte 0xc5 is not valid UTF-8"),
     ],
 )
@@ -82,7 +95,7 @@ def test_identifiers_merge_spellings_but_keep_leading_zeros(tmp_path):
         table.require_unique("id", names)
 
 
-@pytest.mark.parametrize("value", ["1.23E+11", "a\x1b[2J", "x" * 201])
+@pytest.mark.parametrize("value", ["1.23E+11", "a\x1b[2J", "x" * 201, "NULL", "#N/A", "Total"])
 def test_damaged_identifiers_are_refused(tmp_path, value):
     with pytest.raises(InputError, match="line 2: column 'id'"):
         read_bytes(tmp_path, f"id\n{value}\n", ["id"]).parse_identifiers("id")
@@ -143,3 +156,20 @@ def test_an_id_has_the_same_spelling_in_a_file_and_as_an_argument(tmp_path):
     cells = ["7.0", "1E10", "A\u030a  1", "x\u00a0y", "8900000000123450000", "8900000000123450001"]
     expected = ["7", "1E10", "\u00c5 1", "x y", *cells[-2:]]
     assert parse_sensor_ids(tmp_path, cells) == list(map(normalize_identifier, cells)) == expected
+
+
+@settings(derandomize=True, deadline=None, max_examples=200)
+@given(st.data())
+def test_joined_exports_give_all_their_rows(tmp_path_factory, data):
+    separator, content, expected = data.draw(st.sampled_from(",;\t")), "", []
+    for _ in range(2):
+        output = io.StringIO()
+        quoting = data.draw(st.sampled_from([csv.QUOTE_MINIMAL, csv.QUOTE_ALL]))
+        writer = csv.writer(output, delimiter=separator, quoting=quoting)
+        spell = data.draw(st.sampled_from([str, str.upper, lambda name: name.replace("_", " ").title()]))
+        writer.writerow(map(spell, ["sensor_id", "district_id", "note"]))
+        for note in data.draw(st.lists(st.text('ab ,;"\n'), min_size=1, max_size=3)):
+            expected.append(f"s{len(expected)}")
+            writer.writerow([expected[-1], "north", note])
+        content += data.draw(st.sampled_from(["", "\ufeff"])) + output.getvalue()
+    assert read_bytes(tmp_path_factory.getbasetemp(), content).columns["sensor_id"] == expected

@@ -10,7 +10,7 @@ from maskvote.cloud.district_names import find_respelled_district
 from maskvote.errors import InputError
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name, get_gateway_name
 from maskvote.provisioning.addresses import NodeAddresses, find_address_problem
-from maskvote.recordings.tables import Table, read_table, sort_naturally, unescape_cells
+from maskvote.recordings.tables import Table, read_table, sort_naturally
 
 GATEWAY_COLUMNS = ("primary_gateway", "standby_gateway")
 BIND_COLUMNS = ("bind_address", "client_bind_address", "metrics_bind_address")
@@ -77,7 +77,7 @@ def _read_gateway_column(table: Table, column: str, districts: list[str]) -> dic
 
 
 def read_sensor_names(path: Path) -> list[str]:
-    return unescape_cells(read_table(path, ("sensor_id",)).parse_identifiers("sensor_id"))
+    return read_table(path, ("sensor_id",)).parse_identifiers("sensor_id")
 
 
 def read_nodes_file(path: Path, gateway_count: int) -> tuple[list[NodeAddresses], list[NodeAddresses]]:

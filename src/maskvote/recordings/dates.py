@@ -14,6 +14,8 @@ class DateOrder(StrEnum):
     MONTH_FIRST = "month-first"
 
 
+_Orders = dict[tuple[str, int], DateOrder]  # by the separator and the number of the year's digits
+
 _MONTH_NAMES = "january february march april may june july august september october november december"
 _MONTHS = {name[:size]: number for number, name in enumerate(_MONTH_NAMES.split(), 1) for size in (3, 4, 9)}
 _WEEKDAY = re.compile(r"^(mon|tue|wed|thu|fri|sat|sun)[a-z]*\.?,? ")
@@ -39,14 +41,15 @@ MAX_DATE_LENGTH = 64
 def parse_dates(table: Table, columns: Sequence[str], order: DateOrder | None) -> list[list[date]]:
     """Return each column's dates. A cell with a time gives a datetime, naive unless it states its offset.
 
-    Without `order`, any day above 12 settles whether 03/04/2031 starts with the day; dates with dots do.
+    Without `order`, any day above 12 with the same separator settles whether 03/04/2031 starts with the day.
+    Dates with dots do.
     """
     prefixes = dict.fromkeys(cell.partition(":")[0] for column in columns for cell in table.columns[column])
-    order = order or _infer_order(map(_normalize_cell, prefixes))
-    return [_parse_column(table, column, order) for column in columns]
+    orders = _infer_orders(map(_normalize_cell, prefixes), order)
+    return [_parse_column(table, column, orders) for column in columns]
 
 
-def _parse_column(table: Table, column: str, order: DateOrder | None) -> list[date]:
+def _parse_column(table: Table, column: str, orders: _Orders) -> list[date]:
     """Cells that differ only in their minutes and seconds share one call of the slow parser."""
     values: list[date] = []
     whole_hours: dict[str, date] = {}
@@ -54,7 +57,7 @@ def _parse_column(table: Table, column: str, order: DateOrder | None) -> list[da
         key, elapsed = _split_minutes(cell)
         if key not in whole_hours:
             try:
-                value = _parse_date(_normalize_cell(cell), order)
+                value = _parse_date(_normalize_cell(cell), orders)
                 if not MIN_YEAR <= value.year <= MAX_YEAR or len(cell) > MAX_DATE_LENGTH:
                     raise ValueError(f"expected a date in the years {MIN_YEAR} to {MAX_YEAR}")
             except ValueError as error:
@@ -87,19 +90,38 @@ def _normalize_cell(cell: str) -> str:
     return _WEEKDAY.sub("", " ".join(cell[: MAX_DATE_LENGTH + 1].lower().split()))
 
 
-def _infer_order(texts: Iterable[str]) -> DateOrder | None:
-    for match in filter(None, map(_YEAR_LAST.match, texts)):
-        if (int(match[1]) > 12) != (int(match[3]) > 12):
-            return DateOrder.DAY_FIRST if int(match[1]) > 12 else DateOrder.MONTH_FIRST
-    return None
+def _get_form(match: re.Match[str]) -> tuple[str, int]:
+    return match[2][0], len(match[4])
 
 
-def _parse_date(text: str, order: DateOrder | None) -> date:
+def _can_start_with_year(match: re.Match[str]) -> bool:
+    """Whether the date is valid as YY-MM-DD too, as 27-01-05 is."""
+    return len(match[1]) == len(match[4]) == 2 and 1 <= int(match[3]) <= 12 and 1 <= int(match[4]) <= 31
+
+
+def _infer_orders(texts: Iterable[str], order: DateOrder | None) -> _Orders:
+    """A date is evidence only for those of its own form, since another system may have written the others."""
+    matches = list(filter(None, map(_YEAR_LAST.match, texts)))
+    forms = set(map(_get_form, matches))
+    has_only_dots = all(separator == "." for separator, _ in forms)
+    orders = {form: order for form in forms if order and (form[0] != "." or has_only_dots)}
+    for match in matches:
+        is_day_first, is_month_first = int(match[1]) > 12, int(match[3]) > 12
+        if match[2][0] == "." and order is not DateOrder.MONTH_FIRST:
+            orders[_get_form(match)] = DateOrder.DAY_FIRST
+        elif is_day_first != is_month_first and not _can_start_with_year(match):
+            orders.setdefault(
+                _get_form(match), DateOrder.DAY_FIRST if is_day_first else DateOrder.MONTH_FIRST
+            )
+    return orders
+
+
+def _parse_date(text: str, orders: _Orders) -> date:
     if match := _UNIX_TIME.fullmatch(text):
         return datetime.fromtimestamp(int(match[1]), UTC)
     if SERIAL_DAY.fullmatch(text):
         return _SERIAL_ORIGIN + timedelta(seconds=round(86400 * float(text.replace(",", "."))))
-    day, rest = _parse_day(text, order)
+    day, rest = _parse_day(text, orders)
     if not rest:
         return day
     if not (match := _TIME.fullmatch(rest)):
@@ -112,19 +134,24 @@ def _parse_date(text: str, order: DateOrder | None) -> date:
     return datetime(day.year, day.month, day.day, hours, int(minute), int(second or 0), tzinfo=zone)
 
 
-def _parse_day(text: str, order: DateOrder | None) -> tuple[date, str]:
+def _parse_day(text: str, orders: _Orders) -> tuple[date, str]:
     """Return the date that `text` starts with, and the rest."""
     if match := _YEAR_FIRST.match(text):
         year, _, month, day = match.groups()[:4] if match[1] else match.groups()[4:]
     elif match := _YEAR_LAST.match(text):
-        day, separator, month, year = match.groups()
-        if order is None and not separator.startswith(".") and int(day) != int(month):
+        (day, separator, month, year), order = match.groups(), orders.get(_get_form(match))
+        if order is None and separator[0] == "." and int(day) != int(month):
+            raise ValueError("--date-order month-first may not apply to dates with dots; write YYYY-MM-DD")
+        if order is None and _can_start_with_year(match) and len({day, month, year}) > 1:
+            raise ValueError("the year may be first or last; write it with four digits, or pass --date-order")
+        if order is None and int(day) != int(month):
             raise ValueError("day and month are ambiguous; pass --date-order day-first or month-first")
         if order is DateOrder.MONTH_FIRST:
             day, month = month, day
         if int(month) > 12:
             raise ValueError(
-                f"the file's dates are {order or DateOrder.DAY_FIRST}, and there is no month {month}"
+                f"the file's dates of this form are {order or DateOrder.DAY_FIRST}, and there is no month "
+                f"{month}; check the date, or --date-order"
             )
     elif (match := _NAMED_MONTH[0].match(text) or _NAMED_MONTH[1].match(text)) and match["month"] in _MONTHS:
         year, month, day = match["year"], _MONTHS[match["month"]], match["day"]

@@ -5,8 +5,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from maskvote.protocol.field_messages import LabelValue
-from maskvote.recordings.dates import DateOrder, parse_dates
-from maskvote.recordings.tables import read_table, unescape_cells
+from maskvote.recordings.dates import SERIAL_DAY, DateOrder, parse_dates
+from maskvote.recordings.tables import Table, read_table
 
 LABEL_CHOICES = {value.name.lower(): value for value in reversed(LabelValue)}
 _EPOCH, _SECOND, _DAY = datetime(1970, 1, 1), timedelta(seconds=1), timedelta(days=1)
@@ -30,18 +30,18 @@ def read_label_file(
         raise table.create_error(
             max_row_count, "sensor_id", f"is past the limit of {max_row_count:,} rows; split the file"
         )
-    sensors = unescape_cells(table.parse_identifiers("sensor_id"))
+    sensors = table.parse_identifiers("sensor_id")
     values = table.parse_choices("label", LABEL_CHOICES)
     starts, ends = parse_dates(table, ["start", "end"], order)
-    # Databases and data frames export dates with the time 00:00:00.
-    has_only_dates = all(
-        value.time() == time.min
+    has_times = any(
+        isinstance(value, datetime) and not _is_midnight(value) and value.tzinfo is None
         for value in (*starts, *ends)
-        if isinstance(value, datetime) and value.tzinfo is None
     )
     result = LabelFile(sensors, [], [], values)
     for row_index, (start, end) in enumerate(zip(starts, ends, strict=True)):
-        is_date = not isinstance(end, datetime) or (has_only_dates and end.tzinfo is None)
+        is_date = not isinstance(end, datetime) or (
+            _is_midnight(end) and _is_end_date(table, row_index, start, end, has_times)
+        )
         start_s, end_s = _convert_time(start, zone), _convert_time(end + _DAY if is_date else end, zone)
         if end_s <= start_s:
             if _convert_time(end, zone) != start_s:
@@ -51,6 +51,34 @@ def read_label_file(
         result.starts_s.append(start_s)
         result.ends_s.append(end_s)
     return result
+
+
+def _is_midnight(value: date) -> bool:
+    return isinstance(value, datetime) and value.tzinfo is None and value.time() == time.min
+
+
+def _is_end_date(table: Table, row_index: int, start: date, end: datetime, has_times: bool) -> bool:
+    """Whether an end at midnight stands for its whole day, as in exports of a date column.
+
+    The row alone decides. The other rows (`has_times`) can only cause a refusal.
+    """
+    is_day_number = SERIAL_DAY.fullmatch(table.columns["end"][row_index]) is not None
+    if start in (end, end.date()):
+        return True
+    if is_day_number:  # A spreadsheet has one number for a date and for its midnight.
+        is_date, is_ambiguous = True, isinstance(start, datetime) and not _is_midnight(start)
+    else:
+        is_date = _is_midnight(start)
+        is_ambiguous = is_date and has_times
+    if is_ambiguous:
+        last_day = end.date() - _DAY
+        raise table.create_error(
+            row_index,
+            "end",
+            f"can mean that whole day or its start; write {end.date()} to include it, "
+            f"or {last_day} to exclude it",
+        )
+    return is_date
 
 
 def _convert_time(value: date, zone: tzinfo) -> int:

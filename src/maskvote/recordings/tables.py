@@ -5,12 +5,16 @@ import io
 import re
 import unicodedata
 from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import islice
 from pathlib import Path
-from typing import TextIO, TypeVar
+from typing import TYPE_CHECKING, TextIO, TypeVar
 
 from maskvote.errors import InputError
+
+if TYPE_CHECKING:
+    from _csv import Reader
 
 MAX_FILE_SIZE_BYTES = 256 << 20
 MAX_ROW_COUNT = 4_000_000
@@ -30,6 +34,9 @@ _SCIENTIFIC_NUMBER = re.compile(r"-?\d([.,]\d+e\+?|e\+)\d+", re.IGNORECASE)
 _INTEGER_AS_FLOAT = re.compile(r"\d+\.0")
 _EXACT_DIGIT_COUNT = 15  # of a float64; a spreadsheet writes zeros in place of further digits
 _IMPLAUSIBLE_ZERO_COUNT = 6
+# What databases, data frames and spreadsheets write in a column of IDs.
+_MISSING_VALUES = {"null", "\\n", "nan", "<na>", "n/a", "#n/a", "#ref!", "#value!", "#name?"}
+_SUMMARY_TITLES = {"total", "totals", "subtotal", "grand total", "sum"}
 _DIGIT_RUN = re.compile(r"([0-9]+)")
 
 T = TypeVar("T")
@@ -101,11 +108,15 @@ class Table:
         first_spellings: dict[str, str] = {}
         parsed = {}
         for cell in dict.fromkeys(cells):
-            name, problem = normalize_identifier(cell), None
+            name, problem = normalize_identifier(_unescape_formula(cell)), None
             if len(name) > MAX_IDENTIFIER_LENGTH:
                 problem = f"has {len(name)} characters, expected at most {MAX_IDENTIFIER_LENGTH}"
             elif not name.isprintable() and _CONTROL_CHARACTER.search(name):
                 problem = "contains a control character"
+            elif name.casefold() in _MISSING_VALUES:
+                problem = "stands for a missing value; write the ID, or leave an optional cell empty"
+            elif name.casefold().rstrip(":") in _SUMMARY_TITLES:
+                problem = "starts a summary row; delete that row"
             if problem:
                 raise self.create_error(cells.index(cell), column, problem)
             parsed[cell] = first_spellings.setdefault(name.casefold(), name)
@@ -126,6 +137,7 @@ class Table:
 
 
 def _read_text(path: Path) -> str:
+    """Return the text, with "\\n" for every line ending."""
     try:
         with path.open("rb") as file:
             data = file.read(MAX_FILE_SIZE_BYTES + 1)
@@ -134,7 +146,8 @@ def _read_text(path: Path) -> str:
     if len(data) > MAX_FILE_SIZE_BYTES:
         raise InputError(f"{path}: the file exceeds the limit of {MAX_FILE_SIZE_BYTES} bytes")
     try:
-        return data.decode("utf-8-sig")
+        # Each of several joined files may start with a byte order mark.
+        return io.StringIO(data.decode("utf-8-sig"), newline=None).read().replace("\n\ufeff", "\n")
     except UnicodeDecodeError as error:
         line_number = error.object.count(b"\n", 0, error.start) + 1
         raise InputError(
@@ -143,39 +156,73 @@ def _read_text(path: Path) -> str:
         ) from error
 
 
-def _parse_rows(path: Path, text: str, separator: str, width: int) -> Iterator[tuple[int, list[str]]]:
-    """Yield (number of the row's first line, cells) for a table of `width` columns."""
-    reader = csv.reader(io.StringIO(text, newline=None), delimiter=separator, skipinitialspace=True)
-    line_number = 1
+def _create_reader(lines: Iterable[str], separator: str, is_strict: bool = False) -> "Reader":
+    return csv.reader(lines, delimiter=separator, skipinitialspace=True, strict=is_strict)
+
+
+def _get_row_pattern(cells: Sequence[str], required_indexes: Sequence[int]) -> tuple[bool, ...]:
+    """Return whether each required cell has a digit, or () if one is empty. Rows of a table mostly agree."""
+    if len(cells) <= max(required_indexes) or not all(cells[index].strip() for index in required_indexes):
+        return ()
+    return tuple(bool(_DIGIT_RUN.search(cells[index])) for index in required_indexes)
+
+
+def _check_multiline_record(
+    text: str, separator: str, cells: list[str], required_indexes: Sequence[int]
+) -> None:
+    """Raise csv.Error if a stray quote has joined rows into the record `text`, whose cells are `cells`.
+
+    Two stray quotes are valid CSV. The joined lines then have the same row pattern.
+    """
+    next(_create_reader(io.StringIO(text), separator, is_strict=True))
+    last_index = max(*required_indexes, next(index for index, cell in enumerate(cells) if "\n" in cell))
+    rows = (line.split(separator) for line in text.split("\n"))
+    patterns = [_get_row_pattern(row, required_indexes) for row in rows if len(row) > last_index]
+    patterns = list(filter(None, patterns))
+    if len(patterns) > 1 and patterns[0] in patterns[1:]:
+        raise csv.Error(f"a quoted cell contains whole rows: {_quote_value(text)}")
+
+
+def _parse_rows(
+    path: Path, text: str, separator: str, required_indexes: Sequence[int]
+) -> Iterator[tuple[int, list[str]]]:
+    """Yield (number of the row's first line, cells)."""
+    stream = io.StringIO(text)
+    reader, line_number, offset = _create_reader(stream, separator), 1, 0
     try:
         for cells in reader:
+            end = stream.tell()
             if reader.line_num > line_number:
-                # A cell may span lines, but one that holds a whole row's separators has consumed rows.
-                for cell in cells:
-                    if "\n" in cell and cell.count(separator) >= max(1, width - 1):
-                        raise csv.Error(f"cell {_quote_value(cell)} contains whole rows")
+                _check_multiline_record(text[offset:end], separator, cells, required_indexes)
             yield line_number, cells
-            line_number = reader.line_num + 1
+            line_number, offset = reader.line_num + 1, end
     except csv.Error as error:
         raise InputError(f"{path}: line {line_number}: {error}; check for an unclosed quote") from error
 
 
-def _find_header(path: Path, text: str, required: Sequence[str]) -> tuple[str, int, list[str]]:
-    """Return (separator, line number, cells) of the first line that names every required column."""
-    lines = list(islice(io.StringIO(text[:_HEADER_SEARCH_LENGTH], newline=None), MAX_HEADER_LINE))
+def _parse_header(lines: Sequence[str], separator: str) -> tuple[list[str], int]:
+    """Return the cells of the record that starts `lines`, and its line count. A title may span lines."""
+    with suppress(csv.Error):
+        reader = _create_reader(lines, separator, is_strict=True)
+        cells = next(reader)
+        if not any("\n" in cell and cell.count(separator) >= len(cells) - 1 for cell in cells):
+            return cells, reader.line_num
+    return next(_create_reader([lines[0][: csv.field_size_limit()]], separator)), 1
+
+
+def _find_header(path: Path, lines: Sequence[str], required: Sequence[str]) -> tuple[str, range, list[str]]:
+    """Return (separator, line indexes, cells) of the first record that names every required column."""
     closest: tuple[int, str, list[str]] | None = None
-    for line_number, line in enumerate(lines, 1):
+    for line_index, line in enumerate(lines[:MAX_HEADER_LINE]):
         candidates = []
         for separator in _SEPARATORS:
-            cells = next(
-                csv.reader([line[: csv.field_size_limit()]], delimiter=separator, skipinitialspace=True)
-            )
+            cells, line_count = _parse_header(lines[line_index:], separator)
             names = set(map(_normalize_name, cells))
             missing = [column for column in required if _normalize_name(column) not in names]
             if not missing:
-                candidates.append((separator, line_number, cells))
+                candidates.append((separator, range(line_index, line_index + line_count), cells))
             elif line.strip() and (closest is None or len(missing) < len(closest[2])):
-                closest = line_number, line.strip(), missing
+                closest = line_index + 1, line.strip(), missing
         if candidates:
             return max(candidates, key=lambda candidate: len(candidate[2]))
     expected = f"expected a header with the columns {', '.join(required)}"
@@ -210,17 +257,39 @@ def read_table(
     other columns are ignored. An `optional` column that the header lacks is absent from the result.
     """
     text = _read_text(path)
-    separator, header_line, header = _find_header(path, text, required)
-    indexes = _locate_columns(path, header_line, header, [*required, *optional])
-    body = io.StringIO(text[:_HEADER_SEARCH_LENGTH], newline="")
-    body_offset = sum(map(len, islice(body, header_line)))
+    lines = list(islice(io.StringIO(text[:_HEADER_SEARCH_LENGTH]), 2 * MAX_HEADER_LINE))
+    separator, header_lines, header = _find_header(path, lines, required)
+    header_line, column_names = header_lines.start + 1, [*required, *optional]
+    indexes = _locate_columns(path, header_line, header, column_names)
     # Empty lines replace the preamble, so that a quote in a title cannot affect the rows.
-    rows = _parse_rows(path, "\n" * header_line + text[body_offset:], separator, len(header))
+    body = "\n" * header_lines.stop + text[sum(map(len, lines[: header_lines.stop])) :]
+    required_indexes = [indexes[name] for name in required]
+    rows = _parse_rows(path, body, separator, required_indexes)
 
     table = Table(path, {name: [] for name in indexes}, [])
     appenders = [(index, table.columns[name].append) for name, index in indexes.items()]
     key_index, width = indexes[required[0]], len(header)
+    titles = [_parse_header([line], separator)[0] for line in lines[: header_lines.start]]
+    title_keys = [cells[key_index].strip() for cells in titles if _get_row_pattern(cells, required_indexes)]
+    # Only a row with such a cell can be a header, and the search is faster than normalizing every cell.
+    key_name = re.compile(r"[\s_-]*".join(map(re.escape, _normalize_name(required[0]))), re.IGNORECASE)
     for line_number, cells in rows:
+        content = "".join(cells)
+        if key_name.search(content) and set(map(_normalize_name, required)) <= set(
+            map(_normalize_name, cells)
+        ):
+            if _locate_columns(path, line_number, cells, column_names) != indexes:
+                raise InputError(
+                    f"{path}: line {line_number}: this header has other columns than that of line "
+                    f"{header_line}; give the joined files the same columns, in the same order"
+                )
+            if title_keys and table.columns[required[0]][-len(title_keys) :] == title_keys:
+                for values in (table.line_numbers, *table.columns.values()):  # the joined file's title
+                    del values[-len(title_keys) :]  # type: ignore[attr-defined]
+            width = len(cells)
+            continue
+        if not content.strip().strip("-= "):  # an empty row, or the rule below a database tool's header
+            continue
         if len(cells) != width:
             if extra := "".join(cells[width:]).strip():
                 raise InputError(
@@ -228,8 +297,13 @@ def read_table(
                     f"(extra text {_quote_value(extra)}); quote values that contain {separator!r}"
                 )
             cells = (cells + [""] * width)[:width]
-        if cells == header or not (cells[key_index].strip() or "".join(cells).strip()):
-            continue
+        if titles and not table.line_numbers and len(titles[-1]) == width > 1:
+            pattern = _get_row_pattern(cells, required_indexes)
+            if any(pattern) and pattern == _get_row_pattern(titles[-1], required_indexes):
+                raise InputError(
+                    f"{path}: line {header_line - 1} resembles a row, but is above the header, as after "
+                    "a sort; move the header to the first line, or delete the title"
+                )
         if len(table.line_numbers) == MAX_ROW_COUNT:
             raise InputError(f"{path}: line {line_number}: exceeds the limit of {MAX_ROW_COUNT} rows")
         table.line_numbers.append(line_number)
@@ -259,9 +333,9 @@ def _escape_formula(value: object) -> object:
     return f"'{value}" if is_formula else value
 
 
-def unescape_cells(cells: Iterable[str]) -> list[str]:
+def _unescape_formula(cell: str) -> str:
     """Remove the apostrophe that `write_table` puts before a string such as +4670."""
-    return [cell[1:] if cell.startswith(("'=", "'+", "'@", "'-")) else cell for cell in cells]
+    return cell[1:] if cell.startswith(("'=", "'+", "'@", "'-")) else cell
 
 
 def write_table(file: TextIO, header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:

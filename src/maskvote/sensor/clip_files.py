@@ -5,15 +5,24 @@ import re
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import suppress
-from datetime import UTC, datetime
+from datetime import UTC, datetime, tzinfo
 from pathlib import Path
 
 CLIP_SUFFIXES = (".wav", ".flac")
 
+# A lookahead, so that a serial number that resembles a date cannot consume the digits of the real one.
 _TIME_IN_NAME = re.compile(
-    r"(?<!\d)(20\d\d)([-_.]?)(\d\d)\2(\d\d)(?:[T_ -]?(\d\d)[-_:.]?(\d\d)(?:[-_:.]?(\d\d))?(Z)?)?(?!\d)",
-    re.ASCII,
+    r"""(?<!\d)(?=(?P<year>20\d\d)(?P<separator>[-_.]?)(?P<month>\d\d)(?P=separator)(?P<day>\d\d)
+    (?:(?:[T_.-]|_?\ |__)?(?P<hour>\d\d)[-_:.h]?(?P<minute>\d\d)
+        (?:[-_:.m]?(?P<second>\d\d)(?:[.,]\d+|(?:\d{3}){1,3})?)?
+        (?:(?P<utc>[_ ]?UTC|Z))?
+        # After a hyphen, other digits are more likely a counter or the end time.
+        (?:(?P<offset>\+(?:0\d|1[0-4])|(?(second)-(?:0[1-9]|1[0-2])(?=[-_:]?[034])|(?!)))
+            [-_:]?(?P<offset_minute>00|30|45)?)?
+    )?(?!\d))""",
+    re.ASCII | re.VERBOSE,
 )
+_YEAR_S = 365 * 86400
 
 
 def iterate_clip_files(root: Path, on_error: Callable[[str, OSError], None]) -> Iterator[tuple[str, str]]:
@@ -44,15 +53,25 @@ def iterate_clip_files(root: Path, on_error: Callable[[str, OSError], None]) -> 
 
 
 def get_clip_time_s(name: str, modification_time_s: int) -> int:
-    """A date in the file's name wins, since copying changes the other. It is local time, at noon by
-    default."""
-    if match := _TIME_IN_NAME.search(name.rpartition("/")[2]):
-        year, _, month, day, hour, minute, second, zone = match.groups()
+    """A date in the file's name wins, since copying changes the other. It is local time unless it has an
+    offset, and at noon by default."""
+    candidates = []
+    for match in _TIME_IN_NAME.finditer(name.rpartition("/")[2]):
         with suppress(ValueError):
-            time_of_day = int(hour or 12), int(minute or 0), int(second or 0)
-            time = datetime(int(year), int(month), int(day), *time_of_day, tzinfo=UTC if zone else None)
-            return int(time.timestamp())
-    return modification_time_s
+            time_s = _convert_time(match)
+            # A serial number has no time of day, or is years off. Of a start and an end, the first counts.
+            distance = abs(time_s - modification_time_s) // _YEAR_S
+            candidates.append((match["hour"] is None, distance, match.start(), time_s))
+    return min(candidates)[-1] if candidates else modification_time_s
+
+
+def _convert_time(match: re.Match[str]) -> int:
+    zone: tzinfo | None = UTC if match["utc"] else None
+    if offset := match["offset"]:
+        zone = datetime.strptime(offset + (match["offset_minute"] or "00"), "%z").tzinfo
+    year, month, day = map(int, match.group("year", "month", "day"))
+    hour, minute, second = int(match["hour"] or 12), int(match["minute"] or 0), int(match["second"] or 0)
+    return int(datetime(year, month, day, hour, minute, second, tzinfo=zone).timestamp())
 
 
 def _is_directory(entry: os.DirEntry[str]) -> bool:

@@ -1,0 +1,20 @@
+# Times in recorders' file names were misread
+
+## Found
+
+An independent test of the clients named clips with a serial number first, with milliseconds, and with a UTC offset. Each got a
+wrong time, so labels missed them without any message.
+
+## Cause
+
+Only the first match of the pattern was tried, and it knew neither fractions nor offsets.
+
+## Fix
+
+All matches, also overlapping ones, are candidates. A valid one with a time of day wins, then the one in the year of the
+modification time, then the first. Digits after a hyphen count as an offset only after seconds, and only if they are a plausible
+one, since counters and end times look the same.
+
+## Test
+
+`tests/sensor/test_clip_names.py`.
