@@ -3,8 +3,9 @@
 from collections import defaultdict
 from functools import partial
 
-from maskvote.cloud.commands import CommandRequest
+from maskvote.cloud.commands import CommandRequest, RecordRecovery, RevokeGateways
 from maskvote.cloud.commands_apply import build_command_change
+from maskvote.consensus.backup import decode_snapshot
 from maskvote.provisioning.cluster import FIRST_OPERATOR
 from maskvote.simulation.deterministic.cluster import SimulatedCluster
 from maskvote.simulation.deterministic.deployment import ANCHOR, create_deployment
@@ -31,20 +32,38 @@ class Cluster(SimulatedCluster):
     def state(self):
         return self.leader.state
 
-    def run_command(self, command, is_immediate=False):
+    def run_command(self, command, is_immediate=False, operator=FIRST_OPERATOR):
         """Return the entry's index, or raise the leader's refusal."""
         self._command_count += 1
         leader, results = self.leader, []
         request = CommandRequest(f"test-command-{self._command_count}", command, "", is_immediate)
         now_s = leader.host.schedule_clock.get_time_s()
-        build = partial(
-            build_command_change, anchor=ANCHOR, operator=FIRST_OPERATOR, request=request, now_s=now_s
-        )
+        build = partial(build_command_change, anchor=ANCHOR, operator=operator, request=request, now_s=now_s)
         leader.submit_change(build, results.append)
+        return self._wait_for_result(results)
+
+    def restore_after_disk_loss(self, backup, operator=FIRST_OPERATOR, lost_gateways=()):
+        """Wipe the cloud disks, and restore with an override of `lost_gateways`, which stay down."""
+        for cloud in self.clouds:
+            cloud.restore_disk({})
+        for index, machine in enumerate([*self.gateways, *self.clouds]):
+            if machine.node is None and (machine in self.clouds or index not in lost_gateways):
+                machine.boot()
+        self.scheduler.run_for(2)
+        self._command_count += 1
+        command = RevokeGateways(lost_gateways, True) if lost_gateways else RecordRecovery(0)
+        request, results = CommandRequest(f"test-command-{self._command_count}", command), []
+        self.clouds[0].node.recoverer.submit_request(operator, request, backup, 20, results.append)
+        return self._wait_for_result(results)
+
+    def _wait_for_result(self, results):
         self.wait_until(lambda: None if results else "no answer to the command", 60, interval_s=0.005)
         if isinstance(results[0], Exception):
             raise results[0]
         return results[0]
+
+    def take_backup(self):
+        return decode_snapshot(b"".join(self.leader.log.export_snapshot()))
 
     def list_rounds(self):
         return [record.round for record in self.log.records.values() if record.round]

@@ -5,6 +5,7 @@ import pytest
 
 from maskvote.cloud import commands, releaser
 from maskvote.cloud.api.status import build_status
+from maskvote.cloud.commands_restore import build_restore_command
 from maskvote.errors import InputError
 from maskvote.release.computation import compute_release
 from tests.cloud.cluster_harness import Cluster
@@ -128,7 +129,7 @@ def test_restore_deploys_the_backups_release_but_not_an_unapproved_one():
     cluster.run_command(commands.Configure(requires_approval=True))
     cluster.run_command(commands.Retrain())
     number = finish_schedule(cluster)
-    cluster.run_command(commands.Restore(number, *map(cluster.leader.log.get_part, ("learning", "trusted"))))
+    cluster.run_command(build_restore_command(number, cluster.take_backup()))
     assert cluster.state.release == msgspec.structs.replace(released, number=number + 1)
 
 

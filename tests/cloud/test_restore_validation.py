@@ -20,7 +20,8 @@ def state():
 
 
 def build_restore(state, learning):
-    command = commands.Restore(0, msgspec.msgpack.encode(learning), state.log.get_part("trusted"))
+    parts = map(state.log.get_part, ("trusted", "retired_shared_clips", "releases", "release_jobs"))
+    command = commands.Restore(0, msgspec.msgpack.encode(learning), *parts)
     request = commands.CommandRequest("command-1", command)
     return build_command_change(state, ANCHOR, FIRST_OPERATOR, request, now_s=0.0)
 

@@ -99,7 +99,7 @@ def list_commands(state):
     return [
         commands.RollBack(0),
         commands.Retrain(trusted),
-        commands.Restore(0, learning, trusted),
+        commands.Restore(0, learning, trusted, b"", *map(state.log.get_part, ("releases", "release_jobs"))),
         commands.EnrollSensors(["a", "b"], ["new", "district-0"], (district,)),
         commands.RevokeSensors(["sensor-0"]),
         commands.RotateSensorKeys(["sensor-1"]),

@@ -55,9 +55,11 @@ def run_restore_command(
     ] = False,
     authority: AuthorityOption = None,
 ) -> None:
-    """Publish a backup's training state as a new version. No version number is used twice."""
+    """Publish a backup's training state and release as a new version. No version number is used twice."""
     from maskvote.cloud.api.backup import BACKUP_FORMAT
-    from maskvote.cloud.commands import Restore
+    from maskvote.cloud.commands_restore import build_restore_command
+    from maskvote.cloud.release_state import Releases
+    from maskvote.consensus.backup import decode_snapshot
 
     data = BACKUP_FORMAT.read_file(file)
     backup = BACKUP_FORMAT.decode_body(data, file)
@@ -71,7 +73,15 @@ def run_restore_command(
         raise StalledError(f"{status.reason}\nIf all three cloud disks are lost, add --after-disk-loss.")
     if backup.cluster_id.hex() != (cluster_id := session.get_registry().cluster_id):
         raise InputError(f"{file}: the backup is of cluster {backup.cluster_id.hex()}, not {cluster_id}")
-    session.commit_command(Restore(backup.version, backup.learning, backup.trusted), origin)
+    command = build_restore_command(backup.version, decode_snapshot(backup.log))
+    session.commit_command(command, origin)
+    released_version = status.progress and status.progress.released_version
+    if released_version and msgspec.msgpack.decode(command.releases, type=Releases).deployed is None:
+        print(
+            f"The backup has no deployed release, so sensors keep release {released_version} until the next "
+            "one. `maskvote rollback VERSION` replaces it.",
+            file=sys.stderr,
+        )
 
 
 def select_recovery_credential(session: Session, authority: Path | None) -> None:

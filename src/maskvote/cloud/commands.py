@@ -79,11 +79,14 @@ class Configure(BaseCommand, frozen=True, tag="configure"):
 
 
 class Restore(BaseCommand, frozen=True, tag="restore"):
-    """Publish the training state of a backup as a new version. The fields are those of the backup."""
+    """Publish the training state of a backup as a new version. The bytes are parts of its log."""
 
-    version: int
+    version: Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
     learning: bytes
     trusted: bytes
+    retired_shared_clips: bytes = b""
+    releases: bytes = b"\x80"
+    release_jobs: bytes = b"\x90"
 
 
 class RecordRecovery(BaseCommand, frozen=True, tag="recovery"):

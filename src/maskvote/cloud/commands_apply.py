@@ -5,10 +5,10 @@ from collections.abc import Callable
 from typing import Any, NamedTuple, assert_never
 
 import msgspec
-import numpy as np
 
 from maskvote.aggregation.rounds import LearningState
 from maskvote.cloud import commands, commands_fleet, commands_nodes, commands_training
+from maskvote.cloud.commands_restore import restore_training
 from maskvote.cloud.field.label_import import import_labels
 from maskvote.cloud.field.tables import set_false_alarm_rate
 from maskvote.cloud.operators import OPERATIONS_PART, CloudRegistry, Operations, Operator
@@ -16,14 +16,12 @@ from maskvote.cloud.pair_keys import replace_gateway_keys
 from maskvote.cloud.state import Change, ClusterState, build_version_change
 from maskvote.cloud.trusted_clips import change_trusted_clips
 from maskvote.errors import InputError
-from maskvote.model.mask import LEVEL_COUNT
 from maskvote.protocol.entries import CommandRecord
 from maskvote.protocol.keys import TrustAnchor
 from maskvote.protocol.registry import ClusterParameters, Fleet, Topology
 
 MAX_AUDITED_NAMES = 10_000
 MAX_AUDITED_IMPORT_NAMES = 10  # An export may be imported hourly, and every command's record is permanent.
-MAX_RESTORED_STEP = 2**31
 
 Parts = dict[str, object]
 
@@ -155,7 +153,7 @@ def build_command_parts(state: ClusterState, anchor: TrustAnchor, command: comma
                 state, command.false_alarms_per_1000
             )
         case commands.Restore():
-            return _restore_training(state, command)
+            return restore_training(state, command)
         case commands.EnrollSensors():
             return commands_fleet.enroll_sensors(state, command)
         case commands.RevokeSensors() | commands.ReinstateSensors():
@@ -189,44 +187,6 @@ def _start_schedule(state: ClusterState, command: commands.Retrain) -> Parts:
     if command.trusted is not None:
         trusted, parts = change_trusted_clips(state, command.trusted, False, command.are_labels_confirmed)
     return parts | commands_training.start_schedule(state, trusted)
-
-
-def _restore_training(state: ClusterState, command: commands.Restore) -> Parts:
-    """The registry and the rule's state stay as they are, so a restore undoes no revocation."""
-    _, parts = change_trusted_clips(state, command.trusted, is_addition=False, are_labels_confirmed=True)
-    try:
-        restored = msgspec.msgpack.decode(command.learning, type=LearningState)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise InputError(f"learning is not a training state: {error}") from error
-    current = state.learning
-    _validate_restored_state(restored, current, state.parameters.settings.vote_bit_count)
-    learning = msgspec.structs.replace(restored, rule_state=current.rule_state)
-    return parts | commands_training.restore_version(state, learning, command.version)
-
-
-def _validate_restored_state(restored: LearningState, current: LearningState, vote_bit_count: int) -> None:
-    """A committed state that cannot be signed or trained would stop every cloud node, at each start."""
-    for name in ("optimizer", "publication"):
-        sizes, expected_sizes = (_list_array_sizes(getattr(state, name)) for state in (restored, current))
-        if sizes != expected_sizes:
-            raise InputError(f"learning.{name} has arrays of {sizes} bytes, expected {expected_sizes}")
-    publication, size_bytes = restored.publication, len(restored.optimizer.velocity)
-    if size_bytes not in (0, 2 * vote_bit_count):
-        raise InputError(
-            f"learning.optimizer.velocity has {size_bytes} bytes, expected 0 or {2 * vote_bit_count}"
-        )
-    for name, value, limit in (
-        ("optimizer.step", restored.optimizer.step, MAX_RESTORED_STEP),
-        ("publication.step", publication.step, MAX_RESTORED_STEP),
-        ("publication.levels", max(publication.levels), LEVEL_COUNT - 1),
-        ("publication.threshold", abs(publication.threshold), float(np.finfo(np.float16).max)),
-    ):
-        if not 0 <= value <= limit:
-            raise InputError(f"learning.{name} has the value {value}, expected 0 to {limit}")
-
-
-def _list_array_sizes(value: msgspec.Struct) -> list[int]:
-    return [len(field) for field in msgspec.structs.astuple(value) if isinstance(field, bytes)][:2]
 
 
 def _update_operators(

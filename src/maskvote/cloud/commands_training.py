@@ -6,12 +6,11 @@ from dataclasses import astuple
 
 import msgspec
 
-from maskvote.aggregation.round_state import LearningState
 from maskvote.aggregation.rounds import restart_schedule, roll_back_state
 from maskvote.cloud.commands import Configure
 from maskvote.cloud.operators import OPERATIONS_PART, Operations
 from maskvote.cloud.release_state import Candidate, ReleaseJob
-from maskvote.cloud.state import Change, ClusterState, build_version_change
+from maskvote.cloud.state import ClusterState
 from maskvote.cloud.version_archive import find_archived_version
 from maskvote.cloud.version_lookup import read_version_entry
 from maskvote.consensus.storage import DamagedEntryError
@@ -76,21 +75,6 @@ def release_again(state: ClusterState, release: Release, source: Publication, ve
     return {"releases": releases, "release_jobs": []}
 
 
-def build_recovery_change(state: ClusterState, now_s: float) -> Change:
-    """Publish a restored state above the lost entries, whose versions and releases the fleet may hold."""
-    parts = dict(build_version_change(state, state.learning, now_s).parts)
-    version = parts["version"]
-    assert isinstance(version, Version)
-    number, job, releases = version.number, state.release_job, state.releases
-    if job is not None and (job.is_forced or releases.deployed is None):
-        parts["release_jobs"] = [msgspec.structs.replace(job, version_number=number), *state.release_jobs[1:]]
-    elif releases.deployed is not None:
-        deployed = releases.deploy_candidate(releases.deployed.replace_number(number), state.log.next_index)
-        releases = msgspec.structs.replace(deployed, unapproved=releases.unapproved, note=releases.note)
-    parts["releases"] = msgspec.structs.replace(releases, min_number=number)
-    return Change(parts)
-
-
 def roll_back(state: ClusterState, version_number: int) -> Parts:
     """A version that had a release gets exactly that mask again. For any other, the worker computes one."""
     source, release = find_version(state, version_number).publication, find_release(state, version_number)
@@ -105,23 +89,6 @@ def roll_back(state: ClusterState, version_number: int) -> Parts:
         "release_jobs": [ReleaseJob(number, source, learning.optimizer, is_forced=True)],
         "releases": msgspec.structs.replace(state.releases, unapproved=None, note=""),
     }
-
-
-def restore_version(state: ClusterState, learning: LearningState, version_number: int) -> Parts:
-    """Publish a backup's `learning`, and deploy the release that was current at its `version_number`."""
-    number, deployed_numbers = state.version.number + 1, state.releases.entry_indexes
-    earlier = max((deployed for deployed in deployed_numbers if deployed < version_number), default=0)
-    release = _find_deployed_release(state, version_number) or _find_deployed_release(state, earlier)
-    if release is not None:
-        try:
-            source = find_version(state, release.number).publication
-        except InputError:  # The release was adopted from the gateways, after the loss of its version.
-            source = learning.publication
-        return {"learning": learning, **release_again(state, release, source, number)}
-    jobs = [job for job in state.release_jobs if job.is_forced]
-    if learning.is_finished:
-        jobs.append(ReleaseJob(number, learning.publication, learning.optimizer))
-    return {"learning": learning, "release_jobs": jobs}
 
 
 def configure_cluster(state: ClusterState, command: Configure) -> Parts:

@@ -9,11 +9,11 @@ import msgspec
 from maskvote.cloud import commands
 from maskvote.cloud.cohort_recovery import build_resumed_cohort_parts
 from maskvote.cloud.commands_apply import build_command_change, get_operations
-from maskvote.cloud.commands_training import build_recovery_change
+from maskvote.cloud.commands_restore import build_recovered_releases
 from maskvote.cloud.operators import Operator
 from maskvote.cloud.proposer import DoneCallback
 from maskvote.cloud.records import encode_change
-from maskvote.cloud.state import ClusterState
+from maskvote.cloud.state import ClusterState, build_version_change
 from maskvote.consensus.backup import VerifiedBackup
 from maskvote.consensus.recovery import EntryContent, Recovery
 from maskvote.errors import StalledError
@@ -22,6 +22,7 @@ from maskvote.protocol.config import CloudConfig
 from maskvote.protocol.entries import decode_record
 from maskvote.protocol.keys import Identity, KeySet, TrustAnchor, get_cloud_name, get_gateway_name
 from maskvote.protocol.registry import Topology
+from maskvote.protocol.versions import Version
 from maskvote.runtime.host import Callback, Host, Timer
 
 # A restore that lacks gateways leaves its backup in memory for this long, for an override of those gateways.
@@ -124,9 +125,13 @@ class Recoverer:
         if is_restore:
             topology, record = change.parts["topology"], change.command
             assert isinstance(topology, Topology) and record is not None
+            version_parts = build_version_change(state, state.learning, now_s).parts
+            version = version_parts["version"]
+            assert isinstance(version, Version)
             parts = {
                 **change.parts,
-                **build_recovery_change(state, now_s).parts,
+                **version_parts,
+                **build_recovered_releases(state, version.number),
                 **build_resumed_cohort_parts(state, self.cohort_positions),
                 "topology": self._adopt_key_set(topology, key_set),
             }

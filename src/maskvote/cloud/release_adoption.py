@@ -1,4 +1,4 @@
-"""After the restore of a backup without a release, the leader commits the one that the fleet still runs."""
+"""While a restored log has no release to serve, the leader commits the one that the fleet still runs."""
 
 from collections.abc import Iterable
 from functools import partial
@@ -17,10 +17,9 @@ from maskvote.runtime.host import Host
 
 
 def _is_release_lost(state: ClusterState, number: int) -> bool:
-    """Whether a restore discarded release `number`, and no other has replaced it or is about to."""
+    """Whether a restore discarded release `number`, and no other has replaced it."""
     deployed_number = state.release.number if state.release else 0
-    is_replaced = any(job.is_forced for job in state.release_jobs)
-    return deployed_number < number < state.releases.min_number and not is_replaced
+    return deployed_number < number < state.releases.min_number
 
 
 def _build_adoption(release: Release, state: ClusterState) -> Change:

@@ -43,7 +43,11 @@ def assign_roles(labels: Flags, was_shared: Flags, was_trusted: Flags) -> Flags:
         if not len(rows):
             raise InputError(f"no trusted clip has the label {name}; expected both labels")
         new_rows = rows[~(was_shared | was_trusted)[rows]]
-        is_shared[new_rows[int(is_shared[rows].any()) :: 2]] = True
+        # Shared clips that return count toward the half, or each return would halve the secret clips.
+        returning_count = int((was_shared & ~was_trusted)[rows].sum())
+        candidates = new_rows[int(is_shared[rows].any()) :: 2]
+        count = min(len(candidates), max(0, (len(new_rows) - returning_count + 1) // 2))
+        is_shared[candidates[np.arange(count) * len(candidates) // max(1, count)]] = True
         is_shared[rows[0]] |= not is_shared[rows].any()
         if len(rows) > 1 and is_shared[rows].all():
             raise InputError(
@@ -58,9 +62,7 @@ def change_trusted_clips(
 ) -> tuple[LabelledClips, dict[str, object]]:
     """Return the trusted clips after adding `data` or replacing them by it, and the parts that change."""
     settings, current = state.parameters.settings, state.trusted
-    offered = decode_clips(data, settings.scaling.feature_version)
-    if not 0 < len(offered) <= MAX_TRUSTED_CLIP_COUNT:
-        raise InputError(f"trusted has {len(offered)} clips; expected 1 to {MAX_TRUSTED_CLIP_COUNT}")
+    offered = _decode_offered_clips(state, data)
     if not are_labels_confirmed:
         reference = (state.release or state.version).publication
         try:
@@ -71,14 +73,46 @@ def change_trusted_clips(
     clips = remove_copies(concatenate_clips([*stored, offered]), sum(map(len, stored)))
     if len(clips) > MAX_TRUSTED_CLIP_COUNT:
         raise InputError(f"{len(clips)} trusted clips would exceed the limit of {MAX_TRUSTED_CLIP_COUNT}")
-    known, fingerprints = compute_fingerprints(current), compute_fingerprints(clips)
-    retired = np.frombuffer(state.log.get_part(RETIRED_PART), "<f4").reshape(-1, FINGERPRINT_SIZE)
-    exposed = np.concatenate([retired, known[list_training_rows(current)]])
-    was_shared, was_trusted = mark_known(fingerprints, exposed), mark_known(fingerprints, known)
+    fingerprints, exposed = compute_fingerprints(clips), list_exposed_fingerprints(state)
+    was_shared = mark_known(fingerprints, exposed)
+    was_trusted = mark_known(fingerprints, compute_fingerprints(current))
     if is_addition and was_trusted.all():
         raise InputError(f"all {len(offered)} clips are already trusted")
     trusted = LabelledClips(clips.features, clips.labels, assign_roles(clips.labels, was_shared, was_trusted))
-    return trusted, {
-        "trusted": encode_clips(trusted),
-        RETIRED_PART: exposed[~mark_known(exposed, fingerprints)].astype("<f4").tobytes(),
-    }
+    return trusted, _encode_parts(trusted, exposed)
+
+
+def restore_trusted_clips(state: ClusterState, data: bytes, retired_part: bytes) -> dict[str, object]:
+    """Return the parts with a backup's clips. Each keeps its role, unless sensors may hold it by now."""
+    saved = _decode_offered_clips(state, data)
+    is_shared = np.isin(np.arange(len(saved)), list_training_rows(saved))
+    if len(set(saved.labels[is_shared])) < 2:
+        raise InputError("trusted lacks a shared clip of each label")
+    retired, exposed = _decode_fingerprints(retired_part), list_exposed_fingerprints(state)
+    exposed = np.concatenate([exposed, retired[~mark_known(retired, exposed)]])
+    is_shared |= mark_known(compute_fingerprints(saved), exposed)
+    return _encode_parts(LabelledClips(saved.features, saved.labels, is_shared), exposed)
+
+
+def list_exposed_fingerprints(state: ClusterState) -> NDArray[np.float32]:
+    """Return those of the clips that sensors may hold."""
+    shared = compute_fingerprints(state.trusted)[list_training_rows(state.trusted)]
+    return np.concatenate([_decode_fingerprints(state.log.get_part(RETIRED_PART)), shared])
+
+
+def _decode_offered_clips(state: ClusterState, data: bytes) -> LabelledClips:
+    offered = decode_clips(data, state.parameters.settings.scaling.feature_version)
+    if not 0 < len(offered) <= MAX_TRUSTED_CLIP_COUNT:
+        raise InputError(f"trusted has {len(offered)} clips; expected 1 to {MAX_TRUSTED_CLIP_COUNT}")
+    return offered
+
+
+def _decode_fingerprints(data: bytes) -> NDArray[np.float32]:
+    if len(data) % (4 * FINGERPRINT_SIZE) or not np.isfinite(values := np.frombuffer(data, "<f4")).all():
+        raise InputError(f"{RETIRED_PART} is not a finite float32[n, {FINGERPRINT_SIZE}]")
+    return values.reshape(-1, FINGERPRINT_SIZE)
+
+
+def _encode_parts(trusted: LabelledClips, exposed: NDArray[np.float32]) -> dict[str, object]:
+    retired = exposed[~mark_known(exposed, compute_fingerprints(trusted))]
+    return {"trusted": encode_clips(trusted), RETIRED_PART: retired.astype("<f4").tobytes()}

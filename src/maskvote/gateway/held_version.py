@@ -32,7 +32,12 @@ class HeldVersion:
         return b"" if self.round is None or self.assignment is None else self.round.assignment_digest
 
     def expand_update(self, update: RoundUpdate) -> RoundUpdate | None:
-        """Return `update` with its whole levels, or None if this gateway lacks the base of their diff."""
+        """Return `update` with its whole levels, or None if this gateway lacks the base of their diff.
+
+        It omits a release below the held one, which a restored log may have until it adopts the fleet's.
+        """
+        if update.release and self.release and update.release.release.number < self.release.release.number:
+            update = replace(update, release=None)
         if update.base_number is None:
             return update
         if (base := self.get_levels(update.base_number)) is None:
@@ -49,8 +54,6 @@ class HeldVersion:
             return "invalid_certificate"
         if update.release is not None and not is_release_certificate_valid(self._anchor, update.release):
             return "invalid_certificate"
-        if update.release and self.release and update.release.release.number < self.release.release.number:
-            return "stale_version"
         if self.round is None:
             return None
         held, offered = self.round.certified.version, update.certified.version

@@ -1,0 +1,27 @@
+"""A restore deploys the backup's release, also if an earlier release of maskvote deployed or saved it."""
+
+from maskvote.api import load_model
+from maskvote.cloud.api.backup import BACKUP_FORMAT
+from maskvote.consensus.backup import decode_snapshot
+from maskvote.protocol.entries import decode_record
+from maskvote.provisioning import local_cluster
+from tests.upgrade.test_cluster import cluster  # noqa: F401
+
+
+def read_last_release(backup_file):
+    entries = decode_snapshot(BACKUP_FORMAT.load_body(backup_file).log).entries
+    return next(filter(None, (decode_record(entry.record).release for entry in reversed(entries))))
+
+
+def test_restore_undoes_a_rollback(cluster, fixture_directory):  # noqa: F811
+    for name in local_cluster.list_node_jobs(cluster.directory):
+        cluster.start_node(name)
+    cluster.run("pause")
+    cluster.run("sensors", "revoke", "S0", "--now")
+    cluster.run("backup", fixture_directory / "upgraded.backup")
+    cluster.run("rollback", 0)
+    for name in ("upgraded", "cluster"):
+        backup_file, model_file = (fixture_directory / f"{name}.{suffix}" for suffix in ("backup", "model"))
+        cluster.run("restore", backup_file)
+        cluster.run("download", model_file)
+        assert load_model(model_file).publication == read_last_release(backup_file).publication
