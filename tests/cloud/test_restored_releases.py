@@ -59,16 +59,16 @@ def test_release_that_was_being_computed_in_the_backup_still_meets_the_gate(monk
     wait_for_rollout(cluster, cluster.state.version.number)
 
 
-def test_paused_version_can_be_released_after_its_entry_is_compacted():
+def test_version_can_be_released_after_its_entry_is_compacted():
     cluster = Cluster()
     cluster.run_command(commands.Pause())
-    number = cluster.state.version.number
+    number = cluster.state.version.number - 1
     cluster.leader.log.retained_entry_count = 2
     for _ in range(10):
         cluster.leader.submit_change(lambda _: Change(), lambda _: None)
     wait_until(cluster, lambda: cluster.state.find_version_record(number) is None, "the compaction")
     cluster.run_command(commands.RollBack(number))
-    wait_for_rollout(cluster, number + 1)
+    wait_for_rollout(cluster, number + 2)
 
 
 def create_cluster_with_lost_releases(monkeypatch):

@@ -224,3 +224,11 @@ def test_successor_whose_processor_fits_other_probes_repeats_both_passes(monkeyp
     cluster.find_leader().pause()
     commit_rounds(cluster, 1)
     assert any(isinstance(message, SummaryRequest) for message in sent)
+
+
+def test_jitter_above_the_heartbeats_timeout_replaces_no_leader():
+    cluster, _ = start_distant_cluster()
+    ballot_count = len(cluster.events["ballot_started"])
+    for _ in range(15):
+        commit_rounds(cluster, 2)
+    assert len(cluster.events["ballot_started"]) == ballot_count

@@ -17,6 +17,7 @@ from maskvote.aggregation.weights import concatenate_voters
 from maskvote.cloud.assignments import get_district_gateways
 from maskvote.cloud.handover import Handover, compute_probes_hash
 from maskvote.cloud.invitations import get_invited_sensors
+from maskvote.cloud.operators import OPERATIONS_PART
 from maskvote.cloud.publisher import Publisher, get_round_plan
 from maskvote.cloud.report_pass import DistrictReport, ReportPass
 from maskvote.cloud.state import Change, ClusterState, build_version_change
@@ -322,7 +323,8 @@ class Collection:
             fields = report.voters, report.is_merged, report.content, report.abstention_count
             reports.append((report.gateway, SummaryReport(self._key, self._id, index, *fields)))
         clouds = [get_cloud_name(index) for index in range(CLOUD_NODE_COUNT)]
-        self._host.broadcast(clouds, EarlySummaries(self._key, self._attempt, self._id, reports, probes_hash))
+        hashes = probes_hash, self._state.log.get_part_hash(OPERATIONS_PART)
+        self._host.broadcast(clouds, EarlySummaries(self._key, self._attempt, self._id, reports, *hashes))
 
     def _request_tallies(self, first_pass: FirstPass) -> None:
         self._first_pass = first_pass

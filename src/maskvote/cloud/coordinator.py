@@ -2,7 +2,7 @@
 
 from typing import Literal
 
-from maskvote.cloud.assignments import list_gateway_districts
+from maskvote.cloud.assignments import get_district_gateways, list_gateway_districts
 from maskvote.cloud.collection import Collection
 from maskvote.cloud.handover import Handover, create_handover
 from maskvote.cloud.heartbeats import WRITE_DELAY_S, HeartbeatSender
@@ -13,7 +13,8 @@ from maskvote.cloud.round_deadline import (
     find_announced_deadline,
     get_published_deadline,
 )
-from maskvote.cloud.state import Change, ClusterState
+from maskvote.cloud.stalls import StallRegister
+from maskvote.cloud.state import Change, ClusterState, build_version_change
 from maskvote.protocol.backhaul_messages import EarlySummaries, RoundSchedule, SummaryReport, TallyReport
 from maskvote.protocol.config import CloudConfig
 from maskvote.runtime.host import Callback, Host, Timer
@@ -35,14 +36,23 @@ def get_early_pass_lead_s(round_period_s: float) -> float:
 
 
 class Coordinator:
-    """Attempts are not logged, since a delayed round may lack witnesses; a new leader asks the gateways.
+    """Attempts are not logged, since a delayed round may lack witnesses.
+
+    A new leader takes the attempt from the cloud nodes' StallRegister or the gateways, whichever is higher.
 
     `deadline_s` is on the host's `duration_clock`.
     """
 
     def __init__(
-        self, host: Host, config: CloudConfig, state: ClusterState, publisher: Publisher, on_result: Callback
+        self,
+        host: Host,
+        config: CloudConfig,
+        state: ClusterState,
+        publisher: Publisher,
+        stalls: StallRegister,
+        on_result: Callback,
     ) -> None:
+        self._stalls = stalls
         self._host, self._config, self._state, self._publisher = host, config, state, publisher
         self._on_result, self._heartbeats = on_result, HeartbeatSender(host, config.election_timeout_s)
         self.attempt, self.deadline_s = 0, 0.0
@@ -52,6 +62,7 @@ class Coordinator:
         self._round_hashes: tuple[bytes, ...] | None = None
         self._round_number: int | None = None
         self._is_proposed = self._has_awaited_redial = False
+        self._has_failed_with_quorum = False  # The last attempt failed although enough gateways were there.
         self._redial_start_s = 0.0
         self._deadline_timer: Timer | None = None
         self._retry_timer: Timer | None = None
@@ -92,6 +103,7 @@ class Coordinator:
             self._round_number, self.attempt, self.delay_reason = state.version.number + 1, 0, None
             self._has_awaited_redial = False
             self._adopt_deadline()
+            self._adopt_delay()
         else:
             self._publisher.send_schedule()
         if self.get_phase() not in ("finished", "paused"):
@@ -100,16 +112,24 @@ class Coordinator:
                 self._schedule_retry()
 
     def take_change(self) -> Change | None:
-        """Return the round's entry, once, after a complete collection."""
-        if self.collection is None or not self.collection.is_complete:
-            return None
-        change = self.collection.build_change(was_delayed=self.delay_reason is not None)
-        if change is None:
-            return None
-        self._stop_attempt()
-        self._is_proposed = True
-        self._host.record_event("round_proposed", round_number=self._round_number)
+        """Return the entry that ends the round, once."""
+        change = None
+        if self.collection is not None and self.collection.is_complete:
+            if change := self.collection.build_change(was_delayed=self.delay_reason is not None):
+                self._host.record_event("round_proposed", round_number=self._round_number)
+        elif self._has_failed_with_quorum and self._has_pending_change():
+            # The change waits for the next version, and the round may wait for sensors that it removes.
+            now_s = self._host.schedule_clock.get_time_s()
+            change = build_version_change(self._state, self._state.learning, now_s)
+            self._host.record_event("round_abandoned", round_number=self._round_number)
+        if change is not None:
+            self._stop_attempt()
+            self._is_proposed = True
         return change
+
+    def _has_pending_change(self) -> bool:
+        state = self._state
+        return state.next_fleet != state.fleet or state.next_parameters != state.parameters
 
     def handle_summaries(self, summaries: EarlySummaries) -> None:
         self._handover = create_handover(self._state, summaries, self._state.get_part_hashes(ROUND_PARTS))
@@ -126,18 +146,21 @@ class Coordinator:
         """Store a tally that was sent for a failover, and return whether it was one."""
         if self._handover is None or report.collection_id != self._handover.summaries.collection_id:
             return False
-        if report.district in list_gateway_districts(self._state, gateway):
+        if self._is_own_district(gateway, report.district):
             self._handover.tallies[report.district, gateway] = report
         return True
 
     def handle_report(self, gateway: int, report: SummaryReport | TallyReport) -> None:
         self._heartbeats.send_if_due()
-        if report.district not in list_gateway_districts(self._state, gateway):
+        if not self._is_own_district(gateway, report.district):
             self._host.counters["rejected_foreign_district"] += 1
         elif self.collection is None or self.collection.is_complete:
             self._host.counters["stale_reports"] += 1
         else:
             self.collection.handle_report(gateway, report)
+
+    def _is_own_district(self, gateway: int, district: int) -> bool:
+        return gateway in get_district_gateways(self._state).get(district, ())
 
     def handle_available(self, gateway: int) -> None:
         if self.collection is not None and not self.collection.is_complete:
@@ -182,6 +205,12 @@ class Coordinator:
         if corrected is not None and self._state.version.is_training:
             self._record_delay("the deadline in the version is outdated, or a clock has stepped")
 
+    def _adopt_delay(self) -> None:
+        if (delay := self._stalls.get_delay()) is not None:
+            self.attempt, self.delay_reason = max(self.attempt, delay.attempt), delay.reason
+        elif self.attempt > 0:
+            self.delay_reason = f"round {self._round_number} was past its deadline under the previous leader"
+
     def _start_deadline_timer(self) -> None:
         for timer in (self._deadline_timer, self._early_timer):
             if timer is not None:
@@ -206,7 +235,9 @@ class Coordinator:
 
     def _handle_retry(self) -> None:
         self._retry_timer = None
-        if self.collection is None:
+        if not self._publisher.is_published() or self._is_awaiting_gateways():
+            self._schedule_retry()
+        elif self.collection is None:
             self._start_collection()
 
     def _handle_deadline(self) -> None:
@@ -246,10 +277,7 @@ class Coordinator:
         if early_deadline_s is None:
             self._record_collection_start()
         handover, self._handover = self._handover, None
-        if handover and (handover.part_hashes, handover.summaries.attempt) != (
-            self._round_hashes,
-            self.attempt,
-        ):
+        if handover and not handover.is_current(self._state, self._round_hashes, self.attempt):
             handover = None
         self.collection = Collection(
             self._host,
@@ -310,6 +338,13 @@ class Coordinator:
             self._publisher.send_schedule()
             self._host.counters["round_delays"] += 1
             self._record_delay(self.delay_reason)
+        self._stalls.record_delay(self.attempt, self.delay_reason)
+        answered = self._publisher.sessions.keys() - self.collection.current_pass.list_awaited_gateways()
+        self._has_failed_with_quorum = (
+            sum(map(self._publisher.is_available, answered)) >= self._state.quorum_size
+        )
+        if self._has_pending_change():
+            self._host.clock.call_later(0, self._on_result)
 
     def _record_delay(self, reason: str) -> None:
         self._host.record_event(
@@ -332,6 +367,7 @@ class Coordinator:
         return collection.measure_turnout().describe_shortfall(round_number, unavailable, awaited)
 
     def _stop_attempt(self) -> None:
+        self._has_failed_with_quorum = False
         self._heartbeats.stop()
         self._cancel_timers()
         if self.collection is not None:

@@ -7,6 +7,7 @@ import msgspec
 
 from maskvote.aggregation.rounds import get_rule
 from maskvote.aggregation.rule import FirstPass
+from maskvote.cloud.operators import OPERATIONS_PART
 from maskvote.cloud.publisher import get_round_plan
 from maskvote.cloud.state import ClusterState
 from maskvote.consensus.chain import compute_hash
@@ -18,12 +19,22 @@ logger = logging.getLogger(__name__)
 
 @dataclass(frozen=True)
 class Handover:
-    """Valid while the round's parts have `part_hashes`. `tallies` are by (district, gateway), unchecked."""
+    """`part_hashes` are those of the round's parts. `tallies` are by (district, gateway), unchecked."""
 
     summaries: EarlySummaries
     first_pass: FirstPass
     part_hashes: tuple[bytes, ...]
     tallies: dict[tuple[int, int], TallyReport] = field(default_factory=dict)
+
+    def is_current(self, state: ClusterState, part_hashes: tuple[bytes, ...] | None, attempt: int) -> bool:
+        """The tallies end at the deadline, so they lack the later votes of a round that has stayed open.
+
+        A pause and its end leave the round's parts as they were, so any command rules the handover out.
+        """
+        return (self.part_hashes, self.summaries.attempt) == (
+            part_hashes,
+            attempt,
+        ) and self.summaries.operations_hash == state.log.get_part_hash(OPERATIONS_PART)
 
 
 def compute_probes_hash(first_pass: FirstPass) -> bytes:

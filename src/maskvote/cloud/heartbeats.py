@@ -16,6 +16,7 @@ HEARTBEATS_PER_TIMEOUT = 4
 MIN_TIMEOUT_SHARE = 0.1  # of election_timeout_s
 # The timeout is at least this multiple of the longest recent interval, which decays by this factor per round.
 INTERVAL_MARGIN, INTERVAL_DECAY = 1.5, 0.5
+MIN_DELAY_SAMPLE_COUNT = 6
 WRITE_DELAY_S = 0.001  # lets the event loop write the queued messages
 
 _CLOUD_NAMES = tuple(map(get_cloud_name, range(CLOUD_NODE_COUNT)))
@@ -56,7 +57,7 @@ class HeartbeatSender:
             self.stop()
             return
         timeout_s = max(min_timeout_s, INTERVAL_MARGIN * self._max_interval_s)
-        self._host.transport.send(_CLOUD_NAMES, Heartbeat(timeout_s))
+        self._host.transport.send(_CLOUD_NAMES, Heartbeat(timeout_s, now_s))
         self._timer = self._host.clock.call_later(
             min_timeout_s / HEARTBEATS_PER_TIMEOUT, self._send_heartbeat
         )
@@ -74,21 +75,32 @@ class HeartbeatSender:
 
 
 class HeartbeatMonitor:
-    """Calls `on_timeout(peer)`. Time is counted in timers, so a follower that stalls suspects nobody."""
+    """Calls `on_timeout(peer)`. Time is counted in timers, so a follower that stalls suspects nobody.
+
+    The network's jitter must not replace a leader, so a heartbeat may be as slow as its series' slowest.
+    """
 
     def __init__(self, clock: Clock, on_timeout: Callable[[str], None]) -> None:
         self._clock, self._on_timeout = clock, on_timeout
         self._timers: dict[str, Timer] = {}
+        self._delays_s: dict[str, list[float]] = {}  # by peer; they include the offset between the clocks
 
     def handle_heartbeat(self, peer: str, heartbeat: Heartbeat) -> None:
         if peer in self._timers:
             self._timers.pop(peer).cancel()
-        if heartbeat.timeout_s > 0:
-            self._count_down(peer, heartbeat.timeout_s / HEARTBEATS_PER_TIMEOUT, HEARTBEATS_PER_TIMEOUT)
+        if heartbeat.timeout_s == 0:
+            self._delays_s.pop(peer, None)
+            return
+        delays_s = self._delays_s.setdefault(peer, [])
+        delays_s.append(self._clock.get_time_s() - heartbeat.sent_s)
+        if len(delays_s) >= MIN_DELAY_SAMPLE_COUNT:
+            timeout_s = heartbeat.timeout_s + max(delays_s) - delays_s[-1]
+            self._count_down(peer, timeout_s / HEARTBEATS_PER_TIMEOUT, HEARTBEATS_PER_TIMEOUT)
 
     def _count_down(self, peer: str, interval_s: float, remaining_count: int) -> None:
         if remaining_count:
             next_step = partial(self._count_down, peer, interval_s, remaining_count - 1)
             self._timers[peer] = self._clock.call_later(interval_s, next_step)
         else:
+            self._delays_s.pop(peer, None)
             self._on_timeout(peer)

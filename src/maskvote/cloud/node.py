@@ -10,6 +10,7 @@ import msgspec
 
 from maskvote.cloud.certifier import Certifier
 from maskvote.cloud.coordinator import Coordinator, Phase
+from maskvote.cloud.counted_votes import find_latest_round
 from maskvote.cloud.fan_out import FanOut
 from maskvote.cloud.field.service import FieldCoordinator
 from maskvote.cloud.field.status_cache import STATUS_CACHE_TABLE
@@ -25,7 +26,9 @@ from maskvote.cloud.relay import Relay
 from maskvote.cloud.release_adoption import ReleaseAdopter
 from maskvote.cloud.releaser import Releaser
 from maskvote.cloud.round_deadline import find_announced_deadline
+from maskvote.cloud.stalls import STALL_TABLE, StallRegister
 from maskvote.cloud.state import ClusterState
+from maskvote.cloud.version_archive import archive_versions
 from maskvote.consensus.log import QuorumLog
 from maskvote.consensus.storage import LOG_TABLES
 from maskvote.errors import StorageError
@@ -50,7 +53,7 @@ FAILOVER_PREPARATION_DELAY_S = 1.0
 
 
 class RoundStatus(msgspec.Struct, frozen=True):
-    """One node's view. Only the leader knows a delay's reason and the phases other than the first two."""
+    """One node's view. Only the leader knows the phases other than the first two."""
 
     round_number: int
     attempt: int
@@ -86,13 +89,15 @@ class CloudNode:
             self._handle_log_change,
             lambda gateways, request: self._fan_out.broadcast_request(gateways, request),
             upgrade_parts,
-            lambda record: decode_record(record).is_permanent(),
+            self._must_keep_record,
+            archive_versions,
         )
         self._peers: dict[str, Identity] = {}
         self._relay = Relay(host, self._peers)
         self._fan_out: FanOut = FanOut(host, config, self.index, self._can_relay, self._get_update_duration_s)
         self.state = ClusterState(self.log)
         compute_specification_hash(self.state.parameters.settings)  # It refuses constants that differ.
+        self._stalls = StallRegister(host, self.state)
         self._certifier = Certifier(host, self.state, self.index, self.anchor.cluster_id, signing_key)
         self._publisher: Publisher = Publisher(
             host,
@@ -104,14 +109,14 @@ class CloudNode:
             lambda gateway: self._coordinator.handle_available(gateway),
         )
         self._coordinator: Coordinator = Coordinator(
-            host, config, self.state, self._publisher, lambda: self._proposer.advance_log()
+            host, config, self.state, self._publisher, self._stalls, lambda: self._proposer.advance_log()
         )
         self._proposer: Proposer = Proposer(host, self.state, self._coordinator, self._publisher)
         self.field = FieldCoordinator(
             host, self.state, self._proposer, lambda: self._coordinator.get_phase() in ("report", "commit")
         )
         self._heartbeats = HeartbeatMonitor(host.clock, self.log.suspect_peer)
-        self.releaser = Releaser(host, self.state, self._proposer)
+        self.releaser = Releaser(host, self.state, self._proposer, self._stalls)
         self._adopter = ReleaseAdopter(host, self.anchor, self.state, self._proposer)
         self._watchdog = GatewayWatchdog(
             host, config.election_timeout_s, self.state, self._publisher, self._coordinator
@@ -134,6 +139,15 @@ class CloudNode:
             self.log.repair_row(table, key)
         elif table == STATUS_CACHE_TABLE:
             self.field.statuses.cache.repair_row(key)
+        elif table == STALL_TABLE:
+            self._stalls.write_row()
+
+    def _must_keep_record(self, data: bytes) -> bool:
+        """The latest round stays too, since `districts list` shows its figures throughout a pause."""
+        record = decode_record(data)
+        return record.is_permanent() or (
+            record.round is not None and record.version_number == find_latest_round(self.state)
+        )
 
     def is_authorized(self, identity: Identity) -> bool:
         if self.log.is_restoring and identity.name.startswith("gateway-"):
@@ -151,6 +165,7 @@ class CloudNode:
             self._publisher.sessions[index] = GatewaySession(identity.name, identity.generation)
         else:
             self._certifier.handle_connect(identity.name)
+            self._stalls.handle_connect(identity.name)
         self.log.handle_connect(identity.name)
         self._apply_log_change()
 
@@ -187,6 +202,8 @@ class CloudNode:
             case messages.EarlySummaries():
                 self._coordinator.handle_summaries(message)
                 self._publisher.prepare_succession()
+            case messages.StallReport():
+                self._stalls.handle_report(message)
             case messages.Heartbeat():
                 self._heartbeats.handle_heartbeat(peer, message)
             case messages.GatewayState():
@@ -252,6 +269,8 @@ class CloudNode:
                 wait_reason = coordinator.delay_reason
             elif wait_reason is None and self._certifier.certified is None:
                 wait_reason = f"version {version.number} lacks the signature of a second cloud node"
+        elif wait_reason is None and (delay := self._stalls.get_delay()) and not self.state.control.is_paused:
+            wait_reason = delay.reason
         states = {index: session.state for index, session in sorted(sessions.items()) if session.state}
         announced = find_announced_deadline(self.host, self.state, self._publisher.list_deadlines())
         return RoundStatus(

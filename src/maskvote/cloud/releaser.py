@@ -9,6 +9,7 @@ import msgspec
 from maskvote.cloud.proposer import Proposer
 from maskvote.cloud.publisher import PREPARATION_DELAY_S
 from maskvote.cloud.release_state import Candidate
+from maskvote.cloud.stalls import StallRegister
 from maskvote.cloud.state import Change, ClusterState, build_version_change
 from maskvote.protocol.entries import GateRecord
 from maskvote.protocol.releases import Release
@@ -50,13 +51,15 @@ def build_verdict_change(state: ClusterState, result: ReleaseResult, now_s: floa
 
 
 class Releaser:
-    """`failure` describes the error of the last attempt at the current job."""
-
-    def __init__(self, host: Host, state: ClusterState, proposer: Proposer) -> None:
-        self._host, self._state, self._proposer = host, state, proposer
+    def __init__(self, host: Host, state: ClusterState, proposer: Proposer, stalls: StallRegister) -> None:
+        self._host, self._state, self._proposer, self._stalls = host, state, proposer, stalls
         self._input_hashes: tuple[bytes, ...] | None = None
         self._task: Timer | None = None
-        self.failure: str | None = None
+
+    @property
+    def failure(self) -> str | None:
+        """The error of the last attempt at the current job, on whichever node led then."""
+        return self._stalls.get_release_failure(self._state.get_part_hashes(INPUT_PARTS))
 
     def update_job(self) -> None:
         """Call after each commit or change of leadership; it acts if the job's inputs have changed."""
@@ -67,7 +70,7 @@ class Releaser:
             return
         if self._task is not None:
             self._task.cancel()
-        self._input_hashes, self._task, self.failure = input_hashes, None, None
+        self._input_hashes, self._task = input_hashes, None
         if input_hashes is not None:
             self._task = self._host.clock.call_later(PREPARATION_DELAY_S, self._start_job)
 
@@ -105,5 +108,5 @@ class Releaser:
     def _schedule_retry(self, error: Exception) -> None:
         logger.error("the computation of a release failed", exc_info=error)
         self._host.counters["release_failures"] += 1
-        self.failure = f"{type(error).__name__}: {error}"
+        self._stalls.record_release_failure(self._input_hashes or (), f"{type(error).__name__}: {error}")
         self._task = self._host.clock.call_later(RETRY_DELAY_S, self._start_job)

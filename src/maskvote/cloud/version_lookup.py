@@ -8,10 +8,12 @@ from maskvote.errors import InputError
 
 
 class CompactedVersionError(InputError):
-    def __init__(self, version_number: int, retained_entry_count: int) -> None:
+    """The version's entry is gone. The user sees this error only if the archive lacks the version too."""
+
+    def __init__(self, version_number: int) -> None:
         super().__init__(
-            f"version {version_number} is no longer in the log, which keeps its latest "
-            f"{retained_entry_count} entries and every released version; `maskvote rounds` lists them"
+            f"version {version_number} is not in the log: a restore has discarded it, or maskvote 0.2.0 has "
+            "compacted it; `maskvote rounds` lists the versions"
         )
 
 
@@ -45,5 +47,5 @@ def read_version_entry(log: LogReader, version_number: int) -> bytes | None:
         if indexes[low - 1] < index < indexes[low]:
             raise DamagedEntryError(index)
     if indexes[low] <= log.compaction_index:
-        raise CompactedVersionError(version_number, log.retained_entry_count)
+        raise CompactedVersionError(version_number)
     return None

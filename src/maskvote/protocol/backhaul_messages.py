@@ -13,6 +13,8 @@ from maskvote.protocol.field_backhaul import (
 )
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Role
 from maskvote.protocol.log_messages import (
+    NULL_BALLOT,
+    Ballot,
     CloudLogMessage,
     WitnessAccept,
     WitnessAccepted,
@@ -253,15 +255,20 @@ class TallyReport(Message, frozen=True, tag=57):
 
 
 class Heartbeat(Message, frozen=True, tag=70):
-    """The leader has failed unless it sends another within `timeout_s`. 0 withdraws that promise."""
+    """The leader has failed unless it sends another within `timeout_s`. 0 withdraws that promise.
+
+    `sent_s` is on the sender's monotonic clock.
+    """
 
     timeout_s: Annotated[float, msgspec.Meta(ge=0, le=86400)]
+    sent_s: float = 0.0
 
 
 class EarlySummaries(Message, frozen=True, tag=68):
     """The reports of a first pass before the deadline, each with its gateway, for the leader's successor.
 
-    `probes_hash` identifies the probes that the leader fitted to them.
+    `probes_hash` identifies the probes that the leader fitted to them. `operations_hash` is the hash of the
+    part that every command changes.
     """
 
     key: RoundKey
@@ -269,6 +276,26 @@ class EarlySummaries(Message, frozen=True, tag=68):
     collection_id: int
     reports: list[tuple[int, SummaryReport]]
     probes_hash: bytes = b""
+    operations_hash: bytes = b""
+
+
+class RoundDelay(Message, frozen=True):
+    round_number: Count
+    attempt: Count
+    reason: str
+
+
+class StallReport(Message, frozen=True, tag=71):
+    """The leader's last delay of a round, and its last failure to compute a release from the given parts.
+
+    Reports rank by their leader's `ballot`, and then by `sequence`.
+    """
+
+    ballot: Ballot = NULL_BALLOT
+    sequence: Count = 0
+    delay: RoundDelay | None = None
+    release_input_hashes: tuple[bytes, ...] = ()
+    release_failure: str | None = None
 
 
 class UncountedVotes(Message, frozen=True, tag=58):
@@ -362,6 +389,7 @@ CloudToCloudMessage = (
     | CloudAddresses
     | VersionSignature
     | EarlySummaries
+    | StallReport
     | Heartbeat
     | RelayRequests
     | RelayReplies

@@ -80,7 +80,7 @@ class NodeRecorder:
         if self._cloud is None or self._cloud.log.commit_index != index:
             return
         log, entry = self._cloud.log, self._cloud.state.get_record(index)
-        if entry is not None and (index == 0 or entry.command is not None):
+        if entry is not None and entry.round is None and (entry.version or entry.command):
             parts = {name: log.get_part(name) for name in CHECKPOINT_PARTS}
             self.writer.append_record(
                 StateCheckpoint(time.time(), index, log.get_record(index) or b"", parts)

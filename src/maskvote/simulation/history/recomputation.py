@@ -69,10 +69,10 @@ def _check_checkpoints(history: History, uncompared: list[CommittedRound]) -> It
 
 
 def _load_checkpoints(history: History) -> dict[int, rounds.LearningState]:
-    """Return the learning states by the index of the round or command that produced them."""
+    """Return the learning states by the index of the version or command that produced them."""
     origins, origin = {}, 0
     for index, entry in history.entries.items():
-        origins[index] = origin = origin if entry.round is None and entry.command is None else index
+        origins[index] = origin = index if entry.version or entry.command else origin
     checkpoints = {}
     for source, checkpoint in history.iterate_records(records.LearningCheckpoint):
         if (origin := origins.get(checkpoint.index, checkpoint.index)) in checkpoints:

@@ -1,0 +1,103 @@
+"""A stall is known to every cloud node, and survives a change of leader and a restart of all nodes."""
+
+import pytest
+
+from maskvote.cloud import commands, releaser
+from maskvote.cloud.api.status import build_status
+from maskvote.cloud.stalls import STALL_TABLE
+from maskvote.runtime.store import find_damaged_rows
+from maskvote.simulation.deterministic.deployment import get_sensor_name
+from tests.cloud.cluster_harness import Cluster
+from tests.simulation.deterministic.scenarios import commit_rounds, wait_until
+
+
+def start_delayed_cluster():
+    """Three of 12 sensors vote in the open round, which is in its second attempt."""
+    cluster = Cluster(sensor_count=12, round_period_s=20.0, round_count=1)
+    cluster.stop_sensors(range(3, 12))
+    cluster.run_command(commands.RollBack(1))
+    wait_until(cluster, lambda: cluster.leader.get_status().is_delayed, "a delay")
+    cluster.scheduler.run_for(1)
+    return cluster
+
+
+def restart_machines(machines):
+    for machine in machines:
+        machine.cut_power()
+    for machine in machines:
+        machine.boot()
+
+
+def assert_stall_lasts(cluster, expected_reason):
+    """The alert takes the minimum over the nodes, so one healthy answer would resolve it."""
+    for _ in range(100):
+        cluster.scheduler.run_for(0.1)
+        statuses = [build_status(cloud.node) for cloud in cluster.clouds]
+        assert [status.health for status in statuses] == ["stalled"] * 3
+    assert all(expected_reason in status.reason for status in statuses)
+
+
+@pytest.mark.parametrize("group", ["leader", "clouds", "servers"])
+def test_delayed_round_stays_stalled_and_keeps_its_attempt_through_a_restart(group):
+    cluster = start_delayed_cluster()
+    restart_machines([cluster.find_leader()] if group == "leader" else getattr(cluster, group))
+    assert_stall_lasts(cluster, "3 of 12 invited sensors answered")
+    assert [gateway.node.intake.attempt for gateway in cluster.gateways] == [1] * 3
+
+
+def test_gateways_tell_the_new_leader_of_a_delay_that_no_cloud_disk_holds():
+    cluster = start_delayed_cluster()
+    for cloud in cluster.clouds:
+        cloud.kill()
+        cloud.disk.damage_row(STALL_TABLE, 0)
+    for cloud in cluster.clouds:
+        cloud.boot()
+    assert_stall_lasts(cluster, "3 of 12 invited sensors answered")
+    assert [find_damaged_rows(cloud.disk) for cloud in cluster.clouds] == [[]] * 3
+
+
+def test_stall_ends_on_every_node_with_its_round():
+    cluster = start_delayed_cluster()
+    cluster.boot_machines()
+    commit_rounds(cluster, 1)
+    cluster.scheduler.run_for(1)
+    assert [build_status(cloud.node).health for cloud in cluster.clouds] == ["healthy"] * 3
+
+
+def test_new_leader_retries_a_delayed_round_when_the_gateways_return():
+    cluster = Cluster(5, 5, round_period_s=20.0, round_count=1)
+    cluster.scheduler.run_for(10)
+    for gateway in cluster.gateways[2:]:
+        gateway.kill()
+    wait_until(cluster, lambda: cluster.leader.get_status().is_delayed, "a delay")
+    cluster.scheduler.run_for(1)
+    restart_machines([cluster.find_leader()])
+    cluster.boot_machines()
+    assert cluster.scheduler.run_for(5, lambda: cluster.log.count_rounds() == 2)
+    assert cluster.list_rounds()[-1].was_delayed
+
+
+def test_pending_change_does_not_discard_the_votes_of_a_round_that_only_lacks_gateways():
+    cluster = Cluster(5, 10, round_period_s=20.0, round_count=1)
+    cluster.run_command(commands.RevokeSensors([get_sensor_name(9)]))
+    cluster.scheduler.run_for(10)
+    for gateway in cluster.gateways[2:]:
+        gateway.cut_power()
+    cluster.scheduler.run_for(30)
+    cluster.boot_machines()
+    commit_rounds(cluster, 1)
+    assert cluster.log.version_number == 2 and not cluster.events["round_abandoned"]
+
+
+def test_failed_release_is_a_stall_on_every_node_until_it_succeeds(monkeypatch):
+    cluster = Cluster(round_period_s=20.0, round_count=1)
+    with monkeypatch.context() as patch:
+        patch.setattr(releaser, "compute_release", lambda inputs: 1 / 0)
+        cluster.run_command(commands.RollBack(1))
+        cluster.scheduler.run_for(1)
+        assert_stall_lasts(cluster, "failed: ZeroDivisionError")
+        restart_machines([cluster.find_leader()])
+        assert_stall_lasts(cluster, "failed: ZeroDivisionError")
+    wait_until(cluster, lambda: cluster.state.release_job is None, "the release")
+    cluster.scheduler.run_for(1)
+    assert [build_status(cloud.node).health for cloud in cluster.clouds] == ["healthy"] * 3
