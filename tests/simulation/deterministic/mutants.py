@@ -11,16 +11,21 @@ from maskvote.aggregation.rule import DistrictVotes
 from maskvote.cloud import collection, commands_apply
 from maskvote.cloud import node as cloud_node
 from maskvote.cloud import proposer as cloud_proposer
+from maskvote.cloud.coordinator import Coordinator
 from maskvote.cloud.field.distribution import Distributor
 from maskvote.cloud.field.tables import LABELS
+from maskvote.cloud.handover import Handover
 from maskvote.cloud.releaser import Releaser
 from maskvote.cloud.version_lookup import CompactedVersionError, read_version_entry
 from maskvote.consensus import log, recovery, replica, storage, witness_set
+from maskvote.consensus.acceptor import Acceptor
+from maskvote.consensus.election import TICKS_PER_TIMEOUT, Election
 from maskvote.consensus.proposer import Proposer
 from maskvote.consensus.read_barrier import ReadBarrier
 from maskvote.consensus.recovery import RecoveryProposer
 from maskvote.consensus.repair import Repairer
 from maskvote.consensus.snapshot import Snapshot
+from maskvote.consensus.transfer import Fetcher
 from maskvote.consensus.witness import Witness
 from maskvote.gateway import held_version, reporter
 from maskvote.gateway.vote_log import VoteLog
@@ -31,6 +36,7 @@ from maskvote.runtime.host import Host
 from maskvote.sensor import held_models
 from maskvote.sensor.budget import AirtimeBudget
 from maskvote.sensor.field_state import FieldState
+from maskvote.simulation.deterministic.backhaul import SimulatedTransport
 
 
 def _remove_sync(monkeypatch, role):
@@ -247,3 +253,52 @@ def acknowledge_unlogged_alarms(monkeypatch):
 
 def remove_release_computation(monkeypatch):
     monkeypatch.setattr(Releaser, "update_job", lambda releaser: None)
+
+
+def remove_version_archive(monkeypatch):
+    monkeypatch.setattr(cloud_node, "archive_versions", lambda parts, records: {})
+
+
+def remove_handover_check(monkeypatch):
+    """A handover serves whenever the round's parts and the attempt are those of its early pass."""
+    monkeypatch.setattr(
+        Handover,
+        "is_current",
+        lambda handover, _, part_hashes, attempt: (
+            (handover.part_hashes, handover.summaries.attempt) == (part_hashes, attempt)
+        ),
+    )
+
+
+def remove_pending_change_adoption(monkeypatch):
+    monkeypatch.setattr(Coordinator, "_has_pending_change", lambda coordinator: False)
+
+
+def remove_catch_up_from_follower(monkeypatch):
+    """A follower asks only its leader, also if that is in phase 1."""
+    catch_up = Acceptor._catch_up
+
+    def ask_leader(acceptor, live, leader):
+        return catch_up(acceptor, {leader: live[leader]} if leader in live else live, leader)
+
+    monkeypatch.setattr(Acceptor, "_catch_up", ask_leader)
+
+
+def remove_proposer_replacement(monkeypatch):
+    monkeypatch.setattr(Election, "should_replace_proposer", lambda election: False)
+
+
+def remove_partial_read_contact(monkeypatch):
+    monkeypatch.setattr(SimulatedTransport, "record_partial_read", lambda transport, endpoint: None)
+
+
+def repeat_fetch_requests(monkeypatch):
+    """A request counts as lost after one election timeout."""
+    handle_tick = Fetcher.handle_tick
+
+    def forget_old_requests(fetcher):
+        handle_tick(fetcher)
+        ages = fetcher._request_ages_ticks
+        fetcher._request_ages_ticks = {peer: age for peer, age in ages.items() if age <= TICKS_PER_TIMEOUT}
+
+    monkeypatch.setattr(Fetcher, "handle_tick", forget_old_requests)

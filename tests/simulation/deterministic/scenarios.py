@@ -1,10 +1,13 @@
 """Directed fault scenarios on the simulated cluster. The checker watches each of them throughout."""
 
+from itertools import permutations
+
 import pytest
 
 from maskvote.cloud import commands
+from maskvote.cloud.state import Change
 from maskvote.consensus.storage import ENTRY_TABLE, PROMISED_KEY, STATE_TABLE
-from maskvote.protocol.votes import Outcome
+from maskvote.protocol.votes import Outcome, VoteStatus
 from maskvote.simulation.deterministic.cluster import SimulatedCluster
 from maskvote.simulation.deterministic.convergence import Convergence
 from maskvote.simulation.deterministic.deployment import create_deployment
@@ -14,6 +17,7 @@ from maskvote.simulation.deterministic.reads import Reader
 
 ROUND_PERIOD_S = 2.0
 TIMEOUT_S = 60.0
+SLOW_LINK_RATE = 1e5  # bytes per second
 parametrize_relay_mode = pytest.mark.parametrize("is_relayed", [False, True], ids=["direct", "relayed"])
 
 
@@ -185,3 +189,74 @@ def run_round_with_absent_sensors(is_relayed):
     cluster.reconfigure_sensors()
     cluster.scheduler.run_for(3 * ROUND_PERIOD_S)
     assert cluster.find_leader().node.get_status().wait_reason.startswith("4 of 13 invited sensors answered")
+
+
+def run_chain_partition(is_relayed, is_committed):
+    """Only cloud-2 holds the last entry, and it reaches the proposer only through a wiped node."""
+    cluster = start_cluster(is_relayed=is_relayed)
+    stale, wiped, holder = cluster.clouds
+    stale.kill()
+    commit_rounds(cluster, 1)
+    assert cluster.find_leader() is wiped
+    last_index = cluster.log.last.index
+    wiped.node.submit_change(lambda _: Change(), lambda _: None)
+    assert cluster.scheduler.run_for(1, lambda: cluster.log.last.index > last_index)
+    cluster.scheduler.run_for(0.1 * is_committed)
+    assert holder.node.log.commit_index == last_index + is_committed
+    holder.kill()
+    wiped.restore_disk({})
+    cut_links(cluster, stale, [holder])
+    stale.boot()
+    wiped.boot()
+    wait_until(cluster, lambda: "no reachable cloud node" in (cluster.list_wait_reasons()[0] or ""), "a wait")
+    holder.boot()
+    commit_rounds(cluster, 2)
+    heal_and_check_agreement(cluster)
+
+
+def run_large_entry_on_slow_link(is_relayed, size_bytes):
+    """With one cloud node down, an entry that takes 20 s or more commits in about that time."""
+    cluster, results = start_cluster(is_relayed=is_relayed), []
+    leader, follower, third = cluster.clouds
+    third.kill()
+    cluster.backhaul.link_rates = dict.fromkeys(permutations([leader.name, follower.name]), SLOW_LINK_RATE)
+    leader.node.submit_change(lambda _: Change({"padding": bytes(size_bytes)}), results.append)
+    cluster.wait_until(
+        lambda: (
+            None if results and isinstance(results[0], int) else f"the large entry has the result {results}"
+        ),
+        1.1 * size_bytes / SLOW_LINK_RATE,
+    )
+    commit_rounds(cluster, 1)
+    heal_and_check_agreement(cluster)
+
+
+def run_pause_across_deadline(_):
+    """A sensor votes in a pause that began after the early pass, and the leader fails before the resume."""
+    deployment = create_deployment(4, (0, 1, 2, 3, 0), 20.0)
+    cluster = SimulatedCluster(deployment, 0, max_delay_s=0.1, is_relayed=True)
+    sleeper, operator, passes = cluster.sensors[4], OperatorClient(cluster), []
+    cluster.boot_machines()
+    sleeper.kill()
+    commit_rounds(cluster, 1)
+    cluster.event_sinks.append(lambda _, kind, fields: kind == "early_pass_ended" and passes.append(fields))
+    wait_until(cluster, lambda: passes and passes[0]["has_probes"], "the early pass")
+    operator.submit_command(commands.Pause())
+    cluster.scheduler.run_for(cluster.find_leader().node._coordinator.get_remaining_s() + 0.3)
+    sleeper.boot()
+    wait_until(cluster, lambda: cluster.checker.acknowledged.get((2, 4)) is VoteStatus.SAVED, "a saved vote")
+    cluster.find_leader().kill()
+    operator.submit_command(commands.Resume())
+    commit_rounds(cluster, 1)
+    assert (2, 4) in cluster.log.counted
+
+
+def run_revocation_before_deadline(is_relayed):
+    """The operator revokes the sensors that the round needs, without `--now` and before it is delayed."""
+    cluster = start_cluster(is_relayed=is_relayed)
+    names, operator = [f"absent-{index}" for index in range(9)], OperatorClient(cluster)
+    operator.submit_command(commands.EnrollSensors(names, ["district-0"] * 9), is_immediate=True)
+    operator.submit_command(commands.RevokeSensors(names))
+    wait_until(cluster, lambda: not operator.pending, "both commands")
+    assert cluster.find_leader().node.get_status().phase == "collect"
+    commit_rounds(cluster, 1)

@@ -1,6 +1,7 @@
 """The checker can fail: removing any one guard from the production code breaks a promise."""
 
 import re
+from functools import partial
 
 import pytest
 
@@ -40,6 +41,8 @@ MAX_SEED_COUNT = 300
         (mutants.remove_release_computation, "liveness: .* P10"),
         (mutants.remove_label_distribution, "liveness: .* has the labels"),
         (mutants.acknowledge_unlogged_alarms, "alarms"),
+        (mutants.remove_version_archive, "P1: .* has lost version"),
+        (mutants.remove_pending_change_adoption, "liveness: .* invited sensors answered"),
     ],
 )
 def test_random_schedules_catch_a_removed_guard(monkeypatch, remove_guard, promise):
@@ -77,6 +80,32 @@ def test_random_schedules_catch_a_removed_guard(monkeypatch, remove_guard, promi
             "P3: .* counted and uncounted",
         ),
         (mutants.remove_turnout_rule, scenarios.run_round_with_absent_sensors, "P4: .* 4 of 13 invited"),
+        (
+            mutants.remove_catch_up_from_follower,
+            partial(scenarios.run_chain_partition, is_committed=True),
+            "liveness: .* no reachable cloud node holds",
+        ),
+        (
+            mutants.remove_proposer_replacement,
+            partial(scenarios.run_chain_partition, is_committed=False),
+            "liveness: .* no reachable cloud node holds",
+        ),
+        (
+            mutants.remove_partial_read_contact,
+            partial(scenarios.run_large_entry_on_slow_link, size_bytes=2_000_000),
+            "liveness: .* the large entry",
+        ),
+        (
+            mutants.repeat_fetch_requests,
+            partial(scenarios.run_large_entry_on_slow_link, size_bytes=9_000_000),
+            "liveness: .* the large entry",
+        ),
+        (mutants.remove_handover_check, scenarios.run_pause_across_deadline, "P3: .* saved in a pause"),
+        (
+            mutants.remove_pending_change_adoption,
+            scenarios.run_revocation_before_deadline,
+            "liveness: .*4 of 13 invited",
+        ),
     ],
 )
 @parametrize_relay_mode

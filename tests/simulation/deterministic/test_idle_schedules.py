@@ -37,7 +37,7 @@ class IdleSchedule(schedule.Schedule):
     def _schedule_faults(self):
         cluster, actions = self.cluster, self._actions
         actions.operator.submit_command(commands.Configure(rounds=1))
-        cluster.wait_until(lambda: None if cluster.log.version_number else "no round is committed", 60)
+        cluster.wait_until(lambda: None if cluster.log.count_rounds() else "no round is committed", 60)
         actions._retrain_model = actions._roll_back
         super()._schedule_faults()
 

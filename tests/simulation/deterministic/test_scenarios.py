@@ -9,6 +9,7 @@ from maskvote.errors import InputError
 from maskvote.gateway.held_version import HeldVersion
 from maskvote.protocol.votes import Outcome
 from maskvote.simulation.deterministic.operator_client import OperatorClient
+from tests.simulation.deterministic import mutants
 from tests.simulation.deterministic.scenarios import (
     commit_rounds,
     cut_links,
@@ -182,14 +183,13 @@ def test_entry_that_is_damaged_on_every_node_is_in_the_status_and_refuses_a_roll
     assert find_version(node.state, 2).number == 2
 
 
-def test_compacted_version_is_refused_with_the_reason(is_relayed):
+def test_version_that_was_compacted_without_an_archive_is_refused_with_the_reason(is_relayed, monkeypatch):
+    mutants.remove_version_archive(monkeypatch)
     cluster = start_cluster(is_relayed=is_relayed)
     node = cluster.find_leader().node
     node.log.retained_entry_count = 2
     commit_rounds(cluster, 3)
-    with pytest.raises(
-        InputError, match="version 1 is no longer in the log, which keeps its latest 2 entries"
-    ):
+    with pytest.raises(InputError, match=r"version 1 is not in the log: .* 0\.2\.0 has compacted it"):
         find_version(node.state, 1)
     assert [find_version(node.state, number).number for number in (0, 4, 5)] == [0, 4, 5]
 

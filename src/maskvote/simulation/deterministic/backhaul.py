@@ -1,5 +1,6 @@
 """The simulated backhaul: sessions with the semantics of runtime/links.py, over links that can be blocked."""
 
+from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from enum import Enum
 from functools import partial
@@ -14,6 +15,7 @@ from maskvote.simulation.deterministic.machine import Machine
 from maskvote.simulation.deterministic.scheduler import Event, Scheduler
 
 MIN_DIAL_DELAY_S, MAX_DIAL_DELAY_S = 0.025, 0.8
+SEGMENT_DURATION_S = 0.1
 
 
 class Signal(Enum):
@@ -22,7 +24,10 @@ class Signal(Enum):
 
 
 class Endpoint:
-    """One end of a session. `held` has what it sent while its link was blocked, as a TCP sender would."""
+    """One end of a session. `held` has what it sent while its link was blocked, as a TCP sender would.
+
+    `queued` has what a throttled link has not carried yet.
+    """
 
     remote: "Endpoint"
 
@@ -30,12 +35,20 @@ class Endpoint:
         self.transport = transport
         self.is_open = self.is_closed = False
         self.held: list[object] = []
+        self.queued: deque[object] = deque()
         self.last_arrival_s = 0.0
         self.silence_timer: Event | None = None
 
+    @property
+    def link(self) -> tuple[str, str]:
+        return self.transport.name, self.remote.transport.name
+
 
 class Backhaul:
-    """`blocked` holds directed (sender, receiver) links. `on_send` sees each message before it is encoded."""
+    """`blocked` holds directed (sender, receiver) links, and `link_rates` their limits in bytes per second.
+
+    `on_send` sees each message before it is encoded.
+    """
 
     def __init__(
         self, scheduler: Scheduler, link_timeout_s: float, min_delay_s: float, max_delay_s: float
@@ -44,6 +57,7 @@ class Backhaul:
         self.min_delay_s, self.max_delay_s = min_delay_s, max_delay_s
         self.transports: dict[str, SimulatedTransport] = {}
         self.blocked: dict[tuple[str, str], int] = {}
+        self.link_rates: dict[tuple[str, str], float] = {}
         self.extra_delays_s: dict[str, float] = {}
         self.on_send: Callable[[str, Any], None] = lambda sender, message: None
         self.endpoints: dict[Endpoint, None] = {}
@@ -65,9 +79,44 @@ class Backhaul:
         self.update_sessions()
 
     def is_blocked(self, sender: Endpoint) -> bool:
-        return (sender.transport.name, sender.remote.transport.name) in self.blocked
+        return sender.link in self.blocked
 
     def transmit(self, sender: Endpoint, item: object) -> None:
+        if not sender.held and (sender.queued or (self.link_rates and sender.link in self.link_rates)):
+            sender.queued.append(item)
+            if len(sender.queued) == 1:
+                self._start_transfer(sender)
+        else:
+            self._deliver_item(sender, item)
+
+    def _start_transfer(self, sender: Endpoint) -> None:
+        item = sender.queued[0]
+        size_bytes = 0 if isinstance(item, Signal) else len(msgspec.msgpack.encode(item))
+        self.scheduler.call_later(0, partial(self._continue_transfer, sender, size_bytes))
+
+    def _continue_transfer(self, sender: Endpoint, remaining_bytes: float) -> None:
+        """Carry one segment of the first queued item. The receiver sees its bytes, as a partial frame."""
+        rate, is_aborted = (
+            self.link_rates.get(sender.link),
+            sender.is_closed or not sender.transport.process.is_alive,
+        )
+        if self.is_blocked(sender) and not is_aborted:
+            self.scheduler.call_later(
+                SEGMENT_DURATION_S, partial(self._continue_transfer, sender, remaining_bytes)
+            )
+        elif rate is None or is_aborted or remaining_bytes <= 0:
+            if isinstance(item := sender.queued.popleft(), Signal) or not is_aborted:
+                self._deliver_item(sender, item)
+            if sender.queued:
+                self._start_transfer(sender)
+        else:
+            size_bytes = min(remaining_bytes, rate * SEGMENT_DURATION_S)
+            if size_bytes < remaining_bytes:
+                sender.remote.transport.record_partial_read(sender.remote)
+            next_step = partial(self._continue_transfer, sender, remaining_bytes - size_bytes)
+            self.scheduler.call_later(size_bytes / rate, next_step)
+
+    def _deliver_item(self, sender: Endpoint, item: object) -> None:
         if self.blocked and self.is_blocked(sender):
             sender.held.append(item)
             return
@@ -173,6 +222,10 @@ class SimulatedTransport:
         elif endpoint.is_open:
             assert self._machine.node is not None
             self._machine.node.handle_message(endpoint.remote.transport.name, item)
+
+    def record_partial_read(self, endpoint: Endpoint) -> None:
+        if endpoint.is_open and self.process.is_alive:
+            self._machine.host.partial_read_peers.add(endpoint.remote.transport.name)
 
     def close(self, endpoint: Endpoint) -> None:
         if endpoint.is_closed:

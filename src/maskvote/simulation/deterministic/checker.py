@@ -64,6 +64,7 @@ class Checker:
         self._tally_voters: dict[tuple[str, int, int], list[bytes]] = defaultdict(list)
         self.refused_command_ids: set[str] = set()
         self.unknown_votes: set[VoteKey] = set()
+        self._paused_votes: set[VoteKey] = set()  # saved before the end of a pause in their round
         self._nonces: set[tuple[int, int, bytes, int]] = set()
 
     def observe_vote_log(self, name: str, vote_log: VoteLog) -> None:
@@ -115,6 +116,8 @@ class Checker:
 
     def observe_message(self, name: str, message: object) -> None:
         if isinstance(message, Accept):
+            if message.entry.hash not in self.log.proposals:
+                self._record_paused_votes(message.entry)
             self.log.add_proposal(message)
             entry_hash = self._proposed_hashes.setdefault(
                 (message.ballot, message.entry.index), message.entry.hash
@@ -142,6 +145,32 @@ class Checker:
             and self._has_all_votes(message)
         ):
             self._tally_voters[name, message.key.round_number, message.district].append(message.voters)
+
+    def _record_paused_votes(self, entry: Entry) -> None:
+        """No leader collects a paused round, so it must count each vote that precedes this proposal."""
+        log = self.log
+        if (
+            entry.parent_hash == log.last.hash
+            and msgspec.msgpack.decode(log.get_part("control"))["is_paused"]
+        ):
+            self._paused_votes.update(
+                vote
+                for vote, status in self.acknowledged.items()
+                if vote[0] == log.version_number + 1 and status is VoteStatus.SAVED
+            )
+
+    def _check_paused_votes(self, number: int, record: RoundRecord, counted: list[int]) -> None:
+        """A vote is excused if its district is omitted, or one of its gateways may have lost or lacked it."""
+        districts = self.log.fleet.get_districts()
+        for vote in sorted(self._paused_votes):
+            if vote[0] == number and vote[1] not in counted and districts[vote[1]] in record.reporters:
+                names = set(
+                    map(get_gateway_name, self.log.topology.districts[districts[vote[1]]].get_gateways())
+                )
+                if names <= self.vote_holders[vote] and names.isdisjoint(self.restore_counts):
+                    raise ViolationError(
+                        f"P3: round {number} dropped the vote of sensor {vote[1]}, saved in a pause"
+                    )
 
     def _has_all_votes(self, report: SummaryReport | TallyReport) -> bool:
         """The leader can tally a summary itself only if that reveals the payload of every voter."""
@@ -250,6 +279,7 @@ class Checker:
                 number, record, topology, self.log.fleet, cohort, record.reporters.values()
             )
         )
+        self._check_paused_votes(number, record, counted)
         unsent = [index for index in counted if (number, index) not in self._sent_votes]
         require(
             not unsent, lambda: f"P3: round {number} counted the sensors {unsent}, which sent no vote for it"

@@ -3,8 +3,10 @@
 from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import partial
+from itertools import permutations
 from typing import Any
 
+from maskvote.cloud.state import Change
 from maskvote.consensus.storage import ENTRY_TABLE
 from maskvote.runtime.host import Callback
 from maskvote.runtime.migrations import FORMAT_COPY_COUNT, FORMAT_TABLE
@@ -31,6 +33,8 @@ TRIGGER_EVENTS = (
 )
 MIN_DURATION_S, MAX_DURATION_S = 0.02, 6.0
 REBOOT_LOOP_COUNT = 20
+# A large entry takes from 0.3 to 25 s on a throttled link, and does or does not fit into one Accept.
+LINK_RATES_BYTES_PER_S, LARGE_PART_SIZES_BYTES = (1e5, 3e5, 1e6), (300_000, 1_500_000, 2_500_000)
 
 Fault = Callable[[Machine[Any]], None]
 
@@ -49,6 +53,8 @@ class FaultInjector:
         self._triggers: dict[str, list[Fault]] = {}
         self._repairs: dict[Callback, None] = {}
         self._is_healed = False
+        self._cloud_cut: list[tuple[str, str]] = []
+        self.needs_all_cloud_links = False
         self.counts: Counter[str] = Counter()
         self.on_fault: Callable[[str, str], None] = lambda action, name: None
         cluster.event_sinks.append(self._handle_event)
@@ -73,6 +79,8 @@ class FaultInjector:
             self.forge_versions: 1,
             self.degrade_radio: 2,
             self.reboot_sensor: 2,
+            self.throttle_clouds: 1,
+            self.chain_clouds: 3,
         }
 
     def schedule_fault(self, delay_s: float, fault: Fault) -> None:
@@ -91,6 +99,11 @@ class FaultInjector:
         for repair in list(self._repairs):
             self._run_repair(repair)
         self._cluster.boot_machines()
+
+    def heal_lasting_faults(self) -> None:
+        """These outlast `heal_faults`, since the log must commit in spite of them."""
+        self._cluster.backhaul.link_rates.clear()
+        self._cluster.backhaul.unblock_links(self._cloud_cut)
 
     def _handle_event(self, name: str, kind: str, fields: dict[str, Any]) -> None:
         if self._triggers.get(kind):
@@ -296,6 +309,24 @@ class FaultInjector:
 
         delays_s[machine.name] = self._random.uniform(0.05, 1.0)
         self._schedule_repair(restore_links)
+
+    def throttle_clouds(self, _: Machine[Any]) -> None:
+        """Limit the rate between the cloud nodes, and propose an entry that is large for it."""
+        cluster, random = self._cluster, self._random
+        if not cluster.backhaul.link_rates:
+            links = permutations([cloud.name for cloud in cluster.clouds], 2)
+            cluster.backhaul.link_rates.update(dict.fromkeys(links, random.choice(LINK_RATES_BYTES_PER_S)))
+            if (leader := cluster.find_leader()) is not None and leader.node is not None:
+                change = Change({"padding": bytes(random.choice(LARGE_PART_SIZES_BYTES))})
+                submit = partial(leader.node.submit_change, lambda _: change, lambda _: None)
+                self._scheduler.call_later(0, submit, leader.process)
+
+    def chain_clouds(self, _: Machine[Any]) -> None:
+        """Cut one link between cloud nodes, so that two of them reach each other only through the third."""
+        if not self._cloud_cut and not self.needs_all_cloud_links:
+            first, second = (cloud.name for cloud in self._random.sample(self._cluster.clouds, 2))
+            self._cloud_cut = [(first, second), (second, first)]
+            self._cluster.backhaul.block_links(self._cloud_cut)
 
     def step_clock(self, machine: Machine[Any]) -> None:
         """Set the wall clock wrong by seconds or by a day. It stays wrong in the healed phase."""

@@ -2,6 +2,7 @@
 
 import math
 from functools import partial
+from typing import Any
 
 from maskvote.cloud import commands
 from maskvote.protocol.keys import KeySet, get_gateway_name
@@ -16,6 +17,8 @@ from maskvote.simulation.deterministic.operator_client import OperatorClient
 
 EXTRA_SENSOR_COUNT = 2
 MAX_ACTION_COUNT = 4
+# With this many per gateway, the installed sensors are fewer than a third.
+ABSENT_SENSORS_PER_GATEWAY = 4
 
 
 class OperatorActions:
@@ -29,6 +32,8 @@ class OperatorActions:
         self._cohort_size = self._random.randint(1, self._gateway_count)
         self.operator = OperatorClient(cluster)
         self.revoked_sensors: set[int] = set()
+        self._absent_names: list[str] = []
+        self._end_s = 0.0
         cluster.checker.on_commit = self._schedule_installation
 
     def schedule_actions(self, duration_s: float) -> None:
@@ -42,7 +47,10 @@ class OperatorActions:
             self._change_standby,
             self._rotate_node,
             self._repeat_command,
+            self._pause_across_deadline,
+            self._enroll_absent_sensors,
         ]
+        self._end_s = self._cluster.scheduler.now_s + duration_s
         selected = self._random.choices(actions, k=self._random.randint(0, MAX_ACTION_COUNT))
         for action in selected + [self._change_gateways] * abs(self._gateway_change):
             self._cluster.scheduler.call_later(self._random.uniform(0, duration_s), action)
@@ -69,6 +77,40 @@ class OperatorActions:
                 self.operator.submit_command(
                     commands.AssignDistrict(commands.DistrictAssignment(district.name, primary, None))
                 )
+
+    def revoke_absent_sensors(self) -> None:
+        """Revoke them with the next version, as the status advises. A restore may call for it again."""
+        if self._absent_names:
+            self.operator.submit_command(commands.RevokeSensors(self._absent_names))
+
+    def _enroll_absent_sensors(self) -> None:
+        if not self._absent_names:
+            count = ABSENT_SENSORS_PER_GATEWAY * self._gateway_count
+            self._absent_names = [f"absent-{index}" for index in range(count)]
+            command = commands.EnrollSensors(self._absent_names, ["district-0"] * count)
+            self.operator.submit_command(command, is_immediate=True)
+            self._cluster.scheduler.call_later(self._random.uniform(0, 2), self.revoke_absent_sensors)
+
+    def _pause_across_deadline(self) -> None:
+        """Pause after an early pass. A sensor then votes after the deadline, and the leader restarts."""
+        cluster, sensor = self._cluster, self._cluster.sensors[self._gateway_count + 1]
+        round_number, call_later = cluster.log.version_number + 2, cluster.scheduler.call_later
+
+        def restart_leader() -> None:
+            if (leader := cluster.find_leader()) is not None:
+                leader.kill()
+                leader.boot()
+
+        def handle_event(_: str, kind: str, fields: dict[str, Any]) -> None:
+            is_due = kind == "early_pass_ended" and fields["round_number"] == round_number
+            if is_due and cluster.scheduler.now_s < self._end_s:
+                call_later(0, partial(self.operator.submit_command, commands.Pause()))
+                call_later(0.5, sensor.boot)
+                call_later(1.5, restart_leader)
+                call_later(1.9, partial(self.operator.submit_command, commands.Resume()))
+
+        sensor.kill()
+        cluster.event_sinks.append(handle_event)
 
     def _repeat_command(self) -> None:
         if self.operator.history:

@@ -4,6 +4,7 @@ from collections import Counter
 from functools import partial
 
 from maskvote.cloud.node import CloudNode
+from maskvote.cloud.version_archive import find_archived_version
 from maskvote.consensus.backup import VerifiedBackup, decode_snapshot
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.errors import InputError
@@ -47,8 +48,8 @@ class Reader:
             raise ViolationError(f"P9: cloud-{node.index} wrote a bad backup: {error}") from error
 
     def check_records(self, node: CloudNode) -> None:
-        """The node must retain exactly the committed records that compaction may not drop, or more of
-        them."""
+        """The node must retain exactly the committed records that compaction may not drop, and the versions
+        of the others."""
         log, indexes = node.log, node.log.list_indexes()
         if log.commit_index not in self._log.entries:  # The event of this commit follows the next sync.
             return
@@ -64,3 +65,8 @@ class Reader:
         ]
         missing = {0, *permanent, *chain[-log.retained_entry_count :]}.difference(indexes)
         require(not missing, lambda: f"P1: cloud-{node.index} dropped the entries {sorted(missing)}")
+        parts = log.get_part_view().parts
+        for index in sorted(set(chain).difference(indexes)):
+            version = self._log.records[index].version
+            if version is not None and find_archived_version(parts, version.number) != version:
+                raise ViolationError(f"P1: cloud-{node.index} has lost version {version.number}")

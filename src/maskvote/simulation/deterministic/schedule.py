@@ -71,6 +71,7 @@ class Schedule:
         tolerance = min(map(compute_witness_tolerance, (count, count + gateway_change)))
         self._injector = FaultInjector(cluster, *((0, 1) if self._disaster == "override" else (tolerance, 3)))
         self._injector.will_lose_cloud_disks = self._disaster == "restore"
+        self._injector.needs_all_cloud_links = self._disaster is not None
         self._injector.on_fault = lambda action, name: self._record_event(name, "FAULT", {"action": action})
         self._actions, self._reader = OperatorActions(cluster, gateway_change), Reader(cluster)
         self._disasters = Disasters(cluster, self._injector, self._reader)
@@ -95,7 +96,9 @@ class Schedule:
         # Its commit also settles every abandoned command.
         self._actions.operator.submit_command(commands.Resume())
         cluster.wait_until(self._find_pending_command, CONVERGENCE_TIMEOUT_S)
+        self._injector.heal_lasting_faults()
         self._actions.assign_unserved_districts()
+        self._actions.revoke_absent_sensors()
         cluster.wait_until(self._find_pending_command, CONVERGENCE_TIMEOUT_S)
         convergence = Convergence(cluster, self._reader, self._actions.revoked_sensors)
         cluster.wait_until(convergence.find_blocker, CONVERGENCE_TIMEOUT_S)
@@ -175,6 +178,7 @@ class Schedule:
                 for kind in (
                     "ballot_started",
                     "round_delayed",
+                    "round_abandoned",
                     "vote_conflict",
                     "entry_repaired",
                     "labels_received",
