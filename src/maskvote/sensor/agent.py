@@ -11,7 +11,7 @@ from maskvote.protocol.sensor_messages import FetchReply, FetchRequest, Particip
 from maskvote.protocol.versions import Version, compute_version_hash
 from maskvote.protocol.votes import Outcome, VoteStatus
 from maskvote.runtime.host import Host
-from maskvote.sensor.budget import BUCKET_LENGTH_S, AirtimeBudget
+from maskvote.sensor.budget import BUCKET_LENGTH_S, CHARGE_LIFETIME_S, AirtimeBudget
 from maskvote.sensor.client import MAX_SHORT_REPLY_BYTES, GatewayClient
 from maskvote.sensor.config import Enrollment, SensorConfig
 from maskvote.sensor.field_state import FieldState
@@ -23,6 +23,8 @@ from maskvote.sensor.wake_timing import WakeTiming
 
 # Fetches in one wake after the first: one in a confirmed session, and one with the event that a reply caused.
 MAX_REPEAT_COUNT = 2
+# Bounds the airtime of a version and a release, also if each small block needs a session of its own.
+MAX_DOWNLOAD_BYTES_PER_WEIGHT = 4
 
 _INCOMPATIBILITIES = {
     coap.NOT_FOUND: "it uses another format of the sensor protocol; upgrade the older side",
@@ -152,7 +154,7 @@ class SensorAgent:
     ) -> None:
         budget, clock, request = self.budget, self.host.duration_clock, FetchRequest(0)
         wake_s, is_resumed, first_client = clock.get_time_s(), False, clients[0]
-        reservation_count = budget.reservation_count
+        added_bytes = budget.added_bytes
 
         def start_fetch(client: GatewayClient) -> None:
             nonlocal is_resumed, request
@@ -183,10 +185,8 @@ class SensorAgent:
             return True
 
         def handle_failure(failure: Failure) -> None:
-            if failure is Failure.OVER_BUDGET and budget.reservation_count > reservation_count:
-                # Otherwise a gateway with an endless reply would be the first one in every wake.
-                self.field.skip_gateway(first_client.gateway_index)
-                self.timing.end_cross_check()
+            if failure is Failure.OVER_BUDGET and budget.added_bytes > added_bytes:
+                self._select_resuming_gateway(operation.clients[0], budget.added_bytes - added_bytes)
             self._handle_failed_fetch(failure, wake_s, on_done)
 
         # A round is skipped unless its vote is affordable too; the cap lets a tiny budget follow versions.
@@ -209,6 +209,20 @@ class SensorAgent:
             field.repeat_alarm(gateway_index)
         return gateway_index not in field.uninformed_gateways
 
+    def _select_resuming_gateway(self, client: GatewayClient, spent_bytes: int) -> None:
+        """Stay with the gateway at which the budget ran out, since only it may hold the partial download.
+
+        Leave it if its reply may be endless.
+        """
+        budget = self.budget
+        download_bytes = budget.get_cost_bytes(MAX_DOWNLOAD_BYTES_PER_WEIGHT * self.settings.weight_count)
+        allowance_bytes = max(budget.capacity_bytes, download_bytes)
+        if self.timing.charge_unfinished_fetch(spent_bytes, allowance_bytes):
+            self.timing.suspect_gateway(self._link.list_clients(client)[-1].gateway_index)
+        else:
+            self.timing.suspect_gateway(client.gateway_index)
+            self.field.skip_gateway(client.gateway_index)
+
     def _handle_failed_fetch(self, failure: Failure, wake_s: float, on_done: DoneCallback) -> None:
         for client in self._link.list_clients():
             if reason := _INCOMPATIBILITIES.get(client.error_code):
@@ -217,8 +231,9 @@ class SensorAgent:
                 )
         timing, clock = self.timing, self.host.duration_clock
         timing.handle_failure(wake_s, failure is Failure.UNREACHABLE, self.version)
-        if failure is Failure.OVER_BUDGET:  # A forged period must not make this a busy loop.
-            self.next_wake_s = max(self.next_wake_s, wake_s + min(BUCKET_LENGTH_S, timing.longest_period_s))
+        if failure is Failure.OVER_BUDGET:  # A forged retry interval causes no busy loop, and no idle budget.
+            min_delay_s = min(BUCKET_LENGTH_S, timing.longest_period_s)
+            self.next_wake_s = wake_s + min(max(self.next_wake_s - wake_s, min_delay_s), CHARGE_LIFETIME_S)
         finish_wake = partial(self._finish_wake, on_done, WakeResult[failure.name])
         uptime_s = min(wake_s + self.budget.take_required_uptime_s(), self.next_wake_s) - clock.get_time_s()
         if uptime_s > 0:  # The device may power off once the wake has ended.
@@ -370,7 +385,8 @@ class SensorAgent:
         self._store.save_row(VOTE_TABLE, self._record)
 
     def _finish_wake(self, on_done: DoneCallback, result: WakeResult) -> None:
-        self.next_wake_s = self.budget.pacer.delay_wake(self.next_wake_s, self.timing.round_period_s)
+        step_s = min(self.timing.round_period_s, CHARGE_LIFETIME_S)
+        self.next_wake_s = self.budget.pacer.delay_wake(self.next_wake_s, step_s)
         self.clock.save_row(self.next_wake_s)
         self.host.call_after_sync(partial(self._deliver_result, on_done, result))
 

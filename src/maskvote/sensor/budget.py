@@ -99,7 +99,7 @@ class AirtimeBudget:
             self.reserve_capacity()
             self.save_ledger()
         self._boot_bytes = self.get_used_bytes()  # 0 once a gateway has answered
-        self._added_bytes = 0  # since the boot
+        self.added_bytes = 0  # since the boot
 
     @property
     def needs_clock(self) -> bool:
@@ -117,7 +117,7 @@ class AirtimeBudget:
         boot_bytes, self._boot_bytes = self._boot_bytes, 0
         if boot_bytes <= CLOCK_REQUEST_SHARE * self.capacity_bytes:
             return 0.0
-        added_share = self._added_bytes / max(1, self.capacity_bytes)
+        added_share = self.added_bytes / max(1, self.capacity_bytes)
         return added_share / OUTAGE_SHARE * (MAX_REPLY_DELAY_S + CHARGE_LIFETIME_S)
 
     def get_cost_bytes(self, size_bytes: int) -> int:
@@ -195,7 +195,7 @@ class AirtimeBudget:
 
     def _add_charge(self, bucket: int, size_bytes: int) -> None:
         self._charges[bucket] += size_bytes
-        self._added_bytes += size_bytes
+        self.added_bytes += size_bytes
         self.pacer.add_bytes(size_bytes, self._host.duration_clock.get_time_s())
 
     def _get_time_s(self) -> float:

@@ -12,7 +12,6 @@ from maskvote.sensor.budget import AirtimeBudget, Reservation
 from maskvote.sensor.client import GatewayClient, Progress
 from maskvote.sensor.config import SensorConfig
 from maskvote.sensor.download import PartialDownload
-from maskvote.sensor.gateway_checks import CROSS_CHECK_INTERVAL_S
 from maskvote.sensor.state import DOWNLOAD_TABLE, GENERATION_TABLE, SensorStore
 from maskvote.sensor.wake_timing import WakeTiming
 
@@ -147,13 +146,16 @@ class RadioLink:
             client.end_session()
             self._fail_over(operation)
         elif is_probe and attempt_count >= self._count_addresses(client.gateway_index):
-            # An outage costs one datagram per address, but a slow reply gets the time of all attempts.
-            operation.attempt_count += 1
-            timeout_s = self._compute_timeout_s(operation.attempt_count, 0)
-            self._timer = self._host.clock.call_later(timeout_s, self.expire_timeout)
+            self._skip_attempt(operation)  # An outage costs one datagram per address.
         else:
             self._host.counters["retries"] += 1
             self._send_request(operation)
+
+    def _skip_attempt(self, operation: Operation) -> None:
+        """Send nothing, but wait as long as for an attempt, since an earlier one's reply may be slow."""
+        operation.attempt_count += 1
+        timeout_s = self._compute_timeout_s(operation.attempt_count, 0, 0)
+        self._timer = self._host.clock.call_later(timeout_s, self.expire_timeout)
 
     def _get_attempt_limit(self, operation: Operation) -> int:
         """A primary that has failed is probed with one datagram, unless it is the last chance."""
@@ -198,12 +200,10 @@ class RadioLink:
         reservation = self.budget.reserve_exchange(sizes_bytes, reply_limit_bytes, reply_count, spare_bytes)
         if reservation is None:
             self._host.counters["over_budget"] += 1
-            if operation.attempt_count:  # Otherwise a silent gateway would use up every hour's budget.
-                client.end_session()
-                self._record_failure(client)
-            elif operation.has_reply and client.download is not None and client is not self._clients[0]:
-                self._timing.prefer_standby(CROSS_CHECK_INTERVAL_S)  # Only it may be able to resume this.
-            self._fail_operation(operation, Failure.OVER_BUDGET)
+            if operation.attempt_count:
+                self._skip_attempt(operation)
+            else:
+                self._fail_operation(operation, Failure.OVER_BUDGET)
             return
         operation.reservations[client.message_id] = reservation
         operation.attempt_count += 1
@@ -215,9 +215,9 @@ class RadioLink:
                 id_context=client.id_context,
                 sequence_number=client.sequence_number - age,
             )
-        timeout_s = self._compute_timeout_s(
-            operation.attempt_count, sum(sizes_bytes) + reply_count * reply_limit_bytes
-        )
+        exchange_bytes = sum(sizes_bytes) + reply_count * reply_limit_bytes
+        jitter = self._host.get_random_bytes(1)[0] / 512
+        timeout_s = self._compute_timeout_s(operation.attempt_count, exchange_bytes, jitter)
         self._host.call_after_sync(
             partial(self._transmit_burst, operation, client, client.message_id, burst, timeout_s)
         )
@@ -240,10 +240,10 @@ class RadioLink:
             for data in burst:
                 self._send_datagram(client.gateway_index, data)
 
-    def _compute_timeout_s(self, attempt_count: int, exchange_bytes: int) -> float:
+    def _compute_timeout_s(self, attempt_count: int, exchange_bytes: int, jitter: float) -> float:
         """Exponential backoff with jitter (RFC 7252, 4.2), after the time that the exchange is on the air."""
         timeout_s = (self._config.reply_timeout_s or DEFAULT_REPLY_TIMEOUT_S) * 2.0 ** (attempt_count - 1)
-        timeout_s *= 1 + self._host.get_random_bytes(1)[0] / 512
+        timeout_s *= 1 + jitter
         timeout_s += 8 * exchange_bytes / self._config.bits_per_second
         if self._config.reply_timeout_s is None:
             return min(timeout_s, MAX_TIMEOUT_PERIODS * self._timing.longest_period_s)

@@ -16,6 +16,7 @@ MAX_BACKOFF_FACTOR = 48
 RETRY_JITTER = 0.25
 MIN_SLEEP_PERIODS = 1 / 128
 FAILBACK_PERIODS = 3.5  # until a failed primary is tried first again
+MAX_ALLOWANCE_FACTOR = 16
 
 
 class _WakeRow(msgspec.Struct, frozen=True, array_like=True):
@@ -23,7 +24,8 @@ class _WakeRow(msgspec.Struct, frozen=True, array_like=True):
 
     Times are on the PersistentClock. `suspected_gateway` may be withholding updates. `failback_s` is set from
     a failure of the primary until it answers again. `checked_deadline_s` is that of the version which the lag
-    monitor saw last, and `retried_version` is the last one whose round had an extra wake.
+    monitor saw last, and `retried_version` is the last one whose round had an extra wake. `unfinished_bytes`
+    went to the gateway in use since the last complete reply, and `allowance_factor` scales their limit.
     """
 
     round_period_s: float
@@ -38,6 +40,8 @@ class _WakeRow(msgspec.Struct, frozen=True, array_like=True):
     failback_s: float | None = None
     checked_deadline_s: int | None = None
     retried_version: int | None = None
+    unfinished_bytes: int = 0
+    allowance_factor: int = 1
 
 
 class WakeTiming:
@@ -84,7 +88,7 @@ class WakeTiming:
 
     @property
     def suspected_gateway(self) -> int | None:
-        """The gateway that fetches try last, until one of them has tried the other."""
+        """The gateway that fetches try last, until one of them gets a complete reply."""
         return self._row.suspected_gateway
 
     @property
@@ -124,6 +128,8 @@ class WakeTiming:
             current_until_s=monitor.current_until_s,
             checked_deadline_s=monitor.deadline_s,
             suspected_gateway=gateway_index if is_lagging or is_forged else None,
+            unfinished_bytes=0,
+            allowance_factor=1,
         )
         sleep_s = max(min(reply.sleep_s, max_sleep_s), MIN_SLEEP_PERIODS * period_s)
         self.next_wake_s = self._host.duration_clock.get_time_s() + sleep_s
@@ -146,10 +152,8 @@ class WakeTiming:
             self._update_row(retried_version=version_number)
             self.advance_wake(remaining_s / 2)
 
-    def prefer_standby(self, duration_s: float | None = None) -> None:
-        """Try the standby first for `duration_s`, by default FAILBACK_PERIODS."""
-        duration_s = duration_s or FAILBACK_PERIODS * self.round_period_s
-        self._update_row(failback_s=self._clock.get_time_s() + duration_s)
+    def prefer_standby(self) -> None:
+        self._update_row(failback_s=self._clock.get_time_s() + FAILBACK_PERIODS * self.round_period_s)
 
     def prefer_primary(self) -> None:
         self._update_row(failback_s=None)
@@ -158,10 +162,20 @@ class WakeTiming:
         """Suspect the gateway in use once per CROSS_CHECK_INTERVAL_S."""
         now_s = self._clock.get_time_s()
         if abs(now_s - self._row.cross_check_time_s) >= CROSS_CHECK_INTERVAL_S:
-            self._update_row(cross_check_time_s=now_s, suspected_gateway=gateway_index)
+            self._update_row(cross_check_time_s=now_s, suspected_gateway=gateway_index, unfinished_bytes=0)
 
-    def end_cross_check(self) -> None:
-        self._update_row(suspected_gateway=None)
+    def suspect_gateway(self, gateway_index: int) -> None:
+        self._update_row(suspected_gateway=gateway_index)
+
+    def charge_unfinished_fetch(self, size_bytes: int, allowance_bytes: int) -> bool:
+        """Return False once the gateway has used its allowance. The other one then gets twice as much."""
+        row = self._row
+        if row.unfinished_bytes + size_bytes < row.allowance_factor * allowance_bytes:
+            self._update_row(unfinished_bytes=row.unfinished_bytes + size_bytes)
+            return True
+        factor = min(2 * row.allowance_factor, MAX_ALLOWANCE_FACTOR)
+        self._update_row(unfinished_bytes=0, allowance_factor=factor)
+        return False
 
     def save_rows(self) -> None:
         self._store.save_row(WAKE_TABLE, self._row)

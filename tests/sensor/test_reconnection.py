@@ -1,0 +1,177 @@
+"""No outage and no well-formed lie keeps a sensor from an honest gateway, or takes it over its budget."""
+
+import random
+
+import pytest
+
+from maskvote.gateway.sensor_updates import Update
+from maskvote.protocol import field_messages
+from maskvote.protocol import sensor_messages as messages
+from maskvote.protocol.field_messages import AlarmMark, AlarmRule, AlarmState
+from maskvote.protocol.sensor_messages import ClockReading, FetchReply, Participation, Section
+from maskvote.protocol.votes import Outcome
+from maskvote.sensor import state
+from maskvote.sensor.agent import WakeResult
+from maskvote.sensor.migration import migrate_state
+from tests.sensor.device_harness import Device
+from tests.sensor.radio_harness import LATENCY_S, MemoryStore, RadioNetwork
+
+DAY_S, SLOW_LATENCY_S = 86400, 1.7
+LEDGER_LIFETIME_S = 7320
+
+
+def set_latency(network, latency_s):
+    network.get_delays = lambda _: [latency_s]
+
+
+def replace_replies(network, gateway_index, build_reply):
+    """`build_reply` returns the header and the encoded sections. None makes the gateway honest again."""
+    cache = network.gateways[gateway_index].service._updates
+
+    def build_fetch_reply(*_):
+        header, data = build_reply()
+        return messages.encode_fetch_reply(header) + data, Update(data)
+
+    vars(cache).pop("build_fetch_reply", None)
+    cache._pinned.clear()
+    for session in network.gateways[gateway_index].service._sessions.values():
+        session.download = Update(b"")
+    if build_reply is not None:
+        cache.build_fetch_reply = build_fetch_reply
+
+
+def create_header(period_s=600, sleep_s=600):
+    return FetchReply(Outcome.UNKNOWN, Participation.NOT_INVITED, period_s, 0, sleep_s)
+
+
+def encode_clock(time_s, size_bytes=0):
+    """Return a clock section, repeated to fill `size_bytes`."""
+    reading = messages.encode_clock_reading(ClockReading(b"liar", int(time_s) % 2**32))
+    section = messages.encode_sections({Section.CLOCK: reading})
+    return section * max(1, size_bytes // len(section))
+
+
+def create_liar(rng):
+    """Return a source of replies with fixed extreme fields, whose clock leaps at each reply."""
+    header = FetchReply(
+        rng.choice(list(Outcome)),
+        rng.choice(list(Participation)),
+        period_s := rng.choice([messages.MIN_PERIOD_S, 1, 600, messages.MAX_PERIOD_S]),
+        rng.choice([0, 2 * period_s]),
+        rng.choice([0, 60, 600, messages.MAX_SLEEP_S]),
+        rng.choice([1, 255]),
+        rng.choice(list(Outcome)),
+    )
+    sections = {
+        Section.ALARM_RULE: field_messages.encode_rule(AlarmRule(rng.choice([0, 255]), 1)),
+        Section.ALARM_RECEIPT: field_messages.encode_mark(AlarmMark(rng.randrange(2**16), AlarmState.LEAK)),
+    }
+    data = messages.encode_sections({kind: data for kind, data in sections.items() if rng.random() < 0.3})
+    size_bytes, times_s = rng.choice([0, 900, 20_000, 900_000]), iter(range(0, 2**40, 9000))
+    return lambda: (header, data + encode_clock(next(times_s), size_bytes))
+
+
+def run_until(device, end_s):
+    while device.network.clock.time_s + device.sleep_s < end_s:
+        device.run_wake()
+
+
+@pytest.mark.parametrize("seed", range(16))
+def test_after_any_lies_and_outages_a_release_arrives_in_time_and_the_budget_holds(seed):
+    """With two honest gateways it takes the longest sleep and a full ledger's drain; a liar adds a day."""
+    rng, network = random.Random(seed), RadioNetwork(1, seed=seed)
+    network.commit_round(is_training=seed % 4 < 2)
+    has_wall_clock = seed % 8 != 7
+    device = Device(
+        network, seed % 2, lambda: 0 if has_wall_clock else -network.clock.time_s, seconds_per_hour=10
+    )
+    device.run_wake()
+    for _ in range(4):
+        for gateway_index in range(2):
+            replace_replies(network, gateway_index, create_liar(rng) if rng.random() < 0.6 else None)
+        network.set_impairments(rng.choice([0, 0.2, 1]), rng.choice([0, 1]))
+        run_until(device, network.clock.time_s + device.sleep_s + rng.uniform(1, 8000))
+    liar_index = rng.choice([None, 0, 1])
+    for gateway_index in range(2):
+        replace_replies(network, gateway_index, create_liar(rng) if gateway_index == liar_index else None)
+    set_latency(network, rng.choice([LATENCY_S, SLOW_LATENCY_S]))
+    network.commit_round(changed_share=0.001)
+    network.publish_release()
+    end_s = network.clock.time_s + network.version.max_sleep_s + LEDGER_LIFETIME_S
+    while device.agent.release != network.release:
+        device.run_wake()
+        assert network.clock.time_s < end_s + DAY_S * (liar_index is not None)
+    assert network.get_worst_hour_s() <= 10
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_the_first_wake_after_an_outage_succeeds_on_a_slow_link(is_restarted):
+    device = Device(network := RadioNetwork(1), is_restarted)
+    network.set_impairments(loss_rate=1)
+    assert {device.run_wake() for _ in range(3)} == {WakeResult.UNREACHABLE}
+    set_latency(network, SLOW_LATENCY_S)
+    assert device.run_wake() is WakeResult.VOTE_SAVED
+
+
+def test_an_outage_costs_one_datagram_per_address():
+    network = RadioNetwork()
+    network.set_impairments(loss_rate=1)
+    agent = network.boot_sensor()
+    agent._link._count_addresses = [3, 1].__getitem__
+    for _ in range(3):
+        network.transmissions.clear()
+        network.run_operation(agent.fetch)
+    assert [item.gateway_index for item in network.transmissions] == [0, 0, 0, 1]
+
+
+def test_the_backoff_of_a_long_outage_ends_at_the_longest_sleep():
+    network = RadioNetwork(1)
+    network.commit_round(is_training=False)
+    device = Device(network, is_restarted=False)
+    device.run_wake()
+    network.set_impairments(loss_rate=1)
+    for _ in range(100):
+        device.run_wake()
+        assert device.sleep_s <= network.version.max_sleep_s
+
+
+def test_a_sensor_that_stored_a_forged_period_recovers_after_the_upgrade():
+    network, store = RadioNetwork(), MemoryStore()
+    store.put(state.WAKE_TABLE, 0, state.encode_row([messages.MIN_PERIOD_S, 0.0, 255, 900.0]))
+    migrate_state(store, None, network.enrollment)
+    assert network.run_wake(network.boot_sensor(store=store)) is WakeResult.VOTE_SAVED
+
+
+@pytest.mark.parametrize("is_sleep_followed", [False, True])
+def test_a_forged_clock_does_not_refill_the_budget(is_sleep_followed):
+    network, times_s = RadioNetwork(1), iter(range(0, 2**32, 7400))
+    network.commit_round(is_training=False)
+    header = create_header(1, 0) if is_sleep_followed else create_header(600, 20_000)
+    replace_replies(network, 0, lambda: (header, encode_clock(next(times_s), 900)))
+    for _ in range(200):
+        network.run_operation((agent := network.boot_sensor(max_duplicates=0)).fetch)
+        agent.host.clock.is_alive = False
+        network.clock.advance_time(agent.next_wake_s - network.clock.time_s if is_sleep_followed else 1)
+    assert 10 < network.get_worst_hour_s() <= 30
+
+
+def test_a_forged_period_does_not_make_an_empty_budget_a_busy_loop():
+    network = RadioNetwork(1)
+    replace_replies(network, 0, lambda: (create_header(messages.MIN_PERIOD_S), b""))
+    network.run_operation((agent := network.boot_sensor()).fetch)
+    agent.budget.reserve_capacity()
+    assert network.run_operation(agent.fetch) is WakeResult.OVER_BUDGET
+    assert agent.next_wake_s > network.clock.time_s + 50
+
+
+def test_a_wake_without_budget_does_not_use_up_the_cross_check():
+    network = RadioNetwork(1)
+    network.commit_round(is_training=False)
+    network.run_operation((agent := network.boot_sensor()).fetch)
+    network.clock.advance_time(DAY_S)
+    silence_s = agent.budget.reserve_capacity()
+    assert network.run_operation(agent.fetch) is WakeResult.OVER_BUDGET
+    network.clock.advance_time(silence_s + 60)
+    network.transmissions.clear()
+    network.run_operation(agent.fetch)
+    assert {item.gateway_index for item in network.transmissions} == {1}

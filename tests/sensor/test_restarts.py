@@ -1,0 +1,179 @@
+"""A sensor that restarts between its wakes decides like one that keeps running."""
+
+import itertools
+import random
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from maskvote.protocol.field_messages import NIGHT_LENGTH_S, AlarmMark, AlarmState, LabelValue, encode_mark
+from maskvote.protocol.sensor_messages import Section
+from maskvote.sensor.agent import WakeResult
+from maskvote.sensor.config import GatewayAddress
+from maskvote.sensor.field_state import FieldState
+from maskvote.sensor.persistent_clock import PersistentClock
+from maskvote.sensor.state import SensorStore
+from tests.sensor.device_harness import Device, FieldNetwork, record_nights
+from tests.sensor.radio_harness import LATENCY_S, SETTINGS, ProcessClock, RadioNetwork
+
+LEAK_NIGHTS, QUIET_NIGHTS = [3] * 4, [-3] * 4
+LABEL_TIMES_S = np.arange(50, 10_000, 100)
+
+
+def create_field_network(**options):
+    network = FieldNetwork(**options)
+    network.clock.time_s = 100 * NIGHT_LENGTH_S
+    network.commit_round()
+    network.publish_release()
+    return network
+
+
+def record_wakes(seed, is_restarted):
+    """Return each wake's time, and its result, gateways, release, labels and alarms."""
+    rng = random.Random(seed)
+    network = create_field_network(max_datagram_bytes=rng.choice([64, 100, 1024]), period_s=400)
+    if seed % 2:
+        network.commit_round(is_training=False)
+    device = Device(network, is_restarted, seconds_per_hour=3000)
+    times_s, wakes, reachable, leak_count = [], [], {0, 1}, 0
+    device.run_wake()
+    for index in range(60):
+        if rng.random() < 0.3:
+            reachable = rng.choice([{0, 1}, {0, 1}, {0}, {1}, set()])
+        losses = {key for key in itertools.product((0, 1), (False, True)) if rng.random() < 0.2}
+
+        def get_delays(item, reachable=reachable, losses=losses):
+            is_lost = (key := (item.gateway_index, item.is_uplink)) in losses
+            losses.discard(key)
+            return [] if is_lost or item.gateway_index not in reachable else [LATENCY_S]
+
+        network.get_delays, network.transmissions = get_delays, []
+        if rng.random() < 0.1:
+            if not network.version.is_training:
+                network.commit_round()
+            network.publish_release()
+        if rng.random() < 0.1:
+            network.labels.append((100 * index, 100 * index + 300, rng.choice(list(LabelValue))))
+        if has_changed := rng.random() < 0.15:
+            leak_count += 1
+        margins = LEAK_NIGHTS if leak_count % 2 else QUIET_NIGHTS
+        result = device.run_wake(lambda agent, m=margins, c=has_changed: c and record_nights(agent, m))
+        gateways = list(dict.fromkeys(item.gateway_index for item in network.transmissions))
+        labels = device.agent.field.get_label_values(LABEL_TIMES_S).tolist()
+        times_s.append(network.transmissions[0].time_s)
+        wakes.append((result, gateways, device.agent.release.number, labels, list(network.alarm_log)))
+    return times_s, wakes
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_restarts_change_no_gateway_choice_alarm_label_or_release(seed):
+    (running_times_s, running), (restarted_times_s, restarted) = (record_wakes(seed, flag) for flag in (0, 1))
+    assert restarted == running
+    assert restarted_times_s == pytest.approx(running_times_s, abs=60)
+
+
+@pytest.mark.parametrize("max_datagram_bytes", [64, 70, 80, 1024])
+def test_both_gateways_hear_of_an_alarm_in_two_wakes(max_datagram_bytes):
+    network = create_field_network(max_datagram_bytes=max_datagram_bytes)
+    device = Device(network, is_restarted=True)
+    device.run_wake()
+    device.run_wake(lambda agent: record_nights(agent, LEAK_NIGHTS))
+    assert network.alarm_log == [mark := AlarmMark(1, AlarmState.LEAK)]
+    device.run_wake()
+    assert {(0, mark), (1, mark)} <= set(network.status_recipients)
+
+
+def test_an_alarm_fits_the_smallest_datagram_beside_the_largest_numbers(monkeypatch):
+    network = create_field_network(max_datagram_bytes=64)
+    network.version = replace(network.version, number=3_000_000)
+    network.commit_round()
+    network.publish_release()
+    network.run_wake(agent := network.boot_sensor())
+    record_nights(agent, LEAK_NIGHTS)
+    agent._record.unlogged_rounds = [2_999_999]
+    build_status = FieldState.build_status
+    monkeypatch.setattr(
+        FieldState, "build_status", lambda *values: replace(build_status(*values), evaluation=(60_000,) * 4)
+    )
+    network.run_operation(agent.fetch)
+    assert network.alarm_log == [AlarmMark(1, AlarmState.LEAK)]
+
+
+@pytest.mark.parametrize("sequence", [1, 32_768])
+def test_an_alarm_reaches_the_log_despite_forged_receipts_and_an_outage_of_the_standby(sequence):
+    network = create_field_network()
+    network.commit_round(is_training=False)
+    receipt = {Section.ALARM_RECEIPT: encode_mark(AlarmMark(sequence, AlarmState.LEAK))}
+    device = Device(network, is_restarted=True)
+    device.run_wake()
+    network.gateways[0].node.intake.field.handle_fetch = lambda *_: receipt
+    network.get_delays = lambda item: [] if item.gateway_index else [LATENCY_S]
+    device.run_wake(lambda agent: record_nights(agent, LEAK_NIGHTS))
+    device.run_wake()
+    network.set_impairments()
+    end_s = network.clock.time_s + NIGHT_LENGTH_S + network.version.max_sleep_s
+    while network.clock.time_s + device.sleep_s < end_s:
+        device.run_wake()
+    assert network.logged_mark.state is AlarmState.LEAK
+
+
+def test_the_status_is_repeated_in_the_session_that_a_gateway_restart_opens():
+    network = create_field_network()
+    network.run_wake(agent := network.boot_sensor())
+    record_nights(agent, QUIET_NIGHTS)
+    network.run_wake(agent)
+    network.status_recipients.clear()
+    network.run_wake(agent)
+    assert not network.status_recipients
+    network.start_gateway(0, network.kill_gateway(0))
+    network.run_wake(agent)
+    assert network.status_recipients == [(0, AlarmMark())]
+
+
+def test_pacing_continues_after_a_restart():
+    network = RadioNetwork(1, period_s=90, settings=replace(SETTINGS, round_count=100))
+    device = Device(network, is_restarted=True, seconds_per_hour=6, max_duplicates=0)
+    assert {device.run_wake() for _ in range(8)} == {WakeResult.VOTE_SAVED}
+    assert network.version.number > 10
+
+
+def test_a_sensor_with_one_gateway_remembers_that_a_delta_has_failed():
+    network, options = RadioNetwork(), {"gateways": (GatewayAddress(0, ""),)}
+    network.commit_round()
+    network.run_wake(agent := network.boot_sensor(**options))
+    publication = replace(agent.version.publication, levels=agent.version.publication.levels[::-1])
+    agent.models.base = agent.models.version = replace(agent.version, publication=publication)
+    agent.save_rows()
+    agent.host.flush()
+    network.commit_round(changed_share=0.001)
+    results = [network.run_wake(network.boot_sensor(**options)) for _ in range(2)]
+    assert results == [WakeResult.UNREACHABLE, WakeResult.VOTE_SAVED]
+
+
+@pytest.mark.parametrize(
+    ("wall_time_s", "uptime_s", "can_power_off", "expected_s"),
+    [
+        (1300, 20, True, 300),  # a real-time clock, and an early boot
+        (1003, 33, True, 3),  # no reboot
+        (20, 20, True, 600),  # The wall clock was reset.
+        (1025, 20, True, 600),  # It was saved at the shutdown.
+        (20, 20, False, 0),
+    ],
+)
+def test_the_planned_sleep_counts_only_if_the_wall_clock_has_not_run(
+    wall_time_s, uptime_s, can_power_off, expected_s
+):
+    network = RadioNetwork()
+    host = network.boot_sensor().host
+
+    def boot_clock(*times_s):
+        host.schedule_clock, host.duration_clock = (
+            ProcessClock(network.clock, time_s - network.clock.time_s) for time_s in times_s
+        )
+        return PersistentClock(SensorStore(host, 0))
+
+    clock = boot_clock(1000, 30)
+    clock.can_power_off = can_power_off
+    clock.save_row(next_wake_s=630)
+    assert boot_clock(wall_time_s, uptime_s).get_time_s() == pytest.approx(1000 + expected_s)
