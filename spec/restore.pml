@@ -4,6 +4,11 @@
  * Ballots are sequential here, because a restore needs the promises of all three cloud nodes, and
  * quorum_log.pml covers concurrent ones. Header h is the h-th that was signed, so h is also its ballot. Each
  * header reaches any subset of its witnesses, and the cloud disks may be lost after any of them.
+ *
+ * OVERRIDE: one restore needs only one gateway, and new gateways take the place of the others.
+ * REVOCATIONS: the running cluster sends each entry's revocation list to any gateways, and acknowledges it once a
+ * quorum has it. A change of witnesses is such an entry too, and until its acknowledgment nothing is promised.
+ * FORGED_HEADER: a restore also counts a header that a replaced cloud key signed, with any witnesses.
  */
 
 #ifndef HEADERS
@@ -21,7 +26,7 @@
 #ifdef WITHOUT_INCARNATION
 #define RANK(h) (entry_index[h] << 4 | (h))
 #else
-#define RANK(h) (incarnation[h] << 8 | entry_index[h] << 4 | (h))
+#define RANK(h) (incarnation[h] << 12 | entry_index[h] << 4 | (h))
 #endif
 
 #if defined(WITHOUT_HEADER_WITNESSES)
@@ -34,13 +39,23 @@
 #define REQUIRED_SETS (witnesses[highest] | next_witnesses[highest])
 #endif
 
-byte incarnation[HEADERS + 1], entry_index[HEADERS + 1], witnesses[HEADERS + 1];
-byte next_witnesses[HEADERS + 1] = FIRST_SET;
+byte incarnation[HEADERS + 2], entry_index[HEADERS + 2], witnesses[HEADERS + 2];
+byte next_witnesses[HEADERS + 2] = FIRST_SET;
 byte stored[5];
 
 /* `last` is the latest committed header, and bit h of `committed` is set if a backup may end with h. */
 byte count, last, committed = 1, backup, highest, answered, gateway;
 bool is_running = true;
+
+/* A list is named by its entry's index. `learned` is the latest that a restore has received. */
+byte listed[5], acknowledged, learned;
+bool has_overridden;
+
+#ifdef WITHOUT_INDEX_GAP
+#define INDEX_GAP 0
+#else
+#define INDEX_GAP HEADERS
+#endif
 
 inline sign_header(new_incarnation, new_index, slot_sets, next_set) {
     count++;
@@ -66,6 +81,9 @@ inline run_phase_2() {
     if
     :: is_running ->
         assert(entry_index[count] > entry_index[last]);  /* Agreement: no index is committed twice. */
+#ifdef REVOCATIONS
+        acknowledged = (witnesses[count] == next_witnesses[count] -> acknowledged : 0);
+#endif
         last = count; committed = committed | 1 << count;
 #ifndef AGREEMENT_ONLY
         for (gateway : 0 .. 4) {
@@ -88,6 +106,38 @@ active proctype cloud() {
         fi;
         run_phase_2()
     }
+#ifdef REVOCATIONS
+    :: atomic {
+        is_running ->
+        for (gateway : 0 .. 4) {
+            if
+            :: HAS(MEMBERS(next_witnesses[last]), gateway) ->
+                answered = answered | 1 << gateway; listed[gateway] = entry_index[last]
+            :: skip
+            fi
+        }
+#ifdef WITHOUT_LIST_QUORUM
+        acknowledged = entry_index[last];
+#else
+        acknowledged = (ARE_QUORUMS(answered, next_witnesses[last]) -> entry_index[last] : acknowledged);
+#endif
+        answered = 0
+    }
+#endif
+#ifdef OVERRIDE
+    :: atomic {
+        count < HEADERS && !has_overridden ->
+        has_overridden = true;
+        select(gateway : 0 .. 4);
+        highest = stored[gateway];
+        sign_header(count, entry_index[highest] + 1 + INDEX_GAP, FIRST_SET, FIRST_SET);
+        assert(entry_index[count] > entry_index[last]);
+        last = count; committed = committed | 1 << count; is_running = true; highest = 0;
+        for (gateway : 0 .. 4) {
+            stored[gateway] = count
+        }
+    }
+#endif
     /* Phase 1 of a new leader sends the header of the committed entry. */
     :: atomic {
         count < HEADERS && is_running ->
@@ -103,19 +153,26 @@ active proctype cloud() {
         for (gateway : 0 .. 4) {
             if
             :: answered = answered | 1 << gateway;
-               highest = (RANK(stored[gateway]) > RANK(highest) -> stored[gateway] : highest)
+               highest = (RANK(stored[gateway]) > RANK(highest) -> stored[gateway] : highest);
+               learned = (listed[gateway] > learned -> listed[gateway] : learned)
             :: skip
             fi
         }
+#ifdef FORGED_HEADER
+        highest = HEADERS + 1; entry_index[highest] = entry_index[backup] + 1;
+        next_witnesses[highest] = SECOND_SET;
+#endif
         if
         :: HAS(committed, backup) && ARE_QUORUMS(answered, REQUIRED_SETS) ->
+            assert(learned >= acknowledged);  /* No acknowledged revocation is lost. */
+            learned = 0;
             sign_header(count, entry_index[highest] + 1, REQUIRED_SETS, next_witnesses[backup]);
 #ifdef WITHOUT_INHERITED_SETS
             witnesses[count] = (witnesses[highest] + (witnesses[highest] == 0) * next_witnesses[highest]);
 #endif
             backup = 0; highest = 0;
             run_phase_2()
-        :: else -> backup = 0; highest = 0; answered = 0
+        :: else -> backup = 0; highest = 0; learned = 0; answered = 0
         fi
     }
     od

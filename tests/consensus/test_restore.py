@@ -1,9 +1,10 @@
 import pytest
 
 from maskvote.consensus import recovery, transfer
+from maskvote.consensus.witness import WitnessState
 from maskvote.errors import StalledError
-from maskvote.protocol.log_messages import WitnessAccept
-from tests.consensus.log_harness import LogCluster, encode_topology
+from maskvote.protocol.log_messages import Ballot, Header, SignedHeader, WitnessAccept, get_header_content
+from tests.consensus.log_harness import ANCHOR, LogCluster, create_key_set, encode_topology, get_cloud_key
 from tests.simulation.deterministic import mutants
 
 
@@ -129,8 +130,35 @@ def test_restore_and_override_commit_as_one_entry():
     cluster, backup = create_cluster_with_backup()
     cluster.wipe_clouds()
     cluster.run_only_gateways({0, 1})
-    assert cluster.run_recovery(cluster.clouds[0], b"both", lost={2, 3, 4}, backup=backup) == 4
-    assert cluster.commit(b"after") == 5
+    index = 4 + recovery.UNWITNESSED_ENTRY_COUNT
+    assert cluster.run_recovery(cluster.clouds[0], b"both", lost={2, 3, 4}, backup=backup) == index
+    assert cluster.commit(b"after") == index + 1
+
+
+def test_restore_and_override_reuse_no_index_that_only_the_lost_gateways_saw():
+    cluster, backup = create_cluster_with_backup()
+    cluster.run_only_gateways({2, 3, 4})
+    last_index = [cluster.commit(b"unseen") for _ in range(3)][-1]
+    cluster.run_only_gateways(())
+    cluster.wipe_clouds()
+    cluster.run_only_gateways({0, 1})
+    assert cluster.run_recovery(cluster.clouds[0], b"both", lost={2, 3, 4}, backup=backup) > last_index
+
+
+def test_header_of_a_key_that_the_backup_has_replaced_does_not_count():
+    cluster = LogCluster()
+    cluster.commit(b"rotate", topology=encode_topology(range(5), 5, cloud_generations=(0, 1, 0)))
+    cluster.clouds[1].generation = 1
+    cluster.clouds[1].kill()
+    backup = cluster.create_backup()
+    last_index = cluster.commit(b"lost")
+    cluster.run_for(1)
+    header = Header(2**40, Ballot(1, 1, bytes(8)), bytes(32), next_witnesses=b"\x01")
+    signature = get_cloud_key(1).sign(get_header_content(ANCHOR.cluster_id, header))
+    witness = cluster.gateways[0].node
+    witness._state = WitnessState(witness._state.promised, SignedHeader(header, create_key_set(), signature))
+    cluster.wipe_clouds()
+    assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) == last_index + 1
 
 
 def run_restore_after_growth():

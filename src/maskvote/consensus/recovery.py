@@ -25,6 +25,9 @@ from maskvote.protocol.registry import get_quorum_size
 REDIAL_TICK_COUNT = 10
 # About 4 MiB of full-size rounds, after which the event loop runs again.
 STORED_ENTRIES_PER_STEP = 128
+# The survivors of an override may all have missed the last entries, and no clock bounds their number. This
+# many take 12 days at the shortest round period, and 32-bit version numbers allow 4,000 such restores.
+UNWITNESSED_ENTRY_COUNT = 2**20
 
 EntryContent = tuple[bytes, PartChanges]
 # Gets the snapshot that the entry follows, its index, and the arguments of Recovery.build_entry.
@@ -106,12 +109,14 @@ class RecoveryProposer(Proposer):
         self._stored_entry_count = self._cloud_count = 0
         self.entry: Entry | None = None
         self._backup_header: Header | None = None
+        self._backup_key_generation = 0
         if self._backup is not None:
             head, incarnation = self._backup.snapshot.head, self._backup.snapshot.manifest.incarnation
             members, key_set = read_membership(head, self._backup.parts)
             self._backup_header = Header(
                 head.index, NULL_BALLOT, head.hash, incarnation, (), encode_members(members)
             )
+            self._backup_key_generation = key_set.generation
             self._learn_key_set(key_set)
             self._learn_key_set(recovery.key_set or key_set)
         self._required_sets: tuple[frozenset[str], ...] = (context.witnesses.members,)
@@ -133,6 +138,9 @@ class RecoveryProposer(Proposer):
 
     def _record_header(self, signed: SignedHeader) -> bool:
         self._learn_key_set(signed.key_set)
+        # Every entry after the backup has its keys or newer ones, so a replaced key signed such a header.
+        if self._backup_header is not None and signed.key_set.generation < self._backup_key_generation:
+            return signed.header.position <= self._backup_header.position
         return super()._record_header(signed)
 
     def _has_quorum(self, cloud_count: int) -> bool:
@@ -194,6 +202,8 @@ class RecoveryProposer(Proposer):
                 return False
             base = self._backup.snapshot
         index = max(header.index, base.head.index) + 1
+        if not all(has_quorum(self._acceptors, members) for members in self._required_sets):
+            index += UNWITNESSED_ENTRY_COUNT
         record, parts = self._build_content(base, index, self._key_set, True)
         manifest = Manifest(self.ballot, index, base.manifest.examined_index, base.hashes)
         changes = {**parts, MANIFEST_PART: msgspec.msgpack.encode(manifest)}
