@@ -24,7 +24,7 @@ def test_a_round_that_a_command_ends_keeps_the_figures():
     meter.add_bytes(1, 3000)
     for clock.time_s in (60.0, 61.0):
         meter.update_use(round_period_s=60, channel_count=2)
-        assert meter.use == RadioUse(2, 12_000, 9000, 0.1, 12_050, 9050, {0: 9050, 1: 3000})
+        assert meter.use == RadioUse(2, 12_000, 9000, 0.1, 12_050, 9050, {0: 9050, 1: 3000}, 2)
 
 
 def test_hourly_figures_match_a_sum_over_every_datagram():
@@ -85,3 +85,22 @@ def test_status_adds_the_use_of_a_sensor_at_both_of_its_gateways():
     commit_rounds(cluster, 2)
     radio = build_status(cluster.leader).radio
     assert radio.hourly_max_s * radio.budget.bits_per_second / 8 == pytest.approx(11e6, rel=0.001)
+
+
+def test_status_says_that_the_hour_is_partial_after_a_restart():
+    cluster = Cluster()
+    commit_rounds(cluster, 1)
+    assert build_status(cluster.leader).radio.partial_gateway_count == len(cluster.gateways)
+    for gateway in cluster.gateways[1:]:
+        gateway.node.intake.radio_meter._start_s -= WINDOW_S
+    commit_rounds(cluster, 2)
+    assert build_status(cluster.leader).radio.partial_gateway_count == 1
+
+
+def test_mean_sensor_is_at_most_the_busiest_one_after_revocations():
+    cluster = Cluster()
+    for sensor_index in range(50):  # more than are active
+        cluster.gateways[0].node.intake.radio_meter.add_bytes(1000 + sensor_index, 1_000_000)
+    commit_rounds(cluster, 2)
+    radio = build_status(cluster.leader).radio
+    assert 0 < radio.hourly_mean_s <= radio.hourly_max_s

@@ -53,7 +53,9 @@ def run_status_command(session: Session, is_csv: CsvOption = False) -> None:
         print_json(progress)
         return
     if not is_csv:
-        print(f"{progress.fleet.delivered_count:,} of {progress.fleet.label_count:,} labels have arrived.\n")
+        fleet = progress.fleet
+        unknown = f" For {fleet.unknown_count:,}, no gateway has reported yet." * bool(fleet.unknown_count)
+        print(f"{fleet.delivered_count:,} of {fleet.label_count:,} labels have arrived.{unknown}\n")
     print_structs(LabelProgressRow, progress.districts, session.is_json, is_csv)
 
 

@@ -17,7 +17,7 @@ class RadioMeter:
 
     def __init__(self, bits_per_second: float, get_time_s: Callable[[], float]) -> None:
         self._bits_per_second, self._get_time_s = bits_per_second, get_time_s
-        self._period_start_s = get_time_s()
+        self._start_s = self._period_start_s = get_time_s()
         self._period_bytes: defaultdict[int, int] = defaultdict(int)
         self._window_bytes: defaultdict[int, int] = defaultdict(int)  # the sum of the buckets
         self._buckets: deque[tuple[float, defaultdict[int, int]]] = deque()  # (start_s, bytes by sensor)
@@ -59,6 +59,8 @@ class RadioMeter:
             hourly_bytes=sum(window.values()),
             hourly_max_sensor_bytes=max(top_bytes.values(), default=0),
             hourly_top_bytes=top_bytes,
+            hourly_sensor_count=len(window.keys() - self.standby_sensors),
+            is_hour_complete=now_s - self._start_s >= WINDOW_S,
         )
 
     def _expire_buckets(self, now_s: float) -> None:

@@ -104,6 +104,8 @@ class RadioUse(Message, frozen=True):
     hourly_bytes: Count = 0
     hourly_max_sensor_bytes: Count = 0
     hourly_top_bytes: Annotated[dict[int, Count], msgspec.Meta(max_length=64)] = {}
+    hourly_sensor_count: Count = 0  # of those whose primary this gateway is
+    is_hour_complete: bool = False  # False within an hour of the gateway's start
 
 
 class RadioReport(Message, frozen=True, tag=69):

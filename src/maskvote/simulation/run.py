@@ -70,7 +70,7 @@ def run_scenario(
             output_directory,
             display,
             is_load_test=is_load_test,
-            source=source,
+            source=source if scenario_file or manifest is None else manifest,
             started_s=started_s,
         )
     display.print_summary(summary)

@@ -188,6 +188,17 @@ def _count_release_holders(verdict: Verdict, observed: ObservedState) -> int:
     return int(np.count_nonzero(numbers == observed.release.number)) if observed.release else 0
 
 
+def _compute_release_shares(plan: RunPlan, verdict: Verdict, observed: ObservedState) -> dict[str, float]:
+    """Return the percentage of each district's sensors that hold the last release."""
+    if observed.release is None:
+        return {}
+    rows, districts = verdict.history.tables["releases"], plan.availability.adversary.sensor_districts
+    is_holder = np.zeros(len(districts), np.bool_)
+    is_holder[rows["sensor"][rows["version"] == observed.release.number]] = True
+    shares = np.bincount(districts, is_holder) / np.maximum(1, np.bincount(districts))
+    return dict(zip(plan.district_names, (100 * shares).tolist(), strict=False))
+
+
 def build_summary(plan: RunPlan, verdict: Verdict, measurements: Measurements) -> dict[str, Any]:
     """Return every key but `wall_seconds`, `skipped_seconds` and `stall_reason`."""
     is_honest, airtime, votes = ~plan.availability.adversary.is_attacker, verdict.airtime, verdict.votes
@@ -223,6 +234,7 @@ def build_summary(plan: RunPlan, verdict: Verdict, measurements: Measurements) -
         "rollout_channel_occupancy": float(radio.occupancies[-1]),
         "training_duration_s": measurements.training_duration_s,
         "sensors_with_final_version": _count_release_holders(verdict, measurements.observed),
+        "release_share_by_district": _compute_release_shares(plan, verdict, measurements.observed),
         "votes_acknowledged": votes.acknowledged,
         "votes_saved": votes.saved,
         "votes_counted": votes.counted,

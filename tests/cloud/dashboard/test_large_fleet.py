@@ -6,11 +6,14 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from maskvote.cloud.api.views import VersionRow
 from maskvote.cloud.dashboard import relay as relay_module
 from maskvote.cloud.dashboard.page import render_dashboard
+from maskvote.cloud.field.queries import build_field_overview
+from maskvote.errors import InputError, StalledError
 from tests.cloud.dashboard import browser
 from tests.cloud.dashboard.browser import read_figures, read_table, wait_for_banner
-from tests.cloud.dashboard.large_fleet import DISTRICT_NAMES, TIME_S, create_overview
+from tests.cloud.dashboard.large_fleet import DISTRICT_NAMES, TIME_S, create_overview, create_snapshot
 
 pytestmark = browser.needs_chromium
 
@@ -20,13 +23,15 @@ def relay(monkeypatch):
     """It serves `relay.overview`. A download's content is its name."""
 
     def send_request(request):
+        if server.error:
+            raise server.error
         return (request.query["download"] if request.query else render_dashboard(server.overview)).encode()
 
     client = Mock(timeout_s=1, send_request=send_request)
     monkeypatch.setattr(relay_module, "ApiClient", lambda *_: client)
     monkeypatch.setattr("maskvote.cloud.dashboard.page.REFRESH_INTERVAL_S", 0.5)
     with relay_module.DashboardRelay(client, 0) as server:
-        server.overview = create_overview()
+        server.overview, server.error = create_overview(), None
         threading.Thread(target=server.serve_forever).start()
         yield server
         server.shutdown()
@@ -114,3 +119,76 @@ def test_the_page_is_not_healthy_while_the_relay_refuses_it(relay, page):
     relay.secret_path = secret_path
     wait_for_banner(page, "healthy")
     assert page.locator("[data-stale]").count() == 0
+
+
+def show_overview(relay, page, **changes):
+    relay.overview = replace(relay.overview, **changes)
+    page.reload()
+
+
+def test_the_page_warns_before_the_first_release(relay, page):
+    status, field = relay.overview.status, relay.overview.field
+    show_overview(
+        relay,
+        page,
+        status=replace(status, progress=replace(status.progress, released_version=None)),
+        field=replace(field, alarms=replace(field.alarms, alarms=[], has_release=False)),
+        release=None,
+    )
+    assert "no sensor detects leaks" in page.inner_text("#health.warning")
+    assert "No release" in page.locator("#findings a").all_text_contents()
+    assert (
+        "no sensor detects leaks" in (text := page.inner_text("#alarms")) and "No sensor reports" not in text
+    )
+
+
+@pytest.mark.parametrize(("airtime_s", "state"), [(23, "bar "), (25, "bar warning"), (31, "bar critical")])
+def test_the_radio_bar_warns_near_the_budget_and_of_a_partial_count(relay, page, airtime_s, state):
+    assert "partial" not in page.inner_text("#radio")
+    status = relay.overview.status
+    radio = replace(status.radio, hourly_max_s=airtime_s, partial_gateway_count=2)
+    show_overview(relay, page, status=replace(status, radio=radio))
+    assert page.locator("#radio .bar").nth(1).get_attribute("class") == state
+    assert "The count is partial" in page.inner_text("#radio")
+
+
+def test_a_district_shows_the_figures_that_are_known_and_no_others(relay, page):
+    snapshot = create_snapshot()
+    snapshot.statuses[snapshot.districts == 200], snapshot.reported_districts[200] = 0, False
+    snapshot.statuses["evaluation"][snapshot.districts == 201] = (2, 0, 2, 0)
+    show_overview(relay, page, field=build_field_overview(snapshot, 100))
+    rows = {row[0]: row for row in read_table(page, "districts")}
+    assert (rows["district-200"][1], rows["district-200"][6]) == ("no report", "n/a")
+    assert rows["district-201"][7:10] == ["n/a", "n/a", "50.0%"]
+
+
+def test_versions_keep_their_accuracy_and_the_chart_ends_on_a_rollback(relay, page):
+    release, versions = relay.overview.release, relay.overview.versions
+    show_overview(relay, page, release=replace(release, trusted_accuracy=70))
+    assert read_table(page, "versions")[10][-2:] == ["85.0%", "deployed"]
+    rollback = VersionRow(31, TIME_S, "rollback", True, "", source_version=20)
+    show_overview(relay, page, release=replace(release, number=31), versions=[*versions, rollback])
+    points = page.get_attribute("#accuracy polyline", "points").split()
+    assert len(points) == 31 and points[-1].split(",")[1] == points[19].split(",")[1]
+
+
+def test_long_identifiers_are_shown_whole(page):
+    is_clipped = "names => names.some(name => name.scrollHeight > name.clientHeight + 2)"
+    assert DISTRICT_NAMES[0] in page.inner_text("#alarms")
+    assert not page.locator("td bdi").evaluate_all(is_clipped)
+
+
+def test_each_failure_names_its_cause(relay, page):
+    relay.error = StalledError("1 of 3 cloud nodes answered")
+    messages = []
+    page.on("dialog", lambda dialog: (messages.append(dialog.message), dialog.dismiss()))
+    with page.expect_event("dialog"):
+        page.click("#alarms a[download]")
+    assert messages == ["Cannot download alarms.csv: 1 of 3 cloud nodes answered"]
+    relay.error = InputError("the credential of operator 'viewer' is revoked")
+    page.reload()
+    wait_for_banner(page, "Credential refused", "is revoked")
+    assert "Start the cloud nodes" not in page.inner_text("#health")
+    relay.secret_path = "/restarted"
+    wait_for_banner(page, "Disconnected")
+    assert "undefined" not in page.inner_html("main")

@@ -31,6 +31,8 @@ def test_report_shows_the_results_the_faults_the_attack_and_the_promises(tmp_pat
         assert page.locator("#roc polyline").bounding_box()["height"] > 50
         districts = read_table(page, "district-results")
         assert (len(districts), districts[0][2]) == (3, figures["Worst district"])
+        assert summary["sensors_with_final_version"] == 30
+        assert [row[6] for row in read_table(page, "districts")] == ["100.0%"] * 3
         assert read_table(page, "attacks") == [["bit_flip", "none", "2 to the end", "3", "0"]]
         started, ended = read_table(page, "faults")
         assert started[1:] == ["gateway-1", "kill", "started in round 2"] and ended[3].startswith("ended")
@@ -60,6 +62,9 @@ def test_report_shows_the_results_the_faults_the_attack_and_the_promises(tmp_pat
         for key, state in (("stall_reason", "stalled"), ("release_note", "warning")):
             show_report(None, **{key: "the cause"})
             assert page.text_content(f"#health.{state} span") == "the cause"
+
+        show_report(None, district_results=[summary["district_results"][0] | {"leak_recall": None}])
+        assert read_table(page, "district-results")[0][2:4] == ["n/a", "n/a"]
 
         results = [summary["district_results"][0] | {"district_id": name} for name in DISTRICT_NAMES]
         show_report(create_overview(), district_results=results)

@@ -6,10 +6,12 @@ import json
 import signal
 import subprocess
 import sys
+from contextlib import nullcontext
 
 import psutil
 import pytest
 
+from maskvote.cli.simulate import run_simulate_command
 from maskvote.model.mask import compute_mask_hash
 from maskvote.model.model_file import load_model
 from maskvote.protocol.bitmaps import decode_bitmap
@@ -17,7 +19,7 @@ from maskvote.simulation import fleet_data
 from maskvote.simulation.history.checker import check_history
 from maskvote.simulation.sensors import pool
 from tests.provisioning.running_cluster import run_cli
-from tests.recordings.clip_files import generate_samples, write_clip
+from tests.recordings.clip_files import generate_samples, write_clip, write_manifest
 from tests.simulation.scenario_runs import (
     COMMAND,
     create_fault,
@@ -274,3 +276,15 @@ for _ in range(2):
     arguments = [sys.executable, "-c", program, write_scenario(tmp_path, **SMALL), tmp_path / "run"]
     process = subprocess.run(arguments, capture_output=True, text=True, timeout=300)
     assert process.returncode == 0, process.stderr
+
+
+def test_report_of_recordings_without_a_scenario_names_the_manifest(tmp_path, monkeypatch):
+    rows = [(f"{index}.wav", "s0", "d0", ("leak", "no_leak")[index % 2], "train") for index in range(24)]
+
+    def raise_source(*_, source, **__):
+        raise LookupError(source)
+
+    monkeypatch.setattr("maskvote.simulation.execution.run_plan_on_cluster", raise_source)
+    monkeypatch.setattr("maskvote.simulation.run.start_call", nullcontext)
+    with pytest.raises(LookupError, match=r"manifest\.csv$"):
+        run_simulate_command(recordings=write_manifest(tmp_path, rows))

@@ -228,11 +228,14 @@ def _summarize_radio(node: CloudNode, status: RoundStatus, active_sensor_count: 
     for use in uses:
         hourly_bytes.update(use.hourly_top_bytes)
     hourly_max_bytes = max([0, *hourly_bytes.values(), *(use.hourly_max_sensor_bytes for use in uses)])
+    hourly_sensor_count = max(1, active_sensor_count, sum(use.hourly_sensor_count for use in uses))
+    complete_gateways = {index for index, use in status.radio_use.items() if use.is_hour_complete}
     return RadioSummary(
         budget,
         mean_s=seconds_per_byte * sum(use.total_bytes for use in uses) / max(1, heard_count),
         max_s=seconds_per_byte * max((use.max_sensor_bytes for use in uses), default=0),
-        hourly_mean_s=seconds_per_byte * sum(use.hourly_bytes for use in uses) / max(1, active_sensor_count),
+        hourly_mean_s=seconds_per_byte * sum(use.hourly_bytes for use in uses) / hourly_sensor_count,
         hourly_max_s=seconds_per_byte * hourly_max_bytes,
         channel_occupancy={index: use.channel_occupancy for index, use in status.radio_use.items()},
+        partial_gateway_count=len(set(node.state.topology.list_enrolled_gateways()) - complete_gateways),
     )

@@ -53,7 +53,8 @@ class RadioSummary(msgspec.Struct, frozen=True):
     """The airtime that the gateways have counted.
 
     `mean_s` and `max_s` cover the sensors that they heard in about one round period. The hourly figures cover
-    all active sensors in the last hour.
+    all active sensors in the last hour, and any revoked in it. They lack some traffic of
+    `partial_gateway_count` gateways, which are down or started within that hour.
     """
 
     budget: RadioBudget
@@ -62,6 +63,7 @@ class RadioSummary(msgspec.Struct, frozen=True):
     hourly_mean_s: float
     hourly_max_s: float
     channel_occupancy: dict[int, float]
+    partial_gateway_count: int = 0
 
 
 class Status(msgspec.Struct, frozen=True):

@@ -43,6 +43,8 @@ def iterate_findings(overview: Overview) -> Iterator[Finding]:
             "alarms",
             "Inspect them, and import the results as labels.",
         )
+    if not field.alarms.has_release:
+        yield Finding("warning", "No release", "release", "No sensor detects leaks yet.")
     if overview.withheld_note:
         title = "Release withheld" if progress.unapproved_version is None else "Release needs approval"
         effect = (
@@ -93,6 +95,7 @@ def summarize_districts(overview: Overview) -> list[DistrictSummary]:
             for row in overview.districts
             if connected.isdisjoint((row.primary_gateway, row.standby_gateway))
         },
+        Finding("warning", "no report", "evaluation"): set(field.evaluation.unreported_districts),
         Finding("warning", "suspect", "suspects"): {row.district_id for row in suspects.districts},
         Finding("warning", "drift", "evaluation"): {
             row.district_id for row in field.evaluation.districts if row.drift

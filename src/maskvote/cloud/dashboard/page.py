@@ -50,7 +50,11 @@ def _load_environment() -> jinja2.Environment:
         time=lambda time_s: format_time(time_s).removesuffix("Z"),
         split_commands=re.compile(r"`(maskvote[^`]*)`").split,
     )
-    environment.globals.update(plot=charts, content_security_policy=CONTENT_SECURITY_POLICY)
+    environment.globals.update(
+        plot=charts,
+        list_trusted_accuracies=list_trusted_accuracies,
+        content_security_policy=CONTENT_SECURITY_POLICY,
+    )
     return environment
 
 
@@ -61,8 +65,13 @@ def compile_dashboard_templates() -> None:
 
 
 def list_trusted_accuracies(overview: Overview | None) -> list[charts.Point]:
-    versions = overview.versions if overview else []
-    return [(row.version, row.trusted_accuracy) for row in versions if row.trusted_accuracy is not None]
+    """A version that a command created has no stored accuracy, but the deployed release is evaluated."""
+    if overview is None:
+        return []
+    accuracies = {row.version: row.trusted_accuracy for row in overview.versions}
+    if (release := overview.release) is not None and accuracies.get(release.number, 0) is None:
+        accuracies[release.number] = release.trusted_accuracy
+    return [(version, accuracy) for version, accuracy in accuracies.items() if accuracy is not None]
 
 
 def render_page(template: str, overview: Overview | None, **values: Any) -> str:
@@ -70,12 +79,13 @@ def render_page(template: str, overview: Overview | None, **values: Any) -> str:
     return _load_environment().get_template(template).render(overview=overview, districts=districts, **values)
 
 
-def render_dashboard(overview: Overview | None, failure: str = "") -> str:
-    """Without `overview`, the page says that no cloud node answers, and shows `failure`."""
+def render_dashboard(overview: Overview | None, failure: str = "", is_refused: bool = False) -> str:
+    """Without `overview`, the page shows `failure`: no cloud node answers, or the credential `is_refused`."""
     return render_page(
         "dashboard.html",
         overview,
         failure=failure,
+        is_refused=is_refused,
         findings=list(iterate_findings(overview)) if overview else [],
         accuracy_chart=charts.build_chart({"trusted clips": list_trusted_accuracies(overview)}, min_y_step=1),
         refresh_interval_s=REFRESH_INTERVAL_S,

@@ -33,7 +33,7 @@ class DashboardRelay(ThreadingHTTPServer):
             self._page_client.select_node()
             return self._page_client.send_request(Request("GET", "/dashboard"))
         except (InputError, StalledError) as error:
-            return render_dashboard(None, str(error)).encode()
+            return render_dashboard(None, str(error), isinstance(error, InputError)).encode()
 
     def fetch_download(self, name: str) -> bytes:
         self._download_client.select_node()
@@ -62,10 +62,11 @@ class _RelayHandler(BaseHTTPRequestHandler):
         try:
             self._send_body(self.server.fetch_download(name), get_download_headers(name))
         except (InputError, StalledError) as error:
-            self.send_error(HTTPStatus.SERVICE_UNAVAILABLE, explain=str(error))
+            headers = PAGE_HEADERS | {"Content-Type": "text/plain; charset=utf-8"}
+            self._send_body(str(error).encode(errors="replace"), headers, HTTPStatus.SERVICE_UNAVAILABLE)
 
-    def _send_body(self, body: bytes, headers: dict[str, str]) -> None:
-        self.send_response(HTTPStatus.OK)
+    def _send_body(self, body: bytes, headers: dict[str, str], status: HTTPStatus = HTTPStatus.OK) -> None:
+        self.send_response(status)
         for name, value in (headers | {"Content-Length": str(len(body))}).items():
             self.send_header(name, value)
         self.end_headers()

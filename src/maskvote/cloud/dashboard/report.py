@@ -6,6 +6,8 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import quote
 
+from msgspec.structs import replace
+
 from maskvote.atomic_files import write_file
 from maskvote.cloud.api.client import ApiClient
 from maskvote.cloud.api.views import Overview, Suspects
@@ -46,7 +48,17 @@ def _list_test_accuracies(summary: Mapping[str, Any]) -> list[Point]:
     return [(version, accuracy) for version, accuracy in accuracies.items() if accuracy is not None]
 
 
+def _apply_measured_rollout(overview: Overview, shares: Mapping[str, float]) -> Overview:
+    """The cloud learns of a sensor's release at its next wake, which follows the end of the run."""
+    if overview.field is None:
+        return overview
+    evaluation = overview.field.evaluation
+    rows = [replace(row, release_share=shares.get(row.district_id)) for row in evaluation.districts]
+    return replace(overview, field=replace(overview.field, evaluation=replace(evaluation, districts=rows)))
+
+
 def write_report(path: Path, overview: Overview | None, run: RunResults) -> None:
+    overview = overview and _apply_measured_rollout(overview, run.summary["release_share_by_district"])
     accuracies = {
         "test clips": _list_test_accuracies(run.summary),
         "trusted clips": list_trusted_accuracies(overview),

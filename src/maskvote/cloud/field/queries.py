@@ -74,6 +74,11 @@ class FieldSnapshot:
         return np.asarray(self.is_unreachable | is_mute)
 
     @cached_property
+    def is_unknown(self) -> Flags:
+        """Whether this node lacks the sensor's row, although a gateway may have one."""
+        return np.asarray((self.statuses["contact_s"] == 0) & ~self.reported_districts[self.districts])
+
+    @cached_property
     def unreported_districts(self) -> list[str]:
         districts = zip(self.district_names, self.rosters, self.reported_districts, strict=True)
         return [name for name, roster, is_reported in districts if len(roster) and not is_reported]
@@ -178,7 +183,7 @@ def evaluate_release(snapshot: FieldSnapshot) -> views.Evaluation:
         return views.EvaluationRow(
             name,
             len(sensors),
-            None if number is None else _scale_mean(holds_release[sensors]),
+            None if number is None else _scale_mean(holds_release[sensors[~snapshot.is_unknown[sensors]]]),
             len(reporting),
             int(evaluations[sensors].sum()),
             _scale_share(accuracy.balanced_accuracy),
@@ -218,7 +223,8 @@ def count_labels(snapshot: FieldSnapshot) -> views.LabelProgress:
         np.bincount(sensors, minlength=len(snapshot.statuses))
         for sensors in (labels["sensor"], labels["sensor"][is_delivered])
     ]
-    counts = np.column_stack([*columns, *(snapshot.strata == value for value in reversed(LabelValue))])
+    strata = (snapshot.strata == value for value in reversed(LabelValue))
+    counts = np.column_stack([*columns, *strata, columns[0] * snapshot.is_unknown])
     rows = [
         views.LabelProgressRow(name, *counts[roster].sum(axis=0).tolist())
         for name, roster in zip(snapshot.district_names, snapshot.rosters, strict=True)

@@ -40,11 +40,16 @@ class StatusTable:
     def list_reported_districts(self) -> NDArray[np.bool_]:
         """Return for each district whether a missing row means that nobody hears the sensor.
 
-        That is so once one of its gateways has sent all of its rows, or has failed to for a day.
+        That is so once its first enrolled gateway has sent all of its rows, or has failed to for a day. A
+        standby has rows only of the sensors that have failed over.
         """
         is_overdue = self._host.duration_clock.get_time_s() - self._boot_s > NIGHT_LENGTH_S
-        gateways = (district.get_gateways() for district in self._state.topology.districts)
-        return np.array([is_overdue or not self._complete_gateways.isdisjoint(pair) for pair in gateways])
+        topology = self._state.topology
+        first_gateways = (
+            next((index for index in district.get_gateways() if topology.gateways[index].is_enrolled), None)
+            for district in topology.districts
+        )
+        return np.array([is_overdue or index in self._complete_gateways for index in first_gateways])
 
     def handle_report(self, gateway: int, report: StatusReport) -> None:
         """A node with an old registry would discard valid rows, so its receipt asks for them again."""

@@ -107,7 +107,10 @@ class Evaluation(msgspec.Struct, frozen=True):
 
 
 class LabelProgressRow(msgspec.Struct, frozen=True):
-    """`label_count` stored ranges, of which sensors have confirmed `delivered_count`; and the strata."""
+    """`label_count` stored ranges, of which sensors have confirmed `delivered_count`; and the strata.
+
+    `unknown_count` ranges belong to sensors of which this node has had no report since it started.
+    """
 
     district_id: str
     label_count: int
@@ -115,6 +118,7 @@ class LabelProgressRow(msgspec.Struct, frozen=True):
     leak_sensor_count: int
     no_leak_sensor_count: int
     unlabelled_sensor_count: int
+    unknown_count: int = 0
 
 
 class LabelProgress(msgspec.Struct, frozen=True):

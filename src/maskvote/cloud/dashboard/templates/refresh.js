@@ -43,7 +43,7 @@ function patchSections(page) {
   const main = document.querySelector("main");
   const time = document.querySelector("header time")?.textContent;
   for (const section of main.children) {
-    if (!page.getElementById(section.id)) section.dataset.stale ??= `Not current: as of ${time}`;
+    if (time && !page.getElementById(section.id)) section.dataset.stale ??= `Not current: as of ${time}`;
   }
   let previous = null;
   for (const next of page.querySelectorAll("section")) {
@@ -76,4 +76,24 @@ async function refreshPage() {
   document.title = page?.title ?? "maskvote: disconnected";
 }
 
+// A browser shows no reason if a link's download fails.
+async function downloadFile(link) {
+  try {
+    const response = await fetch(link.href);
+    if (!response.ok) throw new Error(await response.text());
+    const href = URL.createObjectURL(await response.blob());
+    Object.assign(document.createElement("a"), { href, download: link.download }).click();
+    setTimeout(() => URL.revokeObjectURL(href), FETCH_TIMEOUT_MS);
+  } catch (error) {
+    alert(`Cannot download ${link.download}: ${error.message}`);
+  }
+}
+
+document.addEventListener("click", (event) => {
+  const link = event.target.closest("a[download]");
+  if (link) {
+    event.preventDefault();
+    downloadFile(link);
+  }
+});
 setTimeout(refreshPage, REFRESH_INTERVAL_MS);

@@ -1,0 +1,28 @@
+from dataclasses import replace
+
+import numpy as np
+
+from maskvote.cloud.field import queries
+from maskvote.protocol.field_messages import LABEL_ROW, LabelValue
+from tests.cloud.dashboard.large_fleet import DISTRICT_SIZE, create_snapshot
+from tests.field.test_delivery import FieldCluster
+
+
+def test_figures_of_a_district_without_a_report_are_unknown():
+    snapshot, labels = create_snapshot(), np.zeros(1, LABEL_ROW)
+    snapshot.statuses[:DISTRICT_SIZE], snapshot.reported_districts[0] = 0, False
+    labels["entry"], labels["end_s"], labels["value"] = 1, 100, LabelValue.LEAK
+    overview = queries.build_field_overview(replace(snapshot, labels=labels), 1)
+    assert [row.release_share for row in overview.evaluation.districts[:2]] == [None, 76]
+    assert [row.unknown_count for row in (overview.labels.fleet, *overview.labels.districts[:2])] == [1, 1, 0]
+
+
+def test_a_standby_does_not_report_for_its_primary():
+    field = FieldCluster()
+    field.cluster.gateways[0].cut_power()
+    for cloud in field.cluster.clouds:
+        cloud.cut_power()
+        cloud.boot()
+    field.wait_until(lambda: field.take_snapshot().reported_districts[1:].all())
+    snapshot = field.take_snapshot()
+    assert snapshot.unreported_districts == snapshot.district_names[:1]
