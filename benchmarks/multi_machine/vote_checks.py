@@ -218,7 +218,7 @@ def check_report_quorum(record):
         number = entry.version_number
         reporters, voting = entry.round.reporters, set(record.sensor_districts[list_counted_sensors(entry)])
         signers = {gateway for district, gateway in reporters.items() if district in voting}
-        signers |= set(entry.round.empty_reporters.values())
+        signers |= {*entry.round.empty_reporters.values(), *entry.round.spare_reporters}
         vote_count, invited_count = len(list_counted_sensors(entry)), entry.round.invited_count
         answer_count = vote_count + entry.round.abstention_count
         if entry.format > 1 and not 0 < vote_count <= invited_count <= 3 * answer_count:

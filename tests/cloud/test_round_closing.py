@@ -232,3 +232,32 @@ def test_jitter_above_the_heartbeats_timeout_replaces_no_leader():
     for _ in range(15):
         commit_rounds(cluster, 2)
     assert len(cluster.events["ballot_started"]) == ballot_count
+
+
+@pytest.mark.parametrize("max_delay_s", [0.01, 0.1])
+@pytest.mark.parametrize("round_period_s", [1.0, 20.0], ids=["at the deadline", "early pass"])
+def test_gateway_that_is_only_a_standby_counts_toward_the_quorum(round_period_s, max_delay_s):
+    cluster = Cluster(5, 5, round_period_s, round_count=1, max_delay_s=max_delay_s, is_relayed=True)
+    cluster.run_command(commands.AssignDistrict(commands.DistrictAssignment("district-0", 1, 0)))
+    for gateway in cluster.gateways[2:4]:
+        gateway.kill()
+    commit_rounds(cluster, 2)
+    assert cluster.list_rounds()[-1].list_reporting_gateways() == [0, 1, 4]
+
+
+def test_gateway_that_is_only_a_standby_does_not_count_without_votes():
+    cluster = Cluster(5, 5)
+    cluster.run_command(commands.AssignDistrict(commands.DistrictAssignment("district-0", 1, 0)))
+    cluster.stop_sensors([0, 3, 4])
+    cluster.run_command(commands.RollBack(1))
+    cluster.scheduler.run_for(8)
+    assert "2 of 5 gateways reported" in cluster.leader.get_status().wait_reason
+
+
+def test_added_gateways_without_a_district_do_not_stall_the_rounds():
+    cluster = Cluster()
+    for name in ("gateway-3", "gateway-4", "gateway-5"):
+        cluster.add_gateway().boot()
+        cluster.run_command(commands.EnrollNode(name, 0, f"{name}:1", f"{name}:2", None))
+    commit_rounds(cluster, 2)
+    assert cluster.list_rounds()[-1].list_reporting_gateways() == list(range(6))

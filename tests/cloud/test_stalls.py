@@ -4,6 +4,7 @@ import pytest
 
 from maskvote.cloud import commands, releaser
 from maskvote.cloud.api.status import build_status
+from maskvote.cloud.invitations import get_invited_sensors
 from maskvote.cloud.stalls import STALL_TABLE
 from maskvote.runtime.store import find_damaged_rows
 from maskvote.simulation.deterministic.deployment import get_sensor_name
@@ -101,3 +102,22 @@ def test_failed_release_is_a_stall_on_every_node_until_it_succeeds(monkeypatch):
     wait_until(cluster, lambda: cluster.state.release_job is None, "the release")
     cluster.scheduler.run_for(1)
     assert [build_status(cloud.node).health for cloud in cluster.clouds] == ["healthy"] * 3
+
+
+def test_votes_of_an_extended_cohort_count_after_a_restart_of_all_nodes():
+    cluster = Cluster(sensor_count=24, round_count=1)
+    cluster.run_command(commands.Configure(cohort_size=6), is_immediate=True)
+    commit_rounds(cluster, 1)
+    round_number = cluster.log.version_number + 1
+    cluster.stop_sensors(range(24))
+    wait_until(cluster, lambda: cluster.leader.get_status().attempt >= 8, "several delays")
+    cluster.run_command(commands.Pause())
+    cluster.boot_machines()
+    cluster.scheduler.run_for(6)
+    saved = {vote for vote in cluster.checker.acknowledged if vote[0] == round_number}
+    assert len(saved) > len(get_invited_sensors(cluster.state, 0).indexes)
+    cluster.stop_sensors(range(24))
+    restart_machines(cluster.servers)
+    cluster.run_command(commands.Resume())
+    commit_rounds(cluster, 1)
+    assert saved <= cluster.log.counted

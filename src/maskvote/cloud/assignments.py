@@ -41,6 +41,16 @@ def get_district_gateways(state: ClusterState) -> dict[int, Sequence[int]]:
     return state.compute_cached("district_gateways", ["topology", "fleet"], build_table)
 
 
+def get_spare_gateways(state: ClusterState) -> frozenset[int]:
+    """Return the enrolled gateways that are no district's primary."""
+
+    def find_gateways() -> frozenset[int]:
+        primaries = (district.primary for district in state.topology.districts)
+        return frozenset(state.topology.list_enrolled_gateways()).difference(primaries)
+
+    return state.compute_cached("spare_gateways", ["topology"], find_gateways)
+
+
 def count_affordable_gateways(state: ClusterState, nodes: Sequence[tuple[int, int]]) -> int:
     """Return how many of `nodes`, each (gateway, generation), can get their assignments in one step."""
     cache, sensor_count = _get_cached_assignments(state), 0

@@ -1,7 +1,7 @@
 """One attempt to close a round: both passes over the gateways, and the change that they lead to."""
 
 import logging
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
 from typing import TypeVar
@@ -14,7 +14,7 @@ from maskvote.aggregation.revealed_tallies import compute_revealed_tallies
 from maskvote.aggregation.rounds import complete_round, get_rule
 from maskvote.aggregation.rule import FirstPass
 from maskvote.aggregation.weights import concatenate_voters
-from maskvote.cloud.assignments import get_district_gateways
+from maskvote.cloud.assignments import get_district_gateways, get_spare_gateways, list_gateway_districts
 from maskvote.cloud.handover import Handover, compute_probes_hash
 from maskvote.cloud.invitations import get_invited_sensors
 from maskvote.cloud.operators import OPERATIONS_PART
@@ -183,6 +183,7 @@ class Collection:
             },
             turnout.invited_count,
             turnout.abstention_count,
+            tuple(sorted(self.current_pass.spare_signers)),
         )
         now_s = self._host.schedule_clock.get_time_s()
         return replace(build_version_change(state, learning, now_s, closes_round=True), round=record)
@@ -190,7 +191,7 @@ class Collection:
     def _create_pass(
         self, candidates: Mapping[int, Sequence[int]], on_stall: Callback, on_finish: Callback
     ) -> ReportPass[bytes]:
-        return ReportPass(
+        report_pass: ReportPass[bytes] = ReportPass(
             self._host.clock,
             self._config,
             self._publisher,
@@ -203,7 +204,21 @@ class Collection:
             {index for index in candidates if not self._invited_counts[index]},
             self._publisher.is_redundant(),
             get_required_turnout(len(self._invited.indexes)),
+            get_spare_gateways(self._state),
         )
+        self._add_known_signers(report_pass, candidates)
+        return report_pass
+
+    def _add_known_signers(self, report_pass: ReportPass[bytes], asked_districts: Container[int]) -> None:
+        """A gateway without a district reports only its version. A summary stands if no tally is due."""
+        state, publisher = self._state, self._publisher
+        for gateway in get_spare_gateways(state):
+            is_idle = not list_gateway_districts(state, gateway)
+            if is_idle and publisher.is_available(gateway) and publisher.is_responsive(gateway):
+                report_pass.add_spare_signer(gateway, None)
+        for gateway, district in self.current_pass.spare_signers.items() if self._first_pass else ():
+            if district is not None and district not in asked_districts:
+                report_pass.add_spare_signer(gateway, district)
 
     def _send_request(self, district: int, gateway: int) -> None:
         fields = self._key, self._attempt, self._id, district

@@ -58,6 +58,9 @@ class ReportPass(Generic[ContentT]):
 
     A quorum is `quorum_size` gateways, and `min_answer_count` votes and abstentions.
     The `optional_districts` cannot have votes, so the pass waits for them only while it lacks a quorum.
+
+    The `spare_gateways` are no district's primary, so the pass may use none of their reports. Each is asked
+    after the primary has answered, and counts toward the quorum once it has reported.
     """
 
     def __init__(
@@ -74,6 +77,7 @@ class ReportPass(Generic[ContentT]):
         optional_districts: Container[int] = (),
         is_redundant: bool = False,
         min_answer_count: int = 0,
+        spare_gateways: Container[int] = (),
     ) -> None:
         self._clock, self._config, self._directory, self._transfers = clock, config, directory, transfers
         self._candidates, self._quorum_size, self._send_request = candidates, quorum_size, send_request
@@ -82,6 +86,8 @@ class ReportPass(Generic[ContentT]):
         self.is_suspended, self._missing_answer_count = False, min_answer_count
         self.reports: dict[int, DistrictReport[ContentT]] = {}
         self._signer_counts: Counter[int] = Counter()
+        self._spare_gateways = spare_gateways
+        self.spare_signers: dict[int, int | None] = {}  # the district that each has reported
         self._asked: dict[tuple[int, int], float] = {}  # in seconds since the start
         self._outstanding: set[tuple[int, int]] = set()
         self._open_districts = set(candidates)
@@ -95,7 +101,7 @@ class ReportPass(Generic[ContentT]):
 
     @property
     def signer_count(self) -> int:
-        """The distinct gateways whose reports are in use and count toward the quorum."""
+        """The distinct gateways whose reports are in use and count toward the quorum, and `spare_signers`."""
         return len(self._signer_counts)
 
     def has_quorum(self) -> bool:
@@ -132,11 +138,22 @@ class ReportPass(Generic[ContentT]):
         self._is_finished = True
         self._cancel_timers()
 
+    def add_spare_signer(self, gateway: int, district: int | None) -> None:
+        if gateway not in self.spare_signers:
+            self.spare_signers[gateway] = district
+            self._signer_counts[gateway] += 1
+
+    def _count_spare_report(self, district: int, report: DistrictReport[ContentT]) -> None:
+        is_spare = report.gateway in self._spare_gateways
+        if is_spare and report.counts_toward_quorum and self.reports[district].counts_toward_quorum:
+            self.add_spare_signer(report.gateway, district)
+
     def add_earlier_report(self, district: int, report: DistrictReport[ContentT]) -> None:
         """Before `start`, take a report that makes a request unnecessary."""
         self._asked[district, report.gateway] = 0.0
         if self._is_better(district, report):
             self.set_report(district, report)
+        self._count_spare_report(district, report)
 
     def add_report(self, district: int, gateway: int, report: DistrictReport[ContentT] | None) -> None:
         """Take the answer to a request; None means that the gateway could not report."""
@@ -148,6 +165,8 @@ class ReportPass(Generic[ContentT]):
                     self._cancel_timers()
                 self._has_votes = True
                 self._postpone_stall(self._config.report_timeout_s)
+        if report is not None:
+            self._count_spare_report(district, report)
         if not self._has_votes and not self._has_quorum_timers:
             # An empty answer is short, so it says little about how long a report takes on this backhaul.
             self._postpone_stall(self._config.link_timeout_s)
@@ -202,7 +221,10 @@ class ReportPass(Generic[ContentT]):
         for rank, gateway in enumerate(self._candidates[district]):
             is_final = report is not None and report.is_merged
             # The primary is always asked, even after the standby's report, because it is one more signer.
-            if rank > 0 and is_final:
+            is_new_signer = rank == 0 or (
+                gateway in self._spare_gateways and gateway not in self.spare_signers
+            )
+            if is_final and not is_new_signer:
                 break
             if (district, gateway) not in self._asked and self._directory.is_available(gateway):
                 self._asked[district, gateway] = self._get_elapsed_s()

@@ -20,7 +20,8 @@ class RoundRecord(msgspec.Struct, frozen=True):
 
     `summarized` is the bitmap of the first pass, or None if it equals `counted`.
     `empty_reporters` has the reports without votes that counted toward the quorum, because the district had
-    no invited sensor or only abstentions.
+    no invited sensor or only abstentions. `spare_reporters` are the gateways that are no district's primary,
+    and counted toward the quorum whether or not the round used their reports.
     """
 
     attempt: int
@@ -32,9 +33,10 @@ class RoundRecord(msgspec.Struct, frozen=True):
     empty_reporters: dict[int, int] = {}
     invited_count: int = 0
     abstention_count: int = 0
+    spare_reporters: tuple[int, ...] = ()
 
     def list_reporting_gateways(self) -> list[int]:
-        return sorted({*self.reporters.values(), *self.empty_reporters.values()})
+        return sorted({*self.reporters.values(), *self.empty_reporters.values(), *self.spare_reporters})
 
 
 class CommandRecord(msgspec.Struct, frozen=True):

@@ -96,6 +96,14 @@ def check_round(
         for district, gateway in reports
         if 0 <= district < len(topology.districts) and gateway in topology.districts[district].get_gateways()
     }
+    # A gateway that is only a standby must have reported for one of its districts, if it has any.
+    for gateway in enrolled.intersection(record.spare_reporters):
+        own = {
+            index: entry for index, entry in enumerate(topology.districts) if gateway in entry.get_gateways()
+        }
+        is_primary = any(entry.primary == gateway for entry in own.values())
+        if not is_primary and (not own or any(district in own for district, _ in reports)):
+            signers.add(gateway)
     if 10 * len(signers) < 6 * len(enrolled):
         yield Violation(
             "P4", f"round {number} was committed with reports from {len(signers)} of {len(enrolled)} gateways"

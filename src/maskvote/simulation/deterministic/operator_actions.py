@@ -149,9 +149,10 @@ class OperatorActions:
 
     def _change_standby(self) -> None:
         primary, standby = self._random.sample(range(self._gateway_count), 2)
-        self._submit_command(
-            commands.AssignDistrict(commands.DistrictAssignment(f"district-{primary}", primary, standby))
-        )
+        name = f"district-{primary}"
+        if self._random.random() < 0.3:  # The former primary is then only a standby.
+            primary, standby = standby, primary
+        self._submit_command(commands.AssignDistrict(commands.DistrictAssignment(name, primary, standby)))
 
     def _rotate_node(self) -> None:
         topology = self._cluster.log.topology
