@@ -201,7 +201,7 @@ class SensorWorker:
             self._schedulers[sensor].report_alarm()
 
     def _score_nights(self, agent, is_leak):
-        times_s = int(self._events.get_time_s()) - DAY_S * np.arange(ALARM_NIGHT_COUNT)
+        times_s = int(self._events.get_time_s()) - DAY_S * (1 + np.arange(ALARM_NIGHT_COUNT))
         scores = np.full(len(times_s), ALARM_SCORE if is_leak else -ALARM_SCORE)
         zeros = np.zeros(len(times_s), np.uint8)
         agent.field.record_scores(agent.release, times_s, scores, zeros.astype(bool), zeros)

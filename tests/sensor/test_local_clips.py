@@ -1,4 +1,6 @@
 import csv
+import json
+import logging
 import os
 from datetime import UTC, datetime
 
@@ -8,6 +10,7 @@ import pytest
 from maskvote.errors import InputError
 from maskvote.model.model_file import predict_clips
 from maskvote.recordings.audio import load_clip_features
+from maskvote.runtime.logs import JsonFormatter
 from maskvote.sensor import local_clips
 from maskvote.sensor.clip_files import get_clip_time_s
 from tests.recordings.clip_files import create_model, generate_samples, write_clip
@@ -20,24 +23,21 @@ def open_clips(directory, store=None):
 
 def scan_names(files):
     list(files.scan_directory())
-    return sorted(files.clips.names)
+    return sorted(file.name for file, _ in files.listing)
 
 
 def scan_labels(files):
     """Return is_leak of the labelled clips, by name."""
     scan_names(files)
-    return [
-        value == 2
-        for _, value in sorted(zip(files.clips.names, files.clips.label_values, strict=True))
-        if value
-    ]
+    return [value == 2 for _, value in sorted((file.name, value) for file, value in files.listing) if value]
 
 
 def write_scores(files, model, path):
     def run_steps():
         yield from files.scan_directory()
-        result = yield from local_clips.score_clips(model, files.clips)
-        local_clips.write_scores(path, files.clips, result, model.version)
+        clips = local_clips.build_clip_set(files.listing, 2)
+        result = yield from local_clips.score_clips(model, clips)
+        local_clips.write_scores(path, clips, result, model.version, [True] * len(clips.names))
 
     list(run_steps())
 
@@ -55,8 +55,8 @@ def test_new_recordings_and_corrected_labels_are_picked_up(tmp_path):
     assert scan_labels(clips) == [True, True]
     (tmp_path / "recordings" / "a.wav").unlink()
     assert scan_labels(clips) == [True]
-    unchanged = clips.clips
-    assert scan_labels(clips) == [True] and clips.clips is unchanged
+    unchanged = clips.listing
+    assert scan_labels(clips) == [True] and clips.listing is unchanged
 
 
 def test_bad_files_are_logged_once_and_skipped(tmp_path, caplog):
@@ -134,7 +134,7 @@ def test_a_scan_decodes_one_clip_per_step_and_none_again_after_a_restart(tmp_pat
     first = open_clips(tmp_path, store)
     assert {len(decoded) for _ in first.scan_directory()} == set(range(6))
     assert len(scan_names(second := open_clips(tmp_path, store))) == len(decoded) == 5
-    assert np.array_equal(first.clips.analysis.features, second.clips.analysis.features)
+    assert first.listing == second.listing
 
 
 @pytest.mark.parametrize(
@@ -151,3 +151,28 @@ def test_a_scan_decodes_one_clip_per_step_and_none_again_after_a_restart(tmp_pat
 )
 def test_a_clips_time_comes_from_its_name_or_else_its_modification_time(name, expected):
     assert get_clip_time_s(name, 77) == (77 if expected is None else expected.timestamp())
+
+
+def test_an_invalid_labels_file_keeps_the_previous_labels_across_a_restart(tmp_path):
+    store, labels_path = MemoryStore(), tmp_path / "labels.csv"
+    write_clip(tmp_path / "a.wav", generate_samples(1))
+    labels_path.write_text("path,label\na.wav,leak\n")
+    assert scan_labels(open_clips(tmp_path, store)) == [True]
+    labels_path.write_text("path,label\na.wav,laek\n")
+    assert scan_labels(open_clips(tmp_path, store)) == [True]
+    labels_path.unlink()
+    assert scan_labels(open_clips(tmp_path, store)) == []
+
+
+def test_a_link_that_appears_after_its_label_is_listed_once(tmp_path):
+    target, directory = write_clip(tmp_path / "target.wav", generate_samples(1)), tmp_path / "recordings"
+    directory.mkdir()
+    (directory / "labels.csv").write_text("path,label\nlinked.wav,leak\n")
+    assert scan_names(files := open_clips(directory)) == []
+    (directory / "linked.wav").symlink_to(target)
+    assert (scan_names(files), scan_labels(files)) == (["linked.wav"], [True])
+
+
+def test_a_name_that_is_not_utf_8_is_logged_as_json():
+    record = logging.makeLogRecord({"msg": os.fsdecode(b"skipping caf\xe9.wav"), "levelname": "WARNING"})
+    assert json.loads(JsonFormatter().format(record))["message"] == "skipping caf\\udce9.wav"

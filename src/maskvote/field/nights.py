@@ -32,6 +32,13 @@ class Night(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.time_s // NIGHT_LENGTH_S
 
 
+class ClockEpoch(msgspec.Struct, frozen=True, array_like=True):
+    """The time since a sensor's clock stepped back for the `number`th time, and its first night's index."""
+
+    number: int = 0
+    first_night: int = 0
+
+
 def compute_score_bins(scores: NDArray[np.floating], threshold: float) -> NDArray[np.uint8]:
     """Return bins from 1 to 255, relative to a release's per-clip `threshold`."""
     bins = np.ceil((scores.astype(np.float64) - threshold) * BINS_PER_SCORE_UNIT) + THRESHOLD_BIN

@@ -58,7 +58,9 @@ class FieldService:
 
     def set_leader(self, leader: str | None) -> None:
         if leader != self._leader:
-            self._leader = leader
+            # A restore may have discarded the held marks, so receipts wait for the new leader's answer.
+            self._is_refreshing |= self._is_complete
+            self._leader, self._is_complete = leader, False
             self._send_request(self._get_refresh_position() if self._is_refreshing else self._position)
             self._schedule_alarms()
 
@@ -121,6 +123,11 @@ class FieldService:
         if rule is not None and sensor_rule != rule:
             sections[Section.ALARM_RULE] = messages.encode_rule(rule)
         return sections
+
+    def build_time_section(self) -> dict[Section, bytes]:
+        """Return a LABELS section that has only the cloud's time, if that is confirmed."""
+        delivery = LabelDelivery(0, False, self._cloud_clock.get_time_s(), [])
+        return {Section.LABELS: messages.encode_labels(delivery)} if self._cloud_clock.is_confirmed() else {}
 
     def _add_labels(self, sensor_index: int, added: bytes) -> None:
         """Compact a sensor's rows whenever their number passes a power of 2."""

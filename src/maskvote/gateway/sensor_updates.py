@@ -68,6 +68,7 @@ class UpdateCache:
                 self._clock_id, int(intake.host.duration_clock.get_time_s()) % 2**32
             )
             sections[Section.CLOCK] = messages.encode_clock_reading(reading)
+            sections = intake.field.build_time_section() | sections
         reply = FetchReply(
             Outcome.UNKNOWN,
             participation,

@@ -19,7 +19,7 @@ class JsonFormatter(logging.Formatter):
         line = {
             "time_s": round(record.created, 3),
             "level": record.levelname.lower(),
-            "message": record.getMessage(),
+            "message": record.getMessage().encode(errors="backslashreplace").decode(),  # for file names
         }
         if record.exc_info:
             line["exception"] = self.formatException(record.exc_info)

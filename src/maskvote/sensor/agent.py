@@ -13,6 +13,7 @@ from maskvote.protocol.votes import Outcome, VoteStatus
 from maskvote.runtime.host import Host
 from maskvote.sensor.budget import BUCKET_LENGTH_S, CHARGE_LIFETIME_S, AirtimeBudget
 from maskvote.sensor.client import MAX_SHORT_REPLY_BYTES, GatewayClient
+from maskvote.sensor.cloud_time import MAX_SAMPLE_DELAY_S
 from maskvote.sensor.config import Enrollment, SensorConfig
 from maskvote.sensor.field_state import FieldState
 from maskvote.sensor.held_models import HeldModels
@@ -250,7 +251,9 @@ class SensorAgent:
             finish_wake()
 
     def _drop_untrusted_labels(self) -> None:
-        self.field.retain_label_sources([client.gateway_key for client in self._link.list_clients()])
+        if self.field.retain_label_sources([client.gateway_key for client in self._link.list_clients()]):
+            self._link.download = None  # It may continue the dropped labels.
+            self._link.save_rows()
 
     def _build_request(self, client: GatewayClient) -> FetchRequest:
         models, record = self.models, self._record
@@ -262,7 +265,7 @@ class SensorAgent:
             held_release=models.verified_release_number,
             label_cursor=self.field.label_cursor,
             is_abstaining=self.is_abstaining,
-            needs_clock=self.budget.needs_clock,
+            needs_clock=self.budget.needs_clock or self.field.needs_time,
             needs_version=self.timing.needs_version,
             specification=messages.get_specification_prefix(self.settings),
             status=self.field.build_status(
@@ -277,7 +280,8 @@ class SensorAgent:
         if reason := self.models.apply_sections(sections):
             return reason
         try:
-            self.field.apply_sections(sections, max_age_s is not None, client.gateway_key)
+            is_time_current = max_age_s is not None and max_age_s < MAX_SAMPLE_DELAY_S
+            self.field.apply_sections(sections, is_time_current, client.gateway_key)
             if Section.CLOCK in sections and max_age_s is not None:
                 self.budget.apply_clock_reading(
                     messages.decode_clock_reading(sections[Section.CLOCK]), max_age_s

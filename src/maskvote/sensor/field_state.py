@@ -1,6 +1,10 @@
-"""A sensor's imported labels, nightly scores and alarms. Clip times are on the sensor's own wall clock."""
+"""A sensor's imported labels, nightly scores and alarms.
+
+Labels are on the cloud's clock. Clips and nights are on the sensor's own, which no gateway can shift.
+"""
 
 from collections.abc import Collection
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -9,7 +13,9 @@ from numpy.typing import NDArray
 from maskvote.field.labels import get_label_values, resolve_labels
 from maskvote.field.nights import (
     DEFAULT_RULE,
+    DEFERRING_RULE,
     THRESHOLD_BIN,
+    ClockEpoch,
     Night,
     compute_score_bins,
     find_alarm_change,
@@ -27,25 +33,28 @@ from maskvote.protocol.field_messages import (
 )
 from maskvote.protocol.releases import Release
 from maskvote.protocol.sensor_messages import Section
-from maskvote.sensor.state import ALARM_TABLE, INFORMED_TABLE, LABEL_TABLE, SensorStore
+from maskvote.sensor.cloud_time import CloudTime
+from maskvote.sensor.state import (
+    ALARM_TABLE,
+    INFORMED_TABLE,
+    LABEL_TABLE,
+    SensorStore,
+    decode_row,
+    encode_row,
+)
 
 MAX_VOTED_CLIP_COUNT = 4096
-# A smaller difference from the cloud's clock is within the error of measuring it over the radio.
-CLOCK_TOLERANCE_S = 120
 EVALUATION_WINDOW_S = 90 * messages.NIGHT_LENGTH_S
 MAX_STATUS_COUNT = 2**16 - 1
+FIRST_EPOCH = ClockEpoch()
 
 GatewayKey = tuple[int, int]  # (index, generation)
 
 
 class _LabelRow(msgspec.Struct, array_like=True):
-    """`labels` are resolved rows on the sensor's clock. `clock_offset_s` is that clock less the cloud's.
-
-    `sources` have delivered them.
-    """
+    """`labels` are resolved rows. `sources` have delivered them, or a sample of the cloud's time."""
 
     cursor: int = 0
-    clock_offset_s: int = 0
     labels: bytes = b""
     voted_times_s: list[int] = []
     sources: tuple[GatewayKey, ...] = ()
@@ -60,7 +69,9 @@ class _PendingEvent(msgspec.Struct, frozen=True, array_like=True):
 class _AlarmRow(msgspec.Struct, array_like=True):
     """`latest` is the last event, and `pending` those that the cloud has not confirmed.
 
-    An earlier release has scored the `nights` up to the index `last_stale_night`, whose clips are gone.
+    An earlier release has scored the `stale_nights`, whose clips are gone. The alarm follows from the nights
+    up to the index `judged_night`; if that night has changed it, `superseded` is the event before. After the
+    clock has stepped back from `previous_judged_night`, the nights before `first_night` do not count.
     """
 
     rule: AlarmRule = DEFAULT_RULE
@@ -69,23 +80,52 @@ class _AlarmRow(msgspec.Struct, array_like=True):
     nights: list[Night] = []
     scored_release: int = 0
     evaluation: tuple[int, ...] = ()
-    last_stale_night: int = -1
+    stale_nights: list[int] = []
+    judged_night: int = -1
+    superseded: _PendingEvent | None = None
+    epoch_number: int = 0
+    first_night: int = 0
+    previous_judged_night: int = -1
+
+
+def drop_shifted_labels(_: int, value: bytes) -> bytes:
+    """Format 1 had shifted each row by the clock's error at its delivery, so all are fetched again."""
+    return encode_row(_LabelRow(voted_times_s=decode_row(value, list[Any])[3]))
+
+
+def convert_alarm_row(_: int, value: bytes) -> bytes:
+    """Format 1 ended with the last stale night, and judged the latest night before its end."""
+    *fields, last_stale_night = decode_row(value, list[Any])
+    row = decode_row(encode_row(fields), _AlarmRow)
+    row.stale_nights = [night.index for night in row.nights if night.index <= last_stale_night]
+    row.judged_night = row.nights[-1].index - 1 if row.nights else -1
+    return encode_row(row)
 
 
 class FieldState:
+    """The owner sets `has_clips` if the cloud's time is needed even before the first label."""
+
     __slots__ = (
         "_alarms",
         "_gateway_indexes",
         "_informed_gateways",
+        "_is_rescoring_due",
         "_labels",
         "_sent_statuses",
         "_store",
+        "cloud_time",
+        "has_clips",
     )
 
     def __init__(self, store: SensorStore, gateway_indexes: tuple[int, ...]) -> None:
         self._store, self._gateway_indexes = store, gateway_indexes
         self._labels = store.load_row(LABEL_TABLE, _LabelRow) or _LabelRow()
+        damaged_row_count = store.host.counters["damaged_rows"]
         self._alarms = store.load_row(ALARM_TABLE, _AlarmRow) or _AlarmRow()
+        if store.host.counters["damaged_rows"] > damaged_row_count:  # The next status asks for the lost rule.
+            self._alarms.rule = DEFERRING_RULE
+            store.save_row(ALARM_TABLE, self._alarms)
+        self.cloud_time, self.has_clips, self._is_rescoring_due = CloudTime(store), False, False
         self._sent_statuses: dict[int, tuple[bytes, int, Status]] = {}
         self._informed_gateways = store.load_row(INFORMED_TABLE, tuple[int, ...]) or ()
 
@@ -103,16 +143,33 @@ class FieldState:
     def alarm_state(self) -> AlarmState:
         return self._alarms.latest.mark.state
 
-    def retain_label_sources(self, gateways: Collection[GatewayKey]) -> None:
-        """Labels are not signed, so drop all if one of their sources is no longer among `gateways`."""
-        if not set(self._labels.sources).issubset(gateways):
-            self._labels = _LabelRow(voted_times_s=self._labels.voted_times_s)
-            self._store.save_row(LABEL_TABLE, self._labels)
+    @property
+    def needs_time(self) -> bool:
+        return (self.has_clips or bool(self._labels.labels)) and self.cloud_time.needs_sample
 
-    def get_label_values(self, times_s: NDArray[np.int64]) -> NDArray[np.uint8]:
-        """Return the imported LabelValue of the clips that were recorded at `times_s`."""
+    def retain_label_sources(self, gateways: Collection[GatewayKey]) -> bool:
+        """Labels and times are not signed, so drop all if one of their sources is no longer among `gateways`.
+
+        Return whether that has dropped labels.
+        """
+        row = self._labels
+        if set(row.sources).issubset(gateways):
+            return False
+        self._labels = _LabelRow(voted_times_s=row.voted_times_s)
+        self._store.save_row(LABEL_TABLE, self._labels)
+        self.cloud_time.discard_samples()
+        return row.cursor > 0
+
+    def get_label_values(
+        self, times_s: NDArray[np.int64], offsets_s: NDArray[np.int64] | None = None
+    ) -> NDArray[np.uint8]:
+        """Return the imported LabelValue of the clips that were recorded at `times_s`.
+
+        Their clock was `offsets_s` ahead of the cloud's; by default, as far as at the latest sample.
+        """
         rows = np.frombuffer(self._labels.labels, messages.LABEL_ROW)
-        return get_label_values(rows, np.zeros_like(times_s), times_s)
+        cloud_times_s = times_s - (self.cloud_time.offset_s if offsets_s is None else offsets_s)
+        return get_label_values(rows, np.zeros_like(times_s), cloud_times_s)
 
     def record_voted_clips(self, times_s: NDArray[np.int64]) -> None:
         """Exclude these clips from the evaluation."""
@@ -128,28 +185,39 @@ class FieldState:
         scores: NDArray[np.float32],
         is_uncertain: NDArray[np.bool_],
         label_values: NDArray[np.uint8],
+        epoch: ClockEpoch = FIRST_EPOCH,
     ) -> None:
-        """Update the nights, the alarm and the evaluation from all clips, as `release` scores them."""
+        """Update the nights, the alarm and the evaluation from the clips, as `release` scores them.
+
+        A stored night stays if it has no clip here. Call this again when a day has ended.
+        """
         row, bins = self._alarms, compute_score_bins(scores, release.publication.threshold)
-        evaluation = self._count_outcomes(times_s, bins > THRESHOLD_BIN, label_values)
-        previous = row.scored_release, row.evaluation, row.last_stale_night
-        if row.scored_release != release.number and row.nights:
-            row.last_stale_night = row.nights[-1].index
-        row.scored_release, row.evaluation = release.number, evaluation
-        # After the clock has stepped back, the latest clips are not those with the highest times.
-        is_past = times_s <= self._get_time_s() + messages.NIGHT_LENGTH_S
-        rows = is_past if is_past.any() else ~is_past
-        nights = summarize_nights(times_s[rows], bins[rows], is_uncertain[rows], messages.STATUS_NIGHT_COUNT)
-        # A recorder may delete its older clips.
-        earlier = [night for night in row.nights if not nights or night.index < nights[0].index]
-        if nights:
-            row.last_stale_night = min(row.last_stale_night, nights[0].index - 1)
-        nights = earlier + nights
-        nights = [night for night in nights if nights[-1].index - night.index < messages.STATUS_NIGHT_COUNT]
-        if nights != row.nights:
-            row.nights = nights
-            self._update_alarm()
-        elif previous != (row.scored_release, row.evaluation, row.last_stale_night):
+        previous, self._is_rescoring_due = msgspec.structs.replace(row), False
+        if row.scored_release != release.number:
+            row.stale_nights, row.superseded = [night.index for night in row.nights], None
+        row.scored_release = release.number
+        row.evaluation = self._count_outcomes(times_s, bins > THRESHOLD_BIN, label_values)
+        indexes = times_s // messages.NIGHT_LENGTH_S
+        last_night = self._find_last_night(indexes)
+        self._apply_epoch(epoch, indexes[indexes <= last_night])
+        rows = (row.first_night <= indexes) & (indexes <= last_night)
+        new_count = len(np.unique(indexes[rows & (indexes > row.judged_night)])) * (row.judged_night >= 0)
+        nights = summarize_nights(
+            times_s[rows], bins[rows], is_uncertain[rows], messages.STATUS_NIGHT_COUNT + new_count
+        )
+        heard = {night.index: night for night in nights}
+        stored = {
+            night.index: night for night in row.nights if night.index <= max(last_night, row.judged_night)
+        }
+        row.nights = [night for _, night in sorted((stored | heard).items())]
+        if row.judged_night < 0:
+            row.nights = _select_window(row.nights)
+        self._judge_nights(is_revised=stored.get(row.judged_night) != (stored | heard).get(row.judged_night))
+        row.nights = _select_window(row.nights)
+        row.stale_nights = sorted(
+            {night.index for night in row.nights} & set(row.stale_nights) - heard.keys()
+        )
+        if row != previous:
             self._store.save_row(ALARM_TABLE, row)
 
     def build_status(self, gateway_index: int, session_id: bytes, held_release: int) -> Status | None:
@@ -157,7 +225,7 @@ class FieldState:
         row, now_s = self._alarms, self._get_time_s()
         is_scored = row.scored_release == held_release > 0
         # Stale nights continue an alarm's run, but in a status they would look like drift.
-        nights = [night for night in row.nights if is_scored and night.index > row.last_stale_night]
+        nights = [night for night in row.nights if is_scored and night.index not in row.stale_nights]
         if not is_scored and not row.pending and not self.uninformed_gateways:
             return None
         bins, uncertain_nights = bytearray(messages.STATUS_NIGHT_COUNT), 0
@@ -203,19 +271,23 @@ class FieldState:
     def apply_sections(
         self, sections: dict[Section, bytes], is_time_current: bool, source: GatewayKey
     ) -> None:
-        """Raise ValueError for a malformed section. A resumed download does not have the current time."""
+        """Raise ValueError for a malformed section. A resumed or slow download has an outdated time."""
+        self._is_rescoring_due |= Section.RELEASE in sections
         if Section.LABELS in sections:
             self._add_labels(messages.decode_labels(sections[Section.LABELS]), is_time_current, source)
         if Section.ALARM_RECEIPT in sections:
             self._handle_receipt(messages.decode_mark(sections[Section.ALARM_RECEIPT]))
         if Section.ALARM_RULE in sections:
-            self._alarms.rule = messages.decode_rule(sections[Section.ALARM_RULE])
-            self._update_alarm()
+            if (rule := messages.decode_rule(sections[Section.ALARM_RULE])) != self._alarms.rule:
+                self._alarms.rule, self._alarms.superseded = rule, None
+            self._judge_nights()
+            self._store.save_row(ALARM_TABLE, self._alarms)
 
     def save_rows(self) -> None:
         self._store.save_row(LABEL_TABLE, self._labels)
         self._store.save_row(ALARM_TABLE, self._alarms)
         self._set_informed_gateways(self._informed_gateways)
+        self.cloud_time.save_row()
 
     def _set_informed_gateways(self, gateway_indexes: tuple[int, ...]) -> None:
         self._informed_gateways = gateway_indexes
@@ -223,21 +295,20 @@ class FieldState:
 
     def _add_labels(self, delivery: LabelDelivery, is_time_current: bool, source: GatewayKey) -> None:
         row = self._labels
-        if delivery.cursor <= row.cursor and not delivery.is_reset:
+        if is_time_current:
+            self.cloud_time.add_sample(delivery.time_s)
+        is_new = delivery.cursor > row.cursor or delivery.is_reset
+        if source not in row.sources and (is_new or is_time_current):
+            row.sources = tuple(sorted({*row.sources, source}))
+            self._store.save_row(LABEL_TABLE, row)
+        if not is_new:
             return
-        offset_s = self._get_time_s() - delivery.time_s
-        if is_time_current and abs(offset_s - row.clock_offset_s) > CLOCK_TOLERANCE_S:
-            row.clock_offset_s = offset_s if abs(offset_s) > CLOCK_TOLERANCE_S else 0
-        columns = np.array(delivery.labels, np.int64).reshape(-1, 3).T
-        added = np.zeros(len(delivery.labels), messages.LABEL_ROW)
-        added["start_s"], added["end_s"] = np.clip(columns[:2] + row.clock_offset_s, 0, messages.MAX_TIME_S)
-        added["value"] = columns[2]
+        added = np.array([(0, 0, *label) for label in delivery.labels], messages.LABEL_ROW)
         rows = np.frombuffer((b"" if delivery.is_reset else row.labels) + added.tobytes(), messages.LABEL_ROW)
         row.cursor, row.labels = (
             delivery.cursor,
             resolve_labels(rows)[-messages.MAX_SENSOR_LABEL_COUNT :].tobytes(),
         )
-        row.sources = (source,) if delivery.is_reset else tuple(sorted({*row.sources, source}))
         self._store.save_row(LABEL_TABLE, row)
         self._store.record_event("labels_received", cursor=delivery.cursor, label_count=len(delivery.labels))
 
@@ -257,17 +328,56 @@ class FieldState:
             row.latest = msgspec.structs.replace(latest, mark=AlarmMark(receipt.sequence, latest.mark.state))
             if not latest.mark.sequence:  # Without its history, only quiet nights may end the alarm.
                 row.latest = _PendingEvent(receipt, self._get_time_s(), 0)
-                self._update_alarm()
+                self._judge_nights()
             elif receipt.state != latest.mark.state:
                 self._add_event(latest.mark.state, latest.start_s, latest.score_bin)
         self._store.save_row(ALARM_TABLE, row)
 
-    def _update_alarm(self) -> None:
+    def _find_last_night(self, indexes: NDArray[np.int64]) -> int:
+        """Return the highest index that counts. A clip in the future has a wrong time, unless all have."""
+        now_s = max([self._get_time_s(), *(sample.time_s for sample in self.cloud_time.samples[-1:])])
+        tomorrow = now_s // messages.NIGHT_LENGTH_S + 1
+        return tomorrow if (indexes <= tomorrow).any() else int(indexes.max(initial=tomorrow))
+
+    def _apply_epoch(self, epoch: ClockEpoch, indexes: NDArray[np.int64]) -> None:
+        """Start over after a backward step of the clock, and continue as before once it has caught up."""
         row = self._alarms
-        if (change := find_alarm_change(self.alarm_state, row.nights, row.rule)) is not None:
-            state, nights = change
-            self._add_event(state, nights[-1].time_s, min(night.score_bin for night in nights))
-        self._store.save_row(ALARM_TABLE, row)
+        if row.epoch_number != epoch.number and row.judged_night >= epoch.first_night:
+            row.nights, row.superseded, row.previous_judged_night = [], None, row.judged_night
+            row.first_night, row.judged_night = epoch.first_night, epoch.first_night - 1
+        if 0 <= row.previous_judged_night < indexes.max(initial=0):
+            row.judged_night = max(row.judged_night, row.previous_judged_night)
+            row.first_night, row.previous_judged_night, row.superseded = 0, -1, None
+        row.epoch_number = epoch.number
+
+    def _judge_nights(self, is_revised: bool = False) -> None:
+        """Apply the rule after each night that has ended, in order, however long ago the last call was.
+
+        `is_revised`: a late clip has changed the night that was judged last.
+        """
+        row = self._alarms
+        if self._is_rescoring_due or not row.nights:  # The rule may belong to a release that has just come.
+            return
+        end = max(self._get_time_s() // messages.NIGHT_LENGTH_S, row.nights[-1].index, row.judged_night + 1)
+        for count, night in enumerate(row.nights, 1):
+            if row.judged_night <= night.index < end:
+                is_new, before = night.index > row.judged_night, row.latest
+                basis = row.superseded if row.superseded and is_revised and not is_new else before
+                self._apply_rule(basis, _select_window(row.nights[:count]))
+                # The nights of a rollout are judged again with the rule that ends it.
+                if is_new and (row.rule != DEFERRING_RULE or row.latest is not before):
+                    row.judged_night, row.superseded = night.index, None
+                if row.latest is not before:
+                    row.superseded = row.superseded or before
+
+    def _apply_rule(self, basis: _PendingEvent, nights: list[Night]) -> None:
+        """Add an event unless the current state follows from `basis` and the latest of `nights`."""
+        state, start_s, score_bin = basis.mark.state, basis.start_s, basis.score_bin
+        if (change := find_alarm_change(state, nights, self._alarms.rule)) or state is AlarmState.CLEAR:
+            state, run = change or (state, nights[-1:])
+            start_s, score_bin = run[-1].time_s, min(night.score_bin for night in run)
+        if state is not self.alarm_state:
+            self._add_event(state, start_s, score_bin)
 
     def _add_event(self, state: AlarmState, start_s: int, score_bin: int) -> None:
         row = self._alarms
@@ -282,12 +392,16 @@ class FieldState:
         self, times_s: NDArray[np.int64], is_leak: NDArray[np.bool_], label_values: NDArray[np.uint8]
     ) -> tuple[int, ...]:
         is_counted = (label_values != LabelValue.UNKNOWN) & ~np.isin(times_s, self._labels.voted_times_s)
-        is_counted &= times_s >= times_s.max(initial=0) - EVALUATION_WINDOW_S
+        is_counted &= times_s >= self._get_time_s() - EVALUATION_WINDOW_S
         counts = np.bincount((2 * is_leak + (label_values == LabelValue.LEAK))[is_counted], minlength=4)
         return tuple(np.minimum(counts, MAX_STATUS_COUNT).tolist())
 
     def _get_time_s(self) -> int:
         return int(self._store.host.schedule_clock.get_time_s())
+
+
+def _select_window(nights: list[Night]) -> list[Night]:
+    return [night for night in nights if nights[-1].index - night.index < messages.STATUS_NIGHT_COUNT]
 
 
 def _clamp(value: int, maximum: int) -> int:

@@ -8,8 +8,10 @@ import hashlib
 import io
 import os
 import time
-from collections.abc import Generator, Iterator
+from collections.abc import Generator, Iterable, Iterator
 from dataclasses import dataclass
+from itertools import compress
+from operator import itemgetter
 from pathlib import Path
 
 import msgspec
@@ -34,7 +36,7 @@ from maskvote.runtime.store import Store, scan_intact_rows
 from maskvote.sensor.clip_files import get_clip_time_s, iterate_clip_files
 
 LABELS_FILE_NAME = "labels.csv"
-CLIP_TABLE = "clips"
+CLIP_TABLE, LOCAL_LABEL_TABLE = "clips", "local_labels"
 SCORING_BATCH_SIZE = 256
 RETRY_INTERVAL_S = 3600.0  # for an unchanged file that could not be read
 
@@ -49,6 +51,23 @@ class _CachedClip(msgspec.Struct, frozen=True, array_like=True, gc=False):
     saturated_share: float
 
 
+class ClipFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    encoded_name: bytes  # A file's name need not be UTF-8.
+    time_s: int
+    clip: _CachedClip
+
+    @property
+    def name(self) -> str:
+        return os.fsdecode(self.encoded_name)
+
+    @property
+    def stamp(self) -> tuple[int, int]:
+        return self.clip.modification_time_ns, self.clip.size_bytes
+
+
+ListedClip = tuple[ClipFile, LabelValue]
+
+
 @dataclass(frozen=True)
 class ClipSet:
     """The readable clips, oldest first. `label_values` has the LabelValue of each in labels.csv."""
@@ -57,6 +76,25 @@ class ClipSet:
     times_s: NDArray[np.int64]
     label_values: NDArray[np.uint8]
     analysis: ClipAnalysis
+
+
+def build_clip_set(listing: list[ListedClip], feature_version: int) -> ClipSet:
+    clips = [file.clip for file, _ in listing]
+    features = np.frombuffer(b"".join(clip.features for clip in clips), "<f4")
+    return ClipSet(
+        [file.name for file, _ in listing],
+        np.array([file.time_s for file, _ in listing], np.int64),
+        np.array([value for _, value in listing], np.uint8),
+        ClipAnalysis(
+            features.reshape(-1, VIEW_COUNTS[feature_version], FEATURE_COUNT),
+            np.array([clip.usable_share for clip in clips], np.float32),
+            np.array([clip.saturated_share for clip in clips], np.float32),
+        ),
+    )
+
+
+def compute_row_key(name: str) -> int:
+    return int.from_bytes(hashlib.sha256(os.fsencode(name)).digest()[:8]) >> 2
 
 
 def get_file_stamp(path: str | Path) -> FileStamp | None:
@@ -73,35 +111,56 @@ class LocalClips:
 
     def __init__(self, directory: Path, feature_version: int, store: Store) -> None:
         self._directory, self._feature_version, self._store = directory, feature_version, store
-        migrate_table(store, CLIP_TABLE)
+        migrate_table(store, CLIP_TABLE, [lambda _, __: None])  # Format 1 had decoded some files in part.
         decode = msgspec.msgpack.Decoder(_CachedClip).decode
         self._cache = {key: decode(value) for key, value in scan_intact_rows(store, CLIP_TABLE)[0]}
-        self._labels: dict[str, LabelValue] = {}
+        migrate_table(store, LOCAL_LABEL_TABLE)
+        self._labels: list[tuple[bytes, LabelValue]] = []  # the rows of the last valid labels.csv
+        for _, value in scan_intact_rows(store, LOCAL_LABEL_TABLE)[0]:
+            self._labels = msgspec.msgpack.decode(value, type=list[tuple[bytes, LabelValue]])
         self._labels_stamp: FileStamp | None = None
         self._failures: dict[str, tuple[object, float]] = {}  # by path: its state, and when to retry
-        self._listing: list[tuple[str, LabelValue, _CachedClip]] = []
-        self.clips = self._build_clip_set()
+        self._scanned: list[tuple[str, LabelValue, _CachedClip]] = []
+        self.listing: list[ListedClip] = []
 
     def scan_directory(self) -> Iterator[None]:
-        """Read the files that have changed. `clips` is replaced at the end, if anything has."""
+        """Read the files that have changed. `listing` is replaced at the end, if anything has."""
         root, names = Path(os.path.realpath(self._directory)), dict[str, str]()
         self._read_labels(root / LABELS_FILE_NAME)
         for path, name in iterate_clip_files(root, self._report_directory):
             names.setdefault(path, name)
             yield
-        names |= {path: path.removeprefix(f"{root}/") for path in self._labels if path not in names}
-        listing, keys = [], set()
+        labels = {}
+        for encoded_name, value in self._labels:  # A symbolic link may have changed since the last scan.
+            path = f"{root}/{name}" if (name := os.fsdecode(encoded_name))[0] != "/" else name
+            labels[path if path in names else os.path.realpath(path)] = value
+            yield
+        names |= {path: path.removeprefix(f"{root}/") for path in labels if path not in names}
+        scanned, keys = [], set()
         for path, name in names.items():
-            key = int.from_bytes(hashlib.sha256(os.fsencode(name)).digest()[:8]) >> 2
-            if (clip := self._load_clip(path, key)) is not None:
-                listing.append((name, self._labels.get(path, LabelValue.UNKNOWN), clip))
+            if (clip := self._load_clip(path, key := compute_row_key(name))) is not None:
+                scanned.append((name, labels.get(path, LabelValue.UNKNOWN), clip))
                 keys.add(key)
             yield
         for key in self._cache.keys() - keys:
             self.discard_cached_clip(key)
-        if listing != self._listing:
-            self._listing = listing
-            self.clips = self._build_clip_set()
+        if scanned != self._scanned:
+            listing = [
+                (
+                    ClipFile(
+                        os.fsencode(name), get_clip_time_s(name, clip.modification_time_ns // 10**9), clip
+                    ),
+                    value,
+                )
+                for name, value, clip in scanned
+            ]
+            self._scanned, self.listing = (
+                scanned,
+                sorted(listing, key=lambda row: (row[0].time_s, row[0].name)),
+            )
+
+    def save_labels(self) -> None:
+        self._store.put(LOCAL_LABEL_TABLE, 0, msgspec.msgpack.encode(self._labels))
 
     def discard_cached_clip(self, key: int) -> None:
         self._cache.pop(key, None)
@@ -130,29 +189,11 @@ class LocalClips:
         self._store.put(CLIP_TABLE, key, msgspec.msgpack.encode(clip))
         return clip
 
-    def _build_clip_set(self) -> ClipSet:
-        rows = sorted(
-            (get_clip_time_s(name, clip.modification_time_ns // 10**9), name, index)
-            for index, (name, _, clip) in enumerate(self._listing)
-        )
-        clips = [self._listing[index][2] for _, _, index in rows]
-        features = np.frombuffer(b"".join(clip.features for clip in clips), "<f4")
-        return ClipSet(
-            [name for _, name, _ in rows],
-            np.array([time_s for time_s, _, _ in rows], np.int64),
-            np.array([self._listing[index][1] for _, _, index in rows], np.uint8),
-            ClipAnalysis(
-                features.reshape(-1, VIEW_COUNTS[self._feature_version], FEATURE_COUNT),
-                np.array([clip.usable_share for clip in clips], np.float32),
-                np.array([clip.saturated_share for clip in clips], np.float32),
-            ),
-        )
-
     def _read_labels(self, path: Path) -> None:
         """A clip's last row has its label. A bad file leaves the previous labels in use."""
         stamp = get_file_stamp(path)
         if stamp is None:
-            self._labels, self._labels_stamp = {}, None
+            self._set_labels([], None)
             if self._failures.get(str(path)) != (None, 0):
                 logger.info("%s does not exist, so only imported labels apply", path)
             self._failures[str(path)] = None, 0
@@ -164,11 +205,15 @@ class LocalClips:
         except InputError as error:
             self._report_failure(str(path), stamp, f"keeping the previous labels: {error}")
             return
+        names = [os.fsencode(str(clip_path).removeprefix(f"{path.parent}/")) for clip_path in manifest.paths]
+        values = [LabelValue.LEAK if label else LabelValue.NO_LEAK for label in is_leak]
+        self._set_labels(list(zip(names, values, strict=True)), stamp)
+
+    def _set_labels(self, labels: list[tuple[bytes, LabelValue]], stamp: FileStamp | None) -> None:
         self._labels_stamp = stamp
-        self._labels = {
-            os.path.realpath(clip_path): LabelValue.LEAK if label else LabelValue.NO_LEAK
-            for clip_path, label in zip(manifest.paths, is_leak, strict=True)
-        }
+        if labels != self._labels:
+            self._labels = labels
+            self.save_labels()
 
     def _has_failed(self, path: str, stamp: object) -> bool:
         return (
@@ -199,12 +244,16 @@ def score_clips(model: Model, clips: ClipSet) -> Generator[None, None, Assessmen
     return mark_changed_clips(model.settings.scaling, analysis.features, concatenate_assessments(parts))
 
 
-def write_scores(path: Path, clips: ClipSet, result: Assessment, release_number: int) -> None:
-    """Replace `path` atomically with the CSV `path,score,label,version,uncertain`."""
+def write_scores(
+    path: Path, clips: ClipSet, result: Assessment, release_number: int, is_listed: Iterable[object]
+) -> None:
+    """Replace `path` atomically with the CSV `path,score,label,version,uncertain` of the listed clips."""
     columns, text = format_columns(result), io.StringIO()
     versions = [release_number] * len(clips.names)
     rows = zip(clips.names, columns["score"], columns["label"], versions, columns["uncertain"], strict=True)
     write_table(
-        text, ["path", "score", "label", "version", "uncertain"], sorted(rows, key=lambda row: row[0])
+        text,
+        ["path", "score", "label", "version", "uncertain"],
+        sorted(compress(rows, is_listed), key=itemgetter(0)),
     )
     write_file(path, text.getvalue().encode(errors="backslashreplace"))

@@ -10,7 +10,9 @@ from maskvote.protocol.releases import Release
 from maskvote.runtime.migrations import migrate_table
 from maskvote.runtime.store import Store
 from maskvote.sensor import state
+from maskvote.sensor.cloud_time import TIME_SAMPLE_TABLE
 from maskvote.sensor.config import Enrollment, SensorConfig, require_same_cluster
+from maskvote.sensor.field_state import convert_alarm_row, drop_shifted_labels
 from maskvote.sensor.state import decode_row, encode_row
 
 
@@ -68,12 +70,13 @@ def migrate_state(store: Store, config: SensorConfig, enrollment: Enrollment) ->
     migrate_table(store, state.DOWNLOAD_TABLE, [lambda _, __: None])
     migrate_table(store, state.LEDGER_TABLE, [_drop_wall_clock_fields, _keep_row])
     migrate_table(store, state.WAKE_TABLE, [_keep_row])
+    migrate_table(store, state.LABEL_TABLE, [drop_shifted_labels])
+    migrate_table(store, state.ALARM_TABLE, [convert_alarm_row])
     for table in (
         state.GENERATION_TABLE,
         state.INFORMED_TABLE,
         state.CLOCK_TABLE,
         state.ADDRESS_TABLE,
-        state.LABEL_TABLE,
-        state.ALARM_TABLE,
+        TIME_SAMPLE_TABLE,
     ):
         migrate_table(store, table)

@@ -19,9 +19,17 @@ from maskvote.runtime.host import Host
 from maskvote.runtime.logs import log_event
 from maskvote.runtime.scrubbing import start_scrubbing
 from maskvote.sensor.agent import SensorAgent, WakeResult
+from maskvote.sensor.clip_history import HISTORY_TABLE, ClipHistory
 from maskvote.sensor.config import Enrollment, SensorConfig
 from maskvote.sensor.gateway_socket import GatewaySocket, SocketAddress
-from maskvote.sensor.local_clips import CLIP_TABLE, ClipSet, LocalClips, score_clips, write_scores
+from maskvote.sensor.local_clips import (
+    CLIP_TABLE,
+    LOCAL_LABEL_TABLE,
+    ClipSet,
+    LocalClips,
+    score_clips,
+    write_scores,
+)
 from maskvote.sensor.migration import migrate_state
 from maskvote.sensor.schedule import WakeScheduler
 from maskvote.sensor.start_marker import StartMarker
@@ -76,15 +84,14 @@ class SensorProcess:
             for gateway in config.gateways
         }
         self._scheduler = WakeScheduler(agent, self._compute_vote, self._handle_wake_end)
-        self._files = LocalClips(
-            config.recordings_directory, self._settings.scaling.feature_version, host.store
-        )
+        feature_version = self._settings.scaling.feature_version
+        self._files = LocalClips(config.recordings_directory, feature_version, host.store)
+        self._history = ClipHistory(host, agent.field.cloud_time, feature_version)
         self._scored: tuple[Release, ClipSet, Assessment] | None = None
-        self._reported_cursor: int | None = None
         self._scan: Iterator[None] | None = None
         self._on_idle = on_idle
         self._is_scheduler_started = self._is_stopped = self._is_over_budget = False
-        agent.is_abstaining = True
+        agent.is_abstaining = agent.field.has_clips = True
 
     def start(self) -> None:
         self._scan_periodically()
@@ -119,19 +126,23 @@ class SensorProcess:
     def _repair_row(self, table: str, key: int) -> None:
         if table == CLIP_TABLE:
             self._files.discard_cached_clip(key)
+        elif table == LOCAL_LABEL_TABLE:
+            self._files.save_labels()
+        elif table == HISTORY_TABLE:
+            self._history.repair_row(key)
         else:
             self._agent.save_rows()
             self._save_addresses()
 
-    def _get_label_values(self, clips: ClipSet) -> NDArray[np.uint8]:
+    def _get_label_values(self) -> NDArray[np.uint8]:
         """An imported label overrides labels.csv, which the operator cannot correct from afar."""
-        imported = self._agent.field.get_label_values(clips.times_s)
-        return np.where(imported == LabelValue.UNKNOWN, clips.label_values, imported)
+        history, clips = self._history, self._history.clips
+        imported = self._agent.field.get_label_values(clips.times_s, history.resolve_offsets())
+        return np.where(history.is_listed & (imported != LabelValue.UNKNOWN), imported, clips.label_values)
 
     def _select_vote_clips(self) -> tuple[LabelledClips, NDArray[np.int64]]:
         """Return the latest labelled clips of each class, and their times."""
-        clips = self._files.clips
-        values = self._get_label_values(clips)
+        clips, values = self._history.clips, self._get_label_values()
         classes = (np.flatnonzero(values == value) for value in (LabelValue.NO_LEAK, LabelValue.LEAK))
         rows = np.sort(np.concatenate([indexes[-MAX_VOTE_CLIPS_PER_CLASS:] for indexes in classes]))
         return LabelledClips(clips.analysis.features[rows], values[rows] == LabelValue.LEAK), clips.times_s[
@@ -143,7 +154,6 @@ class SensorProcess:
         if not can_vote(self._settings, clips):
             return None
         self._agent.field.record_voted_clips(times_s)
-        self._reported_cursor = None
         expected = compute_expected_vote(self._settings, version.publication, clips, self._shared_clips)
         self._host.record_event("vote_computed", round_number=version.number + 1, clip_count=len(clips))
         return encode_vote(self._settings, version.number + 1, self._config.sensor_index, expected)
@@ -188,9 +198,10 @@ class SensorProcess:
             self._on_idle(sleep_s)
 
     def _update_clips(self) -> Iterator[None]:
-        agent = self._agent
+        agent, history = self._agent, self._history
         yield from self._files.scan_directory()
-        clips = self._files.clips
+        yield from history.apply_listing(self._files.listing)
+        clips = history.clips
         agent.is_abstaining = not can_vote(self._settings, self._select_vote_clips()[0])
         while (release := agent.models.get_scoring_model()) is not None and (
             self._scored is None or self._scored[0] != release or self._scored[1] is not clips
@@ -199,15 +210,27 @@ class SensorProcess:
             result = yield from score_clips(model, clips)
             self._start_marker.record_progress(agent)
             try:
-                write_scores(self._config.state_directory / SCORES_FILE_NAME, clips, result, release.number)
+                write_scores(
+                    self._config.state_directory / SCORES_FILE_NAME,
+                    clips,
+                    result,
+                    release.number,
+                    history.is_listed,
+                )
             except InputError as error:
                 raise StorageError(str(error)) from error
-            self._scored, self._reported_cursor = (release, clips, result), None
-        if self._scored is not None and agent.release and self._reported_cursor != agent.field.label_cursor:
-            (release, _, result), self._reported_cursor = self._scored, agent.field.label_cursor
-            label_values = self._get_label_values(clips)
+            self._scored = release, clips, result
+        if self._scored is not None and agent.release:
+            (release, _, result), rows = self._scored, history.is_counted
+            uninformed_gateways = agent.field.uninformed_gateways
             agent.field.record_scores(
-                release, clips.times_s, result.scores, result.is_uncertain, label_values
+                release,
+                clips.times_s[rows],
+                result.scores[rows],
+                result.is_uncertain[rows],
+                self._get_label_values()[rows],
+                history.epoch,
             )
-            self._scheduler.report_alarm()
+            if agent.field.uninformed_gateways != uninformed_gateways:
+                self._scheduler.report_alarm()
         self._start_scheduler()

@@ -1,0 +1,195 @@
+"""What a sensor remembers of each clip: when it was first scanned, and the features of recent deleted ones.
+
+A recorder may delete a clip at any time. Its night, and what the sensor usually hears, must not change then,
+also when a later release scores them again.
+"""
+
+from collections import defaultdict
+from collections.abc import Hashable, Iterator
+from itertools import groupby
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from maskvote.field.clock_offsets import CLOCK_TOLERANCE_S, LATER_SAMPLE_COUNT, select_offsets
+from maskvote.field.nights import ClockEpoch
+from maskvote.model.sound_history import HISTORY_LENGTH
+from maskvote.protocol.field_messages import NIGHT_LENGTH_S, STATUS_NIGHT_COUNT, LabelValue
+from maskvote.runtime.host import Host
+from maskvote.runtime.migrations import migrate_table
+from maskvote.runtime.store import scan_intact_rows
+from maskvote.sensor.cloud_time import CloudTime
+from maskvote.sensor.local_clips import ClipFile, ListedClip, build_clip_set, compute_row_key
+
+HISTORY_TABLE = "clip_history"
+# Deleted clips are kept by whole nights, until there are enough nights and enough clips, or too many clips.
+KEPT_NIGHT_COUNT, KEPT_CLIP_COUNT = STATUS_NIGHT_COUNT + 2, 8 * HISTORY_LENGTH
+MIN_KEPT_NIGHT_COUNT, MAX_DELETED_CLIP_COUNT = 3, 32768
+MAX_WRITE_PAUSE_S = 600  # A file that grows within this time is still the same recording.
+MAX_SCAN_DELAY_S = MIN_CLOCK_STEP_S = 3600
+
+
+class _ClipRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The clip was first scanned at `scanned_s` on the wall clock, after `sample_count` time samples.
+
+    `epoch` counts the backward steps of that clock before then. `offset_s` is None until it is settled.
+    """
+
+    file: ClipFile
+    scanned_s: int
+    epoch: int
+    sample_count: int
+    offset_s: int | None = None
+
+    @property
+    def night_index(self) -> int:
+        return self.file.time_s // NIGHT_LENGTH_S
+
+
+class ClipHistory:
+    """`clips` has the listed and the kept deleted clips, and the other arrays follow its order.
+
+    `is_counted` is false for a clip whose night has been recorded again after the clock stepped back.
+    """
+
+    def __init__(self, host: Host, cloud_time: CloudTime, feature_version: int) -> None:
+        self._host, self._cloud_time, self._feature_version = host, cloud_time, feature_version
+        migrate_table(host.store, HISTORY_TABLE)
+        decode = msgspec.msgpack.Decoder(_ClipRecord).decode
+        self._records = {key: decode(value) for key, value in scan_intact_rows(host.store, HISTORY_TABLE)[0]}
+        self._listing: list[ListedClip] | None = None
+        self._build_arrays([], {})
+
+    def apply_listing(self, listing: list[ListedClip]) -> Iterator[None]:
+        """Record the result of a scan. It yields only before its first change."""
+        if listing is self._listing:
+            return
+        listed = {}
+        for file, value in listing:
+            listed[compute_row_key(f"{file.name}/{file.time_s}/{file.stamp}")] = file, value
+            yield
+        self._listing = listing
+        self._add_records(listed)
+        self._prune_records(listed)
+        keys = sorted(
+            self._records, key=lambda key: (self._records[key].file.time_s, self._records[key].file.name)
+        )
+        self._build_arrays(keys, listed)
+
+    def resolve_offsets(self) -> NDArray[np.int64]:
+        """Return how far each clip's time is ahead of the cloud's clock, and store the settled offsets."""
+        cloud_time, offsets_s = self._cloud_time, np.zeros(len(self._keys), np.int64)
+        unsettled = defaultdict[int, list[int]](list)
+        for row, key in enumerate(self._keys):
+            record = self._records[key]
+            is_untrusted = record.offset_s != 0 and record.sample_count < cloud_time.untrusted_count
+            # The second condition holds if the samples were lost with a damaged row.
+            if is_untrusted or (record.offset_s is None and record.sample_count > cloud_time.sample_count):
+                record = replace(record, sample_count=cloud_time.untrusted_count, offset_s=None)
+                self._save_record(key, record)
+            if record.offset_s is None:
+                unsettled[record.sample_count].append(row)
+            else:
+                offsets_s[row] = record.offset_s
+        for sample_count, rows in unsettled.items():
+            offsets_s[rows] = select_offsets(self.clips.times_s[rows], sample_count, cloud_time.samples)
+            if cloud_time.sample_count >= sample_count + LATER_SAMPLE_COUNT:
+                for row in rows:
+                    key = self._keys[row]
+                    self._save_record(key, replace(self._records[key], offset_s=int(offsets_s[row])))
+        return offsets_s
+
+    def repair_row(self, key: int) -> None:
+        self._save_record(key, self._records.get(key))
+
+    def _add_records(self, listed: dict[int, ListedClip]) -> None:
+        added = {key: file for key, (file, _) in listed.items() if key not in self._records}
+        if not added:
+            return
+        now_s, cloud_time = int(self._host.schedule_clock.get_time_s()), self._cloud_time
+        epoch = self._find_epoch([file.time_s for file in added.values()], now_s)
+        deleted = {  # A reused name stands for its latest clip.
+            identity: key
+            for key, record in sorted(self._records.items(), key=lambda item: item[1].file.stamp)
+            if key not in listed
+            for identity in _list_identities(record.file)
+        }
+        for key, file in added.items():
+            record = _ClipRecord(file, now_s, epoch, cloud_time.sample_count)
+            if cloud_time.is_confirmed and -CLOCK_TOLERANCE_S <= now_s - file.time_s <= MAX_SCAN_DELAY_S:
+                record = replace(record, sample_count=record.sample_count - 1, offset_s=cloud_time.offset_s)
+            for earlier_key in {deleted[item] for item in _list_identities(file) if item in deleted}:
+                if (earlier := self._records.get(earlier_key)) and _is_same_recording(earlier.file, file):
+                    self._save_record(earlier_key, None)
+                    if earlier.file.clip.features == file.clip.features:
+                        record = replace(earlier, file=file)
+            self._save_record(key, record)
+
+    def _find_epoch(self, times_s: list[int], now_s: int) -> int:
+        """The clock has stepped back if it has just recorded a clip, and an earlier one is in its future."""
+        epoch = max((record.epoch for record in self._records.values()), default=0)
+        recent_s = max((time_s for time_s in times_s if abs(now_s - time_s) < NIGHT_LENGTH_S), default=None)
+        if recent_s is None:
+            return epoch
+        limit_s = max(now_s + MIN_CLOCK_STEP_S, recent_s)
+        future = [
+            item for item in self._records.values() if item.epoch == epoch and item.file.time_s > limit_s
+        ]
+        # A recorder may have a clock of its own. One night in the future may be one wrong name.
+        has_future_nights = len({record.night_index for record in future}) > 1
+        return epoch + (has_future_nights or any(record.scanned_s > limit_s for record in future))
+
+    def _prune_records(self, listed: dict[int, ListedClip]) -> None:
+        def get_night(key: int) -> tuple[int, int]:
+            return self._records[key].epoch, self._records[key].night_index
+
+        clip_count = deleted_count = 0
+        nights = [list(keys) for _, keys in groupby(sorted(self._records, key=get_night), get_night)]
+        for night_count, keys in enumerate(reversed(nights)):
+            deleted_keys = [key for key in keys if key not in listed]
+            has_enough = night_count >= KEPT_NIGHT_COUNT and clip_count >= KEPT_CLIP_COUNT
+            clip_count, deleted_count = clip_count + len(keys), deleted_count + len(deleted_keys)
+            if has_enough or (night_count >= MIN_KEPT_NIGHT_COUNT and deleted_count > MAX_DELETED_CLIP_COUNT):
+                for key in deleted_keys:
+                    self._save_record(key, None)
+
+    def _build_arrays(self, keys: list[int], listed: dict[int, ListedClip]) -> None:
+        records, self._keys = [self._records[key] for key in keys], keys
+        clips = [listed.get(key) or (self._records[key].file, LabelValue.UNKNOWN) for key in keys]
+        self.clips = build_clip_set(clips, self._feature_version)
+        self.is_listed = np.array([key in listed for key in keys], np.bool_)
+        epochs = {record.night_index: record.epoch for record in sorted(records, key=lambda item: item.epoch)}
+        epoch = max(epochs.values(), default=0)
+        latest = [record for record in records if record.epoch == epoch]
+        self.is_counted = np.array(
+            [
+                record.epoch == epochs[record.night_index] and record.night_index <= latest[-1].night_index
+                for record in records
+            ],
+            np.bool_,
+        )
+        self.epoch = ClockEpoch(epoch, latest[0].night_index) if epoch else ClockEpoch()
+
+    def _save_record(self, key: int, record: _ClipRecord | None) -> None:
+        if record is None:
+            self._records.pop(key, None)
+            self._host.store.delete(HISTORY_TABLE, key, key + 1)
+        else:
+            self._records[key] = record
+            self._host.store.put(HISTORY_TABLE, key, msgspec.msgpack.encode(record))
+
+
+def _list_identities(file: ClipFile) -> list[Hashable]:
+    """Two files can be the same recording only if they share one of these."""
+    return [file.name, (file.name.rpartition("/")[2], file.time_s), (file.time_s, file.stamp)]
+
+
+def _is_same_recording(earlier: ClipFile, file: ClipFile) -> bool:
+    """A file may be moved, rewritten or completed, but a ring buffer also reuses a name for a new clip."""
+    if earlier.name != file.name:
+        return earlier.clip.features == file.clip.features
+    pause_s = (file.clip.modification_time_ns - earlier.clip.modification_time_ns) / 10**9
+    has_grown = file.clip.size_bytes > earlier.clip.size_bytes and 0 <= pause_s <= MAX_WRITE_PAUSE_S
+    return earlier.time_s == file.time_s or earlier.stamp == file.stamp or has_grown
