@@ -1,14 +1,10 @@
 """What operators and gateways accept after a cloud node's key has been replaced."""
 
 import shutil
-import tomllib
 
 import pytest
-import tomli_w
 
 from maskvote.cloud.api.client import ApiClient, Request, UnavailableError
-from maskvote.errors import StalledError
-from maskvote.protocol.config import read_toml
 from maskvote.provisioning.addresses import allocate_local_addresses
 from tests.provisioning.running_cluster import CLOUDS, wait_until
 
@@ -50,21 +46,17 @@ def test_client_refuses_a_replaced_certificate_and_learns_the_new_address(cluste
 
 def test_backup_from_before_a_replacement_restores_training(cluster, tmp_path):
     cluster.run("backup", tmp_path / "backup")
-    replace_node(cluster, "cloud-2")  # It dials no other node, so none with an empty disk can find it.
+    replace_node(
+        cluster, "cloud-2"
+    )  # It dials no other node, so the restore must tell the others its address.
     cluster.run("sensors", "revoke", "s0-0")
     cluster.wait_for_round(counted_votes=5)
     lose_cloud_disks(cluster)
-    with pytest.raises(StalledError, match="needs: cloud_addresses") as refusal:
-        cluster.run("restore", tmp_path / "backup", "--after-disk-loss", timeout_s=0)
-    config_file, setting = cluster.get_config_file("cloud-0"), str(refusal.value).partition("needs: ")[2]
-    config_file.write_text(tomli_w.dumps(read_toml(config_file) | tomllib.loads(setting)))
-    cluster.stop_nodes("cloud-0")
-    cluster.start_node("cloud-0")
     wait_until(lambda: cluster.run("restore", tmp_path / "backup", "--after-disk-loss"), "a restore")
     cluster.wait_for_nodes()
     assert [row["generation"] for row in cluster.run_json("nodes", "list")[:3]] == [0, 0, 1]
     cluster.kill_nodes("cloud-0")  # From here on, every certificate needs the new key.
-    cluster.wait_for_round(counted_votes=6)
+    cluster.wait_for_round(counted_votes=5)
 
 
 def test_restore_learns_newer_cloud_keys_from_the_gateways(cluster, tmp_path):

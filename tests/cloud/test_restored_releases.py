@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from maskvote.cloud import commands, releaser
 from maskvote.cloud.api.status import build_status
+from maskvote.cloud.commands_restore import build_restore_command
 from maskvote.cloud.state import Change
 from maskvote.consensus.backup import decode_snapshot
 from maskvote.simulation.deterministic.operator_client import OperatorClient
@@ -91,9 +92,7 @@ def test_restore_without_a_release_adopts_the_latest_one_of_the_fleet(monkeypatc
     wait_until(cluster, lambda: cluster.state.release == expected, "the adoption")
     assert build_status(cluster.leader).progress.released_version == expected.number
     wait_for_rollout(cluster, expected.number)
-    state = cluster.state
-    parts = map(state.log.get_part, ("learning", "trusted"))
-    cluster.run_command(commands.Restore(state.version.number, *parts))
+    cluster.run_command(build_restore_command(cluster.state.version.number, cluster.take_backup()))
     assert cluster.state.release.publication == expected.publication
 
 

@@ -1,6 +1,5 @@
 """`maskvote backup` and `maskvote restore`."""
 
-import json
 import sys
 import uuid
 from pathlib import Path
@@ -122,9 +121,6 @@ def _restore_log(session: ChangeSession, data: bytes) -> None:
             "If more gateways are permanently lost, `maskvote nodes override-quorum` within an hour also "
             "restores this backup."
         )
-        if registry is not None:
-            addresses = json.dumps([node.address for node in registry.nodes])
-            advice += f"\nA node was replaced, so each cloud node.toml needs: cloud_addresses = {addresses}"
         raise StalledError(f"{error}\n{advice}") from error
 
 
@@ -144,5 +140,6 @@ def commit_recovery(
     if result.restored_version is not None:
         print(
             f"It continues from version {result.restored_version}. "
-            "Repeat the commands given since then, above all revocations."
+            "Revocations and replaced keys are kept; "
+            "repeat the other commands given since then, and check `maskvote status`."
         )

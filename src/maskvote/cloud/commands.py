@@ -84,9 +84,9 @@ class Restore(BaseCommand, frozen=True, tag="restore"):
     version: Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
     learning: bytes
     trusted: bytes
-    retired_shared_clips: bytes = b""
-    releases: bytes = b"\x80"
-    release_jobs: bytes = b"\x90"
+    retired_shared_clips: bytes
+    releases: bytes
+    release_jobs: bytes
 
 
 class RecordRecovery(BaseCommand, frozen=True, tag="recovery"):

@@ -92,8 +92,26 @@ def build_command_change(
         _update_operators(operations.operators, operator, request.command),
         operations.command_indexes | {request.command_id: state.log.next_index},
         operations.radio_budget,
+        state.log.next_index
+        if _may_change_revocations(request.command)
+        else operations.get_revocation_index(),
     )
     return Change(parts, command=prepared.record if prepared else build_command_record(operator, request))
+
+
+def _may_change_revocations(command: commands.Command) -> bool:
+    """Otherwise the gateways need no new copy of the revocation list."""
+    return not isinstance(
+        command,
+        commands.Pause
+        | commands.Resume
+        | commands.RollBack
+        | commands.ApproveRelease
+        | commands.Configure
+        | commands.ImportLabels
+        | commands.MoveSensors
+        | commands.AssignDistrict,
+    )
 
 
 def _revokes_gateway_key(state: ClusterState, topology: object) -> bool:

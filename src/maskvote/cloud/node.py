@@ -25,6 +25,7 @@ from maskvote.cloud.recovery import Recoverer
 from maskvote.cloud.relay import Relay
 from maskvote.cloud.release_adoption import ReleaseAdopter
 from maskvote.cloud.releaser import Releaser
+from maskvote.cloud.revocations import RevocationPublisher
 from maskvote.cloud.round_deadline import find_announced_deadline
 from maskvote.cloud.stalls import STALL_TABLE, StallRegister
 from maskvote.cloud.state import ClusterState
@@ -39,7 +40,8 @@ from maskvote.protocol.entries import decode_record
 from maskvote.protocol.field_backhaul import AlarmReport, FieldRequest, StatusReport
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Identity, get_cloud_name, parse_node_name
 from maskvote.protocol.log_messages import Accept, WitnessAccepted
-from maskvote.protocol.registry import CloudDirectory
+from maskvote.protocol.registry import CloudDirectory, NodeRecord
+from maskvote.protocol.revocation_messages import RevocationsReceipt, SignedRevocations
 from maskvote.runtime.credentials import Credentials
 from maskvote.runtime.host import Host
 from maskvote.runtime.scrubbing import start_scrubbing
@@ -121,6 +123,7 @@ class CloudNode:
         self._watchdog = GatewayWatchdog(
             host, config.election_timeout_s, self.state, self._publisher, self._coordinator
         )
+        self.revocations = RevocationPublisher(host, credentials, self.state, self._publisher.sessions)
         identities = ChainMap(self._peers, {credentials.identity.name: credentials.identity})
         self.recoverer = Recoverer(host, config, self.anchor, self.state, identities, self._apply_topology)
         self._topology_hash = b""
@@ -163,6 +166,7 @@ class CloudNode:
         role, index = parse_node_name(identity.name)
         if role == "gateway":
             self._publisher.sessions[index] = GatewaySession(identity.name, identity.generation)
+            self.recoverer.handle_connect(identity.name)
         else:
             self._certifier.handle_connect(identity.name)
             self._stalls.handle_connect(identity.name)
@@ -180,6 +184,7 @@ class CloudNode:
             self._coordinator.handle_disconnect(index)
             self.field.handle_disconnect(index)
             self.recoverer.cohort_positions.pop(index, None)
+            self.revocations.handle_disconnect(index)
 
     def handle_message(self, peer: str, message: Any, is_relayed: bool = False) -> None:
         if peer not in self._peers:
@@ -209,7 +214,12 @@ class CloudNode:
             case messages.GatewayState():
                 self.recoverer.cohort_positions.setdefault(index, message.cohort_position)
                 self._publisher.handle_state(index, message)
+                self.revocations.update_gateway(index)
                 self._adopter.request_releases([self._publisher.sessions[index]])
+            case RevocationsReceipt():
+                self.revocations.handle_receipt(index, message.rank)
+            case SignedRevocations():
+                self.recoverer.handle_revocations(index, message)
             case messages.ReleaseOffer():
                 self._adopter.handle_offer(message.release)
             case messages.RadioReport():
@@ -241,6 +251,12 @@ class CloudNode:
         """Commit `build(state)` when the log is free. `on_done` gets its index, or the error."""
         self._apply_log_change()
         self._proposer.submit_change(build, on_done)
+
+    def learn_cloud_addresses(self, records: tuple[NodeRecord, ...]) -> None:
+        """After the loss of all disks, only the backup or the operator knows where a node has moved."""
+        self._cloud_directory.update_addresses(records)
+        self._set_dial_targets()
+        self.host.broadcast(list(self._peers), messages.CloudAddresses(records))
 
     def prepare_round(self) -> None:
         """Prepare the open round now, for a simulator whose clock reaches the deadline before the timer."""
@@ -350,6 +366,7 @@ class CloudNode:
         self._certifier.sign_version()
         self._coordinator.reset_round()
         self._publisher.publish_state()
+        self.revocations.publish_list()
         self.releaser.update_job()
         self._adopter.request_releases(self._publisher.sessions.values())
         self.field.handle_log_change()

@@ -62,11 +62,21 @@ class CloudRegistry(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Operations(msgspec.Struct, frozen=True):
-    """`command_indexes` maps the ID of each committed command to its entry index, oldest first."""
+    """`command_indexes` maps the ID of each committed command to its entry index, oldest first.
+
+    `revocation_index` is None until the first command, and in a log of release 0.2.0 or earlier.
+    """
 
     operators: dict[str, Operator]
     command_indexes: dict[str, int]
     radio_budget: RadioBudget
+    revocation_index: int | None = None
+
+    def get_revocation_index(self) -> int:
+        """Return the index of the last entry that may have changed the revocation list, or 0."""
+        if self.revocation_index is None:
+            return max(self.command_indexes.values(), default=0)
+        return self.revocation_index
 
     def is_authorized(self, operator: Operator) -> bool:
         """Whether this state lists the credential that `operator` describes."""

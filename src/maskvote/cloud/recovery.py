@@ -8,11 +8,18 @@ import msgspec
 
 from maskvote.cloud import commands
 from maskvote.cloud.cohort_recovery import build_resumed_cohort_parts
-from maskvote.cloud.commands_apply import build_command_change, get_operations
+from maskvote.cloud.commands_apply import (
+    PreparedCommand,
+    build_command_change,
+    build_command_parts,
+    build_command_record,
+    get_operations,
+)
 from maskvote.cloud.commands_restore import build_recovered_releases
 from maskvote.cloud.operators import Operator
 from maskvote.cloud.proposer import DoneCallback
 from maskvote.cloud.records import encode_change
+from maskvote.cloud.revocation_adoption import adopt_revocations, amend_state, select_revocations
 from maskvote.cloud.state import ClusterState, build_version_change
 from maskvote.consensus.backup import VerifiedBackup
 from maskvote.consensus.recovery import EntryContent, Recovery
@@ -22,6 +29,7 @@ from maskvote.protocol.config import CloudConfig
 from maskvote.protocol.entries import decode_record
 from maskvote.protocol.keys import Identity, KeySet, TrustAnchor, get_cloud_name, get_gateway_name
 from maskvote.protocol.registry import Topology
+from maskvote.protocol.revocation_messages import RevocationsRequest, SignedRevocations
 from maskvote.protocol.versions import Version
 from maskvote.runtime.host import Callback, Host, Timer
 
@@ -52,6 +60,7 @@ class Recoverer:
         self._log, self._peers, self._on_finish = state.log, peers, on_finish
         self._unused_backup: VerifiedBackup | None = None
         self._retention_timer: Timer | None = None
+        self._revocations: dict[int, SignedRevocations] = {}  # by gateway
         self.cohort_positions: dict[int, CohortPosition | None] = {}  # by connected gateway
 
     def submit_request(
@@ -92,7 +101,26 @@ class Recoverer:
             None if clouds is None else clouds.key_set,
             partial(_has_command_id, request.command_id),
         )
+        if recovery.backup is not None:
+            self._revocations = {}
+            gateways = [name for name in self._peers if name.startswith("gateway-")]
+            self._host.broadcast(gateways, RevocationsRequest())
         self._log.start_recovery(recovery, timeout_s, finish_request)
+
+    def handle_connect(self, gateway: str) -> None:
+        """A session keeps its order, so each gateway's list arrives before its answer to the ballot."""
+        if self._log.is_restoring:
+            self._host.send(gateway, RevocationsRequest())
+
+    def handle_revocations(self, gateway: int, offered: SignedRevocations) -> None:
+        held = self._revocations.get(gateway)
+        # The holder of a replaced key may connect during a restore, and must not displace the true list.
+        if (
+            self._log.is_restoring
+            and offered.is_valid(self._anchor)
+            and not (held and held.rank > offered.rank)
+        ):
+            self._revocations[gateway] = offered
 
     def find_entry_index(self, command_id: str) -> int | None:
         return get_operations(self._state).command_indexes.get(command_id)
@@ -121,25 +149,37 @@ class Recoverer:
         self, operator: Operator, request: commands.CommandRequest, key_set: KeySet, is_restore: bool
     ) -> EntryContent:
         state, now_s = ClusterState(self._log), self._host.schedule_clock.get_time_s()
-        change = build_command_change(state, self._anchor, operator, request, now_s, is_restore)
-        if is_restore:
-            topology, record = change.parts["topology"], change.command
-            assert isinstance(topology, Topology) and record is not None
-            version_parts = build_version_change(state, state.learning, now_s).parts
-            version = version_parts["version"]
-            assert isinstance(version, Version)
-            parts = {
-                **change.parts,
-                **version_parts,
-                **build_recovered_releases(state, version.number),
-                **build_resumed_cohort_parts(state, self.cohort_positions),
-                "topology": self._adopt_key_set(topology, key_set),
-            }
-            arguments = record.arguments | {RESTORED_VERSION_ARGUMENT: state.version.number}
-            change = replace(
-                change, parts=parts, command=msgspec.structs.replace(record, arguments=arguments)
+        if not is_restore:
+            return encode_change(
+                state, build_command_change(state, self._anchor, operator, request, now_s), now_s
             )
-        return encode_change(state, change, now_s)
+        command = request.command
+        lost = command.gateways if isinstance(command, commands.RevokeGateways) else ()
+        gateway_count = len(self._revocations.keys() | self.cohort_positions.keys())
+        revocations = select_revocations(key_set, self._revocations.values(), gateway_count)
+        adopted = adopt_revocations(state, revocations, operator, self._peers, lost)
+        state = amend_state(state, adopted)
+        if lost:  # The backup lacks those that were added after it, and the list may have revoked others.
+            enrolled = tuple(index for index in state.topology.list_enrolled_gateways() if index in lost)
+            command = commands.RevokeGateways(enrolled)
+        record = build_command_record(operator, request)
+        record = msgspec.structs.replace(
+            record, arguments=record.arguments | {RESTORED_VERSION_ARGUMENT: state.version.number}
+        )
+        prepared = PreparedCommand(record, partial(build_command_parts, anchor=self._anchor, command=command))
+        change = build_command_change(state, self._anchor, operator, request, now_s, is_restore, prepared)
+        version_parts = build_version_change(state, state.learning, now_s).parts
+        topology, version = change.parts["topology"], version_parts["version"]
+        assert isinstance(topology, Topology) and isinstance(version, Version)
+        parts = {
+            **adopted,
+            **change.parts,
+            **version_parts,
+            **build_recovered_releases(state, version.number),
+            **build_resumed_cohort_parts(state, self.cohort_positions),
+            "topology": self._adopt_key_set(topology, key_set),
+        }
+        return encode_change(state, replace(change, parts=parts), now_s)
 
     def _adopt_key_set(self, topology: Topology, key_set: KeySet) -> Topology:
         """Enroll the running cloud nodes whose keys are newer than both the backup and the operator's

@@ -12,6 +12,7 @@ from maskvote.gateway.field_service import FIELD_TABLES
 from maskvote.gateway.held_version import HeldVersion
 from maskvote.gateway.pair_keys import decrypt_assignment
 from maskvote.gateway.reporter import Reporter, Request
+from maskvote.gateway.revocations import REVOCATION_TABLE, RevocationStore
 from maskvote.gateway.vote_intake import VoteIntake
 from maskvote.protocol import backhaul_messages as messages
 from maskvote.protocol.config import GatewayConfig
@@ -19,6 +20,7 @@ from maskvote.protocol.field_backhaul import FieldUpdate, StatusReceipt
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Identity, TrustAnchor, get_cloud_name, parse_node_name
 from maskvote.protocol.log_messages import WitnessAccept
 from maskvote.protocol.registry import CloudDirectory
+from maskvote.protocol.revocation_messages import RevocationsRequest, SignedRevocations
 from maskvote.runtime.host import Host
 from maskvote.runtime.scrubbing import start_scrubbing
 
@@ -42,6 +44,7 @@ class GatewayNode:
         storage.prepare_store(host, anchor)
         self._witness = Witness(host, anchor)
         self._held = HeldVersion(host, anchor)
+        self._revocations = RevocationStore(host, anchor)
         self.intake = VoteIntake(host, config, identity, self._held)
         self._districts, self._vote_log = self.intake.districts, self.intake.vote_log
         self._nonce: bytes | None = host.get_random_bytes(NONCE_SIZE_BYTES)
@@ -71,6 +74,7 @@ class GatewayNode:
     def handle_connect(self, identity: Identity) -> None:
         self._peers[identity.name] = identity
         if identity.name in CLOUD_NAMES:
+            self._revocations.send_receipt((identity.name,))
             self._send_state((identity.name,), self._held.build_cohort_position(self._vote_log.payloads))
             self.intake.field.statuses.handle_connect(identity.name)
         self._districts.start_exchanges(identity.name, is_new_session=True)
@@ -100,6 +104,10 @@ class GatewayNode:
             case messages.ReleaseRequest():
                 if self._held.release is not None:
                     self.host.send(peer, messages.ReleaseOffer(self._held.release))
+            case SignedRevocations():
+                self._revocations.store_list(message, CLOUD_NAMES)
+            case RevocationsRequest():
+                self._revocations.send_list(peer)
             case messages.RoundPreparation():
                 self._reporter.handle_preparation(message)
                 self._finish_update()
@@ -262,6 +270,8 @@ class GatewayNode:
                 self.intake.outcomes.rewrite_rows()
             case _ if table in FIELD_TABLES:
                 self.intake.field.repair_row(table, key)
+            case _ if table == REVOCATION_TABLE:
+                self._revocations.write_row()
             case _ if table == WITNESS_TABLE:
                 self._witness.repair_row()
 

@@ -23,6 +23,7 @@ from maskvote.protocol.log_messages import (
 )
 from maskvote.protocol.registry import ClusterParameters, District, NodeRecord
 from maskvote.protocol.releases import CertifiedRelease
+from maskvote.protocol.revocation_messages import RevocationsReceipt, RevocationsRequest, SignedRevocations
 from maskvote.protocol.versions import CertifiedVersion
 from maskvote.protocol.votes import UncountedVote
 from maskvote.training.cohort import RING_SIZE, Cohort
@@ -402,6 +403,8 @@ CloudToGatewayMessage = (
     | RoundSchedule
     | Resignation
     | ReleaseRequest
+    | SignedRevocations
+    | RevocationsRequest
     | RoundUpdate
     | RoundPreparation
     | SummaryRequest
@@ -416,6 +419,8 @@ GatewayToCloudMessage = (
     | GatewayState
     | RadioReport
     | ReleaseOffer
+    | SignedRevocations
+    | RevocationsReceipt
     | SummaryReport
     | TallyReport
     | UncountedVotes

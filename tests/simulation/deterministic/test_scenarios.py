@@ -4,6 +4,7 @@ from maskvote.cloud import commands
 from maskvote.cloud.api.status import build_status
 from maskvote.cloud.commands_training import find_version
 from maskvote.consensus.backup import decode_snapshot
+from maskvote.consensus.recovery import UNWITNESSED_ENTRY_COUNT
 from maskvote.consensus.storage import ENTRY_TABLE
 from maskvote.errors import InputError
 from maskvote.gateway.held_version import HeldVersion
@@ -155,7 +156,8 @@ def test_override_completes_a_restore_that_lacked_gateways(is_relayed):
     assert cluster.log.last.index == last_index
     operator.submit_command(commands.RevokeGateways((2, 3, 4), is_override=True))
     commit_rounds(cluster, 1)
-    assert cluster.log.records[last_index + 1].command.arguments["restored_version"] == 2
+    record = cluster.log.records[last_index + 1 + UNWITNESSED_ENTRY_COUNT]
+    assert record.command.arguments["restored_version"] == 2
 
 
 def test_status_is_stalled_while_gateways_refuse_the_version(is_relayed, monkeypatch):

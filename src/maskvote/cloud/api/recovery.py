@@ -15,14 +15,16 @@ from maskvote.cloud.api.recovery_client import (
     RestoreOptions,
 )
 from maskvote.cloud.api.streaming import create_streamed_response, iterate_in_slices
-from maskvote.cloud.api.writes import decode_body, read_body
+from maskvote.cloud.api.writes import decode_body, read_body, wait_for_revocations
 from maskvote.cloud.commands_apply import build_command_record
+from maskvote.cloud.commands_nodes import adopt_cloud_registry
 from maskvote.cloud.node import CloudNode
 from maskvote.cloud.operators import Operator
 from maskvote.cloud.recovery import RESTORED_VERSION_ARGUMENT
 from maskvote.consensus.backup import VerifiedBackup, decode_snapshot
 from maskvote.consensus.recovery import LogIntactError
 from maskvote.errors import InputError
+from maskvote.protocol.registry import Topology
 
 MAX_OVERRIDE_SIZE_BYTES = 2**20
 
@@ -59,8 +61,21 @@ async def restore_log(node: CloudNode, request: web.Request, operator: Operator)
             f"the backup is of cluster {backup.cluster_id.hex()}, not {node.anchor.cluster_id.hex()}"
         )
     snapshot = await asyncio.to_thread(decode_snapshot, backup.log)
+    if not is_repeated:
+        node.learn_cloud_addresses(
+            adopt_cloud_registry(_read_topology(snapshot), node.anchor, options.clouds).clouds
+        )
     command = commands.RecordRecovery(backup.version, options.clouds)
     return await _commit_command(node, operator, command, options, snapshot)
+
+
+def _read_topology(backup: VerifiedBackup) -> Topology:
+    try:
+        return msgspec.msgpack.decode(
+            backup.parts[backup.snapshot.head.part_hashes["topology"]], type=Topology
+        )
+    except (KeyError, msgspec.DecodeError) as error:
+        raise InputError(f"the backup has no valid topology: {error}") from error
 
 
 async def _commit_command(
@@ -83,6 +98,7 @@ async def _commit_command(
         arguments.get(name) != expected.arguments.get(name) for name in ("gateways", "version")
     ):
         raise InputError(f"command_id {request.command_id!r} belongs to another command, in entry {index}")
+    await wait_for_revocations(node, index)
     restored = arguments.get(RESTORED_VERSION_ARGUMENT)
     return RecoveryResult(
         request.command_id, index, record.version_number, restored if isinstance(restored, int) else None

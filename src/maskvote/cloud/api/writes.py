@@ -25,7 +25,7 @@ from maskvote.protocol.entries import CommandRecord
 from maskvote.protocol.sealed_keys import SealedKeys
 
 MAX_COMMAND_SIZE_BYTES = 128 * 2**20
-COMMIT_TIMEOUT_S = 8.0
+COMMIT_TIMEOUT_S, RECEIPT_POLL_INTERVAL_S = 8.0, 0.01
 # Around a large fleet's deadline the followers expect frequent heartbeats (cloud/heartbeats.py), which a
 # command's entry and the assignments that follow it would delay.
 DEADLINE_MARGIN_S, DEADLINE_POLL_INTERVAL_S, MAX_DEADLINE_POLL_COUNT = 2.0, 0.1, 30
@@ -83,6 +83,19 @@ async def commit_change(node: CloudNode, build: ChangeBuilder) -> int | Exceptio
     return outcome.result()
 
 
+async def wait_for_revocations(node: CloudNode, index: int) -> None:
+    """Acknowledge entry `index` only once its revocations would survive the loss of all cloud disks."""
+    deadline_s = node.host.clock.get_time_s() + COMMIT_TIMEOUT_S
+    while (
+        get_operations(node.state).get_revocation_index() >= index and not node.revocations.is_list_stored()
+    ):
+        if node.host.clock.get_time_s() >= deadline_s:
+            raise NotLeaderError(
+                f"entry {index} is committed, but too few gateways have stored its revocations"
+            )
+        await asyncio.sleep(RECEIPT_POLL_INTERVAL_S)
+
+
 async def add_pair_keys(node: CloudNode, request: web.Request, operator: Operator) -> None:
     await require_leadership(node, request)
     additions = await decode_body(request, list[SealedKeys], MAX_COMMAND_SIZE_BYTES)
@@ -121,6 +134,7 @@ async def run_command(
     record, expected = node.state.get_record(index), prepared.record
     if record is None or record.command is None or not _is_same_command(record.command, expected):
         raise InputError(f"command_id {body.command_id!r} belongs to another command, in entry {index}")
+    await wait_for_revocations(node, index)
     return CommandResult(body.command_id, index, record.version_number)
 
 

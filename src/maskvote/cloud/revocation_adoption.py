@@ -1,0 +1,121 @@
+"""Applies the gateways' latest revocation list to the backup that a restore after disk loss continues."""
+
+from collections import Counter
+from collections.abc import Collection, Mapping
+from typing import Any, cast
+
+import msgspec
+
+from maskvote.cloud.operators import OPERATIONS_PART, Operations, Operator
+from maskvote.cloud.revocations import RevocationList, decode_revocations
+from maskvote.cloud.state import ClusterState, encode_parts
+from maskvote.consensus.chain import compute_hash
+from maskvote.consensus.log import QuorumLog
+from maskvote.errors import InputError
+from maskvote.protocol.keys import Identity, KeySet, get_gateway_name
+from maskvote.protocol.registry import Fleet, NodeRecord
+from maskvote.protocol.revocation_messages import SignedRevocations
+
+Parts = dict[str, object]
+
+
+class _AmendedLog:
+    """`log` with some parts replaced."""
+
+    def __init__(self, log: QuorumLog, parts: Mapping[str, bytes]) -> None:
+        self._log, self._parts = log, parts
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._log, name)
+
+    def has_part(self, name: str) -> bool:
+        return name in self._parts or self._log.has_part(name)
+
+    def get_part(self, name: str) -> bytes:
+        return self._parts[name] if name in self._parts else self._log.get_part(name)
+
+    def get_part_hash(self, name: str) -> bytes:
+        return compute_hash(self._parts[name]) if name in self._parts else self._log.get_part_hash(name)
+
+
+def amend_state(state: ClusterState, parts: Parts) -> ClusterState:
+    return ClusterState(cast(QuorumLog, _AmendedLog(state.log, encode_parts(parts))))
+
+
+def select_revocations(
+    key_set: KeySet, offers: Collection[SignedRevocations], gateway_count: int
+) -> SignedRevocations | None:
+    """Return the latest list that a key of `key_set` signed, or that most of the gateways hold.
+
+    Its signer may just have been replaced. A stolen key that was replaced cannot forge the majority.
+    """
+    trusted = (
+        offer
+        for offer, count in Counter(offers).items()
+        if offer.signer_key in key_set.public_keys or 2 * count > gateway_count
+    )
+    return max(trusted, key=lambda offer: offer.rank, default=None)
+
+
+def adopt_revocations(
+    state: ClusterState,
+    signed: SignedRevocations | None,
+    caller: Operator,
+    peers: Mapping[str, Identity],
+    lost_gateways: Collection[int],
+) -> Parts:
+    """Return the parts of the backup's `state` with every later revocation and replacement of a key.
+
+    Of the sensors and operators that the backup lacks it enrolls only `caller`, unless that is revoked.
+    """
+    operations, topology, parts = state.read_part(OPERATIONS_PART, Operations), state.topology, Parts()
+    gateways = topology.gateways
+    if signed is not None:
+        later = decode_revocations(signed.content)
+        # This holds whatever the backup's index, since the caller supplies the backup.
+        if msgspec.structs.replace(operations, operators=later.operators).is_revoked(caller):
+            raise InputError(f"the credential of operator {caller.name!r} is revoked")
+        if signed.index > state.log.commit_index:
+            if unknown := [index for index in lost_gateways if index >= len(later.gateways)]:
+                raise InputError(f"{get_gateway_name(unknown[0])} is not enrolled")
+            gateways = _merge_gateways(gateways, later.gateways, lost_gateways)
+            operators = operations.operators | {
+                name: record
+                if name in operations.operators or name == caller.name
+                else msgspec.structs.replace(record, is_enrolled=False)
+                for name, record in later.operators.items()
+            }
+            parts[OPERATIONS_PART] = msgspec.structs.replace(operations, operators=operators)
+            parts["next_fleet"] = _merge_fleet(state.next_fleet, later)
+    gateways = tuple(
+        _adopt_identity(record, peers.get(get_gateway_name(index))) for index, record in enumerate(gateways)
+    )
+    return parts | {"topology": msgspec.structs.replace(topology, gateways=gateways)}
+
+
+def _merge_gateways(
+    saved: tuple[NodeRecord, ...], later: tuple[NodeRecord, ...], lost_gateways: Collection[int]
+) -> tuple[NodeRecord, ...]:
+    """An added gateway has no district in the backup, so it stays only to keep its earlier key refused.
+
+    All of them stay if no other gateway would remain.
+    """
+    changed = [index for index, record in enumerate(later) if record.generation or not record.is_enrolled]
+    kept = later[: max([len(saved) - 1, *changed, *lost_gateways]) + 1]
+    has_survivor = any(record.is_enrolled and index not in lost_gateways for index, record in enumerate(kept))
+    return (*(kept if has_survivor else later), *saved[len(later) :])
+
+
+def _merge_fleet(saved: Fleet, later: RevocationList) -> Fleet:
+    revoked, generations = saved.get_revoked().copy(), saved.get_key_generations().copy()
+    count = min(saved.sensor_count, len(later.get_key_generations()))
+    revoked[:count], generations[:count] = later.get_revoked()[:count], later.get_key_generations()[:count]
+    fleet = msgspec.structs.replace(saved, revoked=revoked.tobytes(), key_generations=generations.tobytes())
+    return saved if fleet == saved else msgspec.structs.replace(fleet, epoch=saved.epoch + 1)
+
+
+def _adopt_identity(record: NodeRecord, identity: Identity | None) -> NodeRecord:
+    """A confirmed certificate proves a replacement too, also if the disks were lost before the upgrade."""
+    if identity is None or not identity.is_enrolled_after(record.generation):
+        return record
+    return msgspec.structs.replace(record, generation=identity.generation, public_key=identity.public_key)

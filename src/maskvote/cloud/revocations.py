@@ -1,0 +1,131 @@
+"""The revocation list: which credentials the log accepts, and which trusted clips sensors may hold.
+
+Every gateway stores a signed copy, and a restore after disk loss applies the latest to the backup
+(journal/bug-revocations-lost-with-disks.md).
+"""
+
+import zlib
+from collections.abc import Mapping
+from typing import Literal
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.cloud.gateway_session import GatewaySession
+from maskvote.cloud.operators import OPERATIONS_PART, Operations, Operator
+from maskvote.cloud.state import ClusterState
+from maskvote.protocol.keys import get_gateway_name
+from maskvote.protocol.registry import NodeRecord
+from maskvote.protocol.revocation_messages import Rank, SignedRevocations
+from maskvote.runtime.credentials import Credentials
+from maskvote.runtime.host import Host
+
+NO_RANK = (0, 0)
+
+
+class RevocationList(msgspec.Struct, frozen=True):
+    """`revoked_sensors` is a bitmap, and `key_generations` is uint16[N], as in the next fleet."""
+
+    format: Literal[1]
+    operators: dict[str, Operator]
+    gateways: tuple[NodeRecord, ...]
+    revoked_sensors: bytes
+    key_generations: bytes
+
+    def get_key_generations(self) -> NDArray[np.uint16]:
+        return np.frombuffer(self.key_generations, "<u2")
+
+    def get_revoked(self) -> NDArray[np.bool_]:
+        bits = np.frombuffer(self.revoked_sensors, np.uint8)
+        return np.unpackbits(bits, count=len(self.get_key_generations())).astype(np.bool_)
+
+
+def encode_revocations(state: ClusterState) -> bytes:
+    fleet, operations = state.next_fleet, state.read_part(OPERATIONS_PART, Operations)
+    revoked = np.packbits(fleet.get_revoked()).tobytes()
+    revocations = RevocationList(
+        1, operations.operators, state.topology.gateways, revoked, fleet.key_generations
+    )
+    return zlib.compress(msgspec.msgpack.encode(revocations))
+
+
+def decode_revocations(content: bytes) -> RevocationList:
+    """`content` must have a valid signature."""
+    return msgspec.msgpack.decode(zlib.decompress(content), type=RevocationList)
+
+
+class RevocationPublisher:
+    """Brings each gateway's list up to the committed state. `sessions` has the connected gateways."""
+
+    def __init__(
+        self,
+        host: Host,
+        credentials: Credentials,
+        state: ClusterState,
+        sessions: Mapping[int, GatewaySession],
+    ) -> None:
+        self._host, self._credentials, self._state, self._sessions = host, credentials, state, sessions
+        self._public_key = credentials.signing_key.public_key().public_bytes_raw()
+        self._held_ranks: dict[int, Rank] = {}
+        self._sent_ranks: dict[int, Rank] = {}
+        self._signed: SignedRevocations | None = None
+        self._published_rank = NO_RANK
+
+    def handle_receipt(self, gateway: int, rank: Rank) -> None:
+        self._held_ranks[gateway] = rank
+
+    def handle_disconnect(self, gateway: int) -> None:
+        self._held_ranks.pop(gateway, None)
+        self._sent_ranks.pop(gateway, None)
+
+    def publish_list(self) -> None:
+        """Call after each commit or change of leadership."""
+        if (rank := self._get_publishable_rank()) != self._published_rank:
+            self._published_rank = rank
+            for gateway in self._sessions:
+                self.update_gateway(gateway)
+
+    def update_gateway(self, gateway: int) -> None:
+        """A session's receipt precedes its first state, so a gateway without a state may hold the list."""
+        session, rank = self._sessions[gateway], self._published_rank
+        known_rank = max(self._held_ranks.get(gateway, NO_RANK), self._sent_ranks.get(gateway, NO_RANK))
+        if session.state is not None and known_rank < rank:
+            self._sent_ranks[gateway] = rank
+            self._host.send(get_gateway_name(gateway), self._sign_list())
+
+    def is_list_stored(self) -> bool:
+        """Whether a restore would find the list, or else every connected gateway has it.
+
+        The second holds after a command that costs the quorum, such as the replacement of a gateway's key.
+        """
+        rank = self._get_rank()
+        enrolled = [
+            index for index in self._state.topology.list_enrolled_gateways() if index in self._sessions
+        ]
+        holder_count = sum(self._held_ranks.get(index, NO_RANK) >= rank for index in enrolled)
+        return holder_count >= min(self._state.quorum_size, len(enrolled)) or not self._is_key_enrolled()
+
+    def _get_rank(self) -> Rank:
+        index = self._state.read_part(OPERATIONS_PART, Operations).get_revocation_index()
+        return self._state.topology.key_set.generation, index
+
+    def _is_key_enrolled(self) -> bool:
+        return self._state.topology.key_set.public_keys[self._credentials.index] == self._public_key
+
+    def _get_publishable_rank(self) -> Rank:
+        """Without a leader every node publishes, since the command may have cost the quorum."""
+        is_responsible = self._state.log.leader_index in (None, self._credentials.index)
+        return self._get_rank() if is_responsible and self._is_key_enrolled() else NO_RANK
+
+    def _sign_list(self) -> SignedRevocations:
+        if self._signed is None or self._signed.rank != self._get_rank():
+            rank, credentials = self._get_rank(), self._credentials
+            unsigned = SignedRevocations(
+                rank[1], encode_revocations(self._state), self._state.topology.key_set, credentials.index
+            )
+            signature = credentials.signing_key.sign(
+                unsigned.get_signed_content(credentials.anchor.cluster_id)
+            )
+            self._signed = msgspec.structs.replace(unsigned, signature=signature)
+        return self._signed

@@ -1,0 +1,37 @@
+"""Stores the cloud's latest revocation list, and returns it to a restore."""
+
+from collections.abc import Sequence
+
+from maskvote.gateway import storage
+from maskvote.protocol.keys import TrustAnchor
+from maskvote.protocol.revocation_messages import RevocationsReceipt, SignedRevocations
+from maskvote.runtime.host import Host
+from maskvote.runtime.migrations import migrate_table
+
+REVOCATION_TABLE = "revocations"
+
+
+class RevocationStore:
+    def __init__(self, host: Host, anchor: TrustAnchor) -> None:
+        self._host, self._anchor = host, anchor
+        migrate_table(host.store, REVOCATION_TABLE)
+        self._held = storage.load_row(host, REVOCATION_TABLE, SignedRevocations)
+
+    def store_list(self, offered: SignedRevocations, clouds: Sequence[str]) -> None:
+        if not offered.is_valid(self._anchor):
+            self._host.counters["rejected_invalid_certificate"] += 1
+        elif self._held is None or offered.rank > self._held.rank:
+            self._held = offered
+            self.write_row()
+            self.send_receipt(clouds)
+
+    def send_receipt(self, clouds: Sequence[str]) -> None:
+        if self._held is not None:
+            self._host.broadcast(clouds, RevocationsReceipt(self._held.rank))
+
+    def send_list(self, cloud: str) -> None:
+        if self._held is not None:
+            self._host.send(cloud, self._held)
+
+    def write_row(self) -> None:
+        storage.save_row(self._host, REVOCATION_TABLE, self._held)

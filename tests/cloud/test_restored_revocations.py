@@ -1,0 +1,118 @@
+"""Revocations and replaced keys after the loss of all cloud disks."""
+
+import pytest
+from msgspec.structs import replace
+
+from maskvote.cloud import commands
+from maskvote.cloud.commands_apply import get_operations
+from maskvote.cloud.operators import Operator
+from maskvote.cloud.revocation_adoption import select_revocations
+from maskvote.errors import InputError
+from maskvote.gateway.revocations import REVOCATION_TABLE
+from maskvote.protocol.revocation_messages import SignedRevocations
+from maskvote.provisioning.cluster import FIRST_OPERATOR
+from maskvote.simulation.deterministic.deployment import create_key_set, create_node_record
+from tests.cloud.cluster_harness import Cluster
+from tests.simulation.deterministic.scenarios import commit_rounds, wait_until
+
+SECOND_OPERATOR = Operator("second", "administrator")
+
+
+def enroll_gateway(cluster, index, generation):
+    record = create_node_record(name := f"gateway-{index}")
+    cluster.run_command(commands.EnrollNode(name, generation, record.address, record.client_address))
+
+
+def wait_for_receipts(cluster):
+    wait_until(cluster, lambda: cluster.leader.revocations.is_list_stored(), "the gateways' receipts")
+
+
+def test_revocations_after_the_backup_survive():
+    cluster = Cluster(gateway_count=5, sensor_count=10)
+    cluster.run_command(commands.EnrollOperator("second", "administrator", 0))
+    cluster.run_command(commands.RevokeSensors(["sensor-7"]))
+    backup = cluster.take_backup()
+    for command in (
+        commands.RevokeSensors(["sensor-8"]),
+        commands.ReinstateSensors(["sensor-7"]),
+        commands.RotateSensorKeys(["sensor-9"]),
+        commands.RevokeOperator("second"),
+        commands.RevokeGateways((4,)),
+    ):
+        cluster.run_command(command)
+    enroll_gateway(cluster, 1, 1)
+    wait_for_receipts(cluster)
+    expected = cluster.state.next_fleet, cluster.state.topology, get_operations(cluster.state).operators
+    cluster.restore_after_disk_loss(backup)
+    state = cluster.state
+    assert replace(state.fleet, epoch=0) == replace(expected[0], epoch=0)
+    assert (state.topology, get_operations(state).operators) == expected[1:]
+    assert not cluster.leader.get_peer_identity("gateway-1")
+    commit_rounds(cluster, 2)
+
+
+def test_administrator_who_was_revoked_after_the_backup_cannot_restore_it():
+    cluster = Cluster()
+    backup = cluster.take_backup()
+    cluster.run_command(commands.EnrollOperator("second", "administrator", 0))
+    cluster.run_command(commands.RevokeOperator(FIRST_OPERATOR.name), operator=SECOND_OPERATOR)
+    wait_for_receipts(cluster)
+    with pytest.raises(InputError, match="'admin' is revoked"):
+        cluster.restore_after_disk_loss(backup)
+    cluster.restore_after_disk_loss(backup, operator=SECOND_OPERATOR)
+    assert get_operations(cluster.state).is_revoked(FIRST_OPERATOR)
+
+
+def test_one_gateway_with_the_latest_list_suffices_also_after_a_second_loss():
+    cluster = Cluster()
+    backup = cluster.take_backup()
+    cluster.run_command(commands.RevokeSensors(["sensor-0"]))
+    wait_for_receipts(cluster)
+    cluster.gateways[0].kill()
+    cluster.run_command(commands.RevokeSensors(["sensor-1"]))
+    wait_for_receipts(cluster)
+    cluster.gateways[1].restore_disk({})
+    for _ in range(2):
+        cluster.restore_after_disk_loss(backup)
+        assert cluster.state.fleet.get_revoked().tolist() == [True, True, False]
+
+
+def test_gateway_with_an_empty_disk_gets_the_list_again():
+    cluster = Cluster()
+    cluster.run_command(commands.RevokeSensors(["sensor-0"]))
+    wait_for_receipts(cluster)
+    cluster.gateways[0].restore_disk({})
+    cluster.boot_machines()
+    wait_until(cluster, lambda: cluster.gateways[0].node.host.store.get(REVOCATION_TABLE, 0), "the list")
+
+
+def test_list_is_not_stored_while_a_quorum_lacks_it(monkeypatch):
+    cluster = Cluster()
+    for gateway in cluster.gateways[1:]:
+        monkeypatch.setattr(gateway.node._revocations, "store_list", lambda *_: None)
+    cluster.run_command(commands.RevokeSensors(["sensor-0"]))
+    cluster.scheduler.run_for(1)
+    assert not cluster.leader.revocations.is_list_stored()
+
+
+def test_list_of_a_replaced_cloud_key_counts_only_if_most_gateways_hold_it():
+    old_keys, new_keys = create_key_set((0, 0, 0)), create_key_set((1, 0, 0))
+    replaced, current = SignedRevocations(9, b"", old_keys, 0), SignedRevocations(5, b"", old_keys, 1)
+    assert select_revocations(new_keys, [replaced, current, current], 3) is current
+    assert select_revocations(new_keys, [replaced, replaced, current], 3) is replaced
+
+
+def test_override_restores_although_the_backup_lacks_the_lost_gateways():
+    cluster = Cluster()
+    backup = cluster.take_backup()
+    for index in (3, 4):
+        cluster.add_gateway().boot()
+        enroll_gateway(cluster, index, 0)
+    wait_for_receipts(cluster)
+    for gateway in cluster.gateways[2:]:
+        gateway.kill()
+    with pytest.raises(InputError, match="gateway-9 is not enrolled"):
+        cluster.restore_after_disk_loss(backup, lost_gateways=(2, 3, 4, 9))
+    cluster.restore_after_disk_loss(backup, lost_gateways=(2, 3, 4))
+    assert [record.is_enrolled for record in cluster.state.topology.gateways] == [True] * 2 + [False] * 3
+    commit_rounds(cluster, 1)
