@@ -256,7 +256,13 @@ def _plan_open_round(
         min(entry.cohort_size or sensor_count, sensor_count) for entry in (current, parameters)
     )
     is_faster = parameters.round_period_s < current.round_period_s or new_size > old_size
-    if is_idle or learning.is_finished or (is_faster and old_size < sensor_count):
+    # A sensor without a further invitation in the schedule sleeps until the rollout.
+    old_round_count = current.settings.round_count - state.version.publication.step
+    is_longer = parameters.settings.round_count - learning.publication.step > old_round_count - closes_round
+    has_cohort = old_size < sensor_count
+    sleep_round_count = state.cohort.plan.max_sleep_s / current.round_period_s if has_cohort else 1
+    misses_invitations = (is_faster and has_cohort) or (is_longer and old_round_count <= sleep_round_count)
+    if is_idle or learning.is_finished or misses_invitations:
         wait_s = max(wait_s, state.cohort.plan.max_sleep_s)
     elif is_faster:
         wait_s = max(
