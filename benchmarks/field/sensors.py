@@ -17,7 +17,7 @@ from maskvote.model.settings import select_substitute_clips
 from maskvote.model.sound_history import mark_changed_clips
 from maskvote.protocol.coap import DATAGRAM_OVERHEAD_BYTES
 from maskvote.protocol.config import load_config
-from maskvote.protocol.field_messages import LabelValue
+from maskvote.protocol.field_messages import NIGHT_LENGTH_S, LabelValue
 from maskvote.runtime.shell import LoopClock
 from maskvote.sensor.agent import SensorAgent, WakeResult
 from maskvote.sensor.config import SensorConfig, load_enrollment
@@ -53,7 +53,7 @@ class Sensors:
             DiscardingStore(), LoopClock(time.monotonic), LoopClock(lambda: time_s[0]), self._record_event
         )
         self._rng, self._scored, self._reported = np.random.default_rng(seed), {}, {}
-        self.features, self.night_count = soundscape.quiet.copy(), 0
+        self.features, self.night_count, self._scanned_day = soundscape.quiet.copy(), 0, 0
         self.liars, self.unreporting, self.muted = set(), set(), set()
         self.metered_bytes, self.acknowledged_alarms, self.counts = np.zeros(len(files)), set(), Counter()
         self.agents = [self._create_agent(load_config(file, SensorConfig)) for file in files]
@@ -68,6 +68,10 @@ class Sensors:
     async def run_due_wakes(self) -> int:
         """Return the number of wakes. A sensor that misses one tries again a period later."""
         now_s, awake = self._time_s[0], []
+        if self._scanned_day != self._get_day():  # A running sensor judges its night after midnight.
+            self._scanned_day = self._get_day()
+            for agent in self.agents:
+                self._update_field_state(agent)
         for agent in self.agents:
             if agent.next_wake_s <= now_s and agent.sensor_index not in self.muted:
                 agent.next_wake_s += agent.timing.round_period_s
@@ -102,6 +106,9 @@ class Sensors:
                 )
         self._update_field_state(agent)
 
+    def _get_day(self) -> int:
+        return int(self._time_s[0]) // NIGHT_LENGTH_S
+
     def _select_labelled_clips(self, agent: SensorAgent) -> tuple[LabelledClips, np.ndarray]:
         values = agent.field.get_label_values(self._clip_times_s[: self.night_count])
         nights = np.flatnonzero(values)
@@ -110,7 +117,7 @@ class Sensors:
 
     def _update_field_state(self, agent: SensorAgent) -> None:
         sensor, release, times_s = agent.sensor_index, agent.release, self._clip_times_s[: self.night_count]
-        inputs = release and release.number, self.night_count, agent.field.label_cursor
+        inputs = release and release.number, self.night_count, agent.field.label_cursor, self._get_day()
         if self._reported.get(sensor) == inputs:
             return
         self._reported[sensor] = inputs

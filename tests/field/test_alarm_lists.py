@@ -8,8 +8,10 @@ from maskvote.cloud import commands
 from maskvote.cloud.field import queries, status_cache, tables
 from maskvote.field import nights, operating_point
 from maskvote.gateway.rollout import AdmissionControl
-from maskvote.protocol.field_messages import NIGHT_LENGTH_S, AlarmRule, AlarmState
+from maskvote.protocol.field_messages import NIGHT_LENGTH_S, AlarmMark, AlarmRule, AlarmState
 from maskvote.protocol.sensor_messages import FetchRequest, Section
+from maskvote.runtime.store import find_damaged_rows
+from maskvote.sensor.state import ALARM_TABLE
 from tests.field.test_delivery import CLIP_TIMES_S, FieldCluster
 
 
@@ -104,3 +106,47 @@ def test_a_sensor_whose_download_is_deferred_keeps_the_rule_of_its_release(monke
     field.cluster.scheduler.run_for(20)
     assert field.take_snapshot().policy.rule == nights.DEFERRING_RULE
     assert field.sensors[0].node.field._alarms.rule == nights.DEFAULT_RULE
+
+
+def test_a_gateway_gives_no_receipt_until_its_new_leader_has_answered():
+    field = FieldCluster()
+    field.hear_nights(0, is_leak=True)
+    field.wait_until(lambda: field.list_events("alarm_acknowledged"))
+    agent, service = field.sensors[0].node, field.cluster.gateways[0].node.intake.field
+    status = replace(agent.field.build_status(0, b"", agent.release.number), mark=AlarmMark(), events=())
+    request, leader = FetchRequest(0, held_release=agent.release.number, status=status), service._leader
+    service.set_leader(None)
+    service.set_leader(leader)
+    assert Section.ALARM_RECEIPT not in service.handle_fetch(0, request)
+    field.wait_until(lambda: Section.ALARM_RECEIPT in service.handle_fetch(0, request))
+
+
+def test_a_damaged_row_of_the_status_cache_is_written_again():
+    field = FieldCluster()
+    field.cluster.scheduler.run_for(5)
+    cloud = field.cluster.find_leader()
+    for key in (status_cache.TIME_KEY, status_cache.FIRST_CHUNK_KEY):
+        cloud.damage_row(status_cache.STATUS_CACHE_TABLE, key)
+        assert find_damaged_rows(cloud.disk)
+        field.wait_until(lambda: not find_damaged_rows(cloud.disk))
+
+
+def test_a_sensor_whose_alarm_row_is_damaged_starts_no_alarm_before_it_has_the_rule():
+    field = FieldCluster()
+    field.hear_nights(0, is_leak=False)
+    sensor = field.sensors[0]
+    sensor.host.flush()
+    sensor.kill()
+    sensor.damage_row(ALARM_TABLE, 0)
+    sensor.boot()
+    field.hear_nights(0, is_leak=True)
+    assert sensor.node.field.alarm_state is AlarmState.CLEAR
+    field.wait_until(lambda: field.list_alarm_states()[0])
+
+
+@pytest.mark.parametrize(("ages", "expected_count"), [([5, 4, -3650], 2), ([201, 200, 199], 0)])
+def test_the_evaluation_covers_the_90_days_before_the_present(ages, expected_count):
+    agent = FieldCluster().sensors[0].node
+    times_s, values = CLIP_TIMES_S[-1] - NIGHT_LENGTH_S * np.array(ages), np.uint8([2, 2, 0])
+    agent.field.record_scores(agent.release, times_s, np.zeros(3, np.float32), values < 0, values)
+    assert sum(agent.field.build_status(0, b"", agent.release.number).evaluation) == expected_count

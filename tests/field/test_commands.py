@@ -47,3 +47,7 @@ def test_labels_go_in_and_alarms_come_out(tmp_path, capsys):
         cluster.run("configure", "--false-alarms-per-1000", 2.5)
         assert "set to 2.5 per 1,000" in cluster.run("evaluate")
         wait_until(lambda: cluster.get_metrics("cloud-2").get("maskvote_uncertain_alarms") == 1, "the gauge")
+        capsys.readouterr()
+        cluster.run("sensors", "revoke", "S0-1", "s1-1")
+        (line,) = capsys.readouterr().err.splitlines()
+        assert line.startswith("s0-1 has an open uncertain alarm")

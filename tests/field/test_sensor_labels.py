@@ -171,3 +171,40 @@ def test_a_sensors_labels_become_those_of_the_log(seed, tmp_path, monkeypatch):
     for hour in (16, 17):
         sensor.wake_at(hour)
     assert sensor.get_labels() == sensor.get_expected_labels()
+
+
+def test_two_equally_wrong_cloud_clocks_move_no_label_of_an_earlier_clip(sensor):
+    for _ in range(4):
+        sensor.record_night()
+        sensor.wake_at(3)
+        sensor.wake_at(15)
+    sensor.import_labels((0, 1, LabelValue.LEAK))
+    sensor.wake_at(16 + 26, -26 * HOUR_S)  # Only the sensor has the right time.
+    assert sensor.process._agent.field.cloud_time.offset_s == pytest.approx(-26 * HOUR_S, abs=5)
+    sensor.wake_at(17)
+    assert list(sensor.get_labels().values()) == [2, 2, 0, 0]
+
+
+@pytest.mark.xfail(strict=True, reason="the sensor cannot tell the cloud's wrong clocks from its own")
+def test_clips_of_days_on_which_most_cloud_clocks_were_equally_wrong_get_their_labels(sensor):
+    for _ in range(4):
+        sensor.record_night()
+        for hour in (3, 15):
+            sensor.wake_at(hour + 26, -26 * HOUR_S)
+    sensor.import_labels((0, 1, LabelValue.LEAK))
+    for hour in (16, 17, 18):
+        sensor.wake_at(hour)
+    assert sensor.get_labels() == sensor.get_expected_labels()
+
+
+@pytest.mark.xfail(strict=True, reason="unsigned samples of the time end with their gateway, also true ones")
+def test_clips_keep_the_error_of_a_corrected_clock_after_a_gateway_is_replaced(sensor):
+    for sensor.clock_error_s in [HOUR_S] * 3 + [0] * 3:
+        sensor.record_night()
+        sensor.wake_at(3)
+        sensor.wake_at(15)
+    sensor.import_labels(*((day, day, LabelValue.LEAK) for day in range(6)))
+    sensor.replace_gateway(0)
+    for hour in (16, 17, 18, 19):
+        sensor.wake_at(hour)
+    assert sensor.get_labels() == sensor.get_expected_labels()

@@ -11,7 +11,8 @@ from maskvote.cloud.field import alarm_log
 from maskvote.field import nights
 from maskvote.protocol.field_messages import AlarmState
 from maskvote.protocol.sensor_messages import Section
-from maskvote.sensor import clip_history
+from maskvote.sensor import clip_history, field_state
+from maskvote.sensor.state import decode_row, encode_row
 from tests.field.recording_sensor import (
     DAY_S,
     FIRST_DAY_S,
@@ -188,3 +189,12 @@ def test_the_alarms_equal_those_of_a_running_sensor_that_keeps_every_clip(seed, 
     sensor = create_sensor(tmp_path / "other", max_datagram_bytes=rng.choice([64, 80, 256]))
     assert run_recorder(sensor, sounds_by_night, rng) == expected
     assert expected[0][-1] == AlarmState.LEAK
+
+
+def test_the_alarm_and_the_nights_of_format_1_are_kept():
+    heard = [nights.Night(index * DAY_S, 150, False) for index in (5, 6, 7)]
+    event = [[3, AlarmState.LEAK], 5 * DAY_S, 150]
+    stored = encode_row([[140, 3], event, [event], heard, 9, [1, 2, 3, 4], 5])
+    row = decode_row(field_state.convert_alarm_row(0, stored), field_state._AlarmRow)
+    assert (row.rule.threshold_bin, row.latest.mark.sequence, row.pending) == (140, 3, [row.latest])
+    assert (row.nights, row.stale_nights, row.judged_night) == (heard, [5], 6)

@@ -1,5 +1,6 @@
 """`maskvote sensors`."""
 
+import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -7,7 +8,7 @@ import typer
 
 from maskvote.atomic_files import create_directory
 from maskvote.cli.operator_options import AuthorityOption, CsvOption, FleetSession, Session
-from maskvote.cli.output import print_json, print_rows
+from maskvote.cli.output import format_cell, print_json, print_rows
 from maskvote.errors import InputError, StalledError
 
 if TYPE_CHECKING:
@@ -76,6 +77,25 @@ def run_revoke_command(session: FleetSession, sensors: NamesArgument = None, fil
 
     names = _collect_names(session, sensors, file)
     session.commit_command(RevokeSensors(names), f"Sensors revoked: {len(names):,}.")
+    _report_open_alarms(session, names)
+
+
+def _report_open_alarms(session: Session, names: list[str]) -> None:
+    """`alarms` omits revoked sensors, but their leaks may be real."""
+    from maskvote.cloud.field.views import AlarmEventRow
+
+    try:
+        events = session.client.get_view("alarm-events", list[AlarmEventRow])
+    except (InputError, StalledError) as error:  # The command has committed, so its exit status stays 0.
+        print(f"Cannot check these sensors for open alarms: {error}", file=sys.stderr)
+        return
+    revoked = {name.casefold() for name in names}
+    for name, state in {event.sensor_id: event.state for event in events}.items():
+        if state != "clear" and name.casefold() in revoked:
+            message = (
+                f"{format_cell(name)} has an open {state} alarm, which `maskvote alarms` will no longer list."
+            )
+            print(message, file=sys.stderr)
 
 
 def run_reinstate_command(
