@@ -92,7 +92,7 @@ def test_clips_keep_the_error_of_their_clock_after_it_is_corrected(sensor, error
 def test_a_running_sensor_asks_for_the_time_after_its_clock_has_stepped(sensor):
     sensor.run_wake(is_single=False)
     field = sensor.machine.node.field
-    assert not field.needs_time
+    assert not field.needs_time((0, 0))
     sensor.machine.set_clock_offset(HOUR_S)
     sensor.field.wait_until(lambda: field.cloud_time.offset_s == pytest.approx(HOUR_S, abs=2))
 
@@ -197,14 +197,18 @@ def test_clips_of_days_on_which_most_cloud_clocks_were_equally_wrong_get_their_l
     assert sensor.get_labels() == sensor.get_expected_labels()
 
 
-@pytest.mark.xfail(strict=True, reason="unsigned samples of the time end with their gateway, also true ones")
 def test_clips_keep_the_error_of_a_corrected_clock_after_a_gateway_is_replaced(sensor):
     for sensor.clock_error_s in [HOUR_S] * 3 + [0] * 3:
         sensor.record_night()
         sensor.wake_at(3)
         sensor.wake_at(15)
+        if sensor.day == 2:  # The standby reports the time too, as in the daily cross-check.
+            sensor.machine.boot()
+            sensor.machine.node.timing.suspect_gateway(1)
+            sensor.wake_at(16)
     sensor.import_labels(*((day, day, LabelValue.LEAK) for day in range(6)))
     sensor.replace_gateway(0)
     for hour in (16, 17, 18, 19):
         sensor.wake_at(hour)
+    assert sensor.process._agent.field.cloud_time.untrusted_count
     assert sensor.get_labels() == sensor.get_expected_labels()

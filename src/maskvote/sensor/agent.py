@@ -265,7 +265,7 @@ class SensorAgent:
             held_release=models.verified_release_number,
             label_cursor=self.field.label_cursor,
             is_abstaining=self.is_abstaining,
-            needs_clock=self.budget.needs_clock or self.field.needs_time,
+            needs_clock=self.budget.needs_clock or self.field.needs_time(client.gateway_key),
             needs_version=self.timing.needs_version,
             specification=messages.get_specification_prefix(self.settings),
             status=self.field.build_status(

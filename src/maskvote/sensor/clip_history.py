@@ -84,7 +84,9 @@ class ClipHistory:
         unsettled = defaultdict[int, list[int]](list)
         for row, key in enumerate(self._keys):
             record = self._records[key]
-            is_untrusted = record.offset_s != 0 and record.sample_count < cloud_time.untrusted_count
+            is_untrusted = record.sample_count < cloud_time.untrusted_count and not cloud_time.is_trusted(
+                record.offset_s
+            )
             # The second condition holds if the samples were lost with a damaged row.
             if is_untrusted or (record.offset_s is None and record.sample_count > cloud_time.sample_count):
                 record = replace(record, sample_count=cloud_time.untrusted_count, offset_s=None)

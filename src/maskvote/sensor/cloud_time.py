@@ -1,5 +1,7 @@
 """A sensor's samples of the cloud's time, which relate its clips to imported labels."""
 
+from collections.abc import Collection
+
 import msgspec
 
 from maskvote.field.clock_offsets import CLOCK_TOLERANCE_S, TimeSample
@@ -7,16 +9,22 @@ from maskvote.protocol.field_messages import NIGHT_LENGTH_S
 from maskvote.sensor.state import SensorStore
 
 TIME_SAMPLE_TABLE = "time_samples"
-MAX_SAMPLE_COUNT = 8
+MAX_SAMPLE_COUNT, MAX_OFFSET_COUNT = 8, 256
 MAX_SAMPLE_DELAY_S = 100  # of a reply, below CLOCK_TOLERANCE_S so that it never looks like a clock error
 SAMPLE_INTERVAL_S, UNCONFIRMED_SAMPLE_INTERVAL_S = NIGHT_LENGTH_S, 600
 
+GatewayKey = tuple[int, int]  # (index, generation)
+
 
 class _SampleRow(msgspec.Struct, array_like=True):
-    """The samples up to the number `untrusted_count` may be from a gateway that has been replaced."""
+    """The samples up to the number `untrusted_count` may be from a gateway that has been replaced.
+
+    `sources` has the gateways that have reported each offset other than 0.
+    """
 
     samples: list[TimeSample] = []
     untrusted_count: int = 0
+    sources: dict[int, set[GatewayKey]] = {}
 
 
 class CloudTime:
@@ -55,21 +63,39 @@ class CloudTime:
         interval_s = SAMPLE_INTERVAL_S if self.is_confirmed else UNCONFIRMED_SAMPLE_INTERVAL_S
         return age_s is None or age_s >= interval_s
 
-    def add_sample(self, time_s: int) -> None:
+    def needs_second_source(self, gateway: GatewayKey) -> bool:
+        """An offset that two gateways have reported outlasts the replacement of either."""
+        sources = self._row.sources.get(self.offset_s, ())
+        return len(sources) == 1 and gateway not in sources
+
+    def is_trusted(self, offset_s: int | None) -> bool:
+        return offset_s == 0 or offset_s in self._row.sources
+
+    def add_sample(self, time_s: int, source: GatewayKey) -> None:
         """`time_s` is the present on the cloud's clock."""
         wall_s, duration_s = self._read_clocks()
         offset_s = int(wall_s) - time_s
         offset_s = next(
             value for value in (0, self.offset_s, offset_s) if abs(value - offset_s) <= CLOCK_TOLERANCE_S
         )
+        if offset_s and source not in (sources := self._row.sources.get(offset_s, set())):
+            kept = list(self._row.sources.items())[1 - MAX_OFFSET_COUNT :]
+            self._row.sources = dict([*kept, (offset_s, sources | {source})])
+            self.save_row()
         if self.needs_sample or offset_s != self.offset_s:
             sample = TimeSample(self.sample_count + 1, time_s, offset_s)
             self._row.samples = [*self.samples, sample][-MAX_SAMPLE_COUNT:]
             self._sampled_s = wall_s, duration_s
             self.save_row()
 
-    def discard_samples(self) -> None:
-        self._row, self._sampled_s = _SampleRow([], self.sample_count), None
+    def discard_samples(self, gateways: Collection[GatewayKey]) -> None:
+        """Keep trusting an offset that two gateways have reported, or one of the remaining `gateways`."""
+        sources = {
+            offset_s: keys
+            for offset_s, keys in self._row.sources.items()
+            if len(keys) > 1 or not keys.isdisjoint(gateways)
+        }
+        self._row, self._sampled_s = _SampleRow([], self.sample_count, sources), None
         self.save_row()
 
     def save_row(self) -> None:

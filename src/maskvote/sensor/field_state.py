@@ -33,7 +33,7 @@ from maskvote.protocol.field_messages import (
 )
 from maskvote.protocol.releases import Release
 from maskvote.protocol.sensor_messages import Section
-from maskvote.sensor.cloud_time import CloudTime
+from maskvote.sensor.cloud_time import CloudTime, GatewayKey
 from maskvote.sensor.state import (
     ALARM_TABLE,
     INFORMED_TABLE,
@@ -47,8 +47,6 @@ MAX_VOTED_CLIP_COUNT = 4096
 EVALUATION_WINDOW_S = 90 * messages.NIGHT_LENGTH_S
 MAX_STATUS_COUNT = 2**16 - 1
 FIRST_EPOCH = ClockEpoch()
-
-GatewayKey = tuple[int, int]  # (index, generation)
 
 
 class _LabelRow(msgspec.Struct, array_like=True):
@@ -143,9 +141,9 @@ class FieldState:
     def alarm_state(self) -> AlarmState:
         return self._alarms.latest.mark.state
 
-    @property
-    def needs_time(self) -> bool:
-        return (self.has_clips or bool(self._labels.labels)) and self.cloud_time.needs_sample
+    def needs_time(self, gateway: GatewayKey) -> bool:
+        is_due = self.cloud_time.needs_sample or self.cloud_time.needs_second_source(gateway)
+        return is_due and (self.has_clips or bool(self._labels.labels))
 
     def retain_label_sources(self, gateways: Collection[GatewayKey]) -> bool:
         """Labels and times are not signed, so drop all if one of their sources is no longer among `gateways`.
@@ -157,7 +155,7 @@ class FieldState:
             return False
         self._labels = _LabelRow(voted_times_s=row.voted_times_s)
         self._store.save_row(LABEL_TABLE, self._labels)
-        self.cloud_time.discard_samples()
+        self.cloud_time.discard_samples(gateways)
         return row.cursor > 0
 
     def get_label_values(
@@ -296,7 +294,7 @@ class FieldState:
     def _add_labels(self, delivery: LabelDelivery, is_time_current: bool, source: GatewayKey) -> None:
         row = self._labels
         if is_time_current:
-            self.cloud_time.add_sample(delivery.time_s)
+            self.cloud_time.add_sample(delivery.time_s, source)
         is_new = delivery.cursor > row.cursor or delivery.is_reset
         if source not in row.sources and (is_new or is_time_current):
             row.sources = tuple(sorted({*row.sources, source}))
