@@ -1,0 +1,27 @@
+# Gateways that were only standbys could not help reach 60%
+
+## Found
+
+Two independent tests, of the clients' history and of votes, gave districts dedicated standbys or swapped a district's gateways.
+Rounds stopped with 60% of the gateways up, or even with all.
+
+## Cause
+
+The 60% were of all enrolled gateways, but only those whose reports were used could count, and a standby is not asked while its
+primary answers. `init` refuses such a layout; `nodes add` and `districts assign` do not.
+
+## Fix
+
+A gateway that is no district's primary is asked after the primary, and counts if it reports votes or is excused. One without any
+district counts once it has confirmed the version. The round's record lists both kinds.
+
+Counting every standby's report would be simpler, but in a ring two districts of five would then make a quorum. Asking it together
+with the primary would let a lying standby win by answering first.
+
+## Cost
+
+One more round trip per pass, only when the quorum needs such a gateway.
+
+## Test
+
+The three tests of standbys and added gateways in `tests/cloud/test_round_closing.py`.
