@@ -24,8 +24,8 @@ AIRTIMES = estimate_airtimes(RADIO, SETTINGS.vote_bit_count, SETTINGS.mask_bit_c
 class District:
     """Sensors without a protocol: each asks the production planner, and wakes exactly when it is told to."""
 
-    def __init__(self, sensor_count=1000, cohort_size=10):
-        settings = replace(SETTINGS, round_count=ROUND_COUNT)
+    def __init__(self, sensor_count=1000, cohort_size=10, round_count=ROUND_COUNT):
+        settings = replace(SETTINGS, round_count=round_count)
         self.network = RadioNetwork(
             sensor_count, period_s=PERIOD_S, settings=settings, cohort_size=cohort_size, radio=RADIO
         )
@@ -204,3 +204,49 @@ def test_enrollment_does_not_reveal_the_order_of_invitations():
     assert secret in msgspec.msgpack.encode(network.parameters) and secret not in msgspec.msgpack.encode(
         enrollment
     )
+
+
+def start_idle_rollout():
+    district = District()
+    district.network.commit_round(is_training=False)
+    district.network.publish_release()
+    district.network.clock.advance_time(11)
+    return district
+
+
+def test_one_sensors_traffic_defers_no_download():
+    district = start_idle_rollout()
+    for index in range(1, 200):
+        district.node.intake.record_radio_use(0, 10**6)
+        district.network.clock.advance_time(5)
+        assert district.planner.plan_wake(index, False, True).includes_release
+
+
+def test_a_sensor_holds_one_slot_and_is_not_deferred_twice():
+    district = start_idle_rollout()
+
+    def plan_wake_on_full_channel(index):
+        district.planner.plan_wake(999, False, True)
+        for other_index in range(500, 999):
+            district.node.intake.record_radio_use(other_index, 1000)
+        return district.planner.plan_wake(index, False, True)
+
+    plans = [plan_wake_on_full_channel(index) for index in [0] * 100 + [1]]
+    assert not any(plan.includes_release for plan in plans)
+    assert plans[-1].sleep_s - plans[0].sleep_s == pytest.approx(
+        (AIRTIMES.poll_s + AIRTIMES.release_s) / 0.36
+    )
+    district.network.clock.advance_time(plans[-1].sleep_s)
+    assert all(plan_wake_on_full_channel(1).includes_release for _ in range(2))
+
+
+def test_a_rollback_during_training_is_in_time_in_a_district_that_sets_the_poll_interval():
+    district = District(6000, round_count=200)
+    district.queue = [(index / 100, index) for index in range(6000)]
+    for _ in range(3):
+        district.run_round()
+    district.network.publish_release()
+    end_s = district.network.clock.time_s + district.max_sleep_s
+    while district.network.clock.time_s < end_s:
+        district.run_round()
+    assert len(district.release_times_s) == 6000 and max(district.release_times_s.values()) <= end_s

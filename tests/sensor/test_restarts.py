@@ -13,6 +13,7 @@ from maskvote.sensor.agent import WakeResult
 from maskvote.sensor.config import GatewayAddress
 from maskvote.sensor.field_state import FieldState
 from maskvote.sensor.persistent_clock import PersistentClock
+from maskvote.sensor.schedule import WakeScheduler
 from maskvote.sensor.state import SensorStore
 from tests.sensor.device_harness import Device, FieldNetwork, record_nights
 from tests.sensor.radio_harness import LATENCY_S, SETTINGS, ProcessClock, RadioNetwork
@@ -177,3 +178,14 @@ def test_the_planned_sleep_counts_only_if_the_wall_clock_has_not_run(
     clock.can_power_off = can_power_off
     clock.save_row(next_wake_s=630)
     assert boot_clock(wall_time_s, uptime_s).get_time_s() == pytest.approx(1000 + expected_s)
+
+
+def test_a_sleep_ends_in_time_although_its_timer_stopped_during_a_suspend():
+    network, results = RadioNetwork(), []
+    scheduler = WakeScheduler(agent := network.boot_sensor(), lambda _: None, results.append)
+    scheduler.start()
+    network.clock.advance_time(1)
+    agent.host.duration_clock._offset_s += scheduler.get_sleep_s()
+    scheduler.restart_timer()
+    network.clock.advance_time(1)
+    assert len(results) == 2

@@ -4,11 +4,13 @@ import math
 from collections.abc import Iterable
 
 from maskvote.gateway.districts import ServedDistrict
-from maskvote.training.plan_radio import ADMISSION_OCCUPANCY, ROLLOUT_OCCUPANCY
+from maskvote.training.plan_radio import ADMISSION_OCCUPANCY, ROLLOUT_OCCUPANCY, Airtimes, RadioSettings
 
 # Downloads may run this many ahead of an even pace. A period's whole allowance at once would congest the
 # channel.
 MAX_BURST_DOWNLOAD_COUNT = 5
+# One sensor adds at most this many wakes of each kind to the load of a period.
+MAX_SENSOR_WAKE_COUNT = 2
 
 
 class RolloutSlots:
@@ -35,27 +37,69 @@ class RolloutSlots:
 
 
 class AdmissionControl:
-    """Defers the downloads that a period has no airtime for, as after a failover or an outage."""
+    """Defers the downloads that a period has no airtime for, as after a failover or an outage.
+
+    A deferred sensor gets one slot in a queue, from which on it is admitted whatever the channel's load.
+    """
 
     def __init__(self) -> None:
-        self._period_end_s = self._queue_end_s = -math.inf
-        self._start_busy_s = 0.0
+        self._download_s = self._spacing_s = self._seconds_per_byte = self._max_sensor_s = 0.0
+        self._period_end_s = self._queue_end_s = self._deadline_s = -math.inf
+        self._busy_s = 0.0  # in this period
+        self._sensor_busy_s: dict[int, float] = {}
         self._has_admitted = False
+        self._release_number = 0
+        self._admission_times_s: dict[int, float] = {}  # by sensor, for that release
 
-    def observe_channel(self, now_s: float, period_end_s: float, busy_s: float) -> None:
-        """Call at each request. `busy_s` is the total time for which all channels have been occupied."""
+    def set_radio(self, radio: RadioSettings, airtimes: Airtimes) -> None:
+        """Durations are those for which all of the gateway's channels are occupied."""
+        self._download_s = airtimes.release_s / radio.channel_count
+        # A deferred download also costs the poll that was refused.
+        self._spacing_s = (airtimes.poll_s + airtimes.release_s) / radio.channel_count / ROLLOUT_OCCUPANCY
+        self._seconds_per_byte = 8 / radio.bits_per_second / radio.channel_count
+        self._max_sensor_s = MAX_SENSOR_WAKE_COUNT * sum(airtimes) / radio.channel_count
+
+    def add_bytes(self, sensor_index: int, size_bytes: int) -> None:
+        """A sensor counts only up to an honest share, since it can claim losses that never happened."""
+        sensor_s = self._sensor_busy_s.get(sensor_index, 0.0)
+        added_s = min(size_bytes * self._seconds_per_byte, self._max_sensor_s - sensor_s)
+        self._sensor_busy_s[sensor_index] = sensor_s + added_s
+        self._busy_s += added_s
+
+    def observe_period(self, now_s: float, period_end_s: float) -> None:
+        """Call at each request."""
         if now_s >= self._period_end_s:
-            self._period_end_s, self._start_busy_s, self._has_admitted = period_end_s, busy_s, False
+            self._period_end_s, self._has_admitted = period_end_s, False
+            self._busy_s, self._sensor_busy_s = 0.0, {}
 
-    def admit_download(self, now_s: float, busy_s: float, download_s: float, period_s: float) -> bool:
+    def observe_release(self, release_number: int, deadline_s: float) -> None:
+        """Call at each request. If the release is new, every sensor is to have it at `deadline_s`."""
+        if release_number != self._release_number:
+            self._release_number, self._deadline_s = release_number, deadline_s
+            self._queue_end_s, self._admission_times_s = -math.inf, {}
+
+    def admit_download(self, sensor_index: int, now_s: float, period_s: float) -> bool:
+        """An admitted sensor stays so, since it asks again if its first blocks are lost."""
+        download_s, spacing_s = self._download_s, self._spacing_s
         burst_s = MAX_BURST_DOWNLOAD_COUNT * download_s - ADMISSION_OCCUPANCY * (self._period_end_s - now_s)
-        allowance_s = ADMISSION_OCCUPANCY * period_s + min(0.0, burst_s)
-        is_admitted = busy_s - self._start_busy_s + download_s <= allowance_s or not self._has_admitted
-        self._has_admitted = True
+        has_room = self._busy_s + download_s <= ADMISSION_OCCUPANCY * period_s + min(0.0, burst_s)
+        has_slot = self._admission_times_s.get(sensor_index, math.inf) <= now_s + spacing_s
+        # A queue of over a period means an overload, in which admitting more would delay all.
+        next_slot_s = max(self._queue_end_s, now_s) + spacing_s
+        is_urgent = now_s <= self._deadline_s < next_slot_s <= now_s + period_s
+        is_admitted = has_room or has_slot or is_urgent or not self._has_admitted
+        if is_admitted:
+            self._has_admitted, self._admission_times_s[sensor_index] = True, now_s
         return is_admitted
 
-    def queue_download(self, earliest_s: float, download_s: float) -> float:
-        """Return the time at which a sensor that was not admitted is to ask again."""
-        self._queue_end_s = max(self._queue_end_s, self._period_end_s, earliest_s)
-        self._queue_end_s += download_s / ROLLOUT_OCCUPANCY
-        return self._queue_end_s
+    def queue_download(self, sensor_index: int, now_s: float, slots_end_s: float, duration_s: float) -> float:
+        """Return the time at which a sensor that was not admitted is to ask again.
+
+        The queue leaves the channel to the rollout's slots until `slots_end_s`, if the deadline then still
+        leaves `duration_s`, the time for all sensors.
+        """
+        if sensor_index not in self._admission_times_s:
+            start_s = slots_end_s if slots_end_s + duration_s <= self._deadline_s else now_s
+            self._queue_end_s = max(self._queue_end_s, now_s, start_s) + self._spacing_s
+            self._admission_times_s[sensor_index] = self._queue_end_s
+        return self._admission_times_s[sensor_index]

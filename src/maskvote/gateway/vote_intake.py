@@ -8,6 +8,7 @@ from maskvote.gateway.held_version import HeldVersion
 from maskvote.gateway.outcomes import OutcomeLedger
 from maskvote.gateway.radio_meter import RadioMeter
 from maskvote.gateway.replication import StatusCallback
+from maskvote.gateway.rollout import AdmissionControl
 from maskvote.gateway.vote_log import VoteLog
 from maskvote.protocol.backhaul_messages import RoundSchedule, RoundUpdate
 from maskvote.protocol.config import GatewayConfig
@@ -40,6 +41,7 @@ class VoteIntake:
         gateway_index = parse_node_name(identity.name)[1]
         self.districts = DistrictSet(host, gateway_index, self.vote_log, config.replication_timeout_s)
         self.radio_meter = RadioMeter(config.radio_bits_per_second, host.duration_clock.get_time_s)
+        self.admission = AdmissionControl()
         self._deadline_s = host.duration_clock.get_time_s()
 
     # Updates from the cloud
@@ -185,3 +187,4 @@ class VoteIntake:
     def record_radio_use(self, sensor_index: int, size_bytes: int, listening_bytes: int = 0) -> None:
         """Count an authenticated sensor's datagrams, headers included."""
         self.radio_meter.add_bytes(sensor_index, size_bytes, listening_bytes)
+        self.admission.add_bytes(sensor_index, size_bytes)

@@ -4,7 +4,7 @@ import math
 from typing import NamedTuple
 
 from maskvote.gateway.districts import ServedDistrict
-from maskvote.gateway.rollout import AdmissionControl, RolloutSlots
+from maskvote.gateway.rollout import RolloutSlots
 from maskvote.gateway.vote_intake import VoteIntake
 from maskvote.protocol.cohorts import UNLIMITED_RADIO
 from maskvote.protocol.registry import ClusterParameters
@@ -39,9 +39,8 @@ class WakePlanner:
     _slots: RolloutSlots
 
     def __init__(self, intake: VoteIntake) -> None:
-        self._intake, self._admission = intake, AdmissionControl()
+        self._intake = intake
         self._parameters: ClusterParameters | None = None
-        self._download_s = self._seconds_per_byte = 0.0
 
     def plan_wake(self, sensor_index: int, is_abstaining: bool, lacks_release: bool) -> WakePlan:
         """Answer a fetch, and record an invited sensor's abstention."""
@@ -57,40 +56,35 @@ class WakePlanner:
             else:
                 participation = Participation.VOTE_NEEDED
         now_s, period_s = intake.host.duration_clock.get_time_s(), intake.parameters.round_period_s
-        remaining_s, busy_s = (
-            intake.get_remaining_s(),
-            intake.radio_meter.total_bytes * self._seconds_per_byte,
-        )
+        remaining_s, plan = intake.get_remaining_s(), district.invitations.cohort.plan
         is_voting = participation is not Participation.NOT_INVITED
         sleep_s, retry_periods = self._find_vote_sleep_s(district, position, is_voting, remaining_s), 1
         if sleep_s is None:
             sleep_s = self._compute_poll_sleep_s(district, position, remaining_s)
             retry_s = max(
                 self._slots.get_delay_s(district, len(district.roster)) / RETRIES_PER_ROLLOUT,
-                district.invitations.cohort.plan.poll_interval_s / RETRIES_PER_POLL_INTERVAL,
+                plan.poll_interval_s / RETRIES_PER_POLL_INTERVAL,
             )
             retry_periods = min(math.ceil(retry_s / period_s), MAX_RETRY_PERIODS)
-        self._admission.observe_channel(now_s, now_s + period_s - -remaining_s % period_s, busy_s)
-        if not lacks_release or self._admission.admit_download(now_s, busy_s, self._download_s, period_s):
+        intake.admission.observe_period(now_s, now_s + period_s - -remaining_s % period_s)
+        if intake.release is not None:
+            intake.admission.observe_release(intake.release.release.number, now_s + plan.max_sleep_s)
+        if not lacks_release or intake.admission.admit_download(sensor_index, now_s, period_s):
             return WakePlan(participation, sleep_s, retry_periods, lacks_release)
         intake.host.counters["releases_deferred"] += 1
-        # The queue starts after the last slot, so that it does not compete with the slots.
-        elapsed_s = (
-            -self._compute_first_slot_s(remaining_s) % district.invitations.cohort.plan.poll_interval_s
-        )
-        deferred_s = self._admission.queue_download(
-            now_s + self._slots.duration_s - elapsed_s, self._download_s
-        )
+        duration_s = self._slots.duration_s
+        slots_end_s = now_s + duration_s - -self._compute_first_slot_s(remaining_s) % plan.poll_interval_s
+        deferred_s = intake.admission.queue_download(sensor_index, now_s, slots_end_s, duration_s)
         return WakePlan(participation, min(sleep_s, deferred_s - now_s), retry_periods, False)
 
     def _apply_assignment(self) -> None:
         parameters = self._parameters = self._intake.parameters
         radio, settings = parameters.radio or UNLIMITED_RADIO, parameters.settings
         airtimes = estimate_airtimes(radio, settings.vote_bit_count, settings.mask_bit_count)
-        self._download_s = airtimes.release_s / radio.channel_count
-        self._seconds_per_byte = 8 / radio.bits_per_second / radio.channel_count
+        self._intake.admission.set_radio(radio, airtimes)
+        download_s = airtimes.release_s / radio.channel_count
         min_duration_s = WAKE_WINDOW_LENGTH * parameters.round_period_s
-        self._slots = RolloutSlots(self._intake.districts, self._download_s, min_duration_s)
+        self._slots = RolloutSlots(self._intake.districts, download_s, min_duration_s)
 
     def _count_later_rounds(self) -> int:
         """Return how many rounds follow the open one, or -1 after the schedule."""

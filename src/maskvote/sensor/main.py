@@ -3,6 +3,7 @@
 import time
 from collections.abc import Mapping, Sequence
 from contextlib import closing
+from functools import partial
 from typing import Any
 
 import uvloop
@@ -36,7 +37,11 @@ def create_sensor_host(store: Store, clock: Clock, schedule_clock: Clock, observ
 
 
 def create_process_host(store: Store, observer: Observer) -> Host:
-    return Host(store, _NoBackhaul(), LoopClock(time.monotonic), LoopClock(time.time), observer)
+    """Linux's monotonic clock stops during a suspend, so sleeps are measured on its boot time clock."""
+    clock_id = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
+    clocks = LoopClock(time.monotonic), LoopClock(time.time)
+    duration_clock = LoopClock(partial(time.clock_gettime, clock_id))
+    return Host(store, _NoBackhaul(), *clocks, observer, duration_clock=duration_clock)
 
 
 def run_sensor(config: SensorConfig, is_single_wake: bool = False) -> None:

@@ -91,7 +91,7 @@ class SensorProcess:
         self._scan: Iterator[None] | None = None
         self._on_idle = on_idle
         self._is_scheduler_started = self._is_stopped = self._is_over_budget = False
-        agent.is_abstaining = agent.field.has_clips = True
+        agent.field.has_clips, self._scheduler.can_vote = True, False  # until the first scan has ended
 
     def start(self) -> None:
         self._scan_periodically()
@@ -171,6 +171,7 @@ class SensorProcess:
     def _scan_periodically(self) -> None:
         if self._agent.budget.get_used_bytes():  # After a reset, only the time up to the last save counts.
             self._agent.budget.save_ledger()
+        self._scheduler.restart_timer()
         self._start_scan()
         interval_s = min(MAX_SCAN_INTERVAL_S, self._agent.timing.longest_period_s)
         self._host.clock.call_later(interval_s, self._scan_periodically)
@@ -203,6 +204,7 @@ class SensorProcess:
         yield from history.apply_listing(self._files.listing)
         clips = history.clips
         agent.is_abstaining = not can_vote(self._settings, self._select_vote_clips()[0])
+        self._scheduler.enable_votes()
         while (release := agent.models.get_scoring_model()) is not None and (
             self._scored is None or self._scored[0] != release or self._scored[1] is not clips
         ):

@@ -8,7 +8,10 @@ from maskvote.sensor.agent import SensorAgent, WakeResult
 
 
 class WakeScheduler:
-    """`compute_vote` returns the vote on a version, or None to abstain. `on_wake_end` precedes a sleep."""
+    """`compute_vote` returns the vote on a version, or None to abstain. `on_wake_end` precedes a sleep.
+
+    While `can_vote` is False, an invitation waits for `enable_votes`.
+    """
 
     def __init__(
         self,
@@ -20,7 +23,8 @@ class WakeScheduler:
         self._compute_vote, self._on_wake_end = compute_vote, on_wake_end
         self._timer: Timer | None = None
         self._wake_s: float | None = None  # None unless the sensor sleeps
-        self._has_abstained = False
+        self._has_abstained = self._has_deferred_vote = False
+        self.can_vote = True
 
     def start(self) -> None:
         self._timer = self._clock.call_later(0, self._start_wake)
@@ -28,14 +32,25 @@ class WakeScheduler:
     def stop(self) -> None:
         if self._timer is not None:
             self._timer.cancel()
+            self._timer = None
         self._agent.stop()
 
     def report_alarm(self) -> None:
         """Call this after the alarm state has changed outside a wake."""
         self._agent.schedule_alarm_report()
-        if self._timer is not None and self._wake_s is not None and self._agent.next_wake_s < self._wake_s:
+        self.restart_timer()
+
+    def enable_votes(self) -> None:
+        self.can_vote = True
+        if self._has_deferred_vote:
+            self._agent.timing.advance_wake(0)
+            self.restart_timer()
+
+    def restart_timer(self) -> None:
+        """Call this after the next wake has advanced, and after a suspend, during which timers stop."""
+        if self._timer is not None and self._wake_s is not None:
             self._timer.cancel()
-            self._sleep_until(self._agent.next_wake_s)
+            self._sleep_until(min(self._wake_s, self._agent.next_wake_s))
 
     def get_sleep_s(self) -> float:
         """Return the time to the next wake, or 0 during one."""
@@ -46,12 +61,13 @@ class WakeScheduler:
         self._timer = self._clock.call_later(self.get_sleep_s(), self._start_wake)
 
     def _start_wake(self) -> None:
-        self._wake_s, self._has_abstained = None, False
+        self._wake_s, self._has_abstained, self._has_deferred_vote = None, False, False
         self._agent.fetch(self._handle_result)
 
     def _handle_result(self, result: WakeResult) -> None:
         agent = self._agent
-        if result is WakeResult.VOTE_NEEDED and not self._has_abstained:
+        self._has_deferred_vote = result is WakeResult.VOTE_NEEDED and not self.can_vote
+        if result is WakeResult.VOTE_NEEDED and self.can_vote and not self._has_abstained:
             payload = self._compute_vote(agent.version)
             agent.is_abstaining = self._has_abstained = payload is None
             if payload is None:  # The round would otherwise wait for this invitation.
