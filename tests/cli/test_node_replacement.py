@@ -2,18 +2,25 @@
 
 import json
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import astuple
 
+import msgspec
 import pytest
 
 from maskvote.cli.membership import run_add_command
 from maskvote.cli.operator_options import ChangeSession
+from maskvote.cloud import commands
 from maskvote.errors import InputError, StalledError
 from maskvote.protocol.config import read_toml
 from maskvote.protocol.keys import Identity
-from maskvote.provisioning.addresses import allocate_local_addresses
-from maskvote.provisioning.authority import issue_certificate, load_authority
+from maskvote.protocol.registry import NodeRecord
+from maskvote.provisioning.addresses import NodeAddresses, allocate_local_addresses
+from maskvote.provisioning.authority import create_authority, issue_certificate, load_authority
+from maskvote.provisioning.bundles import get_addresses_file
+from maskvote.provisioning.local_cluster import list_node_jobs, list_unconfirmed_replacements
+from maskvote.provisioning.replacement import resolve_addresses
 from tests.cli.test_credentials import expect_timeout
-from tests.provisioning.running_cluster import WAIT_TIMEOUT_S, RunningCluster, wait_until
+from tests.provisioning.running_cluster import WAIT_TIMEOUT_S, RunningCluster, run_cli, wait_until
 
 
 @pytest.fixture
@@ -89,3 +96,62 @@ def test_log_line_of_a_command_has_its_id_and_arguments(cluster):
 
     line = wait_until(find_line, "the log line")
     assert (line["command_id"], line["arguments"]["sensors"]) == ("ticket-4711", ["s0-1"])
+
+
+def test_explicit_id_finds_the_bundle_of_an_earlier_attempt_without_it(cluster):
+    arguments = ("nodes", "replace", "gateway-1")
+    with expect_timeout(is_committed=False):
+        cluster.run(*arguments)
+    assert list_unconfirmed_replacements(cluster.directory) == [cluster.directory / "nodes/gateway-1.1"]
+    job = list_node_jobs(cluster.directory, list_unconfirmed_replacements(cluster.directory))["gateway-1"]
+    assert job.args[0].certificate_file.parent.name == "gateway-1"
+    with expect_timeout(is_committed=True):
+        cluster.run(*arguments, "--command-id", "ticket-4711")
+    cluster.run(*arguments, "--command-id", "ticket-4711")
+    assert get_generation(cluster, "gateway-1") == 1
+    assert list_unconfirmed_replacements(cluster.directory) == []
+
+
+def test_unanswered_credential_that_was_revoked_is_not_reported_as_issued(cluster, tmp_path):
+    arguments = ("operators", "issue", "viewer", "-o", tmp_path / "viewer")
+    with expect_timeout(is_committed=True):
+        cluster.run(*arguments)
+    cluster.run("operators", "revoke", "viewer")
+    with pytest.raises(InputError, match="not empty"):
+        cluster.run(*arguments)
+
+
+def test_recovery_of_an_operator_is_repeatable_with_its_id(cluster, tmp_path):
+    options = ("--authority", cluster.directory / "authority", "--timeout-s", WAIT_TIMEOUT_S)
+    arguments = ("operators", "recover", "second", "-o", tmp_path / "second", "--command-id", "ticket-4711")
+    assert run_cli(*arguments, *options) == run_cli(*arguments, *options)
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        (("new:1", None), (None, "0.0.0.0:2", "10.0.0.1:3")),
+        ((None, "new:9"), ("10.0.0.1:1", None, "10.0.0.1:3")),
+        (("new:1", "new:2"), (None, "0.0.0.0:2", None)),
+    ],
+)
+def test_bind_address_stays_unless_its_advertised_address_changes(tmp_path, options, expected):
+    authority = create_authority(tmp_path, {}, {})
+    (file := get_addresses_file(authority, "cloud-0")).parent.mkdir()
+    file.write_bytes(
+        msgspec.json.encode(NodeAddresses("old:1", "old:2", "10.0.0.1:1", "0.0.0.0:2", "10.0.0.1:3"))
+    )
+    addresses = resolve_addresses(authority, "cloud-0", NodeRecord("old:1", "old:2"), (*options, *[None] * 3))
+    assert astuple(addresses)[2:] == expected
+
+
+def test_commands_route_refuses_recoveries_and_invalid_ports(cluster):
+    for command, message in (
+        (commands.RecordRecovery(1), "only /v1/recovery"),
+        (commands.RecordRecovery(2**70), "invalid request"),
+        (commands.RevokeGateways((1,), is_override=True), "only /v1/recovery"),
+        (commands.EnrollNode("gateway-3", 0, "host:74000", "host:1"), "port 74000"),
+        (commands.EnrollNode("gateway-3", 0, "host:1", "host:0"), "port 0"),
+    ):
+        with pytest.raises(InputError, match=message):
+            cluster.client.run_command(command)

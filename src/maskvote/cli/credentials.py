@@ -11,7 +11,15 @@ from typing import Annotated
 import msgspec
 import typer
 
-from maskvote.cli.operator_options import AuthorityOption, ChangeSession, CsvOption, Session
+from maskvote.cli.operator_options import (
+    DEFAULT_TIMEOUT_S,
+    AuthorityOption,
+    ChangeSession,
+    CommandIdOption,
+    CsvOption,
+    Session,
+    TimeoutOption,
+)
 from maskvote.cli.output import print_structs
 from maskvote.errors import InputError
 
@@ -52,14 +60,15 @@ def run_issue_command(
     from maskvote.cloud.commands import EnrollOperator
     from maskvote.cloud.operators import Operator, validate_operator_name
     from maskvote.provisioning.bundles import write_operator_bundle
-    from maskvote.provisioning.issuance import confirm_bundle, create_bundle, find_bundle
+    from maskvote.provisioning.issuance import add_command_id, confirm_bundle, create_bundle, find_bundle
 
     validate_operator_name(name)
     certificate_file = output_directory / "operator.crt"
     authority = session.find_authority(authority)
     session = _select_valid_credential(session, certificate_file)
     issuer = session.load_authority(authority)
-    generation = next((row.generation + 1 for row in _list_operators(session) if row.name == name), 0)
+    row = next((row for row in _list_operators(session) if row.name == name), None)
+    generation = 0 if row is None else row.generation + 1
     identity = Operator(name, role.value, generation).build_identity()
     addresses = [record.client_address for record in session.get_registry().topology.clouds]
     bundle = find_bundle(issuer, certificate_file) or create_bundle(
@@ -69,9 +78,14 @@ def run_issue_command(
         session.command_id,
         lambda provisional, directory: write_operator_bundle(issuer, provisional, addresses, directory),
     )
-    is_same_command = bundle.identity.is_provisional or bundle.command_id == session.command_id
+    # Repeating the command of a credential that was revoked or replaced since would report it as usable.
+    is_usable = bundle.identity.generation >= generation - bool(row and row.is_enrolled)
+    is_same_command = (
+        bundle.identity.is_provisional and is_usable
+    ) or session.command_id in bundle.command_ids
     if bundle.identity.name != identity.name or not is_same_command:
         raise InputError(f"{output_directory}: the output directory is not empty")
+    bundle = add_command_id(bundle, session.command_id)
     command = EnrollOperator(name, role.value, bundle.identity.generation, bundle.identity.public_key)
     message = f"Use the credential with: --credentials {output_directory}"
     try:
@@ -93,7 +107,11 @@ def run_revoke_command(session: ChangeSession, name: NameArgument) -> None:
 
 
 def run_recover_command(
-    name: NameArgument, output_directory: BundleOption, authority: RequiredAuthorityOption
+    name: NameArgument,
+    output_directory: BundleOption,
+    authority: RequiredAuthorityOption,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+    command_id: CommandIdOption = None,
 ) -> None:
     """Create an administrator with the root key alone, after every credential is lost."""
     from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name
@@ -115,7 +133,9 @@ def run_recover_command(
     }
     with tempfile.TemporaryDirectory() as directory:
         Path(directory, OPERATOR_CONFIG_FILE_NAME).write_bytes(encode_toml(config))
-        session = ChangeSession(Path(directory), reason="issued with the root key alone")
+        session = ChangeSession(
+            Path(directory), timeout_s, reason="issued with the root key alone", command_id=command_id
+        )
         run_issue_command(session, name, output_directory, Role.ADMINISTRATOR, authority)
 
 

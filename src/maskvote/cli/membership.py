@@ -144,5 +144,9 @@ def _enroll_node(
             if bundle.is_new:
                 shutil.rmtree(bundle.directory, ignore_errors=True)
             raise
+        except StalledError as error:  # A new node may be the one that the quorum lacks.
+            raise StalledError(
+                f"{error}\nIf it has committed, {node} needs the bundle {bundle.directory}."
+            ) from error
         confirm_node(issuer, bundle, addresses)
     _report_health(session)

@@ -19,6 +19,12 @@ if TYPE_CHECKING:
     from maskvote.cloud.commands import Command
     from maskvote.provisioning.authority import Authority
 
+DEFAULT_TIMEOUT_S = 20.0
+
+TimeoutOption = Annotated[float, typer.Option(min=0, max=86400, help="How long to try the cloud nodes.")]
+CommandIdOption = Annotated[
+    str | None, typer.Option(help="Repeating a command with the same ID applies it only once.")
+]
 CsvOption = Annotated[bool, typer.Option("--csv", help="Print CSV.")]
 LimitOption = Annotated[int, typer.Option(min=1, max=2_000_000, help="The most rows to print.")]
 AuthorityOption = Annotated[
@@ -44,9 +50,7 @@ class Session:
             help="An operator's bundle, or the output directory of `init`.",
         ),
     ] = None
-    timeout_s: Annotated[float, typer.Option(min=0, max=86400, help="How long to try the cloud nodes.")] = (
-        20.0
-    )
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S
     is_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False
 
     @functools.cached_property
@@ -90,9 +94,7 @@ class Session:
 @dataclass(frozen=True)
 class ChangeSession(Session):
     reason: Annotated[str, typer.Option(help="A note for the audit trail.")] = ""
-    command_id: Annotated[
-        str | None, typer.Option(help="Repeating a command with the same ID applies it only once.")
-    ] = None
+    command_id: CommandIdOption = None
 
     def commit_command(self, command: "Command", message: str, command_id: str | None = None) -> None:
         """Commit `command` and print the result, with `message` unless the output is JSON."""

@@ -3,6 +3,7 @@
 import fcntl
 import os
 import signal
+import sys
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -22,9 +23,20 @@ def run_start_command(
     ] = None,
 ) -> None:
     """Run every node of a cluster on this machine until Ctrl-C. A node that exits is not restarted."""
-    from maskvote.provisioning.local_cluster import list_node_jobs, list_sensor_jobs, run_processes
+    from maskvote.provisioning.local_cluster import (
+        list_node_jobs,
+        list_sensor_jobs,
+        list_unconfirmed_replacements,
+        run_processes,
+    )
 
-    jobs, run_directory = list_node_jobs(cluster_directory), cluster_directory / "run"
+    for directory in (unconfirmed := list_unconfirmed_replacements(cluster_directory)):
+        print(
+            f"Note: {directory} is not started, since its `nodes replace` got no answer. Repeat that "
+            "command with its --command-id, then start again.",
+            file=sys.stderr,
+        )
+    jobs, run_directory = list_node_jobs(cluster_directory, unconfirmed), cluster_directory / "run"
     if recordings is not None:
         jobs |= list_sensor_jobs(cluster_directory, recordings)
     try:

@@ -50,11 +50,19 @@ def _find_unready_nodes(client: "ApiClient") -> str | None:
     if not status.is_from_leader:
         return status.reason
     unready = [row.node for row in status.gateways if row.state in ("down", "catching_up")]
+    down = {row.node for row in status.clouds if row.state == "down"}
     # The leader knows that a cloud node is connected, but only that node knows that it has caught up.
     for row in status.clouds:
         own_status = client.get_node_status(row.client_address)
-        if row.state == "down" or own_status is None or not own_status.is_caught_up:
+        is_current = own_status and own_status.is_caught_up and own_status.commit_index >= status.commit_index
+        if row.state == "down" or own_status is None or not is_current:
             unready.append(row.node)
+        elif row.state != "leader":  # Without a link between the followers, the leader cannot be restarted.
+            unready += [
+                f"the link from {row.node} to {peer.node}"
+                for peer in own_status.clouds
+                if peer.state == "down" and peer.node not in down
+            ]
     return f"not ready: {', '.join(unready)}" if unready else None
 
 

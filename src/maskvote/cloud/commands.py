@@ -95,7 +95,7 @@ class RecordRecovery(BaseCommand, frozen=True, tag="recovery"):
     Gateways and sensors refuse versions under an older key set than they hold, such as the backup's.
     """
 
-    version: int
+    version: Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
     clouds: CloudRegistry | None = None
 
 

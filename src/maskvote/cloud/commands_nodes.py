@@ -8,6 +8,7 @@ from maskvote.cloud import commands
 from maskvote.cloud.district_names import find_respelled_district
 from maskvote.cloud.operators import CloudRegistry
 from maskvote.errors import InputError
+from maskvote.protocol.config import split_address
 from maskvote.protocol.keys import (
     CLOUD_NODE_COUNT,
     KeySet,
@@ -92,6 +93,9 @@ def enroll_node(topology: Topology, anchor: TrustAnchor, command: commands.Enrol
         raise InputError(
             f"{command.node}: generation is {command.generation}, expected {expected_generation}"
         )
+    for address in (command.address, command.client_address):
+        if split_address(address)[1] == 0:
+            raise InputError(f"{command.node}: address {address!r} has port 0, which no node can dial")
     for other in (*topology.clouds, *topology.gateways):
         if other is not previous and other.is_enrolled and other.address == command.address:
             raise InputError(f"{command.node}: address {command.address!r} belongs to another node")

@@ -141,7 +141,7 @@ def approve_release(state: ClusterState, version_number: int) -> Parts:
 
 
 def start_schedule(state: ClusterState, trusted: LabelledClips) -> Parts:
-    """Start from the version of the latest release, also if that is still being computed."""
-    job, deployed = state.release_job, state.releases.deployed
+    """Start from the version of the latest release, or from that of a rollback whose release is pending."""
+    job, deployed = next((job for job in state.release_jobs if job.is_forced), None), state.releases.deployed
     start = job.publication if job else deployed.source if deployed else state.version.publication
     return {"learning": restart_schedule(state.parameters.settings, state.learning, start)}

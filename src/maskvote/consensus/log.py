@@ -30,6 +30,9 @@ class QuorumLog(Replica):
     def is_peer_live(self, peer: str) -> bool:
         return self._peers[peer] in self._election.live
 
+    def get_peer_commit_indexes(self) -> dict[int, int]:
+        return {peer: status.commit_index for peer, status in self._election.live.items()}
+
     def is_commit_replicated(self, index: int) -> bool:
         """Return whether a live peer also knows that entry `index` is committed."""
         return any(status.commit_index >= index for status in self._election.live.values())

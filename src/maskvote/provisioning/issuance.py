@@ -24,12 +24,17 @@ COMMAND_ID_FILE_NAME = "command-id"
 
 @dataclass(frozen=True)
 class IssuedBundle:
-    """`command_id` is that of the command that enrolls the key, so enrolling one bundle twice is harmless."""
+    """`command_ids` has a hash of the key, then each explicit ID under which its enrollment was attempted."""
 
     certificate_file: Path
     identity: Identity
-    command_id: str
+    command_ids: tuple[str, ...]
     is_new: bool
+
+    @property
+    def command_id(self) -> str:
+        """The default for the next attempt, so that enrolling one bundle twice is harmless."""
+        return self.command_ids[-1]
 
     @property
     def directory(self) -> Path:
@@ -65,6 +70,15 @@ def create_bundle(
     return _read_bundle(authority, certificate_file, is_new=True)
 
 
+def add_command_id(bundle: IssuedBundle, command_id: str | None) -> IssuedBundle:
+    """Let a repetition with `command_id` find the bundle of an earlier attempt that had another ID."""
+    if command_id is None or command_id in bundle.command_ids:
+        return bundle
+    command_ids = (*bundle.command_ids, command_id)
+    write_file(bundle.directory / COMMAND_ID_FILE_NAME, "\n".join(command_ids[1:]).encode(), is_private=True)
+    return dataclasses.replace(bundle, command_ids=command_ids)
+
+
 def confirm_bundle(authority: Authority, bundle: IssuedBundle) -> None:
     """Call this only once the bundle's command is committed."""
     if bundle.identity.is_provisional:
@@ -74,7 +88,7 @@ def confirm_bundle(authority: Authority, bundle: IssuedBundle) -> None:
 
 def _read_bundle(authority: Authority, certificate_file: Path, is_new: bool) -> IssuedBundle:
     identity = read_issued_identity(authority, certificate_file)
-    command_id = hashlib.sha256(identity.public_key).hexdigest()[:32]
+    command_ids = [hashlib.sha256(identity.public_key).hexdigest()[:32]]
     if (id_file := certificate_file.with_name(COMMAND_ID_FILE_NAME)).exists():
-        command_id = read_file(id_file).decode(errors="replace")
-    return IssuedBundle(certificate_file, identity, command_id, is_new)
+        command_ids += read_file(id_file).decode(errors="replace").split()
+    return IssuedBundle(certificate_file, identity, tuple(command_ids), is_new)

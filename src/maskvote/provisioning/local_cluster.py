@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
@@ -15,7 +15,7 @@ from maskvote.cloud.main import run_cloud
 from maskvote.errors import InputError
 from maskvote.gateway.main import run_gateway
 from maskvote.protocol.config import CloudConfig, GatewayConfig, load_config
-from maskvote.protocol.keys import read_identity
+from maskvote.protocol.keys import Identity, read_identity
 from maskvote.provisioning.bundles import NODE_CONFIG_FILE_NAME
 from maskvote.recordings.tables import sort_naturally
 from maskvote.runtime.credentials import CREDENTIAL_ERRORS, read_file
@@ -30,21 +30,42 @@ MAX_LOCAL_SENSOR_COUNT = 2000
 SENSORS_PER_PROCESS = 50
 
 
-def list_node_jobs(cluster_directory: Path) -> dict[str, Job]:
-    """Return one job per node, for the bundle of its highest generation under nodes/."""
-    bundles = []
-    for config_file in cluster_directory.glob(f"nodes/*/{NODE_CONFIG_FILE_NAME}"):
+def _read_bundle_identities(cluster_directory: Path) -> dict[Path, Identity]:
+    """Return the identity of each bundle under nodes/, by ascending generation."""
+    identities = {}
+    for config_file in sorted(cluster_directory.glob(f"nodes/*/{NODE_CONFIG_FILE_NAME}")):
         certificate_file = config_file.with_name("node.crt")
         try:
-            identity = read_identity(x509.load_pem_x509_certificate(read_file(certificate_file)))
+            identities[config_file.parent] = read_identity(
+                x509.load_pem_x509_certificate(read_file(certificate_file))
+            )
         except CREDENTIAL_ERRORS as error:
             raise InputError(f"{certificate_file}: not a node's certificate: {error}") from error
-        bundles.append((identity.generation, identity.name, config_file))
-    if not bundles:
+    if not identities:
         raise InputError(
             f"{cluster_directory}: no bundle under nodes/; expected the output of `maskvote init`"
         )
-    config_files = {name: config_file for _, name, config_file in sorted(bundles)}
+    return dict(sorted(identities.items(), key=lambda item: item[1].generation))
+
+
+def list_unconfirmed_replacements(cluster_directory: Path) -> list[Path]:
+    """Return the bundles above a node's last confirmed one, whose commands may never have committed."""
+    identities = _read_bundle_identities(cluster_directory)
+    confirmed = {entry.name: entry.generation for entry in identities.values() if not entry.is_provisional}
+    return [
+        directory
+        for directory, identity in identities.items()
+        if identity.generation > confirmed.get(identity.name, identity.generation)
+    ]
+
+
+def list_node_jobs(cluster_directory: Path, excluded: Collection[Path] = ()) -> dict[str, Job]:
+    """Return one job per node, for its bundle of the highest generation that is not in `excluded`."""
+    config_files = {
+        identity.name: directory / NODE_CONFIG_FILE_NAME
+        for directory, identity in _read_bundle_identities(cluster_directory).items()
+        if directory not in excluded
+    }
     return {
         name: partial(run_cloud, load_config(config_files[name], CloudConfig))
         if name.startswith("cloud-")

@@ -1,6 +1,7 @@
 """Issues the bundle of a new or replaced node, and the command that enrolls it."""
 
 import dataclasses
+import sys
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -12,12 +13,19 @@ from maskvote.cloud.api.client import ApiClient
 from maskvote.cloud.commands import EnrollNode
 from maskvote.cloud.commands_nodes import find_node_record
 from maskvote.errors import InputError
+from maskvote.protocol.config import split_address
 from maskvote.protocol.keys import Identity, KeySet, get_gateway_name, parse_node_name, sign_key_set
 from maskvote.protocol.registry import NodeRecord, Topology
 from maskvote.provisioning import bundles
 from maskvote.provisioning.addresses import NodeAddresses, find_address_problem
 from maskvote.provisioning.authority import Authority
-from maskvote.provisioning.issuance import IssuedBundle, confirm_bundle, create_bundle, find_bundle
+from maskvote.provisioning.issuance import (
+    IssuedBundle,
+    add_command_id,
+    confirm_bundle,
+    create_bundle,
+    find_bundle,
+)
 from maskvote.provisioning.pair_keys import seal_gateway_keys
 
 CERTIFICATE_FILE_NAME = "node.crt"
@@ -26,7 +34,7 @@ CERTIFICATE_FILE_NAME = "node.crt"
 def resolve_addresses(
     authority: Authority, name: str, record: NodeRecord | None, options: Sequence[str | None]
 ) -> NodeAddresses:
-    """Apply `options`, one per field. The earlier bind addresses stay only if the advertised ones do."""
+    """Apply `options`, one per field. An earlier bind address stays unless its address has changed."""
     fields = zip(dataclasses.fields(NodeAddresses), options, strict=True)
     given = {field.name: value for field, value in fields if value is not None}
     for key, value in given.items():
@@ -35,10 +43,30 @@ def resolve_addresses(
     if record is None:
         return NodeAddresses(**given)
     addresses = dataclasses.replace(NodeAddresses(record.address, record.client_address), **given)
-    issued = bundles.read_issued_addresses(authority, name)
-    if issued and (issued.address, issued.client_address) == (addresses.address, addresses.client_address):
-        return dataclasses.replace(issued, **given)
-    return addresses
+    if (issued := bundles.read_issued_addresses(authority, name)) is None:
+        return addresses
+    is_backhaul_same = issued.address == addresses.address
+    is_client_same = issued.client_address == addresses.client_address
+    is_same_port = _has_same_port(issued.address, addresses.address)
+    is_same_client_port = _has_same_port(issued.client_address, addresses.client_address)
+    # A wildcard also suits another machine.
+    for key, is_unchanged, suits_wildcard in (
+        ("bind_address", is_backhaul_same, is_same_port),
+        ("client_bind_address", is_client_same, is_same_client_port),
+        ("metrics_bind_address", is_backhaul_same or is_client_same, True),
+    ):
+        if key in given or (value := getattr(issued, key)) is None:
+            continue
+        if is_unchanged or (suits_wildcard and value.startswith(("0.0.0.0:", "[::]:"))):
+            given[key] = value
+        else:
+            option = f"--{key.replace('_', '-')}"
+            print(f"Note: {name} has moved, so its {option} {value} is dropped.", file=sys.stderr)
+    return dataclasses.replace(addresses, **given)
+
+
+def _has_same_port(first: str, second: str) -> bool:
+    return split_address(first)[1] == split_address(second)[1]
 
 
 def issue_node(
@@ -68,8 +96,9 @@ def issue_node(
         node, is_added_gateway = bundle.identity.name, name is None and bundle.identity.generation == 0
         if node != name and not is_added_gateway:
             raise InputError(f"{directory}: the output directory holds the bundle of another node, {node}")
-        if name is not None and bundle.command_id != command_id:
+        if name is not None and command_id not in bundle.command_ids:
             _require_unused_key(bundle, identity.generation)
+        bundle = add_command_id(bundle, command_id)
     addresses = resolve_addresses(authority, node, find_node_record(topology, node), options)
     cloud_addresses, (role, index) = [cloud.address for cloud in topology.clouds], parse_node_name(node)
     if role == "cloud":
@@ -109,8 +138,11 @@ def confirm_node(authority: Authority, bundle: IssuedBundle, addresses: NodeAddr
     if bundle.identity.is_provisional:
         confirm_bundle(authority, bundle)
         addresses_file = bundles.get_addresses_file(authority, bundle.identity.name)
-        create_synced_directory(addresses_file.parent)
-        write_file(addresses_file, msgspec.json.encode(addresses))
+        try:
+            create_synced_directory(addresses_file.parent)
+            write_file(addresses_file, msgspec.json.encode(addresses))
+        except (InputError, OSError) as error:  # The command has committed, so this is no refusal.
+            print(f"Warning: the next bundle will not default to these addresses: {error}", file=sys.stderr)
 
 
 def _select_generation(name: str, record: NodeRecord, earlier: Sequence[IssuedBundle]) -> int:
@@ -141,7 +173,7 @@ def _is_repeated(
     A `nodes replace` without an ID is never taken for a repetition, since it must refuse the enrolled key.
     """
     if command_id is not None:
-        return bundle.command_id == command_id
+        return command_id in bundle.command_ids
     if not (bundle.identity.is_provisional and topology.is_authorized(bundle.identity)):
         return False
     record = find_node_record(topology, bundle.identity.name)

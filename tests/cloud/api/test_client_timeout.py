@@ -32,3 +32,12 @@ def test_a_pending_result_is_awaited_past_the_timeout(monkeypatch):
 def test_other_errors_end_at_the_timeout(monkeypatch):
     with pytest.raises(StalledError, match="within 5 s"):
         create_client(monkeypatch, False).send_request(client.Request("GET", "/v1/model"))
+
+
+def test_search_for_a_node_counts_toward_the_timeout(monkeypatch):
+    api_client = create_client(monkeypatch, False)
+    api_client.addresses = ["cloud:1", "cloud:2", "cloud:3"]
+    api_client._survey_nodes = lambda: api_client.send_request(None, elapsed_s=5.0)
+    with pytest.raises(StalledError):
+        api_client.get_json("rounds")
+    assert client.time.monotonic() == 6  # Each node is tried once by the search, and once by the request.

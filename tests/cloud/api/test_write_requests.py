@@ -1,38 +1,59 @@
-"""Requests that change the log: late bodies, interrupts, and the spelling of names."""
+"""Requests that change the log: late bodies, interrupts, names, and what they wait for."""
 
 import asyncio
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from maskvote.cli.fleet import _collect_names
-from maskvote.cloud import commands
+from maskvote.cli.status import _find_unready_nodes
+from maskvote.cloud import commands, releaser
 from maskvote.cloud.api import writes
 from maskvote.cloud.api.authorization import ForbiddenError
+from maskvote.cloud.api.preparation import CommandPreparer
+from maskvote.cloud.api.reads import ReleasePendingError
 from maskvote.cloud.api.recovery_client import OverrideRequest, run_recovery
+from maskvote.cloud.api.status import build_status
 from maskvote.cloud.operators import Operator
+from maskvote.cloud.release_state import ReleaseJob
+from maskvote.cloud.state import Change
 from maskvote.errors import InputError, StalledError
+from maskvote.provisioning.cluster import FIRST_OPERATOR
 from maskvote.recordings.tables import normalize_identifier
 from tests.cloud.cluster_harness import Cluster
+from tests.cloud.test_releases import ScriptedGate
+from tests.simulation.deterministic.scenarios import wait_until
 
 
-def test_pair_keys_of_an_operator_who_is_revoked_during_the_request_are_refused(monkeypatch):
-    cluster, operator = Cluster(round_count=0), Operator("second", "administrator")
-    cluster.run_command(commands.EnrollOperator(operator.name, operator.role, 0))
-
-    async def read_late_body():
-        cluster.run_command(commands.RevokeOperator(operator.name))
-        return b"[]"
-
+@pytest.fixture(autouse=True)
+def build_without_committing(monkeypatch):
     async def build_change(node, build):
         return build(node.state)
 
     monkeypatch.setattr(writes, "commit_change", build_change)
-    request = SimpleNamespace(content_length=2, content=SimpleNamespace(read=read_late_body))
+
+
+def create_request(get_body):
+    async def read_body():
+        return get_body()
+
+    return SimpleNamespace(content_length=1, content=SimpleNamespace(read=read_body))
+
+
+def test_pair_keys_of_an_operator_who_is_revoked_during_the_request_are_refused():
+    cluster, operator = Cluster(round_count=0), Operator("second", "administrator")
+    cluster.run_command(commands.EnrollOperator(operator.name, operator.role, 0))
+
+    def get_late_body():
+        cluster.run_command(commands.RevokeOperator(operator.name))
+        return b"[]"
+
     with pytest.raises(ForbiddenError, match="'second' is revoked"):
-        asyncio.run(writes.add_pair_keys(cluster.leader, request, operator))
+        asyncio.run(writes.add_pair_keys(cluster.leader, create_request(get_late_body), operator))
 
 
 def test_interrupted_recovery_names_its_command_id():
@@ -66,3 +87,41 @@ def test_name_that_the_commands_send_is_accepted(text):
 def test_argument_selects_the_spelling_that_an_earlier_release_stored(monkeypatch):
     monkeypatch.setattr("maskvote.cli.fleet._list_sensors", lambda *_: [("S1",), ("S1 ",), ("7.0",), ("8",)])
     assert _collect_names(None, ["s1 ", "7.0", "8.0"], None) == ["s1 ", "7.0", "8"]
+
+
+def test_retrain_waits_for_the_verdict_and_never_starts_from_an_unreleased_version(monkeypatch):
+    monkeypatch.setattr(releaser, "compute_release", ScriptedGate())
+    cluster = Cluster()
+    cluster.run_command(commands.RollBack(0))
+    wait_until(cluster, lambda: cluster.state.release, "the release")
+    cluster.leader.host.worker.delay_s = 60
+    source, learning = cluster.state.releases.deployed.source, cluster.state.learning
+    job = ReleaseJob(cluster.state.version.number, replace(source, threshold=9.0), learning.optimizer)
+    cluster.leader.submit_change(lambda _: Change({"release_jobs": [job]}), lambda _: None)
+    wait_until(cluster, lambda: cluster.state.release_job, "the job")
+    request = create_request(
+        lambda: msgspec.json.encode(commands.CommandRequest("retrain-1", commands.Retrain()))
+    )
+    preparer = CommandPreparer(cluster.state, cluster.leader.anchor)
+    with pytest.raises(ReleasePendingError, match=f"version {job.version_number}"):
+        asyncio.run(writes.run_command(cluster.leader, preparer, request, FIRST_OPERATOR))
+    cluster.run_command(commands.Retrain())
+    assert cluster.state.version.publication == source
+
+
+def test_cloud_node_that_lacks_old_entries_is_not_ready():
+    cluster = Cluster(round_count=0)
+    cluster.run_command(commands.Pause())
+    cluster.scheduler.run_for(1)
+    leader = cluster.leader
+    follower = cluster.clouds[(leader.index + 1) % 3].node
+    follower.log._acceptor.advance = follower.log._acceptor.handle_accept = lambda *_: False
+    cluster.run_command(commands.Pause())
+    cluster.scheduler.run_for(10)
+    statuses = {
+        row.client_address: build_status(cloud.node)
+        for row, cloud in zip(build_status(leader).clouds, cluster.clouds, strict=True)
+    }
+    client = SimpleNamespace(get_status=lambda: build_status(leader), get_node_status=statuses.get)
+    assert build_status(leader).clouds[follower.index].state == "catching_up"
+    assert _find_unready_nodes(client) == f"not ready: cloud-{follower.index}"

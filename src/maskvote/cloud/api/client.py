@@ -24,7 +24,7 @@ from maskvote.protocol.keys import Identity, TrustAnchor, read_anchor, read_iden
 from maskvote.runtime.credentials import CREDENTIAL_ERRORS, decode_root_certificate
 
 DEFAULT_TIMEOUT_S = 20.0
-CONNECT_TIMEOUT_S = 2.0
+CONNECT_TIMEOUT_S, MIN_CONNECT_TIMEOUT_S = 2.0, 0.5
 STATUS_TIMEOUT_S = 3.0
 RETRY_DELAY_S = 0.1
 # One answer could be from a replaced node, which does not report its own replacement.
@@ -81,8 +81,9 @@ class ApiClient:
             raise InputError(f"{self.config_file}: cannot load the key and certificates: {error}") from error
 
     def get_view(self, path: str, view_type: type[ViewT], query: Query | None = None) -> ViewT:
-        self.select_node()
-        return msgspec.json.decode(self.send_request(Request("GET", f"/v1/{path}", query)), type=view_type)
+        return msgspec.json.decode(
+            self._select_and_send(Request("GET", f"/v1/{path}", query)), type=view_type
+        )
 
     def get_json(self, path: str, query: Query | None = None) -> Any:
         return self.get_view(path, object, query)
@@ -93,9 +94,8 @@ class ApiClient:
         """Commit `command` exactly once, whichever node leads and however often the request is repeated."""
         command_id = command_id or uuid.uuid4().hex
         body = msgspec.json.encode(CommandRequest(command_id, command, reason, is_immediate))
-        self.select_node()
         try:
-            reply = self.send_request(Request("POST", "/v1/commands", body=body))
+            reply = self._select_and_send(Request("POST", "/v1/commands", body=body))
         except (StalledError, KeyboardInterrupt) as error:
             advice = f"The command may still commit; repeat it with --command-id {command_id}."
             raise StalledError(f"{str(error) or 'interrupted'}\n{advice}") from error
@@ -154,14 +154,22 @@ class ApiClient:
             return None
         return msgspec.json.decode(reply, type=Status)
 
-    def send_request(self, request: Request) -> bytes:
-        """Try each node in turn, and the leader that a node names, until one answers."""
-        deadline_s, reasons = time.monotonic() + self.timeout_s, {}
+    def _select_and_send(self, request: Request) -> bytes:
+        start_s = time.monotonic()
+        self.select_node()
+        return self.send_request(request, time.monotonic() - start_s)
+
+    def send_request(self, request: Request, elapsed_s: float = 0.0) -> bytes:
+        """Try each node in turn, and the leader that a node names, until one answers.
+
+        `elapsed_s` of the timeout have passed already. Every node is still tried once.
+        """
+        deadline_s, reasons = time.monotonic() + self.timeout_s - elapsed_s, dict[str, str]()
         while True:
             untried, tried = list(self.addresses), set()
             while untried:
                 address = untried.pop(0)
-                if address in tried:
+                if address in tried or (address in reasons and time.monotonic() >= deadline_s):
                     continue
                 tried.add(address)
                 try:
@@ -186,7 +194,10 @@ class ApiClient:
     def _exchange_request(self, address: str, request: Request, timeout_s: float) -> tuple[Identity, bytes]:
         """Return the identity in the node's certificate, and the reply's body."""
         query = urlencode({key: value for key, value in (request.query or {}).items() if value is not None})
-        connection = http.client.HTTPConnection(*split_address(address), timeout=CONNECT_TIMEOUT_S)
+        # A short timeout is shared among the nodes. One of 0 asks for a single ordinary attempt at each.
+        share_s = max(MIN_CONNECT_TIMEOUT_S, self.timeout_s / len(self.addresses))
+        connect_timeout_s = min(CONNECT_TIMEOUT_S, share_s) if self.timeout_s else CONNECT_TIMEOUT_S
+        connection = http.client.HTTPConnection(*split_address(address), timeout=connect_timeout_s)
         try:
             connection.connect()
             connection.sock = self._context.wrap_socket(connection.sock, server_hostname=CLOUD_SERVER_NAME)

@@ -1,5 +1,6 @@
 """One node's assessment of the cluster: its health, the reason, and the figures behind both."""
 
+import bisect
 from collections import Counter
 
 import numpy as np
@@ -8,6 +9,7 @@ from maskvote.cloud.api.advice import find_advice
 from maskvote.cloud.api.views import Health, NodeRow, NodeState, RadioSummary, RoundProgress, Status
 from maskvote.cloud.node import CloudNode, RoundStatus
 from maskvote.cloud.operators import OPERATIONS_PART, CloudRecord, CloudRegistry, Operations
+from maskvote.protocol.entries import decode_record
 from maskvote.protocol.keys import get_cloud_name, get_gateway_name
 from maskvote.protocol.registry import NodeRecord, Topology, get_quorum_size
 
@@ -15,6 +17,7 @@ from maskvote.protocol.registry import NodeRecord, Topology, get_quorum_size
 MIN_OVERDUE_S, MAX_OVERDUE_S = 2.0, 60.0
 # A gateway counts as catching up if it lacks a version of this age, or more than this many versions.
 MAX_GATEWAY_LAG_S, MAX_GATEWAY_LAG_VERSIONS = 5.0, 3
+MAX_CLOUD_LAG_S = 5.0
 MAX_LISTED_NAMES = 10
 PHASE_REASONS = {
     "report": "waits for the gateways' reports",
@@ -54,6 +57,7 @@ def build_status(node: CloudNode) -> Status:
         radio=_summarize_radio(node, round_status, progress.active_sensors) if progress else None,
         cloud_registry=_build_cloud_registry(node.state.topology),
         delayed_round=delayed_round,
+        commit_index=log.commit_index,
         advice=find_advice(reason if health == "stalled" else absence),
     )
 
@@ -165,8 +169,21 @@ def _build_row(name: str, state: NodeState, record: NodeRecord) -> NodeRow:
     return NodeRow(name, state, record.generation, record.address, record.client_address)
 
 
+def _list_lagging_clouds(node: CloudNode) -> list[int]:
+    """Return the peers that lack an entry of more than MAX_CLOUD_LAG_S ago, as after a partition."""
+    log, now_s, lagging = node.log, node.host.schedule_clock.get_time_s(), []
+    for peer, commit_index in log.get_peer_commit_indexes().items():
+        if commit_index < log.commit_index:
+            indexes = log.list_indexes()
+            record = log.get_intact_record(indexes[bisect.bisect(indexes, commit_index)])
+            if record is None or now_s - decode_record(record).time_s > MAX_CLOUD_LAG_S:
+                lagging.append(peer)
+    return lagging
+
+
 def _list_clouds(node: CloudNode, status: RoundStatus) -> list[NodeRow]:
     states: dict[int, NodeState] = dict.fromkeys(status.connected_clouds, "up")
+    states |= dict.fromkeys(_list_lagging_clouds(node), "catching_up")
     states[node.index] = "up" if node.log.is_caught_up else "catching_up"
     if status.phase != "no_leader" and node.log.leader_index in states:
         states[node.log.leader_index] = "leader"

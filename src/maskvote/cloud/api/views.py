@@ -88,6 +88,7 @@ class Status(msgspec.Struct, frozen=True):
     is_current: bool = False
     delayed_round: int | None = None
     advice: str = ""
+    commit_index: int = 0
 
 
 class Configuration(msgspec.Struct, frozen=True, kw_only=True):

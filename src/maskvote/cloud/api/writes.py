@@ -8,7 +8,8 @@ from aiohttp import web
 
 from maskvote.cloud.api.authorization import ROOT_KEY_REFUSAL, ForbiddenError
 from maskvote.cloud.api.preparation import CommandPreparer, decode_json
-from maskvote.cloud.commands import CommandResult, EnrollOperator
+from maskvote.cloud.api.reads import ReleasePendingError
+from maskvote.cloud.commands import CommandResult, EnrollOperator, RecordRecovery, Retrain
 from maskvote.cloud.commands_apply import (
     RepeatedCommandError,
     build_command_change,
@@ -119,8 +120,13 @@ async def run_command(
     )
     if operator == ROOT_OPERATOR and not isinstance(body.command, EnrollOperator):
         raise ForbiddenError(ROOT_KEY_REFUSAL)
+    if isinstance(body.command, RecordRecovery) or getattr(body.command, "is_override", False):
+        raise InputError("only /v1/recovery and /v1/override record a recovery in the audit trail")
 
     def build_change(state: ClusterState) -> Change:
+        is_new = body.command_id not in get_operations(state).command_indexes
+        if is_new and isinstance(body.command, Retrain):
+            _require_release_verdict(node)
         # A delayed round may never close without the change, as when its invited sensors do not exist.
         is_immediate = body.is_immediate or node.get_status().is_delayed
         effective = msgspec.structs.replace(body, is_immediate=is_immediate)
@@ -136,6 +142,13 @@ async def run_command(
         raise InputError(f"command_id {body.command_id!r} belongs to another command, in entry {index}")
     await wait_for_revocations(node, index)
     return CommandResult(body.command_id, index, record.version_number)
+
+
+def _require_release_verdict(node: CloudNode) -> None:
+    """A new schedule starts from the latest release, which the gate or an approval may be about to change."""
+    job = next((job for job in node.state.release_jobs if not job.is_forced), None)
+    if job is not None and node.releaser.failure is None:
+        raise ReleasePendingError(f"the release of version {job.version_number} is being computed")
 
 
 def _is_same_command(first: CommandRecord, second: CommandRecord) -> bool:
