@@ -189,3 +189,13 @@ def test_a_sleep_ends_in_time_although_its_timer_stopped_during_a_suspend():
     scheduler.restart_timer()
     network.clock.advance_time(1)
     assert len(results) == 2
+
+
+@pytest.mark.parametrize("drift_s", [-1, 1])
+def test_the_daily_cross_check_happens_if_every_boot_has_about_the_same_wall_time(drift_s):
+    network, boot_times_s = RadioNetwork(1), itertools.count(0, drift_s)
+    network.commit_round(is_training=False)
+    device = Device(network, True, lambda: next(boot_times_s) - network.clock.time_s)
+    while not any(item.gateway_index for item in network.transmissions):
+        device.run_wake()
+        assert network.clock.time_s <= NIGHT_LENGTH_S + network.version.max_sleep_s

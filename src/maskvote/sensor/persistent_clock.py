@@ -20,17 +20,19 @@ class _ClockRow(msgspec.Struct, frozen=True, array_like=True):
 class PersistentClock:
     """The host's `duration_clock` plus `offset_s`. The wall clock measures only the time between two runs.
 
-    Clear `can_power_off` if the device does not take its sleeps from the sensor.
+    Clear `can_power_off` if the device does not take its sleeps from the sensor. `skipped_sleep_s` is the
+    part of the planned sleep that this clock did not measure, after an early start or with a slow wall clock.
     """
 
-    __slots__ = ("_store", "can_power_off", "offset_s")
+    __slots__ = ("_store", "can_power_off", "offset_s", "skipped_sleep_s")
 
     def __init__(self, store: SensorStore) -> None:
-        self._store, self.can_power_off = store, True
+        self._store, self.can_power_off, self.skipped_sleep_s = store, True, 0.0
         time_s = wall_time_s = store.host.schedule_clock.get_time_s()
         monotonic_time_s = store.host.duration_clock.get_time_s()
         if (row := store.load_row(CLOCK_TABLE, _ClockRow)) is not None:
             time_s = row.time_s + _estimate_downtime_s(row, wall_time_s, monotonic_time_s)
+            self.skipped_sleep_s = max(0.0, row.time_s + row.sleep_s - time_s)
         self.offset_s = time_s - monotonic_time_s
 
     def get_time_s(self) -> float:

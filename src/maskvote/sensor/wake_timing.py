@@ -26,6 +26,7 @@ class _WakeRow(msgspec.Struct, frozen=True, array_like=True):
     a failure of the primary until it answers again. `checked_deadline_s` is that of the version which the lag
     monitor saw last, and `retried_version` is the last one whose round had an extra wake. `unfinished_bytes`
     went to the gateway in use since the last complete reply, and `allowance_factor` scales their limit.
+    `skipped_sleep_s` is the clock's sum since the last cross-check.
     """
 
     round_period_s: float
@@ -42,6 +43,7 @@ class _WakeRow(msgspec.Struct, frozen=True, array_like=True):
     retried_version: int | None = None
     unfinished_bytes: int = 0
     allowance_factor: int = 1
+    skipped_sleep_s: float = 0.0
 
 
 class WakeTiming:
@@ -59,6 +61,7 @@ class WakeTiming:
             self._update_row(current_until_s=now_s)
         if self._row.checked_deadline_s is None:
             self._update_row(checked_deadline_s=version.deadline_s)
+        self._update_row(skipped_sleep_s=self._row.skipped_sleep_s + clock.skipped_sleep_s)
         self.next_wake_s = self._host.duration_clock.get_time_s()
 
     @property
@@ -159,10 +162,15 @@ class WakeTiming:
         self._update_row(failback_s=None)
 
     def start_cross_check(self, gateway_index: int) -> None:
-        """Suspect the gateway in use once per CROSS_CHECK_INTERVAL_S."""
+        """Suspect the gateway in use once per CROSS_CHECK_INTERVAL_S, measured or planned."""
         now_s = self._clock.get_time_s()
-        if abs(now_s - self._row.cross_check_time_s) >= CROSS_CHECK_INTERVAL_S:
-            self._update_row(cross_check_time_s=now_s, suspected_gateway=gateway_index, unfinished_bytes=0)
+        if abs(now_s - self._row.cross_check_time_s) + self._row.skipped_sleep_s >= CROSS_CHECK_INTERVAL_S:
+            self._update_row(
+                cross_check_time_s=now_s,
+                skipped_sleep_s=0.0,
+                suspected_gateway=gateway_index,
+                unfinished_bytes=0,
+            )
 
     def suspect_gateway(self, gateway_index: int) -> None:
         self._update_row(suspected_gateway=gateway_index)
