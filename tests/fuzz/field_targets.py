@@ -46,7 +46,7 @@ def check_field_reports(data):
     node, snapshot = field.cluster.find_leader().node, field.take_snapshot()
     node.host.store.delete(STATUS_CACHE_TABLE)
     state, table = node.state, StatusTable(node.host, node.state)
-    table.handle_report(0, StatusReport(data, True, b""))
+    table.handle_report(0, StatusReport(data, True, b"", int(snapshot.time_s)))
     snapshot = replace(snapshot, statuses=table.get_rows())
     with suppress(alarm_log.NoChangeError):
         change = alarm_log.build_alarm_change(state, {0: decode_rows(data, ALARM_ROW)}, snapshot.time_s)

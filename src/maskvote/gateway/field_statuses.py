@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from itertools import islice
 
-from maskvote.gateway.field_clock import CloudClock
+from maskvote.gateway.field_clock import MAX_AGREEING_DIFFERENCE_S, CloudClock
 from maskvote.protocol.field_backhaul import (
     CONTACT_SIZE_BYTES,
     MAX_STATUS_BATCH_SIZE,
@@ -25,6 +25,7 @@ CONTACT_RESOLUTION_S = NIGHT_LENGTH_S // 4
 # A batch waits for this many round trips, so that rounds keep most of a slow backhaul.
 MIN_BATCH_INTERVAL_S, BATCH_INTERVAL_ROUND_TRIPS = 1.0, 10
 MAX_BATCH_INTERVAL_S = 30.0
+IDLE_REPORT_INTERVAL_S = 30.0  # An empty report and its receipt renew both ends' readings of the time.
 SLOW_BATCH_SIZE, SLOW_ROUND_TRIP_S = 16, 0.25
 
 _CONTACT, _STATUS = struct.Struct("<IIII"), struct.Struct(f"<IIHH4H{STATUS_NIGHT_COUNT}s")  # one STATUS_ROW
@@ -41,6 +42,7 @@ class _CloudLink:
     sent_s: float = 0.0
     round_trip_s: float = SLOW_ROUND_TRIP_S
     timer: Timer | None = None
+    idle_timer: Timer | None = None
 
 
 class StatusForwarder:
@@ -101,7 +103,9 @@ class StatusForwarder:
             link.is_connected, link.in_flight = False, None
 
     def handle_receipt(self, name: str, receipt: StatusReceipt) -> None:
+        previous_s = self._cloud_clock.get_time_s()
         self._cloud_clock.add_reading(name, receipt.time_s)
+        has_stepped = abs(self._cloud_clock.get_time_s() - previous_s) > MAX_AGREEING_DIFFERENCE_S
         link = self._links.get(name)
         if link is None or link.in_flight is None:
             return
@@ -116,6 +120,13 @@ class StatusForwarder:
             link.boot_id, link.unsent = receipt.boot_id, dict.fromkeys(self._rows)
         if link.unsent or is_restarted:
             self._schedule_report(name, min(BATCH_INTERVAL_ROUND_TRIPS * round_trip_s, MAX_BATCH_INTERVAL_S))
+        for other_name in self._links if has_stepped else ():
+            self._schedule_report(other_name, MIN_BATCH_INTERVAL_S)
+        if link.idle_timer is not None:
+            link.idle_timer.cancel()
+        link.idle_timer = self._host.clock.call_later(
+            IDLE_REPORT_INTERVAL_S, partial(self._schedule_report, name, MIN_BATCH_INTERVAL_S)
+        )
 
     def _schedule_report(self, name: str, delay_s: float) -> None:
         link = self._links[name]
@@ -133,7 +144,9 @@ class StatusForwarder:
         for sensor_index in link.in_flight:
             del link.unsent[sensor_index]
         rows = b"".join(self._rows.get(sensor_index, b"") for sensor_index in link.in_flight)
-        self._host.send(name, StatusReport(rows, not link.unsent, link.boot_id))
+        self._host.send(
+            name, StatusReport(rows, not link.unsent, link.boot_id, self._cloud_clock.get_time_s())
+        )
 
     def _save_rows(self) -> None:
         for sensor_index in sorted(self._unsaved):

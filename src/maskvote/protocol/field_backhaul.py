@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.protocol.field_messages import STATUS_NIGHT_COUNT, AlarmRule, Rows
+from maskvote.protocol.field_messages import MAX_TIME_S, STATUS_NIGHT_COUNT, AlarmRule, Rows
 
 MAX_ALARM_BATCH_SIZE = MAX_STATUS_BATCH_SIZE = 256
 
@@ -84,11 +84,15 @@ class AlarmReport(msgspec.Struct, frozen=True, array_like=True, tag=92):
 
 
 class StatusReport(msgspec.Struct, frozen=True, array_like=True, tag=93):
-    """Sent to each cloud node, one at a time. `is_complete` means that no other rows wait."""
+    """Sent to each cloud node, one at a time. `is_complete` means that no other rows wait.
+
+    `time_s` is the median of the cloud nodes' clocks, as the gateway knows them.
+    """
 
     statuses: Annotated[bytes, msgspec.Meta(max_length=MAX_STATUS_BATCH_SIZE * STATUS_ROW.itemsize)]
     is_complete: bool
     boot_id: Digest
+    time_s: Annotated[int, msgspec.Meta(ge=0, le=MAX_TIME_S)]
 
 
 class StatusReceipt(msgspec.Struct, frozen=True, array_like=True, tag=94):

@@ -11,6 +11,7 @@ from maskvote.cloud.state import Change, ClusterState
 from maskvote.protocol.field_backhaul import ALARM_ROW, MAX_ALARM_BATCH_SIZE
 from maskvote.protocol.field_messages import MAX_TIME_S, NIGHT_LENGTH_S, AlarmMark, AlarmState, Rows
 from maskvote.runtime.host import Host
+from maskvote.runtime.median_clock import MedianClock
 
 # Each entry costs every gateway a sync, so the next one waits for this share of a round period,
 # unless more events are queued.
@@ -54,7 +55,12 @@ class AlarmLogger:
     """A gateway learns of a commit from its next FieldUpdate, and repeats its report until then."""
 
     def __init__(
-        self, host: Host, state: ClusterState, proposer: Proposer, is_closing_round: Callable[[], bool]
+        self,
+        host: Host,
+        state: ClusterState,
+        proposer: Proposer,
+        is_closing_round: Callable[[], bool],
+        clock: MedianClock,
     ) -> None:
         self._host, self._state, self._proposer, self._is_closing_round = (
             host,
@@ -63,7 +69,7 @@ class AlarmLogger:
             is_closing_round,
         )
         self._reports: dict[int, Rows] = {}
-        self._is_scheduled = False
+        self._clock, self._is_scheduled = clock, False
         self._next_entry_s = -np.inf
 
     def add_report(self, gateway: int, rows: Rows) -> None:
@@ -77,7 +83,13 @@ class AlarmLogger:
 
     def _submit_entry(self) -> None:
         now_s = self._host.duration_clock.get_time_s()
-        if now_s < self._next_entry_s or self._is_closing_round() or not self._state.log.is_leader:
+        has_time = self._clock.reading_count >= self._state.quorum_size
+        if (
+            now_s < self._next_entry_s
+            or not has_time
+            or self._is_closing_round()
+            or not self._state.log.is_leader
+        ):
             self._is_scheduled = False
             self.schedule_entry()
             return
@@ -101,6 +113,6 @@ class AlarmLogger:
             self.schedule_entry()
 
         self._proposer.submit_change(
-            lambda state: build_alarm_change(state, reports, self._host.schedule_clock.get_time_s()),
+            lambda state: build_alarm_change(state, reports, self._clock.get_time_s()),
             handle_outcome,
         )

@@ -108,9 +108,9 @@ class Calibrator:
             self._host.duration_clock.get_time_s(),
             self._statuses.get_rows(),
         )
-        is_current = select_current_statuses(rows, release.number, self._host.schedule_clock.get_time_s())
+        is_current = select_current_statuses(rows, release.number, self._statuses.clock.get_time_s())
         indexes = np.flatnonzero(is_current & (state.sensor_districts >= 0))
-        if len(indexes) < MIN_ROLLOUT_SHARE * self._count_expected_statuses(rows, release.number):
+        if len(indexes) < max(1, MIN_ROLLOUT_SHARE * self._count_expected_statuses(rows, release.number)):
             return
         inputs = policy.false_alarms_per_1000, release.number
         if inputs == self._inputs and now_s < self._due_s and len(indexes) <= 2 * self._status_count:
@@ -135,7 +135,7 @@ class Calibrator:
 
     def _count_expected_statuses(self, rows: Rows, release_number: int) -> int:
         """Count the sensors with recent nights, and for MAX_NIGHT_AGE days those without a first status."""
-        now_s, elapsed_s = self._host.schedule_clock.get_time_s(), self._host.duration_clock.get_time_s()
+        now_s, elapsed_s = self._statuses.clock.get_time_s(), self._host.duration_clock.get_time_s()
         max_age_s, is_expected = MAX_NIGHT_AGE * NIGHT_LENGTH_S, select_recent_statuses(rows, now_s)
         if self._rollout[0] != release_number:
             self._rollout = release_number, elapsed_s

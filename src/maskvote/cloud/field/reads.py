@@ -55,7 +55,7 @@ class FieldReader:
 
     def take_snapshot(self) -> queries.FieldSnapshot:
         node = self._node
-        return queries.take_snapshot(node.state, node.field.statuses, node.host.schedule_clock.get_time_s())
+        return queries.take_snapshot(node.state, node.field.statuses, node.field.statuses.clock.get_time_s())
 
     async def _refresh_gauges(self) -> None:
         self._gauges = await asyncio.to_thread(queries.build_field_gauges, self.take_snapshot())

@@ -9,6 +9,7 @@ from maskvote.cloud.field.statuses import StatusTable
 from maskvote.cloud.proposer import Proposer
 from maskvote.cloud.state import ClusterState
 from maskvote.protocol.field_backhaul import ALARM_ROW, AlarmReport, FieldRequest, StatusReport, decode_rows
+from maskvote.protocol.keys import get_gateway_name
 from maskvote.runtime.host import Host
 
 
@@ -17,7 +18,7 @@ class FieldCoordinator:
         self, host: Host, state: ClusterState, proposer: Proposer, is_closing_round: Callable[[], bool]
     ) -> None:
         self.statuses, self._distributor = StatusTable(host, state), Distributor(host, state)
-        self._alarms = AlarmLogger(host, state, proposer, is_closing_round)
+        self._alarms = AlarmLogger(host, state, proposer, is_closing_round, self.statuses.clock)
         self._calibrator = Calibrator(host, state, proposer, self.statuses)
 
     def handle_message(self, gateway: int, message: FieldRequest | AlarmReport | StatusReport) -> None:
@@ -32,6 +33,7 @@ class FieldCoordinator:
 
     def handle_disconnect(self, gateway: int) -> None:
         self._distributor.remove_request(gateway)
+        self.statuses.clock.remove_reading(get_gateway_name(gateway))
 
     def handle_log_change(self) -> None:
         self._distributor.handle_log_change()

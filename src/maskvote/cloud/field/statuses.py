@@ -13,15 +13,18 @@ from maskvote.protocol.field_backhaul import (
     StatusReport,
     decode_rows,
 )
-from maskvote.protocol.field_messages import MAX_TIME_S, NIGHT_LENGTH_S, Rows
+from maskvote.protocol.field_messages import NIGHT_LENGTH_S, Rows
 from maskvote.protocol.keys import get_gateway_name
 from maskvote.runtime.host import Host
+from maskvote.runtime.median_clock import MedianClock
 
 BOOT_ID_SIZE_BYTES = 8
 MAX_NIGHT_AGE = 3  # of a status that still counts, in nights
 
 
 class StatusTable:
+    """`clock` has the time with which the gateways date statuses and alarms. This node's own may be wrong."""
+
     def __init__(self, host: Host, state: ClusterState) -> None:
         self._host, self._state = host, state
         self._boot_id = host.get_random_bytes(BOOT_ID_SIZE_BYTES)
@@ -29,7 +32,7 @@ class StatusTable:
         self._rows = self.cache.load_rows()
         self._complete_gateways: set[int] = set()
         self._boot_s = host.duration_clock.get_time_s()
-        self.has_statuses = False
+        self.has_statuses, self.clock = False, MedianClock(host)
 
     def get_rows(self) -> Rows:
         """Return one row for each sensor of the open round, by index."""
@@ -53,21 +56,22 @@ class StatusTable:
 
     def handle_report(self, gateway: int, report: StatusReport) -> None:
         """A node with an old registry would discard valid rows, so its receipt asks for them again."""
-        is_accepted = self._state.log.is_caught_up
-        if is_accepted:
-            self._merge_rows(gateway, decode_rows(report.statuses, STATUS_ROW))
-            if report.is_complete and report.boot_id == self._boot_id:
-                self._complete_gateways.add(gateway)
+        self.clock.add_reading(get_gateway_name(gateway), report.time_s)
+        rows = decode_rows(report.statuses, STATUS_ROW)
+        is_accepted = self._state.log.is_caught_up and self._merge_rows(gateway, rows) == len(rows)
+        if is_accepted and report.is_complete and report.boot_id == self._boot_id:
+            self._complete_gateways.add(gateway)
         self._host.send(
             get_gateway_name(gateway),
             StatusReceipt(self._boot_id if is_accepted else b"", self._host.schedule_clock.get_time_s()),
         )
 
-    def _merge_rows(self, gateway: int, rows: Rows) -> None:
+    def _merge_rows(self, gateway: int, rows: Rows) -> int:
+        """Return how many of `rows` belong to the gateway's sensors."""
         held, state = self.get_rows(), self._state
         rows = rows[rows["sensor"] < len(held)]
         rows = rows[np.isin(state.sensor_districts[rows["sensor"]], list_gateway_districts(state, gateway))]
-        now_s = min(max(int(self._host.schedule_clock.get_time_s()), 0), MAX_TIME_S)
+        now_s = self.clock.get_time_s()
         held_bytes, row_bytes = (
             table.view(np.uint8).reshape(-1, STATUS_ROW.itemsize) for table in (held, rows)
         )
@@ -82,6 +86,7 @@ class StatusTable:
             held_bytes[rows["sensor"][is_newer], columns] = row_bytes[is_newer, columns]
         self.cache.schedule_write(rows["sensor"])
         self.has_statuses |= bool(rows["status_s"].any())
+        return len(rows)
 
 
 def select_recent_statuses(rows: Rows, now_s: float) -> NDArray[np.bool_]:

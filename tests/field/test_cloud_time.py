@@ -1,0 +1,91 @@
+"""One cloud node's wrong clock or old registry changes no status, alarm or rule."""
+
+import pytest
+
+from maskvote.cloud import commands
+from maskvote.cloud.field import tables
+from maskvote.cloud.field.reads import FieldReader
+from maskvote.field import operating_point
+from maskvote.protocol.field_backhaul import StatusReport
+from maskvote.protocol.field_messages import NIGHT_LENGTH_S
+from tests.field.test_delivery import CLIP_TIMES_S, FieldCluster
+from tests.simulation.deterministic.scenarios import cut_links
+
+
+def find_follower(field):
+    return next(cloud for cloud in field.cluster.clouds if cloud is not field.cluster.find_leader())
+
+
+@pytest.mark.parametrize("error_days", [-3, 3])
+def test_a_node_that_starts_with_a_wrong_clock_lists_no_sensor_as_silent(error_days):
+    field = FieldCluster()
+    cloud = find_follower(field)
+    cloud.restore_disk({})
+    for offset_s in (error_days * NIGHT_LENGTH_S, 0):
+        cloud.set_clock_offset(offset_s)
+        cloud.boot()
+        field.cluster.scheduler.run_for(15)
+        snapshot = FieldReader(cloud.node).take_snapshot()
+        assert snapshot.statuses["contact_s"].all() and not snapshot.is_silent.any()
+
+
+def test_a_leader_whose_clock_is_behind_does_not_backdate_an_alarm():
+    field = FieldCluster()
+    field.cluster.find_leader().set_clock_offset(-10 * NIGHT_LENGTH_S)
+    field.hear_nights(0, is_leak=True)
+    field.wait_until(lambda: field.list_alarm_states()[0])
+    (event,) = field.take_snapshot().alarms
+    assert event["start_s"] == pytest.approx(CLIP_TIMES_S[4], abs=3) and event["logged_s"] >= CLIP_TIMES_S[7]
+
+
+def test_a_leader_whose_clock_is_ahead_does_not_end_the_wait_after_a_release(monkeypatch):
+    field = FieldCluster()
+    for sensor in range(4):
+        field.hear_nights(sensor, is_leak=False)
+    field.cluster.scheduler.run_for(10)
+    monkeypatch.setattr(operating_point, "MIN_EXPECTED_ALARM_COUNT", 0.003)
+    field.run_command(commands.RollBack(1))
+    field.cluster.find_leader().set_clock_offset(5 * NIGHT_LENGTH_S)
+    field.cluster.scheduler.run_for(20)
+    assert field.take_snapshot().policy.note == tables.ROLLOUT_NOTE
+
+
+def test_the_agreed_time_follows_a_step_of_all_cloud_clocks():
+    field = FieldCluster()
+    field.cluster.scheduler.run_for(10)
+    for cloud in field.cluster.clouds:
+        cloud.set_clock_offset(NIGHT_LENGTH_S)
+    reader = FieldReader(field.cluster.clouds[0].node)
+    field.wait_until(lambda: reader.take_snapshot().time_s >= CLIP_TIMES_S[-1] + NIGHT_LENGTH_S)
+
+
+def test_a_node_that_lags_during_an_enrollment_gets_the_new_sensors_status():
+    field = FieldCluster()
+    cluster, follower = field.cluster, find_follower(field)
+    cluster.scheduler.run_for(5)
+    cut_links(cluster, follower, [cloud for cloud in cluster.clouds if cloud is not follower])
+    field.operator.submit_command(commands.EnrollSensors(["sensor-new"], ["district-0"]), is_immediate=True)
+    field.wait_until(lambda: not field.operator.pending)
+    cluster.reconfigure_sensors()
+    cluster.add_sensor(4, "sensor-new").boot()
+    field.wait_until(lambda: field.take_snapshot().statuses["contact_s"][4])
+    cluster.scheduler.run_for(2)
+    cluster.backhaul.unblock_links(list(cluster.backhaul.blocked))
+    field.wait_until(lambda: follower.node.field.statuses.get_rows()["contact_s"][4:].any())
+
+
+def test_the_status_of_a_revoked_sensor_is_not_repeated():
+    field, sent = FieldCluster(), []
+    field.operator.submit_command(commands.RevokeSensors([field.sensors[3].name]), is_immediate=True)
+    field.cluster.scheduler.run_for(5)
+    (cloud := find_follower(field)).kill()
+    cloud.boot()
+    field.cluster.scheduler.run_for(15)
+    observe_message = field.cluster.backhaul.on_send
+    field.cluster.backhaul.on_send = lambda name, message: (
+        observe_message(name, message),
+        sent.append(message),
+    )
+    field.cluster.scheduler.run_for(10)
+    assert not [message for message in sent if isinstance(message, StatusReport) and message.statuses]
+    assert cloud.node.field.statuses.list_reported_districts().all()
