@@ -17,6 +17,7 @@ from maskvote.gateway.main import run_gateway
 from maskvote.protocol.config import CloudConfig, GatewayConfig, load_config
 from maskvote.protocol.keys import Identity, read_identity
 from maskvote.provisioning.bundles import NODE_CONFIG_FILE_NAME
+from maskvote.provisioning.sensor_bundles import RECORDINGS_DIRECTORY_NAME
 from maskvote.recordings.tables import sort_naturally
 from maskvote.runtime.credentials import CREDENTIAL_ERRORS, read_file
 from maskvote.runtime.launcher import Job, Process, stop_processes
@@ -77,7 +78,7 @@ def list_node_jobs(cluster_directory: Path, excluded: Collection[Path] = ()) -> 
 def list_sensor_jobs(cluster_directory: Path, recordings_directory: Path) -> dict[str, Job]:
     """Return jobs for the sensors that have a directory of their name in `recordings_directory`."""
     files = sorted(cluster_directory.glob("sensors/*.toml"))
-    files = [file for file in files if (recordings_directory / file.stem).is_dir()]
+    files = [file for file in files if (recordings_directory / _read_clip_directory(file)).is_dir()]
     if not 0 < len(files) <= MAX_LOCAL_SENSOR_COUNT:
         raise InputError(
             f"--recordings {recordings_directory}: {len(files)} of its directories are named like a bundle "
@@ -92,11 +93,21 @@ def list_sensor_jobs(cluster_directory: Path, recordings_directory: Path) -> dic
     }
 
 
+def _read_clip_directory(bundle_file: Path) -> Path:
+    """Return the sensor's ID as a path. A file is named _INDEX if the ID is not a portable file name."""
+    if bundle_file.stem.startswith("_"):
+        directory = load_config(bundle_file, SensorConfig).recordings_directory
+        if directory.is_relative_to(parent := bundle_file.parent / RECORDINGS_DIRECTORY_NAME):
+            return directory.relative_to(parent)
+    return Path(bundle_file.stem)
+
+
 def run_sensors(bundle_files: Sequence[Path], recordings_directory: Path) -> None:
     """Each sensor has the store that `maskvote sensor` would use, so either command can continue it."""
     configs = [
         msgspec.structs.replace(
-            load_config(file, SensorConfig), recordings_directory=recordings_directory / file.stem
+            load_config(file, SensorConfig),
+            recordings_directory=recordings_directory / _read_clip_directory(file),
         )
         for file in bundle_files
     ]

@@ -27,6 +27,8 @@ ARCHIVE_FILE_NAME = "bundles.zip"
 MAX_SEPARATE_FILE_COUNT = 10_000
 SENSORS_PER_CHUNK = 20_000
 MAX_PROCESS_COUNT = 8  # More would encode faster than one process can write.
+RECORDINGS_DIRECTORY_NAME = "recordings"
+MAX_FILE_NAME_SIZE_BYTES = 255
 
 _PORTABLE_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]*")
 
@@ -108,12 +110,22 @@ def _format_bundles(
         secret = derive_sensor_secret(fleet_secret, index, key_generation).hex()
         text = (
             f'format = 1\nsensor_index = {index}\nsecret = "{secret}"\nstate_directory = "state/{stem}"\n'
-            f'recordings_directory = "recordings/{stem}"\n{districts[district].shared_keys}'
+            f"{_format_recordings_key(name, stem)}{districts[district].shared_keys}"
         )
         files.append((f"{stem}.toml".encode(), text.encode()))
         rows.append((name, districts[district].name, index, f"{stem}.toml"))
     write_table(index_file, ("sensor_id", "district_id", "index", "file"), rows)
     return files, index_file.getvalue().encode()
+
+
+def _format_recordings_key(name: str, stem: str) -> str:
+    """The directory has the sensor's ID, unless that is not a path below RECORDINGS_DIRECTORY_NAME."""
+    if name != stem and all(
+        part not in ("", ".", "..") and len(part.encode()) <= MAX_FILE_NAME_SIZE_BYTES
+        for part in name.split("/")
+    ):
+        return tomli_w.dumps({"recordings_directory": f"{RECORDINGS_DIRECTORY_NAME}/{name}"})
+    return f'recordings_directory = "{RECORDINGS_DIRECTORY_NAME}/{stem}"\n'
 
 
 def _format_district(topology: Topology, district: District, budget: RadioBudget) -> _DistrictTexts:
