@@ -215,3 +215,28 @@ def test_votes_with_one_crc_are_told_apart(replicas):
         replica.submit_vote(1, payload)
     connect_replicas(replicas)
     assert [replica.replicator.get_status(1) for replica in replicas] == [VoteStatus.RECEIVED] * 2
+
+
+@pytest.mark.parametrize("is_connected_first", [True, False])
+def test_conflicting_vote_does_not_mark_the_partner_as_lagging(replicas, is_connected_first):
+    primary, standby = replicas
+    if is_connected_first:
+        connect_replicas(replicas)
+    primary.submit_vote(1, b"ab")
+    standby.submit_vote(1, b"xy")
+    deliver_messages(replicas) if is_connected_first else connect_replicas(replicas)
+    primary.replicator.replicate_vote(1, False, primary.statuses.append)
+    primary.clock.advance_time(2.0)
+    primary.submit_vote(2)
+    deliver_messages(replicas)
+    assert primary.statuses == [VoteStatus.RECEIVED, VoteStatus.RECEIVED, VoteStatus.SAVED]
+
+
+def test_abstention_during_the_exchange_of_inventories_reaches_the_partner(replicas):
+    primary, standby = replicas
+    primary.replicator.start_exchange("partner")
+    standby.replicator.start_exchange("partner", is_initiator=False)
+    primary.vote_log.add_abstentions([7, ROSTER_SIZE])
+    primary.replicator.replicate_abstention(7)
+    deliver_messages(replicas)
+    assert VoteLog(standby.host, 1).abstainers == {7} and not VoteLog(standby.host, 2).abstainers

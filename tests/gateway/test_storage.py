@@ -38,6 +38,8 @@ def start_network():
     network.start_gateway(1)
     network.publish_release()
     assert network.run_wake(network.boot_sensor(0)) is WakeResult.VOTE_SAVED
+    network.gateways[0].node.intake.vote_log.add_abstentions([2])
+    network.gateways[0].host.flush()
     network.commit_delay_s = 0.0
     return network, disk
 

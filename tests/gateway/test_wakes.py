@@ -127,7 +127,7 @@ def test_an_abstainer_answers_in_each_round_of_its_invitation():
         invitations = district.node.intake.districts.get_district(0).invitations
         assert not district.run_for(PERIOD_S, is_abstaining=True)
         assert (
-            sorted(district.node.intake.abstainers)
+            sorted(district.node.intake.vote_log.abstainers)
             == np.flatnonzero(invitations.mark_invited(0)).tolist()
             != []
         )

@@ -81,7 +81,7 @@ class Collection:
         self._is_broadcast = False
         self._received_tallies: dict[tuple[int, int], TallyReport] = {}
         self._summaries: dict[int, Report] = {}
-        self._abstention_counts: dict[int, int] = {}
+        self._abstainer_bits: dict[int, int] = {}  # by district, the union of its reports' bitmaps
         self._voters: dict[tuple[int, bytes], NDArray[np.int64]] = {}
         self.current_pass = self._create_pass(
             get_district_gateways(state),
@@ -241,6 +241,7 @@ class Collection:
         try:
             if current is None or (current.voters, current.content) != (message.voters, message.content):
                 self._validate_report(district, message.voters, message.content)
+            self._validate_abstainers(district, message.abstainers)
         except ValueError as error:
             self._host.counters["rejected_malformed_report"] += 1
             self._host.record_event("report_rejected", gateway=gateway, reason=str(error))
@@ -257,16 +258,37 @@ class Collection:
         assert message.voters is not None
         district, is_merged = message.district, message.is_merged
         voter_count = int.from_bytes(message.voters).bit_count()
-        if message.abstention_count > self._abstention_counts.get(district, 0):  # Partners do not share them.
-            self._abstention_counts[district] = message.abstention_count
+        self._add_abstainers(district, message.abstainers)
         if self._first_pass is not None and not self.is_early:
             is_merged = message.voters == self._summaries[district].voters
-        invited_count = self._invited_counts[district]
-        abstention_count = min(self._abstention_counts.get(district, 0), invited_count - voter_count)
-        is_merged, is_excused = is_merged or not invited_count, abstention_count > 0 or not invited_count
-        return DistrictReport(
-            gateway, message.voters, voter_count, is_merged, message.content, is_excused, abstention_count
-        )
+        is_merged = is_merged or not self._invited_counts[district]
+        report = DistrictReport(gateway, message.voters, voter_count, is_merged, message.content)
+        return self._count_abstentions(district, report)
+
+    def _add_abstainers(self, district: int, bitmap: bytes) -> None:
+        """Partners without their link know different abstainers, so those of an unused report count too."""
+        known_bits = self._abstainer_bits.get(district, 0)
+        if added_bits := int.from_bytes(bitmap, "little") & ~known_bits:
+            self._abstainer_bits[district] = known_bits | added_bits
+            if (current := self.current_pass.reports.get(district)) is not None:
+                self.current_pass.set_report(district, self._count_abstentions(district, current))
+
+    def _count_abstentions(self, district: int, report: Report) -> Report:
+        """A sensor that has both abstained and voted, at either gateway, counts only as a voter."""
+        count = (self._abstainer_bits.get(district, 0) & ~int.from_bytes(report.voters, "little")).bit_count()
+        is_excused = count > 0 or not self._invited_counts[district]
+        if (report.abstention_count, report.is_excused) == (count, is_excused):
+            return report
+        return replace(report, abstention_count=count, is_excused=is_excused)
+
+    def _validate_abstainers(self, district: int, bitmap: bytes) -> None:
+        if not bitmap:
+            return
+        roster_size = len(self._state.rosters[district])
+        if len(bitmap) != (roster_size + 7) // 8 or int.from_bytes(bitmap, "little") >> roster_size:
+            raise ValueError(f"abstainers is not a bitmap of a roster of {roster_size} sensors")
+        if not self._invited.is_invited[self._decode_voters(district, bitmap)].all():
+            raise ValueError("abstainers has a sensor without an invitation")
 
     def _validate_report(self, district: int, bitmap: bytes, content: bytes | None) -> None:
         """Raise ValueError for a report that claims a sensor or a weight that the registry does not allow."""
@@ -335,7 +357,9 @@ class Collection:
     def _share_summaries(self, summaries: Mapping[int, Report], probes_hash: bytes) -> None:
         self._is_broadcast, reports = True, []
         for index, report in sorted(summaries.items()):
-            fields = report.voters, report.is_merged, report.content, report.abstention_count
+            bits, roster_size = self._abstainer_bits.get(index, 0), len(self._state.rosters[index])
+            abstainers = bits.to_bytes((roster_size + 7) // 8, "little") if bits else b""
+            fields = report.voters, report.is_merged, report.content, abstainers
             reports.append((report.gateway, SummaryReport(self._key, self._id, index, *fields)))
         clouds = [get_cloud_name(index) for index in range(CLOUD_NODE_COUNT)]
         hashes = probes_hash, self._state.log.get_part_hash(OPERATIONS_PART)

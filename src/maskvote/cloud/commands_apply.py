@@ -11,6 +11,7 @@ from maskvote.cloud import commands, commands_fleet, commands_nodes, commands_tr
 from maskvote.cloud.commands_restore import restore_training
 from maskvote.cloud.field.label_import import import_labels
 from maskvote.cloud.field.tables import set_false_alarm_rate
+from maskvote.cloud.former_assignments import record_former_assignments
 from maskvote.cloud.operators import OPERATIONS_PART, CloudRegistry, Operations, Operator
 from maskvote.cloud.pair_keys import replace_gateway_keys
 from maskvote.cloud.state import Change, ClusterState, build_version_change
@@ -67,6 +68,7 @@ def build_command_change(
         raise InputError(f"the credential of operator {operator.name!r} is revoked")
     parts = prepared.build_parts(state) if prepared else build_command_parts(state, anchor, request.command)
     commands_fleet.validate_rollout(state, parts)
+    parts = parts | record_former_assignments(state, parts)
     learning, next_fleet = parts.get("learning"), parts.get("next_fleet")
     next_parameters = parts.get("next_parameters")
     has_pending_strata = (

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from maskvote.cloud.coordinator import Coordinator
+from maskvote.cloud.former_assignments import select_own_votes
 from maskvote.cloud.publisher import Publisher
 from maskvote.cloud.records import encode_change
 from maskvote.cloud.state import Change, ClusterState
@@ -16,6 +17,7 @@ from maskvote.errors import InputError, StorageError
 from maskvote.protocol.backhaul_messages import UncountedVotesReceipt
 from maskvote.protocol.bitmaps import is_bit_set
 from maskvote.protocol.entries import decode_record
+from maskvote.protocol.keys import parse_node_name
 from maskvote.protocol.versions import Version
 from maskvote.protocol.votes import Outcome, UncountedVote
 from maskvote.runtime.host import Host, Timer
@@ -138,7 +140,7 @@ class Proposer:
         part = change.parts.get("version")
         version = part if isinstance(part, Version) else None
         uncounted = uncounted or self._resolve_uncounted_batches()
-        recorded = self._select_uncounted_votes([vote for votes in uncounted.values() for vote in votes])
+        recorded = self._select_uncounted_votes(uncounted)
         index = self._state.log.propose(
             *encode_change(self._state, change, self._host.schedule_clock.get_time_s(), recorded)
         )
@@ -190,14 +192,15 @@ class Proposer:
         is_counted = is_bit_set(bitmap, vote.sensor_index)
         return msgspec.structs.replace(vote, outcome=Outcome.COUNTED) if is_counted else vote
 
-    def _select_uncounted_votes(self, votes: list[UncountedVote]) -> tuple[UncountedVote, ...]:
-        """Keep the late and lost votes of ended rounds. `votes` come from _resolve_vote."""
-        last_round, sensor_count = self._state.version.number, self._state.next_fleet.sensor_count
-        selected = {
-            vote
-            for vote in votes
-            if 1 <= vote.round_number <= last_round
-            and vote.outcome in (Outcome.LATE, Outcome.LOST)
-            and 0 <= vote.sensor_index < sensor_count
-        }
+    def _select_uncounted_votes(self, batches: Batches) -> tuple[UncountedVote, ...]:
+        """Keep the late and lost votes of each gateway's own sensors.
+
+        `batches` come from _resolve_vote, so those are of ended rounds.
+        """
+        selected: set[UncountedVote] = set()
+        for peer, votes in batches.items():
+            uncounted = [vote for vote in votes if vote.outcome in (Outcome.LATE, Outcome.LOST)]
+            own_votes = select_own_votes(self._state, parse_node_name(peer)[1], uncounted)
+            self._host.counters["rejected_foreign_district"] += len(uncounted) - len(own_votes)
+            selected.update(own_votes)
         return tuple(sorted(selected))

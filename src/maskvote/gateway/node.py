@@ -266,6 +266,8 @@ class GatewayNode:
                 self._held.write_row(table)
             case storage.VOTE_TABLE:
                 self._vote_log.rewrite_votes()
+            case storage.ABSTENTION_TABLE:
+                self._vote_log.rewrite_abstentions()
             case storage.RECENT_TABLE | storage.PENDING_TABLE:
                 self.intake.outcomes.rewrite_rows()
             case _ if table in FIELD_TABLES:

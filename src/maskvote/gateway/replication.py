@@ -3,7 +3,8 @@
 At each new session, and at each round's preparation or first vote, the two exchange inventories and send each
 other the missing votes. Then every new vote is copied as it arrives. Sessions are ordered and reliable, so
 nothing is retransmitted. A vote is saved only if both gateways hold the same payload, since a sensor may send
-each of them a different one.
+each of them a different one. Abstentions are shared in the same exchange, since the leader usually asks only
+one of the two gateways.
 
 On a slow backhaul the copies form a backlog, whose checksums are announced ahead of them. A sensor
 resends an unsaved vote to the other gateway; that saves the vote, and cancels its copy.
@@ -69,7 +70,7 @@ class Replicator:
 
     @property
     def is_merged(self) -> bool:
-        """Whether this gateway holds every vote that its partner is known to hold."""
+        """Whether this gateway holds every vote and abstention that its partner is known to hold."""
         return self._has_inventory and not self._missing
 
     @property
@@ -108,19 +109,29 @@ class Replicator:
         """Copy a stored vote, and call `on_status` once the partner has it or cannot be waited for."""
         if self._is_exchange_deferred:
             self.start_deferred_exchange()
-        if self._missing and self._matches_checksum(sensor_index, self._missing.pop(sensor_index, None)):
+        checksum = self._missing.pop(sensor_index, None)
+        if checksum is not None and not self._matches_checksum(sensor_index, checksum):
+            self._conflicts.add(sensor_index)
+        if checksum is not None and sensor_index not in self._conflicts:
             self._saved.add(sensor_index)
             self._add_duplicate(sensor_index)
         elif is_new and self._is_streaming:
             self._queue.queued[sensor_index] = None
             self._schedule_batch()
-        if self._partner is None or self._is_lagging or sensor_index in self._saved:
+        is_settled = sensor_index in self._saved or sensor_index in self._conflicts
+        if self._partner is None or self._is_lagging or is_settled:
             self._host.call_after_sync(partial(on_status, self.get_status(sensor_index)))
             return
         self._waiters.setdefault(sensor_index, []).append(on_status)
         self._expiries.append((self._host.clock.get_time_s() + self._timeout_s, sensor_index))
         if self._timer is None:
             self._timer = self._host.clock.call_later(self._timeout_s, self._check_timeout)
+
+    def replicate_abstention(self, sensor_index: int) -> None:
+        """Tell the partner of a new abstention, unless a later inventory will."""
+        self.start_deferred_exchange()
+        if self._is_streaming:
+            self._announce_abstentions([sensor_index])
 
     def suspend_backlog(self, message: object) -> None:
         """Leave the line to `message`, which was just sent, for as long as it needs at the copies' rate."""
@@ -145,12 +156,14 @@ class Replicator:
             self._queue.acknowledge_batch(message.batch_number, self._host.clock.get_time_s())
             self._mark_saved(message.sensor_indexes)
         else:
+            self._add_abstentions(message.abstainers)
             self._handle_announcement(message.checksums)
 
     def _reset_exchange(self) -> None:
         self._has_inventory = self._district.partner is None
         self._is_streaming = self._is_lagging = self._is_exchange_deferred = False
         self._missing: dict[int, int] = {}  # the checksums of the votes that only the partner holds
+        self._conflicts: set[int] = set()  # The partner holds another vote of these sensors.
         self._announced: set[int] = set()
         self._duplicates: set[int] = set()  # held by both, and not announced yet
         self._queue.reset([])
@@ -161,13 +174,26 @@ class Replicator:
     def _list_voters(self) -> list[int]:
         return sorted(self._vote_log.payloads.keys() & self._district.positions.keys())
 
+    def _list_abstainers(self) -> list[int]:
+        return sorted(self._vote_log.abstainers & self._district.positions.keys())
+
+    def _add_abstentions(self, sensor_indexes: list[int]) -> None:
+        self._vote_log.add_abstentions(filter(self._district.positions.__contains__, sensor_indexes))
+
+    def _announce_abstentions(self, sensor_indexes: list[int]) -> None:
+        if sensor_indexes and self._partner is not None:
+            held = HeldVotes(self._vote_log.round_number, self._district.index, {}, sensor_indexes)
+            self._host.send(self._partner, held)
+
     def _compute_checksums(self, sensor_indexes: list[int]) -> dict[int, int]:
         payloads = self._vote_log.payloads
         return {index: compute_vote_checksum(self._salt, payloads[index]) for index in sensor_indexes}
 
     def _send_inventory(self, partner: str, is_reply: bool) -> None:
         round_number, checksums = self._vote_log.round_number, self._compute_checksums(self._list_voters())
-        inventory = VoteInventory(round_number, self._district.index, self._salt, checksums, is_reply)
+        inventory = VoteInventory(
+            round_number, self._district.index, self._salt, checksums, is_reply, self._list_abstainers()
+        )
         self._host.send(partner, inventory)
 
     def _handle_inventory(self, partner: str, inventory: VoteInventory) -> None:
@@ -178,11 +204,15 @@ class Replicator:
         self._has_inventory = inventory.round_number <= round_number
         self._is_streaming = inventory.round_number == round_number
         self._missing.clear()
+        self._conflicts.clear()
         if not self._is_streaming:
             self._queue.reset([])
             return
         if not inventory.is_reply:
             self._is_exchange_deferred = False
+        else:  # Those since this gateway's inventory.
+            self._announce_abstentions(sorted(set(self._list_abstainers()).difference(inventory.abstainers)))
+        self._add_abstentions(inventory.abstainers)
         self._queue.reset([index for index in self._list_voters() if index not in inventory.checksums])
         self._partner_salt = inventory.salt
         self._saved.clear()
@@ -190,10 +220,21 @@ class Replicator:
 
     def _handle_announcement(self, checksums: dict[int, int]) -> None:
         """A vote that differs from the partner's stays unsaved, and its copy reveals the conflict."""
+        matching = []
         for index, checksum in checksums.items():
-            if index not in self._vote_log.payloads and index in self._district.positions:
+            if self._matches_checksum(index, checksum):
+                matching.append(index)
+            elif index in self._vote_log.payloads:
+                self._mark_conflicting(index)
+            elif index in self._district.positions:
                 self._missing[index] = checksum
-        self._mark_saved([index for index in checksums if self._matches_checksum(index, checksums[index])])
+        self._mark_saved(matching)
+
+    def _mark_conflicting(self, sensor_index: int) -> None:
+        """The partner never confirms this vote, and a timeout would mark it as lagging for all sensors."""
+        self._conflicts.add(sensor_index)
+        if callbacks := self._waiters.pop(sensor_index, None):
+            self._host.call_after_sync(partial(_report_status, callbacks, VoteStatus.RECEIVED))
 
     def _matches_checksum(self, sensor_index: int, checksum: int | None) -> bool:
         payload = self._vote_log.payloads.get(sensor_index)
@@ -207,6 +248,8 @@ class Replicator:
             elif self._vote_log.add_vote(sensor_index, payload, is_copy=True):
                 stored.append(sensor_index)
                 self._missing.pop(sensor_index, None)
+            else:
+                self._mark_conflicting(sensor_index)
         receipt = VoteCopiesReceipt(copies.round_number, copies.district, stored, copies.batch_number)
         self._host.send(partner, receipt)
         self._mark_saved(stored)

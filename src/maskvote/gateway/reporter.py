@@ -45,11 +45,11 @@ def _remove_delivery_options(request: TallyRequest) -> TallyRequest:
 
 
 def _build_report(
-    request: Request, voters: bytes | None, is_merged: bool, content: bytes | None, abstention_count: int
+    request: Request, voters: bytes | None, is_merged: bool, content: bytes | None, abstainers: bytes
 ) -> Report:
     report_type = SummaryReport if isinstance(request, SummaryRequest) else TallyReport
     return report_type(
-        request.key, request.collection_id, request.district, voters, is_merged, content, abstention_count
+        request.key, request.collection_id, request.district, voters, is_merged, content, abstainers
     )
 
 
@@ -83,14 +83,14 @@ class Reporter:
             or preparation is None
             or not request.key == preparation.key == self._held.key
         ):
-            return _build_report(request, None, False, None, 0)
+            return _build_report(request, None, False, None, b"")
         is_merged = intake.districts.replicators[district.index].is_merged
         voters, content = (
             self._summarize_votes(district, request, preparation)
             if isinstance(request, SummaryRequest)
             else self._tally_votes(district, request)
         )
-        return _build_report(request, voters, is_merged, content, self._count_abstentions(district, request))
+        return _build_report(request, voters, is_merged, content, self._encode_abstainers(district, request))
 
     def _summarize_votes(
         self, district: ServedDistrict, request: SummaryRequest, preparation: RoundPreparation
@@ -118,14 +118,12 @@ class Reporter:
         held.stored_count = len(stored)
         return held.result
 
-    def _count_abstentions(self, district: ServedDistrict, request: Request) -> int:
-        """A sensor that has abstained and then voted counts as a voter."""
-        if not self._intake.abstainers:
-            return 0
-        positions = _find_members(
-            district.roster, self._intake.abstainers.difference(self._intake.vote_log.payloads)
-        )
-        return int(district.invitations.mark_invited(request.attempt)[positions].sum())
+    def _encode_abstainers(self, district: ServedDistrict, request: Request) -> bytes:
+        if not (abstainers := self._intake.vote_log.abstainers):
+            return b""
+        positions = _find_members(district.roster, abstainers)
+        positions = positions[district.invitations.mark_invited(request.attempt)[positions]]
+        return encode_bitmap(positions, len(district.roster)) if len(positions) else b""
 
     def _select_votes(self, district: ServedDistrict, request: Request) -> tuple[bytes, DistrictVotes] | None:
         """Return the stored votes that `request` allows, and their bitmap.

@@ -172,18 +172,22 @@ class SensorService:
         session.highest_sequence_number, session.request_tag = sequence_number, data[-oscore.TAG_SIZE_BYTES :]
         session.exchange_bytes = session.duplicate_count = 0
         self._sessions[sensor_index] = session
+        exchange = _Exchange(sensor_index, session, option.partial_iv, data, datagram, address)
         if self._intake.is_revoked(sensor_index):
-            return self._refuse_revoked(sensor_index, plaintext, datagram, address)
-        self._handle_request(
-            _Exchange(sensor_index, session, option.partial_iv, data, datagram, address), plaintext
-        )
+            return self._refuse_revoked(exchange, plaintext)
+        self._handle_request(exchange, plaintext)
 
-    def _refuse_revoked(self, sensor_index: int, plaintext: bytes, datagram: Datagram, address: Any) -> None:
+    def _refuse_revoked(self, exchange: _Exchange, plaintext: bytes) -> None:
+        """It is told only the outcomes of its pending votes."""
+        reply = None
         if plaintext[0] in _FETCH_CODES:
             with suppress(ValueError):
-                payload = coap.decode_message(plaintext[0], plaintext, 1).payload
-                self._intake.log_revoked_votes(sensor_index, messages.decode_fetch_request(payload))
-        self._refuse_request(datagram, address, "unknown_sensor", coap.FORBIDDEN)
+                fetch = messages.decode_fetch_request(coap.decode_message(plaintext[0], plaintext, 1).payload)
+                reply = self._intake.log_revoked_votes(exchange.sensor_index, fetch)
+        if reply is None or _is_reply_suppressed(exchange.datagram):
+            return self._refuse_request(exchange.datagram, exchange.address, "unknown_sensor", coap.FORBIDDEN)
+        message = Message(coap.CONTENT, {}, messages.encode_fetch_reply(reply))
+        self._host.call_after_sync(partial(self._send_protected, exchange, message))
 
     def _create_session(
         self, sensor_index: int, pair_key: bytes, id_context: bytes | None

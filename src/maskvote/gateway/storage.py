@@ -14,7 +14,7 @@ from maskvote.training.cohort import Cohort
 
 CLUSTER_TABLE, ROUND_TABLE, ASSIGNMENT_TABLE = "cluster", "round_update", "assignment"
 RELEASE_TABLE, LEVELS_TABLE, VOTE_TABLE = "release", "levels", "vote_batches"
-RECENT_TABLE, PENDING_TABLE = "recent_uncounted", "pending_uncounted"
+RECENT_TABLE, PENDING_TABLE, ABSTENTION_TABLE = "recent_uncounted", "pending_uncounted", "abstentions"
 
 RowT = TypeVar("RowT")
 
@@ -59,6 +59,7 @@ _MIGRATIONS: dict[str, list[RowMigration]] = {
     VOTE_TABLE: [_discard_rotated_votes],
     RECENT_TABLE: [],
     PENDING_TABLE: [],
+    ABSTENTION_TABLE: [],
 }
 
 

@@ -15,7 +15,13 @@ from maskvote.protocol.config import GatewayConfig
 from maskvote.protocol.keys import Identity, parse_node_name
 from maskvote.protocol.registry import ClusterParameters
 from maskvote.protocol.releases import CertifiedRelease
-from maskvote.protocol.sensor_messages import FetchRequest, Vote
+from maskvote.protocol.sensor_messages import (
+    MAX_UNLOGGED_VOTE_COUNT,
+    FetchReply,
+    FetchRequest,
+    Participation,
+    Vote,
+)
 from maskvote.protocol.versions import CertifiedVersion
 from maskvote.protocol.votes import Outcome, VoteStatus
 from maskvote.runtime.host import Host
@@ -32,9 +38,8 @@ class VoteIntake:
         self.host, self.generation, self._held = host, identity.generation, held
         self.is_serving = False
         self.attempt = 0
-        self.abstainers: set[int] = set()  # of the open round
         self.schedule: RoundSchedule | None = None
-        self._declared_revoked: set[int] = set()
+        self._revoked_declarations: dict[int, set[int]] = {}  # the rounds, by sensor
         self.leader: str | None = None
         self.vote_log = VoteLog(host, held.key.round_number)
         self.outcomes, self.field = OutcomeLedger(host), FieldService(host)
@@ -53,7 +58,9 @@ class VoteIntake:
         self.vote_size_bytes = self.parameters.settings.vote_size_bytes
         for district in self.districts:
             district.set_cohort(self._held.key.round_number, update.cohorts[district.index])
-        self._declared_revoked = set(filter(self.is_revoked, self._declared_revoked))
+        self._revoked_declarations = {
+            index: rounds for index, rounds in self._revoked_declarations.items() if self.is_revoked(index)
+        }
         self.outcomes.record_counted_votes(update.counted_votes)
         self.apply_schedule(update.schedule)
         self._delete_last_votes()
@@ -64,7 +71,6 @@ class VoteIntake:
             self._deadline_s = self.host.duration_clock.get_time_s() + schedule.remaining_s
 
     def open_round(self) -> None:
-        self.abstainers.clear()
         self.outcomes.record_late_votes(self.vote_log.round_number, self.vote_log.payloads)
         self.vote_log.open_round(self._held.key.round_number)
         self._delete_last_votes()
@@ -121,22 +127,37 @@ class VoteIntake:
     def is_revoked(self, sensor_index: int) -> bool:
         return sensor_index not in self.districts.sensor_districts
 
-    def log_revoked_votes(self, sensor_index: int, request: FetchRequest) -> None:
+    def log_revoked_votes(self, sensor_index: int, request: FetchRequest) -> FetchReply | None:
         """Give an outcome to the votes that a revoked sensor declares, since both gateways may have lost
         them.
 
-        Only its first declaration counts, so that it cannot go on adding to the log.
+        Return a reply only if it settles `unlogged_round`, after which the sensor declares its next one.
         """
-        if sensor_index not in self._declared_revoked:
-            self._declared_revoked.add(sensor_index)
-            for round_number in (request.acknowledged_round, request.unlogged_round):
-                if 1 <= round_number < self.vote_log.round_number:
-                    self.outcomes.resolve_outcome(sensor_index, round_number)
+        outcome = self._resolve_revoked_vote(sensor_index, request.acknowledged_round)
+        unlogged_outcome = self._resolve_revoked_vote(sensor_index, request.unlogged_round)
+        if unlogged_outcome is Outcome.PENDING:
+            return None
+        period_s = self.parameters.round_period_s
+        return FetchReply(outcome, Participation.NOT_INVITED, period_s, 0.0, period_s, 1, unlogged_outcome)
+
+    def _resolve_revoked_vote(self, sensor_index: int, round_number: int) -> Outcome:
+        """Only as many rounds as a sensor can have pending count, so that it cannot fill the log."""
+        rounds = self._revoked_declarations.setdefault(sensor_index, set())
+        is_allowed = round_number in rounds or len(rounds) <= MAX_UNLOGGED_VOTE_COUNT
+        if not is_allowed or not 1 <= round_number < self.vote_log.round_number:
+            return Outcome.PENDING
+        rounds.add(round_number)
+        return self.outcomes.resolve_outcome(sensor_index, round_number)
 
     def is_invited(self, sensor_index: int) -> bool:
         district = self.districts.sensor_districts[sensor_index]
         position, is_training = district.positions[sensor_index], self.certified.version.is_training
         return is_training and district.invitations.mark_invited(self.attempt).item(position)
+
+    def record_abstention(self, sensor_index: int) -> None:
+        if self.vote_log.add_abstentions([sensor_index]):
+            district = self.districts.sensor_districts[sensor_index]
+            self.districts.replicators[district.index].replicate_abstention(sensor_index)
 
     def get_vote_status(self, sensor_index: int) -> VoteStatus | None:
         if sensor_index not in self.vote_log.payloads:

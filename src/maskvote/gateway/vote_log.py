@@ -1,7 +1,10 @@
-"""The durable votes of the open round."""
+"""The durable votes and abstentions of the open round."""
 
+from collections.abc import Iterable
+from functools import partial
+
+from maskvote.gateway.storage import ABSTENTION_TABLE, load_rows, save_row
 from maskvote.gateway.storage import VOTE_TABLE as VOTE_TABLE
-from maskvote.gateway.storage import load_rows, save_row
 from maskvote.runtime.host import Host
 
 SENSOR_INDEX_BITS = 32
@@ -29,6 +32,10 @@ class VoteLog:
         self._batch_count = max(keys) + 1 - get_vote_key(self.round_number, 0) if keys else 0
         self._unwritten: dict[bool, Payloads] = {}  # by is_copy
         self._conflicting_sensors: set[int] = set()
+        rows = load_rows(host, ABSTENTION_TABLE, list[int])[0]
+        self.abstainers = {
+            index for key in rows if key >> SENSOR_INDEX_BITS == self.round_number for index in rows[key]
+        }
 
     def add_vote(self, sensor_index: int, payload: bytes, is_copy: bool) -> bool:
         """Store the vote unless the sensor has one. Return False, and record it, if that one differs."""
@@ -48,11 +55,26 @@ class VoteLog:
             return False
         return True
 
+    def add_abstentions(self, sensor_indexes: Iterable[int]) -> bool:
+        """Store the new ones as one row, keyed by (round, lowest index). Return whether there are any."""
+        if added := sorted(set(sensor_indexes) - self.abstainers):
+            if not self.abstainers:
+                self._host.store.delete(ABSTENTION_TABLE, 0, get_vote_key(self.round_number, 0))
+            self.abstainers.update(added)
+            key = get_vote_key(self.round_number, added[0])
+            self._host.call_before_sync(partial(save_row, self._host, ABSTENTION_TABLE, added, key))
+        return bool(added)
+
+    def rewrite_abstentions(self) -> None:
+        abstainers, self.abstainers = self.abstainers, set()
+        self.add_abstentions(abstainers)
+
     def open_round(self, round_number: int) -> None:
         """The rows of earlier rounds are deleted with this round's first, after the version's fan-out."""
         self._write_batches()
         self.round_number, self.payloads, self._batch_count = round_number, {}, 0
         self._conflicting_sensors.clear()
+        self.abstainers.clear()
 
     def delete_ended_rounds(self) -> None:
         self._host.store.delete(VOTE_TABLE, 0, get_vote_key(self.round_number, 0))

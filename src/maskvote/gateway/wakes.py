@@ -52,7 +52,7 @@ class WakePlanner:
         participation = Participation.NOT_INVITED if status is None else _PARTICIPATIONS[status]
         if status is None and intake.is_invited(sensor_index):
             if is_abstaining:
-                intake.abstainers.add(sensor_index)
+                intake.record_abstention(sensor_index)
             else:
                 participation = Participation.VOTE_NEEDED
         now_s, period_s = intake.host.duration_clock.get_time_s(), intake.parameters.round_period_s

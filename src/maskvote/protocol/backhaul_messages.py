@@ -216,7 +216,7 @@ class SummaryReport(Message, frozen=True, tag=55):
     """First pass. `voters` is a roster bitmap: empty without votes, None if the gateway cannot report.
 
     `is_merged` says that the gateway has all the votes that its partner held for this round.
-    `abstention_count` is the number of invited sensors that woke, but have too few labelled clips to vote.
+    `abstainers` is a roster bitmap too, of the invited sensors that woke with too few labelled clips to vote.
     """
 
     key: RoundKey
@@ -225,7 +225,7 @@ class SummaryReport(Message, frozen=True, tag=55):
     voters: bytes | None
     is_merged: bool
     content: bytes | None
-    abstention_count: Count = 0
+    abstainers: bytes = b""
 
 
 class TallyRequest(Message, frozen=True, tag=56):
@@ -254,7 +254,7 @@ class TallyReport(Message, frozen=True, tag=57):
     voters: bytes | None
     is_merged: bool
     content: bytes | None
-    abstention_count: Count = 0
+    abstainers: bytes = b""
 
 
 class Heartbeat(Message, frozen=True, tag=70):
@@ -330,6 +330,7 @@ class VoteInventory(Message, frozen=True, tag=61):
     salt: Digest
     checksums: dict[int, int]
     is_reply: bool
+    abstainers: list[int] = []
 
 
 class VoteCopies(Message, frozen=True, tag=62):
@@ -351,12 +352,13 @@ class VoteCopiesReceipt(Message, frozen=True, tag=63):
 class HeldVotes(Message, frozen=True, tag=67):
     """Extends the sender's inventory by votes whose copies are queued, or that the receiver already holds.
 
-    `checksums` use the salt of that inventory.
+    `checksums` use the salt of that inventory. `abstainers` are the sensors that have abstained since.
     """
 
     round_number: int
     district: int
     checksums: dict[int, int]
+    abstainers: list[int] = []
 
 
 RelayableRequest = SummaryRequest | TallyRequest | WitnessAccept | RoundUpdate

@@ -205,7 +205,8 @@ async def find_suspects(state: ClusterState, limit: int | None) -> views.Suspect
 async def trace_votes(state: ClusterState, name: str, limit: int) -> views.SensorVotes:
     """Return what became of a sensor's vote in each of the latest `limit` rounds, oldest first."""
     await prepare_sensor_indexes(state)
-    index, outcomes, rows = int(find_sensors(state, [name])[0]), {}, []
+    index, rows = int(find_sensors(state, [name])[0]), []
+    outcomes: dict[int, str] = {}
     # An uncounted vote is recorded with or after its round, so any later entry that is gone may have held it.
     default_outcome, next_index = "none", state.log.commit_index + 1
     async for entry_index in iterate_in_slices(reversed(state.log.list_indexes())):
@@ -215,7 +216,8 @@ async def trace_votes(state: ClusterState, name: str, limit: int) -> views.Senso
             default_outcome = "unknown"
         next_index = entry_index
         for vote in record.uncounted:
-            if vote.sensor_index == index:
+            # "lost" says only that one gateway lacks the vote, whether before or after its holder's report.
+            if vote.sensor_index == index and outcomes.get(vote.round_number) != "late":
                 outcomes[vote.round_number] = vote.outcome.name.lower()
         if record.version is not None and record.version.number > 0:
             is_counted = record.round is not None and is_bit_set(record.round.counted, index)

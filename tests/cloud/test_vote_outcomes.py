@@ -1,0 +1,110 @@
+"""Which gateway may report a vote's outcome, which report stands, and reassignments in an open round."""
+
+import asyncio
+import random
+
+import pytest
+
+from maskvote.cloud import commands
+from maskvote.cloud.api.queries import trace_votes
+from maskvote.cloud.former_assignments import select_own_votes
+from maskvote.protocol.backhaul_messages import UncountedVotes
+from maskvote.protocol.sensor_messages import MAX_UNLOGGED_VOTE_COUNT, FetchRequest
+from maskvote.protocol.votes import Outcome, UncountedVote
+from maskvote.sensor.state import VoteRecord
+from maskvote.simulation.deterministic.deployment import get_sensor_name
+from tests.cloud.cluster_harness import Cluster
+
+
+def start_paused_cluster():
+    """Return it with a round that ended without votes. Sensor i has gateways i and i + 1."""
+    cluster = Cluster(5, 5, round_count=1)
+    cluster.stop_sensors(range(5))
+    for command in (commands.Pause(), commands.RollBack(0), commands.RollBack(0)):
+        cluster.run_command(command)
+    cluster.scheduler.run_for(3)
+    return cluster, cluster.state.version.number
+
+
+def report_vote(cluster, gateway, round_number, outcome):
+    """Report sensor 0's vote, and return what `votes` then shows."""
+    message = UncountedVotes([UncountedVote(round_number, 0, outcome)])
+    cluster.leader.handle_message(f"gateway-{gateway}", message)
+    cluster.scheduler.run_for(3)
+    rows = asyncio.run(trace_votes(cluster.state, get_sensor_name(0), 100)).votes
+    return {row.round: row.outcome for row in rows}[round_number]
+
+
+def assign_district(cluster, primary, standby, district=0):
+    assignment = commands.DistrictAssignment(f"district-{district}", primary, standby)
+    cluster.run_command(commands.AssignDistrict(assignment))
+
+
+@pytest.mark.parametrize("outcomes", [(Outcome.LOST, Outcome.LATE), (Outcome.LATE, Outcome.LOST)])
+def test_vote_that_one_gateway_held_is_late_whatever_its_partner_reports(outcomes):
+    cluster, round_number = start_paused_cluster()
+    assert report_vote(cluster, 0, round_number, outcomes[0]) == outcomes[0].name.lower()
+    assert report_vote(cluster, 1, round_number, outcomes[1]) == "late"
+
+
+@pytest.mark.parametrize("outcome", [Outcome.LOST, Outcome.LATE])
+def test_gateway_cannot_log_a_vote_of_another_district(outcome):
+    cluster, round_number = start_paused_cluster()
+    assert report_vote(cluster, 3, round_number, outcome) == "none"
+    assert cluster.leader.host.counters["rejected_foreign_district"] == 1
+
+
+def test_former_gateway_logs_only_the_rounds_until_it_left():
+    cluster, round_number = start_paused_cluster()
+    assign_district(cluster, 2, 1)
+    for _ in range(2):
+        cluster.run_command(commands.RollBack(0))
+    assert report_vote(cluster, 0, round_number + 1, Outcome.LATE) == "late"
+    assert report_vote(cluster, 0, round_number + 2, Outcome.LATE) == "none"
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_every_gateway_that_served_a_sensor_may_log_that_rounds_vote(seed):
+    rng, (cluster, _), served = random.Random(seed), start_paused_cluster(), set()
+    for _ in range(25):
+        state = cluster.state
+        for sensor, district in enumerate(state.fleet.get_districts().tolist()):
+            vote = UncountedVote(state.version.number + 1, sensor, Outcome.LATE)
+            served.update((gateway, vote) for gateway in state.topology.districts[district].get_gateways())
+        if rng.random() < 0.5:
+            assign_district(cluster, *rng.sample(range(5), 2), district=rng.randrange(5))
+        else:
+            command = commands.MoveSensors(
+                [get_sensor_name(rng.randrange(5))], f"district-{rng.randrange(5)}"
+            )
+            cluster.run_command(command, is_immediate=rng.random() < 0.3)
+    cluster.run_command(commands.RollBack(0))
+    assert all(select_own_votes(cluster.state, gateway, [vote]) for gateway, vote in served)
+
+
+def revoke_sensor_with_pending_votes(round_count):
+    """Return the cluster, and `round_count` ended rounds that did not count sensor 0."""
+    cluster, first_round = start_paused_cluster()
+    for _ in range(round_count - 1):
+        cluster.run_command(commands.RollBack(0))
+    cluster.run_command(commands.RevokeSensors([get_sensor_name(0)]), is_immediate=True)
+    cluster.scheduler.run_for(1)
+    return cluster, list(range(first_round, first_round + round_count))
+
+
+def test_revoked_sensor_gets_an_outcome_for_each_pending_vote():
+    cluster, rounds = revoke_sensor_with_pending_votes(MAX_UNLOGGED_VOTE_COUNT)
+    cluster.sensors[0].boot()
+    agent = cluster.sensors[0].node
+    held_version, agent._record = agent.version, VoteRecord(None, None, rounds[-1], rounds[:-1])
+    cluster.scheduler.run_for(120)
+    assert {(number, 0) for number in rounds} <= cluster.log.uncounted
+    assert (agent._record.unlogged_rounds, agent.version, agent.release) == ([], held_version, None)
+
+
+def test_revoked_sensor_cannot_go_on_adding_votes_to_the_log():
+    cluster, rounds = revoke_sensor_with_pending_votes(2 * MAX_UNLOGGED_VOTE_COUNT)
+    for number in rounds:
+        cluster.gateways[0].node.intake.log_revoked_votes(0, FetchRequest(0, unlogged_round=number))
+        cluster.scheduler.run_for(1)
+    assert sum((number, 0) in cluster.log.uncounted for number in rounds) == MAX_UNLOGGED_VOTE_COUNT + 1
