@@ -134,7 +134,12 @@ class Sensors:
             scores = release.publication.threshold + forge_margins(sensor, np.arange(self.night_count))
             is_uncertain = np.zeros_like(is_uncertain)
         agent.field.record_scores(
-            release, times_s, scores, is_uncertain, agent.field.get_label_values(times_s)
+            release,
+            times_s,
+            scores,
+            is_uncertain,
+            agent.field.get_label_values(times_s),
+            int(self._time_s[0]),
         )
         agent.schedule_alarm_report()
 

@@ -69,7 +69,9 @@ def test_a_node_that_lags_during_an_enrollment_gets_the_new_sensors_status():
     cluster.reconfigure_sensors()
     cluster.add_sensor(4, "sensor-new").boot()
     field.wait_until(lambda: field.take_snapshot().statuses["contact_s"][4])
-    cluster.scheduler.run_for(2)
+    cluster.scheduler.run_for(3)
+    cluster.sensors[4].kill()
+    cluster.scheduler.run_for(3)
     cluster.backhaul.unblock_links(list(cluster.backhaul.blocked))
     field.wait_until(lambda: follower.node.field.statuses.get_rows()["contact_s"][4:].any())
 

@@ -168,7 +168,6 @@ def test_a_sound_that_all_sensors_hear_shifts_their_rule_and_raises_no_alarm(mon
         field.hear_margins(sensor, [-2] * 5 + [1.5])
     field.wait_until(lambda: all(sensor.node.field._alarms.rule != DEFAULT_RULE for sensor in field.sensors))
     for sensor in range(4):
-        field.sensors[sensor].set_clock_offset(NIGHT_LENGTH_S)  # The last night has ended.
         field.hear_margins(sensor, [-2] * 5 + [1 if sensor else 9] * 3)
     assert [sensor.node.field.alarm_state for sensor in field.sensors] == [1, 0, 0, 0]
     assert {sensor.node.field._alarms.rule.threshold_bin for sensor in field.sensors} == {138}

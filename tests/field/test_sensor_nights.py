@@ -148,6 +148,16 @@ def test_the_rule_of_a_new_release_is_not_applied_to_the_old_scores(sensor):
     assert field.alarm_state is AlarmState.CLEAR
 
 
+def test_a_rule_that_arrives_before_a_scan_does_not_finish_a_night(sensor):
+    record_nights(sensor, 0, [[LEAK]] * 2)
+    sensor.add_clip(START_S + 2 * DAY_S, LEAK)
+    sensor.run_wake()
+    sensor.set_time(START_S + 3 * DAY_S)  # The night's quiet clips have yet to be scanned.
+    sensor.machine.boot()
+    sensor.machine.node.field.apply_sections({Section.ALARM_RULE: bytes([129, 3])}, True, (0, 0))
+    assert sensor.machine.node.field.alarm_state is AlarmState.CLEAR
+
+
 def draw_nights(rng):
     sounds, usual = [], QUIET
     for _ in range(22):

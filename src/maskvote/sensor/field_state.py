@@ -84,6 +84,7 @@ class _AlarmRow(msgspec.Struct, array_like=True):
     epoch_number: int = 0
     first_night: int = 0
     previous_judged_night: int = -1
+    open_night: int = 0  # the index of the last scan's day
 
 
 def drop_shifted_labels(_: int, value: bytes) -> bytes:
@@ -183,17 +184,19 @@ class FieldState:
         scores: NDArray[np.float32],
         is_uncertain: NDArray[np.bool_],
         label_values: NDArray[np.uint8],
+        scanned_s: int = messages.MAX_TIME_S,
         epoch: ClockEpoch = FIRST_EPOCH,
     ) -> None:
         """Update the nights, the alarm and the evaluation from the clips, as `release` scores them.
 
-        A stored night stays if it has no clip here. Call this again when a day has ended.
+        They include all clips up to `scanned_s`, so only earlier days' nights are finished; by default, all
+        are. A stored night stays if it has no clip here.
         """
         row, bins = self._alarms, compute_score_bins(scores, release.publication.threshold)
         previous, self._is_rescoring_due = msgspec.structs.replace(row), False
         if row.scored_release != release.number:
             row.stale_nights, row.superseded = [night.index for night in row.nights], None
-        row.scored_release = release.number
+        row.scored_release, row.open_night = release.number, scanned_s // messages.NIGHT_LENGTH_S
         row.evaluation = self._count_outcomes(times_s, bins > THRESHOLD_BIN, label_values)
         indexes = times_s // messages.NIGHT_LENGTH_S
         last_night = self._find_last_night(indexes)
@@ -356,7 +359,7 @@ class FieldState:
         row = self._alarms
         if self._is_rescoring_due or not row.nights:  # The rule may belong to a release that has just come.
             return
-        end = max(self._get_time_s() // messages.NIGHT_LENGTH_S, row.nights[-1].index, row.judged_night + 1)
+        end = max(row.open_night, row.nights[-1].index, row.judged_night + 1)
         for count, night in enumerate(row.nights, 1):
             if row.judged_night <= night.index < end:
                 is_new, before = night.index > row.judged_night, row.latest

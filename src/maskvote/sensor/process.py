@@ -200,6 +200,7 @@ class SensorProcess:
 
     def _update_clips(self) -> Iterator[None]:
         agent, history = self._agent, self._history
+        scanned_s = int(self._host.schedule_clock.get_time_s())
         yield from self._files.scan_directory()
         yield from history.apply_listing(self._files.listing)
         clips = history.clips
@@ -231,6 +232,7 @@ class SensorProcess:
                 result.scores[rows],
                 result.is_uncertain[rows],
                 self._get_label_values()[rows],
+                scanned_s,
                 history.epoch,
             )
             if agent.field.uninformed_gateways != uninformed_gateways:
