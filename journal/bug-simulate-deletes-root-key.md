@@ -11,7 +11,7 @@ The first line of `resolved-scenario.toml` was the only evidence that the other 
 
 ## Fix
 
-A run puts a marker file into each of the three subdirectories that it creates, and deletes only marked or empty ones. It deletes
+A run puts a marker file into each of the three subdirectories that it creates, and deletes only marked ones. It deletes
 the result files only beside a marked subdirectory. All checks precede the first deletion, and the marker goes last, so an
 interrupted deletion can be repeated. One marker at the top would not have covered a real cluster that replaced a run's
 `cluster/`.

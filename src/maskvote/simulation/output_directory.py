@@ -78,19 +78,14 @@ def _prepare_directory(path: Path, descriptor: int) -> RunDirectory:
 
 
 def _is_run_subdirectory(path: Path) -> bool:
-    """An empty one is what an interrupted creation or deletion leaves."""
-    return (
-        path.is_dir()
-        and not path.is_symlink()
-        and ((path / MARKER_FILE_NAME).exists() or not any(path.iterdir()))
-    )
+    return not path.is_symlink() and (path / MARKER_FILE_NAME).is_file()
 
 
 def _delete_earlier_run(path: Path, directory: RunDirectory) -> None:
     """Raise InputError, and delete nothing, unless a run has created each existing output."""
     outputs: list[Path] = list(filter(os.path.lexists, astuple(directory)))
     subdirectories = (directory.cluster, directory.history, directory.logs)
-    has_earlier_run = any((subdirectory / MARKER_FILE_NAME).exists() for subdirectory in subdirectories)
+    has_earlier_run = any(map(_is_run_subdirectory, subdirectories))
     for output in outputs:
         if output in subdirectories:
             is_replaceable = _is_run_subdirectory(output)
