@@ -241,3 +241,16 @@ def test_reply_to_a_message_before_a_corrupted_record_only_ends_the_session(tmp_
         assert (node.messages, host.counters["rejected_failed_message"]) == ([UncountedVotes([])], 0)
 
     uvloop.run(run_client())
+
+
+def test_configured_address_is_dialed_in_turn_with_a_learned_one(tmp_path):
+    async def run_dialer():
+        host, _, _ = await connect_client(tmp_path, "gateway-0")
+        transport, dialed = host.transport, []
+        transport._route_address = lambda _, address: dialed.append(address) or unused
+        unused, learned = (node.address for node in allocate_local_addresses(2))
+        transport.set_dial_targets({"cloud-1": learned})
+        await wait_until(lambda: len(dialed) >= 3)
+        assert dialed[:3] == [learned, transport._config.cloud_addresses[1], learned]
+
+    uvloop.run(run_dialer())

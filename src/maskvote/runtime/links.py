@@ -7,6 +7,7 @@ import socket
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from itertools import cycle
 from typing import cast
 
 import msgspec
@@ -263,9 +264,13 @@ class Links:
 
     async def _dial_peer(self, peer: str, address: str) -> None:
         loop = asyncio.get_running_loop()
-        routed_address = self._route_address(peer, address) if self._route_address else address
+        # An address from the log may be older than the configured one, or unreachable behind a NAT.
+        role, index = parse_node_name(peer)
+        addresses = cycle([address, self._config.cloud_addresses[index] if role == "cloud" else address])
         delay_s, first_warning_s = MIN_REDIAL_DELAY_S, loop.time() + 2 * MAX_REDIAL_DELAY_S
         while True:
+            address = next(addresses)
+            routed_address = self._route_address(peer, address) if self._route_address else address
             try:
                 async with asyncio.timeout(DIAL_TIMEOUT_S):
                     _, session = await loop.create_connection(
