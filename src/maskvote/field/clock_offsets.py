@@ -14,7 +14,7 @@ from maskvote.protocol.field_messages import NIGHT_LENGTH_S
 
 # A smaller difference from the cloud's clock is within the error of measuring it over the radio.
 CLOCK_TOLERANCE_S = 120
-LATER_SAMPLE_COUNT = 2  # after a clip's first scan, that settle its offset
+SETTLING_SAMPLE_COUNT = 3  # around a clip's first scan, so that one wrong sample is outvoted
 # A name with only a date, or in another time zone, can be this far ahead of its clip.
 MAX_CLIP_LEAD_S = NIGHT_LENGTH_S
 MAX_LATEST_CLIP_AGE_S = 2 * NIGHT_LENGTH_S  # of a recorder that works
@@ -33,11 +33,11 @@ def select_offsets(
 ) -> NDArray[np.int64]:
     """Return the offset of each clip that was first scanned between samples `sample_count` and the next.
 
-    The candidates are the offsets of that sample and the next two. One that puts a clip between the two
+    The candidates are the offsets of three samples from that one on. One that puts a clip between the two
     samples wins. Otherwise all clips get the offset that puts the fewest into the future, then one that
     makes some of them recent, and then the most frequent and the smallest one.
     """
-    nearby = [sample for sample in samples if sample.number >= sample_count][: LATER_SAMPLE_COUNT + 1]
+    nearby = [sample for sample in samples if sample.number >= sample_count][:SETTLING_SAMPLE_COUNT]
     counts = Counter(sample.offset_s for sample in nearby)
     later = [sample for sample in nearby if sample.number > sample_count]
     if not later:

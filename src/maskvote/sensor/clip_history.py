@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from maskvote.field.clock_offsets import CLOCK_TOLERANCE_S, LATER_SAMPLE_COUNT, select_offsets
+from maskvote.field.clock_offsets import CLOCK_TOLERANCE_S, SETTLING_SAMPLE_COUNT, select_offsets
 from maskvote.field.nights import ClockEpoch
 from maskvote.model.sound_history import HISTORY_LENGTH
 from maskvote.protocol.field_messages import NIGHT_LENGTH_S, STATUS_NIGHT_COUNT, LabelValue
@@ -97,7 +97,7 @@ class ClipHistory:
                 offsets_s[row] = record.offset_s
         for sample_count, rows in unsettled.items():
             offsets_s[rows] = select_offsets(self.clips.times_s[rows], sample_count, cloud_time.samples)
-            if cloud_time.sample_count >= sample_count + LATER_SAMPLE_COUNT:
+            if sum(sample.number >= sample_count for sample in cloud_time.samples) >= SETTLING_SAMPLE_COUNT:
                 for row in rows:
                     key = self._keys[row]
                     self._save_record(key, replace(self._records[key], offset_s=int(offsets_s[row])))
