@@ -17,10 +17,10 @@ VOTE_COUNT, BIT_COUNT = 300, 2000
 
 def fit_votes(votes, basis):
     ones, zeros = np.ones(VOTE_COUNT, np.float32), np.zeros(BIT_COUNT, np.float32)
-    sample = Sample(np.arange(VOTE_COUNT), np.zeros(VOTE_COUNT, np.int64), ones, 0 * ones, votes)
+    sample = Sample(np.arange(VOTE_COUNT), np.zeros(VOTE_COUNT, np.int64), ones, 0 * ones, votes, ones)
     tolerance = Tolerance(zeros[:2], np.zeros(3, np.bool_))
     return fit_probes(
-        RuleConfig(), sample, ReferenceVectors(basis, zeros, zeros, np.inf), zeros, tolerance, 0.0, 0
+        RuleConfig(), sample, ReferenceVectors(basis, zeros, zeros, np.inf), zeros, tolerance, 0.0, 0, 0.3
     )
 
 

@@ -29,7 +29,8 @@ def test_basis_is_orthonormal_and_captures_as_much_as_an_exact_decomposition():
     settings, publication, trusted = load_settings(), load_initial_state().publication, load_trusted_clips()
     basis = compute_reference_vectors(RuleConfig(basis_size=48), settings, publication, trusted).basis
     votes = compute_clip_votes(settings, publication, trusted.features)[1]
-    np.testing.assert_allclose(basis @ basis.T, np.eye(48), atol=1e-3)
+    np.testing.assert_allclose(basis @ basis.T, np.eye(2 * 48), atol=1e-3)
+    basis = basis[:48]  # The other rows come from variations of the clips.
     assert (
         np.square(votes @ basis.T).sum() > 0.98 * np.square(np.linalg.svd(votes, compute_uv=False)[:48]).sum()
     )

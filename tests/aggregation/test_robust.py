@@ -176,3 +176,14 @@ def test_attackers_who_own_a_small_stratum_cannot_hide_by_widening_its_scale():
     strengths = np.linspace(0.03, 0.2, len(holders))[:, None]
     trust = run_shifted_rounds(fleet, holders, lambda: -strengths * compute_trusted_direction(fleet), 3)
     assert trust[holders].mean() < 0.15
+
+
+def test_beneficial_vote_that_opposes_the_drift_loses_weight_and_the_others_keep_theirs():
+    fleet, members = SyntheticFleet([50] * 8), np.arange(5, 400, 10)
+
+    def compute_shift():
+        drift = decode_rule_state(fleet.state.rule_state, fleet.settings.vote_bit_count).drift
+        return 0.03 * compute_trusted_direction(fleet) - 0.06 * drift / (drift.std() + 1e-9)
+
+    trust = run_shifted_rounds(fleet, members, compute_shift, 8)
+    assert trust[members].mean() < 0.6 and np.delete(trust, members).mean() > 0.85

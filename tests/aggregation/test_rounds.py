@@ -131,7 +131,7 @@ def test_every_clip_of_a_large_trusted_set_reaches_the_rule(monkeypatch):
     monkeypatch.setattr(reference_vectors, "compute_clip_votes", record_clips)
     for _ in range(10):
         fleet.run_round(fleet.draw_expected_votes())
-    assert len(used_clips) == 600
+    assert used_clips >= {row.tobytes() for row in fleet.trusted.features}
 
 
 @pytest.mark.parametrize("sample_size", [1024, 60])

@@ -17,13 +17,18 @@ from maskvote.training.vote import NOISE_VARIANCE
 
 @dataclass(frozen=True)
 class Sample:
-    """The revealed `votes` float32[n, V], with their senders' indexes, strata, weights and reputations."""
+    """The revealed `votes` float32[n, V], with their senders' indexes, strata, weights and reputations.
+
+    `sensor_counts` float32[n] is proportional to the number of sensors that each vote represents. Unlike
+    `weights`, it favors no stratum or district, so attackers cannot raise it by their placement.
+    """
 
     sensor_indexes: Indexes
     strata: Indexes
     weights: Floats
     reputations: Floats
     votes: Floats
+    sensor_counts: Floats
 
 
 def compute_weighted_quantiles(values: Floats, weights: Floats, share: float) -> Floats:
@@ -94,3 +99,30 @@ def add_fixed_probe(
     harms = is_small * np.maximum(-medians, 0)
     probes.allowances[:, index] += np.maximum(medians, 0) - harms
     return replace(probes, min_trust=probes.min_trust * np.maximum(1 - harms / config.harm_score, 0))
+
+
+def remove_majority_influence(
+    config: RuleConfig, probes: Probes, sample: Sample, self_terms: Floats, majority_risk: float
+) -> Probes:
+    """Move `probes` by `majority_risk` toward a calibration in which a colluding majority gains nothing.
+
+    Scores count from 0, the benefit has a fixed scale, and no harm is tolerated. Colluders can then widen the
+    other scales, but cannot turn honest votes into outliers.
+    """
+    if not majority_risk:
+        return probes
+    projections = sample.votes @ probes.directions.T - self_terms
+    gains = _compute_gains(
+        config, sample, _estimate_scales(projections, sample.weights, config.scale_quantile)
+    )
+    gains[BENEFIT_PROBE] = (NOISE_VARIANCE * sample.votes.shape[1]) ** -0.5 / config.majority_benefit_scale
+    allowances, kept_share = probes.allowances.copy(), 1 - majority_risk
+    allowances[:, BENEFIT_PROBE] *= kept_share
+    return replace(
+        probes,
+        centers=kept_share * probes.centers,
+        gains=kept_share * probes.gains + majority_risk * gains * probes.directions.any(axis=1),
+        allowances=allowances,
+        min_trust=kept_share * probes.min_trust,
+        majority_risk=majority_risk,
+    )

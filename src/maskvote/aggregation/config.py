@@ -8,7 +8,13 @@ class RuleConfig(msgspec.Struct, frozen=True):
 
     # The sample and the probes.
     sample_size: int = 1280  # invited votes; a round that invites fewer reveals all of its votes
-    basis_size: int = 96
+    basis_size: int = 96  # from the trusted clips, and as many again from their variations
+    varied_clip_count: int = 300  # for each benefit probe and for the basis
+    material_share: float = (
+        0.4  # of a benefit probe's varied clips. More favors uncovered pipes, and attackers.
+    )
+    original_weight: float = 0.7  # of the unvaried clips in a benefit probe, where the varied ones have 1
+    substitute_clip_count: int = 12  # the hardest shared clips, whose votes join the basis
     component_count: int = 4
     scale_quantile: float = 0.3  # below the median, so that it lies among honest votes even if most collude
     max_scale_ratio: float = 1.5  # between strata, since attackers who own one would set its scale
@@ -20,9 +26,15 @@ class RuleConfig(msgspec.Struct, frozen=True):
     outlier_score: float = 8.0  # trust falls from 1 to 0 between this and rejection_score
     rejection_score: float = 12.0
     max_step: float = 3.0  # also the highest reputation, so that one earned earlier covers little harm
-    drift_allowance: float = 0.75  # only the drift beyond this costs reputation, and opposing it earns none
+    drift_allowance: float = 0.75  # only the drift beyond this costs reputation
+    # A score against the drift counts this much. At 1, a rarely online district that resists an attack loses.
+    opposing_drift_share: float = 0.7
     reputation_memory: float = 0.9
     reputation_rate: float = 0.35
+    max_attacker_share: float = 0.1  # of the fleet (P5)
+    # Reputation lowers the trust of at most this multiple of the attackers. At 2, they hid behind honest
+    # sensors during an outage.
+    penalized_factor: float = 3.0
     # A low reputation leaves participation ** floor_exponent of the weight. Honest districts that the trusted
     # clips do not cover have one too, and need about half of their weight to be learned.
     floor_exponent: float = 4.0
@@ -32,6 +44,14 @@ class RuleConfig(msgspec.Struct, frozen=True):
     # an attack. It shows what the trusted clips do not cover, and every vote is allowed a multiple of it.
     common_share: float = 0.25
     allowance_gain: float = 5.0  # up to an allowance of 2 * harm_score
+
+    # Few voters. The majority risk rises from 0 to 1 between these shares of the votes that attackers could
+    # cast. The other values apply at a risk of 1.
+    risky_vote_shares: tuple[float, float] = (0.3, 0.5)
+    majority_benefit_scale: float = 4.0  # in standard deviations of a vote's sampling noise
+    majority_harm_weight: float = 4.0
+    majority_max_reputation: float = 6.0
+    majority_step_exponent: float = 0.5  # the step shrinks with this power of the weight that was kept
 
     # The drift.
     drift_memory: float = 0.7
@@ -48,4 +68,4 @@ class RuleConfig(msgspec.Struct, frozen=True):
     evidence_vote_count: int = 100  # the length of the moving averages
     suspect_share: float = 0.15
     min_suspect_vote_count: int = 3
-    uncovered_score: float = 1.0  # a district's mean drift plus its mean harm
+    uncovered_score: float = 0.85  # a district's mean drift plus its mean harm

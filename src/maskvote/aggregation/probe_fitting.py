@@ -14,6 +14,7 @@ from maskvote.aggregation.calibration import (
     add_fixed_probe,
     calibrate_components,
     compute_weighted_quantiles,
+    remove_majority_influence,
 )
 from maskvote.aggregation.config import RuleConfig
 from maskvote.aggregation.probes import (
@@ -66,6 +67,17 @@ def _find_components(
     return directions, energies * coefficients / rms
 
 
+def _limit_penalized_share(
+    config: RuleConfig, probes: Probes, sample: Sample, priors: RowPriors, attacker_vote_share: float
+) -> Probes:
+    """Return `probes` with the offset at which few more sensors lose trust than could be attackers."""
+    if (share := config.penalized_factor * attacker_vote_share) >= 1:
+        return probes
+    reputations = compute_trust(config, probes, sample.votes, priors).reputations[:, None]
+    quantile = compute_weighted_quantiles(reputations, sample.sensor_counts, share).item()
+    return replace(probes, reputation_offset=max(0.0, -quantile))
+
+
 def fit_probes(
     config: RuleConfig,
     sample: Sample,
@@ -74,8 +86,10 @@ def fit_probes(
     tolerance: Tolerance,
     participation: float,
     secret: int,
+    attacker_vote_share: float,
 ) -> ProbeFit:
     """Find the outliers first, and calibrate the benefit and the drift on the other votes."""
+    majority_risk = float(np.interp(attacker_vote_share, config.risky_vote_shares, (0, 1)))
     (vote_count, bit_count), probe_count = sample.votes.shape, FIXED_PROBE_COUNT + config.component_count
     fitted = slice(FIXED_PROBE_COUNT, None)
     directions = np.zeros((probe_count, bit_count), np.float32)
@@ -102,7 +116,9 @@ def fit_probes(
     mean_squares = np.vecdot(sample.votes, sample.votes)[:, None] / np.float32(bit_count)
     usual = compute_weighted_quantiles(mean_squares, sample.weights, config.scale_quantile).item()
     # The mean square of a vote has a standard deviation of about 1 / sqrt(bit_count).
-    limit = max(references.max_mean_square, usual) + config.outlier_score / bit_count**0.5
+    limit = (
+        max(references.max_mean_square, (1 - majority_risk) * usual) + config.outlier_score / bit_count**0.5
+    )
     probes = replace(probes, max_mean_square=limit)
 
     centers[:, fitted], gains[:, fitted] = calibrate_components(config, sample, projections[:, fitted])
@@ -116,6 +132,16 @@ def fit_probes(
         for direction in (references.shared_vote, references.trusted_vote)
     )
     probes.allowances[:, BENEFIT_PROBE] += harm_allowance
+    gateway_probes, probes = (
+        remove_majority_influence(config, entry, sample, self_terms, majority_risk)
+        for entry in (gateway_probes, probes)
+    )
+    # Gateways have no reputations, and their offset must not depend on the secret clips.
+    gateway_priors = replace(priors, reputations=np.zeros_like(priors.reputations))
+    gateway_probes = _limit_penalized_share(
+        config, gateway_probes, sample, gateway_priors, attacker_vote_share
+    )
+    probes = _limit_penalized_share(config, probes, sample, priors, attacker_vote_share)
     return ProbeFit(
         sample, probes, gateway_probes, priors, compute_trust(config, probes, sample.votes, priors)
     )

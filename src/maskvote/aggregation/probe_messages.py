@@ -19,6 +19,8 @@ class _SharedProbes(msgspec.Struct, frozen=True, array_like=True):
     allowances: bytes
     max_mean_square: float
     min_trust: bytes
+    majority_risk: float
+    reputation_offset: float
 
 
 def encode_shared_probes(sample_plan: SamplePlan, probes: Probes) -> bytes:
@@ -32,6 +34,8 @@ def encode_shared_probes(sample_plan: SamplePlan, probes: Probes) -> bytes:
             probes.allowances.astype("<f4").tobytes(),
             probes.max_mean_square,
             probes.min_trust.astype("<f4").tobytes(),
+            probes.majority_risk,
+            probes.reputation_offset,
         )
     )
 
@@ -48,6 +52,8 @@ def decode_shared_probes(data: bytes, vote_bit_count: int) -> tuple[SamplePlan, 
         allowances,
         message.max_mean_square,
         np.frombuffer(message.min_trust, "<f4"),
+        message.majority_risk,
+        message.reputation_offset,
     )
     return message.sample_plan, probes
 

@@ -8,9 +8,12 @@ A probe is a direction, and a row's score on it is in standard deviations of its
 
 A large score on any probe but the first removes the row.
 
-Benefit adds to a row's reputation and drift subtracts from it. Weight falls exponentially with a negative
-reputation, as in Hedge (Freund and Schapire, 1997). That works against a majority, and spares a group that
-the trusted clips cover: the worse the model is for it, the more its honest votes help.
+Benefit adds to a row's reputation, and a drift score of either sign subtracts from it: the drift does not
+show which side attacks. Weight falls exponentially with a negative reputation, as in Hedge (Freund and
+Schapire, 1997).
+
+The drift and the outliers are relative to the majority. Where so few sensors vote that attackers could be
+that majority, the benefit replaces the drift and counts several times.
 """
 
 from dataclasses import dataclass
@@ -30,8 +33,9 @@ class Probes:
 
     `allowances` float32[STRATUM_COUNT, FIXED_PROBE_COUNT] are the harm and the drift that cost no reputation.
     A vote whose mean square exceeds `max_mean_square` has bits that were chosen and not sampled.
-    No reputation lowers the trust below `min_trust` float32[STRATUM_COUNT], unless the row harms the trusted
-    clips.
+    Unless a row harms the trusted clips, `reputation_offset` >= 0 is added to its reputation, and no
+    reputation lowers its trust below `min_trust` float32[STRATUM_COUNT].
+    `majority_risk`, from 0 to 1, is how far attackers could be the majority of the voters.
     """
 
     directions: Floats
@@ -40,6 +44,8 @@ class Probes:
     allowances: Floats
     max_mean_square: float
     min_trust: Floats
+    majority_risk: float = 0.0
+    reputation_offset: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -83,12 +89,20 @@ def compute_trust(config: RuleConfig, probes: Probes, rows: Floats, priors: RowP
     # The cap keeps one extreme vote from dominating a sensor's moving average.
     deviations = np.clip(deviations, 2 * config.rejection_score * is_chosen, 2 * config.rejection_score)
     fixed_scores = scores[:, :FIXED_PROBE_COUNT]
-    excesses = fixed_scores * PENALTY_SIGNS - priors.stratum_shares @ probes.allowances
+    drift_scores, risk = scores[:, DRIFT_PROBE], probes.majority_risk
+    excesses = np.column_stack(
+        [-scores[:, BENEFIT_PROBE], np.maximum(drift_scores, -config.opposing_drift_share * drift_scores)]
+    )
+    excesses -= priors.stratum_shares @ probes.allowances
     harms, excess_drifts = np.clip(excesses, -config.max_step, config.max_step).T
-    penalties = harms + np.maximum(excess_drifts, 0)
-    reputations = np.minimum(config.reputation_memory * priors.reputations - penalties, config.max_step)
+    harms, excess_drifts = (1 + risk * (config.majority_harm_weight - 1)) * harms, (1 - risk) * excess_drifts
+    max_reputation = config.max_step + risk * (config.majority_max_reputation - config.max_step)
+    # Benefit never cancels excess drift, since a vote against the honest mean can benefit the trusted clips.
+    penalties = np.where(excess_drifts > 0, excess_drifts + np.maximum(harms, 0), harms)
+    reputations = np.minimum(config.reputation_memory * priors.reputations - penalties, max_reputation)
     floors = priors.stratum_shares @ probes.min_trust * np.clip(2 - harms / config.harm_score, 0, 1)
-    trust = np.clip(np.exp(config.reputation_rate * reputations), floors, 1)
+    offsets = probes.reputation_offset * np.clip((config.max_step - harms) / config.harm_score, 0, 1)
+    trust = np.clip(np.exp(config.reputation_rate * (reputations + offsets)), floors, 1)
     trust *= compute_outlier_trust(config, deviations)
     benefits, drifts = np.clip(fixed_scores, -config.max_step, config.max_step).T
     return Assessment(trust, reputations, deviations.astype(np.float32), benefits, drifts)

@@ -6,10 +6,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.aggregation.config import RuleConfig
+from maskvote.aggregation.probe_clips import draw_benefit_clips, repeat_hardest_clips
 from maskvote.model.clips import LabelledClips, list_training_rows
 from maskvote.model.mask import Publication
 from maskvote.model.network import Floats, compute_probabilities
 from maskvote.model.settings import TrainingSettings
+from maskvote.model.views import flatten_views
+from maskvote.release.materials import vary_materials
 from maskvote.training.local_training import compute_clip_votes
 from maskvote.training.vote import NOISE_VARIANCE
 
@@ -17,6 +20,7 @@ MAX_CLIP_COUNT = 400  # per round; a larger set is used in turns
 # A small network gets a smaller basis, so that most of each vote lies outside it.
 BITS_PER_BASIS_VECTOR = 8
 NEWTON_STEP_COUNT = 6
+SUBSTITUTE_VOTE_WEIGHT = 3.0  # enough for one such vote to get a vector of the basis
 
 
 @dataclass(frozen=True)
@@ -24,8 +28,8 @@ class ReferenceVectors:
     """An honest vote lies mostly in the span of the orthonormal `basis` float32[k, V], and its expected mean
     square is at most `max_mean_square`.
 
-    `trusted_vote` float32[V] lowers the loss on the trusted clips that no sensor receives, and `shared_vote`
-    on the others. Only their directions matter.
+    `trusted_vote` float32[V] lowers the loss on variations of the trusted clips that no sensor receives, and
+    `shared_vote` on those of the others. Only their directions matter.
     """
 
     basis: Floats
@@ -76,23 +80,41 @@ def compute_reference_vectors(
     config: RuleConfig, settings: TrainingSettings, publication: Publication, trusted: LabelledClips
 ) -> ReferenceVectors:
     rows = _select_rows(trusted.labels, publication.step)
-    logits, votes = compute_clip_votes(settings, publication, trusted.features[rows])
-    margins, labels = (logits - publication.threshold) / config.benefit_temperature, trusted.labels[rows]
-    is_shared = np.isin(rows, list_training_rows(trusted))
-    basis, squares = _find_basis(
-        votes, min(config.basis_size, settings.vote_bit_count // BITS_PER_BASIS_VECTOR)
-    )
+    clips, is_shared = trusted.select_rows(rows), np.isin(rows, list_training_rows(trusted))
+    max_basis_size = settings.vote_bit_count // BITS_PER_BASIS_VECTOR
+    varied_count = max(8, min(config.varied_clip_count, max_basis_size))
+
+    def compute_votes(features: Floats) -> tuple[Floats, Floats]:
+        logits, votes = compute_clip_votes(settings, publication, features)
+        return (logits - publication.threshold) / config.benefit_temperature, votes
+
+    margins, votes = compute_votes(clips.features)
+    basis, squares = _find_basis(votes, min(config.basis_size, max_basis_size))
 
     def compute_benefit_direction(is_used: NDArray[np.bool_]) -> Floats:
         """Damp the directions in which honest votes vary most, as a linear discriminant does."""
         # A class with a single clip is in both halves, as for the release gate.
-        is_used = is_used | (len(np.unique(labels[is_used])) < 2)
-        vote = sum_clip_votes(margins[is_used], labels[is_used], votes[is_used])
+        is_used = is_used | (len(np.unique(clips.labels[is_used])) < 2)
+        source, rng = clips.select_rows(is_used), np.random.default_rng(publication.step)
+        varied = draw_benefit_clips(settings.scaling, source, varied_count, config.material_share, rng)
+        varied_margins, varied_votes = compute_votes(varied.features)
+        vote = sum_clip_votes(varied_margins, varied.labels, varied_votes)
+        vote += config.original_weight * sum_clip_votes(margins[is_used], source.labels, votes[is_used])
         damping = squares.sum() / max(1, len(squares))
         return np.asarray(vote - (basis @ vote * squares / (squares + damping)) @ basis, np.float32)
 
+    rng = np.random.default_rng(publication.step)
+    materials = vary_materials(settings.scaling, rng.choice(flatten_views(clips.features), varied_count), rng)
+    substitutes = repeat_hardest_clips(
+        clips.select_rows(is_shared), margins[is_shared], config.substitute_clip_count
+    )
+    residuals = np.vstack(
+        [compute_votes(materials)[1], SUBSTITUTE_VOTE_WEIGHT * compute_votes(substitutes)[1]]
+    )
+    residuals -= residuals @ basis.T @ basis
+    extension = _find_basis(residuals, min(config.basis_size, max_basis_size - len(basis)))[0]
     return ReferenceVectors(
-        basis,
+        np.vstack([basis, extension]),
         compute_benefit_direction(~is_shared),
         compute_benefit_direction(is_shared),
         settings.vote_rms**2 + NOISE_VARIANCE,

@@ -40,6 +40,7 @@ DISTRUST_LIMIT = 0.25
 class _Preparation:
     state: RuleState
     invited: NDArray[np.float64]
+    sensors_per_vote: Floats  # by cell
     references: ReferenceVectors
     tolerance: Tolerance
     sample_plan: SamplePlan
@@ -70,9 +71,13 @@ class RobustRule:
         invited = count_invited_votes(context)
         share = self.config.sample_size / max(self.config.sample_size, float(invited.sum()))
         state = decode_rule_state(context.rule_state, self.settings.vote_bit_count, len(invited))
+        cell_sizes = np.bincount(context.sensor_cells[context.sensor_cells >= 0], minlength=invited.size)
         preparation = _Preparation(
             state,
             invited,
+            np.divide(
+                cell_sizes, invited.ravel(), np.ones(invited.size, np.float32), where=invited.ravel() > 0
+            ),
             compute_reference_vectors(self.config, self.settings, context.publication, context.trusted),
             compute_tolerance(self.config, state.districts, context.sensor_cells),
             SamplePlan(context.secret, share),
@@ -167,12 +172,15 @@ class RobustRule:
         district_trust = np.ones_like(weights.masses)
         district_trust[districts] = masses / weights.masses[districts]
         vote_trust = reports.trust * (masses / np.maximum(reports.masses, 1e-9))[rows]
+        kept_share = min(1.0, float(masses.sum() / max(weights.masses.sum(), 1e-9)))
         return RoundResult(
             pseudo_counts,
             encode_rule_state(RuleState(drift, sensors, records)),
             district_trust,
             int(np.count_nonzero(vote_trust < DISTRUST_LIMIT)),
             tuple(districts[reports.has_failed].tolist()),
+            kept_share ** (config.majority_step_exponent * fit.probes.majority_risk),
+            fit.probes.majority_risk,
         )
 
     def list_suspects(
@@ -204,6 +212,7 @@ class RobustRule:
             weights.cells.ravel()[cells],
             state.find_sensors(indexes)["reputation"].astype(np.float32),
             decode_votes(self.settings, context.round_number, indexes, payloads),
+            plan.private.sensors_per_vote[cells],
         )
         return fit_probes(
             self.config,
@@ -213,6 +222,7 @@ class RobustRule:
             plan.private.tolerance,
             weights.participation,
             context.secret,
+            weights.attacker_vote_share,
         )
 
     def _refit_sample(
@@ -223,6 +233,7 @@ class RobustRule:
         has_same_weights = (
             np.array_equal(first.weights.cells, weights.cells)
             and first.weights.participation == weights.participation
+            and first.weights.attacker_vote_share == weights.attacker_vote_share
         )
         if has_same_weights and np.array_equal(first.fit.sample.sensor_indexes, indexes):
             return first.fit

@@ -21,13 +21,15 @@ class VoteWeights:
     district's votes, and `districts` a copy of the district records that includes this round's shortfall.
 
     `participation` is the share of the fleet that the votes represent. The attackers' share of the votes is
-    inversely proportional to it.
+    inversely proportional to it. `attacker_vote_share` bounds their share of the voters, which is also high
+    where most sensors abstain for lack of labels.
     """
 
     cells: Floats
     masses: Floats
     districts: Records
     participation: float
+    attacker_vote_share: float
 
 
 def count_invited_votes(context: RoundContext) -> NDArray[np.float64]:
@@ -65,10 +67,19 @@ def compute_vote_weights(
         coverage = (sizes @ rates) ** 2 / (sizes.sum() * (sizes @ rates**2))  # Kish's effective share
         response_rate = np.average(response_rates, weights=(weights * counts).sum(axis=0))
         participation = float(min(coverage, response_rate))
+    enrolled = context.sensor_cells[context.sensor_cells >= 0]
+    stratum_shares = np.bincount(enrolled % STRATUM_COUNT, minlength=STRATUM_COUNT) / max(1, len(enrolled))
+    # A delayed round invites more sensors, so its rates can exceed 1.
+    voter_share = float(stratum_shares @ response_rates / max(1, response_rates.max()))
+    attacker_vote_share = config.max_attacker_share / max(voter_share, config.max_attacker_share)
     districts = records.copy()
     districts["shortfall"] = 1 - rates
     return VoteWeights(
-        weights.astype(np.float32), (weights * counts).sum(axis=1, dtype=np.float32), districts, participation
+        weights.astype(np.float32),
+        (weights * counts).sum(axis=1, dtype=np.float32),
+        districts,
+        participation,
+        attacker_vote_share,
     )
 
 

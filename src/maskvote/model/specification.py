@@ -19,7 +19,7 @@ from maskvote.errors import InputError
 from maskvote.model.settings import TrainingSettings
 
 NETWORK_VERSION = 1
-RULE_VERSION = 2
+RULE_VERSION = 3
 
 
 class Specification(msgspec.Struct, frozen=True):

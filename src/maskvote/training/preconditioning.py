@@ -78,5 +78,8 @@ def damp_high_curvature(settings: TrainingSettings, factors: CurvatureFactors, d
     layers = split_layers(settings, result)
     for index, (rows, inverse_gram) in zip(settings.voted_layer_indexes, factors, strict=True):
         layer = layers[index]
-        layer -= ((inverse_gram @ (rows @ layer.ravel())) @ rows).reshape(layer.shape)
+        with np.errstate(
+            invalid="ignore"
+        ):  # OpenBLAS can set this flag spuriously for a matrix of 5 columns.
+            layer -= ((inverse_gram @ (rows @ layer.ravel())) @ rows).reshape(layer.shape)
     return result

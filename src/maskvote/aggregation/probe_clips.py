@@ -1,0 +1,36 @@
+"""Variations of the trusted clips, for what those lack: interference, other materials, substitute clips.
+
+Without them, an honest vote about such a sound is an outlier or looks harmful, and the opposite vote looks
+beneficial (journal/bug-rule-silences-honest-sensors.md).
+"""
+
+import numpy as np
+
+from maskvote.model.clips import LabelledClips
+from maskvote.model.network import Floats
+from maskvote.model.scaling import FeatureScaling
+from maskvote.model.views import as_views
+from maskvote.release.materials import vary_materials
+from maskvote.training.local_training import MAX_SHIFT
+from maskvote.training.sounds import disturb_clips
+
+
+def draw_benefit_clips(
+    scaling: FeatureScaling, clips: LabelledClips, count: int, material_share: float, rng: np.random.Generator
+) -> LabelledClips:
+    """Return about `count` class-balanced `clips` with interference, `material_share` on random materials."""
+    classes = [np.flatnonzero(clips.labels == label) for label in np.unique(clips.labels)]
+    rows = rng.permutation(np.concatenate([np.resize(rng.permutation(rows), count // 2) for rows in classes]))
+    features, seed = as_views(clips.features)[rows], rng.integers(2**63)
+    for views in features[: int(material_share * len(rows))].transpose(1, 0, 2):
+        views[:] = vary_materials(scaling, views, np.random.default_rng(seed))  # the same for each view
+    return LabelledClips(disturb_clips(scaling, features, 1.0, rng), clips.labels[rows])
+
+
+def repeat_hardest_clips(clips: LabelledClips, margins: Floats, count: int) -> Floats:
+    """Return the features of the `count` clips with the largest errors, in consecutive rows for each shift.
+
+    A hard substitute clip dominates the votes of all sensors that use it, which then agree like colluders.
+    """
+    rows = np.argsort(np.where(clips.labels, margins, -margins), kind="stable")[:count]
+    return clips.features[rows].repeat(2 * MAX_SHIFT + 1, axis=0)
