@@ -10,8 +10,10 @@ from maskvote.release.gate import (
     DEPLOYED_NAME,
     INITIAL_NAME,
     TEACHER_NAME,
+    Evidence,
     ReleaseState,
     apply_gate,
+    measure_memorized_share,
     split_trusted_clips,
     validate_trusted_labels,
 )
@@ -148,3 +150,48 @@ def test_many_missed_leaks_are_accepted_if_the_other_label_is_confirmed():
     (settings, _, publication), clips = load_genesis(), load_fleet().test
     quiet = clips.features[~clips.labels][:170]
     validate_trusted_labels(settings, publication, LabelledClips(quiet, np.arange(170) < 150))
+
+
+def measure_withheld_share_of_few_leaks(separation, leak_count, evidence):
+    rows, notes = slice(100 - leak_count, None), []
+    for candidate, initial in draw_margin_pairs(separation):
+        arguments = LABELS[rows], candidate[rows], {INITIAL_NAME: initial[rows]}, evidence
+        notes.append(apply_gate(ReleaseState(), Publication(b"", 0, 0.0), *arguments)[0])
+    return np.mean(list(map(bool, notes)))
+
+
+@pytest.mark.parametrize("leak_count", [3, 5, 9])
+def test_few_secret_leaks_do_not_waive_the_comparison_with_version_0(leak_count):
+    assert measure_withheld_share_of_few_leaks(0.75, leak_count, Evidence()) > 0.75  # 12 points worse
+    assert measure_withheld_share_of_few_leaks(1.5, leak_count, Evidence()) < 0.03  # 4 points better
+
+
+@pytest.mark.parametrize("leak_count", [3, 5, 9])
+def test_few_voters_and_few_secret_leaks_require_a_measured_gain(leak_count):
+    evidence = Evidence(has_few_voters=True)
+    assert measure_withheld_share_of_few_leaks(1.05, leak_count, evidence) > 0.9  # 4 points worse
+    assert measure_withheld_share_of_few_leaks(1.5, leak_count, evidence) < 0.1
+
+
+def test_clips_of_few_recordings_count_as_memorized_and_distinct_clips_do_not():
+    settings, clips, rng = load_genesis()[0], load_fleet().trusted, np.random.default_rng(0)
+    rows = np.concatenate([np.flatnonzero(clips.labels == label)[::20] for label in (True, False)]).repeat(20)
+    noise = rng.normal(0, 0.2, clips.features[rows].shape).astype(np.float32)
+    assert (
+        measure_memorized_share(settings, LabelledClips(clips.features[rows] + noise, clips.labels[rows]))
+        > 0.8
+    )
+    assert measure_memorized_share(settings, clips) == 0
+
+
+@pytest.mark.parametrize("name", [INITIAL_NAME, DEPLOYED_NAME])
+def test_training_score_of_a_reference_withholds_only_a_broken_release(name):
+    def explain_separation(separation, evidence):
+        (candidate, _), (memorized, _) = next(draw_margin_pairs(separation)), next(draw_margin_pairs(2.5))
+        return apply_gate(
+            ReleaseState(), Publication(b"", 0, 0.0), LABELS, candidate, {name: memorized}, evidence
+        )[0]
+
+    assert explain_separation(1.25, Evidence())
+    assert not explain_separation(1.25, Evidence(memorized_share=0.6))
+    assert explain_separation(0.6, Evidence(memorized_share=0.6))

@@ -7,7 +7,7 @@ from scipy.spatial import KDTree
 from maskvote.model.clips import LabelledClips
 from maskvote.model.features import FINE_BAND_COUNT
 from maskvote.model.scaling import COVERED_LEVEL
-from maskvote.model.views import FULL_VIEW, as_views
+from maskvote.model.views import FULL_VIEW, STEADY_VIEW, as_views
 
 # A fingerprint is the shape of the spectrum in these bands (70 to 620 Hz), which a change of gain, container
 # or processor leaves within the tolerance. Its unit is the natural logarithm of the power.
@@ -15,6 +15,9 @@ FINGERPRINT_START, FINGERPRINT_SIZE, FINGERPRINT_TOLERANCE = 8, 32, 0.02
 MAX_NEIGHBOR_COUNT = 16
 # Clips with different labels can share a background. They are copies only if all bands agree within this.
 SPECTRUM_TOLERANCE = 0.5
+# Clips of one recording differ by transients and sampling noise. Their distance is a quantile of the level
+# differences in groups of bands, and a near copy is this much nearer than unrelated clips.
+GROUP_BAND_COUNT, DISTANCE_QUANTILE, UNRELATED_QUANTILE, NEAR_COPY_RATIO = 8, 0.85, 0.75, 0.5
 
 Fingerprints = NDArray[np.float32]
 
@@ -50,3 +53,21 @@ def find_original_rows(clips: LabelledClips) -> NDArray[np.intp]:
         if len(differences) and np.ptp(differences) > SPECTRUM_TOLERANCE:
             originals[row] = first_distinct_rows.setdefault(int(originals[row]), row)
     return np.asarray(originals)
+
+
+def mark_near_copies(queries: LabelledClips, known: LabelledClips, band_count: int) -> NDArray[np.bool_]:
+    """Return bool[len(queries)]: whether a `known` clip with the same label seems to be of the same recording.
+
+    `known` has both labels. Single results are uncertain, so only their share is meaningful.
+    """
+    starts = np.arange(0, band_count, GROUP_BAND_COUNT)
+    query_levels, known_levels = (
+        np.add.reduceat(as_views(clips.features)[:, STEADY_VIEW, :band_count], starts, axis=1)
+        for clips in (queries, known)
+    )
+    flags = np.empty(len(queries), np.bool_)
+    for row, label in enumerate(queries.labels):
+        distances = np.quantile(np.abs(known_levels - query_levels[row]), DISTANCE_QUANTILE, axis=1)
+        same, other = distances[known.labels == label], distances[known.labels != label]
+        flags[row] = same.min() <= NEAR_COPY_RATIO * min(other.min(), np.quantile(same, UNRELATED_QUANTILE))
+    return flags

@@ -17,8 +17,10 @@ from maskvote.release.gate import (
     DEPLOYED_NAME,
     INITIAL_NAME,
     TEACHER_NAME,
+    Evidence,
     ReleaseState,
     apply_gate,
+    measure_memorized_share,
     split_trusted_clips,
 )
 from maskvote.release.materials import draw_teacher_batches
@@ -28,6 +30,7 @@ from maskvote.training.optimizer import OptimizerState, get_positions, is_schedu
 
 # Every sensor downloads every release, which costs about as much radio time as one vote with its version.
 RELEASE_INTERVAL = 250  # in steps
+MAX_MEAN_RISK = 0.5  # of a schedule's rounds; with a higher majority risk, the gate is stricter
 
 
 class ReleaseInputs(msgspec.Struct, frozen=True):
@@ -108,7 +111,9 @@ def compute_release(inputs: ReleaseInputs) -> ReleaseResult:
         name: detector.compute_margins(secret.features) for name, detector in detectors.items() if detector
     }
     margins = _load_detector(settings, publication).compute_margins(secret.features)
-    note, gate = apply_gate(inputs.gate, publication, secret.labels, margins, references)
+    has_few_voters = inputs.optimizer.risk_sum > MAX_MEAN_RISK * inputs.optimizer.step
+    evidence = Evidence(measure_memorized_share(settings, trusted), has_few_voters)
+    note, gate = apply_gate(inputs.gate, publication, secret.labels, margins, references, evidence)
     return ReleaseResult(
         publication,
         fit_release_novelty(settings.scaling, trusted),

@@ -5,13 +5,15 @@ Every reference is scored again on the current clips, so the comparison stays va
 
 import math
 from collections.abc import Mapping
+from dataclasses import dataclass
 
 import msgspec
 import numpy as np
 from scipy.special import bdtrc
 
 from maskvote.errors import InputError
-from maskvote.model.clips import LabelledClips, list_training_rows
+from maskvote.model.clip_copies import mark_near_copies
+from maskvote.model.clips import LabelledClips, list_training_rows, subsample_clips
 from maskvote.model.evaluation import Flags, Scores, compute_balanced_accuracy, compute_recall
 from maskvote.model.mask import Publication
 from maskvote.model.model_file import Model, predict_clips
@@ -28,7 +30,12 @@ MAX_ERROR_RATE = 0.3  # of a usable model, in one class
 # A one-sided paired test at 5%. A smaller rise of the cross-entropy, 2 to 3 points of accuracy, always
 # passes: it may be the cost of learning materials that the trusted clips lack.
 PAIRED_TEST_DEVIATIONS, ALLOWED_LOSS_INCREASE = 1.645, 0.06
-MIN_PAIRED_CLIP_COUNT = 10  # per class; the normal approximation fails with fewer
+MAX_LOSS_INCREASE = 0.12  # never passes, however wide the sampling error of few clips is
+MIN_PAIRED_CLIP_COUNT = 10  # per class; with fewer, only a measured gain shows that votes are not poisoned
+# Clips of distinct recordings reach these shares of near copies, by label. Beyond that, version 0 has been
+# trained on the secret clips in effect, and leads a better model by up to this loss and these points.
+USUAL_NEAR_COPY_SHARES, MEMORIZED_LOSS, MEMORIZED_POINTS = (0.6, 0.3), 0.4, 20.0
+MAX_NEAR_COPY_CLIP_COUNT = 800
 _MARGIN_SCALES = np.geomspace(0.1, 4, 30)
 TEACHER_NAME, DEPLOYED_NAME, BEST_NAME = "the unrounded version", "the deployed release", "an earlier release"
 INITIAL_NAME = "version 0"
@@ -39,6 +46,30 @@ class ReleaseState(msgspec.Struct, frozen=True):
     add up."""
 
     best: Publication | None = None
+
+
+@dataclass(frozen=True)
+class Evidence:
+    """What limits a comparison. `memorized_share`, from 0 to 1, is how far the secret clips repeat the shared
+    ones. `has_few_voters`: attackers could have cast most votes, so the rule is less of a safeguard."""
+
+    memorized_share: float = 0.0
+    has_few_voters: bool = False
+
+
+FULL_EVIDENCE = Evidence()
+
+
+def measure_memorized_share(settings: TrainingSettings, trusted: LabelledClips) -> float:
+    """Return Evidence.memorized_share, which is high if the clips are cut from a few recordings."""
+    shared = split_trusted_clips(trusted)[0]
+    secret = split_trusted_clips(subsample_clips(trusted, MAX_NEAR_COPY_CLIP_COUNT))[1]
+    is_near_copy = mark_near_copies(secret, shared, settings.scaling.band_count)
+    excesses = [
+        (float(is_near_copy[secret.labels == label].mean()) - usual_share) / (1 - usual_share)
+        for label, usual_share in enumerate(USUAL_NEAR_COPY_SHARES)
+    ]
+    return max(0.0, *excesses)
 
 
 def split_trusted_clips(trusted: LabelledClips) -> tuple[LabelledClips, LabelledClips]:
@@ -52,7 +83,7 @@ def split_trusted_clips(trusted: LabelledClips) -> tuple[LabelledClips, Labelled
     return trusted.select_rows(shared_rows), trusted.select_rows(is_secret)
 
 
-def _explain_regression(labels: Flags, predictions: Flags, references: Mapping[str, Flags]) -> str:
+def _explain_regression(labels: Flags, predictions: Flags, references: Mapping[str, Flags], evidence: Evidence) -> str:
     if (accuracy := compute_balanced_accuracy(predictions, labels)) < MIN_ACCURACY:
         return f"trusted accuracy {accuracy:.1f}% is below the minimum of {MIN_ACCURACY:.0f}%"
     leak_count, no_leak_count = (max(1, int((labels == label).sum())) for label in (True, False))
@@ -66,7 +97,9 @@ def _explain_regression(labels: Flags, predictions: Flags, references: Mapping[s
     ):
         value = compute_metric(predictions, labels)
         for name, reference in references.items():
-            if value < (expected := compute_metric(reference, labels)) - tolerance:
+            # An earlier release can retain more of what version 0 memorized.
+            bias = MEMORIZED_POINTS * evidence.memorized_share * (name != TEACHER_NAME)
+            if value < (expected := compute_metric(reference, labels)) - tolerance - bias:
                 return f"trusted {metric} fell to {value:.1f}% from {expected:.1f}% of {name}"
     return ""
 
@@ -80,24 +113,33 @@ def _compute_calibrated_losses(margins: Scores, labels: Flags) -> Scores:
 
 
 def _compare_with_initial_version(
-    labels: Flags, candidate: Scores, initial: Scores, deployed: Scores | None = None
+    labels: Flags, candidate: Scores, initial: Scores, deployed: Scores | None, evidence: Evidence
 ) -> str:
     """Return why `candidate` is worse than version 0, or "". Each array [n] holds scores less the threshold.
 
     Sensors detect with version 0 until the first release. Paired losses detect a smaller regression than
     accuracies do (journal/release-gate.md). A candidate that improves on `deployed` passes.
     """
-    if np.bincount(labels, minlength=2).min() < MIN_PAIRED_CLIP_COUNT:
-        return ""
     losses, initial_losses = (_compute_calibrated_losses(margins, labels) for margins in (candidate, initial))
     if deployed is not None and losses.sum() <= _compute_calibrated_losses(deployed, labels).sum():
         return ""
-    differences = losses - initial_losses
-    variance = sum(rows.sum() * differences[rows].var(ddof=1) for rows in (labels, ~labels))
-    if differences.sum() <= max(ALLOWED_LOSS_INCREASE, PAIRED_TEST_DEVIATIONS * math.sqrt(variance)):
+    differences, clip_count = losses - initial_losses, np.bincount(labels, minlength=2).min()
+    has_few_clips, advice = clip_count < MIN_PAIRED_CLIP_COUNT, ""
+    if evidence.has_few_voters and has_few_clips:
+        tolerance = 0.0
+        advice = f"; few sensors voted and a label has only {clip_count} secret clips, so a gain is required"
+    elif evidence.has_few_voters:
+        tolerance = ALLOWED_LOSS_INCREASE
+    elif clip_count < 2:
+        tolerance = MAX_LOSS_INCREASE
+    else:
+        variance = sum(rows.sum() * differences[rows].var(ddof=1) for rows in (labels, ~labels))
+        tolerance = min(max(ALLOWED_LOSS_INCREASE, PAIRED_TEST_DEVIATIONS * math.sqrt(variance)), MAX_LOSS_INCREASE)
+    if differences.sum() <= tolerance + MEMORIZED_LOSS * evidence.memorized_share:
         return ""
     return (
         f"trusted cross-entropy rose to {losses.sum():.3f} from {initial_losses.sum():.3f} of {INITIAL_NAME}"
+        + advice
     )
 
 
@@ -107,15 +149,16 @@ def apply_gate(
     labels: Flags,
     margins: Scores,
     references: Mapping[str, Scores],
+    evidence: Evidence = FULL_EVIDENCE,
 ) -> tuple[str, ReleaseState]:
     """Return (why `candidate` is withheld, or ""; the next state). `margins` [n] are its scores less its
     threshold, and `references` those of other masks by name, with BEST_NAME for `state.best`."""
     note = _explain_regression(
-        labels, margins > 0, {name: values > 0 for name, values in references.items() if name != INITIAL_NAME}
+        labels, margins > 0, {name: values > 0 for name, values in references.items() if name != INITIAL_NAME}, evidence
     )
     if not note and INITIAL_NAME in references:
         note = _compare_with_initial_version(
-            labels, margins, references[INITIAL_NAME], references.get(DEPLOYED_NAME)
+            labels, margins, references[INITIAL_NAME], references.get(DEPLOYED_NAME), evidence
         )
     accuracy, best_accuracy = (
         compute_balanced_accuracy(values > 0, labels)
