@@ -16,7 +16,7 @@ from maskvote.simulation.signals import DEFAULT_FAMILY, get_family
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios" / "attacks"
 FULL_SIZE_FLEET = FleetTable(sensors=200_000, districts=400, size_spread=1.8, max_district_size=7000)
 SKEWED_MISS_RATE = 0.88
-PLACEMENT_KEYS = ("share", "part", "whole", "smallest", "largest", "offline")
+PLACEMENT_KEYS = ("share", "fifth", "part", "whole", "smallest", "largest", "offline")
 
 
 def _set_attack(scenario: Scenario, **keys: object) -> Scenario:
@@ -50,6 +50,7 @@ ATTACK_MODIFIERS: dict[str, Callable[[Scenario, str], Scenario]] = {
     "scaled": lambda scenario, _: _set_attack(scenario, evasion="scaled"),
     "turns": lambda scenario, value: _set_attack(scenario, schedule="take_turns", period=int(value)),
     "stealth": lambda scenario, _: _set_attack(scenario, avoids_drift=True),
+    "fifth": lambda scenario, _: _set_attack(scenario, placement="random", district_share=0.2),
     "part": lambda scenario, _: _set_attack(scenario, placement="random", district_share=0.35),
     "whole": lambda scenario, _: _set_attack(scenario, placement="random", district_share=1.0),
     "smallest": lambda scenario, _: _set_attack(scenario, placement="smallest", district_share=0.4),
@@ -80,6 +81,7 @@ FLEET_MODIFIERS: dict[str, Callable[[Scenario, str], Scenario]] = {
     "full_size": lambda scenario, _: replace(scenario, fleet=FULL_SIZE_FLEET),
     "d": lambda scenario, value: _set_table(scenario, "fleet", districts=int(value)),
     "n": lambda scenario, value: _set_table(scenario, "fleet", sensors=int(value)),
+    "equal": lambda scenario, _: _set_table(scenario, "fleet", size_spread=0.0),
     "single": lambda scenario, _: _add_single_sensor_district(scenario),
     "cohort": lambda scenario, value: _set_table(scenario, "aggregation", cohort_size=int(value)),
 }
