@@ -56,7 +56,7 @@ def find_original_rows(clips: LabelledClips) -> NDArray[np.intp]:
 
 
 def mark_near_copies(queries: LabelledClips, known: LabelledClips, band_count: int) -> NDArray[np.bool_]:
-    """Return bool[len(queries)]: whether a `known` clip with the same label seems to be of the same recording.
+    """Return bool[len(queries)]: whether a `known` clip with its label seems to be of the same recording.
 
     `known` has both labels. Single results are uncertain, so only their share is meaningful.
     """

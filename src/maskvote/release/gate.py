@@ -83,7 +83,9 @@ def split_trusted_clips(trusted: LabelledClips) -> tuple[LabelledClips, Labelled
     return trusted.select_rows(shared_rows), trusted.select_rows(is_secret)
 
 
-def _explain_regression(labels: Flags, predictions: Flags, references: Mapping[str, Flags], evidence: Evidence) -> str:
+def _explain_regression(
+    labels: Flags, predictions: Flags, references: Mapping[str, Flags], evidence: Evidence
+) -> str:
     if (accuracy := compute_balanced_accuracy(predictions, labels)) < MIN_ACCURACY:
         return f"trusted accuracy {accuracy:.1f}% is below the minimum of {MIN_ACCURACY:.0f}%"
     leak_count, no_leak_count = (max(1, int((labels == label).sum())) for label in (True, False))
@@ -134,7 +136,9 @@ def _compare_with_initial_version(
         tolerance = MAX_LOSS_INCREASE
     else:
         variance = sum(rows.sum() * differences[rows].var(ddof=1) for rows in (labels, ~labels))
-        tolerance = min(max(ALLOWED_LOSS_INCREASE, PAIRED_TEST_DEVIATIONS * math.sqrt(variance)), MAX_LOSS_INCREASE)
+        tolerance = min(
+            max(ALLOWED_LOSS_INCREASE, PAIRED_TEST_DEVIATIONS * math.sqrt(variance)), MAX_LOSS_INCREASE
+        )
     if differences.sum() <= tolerance + MEMORIZED_LOSS * evidence.memorized_share:
         return ""
     return (
@@ -154,7 +158,10 @@ def apply_gate(
     """Return (why `candidate` is withheld, or ""; the next state). `margins` [n] are its scores less its
     threshold, and `references` those of other masks by name, with BEST_NAME for `state.best`."""
     note = _explain_regression(
-        labels, margins > 0, {name: values > 0 for name, values in references.items() if name != INITIAL_NAME}, evidence
+        labels,
+        margins > 0,
+        {name: values > 0 for name, values in references.items() if name != INITIAL_NAME},
+        evidence,
     )
     if not note and INITIAL_NAME in references:
         note = _compare_with_initial_version(
