@@ -103,7 +103,7 @@ class RunningCluster:
         files = sorted((bundle_directory or self.directory / "sensors").glob("*.toml"))
         name = f"sensors-{files[0].parent.name}"
         for seed, file in enumerate(files):
-            if not (clip_directory := self.directory / "recordings" / file.stem).exists():
+            if not (clip_directory := self.directory / read_toml(file)["recordings_directory"]).exists():
                 write_clips(clip_directory, seed, [8000] * DEFAULT_MIN_VOTE_CLIP_COUNT)
         self.start_node(name, partial(local_cluster.run_sensors, files, self.directory / "recordings"))
         return name
