@@ -15,8 +15,9 @@ def run_verify_command(
         typer.Option(min=0, help="How far the clocks of the recording machines may differ, in seconds."),
     ] = 0.0,
 ) -> None:
-    """Check a run's recorded history against each promise."""
+    """Check a run's recorded history against the promises P1 to P4, P6 and P10."""
     from maskvote.simulation.history.checker import PROMISES, check_history
+    from maskvote.simulation.history.recomputation import MAX_RESOLVED_VOTE_COUNT
     from maskvote.simulation.history.records import HistoryClosed
 
     verdict = check_history(directory, clock_skew_s)
@@ -41,8 +42,8 @@ def run_verify_command(
     if verdict.other_arithmetics:
         print(
             f"The run's nodes round differently from this machine ({'; '.join(verdict.other_arithmetics)}). "
-            "Only the round after each checkpoint was recomputed, with a tolerance that a single miscounted "
-            "vote can pass. For the exact comparison, verify on a machine like theirs."
+            "Rounds were compared up to rounding, which can hide one miscounted vote in a round of over "
+            f"{MAX_RESOLVED_VOTE_COUNT:,}. For the exact comparison, verify on a machine like theirs."
         )
     print("P5 and P7 compare the accuracy of two runs, so one history cannot decide them.")
     if verdict.violations:

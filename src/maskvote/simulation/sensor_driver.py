@@ -29,7 +29,7 @@ from maskvote.training.vote import encode_votes
 
 ROLLOUT_SHARE = 0.99
 # The rollout is abandoned once no further sensor has got the release for this long.
-MAX_ROLLOUT_GAP_S, MAX_ROLLOUT_GAP_PERIODS = 1.5 * MAX_RELEASE_DELAY_S, 3000
+MAX_ROLLOUT_GAP_S, MAX_ROLLOUT_GAP_PERIODS = 3 * MAX_RELEASE_DELAY_S, 3000
 
 
 class Period(NamedTuple):

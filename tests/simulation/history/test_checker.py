@@ -1,8 +1,11 @@
 """The checker can fail: each test alters one aspect of a true history."""
 
 import os
+import re
 import shutil
 import time
+import zlib
+from contextlib import closing
 
 import msgspec
 import numpy as np
@@ -11,6 +14,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from maskvote.aggregation import tally
 from maskvote.aggregation.rounds import LearningState
 from maskvote.errors import InputError
 from maskvote.protocol.bitmaps import decode_bitmap, encode_bitmap
@@ -18,11 +22,13 @@ from maskvote.protocol.entries import decode_record, encode_record
 from maskvote.protocol.votes import Outcome, UncountedVote
 from maskvote.simulation.history import files, records
 from maskvote.simulation.history.checker import check_history
-from maskvote.simulation.history.loading import History
+from maskvote.simulation.history.loading import History, load_history
 from maskvote.simulation.history.radio_checks import measure_airtime
+from maskvote.training.vote import decode_votes
 from tests.simulation.scenario_runs import run_command, run_scenario_keys
 
 SENSOR_COUNT = 20
+UNREACHABLE, WAITING, DELIVERED = records.RolloutResult
 
 
 @pytest.fixture(scope="module")
@@ -126,7 +132,7 @@ def alter_payloads(history, alter):
 
 def alter_score_history(checkpoint):
     learning = msgspec.msgpack.decode(checkpoint.learning, type=LearningState)
-    altered = replace(learning, rule_state=b"")
+    altered = replace(learning, rule_state=b"") if checkpoint.index == 3 else learning
     return replace(checkpoint, learning=msgspec.msgpack.encode(altered))
 
 
@@ -146,15 +152,21 @@ def replay_old_version(history):
     alter_records(history, records.VersionHeld, append_first, "gateway-1")
 
 
-def withhold_release(history, start_offset_s, end_offset_s):
-    alter_table(history, "releases", 4, lambda rows: rows[rows["sensor"] != 7])
-    alter_records(
-        history,
-        records.RolloutEnded,
-        lambda ended: replace(
-            ended, start_s=ended.start_s + start_offset_s, end_s=ended.end_s + end_offset_s
-        ),
+def set_rollout_wakes(history, wakes):
+    """Give sensor 7 the `wakes`, as (hours after the schedule's end, result), in a rollout of 40 hours."""
+    start_s = load_history(history).find_record(records.RolloutEnded).start_s
+    alter_records(history, records.RolloutEnded, lambda ended: replace(ended, end_s=start_s + 40 * 3600))
+    alter_table(history, "rollout_wakes", 4, lambda rows: rows[rows["sensor"] != 7])
+    rows = np.array(
+        [(7, start_s + 3600 * hours, result) for hours, result in wakes], records.ROLLOUT_WAKE_ROW
     )
+    with closing(files.HistoryWriter(history, "sensors-9")) as writer:
+        writer.append_record(records.SensorBatch(time.time(), 4, {"rollout_wakes": rows.tobytes()}))
+
+
+def withhold_release(history, wakes):
+    alter_table(history, "releases", 4, lambda rows: rows[rows["sensor"] != 7])
+    set_rollout_wakes(history, wakes)
 
 
 TAMPERINGS = {
@@ -164,8 +176,16 @@ TAMPERINGS = {
     "P2: gateway-0 had a release 3 that was not committed": lambda history: alter_records(
         history, records.ReleaseHeld, lambda record: replace(record, time_s=record.time_s - 60)
     ),
-    "P10: sensor 7 reached its gateway after 24 h": lambda history: withhold_release(history, -9e4, 0),
-    "P10: sensor 7 did not wake": lambda history: withhold_release(history, 1e6, 2e6),
+    "waited over 12 h for release 3; sensor 7 waited 40.0 h": lambda history: withhold_release(
+        history, [(1, WAITING), (13, WAITING)]
+    ),
+    "sensor 7 waited 12.1 h": lambda history: set_rollout_wakes(history, [(1, WAITING), (12.1, DELIVERED)]),
+    "sensor 7 waited 13.0 h": lambda history: set_rollout_wakes(history, [(13, DELIVERED)]),
+    "sensor 7 waited 14.0 h": lambda history: set_rollout_wakes(
+        history, [(1, UNREACHABLE), (2, WAITING), (15, DELIVERED)]
+    ),
+    "P10: sensor 7 ended its wait without": lambda history: withhold_release(history, [(1, DELIVERED)]),
+    "P10: sensor 7 did not wake": lambda history: withhold_release(history, []),
     "P1: the log forked": lambda history: alter_entry(
         history, 2, lambda entry: replace(entry, time_s=0.0), "cloud-1"
     ),
@@ -283,6 +303,30 @@ def test_unanswered_vote_is_pending_only_if_a_gateway_recorded_it_and_the_log_st
     assert ("neither counted nor reported" in str(verdict.violations)) is not is_pending
 
 
+@pytest.mark.parametrize("is_behind_batch", [False, True])
+def test_lost_vote_must_be_in_the_entry_that_uses_its_gateways_next_report(history, is_behind_batch):
+    """Gateway 0 records the loss just before its report for round 3, after which the log stalls."""
+    drop_vote_silently(history, 2)
+    drop_records(history, records.RunFinished)
+    requests = load_history(history).iterate_records(records.ReportRequested)
+    time_s = min(request.time_s for _, request in requests if request.round_number == 3) - 1e-6
+    earlier = UncountedVote(1, SENSOR_COUNT, Outcome.LOST)
+    batches = [earlier] * is_behind_batch + [UncountedVote(2, 0, Outcome.LOST)]
+    if is_behind_batch:
+        alter_entry(history, 3, lambda entry: replace(entry, uncounted=(earlier,)))
+    with (history / "gateway-0.0.records").open("ab") as file:
+        for vote in batches:
+            body = msgspec.msgpack.encode(records.VotesUncounted(time_s, [vote]))
+            file.write(files.FRAME_HEADER.pack(len(body), zlib.crc32(body)) + body)
+    votes = check_history(history).votes
+    assert (votes.pending, votes.unaccounted) == (is_behind_batch, not is_behind_batch)
+
+
+def test_time_in_which_a_sensor_is_unreachable_is_no_release_delay(history):
+    set_rollout_wakes(history, [(11, UNREACHABLE), (20, UNREACHABLE), (30, WAITING), (30.9, DELIVERED)])
+    assert list_violations(history) == []
+
+
 def test_vote_of_a_stalled_run_is_not_pending_once_its_sensor_has_an_outcome(history):
     drop_records(history, records.RunFinished)
     remove_counted_vote(history)
@@ -316,7 +360,26 @@ def test_other_rounding_is_no_violation_but_wrong_votes_still_are(tmp_path, monk
     process = run_command("verify", history)
     assert process.returncode == 0 and "round differently" in process.stdout
     alter_records(history, records.VotePayloads, lambda votes: replace(votes, payloads=votes.payloads[::-1]))
-    assert "do not give version 4" in str(list_violations(history))
+    violations = list_violations(history)
+    assert "do not give version 4" in str(violations) and len(violations) == 5
+
+
+def test_vote_counted_twice_is_caught_with_other_rounding(tmp_path, monkeypatch):
+    def decode_doubled_vote(settings, round_number, sensor_indexes, payloads):
+        factors = np.where((sensor_indexes == 7) & (round_number == 2), 2, 1).astype(np.float32)
+        return factors[:, None] * decode_votes(settings, round_number, sensor_indexes, payloads)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(tally, "decode_votes", decode_doubled_vote)
+        fleet = {"sensors": 150, "districts": 2}
+        run_scenario_keys(
+            tmp_path, rounds=3, fleet=fleet, availability={"miss_rate": 0.0}, aggregation={"rule": "mean"}
+        )
+    history = tmp_path / "run" / "history"
+    alter_records(history, records.DiskContents, lambda record: replace(record, arithmetic="another"))
+    monkeypatch.setenv("OPENBLAS_CORETYPE", "Nehalem")
+    process = run_command("verify", history)
+    assert process.returncode == 1 and "round 2 did not count the vote of sensor 7 once" in process.stdout
 
 
 def test_clock_skew_is_tolerated_only_up_to_the_stated_bound(history):
@@ -358,13 +421,28 @@ def test_damaged_file_never_yields_an_altered_record(true_history, tmp_path_fact
     data = bytearray(original.read_bytes())
     data[int(position * len(data))] ^= mask
     damaged.write_bytes(data)
-    expected = list(files.read_records(original))
-    try:
-        recovered = list(files.read_records(damaged))
-    except InputError as error:
-        assert str(damaged) in str(error)
-    else:
-        assert len(recovered) < len(expected) and recovered == expected[: len(recovered)]
+    with pytest.raises(InputError, match=re.escape(str(damaged))):
+        list(files.read_records(damaged))
+
+
+@pytest.mark.parametrize("frame", [0, 5, -1])
+@pytest.mark.parametrize("byte", [2, 3])
+def test_damaged_frame_size_hides_no_later_record(history, frame, byte):
+    path = history / "gateway-0.0.records"
+    offset, data = list(files.read_records(path))[frame][0], bytearray(path.read_bytes())
+    data[offset + byte] ^= 1
+    path.write_bytes(data)
+    with pytest.raises(InputError, match=f"offset {offset} has the damaged size"):
+        check_history(history)
+
+
+def test_every_truncation_yields_the_complete_records_before_it(history):
+    path = history / "gateway-0.0.records"
+    expected = list(files.read_records(path))
+    for size_bytes in reversed(range(path.stat().st_size)):
+        os.truncate(path, size_bytes)
+        complete_count = max(0, sum(offset <= size_bytes for offset, _ in expected) - 1)
+        assert list(files.read_records(path)) == expected[:complete_count]
 
 
 @settings(derandomize=True, deadline=None)

@@ -29,7 +29,7 @@ PROMISES = {
     "P3": "a vote counts at most once, and none is dropped silently",
     "P4": "no round commits with fewer than 60% of the gateways",
     "P6": "no sensor exceeds its radio budget in any hour",
-    "P10": "every reachable sensor gets the last release within 24 hours",
+    "P10": "every reachable sensor gets the last release within 12 hours",
     "nonce": "no sensor or gateway repeats a nonce",
     "files": "no history file is missing or truncated",
 }
@@ -39,7 +39,7 @@ PROMISES = {
 class Verdict:
     """`uncompared_rounds` lack a later checkpoint, so their versions were recomputed but not their state.
 
-    With `other_arithmetics`, of nodes that round unlike this process, rounds were compared approximately.
+    With `other_arithmetics`, of nodes that round unlike this process, rounds were compared up to rounding.
     """
 
     history: History

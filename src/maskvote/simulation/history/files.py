@@ -24,6 +24,8 @@ CONTROLLER_NAME = "controller"
 FILE_MAGIC = b"maskvote history 2\n"
 FRAME_HEADER = struct.Struct("<II")
 _STORED_ROW = struct.Struct("<III")
+# Follows the first byte of each record, which is a map that starts with this key.
+_RECORD_MARKER = re.compile(re.escape(msgspec.msgpack.encode("kind")))
 _DECODER = msgspec.msgpack.Decoder(AnyRecord)
 
 
@@ -117,15 +119,25 @@ def _open_file(path: Path) -> BinaryIO:
     return file
 
 
+def _has_complete_record(tail: bytes, checksum: int) -> bool:
+    """Return whether the bytes after a header with `checksum` are more than the start of one record."""
+    for marker in _RECORD_MARKER.finditer(tail, FRAME_HEADER.size + 1):
+        start = marker.start() - 1
+        size_bytes, later_checksum = FRAME_HEADER.unpack_from(tail, start - FRAME_HEADER.size)
+        if size_bytes and zlib.crc32(memoryview(tail)[start : start + size_bytes]) == later_checksum:
+            return True
+    return bool(tail) and zlib.crc32(tail) == checksum
+
+
 def _read_frame(path: Path, file: BinaryIO) -> AnyRecord | None:
     offset, header = file.tell(), file.read(FRAME_HEADER.size)
     if len(header) < FRAME_HEADER.size:
         return None
     size_bytes, checksum = FRAME_HEADER.unpack(header)
-    if size_bytes > 2**20 and size_bytes > path.stat().st_size:
-        return None
-    body = file.read(size_bytes)
+    body = file.read(size_bytes if size_bytes <= 2**20 else min(size_bytes, path.stat().st_size))
     if len(body) < size_bytes:
+        if _has_complete_record(body, checksum):
+            raise InputError(f"{path}: the record at offset {offset} has the damaged size {size_bytes}")
         return None
     if zlib.crc32(body) != checksum:
         raise InputError(

@@ -21,7 +21,6 @@ from maskvote.simulation.history.records import (
     NodeEvent,
     StateCheckpoint,
     VotesUncounted,
-    is_checkpoint_due,
 )
 
 RECORDED_KINDS = frozenset(record_type.__struct_config__.tag for record_type in get_args(NodeEvent))
@@ -37,6 +36,7 @@ class NodeRecorder:
     def __init__(self, history_directory: Path, node_name: str) -> None:
         self.writer = HistoryWriter(history_directory, node_name)
         self._cloud: CloudNode | None = None
+        self._start_index = 0  # A kill may have preceded the checkpoint of the last round before it.
         self._unwritten_parts: dict[int, bytes] = {}  # by entry index
 
     def attach_node(self, node: CloudNode | GatewayNode) -> None:
@@ -56,7 +56,8 @@ class NodeRecorder:
                 votes = [msgspec.msgpack.decode(row, type=UncountedVote) for _, row in rows]
                 self.writer.append_record(VotesUncounted(time.time(), votes))
             return
-        self._cloud, index = node, node.log.commit_index
+        self._cloud = node
+        self._start_index = index = node.log.commit_index
         self.writer.append_record(DiskContents(time.time(), index, [], compute_arithmetic_fingerprint()))
         node.host.record_event("entry_committed", index=index, record=node.log.get_record(index))
 
@@ -85,7 +86,7 @@ class NodeRecorder:
             self.writer.append_record(
                 StateCheckpoint(time.time(), index, log.get_record(index) or b"", parts)
             )
-        elif entry is not None and is_checkpoint_due(index, entry):
+        elif entry is not None and (entry.round is not None or self._start_index == index):
             self._unwritten_parts[index] = log.get_part("learning")
             delay_s = CHECKPOINT_DELAY_PER_GATEWAY_S * len(self._cloud.state.topology.gateways)
             delay_s += LEADER_CHECKPOINT_EXTRA_DELAY_S * log.is_leader

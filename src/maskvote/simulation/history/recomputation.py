@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from maskvote.aggregation import rounds
 from maskvote.errors import InputError
+from maskvote.model.settings import TrainingSettings
 from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.runtime.process_pool import map_in_processes
 from maskvote.simulation.history import records
@@ -24,11 +25,17 @@ from maskvote.simulation.history.loading import (
 )
 from maskvote.simulation.history.round_checks import CommittedRound
 from maskvote.simulation.round_runner import RoundVotes, run_passes
+from maskvote.training.vote import decode_votes
 
 MAX_WORKER_COUNT = 16
 # With other rounding, a version counts as wrong only if more than this share of the levels that its round
 # changed, plus this share of all voted levels, differ.
 MAX_CHANGED_LEVEL_SHARE, MAX_VOTED_LEVEL_SHARE = 0.25, 0.005
+# It also counts as wrong if the mean vote has this much more or less of one vote, in units of a vote's
+# average weight in a round of at most MAX_RESOLVED_VOTE_COUNT votes.
+# journal/bug-verify-other-rounding.md has the measured errors.
+MAX_VOTE_WEIGHT_ERROR, MAX_RESOLVED_VOTE_COUNT = 0.25, 1280
+DECODED_CHUNK_ROW_COUNT = 1024
 
 Forgeries = dict[tuple[int, int], bytes]  # by (district, pass number)
 
@@ -50,6 +57,13 @@ def recompute_rounds(
     results = map_in_processes(partial(_check_segment, is_exact), segments, MAX_WORKER_COUNT)
     uncompared = [committed for segment in segments if segment.end is None for committed, *_ in segment.steps]
     violations = [*filter(None, results), *_check_checkpoints(history, uncompared)]
+    if not is_exact:  # The rule's random samples depend on every bit of the state before the round.
+        uncompared = [
+            committed
+            for segment in segments
+            if segment.end is None or len(segment.steps) > 1
+            for committed, *_ in segment.steps
+        ]
     return [committed.version.number for committed in uncompared], violations
 
 
@@ -63,9 +77,8 @@ def _check_checkpoints(history: History, uncompared: list[CommittedRound]) -> It
             yield Violation("P1", f"{nodes} had different learning states at index {checkpoint.index}")
     if history.find_record(records.RunFinished) is not None:
         for committed in uncompared:
-            if records.is_checkpoint_due(committed.index, history.entries[committed.index]):
-                state = f"the learning state of version {committed.version.number}"
-                yield Violation("P3", f"no cloud node recorded {state}, so it cannot be compared")
+            state = f"the learning state of version {committed.version.number}"
+            yield Violation("P3", f"no cloud node recorded {state}, so it cannot be compared")
 
 
 def _load_checkpoints(history: History) -> dict[int, rounds.LearningState]:
@@ -112,6 +125,26 @@ def _is_within_rounding(before: bytes, recomputed: bytes, committed: bytes, vote
     return bool(wrong_count <= MAX_CHANGED_LEVEL_SHARE * changed_count + MAX_VOTED_LEVEL_SHARE * voted_count)
 
 
+def _find_miscounted_sensor(
+    settings: TrainingSettings, round_number: int, votes: RoundVotes, recomputed: bytes, committed: bytes
+) -> int | None:
+    """Compare two velocities float16[V], each of which includes the round's mean vote.
+
+    Rounding spreads their difference over all votes, whereas a miscount makes it a multiple of one.
+    """
+    if not (recomputed and committed and len(votes.sensor_indexes)):
+        return None
+    difference = np.frombuffer(committed, "<f2").astype(np.float32) - np.frombuffer(recomputed, "<f2")
+    errors = []
+    for start in range(0, len(votes.sensor_indexes), DECODED_CHUNK_ROW_COUNT):
+        chunk = slice(start, start + DECODED_CHUNK_ROW_COUNT)
+        rows = decode_votes(settings, round_number, votes.sensor_indexes[chunk], votes.payloads[chunk])
+        errors.append(np.abs(rows @ difference) / np.square(rows).sum(1))
+    weight_errors = np.concatenate(errors) * min(len(votes.sensor_indexes), MAX_RESOLVED_VOTE_COUNT)
+    is_miscounted = weight_errors.max() > MAX_VOTE_WEIGHT_ERROR
+    return int(votes.sensor_indexes[weight_errors.argmax()]) if is_miscounted else None
+
+
 def _check_segment(is_exact: bool, segment: Segment) -> Violation | None:
     learning, number = segment.start, 0
     for position, (committed, locations, forgeries) in enumerate(segment.steps):
@@ -122,16 +155,21 @@ def _check_segment(is_exact: bool, segment: Segment) -> Violation | None:
         if len(unsent := used[~np.isin(used, senders)]):
             votes = describe_votes(get_vote_keys(number, unsent))
             return Violation("P3", f"a vote was counted that was never sent: {votes}")
-        if position and not is_exact:  # The rule's random samples depend on every bit of the state.
+        if position and not is_exact:
             continue
-        before = learning.publication.levels
+        before, settings = learning.publication.levels, registry.parameters.settings
         learning = recompute_round(committed, learning, senders, payloads, forgeries)
         levels = before, learning.publication.levels, version.publication.levels
-        if not is_exact and _is_within_rounding(*levels, registry.parameters.settings.vote_bit_count):
-            continue
-        if learning.publication != version.publication:
+        is_close = not is_exact and _is_within_rounding(*levels, settings.vote_bit_count)
+        if learning.publication != version.publication and not is_close:
             votes = f"the votes that round {number} counted, each taken once,"
             return Violation("P3", f"{votes} do not give version {number}")
+        if not is_exact and segment.end is not None and len(segment.steps) == 1:
+            indexes = decode_bitmap(record.counted)
+            counted = RoundVotes(indexes, payloads[np.searchsorted(senders, indexes)])
+            velocities = learning.optimizer.velocity, segment.end.optimizer.velocity
+            if (sensor := _find_miscounted_sensor(settings, number, counted, *velocities)) is not None:
+                return Violation("P3", f"round {number} did not count the vote of sensor {sensor} once")
     if is_exact and segment.end is not None and learning != segment.end:
         return Violation("P3", f"the counted votes do not give the learning state of version {number}")
     return None

@@ -1,15 +1,14 @@
 """The records of a history. Times are Unix seconds, except the simulated times in the rows."""
 
+from enum import IntEnum
 from typing import Annotated, Literal
 
 import msgspec
 import numpy as np
 
-from maskvote.protocol.entries import EntryRecord
 from maskvote.protocol.votes import UncountedVote
 from maskvote.simulation.scenario import MAX_SENSOR_COUNT
 
-LEARNING_CHECKPOINT_INTERVAL = 3
 # The meter has its own constant, so that an error in the sensor's ledger does not cancel out.
 HEADER_SIZE_BYTES = 48
 HASH_PREFIX_TYPE = "<u8"  # The first 8 bytes of a version's hash.
@@ -20,6 +19,8 @@ LISTENING_ROW = np.dtype([("sensor", "<u4"), ("time_s", "<f8"), ("duration_s", "
 VERSION_ROW = np.dtype([("sensor", "<u4"), ("version", "<u4"), ("hash_prefix", HASH_PREFIX_TYPE)])
 # A wake that reached a gateway while `version` was the latest.
 CONTACT_ROW = np.dtype([("sensor", "<u4"), ("time_s", "<f8"), ("version", "<u4")])
+# A wake after the schedule's end, up to the one that ends with the last release. `result` is a RolloutResult.
+ROLLOUT_WAKE_ROW = np.dtype([("sensor", "<u4"), ("time_s", "<f8"), ("result", "u1")])
 SENT_ROW = np.dtype([("sensor", "<u4"), ("round", "<u4"), ("payload_crc", "<u4")])
 ACKNOWLEDGMENT_ROW = np.dtype([("sensor", "<u4"), ("round", "<u4"), ("payload_crc", "<u4"), ("status", "u1")])
 OUTCOME_ROW = np.dtype([("sensor", "<u4"), ("round", "<u4"), ("outcome", "u1")])
@@ -33,12 +34,19 @@ SENSOR_ROW_TYPES = {
     "versions": VERSION_ROW,
     "releases": VERSION_ROW,
     "contacts": CONTACT_ROW,
+    "rollout_wakes": ROLLOUT_WAKE_ROW,
     "sent": SENT_ROW,
     "acknowledgments": ACKNOWLEDGMENT_ROW,
     "outcomes": OUTCOME_ROW,
     "nonces": NONCE_ROW,
     "second_replies": SECOND_REPLY_ROW,
 }
+
+
+class RolloutResult(IntEnum):
+    UNREACHABLE = 0  # The sensor missed the wake, got no answer, or had no airtime left.
+    WAITING = 1
+    DELIVERED = 2
 
 
 class Record(msgspec.Struct, frozen=True, tag_field="kind"):
@@ -128,16 +136,10 @@ class StateCheckpoint(Record, frozen=True, tag="state_checkpoint"):
 
 
 class LearningCheckpoint(Record, frozen=True, tag="learning_checkpoint"):
-    """The learning state after every few entries, so that their rounds can be recomputed in parallel."""
+    """The learning state after a round, so that each round is recomputed from the state that it had."""
 
     index: int
     learning: bytes
-
-
-def is_checkpoint_due(index: int, entry: EntryRecord) -> bool:
-    """Return whether the cloud nodes record a LearningCheckpoint after the entry at `index`."""
-    is_final_round = entry.version is not None and not entry.version.is_training
-    return index % LEARNING_CHECKPOINT_INTERVAL == 0 or is_final_round
 
 
 # Gateways

@@ -9,8 +9,7 @@ from maskvote.simulation.history import records
 from maskvote.simulation.history.loading import History, Violation
 from maskvote.simulation.history.log_checks import check_accepted_models, find_commit_times
 
-# The stated time: no sensor sleeps longer, and no gateway defers a sensor's download longer.
-MAX_RELEASE_DELAY_S = 24 * 3600.0
+MAX_RELEASE_DELAY_S = 12 * 3600.0
 
 
 def check_releases(history: History, clock_skew_s: float) -> Iterator[Violation]:
@@ -32,16 +31,30 @@ def check_releases(history: History, clock_skew_s: float) -> Iterator[Violation]
 
 
 def _check_rollout(history: History, rollout: records.RolloutEnded) -> Iterator[Violation]:
-    """A sensor is reachable if its gateway answers it. One that tries in vain has no claim."""
-    releases, contacts, datagrams = (history.tables[name] for name in ("releases", "contacts", "datagrams"))
+    """A sensor's wait does not include the time from a wake at which it was unreachable to its next one."""
+    if not rollout.release_number:
+        return
+    wakes, hours = history.tables["rollout_wakes"], f"{MAX_RELEASE_DELAY_S / 3600:g} h"
+    wakes = wakes[np.argsort(wakes["sensor"], kind="stable")]
+    sensors, rows = np.unique(wakes["sensor"], return_inverse=True)
+    next_times_s = np.where(np.diff(rows, append=-1) == 0, np.roll(wakes["time_s"], -1), rollout.end_s)
+    is_excused = wakes["result"] != records.RolloutResult.WAITING
+    excused_s = np.bincount(rows, (next_times_s - wakes["time_s"]) * is_excused, len(sensors))
+    waits_s = rollout.end_s - rollout.start_s - excused_s
+    if waits_s.max(initial=0) > MAX_RELEASE_DELAY_S:
+        late_count = np.count_nonzero(waits_s > MAX_RELEASE_DELAY_S)
+        yield Violation(
+            "P10",
+            f"{late_count} reachable sensors waited over {hours} for release {rollout.release_number}; "
+            f"sensor {sensors[waits_s.argmax()]} waited {waits_s.max() / 3600:.1f} h",
+        )
+    releases = history.tables["releases"]
     holders = releases["sensor"][releases["version"] >= rollout.release_number]
-    waiting = contacts[~np.isin(contacts["sensor"], holders)] if rollout.release_number else contacts[:0]
-    limit_s, description = rollout.start_s + MAX_RELEASE_DELAY_S, f"release {rollout.release_number}"
-    hours = f"{MAX_RELEASE_DELAY_S / 3600:g} h"
-    for sensor in waiting["sensor"][waiting["time_s"] > limit_s][:1]:
-        yield Violation("P10", f"sensor {sensor} reached its gateway after {hours}, but lacks {description}")
-    if rollout.end_s > limit_s:
-        for sensor in np.setdiff1d(
-            waiting["sensor"], datagrams["sensor"][datagrams["time_s"] >= rollout.start_s]
-        )[:1]:
+    for sensor in np.setdiff1d(wakes["sensor"][wakes["result"] == records.RolloutResult.DELIVERED], holders)[
+        :1
+    ]:
+        yield Violation("P10", f"sensor {sensor} ended its wait without release {rollout.release_number}")
+    if rollout.end_s - rollout.start_s > MAX_RELEASE_DELAY_S:
+        for sensor in np.setdiff1d(history.tables["contacts"]["sensor"], np.union1d(sensors, holders))[:1]:
+            description = f"release {rollout.release_number}"
             yield Violation("P10", f"sensor {sensor} did not wake within {hours} of {description}")

@@ -1,15 +1,27 @@
 """P3: every acknowledged vote was durable, and ends as counted or is reported as not counted."""
 
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
+from maskvote.protocol.backhaul_messages import MAX_UNCOUNTED_BATCH_SIZE
 from maskvote.protocol.bitmaps import decode_bitmap
+from maskvote.protocol.keys import get_gateway_name
 from maskvote.protocol.votes import Outcome, UncountedVote, VoteStatus
 from maskvote.simulation.history import records
-from maskvote.simulation.history.loading import History, Keys, Rows, Violation, describe_votes, get_vote_keys
+from maskvote.simulation.history.loading import (
+    History,
+    Keys,
+    Rows,
+    Source,
+    Violation,
+    describe_votes,
+    get_vote_keys,
+)
+from maskvote.simulation.history.log_checks import find_commit_times
 from maskvote.simulation.history.round_checks import CommittedRound
 
 _NO_KEYS = np.empty(0, np.uint64)
@@ -96,20 +108,59 @@ def _find_next_versions(keys: Keys, history: History) -> NDArray[np.int64]:
     return np.where(found >> np.uint64(32) == sensors, found.astype(np.uint32).astype(np.int64), _NO_VERSION)
 
 
+def _list_overdue_votes(history: History, committed_rounds: list[CommittedRound]) -> Keys:
+    """Return the votes that a gateway recorded as uncounted before a report that a committed round used.
+
+    Such a vote reaches the leader ahead of the report, so that round's entry must list it. The exception
+    is a gateway that still awaited the receipt of earlier votes, since it sends one batch at a time.
+    """
+    commit_times_s = find_commit_times(history)
+    settled_s: dict[int, float] = {}  # by key: the commit that lets the leader answer the gateway
+    for index, entry in history.entries.items():
+        for key in _get_uncounted_keys(entry.uncounted).tolist():
+            settled_s[key] = commit_times_s.get(index, np.inf)
+    rounds = {committed.version.number: committed for committed in committed_rounds}
+    first_requests_s: defaultdict[Source, dict[int, float]] = defaultdict(dict)
+    for source, request in history.iterate_records(records.ReportRequested):
+        first_requests_s[source].setdefault(request.round_number, request.time_s)
+    last_reports_s = {
+        source: time_s
+        for source, times_s in first_requests_s.items()
+        for number, time_s in times_s.items()
+        if number in rounds and source.name in map(get_gateway_name, rounds[number].record.reporters.values())
+    }
+    overdue, busy_until_s = [_NO_KEYS], defaultdict[Source, float](float)
+    for source, record in history.iterate_records(records.VotesUncounted):
+        keys = _get_uncounted_keys(record.votes)
+        if max(record.time_s, busy_until_s[source]) < last_reports_s.get(source, -np.inf):
+            overdue.append(keys[:MAX_UNCOUNTED_BATCH_SIZE])
+        # The log does not list a vote that turns out to be counted, but answers it with the next entry.
+        next_commit_s = min(
+            (time_s for time_s in commit_times_s.values() if time_s > record.time_s), default=0.0
+        )
+        busy_until_s[source] = max(
+            busy_until_s[source], *(settled_s.get(key, next_commit_s) for key in keys.tolist())
+        )
+    return np.sort(np.concatenate(overdue))
+
+
 def _find_stalled_outcomes(
-    keys: Keys, next_versions: NDArray[np.int64], history: History
+    keys: Keys, next_versions: NDArray[np.int64], history: History, committed_rounds: list[CommittedRound]
 ) -> NDArray[np.bool_]:
     """Return which votes a gateway has recorded as uncounted, while a stalled log withholds their outcome.
 
-    The fetch that gives a sensor `next_versions` also declares its vote. The entry of the round that is then
-    open may precede the gateway's report, so the log counts as stalled only if no later version exists.
+    The fetch that gives a sensor `next_versions` also declares its vote. The round that is then open may
+    already have the gateway's report, so the log counts as stalled only if no later version exists.
     """
     recorded = _get_uncounted_keys(
         vote for _, record in history.iterate_records(records.VotesUncounted) for vote in record.votes
     )
     last_version = max((entry.version_number for entry in history.entries.values()), default=0)
     is_answered = _is_member(keys, np.sort(_get_row_keys(history.tables["outcomes"])))
-    return _is_member(keys, np.sort(recorded)) & ~is_answered & (last_version <= next_versions + 1)
+    is_overdue = _is_member(keys, _list_overdue_votes(history, committed_rounds))
+    return (
+        _is_member(keys, np.sort(recorded)) & ~is_answered & ~is_overdue & (last_version <= next_versions + 1)
+    )
 
 
 def check_votes(
@@ -153,7 +204,7 @@ def check_votes(
     is_pending = np.zeros(len(open_votes), np.bool_)
     if history.find_record(records.RunFinished) is None:
         is_pending = ~is_reported & (
-            is_uninformed | _find_stalled_outcomes(open_votes, next_versions, history)
+            is_uninformed | _find_stalled_outcomes(open_votes, next_versions, history, committed_rounds)
         )
     pending, unaccounted = open_votes[is_pending], open_votes[~is_reported & ~is_pending]
     if len(unaccounted):

@@ -30,7 +30,7 @@ class SensorContext:
     reboot_rate: float
     create_host: Callable[[SensorClock, Lane], Host]
     create_config: Callable[[int, Lane], SensorConfig]
-    on_contact: Callable[["SimulatedSensor"], None]
+    on_wake_end: Callable[["SimulatedSensor", bool], None]  # with whether a gateway has answered
     period: messages.RunPeriod = field(init=False)
     held_sensors: list["SimulatedSensor"] = field(default_factory=list)
 
@@ -79,6 +79,7 @@ class SimulatedSensor:
         """A sensor that misses a wake sends nothing, and wakes one period later."""
         self.agent.is_abstaining = self._is_abstaining()
         if not self.has_flag(messages.CAN_WAKE):
+            self._context.on_wake_end(self, False)
             self.clock.call_later(self._context.period.round_period_s, partial(self.start_fetch, on_done))
         elif self._context.reboot_rate:
             SensorAgent.fetch(self.agent, partial(self._draw_reboot, on_done))
@@ -135,5 +136,4 @@ class SimulatedSensor:
         return self._context.trainer.compute_vote(self.position, version, self.agent.field)
 
     def _handle_wake_end(self, result: WakeResult) -> None:
-        if result not in (WakeResult.UNREACHABLE, WakeResult.OVER_BUDGET):
-            self._context.on_contact(self)
+        self._context.on_wake_end(self, result not in (WakeResult.UNREACHABLE, WakeResult.OVER_BUDGET))

@@ -14,6 +14,7 @@ from maskvote.sensor.config import GatewayAddress, SensorConfig
 from maskvote.sensor.main import create_sensor_host
 from maskvote.simulation.cluster.backhaul_relay import LOOPBACK_HOST
 from maskvote.simulation.cluster.shared_state import RadioState, get_shared_state
+from maskvote.simulation.history.records import RolloutResult
 from maskvote.simulation.radio.event_queue import SensorClock
 from maskvote.simulation.radio.medium import Lane, Medium, RadioEnvironment
 from maskvote.simulation.radio.relay import GatewayRelay
@@ -58,7 +59,7 @@ class SensorWorker:
             scenario.availability.reboot_rate,
             self._create_host,
             self._create_config,
-            self._handle_contact,
+            self._handle_wake_end,
         )
         rows = self._recorder.rows
         relay = GatewayRelay(self._shared, launch.window_size, launch.reply_timeout_s, rows["second_replies"])
@@ -142,16 +143,19 @@ class SensorWorker:
             else:
                 sensor.clock.resume()
 
-    def _handle_contact(self, sensor: SimulatedSensor) -> None:
-        period, release = self._context.period, sensor.agent.release
-        self._recorder.rows["contacts"].append(
-            (sensor.index, sensor.clock.get_time_s(), period.round_number - 1)
-        )
-        if period.target is not None and (release.number if release else 0) >= period.target.release_number:
-            unfinished = self._unfinished[int(self._launch.sensor_districts[sensor.position])]
-            if sensor.position in unfinished:
-                unfinished.remove(sensor.position)
-                self._finish_times_s.append(sensor.clock.get_time_s())
+    def _handle_wake_end(self, sensor: SimulatedSensor, is_answered: bool) -> None:
+        period, release, time_s = self._context.period, sensor.agent.release, sensor.clock.get_time_s()
+        if is_answered:
+            self._recorder.rows["contacts"].append((sensor.index, time_s, period.round_number - 1))
+        unfinished = self._unfinished[int(self._launch.sensor_districts[sensor.position])]
+        if period.target is None or sensor.position not in unfinished:
+            return
+        result = RolloutResult.WAITING if is_answered else RolloutResult.UNREACHABLE
+        if is_answered and (release.number if release else 0) >= period.target.release_number:
+            result = RolloutResult.DELIVERED
+            unfinished.remove(sensor.position)
+            self._finish_times_s.append(time_s)
+        self._recorder.rows["rollout_wakes"].append((sensor.index, time_s, result))
 
     def _count_unfinished_sensors(self) -> int:
         states, districts = self._shared.radio_states, self._launch.districts
