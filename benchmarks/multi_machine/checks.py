@@ -182,7 +182,7 @@ def list_stalls(record):
         number for number, entry in record.get_version_entries().items() if not entry.version.is_training
     ]
     finished_s = first_held_s.get(min(finished, default=None), np.inf)
-    entry_times_s = np.minimum.accumulate(np.r_[0, record.list_second_copy_times_s()[1:]][::-1])[::-1]
+    entry_times_s = record.list_commit_times_s()
     stalls = {}
     for name in sorted(name for name in record.events if name.startswith("cloud")):
         start_s, previous = None, (-np.inf, 0)
@@ -256,7 +256,12 @@ CHECKS = {
         delivery_checks.check_sensors_hold_last_release,
     ],
     "P11": [command_checks.check_reads_are_current],
-    "field": [delivery_checks.check_labels_reach_sensors, delivery_checks.check_alarms_reach_log],
+    "field": [
+        delivery_checks.check_labels_reach_sensors,
+        delivery_checks.check_wakes_deliver_labels,
+        delivery_checks.check_alarms_reach_log,
+        delivery_checks.check_alarms_arrive_in_two_wakes,
+    ],
     "nonces": [check_nonces_are_unique],
 }
 

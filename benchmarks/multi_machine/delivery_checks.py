@@ -1,17 +1,20 @@
 """Checks of P10 and of the field: releases and labels reach the sensors, and alarms reach the log."""
 
 from collections import Counter, defaultdict
-from itertools import groupby
+from itertools import groupby, pairwise
 
 import numpy as np
 
 from benchmarks.multi_machine.log_model import NO_LABELS
 from benchmarks.multi_machine.run_record import compute_specified_release_hash
+from benchmarks.multi_machine.vote_checks import CLOCK_MARGIN_S
 
 MAX_SLEEP_PERIODS = 48
 SLEEP_ROUNDING_FACTOR = 1.01
 # A gateway without a leader serves until its sessions time out (10 s) and its deadline has passed.
 LINK_TIMEOUT_S, MAX_STALE_PERIODS = 10, 2
+MAX_WITHHOLDING_PERIODS = 8  # by a lying gateway
+MAX_ALARM_WAKE_COUNT = 2
 
 
 def check_releases_are_committed(record):
@@ -54,19 +57,29 @@ def get_max_period_s(record):
     return max(state.settings.get("round_period_s", record.period_s) for state in record.states)
 
 
-def mark_honest_districts(record):
-    """Return bool[sensors]: whether neither of the sensor's gateways lies."""
+def list_delivery_delays_s(record):
+    """Return float[sensors]: for how long a sensor's gateways may serve an outdated state."""
     liars = [int(name.partition("-")[2]) for name, _ in record.list_events("gateway", "lying_started")]
-    return ~np.isin(record.district_gateways, liars).any(axis=1)[record.sensor_districts]
+    has_liar = np.isin(record.district_gateways, liars).any(axis=1)[record.sensor_districts]
+    return LINK_TIMEOUT_S + (MAX_STALE_PERIODS + MAX_WITHHOLDING_PERIODS * has_liar) * get_max_period_s(
+        record
+    )
+
+
+def list_wake_times_s(record, sensor):
+    """Return the starts of the sensor's answered wakes."""
+    rows = record.tables["contacts"]
+    return rows["time_s"][rows["sensor"] == sensor]
 
 
 def check_wakes_deliver_releases(record):
     """An answered wake ends with every release that is older than a gateway can be stale."""
     held = [event for _, event in record.list_events("gateway", "release_held")]
     numbers = np.maximum.accumulate([0, *(event["release_number"] for event in held)])
-    rows, delay_s = record.tables["contacts"], LINK_TIMEOUT_S + MAX_STALE_PERIODS * get_max_period_s(record)
-    expected = numbers[np.searchsorted([event["time_s"] for event in held], rows["time_s"] - delay_s)]
-    is_old = (rows["version"] < expected) & mark_honest_districts(record)[rows["sensor"]]
+    rows = record.tables["contacts"]
+    limits_s = rows["time_s"] - list_delivery_delays_s(record)[rows["sensor"]]
+    expected = numbers[np.searchsorted([event["time_s"] for event in held], limits_s)]
+    is_old = rows["version"] < expected
     return [
         f"sensor {sensor} held release {number} after its wake at {time_s:.1f}, expected {expected_number}"
         for (sensor, time_s, number), expected_number in zip(
@@ -78,34 +91,61 @@ def check_wakes_deliver_releases(record):
 def check_sensors_hold_last_release(record):
     """No sleep exceeds the longest one, and a sensor that drains for that long has the last release."""
     max_sleep_s, violations = MAX_SLEEP_PERIODS * SLEEP_ROUNDING_FACTOR * get_max_period_s(record), []
-    expected, is_honest = max(record.get_release_entries(), default=0), mark_honest_districts(record)
+    expected = max(record.get_release_entries(), default=0)
     for name, event in record.list_events("sensors", "rollout_finished"):
         if event["max_sleep_s"] > max_sleep_s:
             violations.append(f"a sensor of {name} was told to sleep for {event['max_sleep_s']:.0f} s")
         for sensor, number in enumerate(event["releases"], event["first"]):
-            if number != expected and is_honest[sensor]:
+            if number != expected:
                 violations.append(f"sensor {sensor} ended with release {number}, expected {expected}")
     return violations
 
 
+def group_sensor_events(record, kind):
+    events = defaultdict(list)
+    for _, event in record.list_events("sensors", kind):
+        events[event["sensor_index"]].append(event)
+    return events
+
+
 def check_labels_reach_sensors(record):
-    """A sensor holds only labels that it had in the log, gets no delivery twice, and ends with the last."""
+    """A sensor holds only labels that it had in the log, gets no delivery twice, and ends with the last.
+
+    A delivery may return once: to replace a later one that a restore has discarded.
+    """
     tables = [next(group).labels for _, group in groupby(record.states, lambda state: id(state.labels))]
-    violations, deliveries = [], Counter()
-    restored_s = record.list_second_copy_times_s()[record.discarded_indexes.stop]  # It can move cursors back.
-    for _, event in record.list_events("sensors", "labels_received"):
-        sensor = event["sensor_index"]
-        deliveries[sensor, event["cursor"], event["time_s"] > restored_s] += 1
-        if not any(table.get(sensor, NO_LABELS) == event["labels"] for table in tables):
-            violations.append(f"sensor {sensor} held the labels {event['labels']}, which were never imported")
-    violations += [
-        f"(sensor, cursor) {key[:2]} got labels twice" for key, count in deliveries.items() if count > 1
-    ]
-    is_honest = mark_honest_districts(record)
+    violations = []
+    for sensor, events in group_sensor_events(record, "labels_received").items():
+        cursors = []
+        for event in events:
+            if not any(table.get(sensor, NO_LABELS) == event["labels"] for table in tables):
+                violations.append(f"sensor {sensor} held the labels {event['labels']}, never imported")
+            if event["cursor"] in cursors and not (
+                event["cursor"]
+                < record.discarded_indexes.start
+                <= cursors[-1]
+                < record.discarded_indexes.stop
+            ):
+                violations.append(f"sensor {sensor} got the labels of cursor {event['cursor']} twice")
+            cursors.append(event["cursor"])
     for _, event in record.list_events("sensors", "rollout_finished"):
         for sensor, labels in enumerate(event["labels"], event["first"]):
-            if labels != (expected := tables[-1].get(sensor, NO_LABELS)) and is_honest[sensor]:
+            if labels != (expected := tables[-1].get(sensor, NO_LABELS)):
                 violations.append(f"sensor {sensor} ended with the labels {labels}, expected {expected}")
+    return violations
+
+
+def check_wakes_deliver_labels(record):
+    """An answered wake ends with every import that is older than a gateway can be stale."""
+    deliveries, delays_s = group_sensor_events(record, "labels_received"), list_delivery_delays_s(record)
+    commit_times_s, violations = record.list_commit_times_s(), []
+    for sensor in sorted({sensor for state in record.states for sensor in state.labels}):
+        last_indexes = {state.labels.get(sensor, NO_LABELS): i for i, state in enumerate(record.states)}
+        for wake_s, next_wake_s in pairwise([*list_wake_times_s(record, sensor), np.inf]):
+            held = [event["labels"] for event in deliveries[sensor] if event["time_s"] < next_wake_s]
+            min_index = np.searchsorted(commit_times_s, wake_s - delays_s[sensor]) - 1
+            if last_indexes.get([NO_LABELS, *held][-1], min_index) < min_index:
+                violations.append(f"sensor {sensor} lacked the labels of entry {min_index} at {wake_s:.1f}")
     return violations
 
 
@@ -127,11 +167,47 @@ def check_alarms_reach_log(record):
         violations += [
             f"{name} lacks the acknowledged alarm event {alarm}"
             for alarm, receipt in list_alarms("alarm_acknowledged")
-            if alarm not in stored and not start_s < receipt["time_s"] < end_s + LINK_TIMEOUT_S
+            if alarm not in stored and not start_s < receipt["time_s"] < end_s + CLOCK_MARGIN_S
         ]
         violations += [
             f"{name} has the alarm state {final_states[sensor]} for sensor {sensor}, expected {state}"
             for sensor, state in {sensor: state for sensor, _, state in raised}.items()
             if final_states[sensor] != state
         ]
+    return violations
+
+
+def check_alarms_arrive_in_two_wakes(record):
+    """A sensor's latest alarm event is in the log soon after its second answered wake.
+
+    The count starts at the event, and again at a restore and at each fault of the sensor's gateways.
+    """
+    logged_s, violations = defaultdict(list), []
+    for _, event in record.list_events("cloud", "alarms_logged"):
+        for sensor, sequence in event["rows"]:
+            logged_s[sensor].append((event["time_s"], sequence))
+    fault_times_s = defaultdict(list)
+    for _, fault in record.list_events("supervisor", "fault"):
+        fault_times_s[fault["node"]].append(fault["time_s"])
+    commit_times_s, discarded = record.list_commit_times_s(), record.discarded_indexes
+    lost_s, restored_s = commit_times_s[[discarded.start, discarded.stop]] if discarded else (np.inf, np.inf)
+    delays_s = list_delivery_delays_s(record)
+    for sensor, events in group_sensor_events(record, "alarm_changed").items():
+        gateways = record.district_gateways[record.sensor_districts[sensor]]
+        faults_s = [time_s for gateway in gateways for time_s in fault_times_s[f"gateway-{gateway}"]]
+        wakes_s = list_wake_times_s(record, sensor)
+        for event in events:
+            times_s = [time_s for time_s, sequence in logged_s[sensor] if sequence >= event["sequence"]]
+            arrived_s = min(
+                (time_s for time_s in times_s if not lost_s <= time_s < restored_s), default=np.inf
+            )
+            is_restored = discarded and arrived_s >= lost_s
+            start_s = max(event["time_s"], restored_s) if is_restored else event["time_s"]
+            bounds_s = sorted(time_s for time_s in (start_s, *faults_s, np.inf) if time_s >= start_s)
+            for first_s, stop_s in pairwise(bounds_s):
+                due_s = wakes_s[wakes_s > first_s][MAX_ALARM_WAKE_COUNT - 1 :] + delays_s[sensor]
+                if len(due_s) and due_s[0] < min(arrived_s, stop_s):
+                    violations.append(
+                        f"alarm {event['sequence']} of sensor {sensor} was due at {due_s[0]:.1f}"
+                    )
     return violations

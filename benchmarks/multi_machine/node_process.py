@@ -69,6 +69,7 @@ class NodeProcess:
         self._events = EventLog(arguments.records, name)
         self._faults = [fault for fault in arguments.peak_fault if fnmatch(name, fault.pattern)]
         self._node = self._struck_round = self._leader_since_s = None
+        self._logged_alarms = set()
         self._relayed_request_count, self._is_lying = 0, name in arguments.lying_gateway
 
     def run_node(self):
@@ -133,6 +134,8 @@ class NodeProcess:
         if kind in LOGGED_KINDS:
             self._events.append_event(kind, **fields)
         self._recorder.record_event(kind, fields)
+        if kind == "entry_committed" and self._node is not None:
+            self._record_new_alarms()
         if kind == "leader_ready":
             self._leader_since_s = self._events.get_time_s()
         if kind in ("entry_committed", "version_held") and self._faults and self._node is not None:
@@ -140,6 +143,12 @@ class NodeProcess:
             if (delay_s := version.deadline_s - DEADLINE_LEAD_S - self._events.get_time_s()) > 0:
                 self._node.host.clock.call_later(delay_s, partial(self._handle_deadline, version.number + 1))
         self._apply_matching_faults(kind, fields.get("round_number"))
+
+    def _record_new_alarms(self):
+        alarms = set(ALARMS.read_rows(self._node.state)[["sensor", "sequence"]].tolist())
+        if rows := sorted(alarms - self._logged_alarms):
+            self._events.append_event("alarms_logged", rows=rows)
+        self._logged_alarms = alarms
 
     def _handle_deadline(self, round_number):
         if not self._is_cloud or self._node.log.is_leader:

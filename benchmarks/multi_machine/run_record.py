@@ -80,6 +80,10 @@ class RunRecord:
                 times_s[index] = min(times_s[index], sorted(nodes.values())[1])
         return times_s
 
+    def list_commit_times_s(self):
+        """Return ascending times by index. An entry without two recorded copies has that of the next."""
+        return np.minimum.accumulate(np.r_[0, self.list_second_copy_times_s()[1:]][::-1])[::-1]
+
     def get_version_entries(self):
         return {entry.version.number: entry for entry in self.entries if entry.version is not None}
 

@@ -5,7 +5,7 @@ from collections import defaultdict
 import numpy as np
 
 SAVED = 2
-COUNTED, LATE, LOST = 1, 2, 3
+COUNTED, LATE, LOST, UNKNOWN = 1, 2, 3, 4
 # A round invites the cohort, and the sensors that have missed their invitations' earlier rounds.
 MIN_INVITED_SHARE, MAX_INVITED_SHARE, MAX_VOTE_SHARE = 0.5, 2.5, 1.5
 VOTE_TABLES = ("vote_batches", "round_update", "pending_uncounted")
@@ -39,9 +39,8 @@ def list_counted_keys(record):
     return np.concatenate([get_vote_keys(number, list_counted_sensors(entry)) for number, entry in entries])
 
 
-def list_uncounted_keys(record, outcomes=(LATE, LOST), stop_index=None):
-    entries = record.entries[:stop_index]
-    votes = [vote for entry in entries for vote in entry.uncounted if vote.outcome in outcomes]
+def list_uncounted_keys(record, outcomes=(LATE, LOST)):
+    votes = [vote for entry in record.entries for vote in entry.uncounted if vote.outcome in outcomes]
     return get_vote_keys([vote.round_number for vote in votes], [vote.sensor_index for vote in votes])
 
 
@@ -84,12 +83,12 @@ def check_counted_votes_were_sent(record):
 
 
 def check_acknowledged_votes_have_outcomes(record):
-    acknowledged = get_row_keys(select_ended_acknowledgments(record)[0])
+    """This includes the open round, so the operator must end it after the sensors have stopped."""
+    acknowledged, told = get_row_keys(record.tables["acknowledgments"]), record.tables["outcomes"]
     counted, uncounted = list_counted_keys(record), list_uncounted_keys(record)
-    # Entries after a restore may list the votes of the rounds that it undid.
-    earlier = list_uncounted_keys(record, stop_index=record.discarded_indexes.stop)
-    uncounted = np.union1d(earlier, uncounted[~np.isin(uncounted >> 32, record.list_discarded_rounds())])
-    unaccounted = acknowledged[~np.isin(acknowledged, np.concatenate([counted, uncounted]))]
+    is_unknown = (told["outcome"] == UNKNOWN) & np.isin(told["round"], record.list_discarded_rounds())
+    accounted = np.concatenate([counted, uncounted, get_row_keys(told[is_unknown])])
+    unaccounted = acknowledged[~np.isin(acknowledged, accounted)]
     return [
         *describe_votes(unaccounted, "were acknowledged, but the log has no outcome for them"),
         *describe_votes(uncounted[np.isin(uncounted, counted)], "are in the log as counted and as uncounted"),
@@ -97,12 +96,13 @@ def check_acknowledged_votes_have_outcomes(record):
 
 
 def check_told_outcomes(record):
+    """After a restore, a vote that a discarded round counted may be unknown, but not late or lost."""
     rows = record.tables["outcomes"]
     keys, is_counted = get_row_keys(rows), np.isin(get_row_keys(rows), list_counted_keys(record))
     is_told_counted = rows["outcome"] == COUNTED
     restored_s = record.list_second_copy_times_s()[record.discarded_indexes.stop] - CLOCK_MARGIN_S
     is_undone = np.isin(rows["round"], record.list_discarded_rounds()) & (record.outcome_times_s > restored_s)
-    is_counted &= is_told_counted | ~is_undone
+    is_counted &= ~(is_undone & (rows["outcome"] == UNKNOWN))
     return [
         *describe_votes(keys[is_told_counted & ~is_counted], "were told to be counted, but are not"),
         *describe_votes(
@@ -141,22 +141,42 @@ def check_acknowledged_votes_were_durable(record):
     return describe_votes(keys[~np.isin(keys, held) & ~is_excused], "disappeared from an intact disk")
 
 
+def list_closing_times_s(record):
+    """Return, by round, the time until which it took votes, or minus infinity if no round has that number.
+
+    That is the deadline of the attempt that committed, at which gateways answer after an early first pass.
+    If a pause lasted beyond that deadline, it is the start of the first collection after the pause.
+    """
+    closing_s = np.full(max(record.get_version_entries()) + 1, -np.inf)
+    starts, delays = (record.list_events("cloud", kind) for kind in ("collection_started", "round_delayed"))
+    resumed_s, deadline_s = -np.inf, np.inf
+    for entry, committed_s in zip(record.entries, record.list_second_copy_times_s(), strict=True):
+        if entry.round is not None:
+            key = {"round_number": entry.version_number, "attempt": entry.round.attempt}.items()
+            times_s = [
+                *(event["time_s"] for _, event in starts if key <= event.items()),
+                *(event["deadline_s"] for _, event in delays if key <= event.items()),
+                *[deadline_s] * (entry.round.attempt == 0),
+            ]
+            later_s = [time_s for time_s in times_s if time_s > resumed_s - CLOCK_MARGIN_S]
+            closing_s[entry.version.number] = min(later_s, default=resumed_s)
+        if entry.command is not None and entry.command.action == "resume" and committed_s < np.inf:
+            resumed_s = committed_s
+        if entry.version is not None:
+            deadline_s = entry.version.deadline_s
+    return closing_s
+
+
 def check_timely_saved_votes_count(record):
-    """A vote that is saved before the deadline counts, if its district's reporter has kept its disk."""
-    version_count = max(record.get_version_entries()) + 1
-    started_s = np.full(version_count, -np.inf)
-    for _, event in reversed(record.list_events("cloud", "collection_started")):
-        if event["round_number"] < version_count:
-            started_s[event["round_number"]] = event["time_s"]
-    reporters = np.full((version_count, len(record.district_gateways)), -1)
+    """A vote that is saved before its round closes counts, if its district's reporter has kept its disk."""
+    closing_s = list_closing_times_s(record)
+    reporters = np.full((len(closing_s), len(record.district_gateways)), -1)
     for number, entry in record.get_version_entries().items():
-        if number + 1 < version_count:  # After an early first pass, the gateways answer at the deadline.
-            started_s[number + 1] = min(started_s[number + 1], entry.version.deadline_s)
         if entry.round is not None:
             reporters[number, list(entry.round.reporters)] = list(entry.round.reporters.values())
     rows, times_s = select_ended_acknowledgments(record)
     reporter = reporters[rows["round"], record.sensor_districts[rows["sensor"]]]
-    is_due = (rows["status"] == SAVED) & (times_s < started_s[rows["round"]] - CLOCK_MARGIN_S)
+    is_due = (rows["status"] == SAVED) & (times_s < closing_s[rows["round"]] - CLOCK_MARGIN_S)
     keys = get_row_keys(rows)[is_due & (reporter >= 0) & ~find_disk_losses(record)[reporter, rows["round"]]]
     return describe_votes(
         keys[~np.isin(keys, list_counted_keys(record))], "were saved in time, but not counted"
@@ -231,6 +251,8 @@ def check_report_quorum(record):
             violations.append(
                 f"round {number} uses a report of the revoked gateways {signers - state.gateways}"
             )
+        if np.isin(entry.round.spare_reporters, record.district_gateways[:, 0]).any():
+            violations.append(f"round {number} counts a district's primary as a spare gateway")
         if not voting <= reporters.keys():
             violations.append(f"round {number} counts votes of a district without a report")
         if any(gateway not in record.district_gateways[district] for district, gateway in reporters.items()):

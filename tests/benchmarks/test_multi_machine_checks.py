@@ -61,6 +61,10 @@ def create_held_event(number, time_s):
     return create_event("version_held", time_s, version_number=number, version_hash=version_hash)
 
 
+def create_collection_start(round_number, time_s, attempt=0):
+    return create_event("collection_started", time_s, round_number=round_number, attempt=attempt)
+
+
 def create_read(view, value, subject=None):
     return create_event("node_read", 14, view=view, value=value, subject=subject, start_s=13, address="a:1")
 
@@ -102,9 +106,12 @@ def create_record():
     }
     accepted = [create_event("entry_accepted", entries[i].time_s, index=i, hash="ab") for i in (1, 2, 4)]
     events = {
-        "cloud-0": [*accepted, *(create_event("collection_started", 10 * n, round_number=n) for n in (1, 2))],
+        "cloud-0": [*accepted, *(create_collection_start(number, 10 * number) for number in (1, 2))],
         "cloud-1": list(accepted),
-        "cloud-2": [create_event("alarms_stored", 99, rows=[[0, 1, 1]])],
+        "cloud-2": [
+            create_event("alarms_logged", 30, rows=[[0, 1]]),
+            create_event("alarms_stored", 99, rows=[[0, 1, 1]]),
+        ],
         "operator": [
             create_event("command_sent", 11, command_id="command-1", command=LABEL_IMPORT),
             create_read("audit", None) | {"start_s": 11.5},
@@ -208,6 +215,49 @@ def restore_sensor_disks(copied_s):
     return add_events("sensors-0", create_event("state_copied", copied_s), fault)
 
 
+def drop_vote_saved_after_deadline(record):
+    """Sensor 0's vote is saved at 25 s, after round 2's deadline, and the round ends at 30 s without it."""
+    set_round(4, counted=b"\x1e")(record)
+    record.acknowledgment_times_s[5] = 25
+    record.list_events("cloud", "collection_started")[1][1].update(time_s=30)
+
+
+def resume_after_deadline(record):
+    set_command("resume")(record)
+    for name in ("cloud-0", "cloud-1"):
+        record.events[name].append(create_event("entry_accepted", 29, index=3, hash="ab"))
+
+
+def delay_round(record):
+    set_round(4, attempt=1)(record)
+    delay = create_event("round_delayed", 21, round_number=2, attempt=1, deadline_s=30)
+    record.events["cloud-0"] += [create_collection_start(2, 20), delay, create_collection_start(2, 30, 1)]
+
+
+def commit_restore(record):
+    append_restore(record)
+    for name in ("cloud-0", "cloud-1"):
+        record.events[name].append(create_event("entry_accepted", 30, index=5, hash="ab"))
+
+
+def add_rows(table, *rows):
+    def mutate(record):
+        record.tables[table] = np.append(record.tables[table], np.array(list(rows), SENSOR_ROW_TYPES[table]))
+
+    return mutate
+
+
+def acknowledge_vote_in_open_round(record):
+    add_rows("acknowledgments", (0, 3, 7, VoteStatus.SAVED))(record)
+    record.acknowledgment_times_s = np.append(record.acknowledgment_times_s, 25)
+
+
+def create_label_delivery(time_s, cursor):
+    return create_event("labels_received", time_s, sensor_index=0, cursor=cursor, labels=LABELS)
+
+
+START_LYING = add_events("gateway-0", create_event("lying_started", 0))
+ADD_LATE_WAKES = add_rows("contacts", (0, 200, 2), (0, 210, 2), (0, 400, 2))
 STALL_EVENTS = [
     create_event("connectivity", time_s, clouds=[1], gateway_count=3, phase="collect", wait_reason=None)
     for time_s in range(21, 70)
@@ -322,6 +372,46 @@ MUTATIONS = [
         "check_alarms_reach_log",
         add_events("sensors-0", create_event("alarm_changed", 45, sensor_index=0, sequence=2, state=0)),
     ),
+    (
+        "check_timely_saved_votes_count",
+        combine_mutations(drop_vote_saved_after_deadline, resume_after_deadline),
+    ),
+    ("check_timely_saved_votes_count", combine_mutations(drop_vote_saved_after_deadline, delay_round)),
+    ("check_acknowledged_votes_have_outcomes", acknowledge_vote_in_open_round),
+    (
+        "check_acknowledged_votes_have_outcomes",
+        combine_mutations(commit_restore, set_round(4, counted=b"\x1e")),
+    ),
+    ("check_report_quorum", set_round(1, counted=b"\x03", spare_reporters=(4,))),
+    ("check_wakes_deliver_releases", combine_mutations(START_LYING, add_rows("contacts", (0, 132, 0)))),
+    (
+        "check_sensors_hold_last_release",
+        combine_mutations(START_LYING, set_event("rollout_finished", releases=[0])),
+    ),
+    (
+        "check_labels_reach_sensors",
+        combine_mutations(START_LYING, set_event("rollout_finished", labels=[NO_LABELS])),
+    ),
+    (
+        "check_labels_reach_sensors",
+        combine_mutations(commit_restore, add_events("sensors-0", create_label_delivery(35, 3))),
+    ),
+    (
+        "check_wakes_deliver_labels",
+        combine_mutations(ADD_LATE_WAKES, set_event("labels_received", time_s=200.5)),
+    ),
+    (
+        "check_alarms_reach_log",
+        combine_mutations(commit_restore, set_event("alarm_acknowledged", sequence=2, time_s=31)),
+    ),
+    (
+        "check_alarms_arrive_in_two_wakes",
+        combine_mutations(ADD_LATE_WAKES, set_event("alarms_logged", time_s=400)),
+    ),
+    (
+        "check_alarms_arrive_in_two_wakes",
+        combine_mutations(ADD_LATE_WAKES, commit_restore, set_event("alarms_logged", time_s=26)),
+    ),
     ("check_progress", add_events("cloud-0", *STALL_EVENTS)),
     (
         "check_no_node_crashed",
@@ -374,15 +464,35 @@ def test_restore_may_discard_entries_whose_copies_are_lost():
 
 
 @pytest.mark.parametrize("time_s", [25, 35])
-def test_restore_excuses_a_second_outcome_only_after_it(time_s):
-    record, is_early = create_record(), time_s < 30
-    append_restore(record)
-    for name in ("cloud-0", "cloud-1"):
-        record.events[name].append(create_event("entry_accepted", 30, index=5, hash="ab"))
-    set_entry(4 if is_early else 5, uncounted=(UncountedVote(2, 4, Outcome.LOST),))(record)
-    record.tables["outcomes"]["outcome"][-1], record.outcome_times_s[-1] = Outcome.LOST, time_s
-    assert bool(vote_checks.check_acknowledged_votes_have_outcomes(record)) == is_early
-    assert bool(vote_checks.check_told_outcomes(record)) == is_early
+@pytest.mark.parametrize("outcome", [Outcome.LOST, Outcome.UNKNOWN])
+def test_vote_that_a_discarded_round_counted_may_only_become_unknown(time_s, outcome):
+    record = create_record()
+    commit_restore(record)
+    record.tables["outcomes"]["outcome"][-1], record.outcome_times_s[-1] = outcome, time_s
+    assert bool(vote_checks.check_told_outcomes(record)) == (time_s < 30 or outcome is Outcome.LOST)
+    assert not vote_checks.check_acknowledged_votes_have_outcomes(record)
+    set_entry(4 if time_s < 30 else 5, uncounted=(UncountedVote(2, 4, Outcome.LOST),))(record)
+    assert vote_checks.check_acknowledged_votes_have_outcomes(record)
+
+
+def test_vote_saved_after_the_deadline_of_the_committed_attempt_may_be_late():
+    record = create_record()
+    drop_vote_saved_after_deadline(record)
+    assert not vote_checks.check_timely_saved_votes_count(record)
+
+
+def test_labels_may_be_delivered_again_to_replace_discarded_ones():
+    record = create_record()
+    commit_restore(record)
+    record.events["sensors-0"] += [create_label_delivery(25, 4), create_label_delivery(35, 3)]
+    assert "check_labels_reach_sensors" not in list_failed_checks(record)
+
+
+def test_gateway_fault_restarts_an_alarms_count_of_wakes():
+    record = create_record()
+    combine_mutations(ADD_LATE_WAKES, set_event("alarms_logged", time_s=400))(record)
+    record.events["supervisor"].append(create_event("fault", 205, node="gateway-0", action="kill"))
+    assert list_failed_checks(record) == []
 
 
 def test_entries_that_a_restore_discarded_come_from_the_history():
