@@ -20,6 +20,14 @@ reported is measured again.
 The latest offset alone would move all labels in each wrong wake, and lose those from a time when the clock was wrong. Two samples
 were not enough for a sensor's first clips: the property test found 2 ties in 112 seeds, and with three samples none in 200.
 
+An independent test of this fix found that a wake with the time of a power cut outvoted two right samples, and that clips from
+before and after a reset shared one offset if no sample lay between them. The most frequent offset now wins among those that fit,
+and clips more than 180 days apart are decided apart.
+
+Clips from before a sensor's first sample, such as those recorded under 0.2.0, get its error at that time. If the clock was wrong
+and has been corrected, they are off by the old error. Reusing the offset that 0.2.0 stored was rejected: after one wrong wake it
+is exactly the value that must be forgotten.
+
 Still open: if most cloud clocks share one error during three samples, the clips first scanned then keep it.
 
 ## Cost

@@ -221,13 +221,13 @@ class Month:
     def _summarize_run(self) -> dict[str, object]:
         nodes, sensors, honest = self._nodes, self._sensors, self._honest
         onsets, nights = self._soundscape.onsets, range(HISTORY_NIGHT_COUNT + 3, self._season_night)
-        found, false_counts = set(), np.zeros(len(self._clip_times_s), int)
+        false_counts = np.zeros(len(self._clip_times_s), int)
         for (sensor, _), night in self._alarm_nights.items():
             false_counts[night] += (
                 sensor not in sensors.liars and not onsets[sensor] <= night <= self._repair_nights[sensor]
             )
-        for (sensor, _), night in (self._alarm_nights | self._uncertain_alarms).items():
-            found |= {sensor} if 0 <= night - onsets[sensor] < 3 else set()
+        alarm_nights = self._alarm_nights | self._uncertain_alarms
+        delays = [(sensor, night - onsets[sensor]) for (sensor, _), night in alarm_nights.items()]
         false_count = int(false_counts[nights].sum())
         leaks = [sensor for sensor in honest.tolist() if onsets[sensor] in nights[:-2]]
         history = nodes.run_command("alarms", "--history")
@@ -245,7 +245,8 @@ class Month:
                 sum(night in nights for night in self._uncertain_alarms.values()) * scale, 2
             ),
             "leaks": len(leaks),
-            "leaks_found_in_3_nights": len(found.intersection(leaks)),
+            "leaks_found_in_3_nights": len({sensor for sensor, delay in delays if 0 <= delay < 3} & {*leaks}),
+            "leaks_found_in_4_nights": len({sensor for sensor, delay in delays if 0 <= delay < 4} & {*leaks}),
             "drift_alert_nights": [night - HISTORY_NIGHT_COUNT + 1 for night in self._drift_nights],
             "accuracy_by_release": self._measure_releases(),
             "faults": self._faults,

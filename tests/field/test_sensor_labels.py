@@ -89,6 +89,31 @@ def test_clips_keep_the_error_of_their_clock_after_it_is_corrected(sensor, error
     assert sensor.get_labels() == {f"{day}.wav": 1 + day % 2 for day in range(8)}
 
 
+def test_a_wake_with_the_time_of_a_power_cut_moves_no_label(sensor):
+    for hour in (3, 3, 3 + 72):
+        sensor.record_night()
+        sensor.wake_at(hour, (3 - hour) * HOUR_S)
+    sensor.import_labels((2, 2, LabelValue.LEAK))
+    sensor.wake_at(96)
+    assert list(sensor.get_labels().values()) == [0, 0, 2]
+
+
+@pytest.mark.parametrize(
+    "errors_s",
+    [
+        (0, -7300 * DAY_S),
+        pytest.param((-DAY_S, 0), marks=pytest.mark.xfail(strict=True, reason="no sample has the old error")),
+    ],
+)
+def test_clips_from_before_and_after_a_step_that_precedes_all_samples_get_their_labels(sensor, errors_s):
+    for sensor.clock_error_s in np.repeat(errors_s, 3).tolist():
+        sensor.record_night()
+    sensor.import_labels(*((day, day, 1 + day % 2) for day in range(6)))
+    for hour in (3, 4, 5):
+        sensor.wake_at(hour)
+    assert sensor.get_labels() == sensor.get_expected_labels()
+
+
 def test_a_running_sensor_asks_for_the_time_after_its_clock_has_stepped(sensor):
     sensor.run_wake(is_single=False)
     field = sensor.machine.node.field

@@ -12,7 +12,7 @@ from maskvote.field import nights
 from maskvote.protocol.field_messages import AlarmState
 from maskvote.protocol.sensor_messages import Section
 from maskvote.sensor import clip_history, field_state
-from maskvote.sensor.state import decode_row, encode_row
+from maskvote.sensor.state import ALARM_TABLE, decode_row, encode_row
 from tests.field.recording_sensor import (
     DAY_S,
     FIRST_DAY_S,
@@ -129,6 +129,52 @@ def test_one_wake_and_one_clip_with_a_wrong_clock_do_not_end_an_alarm(sensor, er
     sensor.run_wake()
     record_nights(sensor, 10, [[LEAK]] * 2 + [[QUIET]] * 5)
     assert list_states(sensor) == ["LEAK", "CLEAR"]
+
+
+def run_stepping_recorder(sensor, sounds, step_hour, step_s, is_clock_shared, kept_count):
+    """Record three clips a night, which one wake scans together. The dates step at `step_hour`."""
+    paths = []
+    for day, sound in enumerate(sounds):
+        for hour in (24 * day + 1, 24 * day + 2, 24 * day + 3):
+            paths.append(sensor.add_clip(START_S + hour * HOUR_S + step_s * (hour >= step_hour), sound))
+            if len(paths) > kept_count:
+                paths.pop(0).unlink(missing_ok=True)
+        hour = 24 * day + 6
+        sensor.set_time(START_S + hour * HOUR_S + step_s * (hour >= step_hour and is_clock_shared))
+        sensor.run_wake()
+
+
+@pytest.mark.parametrize("step_hour", [122, 124], ids=["within a scan", "between scans"])
+@pytest.mark.parametrize("step_days", [-7300, -10, -4, 365])
+@pytest.mark.parametrize("is_clock_shared", [False, True])
+def test_a_leak_after_a_step_of_the_clips_dates_starts_and_ends_one_alarm(
+    sensor, step_hour, step_days, is_clock_shared
+):
+    sounds = [QUIET] * 6 + [LEAK] * 4 + [QUIET] * 4
+    run_stepping_recorder(
+        sensor, sounds, step_hour, step_days * DAY_S + 60, is_clock_shared, 6 + step_hour % 4 * 99
+    )
+    assert list_states(sensor) == ["LEAK", "CLEAR"]
+
+
+def test_old_clips_that_are_copied_on_two_days_change_no_alarm(sensor):
+    record_nights(sensor, 0, [[LEAK]] * 3)
+    for day in (3, 4):
+        for hour in range(3):
+            sensor.add_clip(START_S + (3 * day + hour - 40) * DAY_S, QUIET)
+            sensor.set_time(START_S + day * DAY_S + hour * 600)
+            sensor.run_wake()
+        record_nights(sensor, day, [[LEAK]])
+    assert list_states(sensor) == ["LEAK"]
+
+
+def test_a_stored_night_in_the_future_does_not_hide_a_leak(sensor):
+    stored = encode_row(
+        [[128, 3], [[0, 0], 0, 0], [], [nights.Night(START_S + 7000 * DAY_S, 99, False)], 1, [], -1]
+    )
+    sensor.machine.disk.put(ALARM_TABLE, 0, field_state.convert_alarm_row(0, stored))
+    record_nights(sensor, 0, [[LEAK]] * 3)
+    assert list_states(sensor) == ["LEAK"]
 
 
 def test_clips_with_a_wrong_year_do_not_hide_a_later_leak(sensor):

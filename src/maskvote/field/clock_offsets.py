@@ -5,6 +5,7 @@ A clock can be wrong for years or for a single boot, so the error at one wake ne
 
 from collections import Counter
 from collections.abc import Sequence
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -18,6 +19,7 @@ SETTLING_SAMPLE_COUNT = 3  # around a clip's first scan, so that one wrong sampl
 # A name with only a date, or in another time zone, can be this far ahead of its clip.
 MAX_CLIP_LEAD_S = NIGHT_LENGTH_S
 MAX_LATEST_CLIP_AGE_S = 2 * NIGHT_LENGTH_S  # of a recorder that works
+MAX_SERIES_GAP_S = 180 * NIGHT_LENGTH_S  # A longer one may be a reset of the clock.
 
 
 class TimeSample(msgspec.Struct, frozen=True, array_like=True):
@@ -33,9 +35,9 @@ def select_offsets(
 ) -> NDArray[np.int64]:
     """Return the offset of each clip that was first scanned between samples `sample_count` and the next.
 
-    The candidates are the offsets of three samples from that one on. One that puts a clip between the two
-    samples wins. Otherwise all clips get the offset that puts the fewest into the future, then one that
-    makes some of them recent, and then the most frequent and the smallest one.
+    `times_s` ascend. The candidates are the offsets of three samples from that one on. The most frequent one
+    that puts a clip between the two samples wins. Otherwise a series of clips gets the offset that puts the
+    fewest into the future, then one that makes some recent, and then the most frequent and the smallest one.
     """
     nearby = [sample for sample in samples if sample.number >= sample_count][:SETTLING_SAMPLE_COUNT]
     counts = Counter(sample.offset_s for sample in nearby)
@@ -44,16 +46,20 @@ def select_offsets(
         return np.full(len(times_s), nearby[0].offset_s if nearby else 0)
     end_s = later[0].time_s
 
-    def rank_offset(offset_s: int) -> tuple[int, bool, int, int]:
-        ages_s = end_s - (times_s - offset_s)
+    def rank_offset(series_s: NDArray[np.int64], offset_s: int) -> tuple[int, bool, int, int]:
+        ages_s = end_s - (series_s - offset_s)
         is_future = ages_s < -MAX_CLIP_LEAD_S
         has_recent_clip = offset_s in counts and bool((ages_s[~is_future] < MAX_LATEST_CLIP_AGE_S).any())
         return -int(is_future.sum()), has_recent_clip, counts[offset_s], -abs(offset_s)
 
-    ranked = sorted({0, *counts}, key=rank_offset)  # 0 stands for a recorder with its own, correct clock.
-    offsets_s = np.full(len(times_s), ranked[-1])
+    offsets_s = np.concatenate(
+        [  # 0 stands for a recorder with its own, correct clock.
+            np.full(len(series_s), max({0, *counts}, key=partial(rank_offset, series_s)))
+            for series_s in np.split(times_s, np.flatnonzero(np.diff(times_s) > MAX_SERIES_GAP_S) + 1)
+        ]
+    )
     if nearby[0].number == sample_count:
         first_s, last_s = nearby[0].time_s - CLOCK_TOLERANCE_S, end_s + CLOCK_TOLERANCE_S
-        for offset_s in filter(counts.__contains__, ranked):
+        for offset_s in sorted(counts, key=lambda offset_s: (counts[offset_s], -abs(offset_s))):
             offsets_s[(first_s <= times_s - offset_s) & (times_s - offset_s <= last_s)] = offset_s
     return offsets_s

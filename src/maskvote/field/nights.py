@@ -7,7 +7,13 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.protocol.field_messages import MAX_RULE_NIGHT_COUNT, NIGHT_LENGTH_S, AlarmRule, AlarmState
+from maskvote.protocol.field_messages import (
+    MAX_RULE_NIGHT_COUNT,
+    MAX_TIME_S,
+    NIGHT_LENGTH_S,
+    AlarmRule,
+    AlarmState,
+)
 
 BINS_PER_SCORE_UNIT = 8
 THRESHOLD_BIN = 128  # the highest bin of a score that the release does not call a leak
@@ -33,10 +39,15 @@ class Night(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class ClockEpoch(msgspec.Struct, frozen=True, array_like=True):
-    """The time since a sensor's clock stepped back for the `number`th time, and its first night's index."""
+    """The series of nights since a recorder's dates stepped for the `number`th time.
+
+    Its first and last index include `shift_nights`, which puts the clips' times on the sensor's clock.
+    """
 
     number: int = 0
     first_night: int = 0
+    last_night: int = MAX_TIME_S
+    shift_nights: int = 0
 
 
 def compute_score_bins(scores: NDArray[np.floating], threshold: float) -> NDArray[np.uint8]:

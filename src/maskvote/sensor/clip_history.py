@@ -7,14 +7,15 @@ also when a later release scores them again.
 from collections import defaultdict
 from collections.abc import Hashable, Iterator
 from itertools import groupby
+from zlib import crc32
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from maskvote.field.clip_order import ClipPosition, add_positions, select_counted_clips
 from maskvote.field.clock_offsets import CLOCK_TOLERANCE_S, SETTLING_SAMPLE_COUNT, select_offsets
-from maskvote.field.nights import ClockEpoch
 from maskvote.model.sound_history import HISTORY_LENGTH
 from maskvote.protocol.field_messages import NIGHT_LENGTH_S, STATUS_NIGHT_COUNT, LabelValue
 from maskvote.runtime.host import Host
@@ -28,30 +29,22 @@ HISTORY_TABLE = "clip_history"
 KEPT_NIGHT_COUNT, KEPT_CLIP_COUNT = STATUS_NIGHT_COUNT + 2, 8 * HISTORY_LENGTH
 MIN_KEPT_NIGHT_COUNT, MAX_DELETED_CLIP_COUNT = 3, 32768
 MAX_WRITE_PAUSE_S = 600  # A file that grows within this time is still the same recording.
-MAX_SCAN_DELAY_S = MIN_CLOCK_STEP_S = 3600
+MAX_SCAN_DELAY_S = 3600
 
 
 class _ClipRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The clip was first scanned at `scanned_s` on the wall clock, after `sample_count` time samples.
-
-    `epoch` counts the backward steps of that clock before then. `offset_s` is None until it is settled.
-    """
+    """The clip was first scanned after `sample_count` time samples. `offset_s` is None until settled."""
 
     file: ClipFile
-    scanned_s: int
-    epoch: int
+    position: ClipPosition
     sample_count: int
     offset_s: int | None = None
-
-    @property
-    def night_index(self) -> int:
-        return self.file.time_s // NIGHT_LENGTH_S
 
 
 class ClipHistory:
     """`clips` has the listed and the kept deleted clips, and the other arrays follow its order.
 
-    `is_counted` is false for a clip whose night has been recorded again after the clock stepped back.
+    `is_counted` is false for a clip with a wrong date, or whose night has been recorded again in `epoch`.
     """
 
     def __init__(self, host: Host, cloud_time: CloudTime, feature_version: int) -> None:
@@ -68,7 +61,10 @@ class ClipHistory:
             return
         listed = {}
         for file, value in listing:
-            listed[compute_row_key(f"{file.name}/{file.time_s}/{file.stamp}")] = file, value
+            listed[compute_row_key(f"{file.name}/{file.time_s}/{file.stamp}/{crc32(file.clip.features)}")] = (
+                file,
+                value,
+            )
             yield
         self._listing = listing
         self._add_records(listed)
@@ -111,41 +107,34 @@ class ClipHistory:
         if not added:
             return
         now_s, cloud_time = int(self._host.schedule_clock.get_time_s()), self._cloud_time
-        epoch = self._find_epoch([file.time_s for file in added.values()], now_s)
         deleted = {  # A reused name stands for its latest clip.
             identity: key
             for key, record in sorted(self._records.items(), key=lambda item: item[1].file.stamp)
             if key not in listed
             for identity in _list_identities(record.file)
         }
+        records = {}
         for key, file in added.items():
-            record = _ClipRecord(file, now_s, epoch, cloud_time.sample_count)
+            record = _ClipRecord(file, ClipPosition(file.time_s // NIGHT_LENGTH_S), cloud_time.sample_count)
             if cloud_time.is_confirmed and -CLOCK_TOLERANCE_S <= now_s - file.time_s <= MAX_SCAN_DELAY_S:
                 record = replace(record, sample_count=record.sample_count - 1, offset_s=cloud_time.offset_s)
+            records[key] = record
             for earlier_key in {deleted[item] for item in _list_identities(file) if item in deleted}:
                 if (earlier := self._records.get(earlier_key)) and _is_same_recording(earlier.file, file):
                     self._save_record(earlier_key, None)
-                    if earlier.file.clip.features == file.clip.features:
-                        record = replace(earlier, file=file)
-            self._save_record(key, record)
+                    if (earlier.file.time_s, earlier.file.clip.features) == (file.time_s, file.clip.features):
+                        self._save_record(key, replace(earlier, file=file))
+        nights = {key: record.position.night for key, record in records.items() if key not in self._records}
+        positions = add_positions(self._get_positions(), nights, now_s, cloud_time.latest_time_s)
+        for key, position in positions.items():
+            self._save_record(key, replace(self._records.get(key) or records[key], position=position))
 
-    def _find_epoch(self, times_s: list[int], now_s: int) -> int:
-        """The clock has stepped back if it has just recorded a clip, and an earlier one is in its future."""
-        epoch = max((record.epoch for record in self._records.values()), default=0)
-        recent_s = max((time_s for time_s in times_s if abs(now_s - time_s) < NIGHT_LENGTH_S), default=None)
-        if recent_s is None:
-            return epoch
-        limit_s = max(now_s + MIN_CLOCK_STEP_S, recent_s)
-        future = [
-            item for item in self._records.values() if item.epoch == epoch and item.file.time_s > limit_s
-        ]
-        # A recorder may have a clock of its own. One night in the future may be one wrong name.
-        has_future_nights = len({record.night_index for record in future}) > 1
-        return epoch + (has_future_nights or any(record.scanned_s > limit_s for record in future))
+    def _get_positions(self) -> dict[int, ClipPosition]:
+        return {key: record.position for key, record in self._records.items()}
 
     def _prune_records(self, listed: dict[int, ListedClip]) -> None:
         def get_night(key: int) -> tuple[int, int]:
-            return self._records[key].epoch, self._records[key].night_index
+            return self._records[key].position.epoch, self._records[key].position.night
 
         clip_count = deleted_count = 0
         nights = [list(keys) for _, keys in groupby(sorted(self._records, key=get_night), get_night)]
@@ -158,21 +147,12 @@ class ClipHistory:
                     self._save_record(key, None)
 
     def _build_arrays(self, keys: list[int], listed: dict[int, ListedClip]) -> None:
-        records, self._keys = [self._records[key] for key in keys], keys
+        self._keys = keys
         clips = [listed.get(key) or (self._records[key].file, LabelValue.UNKNOWN) for key in keys]
         self.clips = build_clip_set(clips, self._feature_version)
         self.is_listed = np.array([key in listed for key in keys], np.bool_)
-        epochs = {record.night_index: record.epoch for record in sorted(records, key=lambda item: item.epoch)}
-        epoch = max(epochs.values(), default=0)
-        latest = [record for record in records if record.epoch == epoch]
-        self.is_counted = np.array(
-            [
-                record.epoch == epochs[record.night_index] and record.night_index <= latest[-1].night_index
-                for record in records
-            ],
-            np.bool_,
-        )
-        self.epoch = ClockEpoch(epoch, latest[0].night_index) if epoch else ClockEpoch()
+        counted_keys, self.epoch = select_counted_clips(self._get_positions())
+        self.is_counted = np.array([key in counted_keys for key in keys], np.bool_)
 
     def _save_record(self, key: int, record: _ClipRecord | None) -> None:
         if record is None:

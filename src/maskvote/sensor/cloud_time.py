@@ -47,6 +47,10 @@ class CloudTime:
         return self.samples[-1].number if self.samples else self.untrusted_count
 
     @property
+    def latest_time_s(self) -> int:
+        return self.samples[-1].time_s if self.samples else 0
+
+    @property
     def offset_s(self) -> int:
         """How far the wall clock was ahead of the cloud's at the latest sample."""
         return self.samples[-1].offset_s if self.samples else 0

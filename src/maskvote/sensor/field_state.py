@@ -69,7 +69,7 @@ class _AlarmRow(msgspec.Struct, array_like=True):
 
     An earlier release has scored the `stale_nights`, whose clips are gone. The alarm follows from the nights
     up to the index `judged_night`; if that night has changed it, `superseded` is the event before. After the
-    clock has stepped back from `previous_judged_night`, the nights before `first_night` do not count.
+    clips' dates have stepped back, the nights before `first_night` do not count.
     """
 
     rule: AlarmRule = DEFAULT_RULE
@@ -83,7 +83,6 @@ class _AlarmRow(msgspec.Struct, array_like=True):
     superseded: _PendingEvent | None = None
     epoch_number: int = 0
     first_night: int = 0
-    previous_judged_night: int = -1
     open_night: int = 0  # the index of the last scan's day
 
 
@@ -198,9 +197,10 @@ class FieldState:
             row.stale_nights, row.superseded = [night.index for night in row.nights], None
         row.scored_release, row.open_night = release.number, scanned_s // messages.NIGHT_LENGTH_S
         row.evaluation = self._count_outcomes(times_s, bins > THRESHOLD_BIN, label_values)
+        times_s = times_s + epoch.shift_nights * messages.NIGHT_LENGTH_S
         indexes = times_s // messages.NIGHT_LENGTH_S
-        last_night = self._find_last_night(indexes)
-        self._apply_epoch(epoch, indexes[indexes <= last_night])
+        last_night = min(self._find_last_night(indexes), epoch.last_night)
+        self._apply_epoch(epoch)
         rows = (row.first_night <= indexes) & (indexes <= last_night)
         new_count = len(np.unique(indexes[rows & (indexes > row.judged_night)])) * (row.judged_night >= 0)
         nights = summarize_nights(
@@ -336,19 +336,18 @@ class FieldState:
 
     def _find_last_night(self, indexes: NDArray[np.int64]) -> int:
         """Return the highest index that counts. A clip in the future has a wrong time, unless all have."""
-        now_s = max([self._get_time_s(), *(sample.time_s for sample in self.cloud_time.samples[-1:])])
+        now_s = max(self._get_time_s(), self.cloud_time.latest_time_s)
         tomorrow = now_s // messages.NIGHT_LENGTH_S + 1
         return tomorrow if (indexes <= tomorrow).any() else int(indexes.max(initial=tomorrow))
 
-    def _apply_epoch(self, epoch: ClockEpoch, indexes: NDArray[np.int64]) -> None:
-        """Start over after a backward step of the clock, and continue as before once it has caught up."""
+    def _apply_epoch(self, epoch: ClockEpoch) -> None:
+        """Keep `judged_night` from lying after the nights that the recorder writes now."""
         row = self._alarms
         if row.epoch_number != epoch.number and row.judged_night >= epoch.first_night:
-            row.nights, row.superseded, row.previous_judged_night = [], None, row.judged_night
+            row.nights, row.superseded = [], None
             row.first_night, row.judged_night = epoch.first_night, epoch.first_night - 1
-        if 0 <= row.previous_judged_night < indexes.max(initial=0):
-            row.judged_night = max(row.judged_night, row.previous_judged_night)
-            row.first_night, row.previous_judged_night, row.superseded = 0, -1, None
+        elif row.judged_night > epoch.last_night:
+            row.nights, row.superseded, row.first_night, row.judged_night = [], None, 0, epoch.last_night - 1
         row.epoch_number = epoch.number
 
     def _judge_nights(self, is_revised: bool = False) -> None:

@@ -1,0 +1,128 @@
+"""Which nights a recorder is writing now, from the order in which its clips are first scanned.
+
+Its dates can step in either direction, with the sensor's clock or alone. A clip that does not continue the
+series is late or early. That can be one wrong name or a copy of an old clip, so a new epoch starts only once
+such clips have replaced the series on two nights. An alarm needs three, so that delays none.
+"""
+
+from collections.abc import Collection, Mapping
+from enum import IntEnum
+
+import msgspec
+from msgspec.structs import replace
+
+from maskvote.field.nights import ClockEpoch
+from maskvote.protocol.field_messages import NIGHT_LENGTH_S, STATUS_NIGHT_COUNT
+
+MAX_GAP_NIGHTS = 2  # from one clip to the next of a series, whatever the sensor's clock says
+MIN_STEP_DURATION_S = NIGHT_LENGTH_S * 3 // 4  # between two scans; copying old clips takes less
+
+
+class Order(IntEnum):
+    IN_SERIES = 0
+    LATE = 1
+    EARLY = 2
+
+
+class ClipPosition(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A clip of the night with the index `night` was new in scan `scan_number`, at `scanned_s`.
+
+    Adding `shift_nights` puts the nights of its `epoch` on the sensor's clock.
+    """
+
+    night: int
+    scan_number: int = 0
+    scanned_s: int = 0
+    epoch: int = 0
+    shift_nights: int = 0
+    order: Order = Order.IN_SERIES
+
+
+def add_positions(
+    known: Mapping[int, ClipPosition], nights: Mapping[int, int], now_s: int, cloud_time_s: int
+) -> dict[int, ClipPosition]:
+    """Return the positions of one scan's new clips, whose `nights` are by key, and any that change."""
+    current = _select_latest_epoch(known)
+    scan_number = 1 + max((position.scan_number for position in known.values()), default=0)
+    template = replace(
+        next(iter(current.values()), ClipPosition(0)), scan_number=scan_number, scanned_s=now_s
+    )
+    last_night = previous_night = _find_last_night(current.values())
+    tomorrow, added = max(now_s, cloud_time_s) // NIGHT_LENGTH_S + 1, {}
+    for key, night in sorted(nights.items(), key=lambda item: item[1]):
+        is_continuation = last_night is not None and night <= last_night + MAX_GAP_NIGHTS
+        if previous_night is not None and night < previous_night:
+            order = Order.LATE
+        elif is_continuation or night + template.shift_nights <= tomorrow:
+            order, last_night = Order.IN_SERIES, night
+        else:
+            order = Order.EARLY
+        added[key] = replace(template, night=night, order=order)
+    return added | _start_epoch(current | added, now_s, cloud_time_s)
+
+
+def select_counted_clips(positions: Mapping[int, ClipPosition]) -> tuple[set[int], ClockEpoch]:
+    """Return the keys of the clips that make up the nights, and the latest epoch."""
+    current = _select_latest_epoch(positions)
+    series = [position for position in current.values() if position.order is Order.IN_SERIES]
+    if not series:
+        return set(positions), ClockEpoch()
+    nights, number, shift_nights = (
+        {position.night for position in series},
+        series[0].epoch,
+        series[0].shift_nights,
+    )
+    first_night, last_night = min(nights), max(nights)
+    keys = {
+        key
+        for key, position in current.items()
+        if position.order is not Order.EARLY or (position.night < last_night and position.night not in nights)
+    }
+    if not shift_nights:
+        keys |= {key for key, position in positions.items() if position.night < first_night}
+    return keys, ClockEpoch(number, first_night + shift_nights, last_night + shift_nights, shift_nights)
+
+
+def _start_epoch(current: dict[int, ClipPosition], now_s: int, cloud_time_s: int) -> dict[int, ClipPosition]:
+    """Return the first positions of a new epoch, or none if the series has not been replaced."""
+    series = [position for position in current.values() if position.order is Order.IN_SERIES]
+    last_scan = max((position.scan_number for position in series), default=0)
+    others = {
+        key: position
+        for key, position in current.items()
+        if position.order is not Order.IN_SERIES and position.scan_number >= last_scan
+    }
+    if not others:
+        return {}
+    newest = max(others.values(), key=lambda position: (position.scan_number, position.night))
+    run = {key: item for key, item in others.items() if 0 <= newest.night - item.night < STATUS_NIGHT_COUNT}
+    later = [position for position in run.values() if position.scan_number > last_scan]
+    today, last_night = now_s // NIGHT_LENGTH_S, _find_last_night(series)
+    has_lasted = any(
+        position.night < newest.night and abs(newest.scanned_s - position.scanned_s) >= MIN_STEP_DURATION_S
+        for position in later
+    )
+    has_clock_stepped = (
+        last_night is not None
+        and today - 1 <= newest.night <= today < last_night + newest.shift_nights - 1
+        and len({position.night for position in later}) > 1
+    )
+    if not (has_lasted or has_clock_stepped):
+        return {}
+    is_current = any(
+        abs(time_s // NIGHT_LENGTH_S - newest.night) <= MAX_GAP_NIGHTS for time_s in (now_s, cloud_time_s)
+    )
+    shift_nights = 0 if is_current else today - newest.night
+    return {
+        key: replace(position, epoch=position.epoch + 1, shift_nights=shift_nights, order=Order.IN_SERIES)
+        for key, position in run.items()
+    }
+
+
+def _select_latest_epoch(positions: Mapping[int, ClipPosition]) -> dict[int, ClipPosition]:
+    epoch = max((position.epoch for position in positions.values()), default=0)
+    return {key: position for key, position in positions.items() if position.epoch == epoch}
+
+
+def _find_last_night(positions: Collection[ClipPosition]) -> int | None:
+    return max((position.night for position in positions if position.order is Order.IN_SERIES), default=None)
