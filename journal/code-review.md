@@ -112,7 +112,7 @@ Each fault was planted in the production code, and run on real processes unless 
 | The last of 4 rounds commits a wrong `voter_count` with the right mask | passed | P3 |
 | A gateway never records a lost vote, and the log stalls 1 or 4 rounds later | passed | P3 |
 | A gateway never sends a lost vote to the log, which stalls 4 rounds later | passed | P3 |
-| The same, and the log stalls 1 round later | passed | passes: it cannot be told from a correct run |
+| The same, and the log stalls 1 round later | passed | passed; [caught since](bug-verify-unsent-lost-vote.md) |
 | A second vote replaces the first before their sync (deterministic simulation) | passed | P3 |
 
 Against the baseline 5a35549, the state comparison is new, and the check of replaced votes covers at least the same writes. One case is

@@ -47,7 +47,8 @@ Separately, a gateway now counts as `catching_up` if it lacks a version that is 
 `tests/cli/test_cloud_replacement.py`. That test exposed one more trap: with empty disks, the nodes no longer know a peer's
 new address. The refusal now prints the `cloud_addresses` line to set.
 
-Still open: if all three keys were replaced after the last backup, no node can lead the restored log.
+At that time no node could lead the restored log if all three keys were replaced after the last backup. A restore has since taken the
+keys [from the witnesses](recovery-ballot.md), and an independent test of 0.2.0 restored such a cluster in two of two runs.
 
 ## The client accepted a replaced certificate
 

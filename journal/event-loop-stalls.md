@@ -107,7 +107,9 @@ The only elections at 200,000 sensors were the ballots that a restore or a chang
 | `nodes override-quorum` | 1.70 | 2.85 | 213 | 118 |
 
 At 2,000,000 sensors, two runs were stopped after their first commands, with stalls of 1 to 2.7 s and repeated elections. The longest came from
-searching a gateway's whole roster for each alarm report, which a lookup of the district has replaced. That size has not been timed since.
+searching a gateway's whole roster for each alarm report, which a lookup of the district has replaced. An independent test of 0.2.0 then ran 2,000,000 sensors in
+4,000 districts on 10 gateways, none of the sensors running. Changes to 20,000 sensors, an import of 990,000 rows, a backup, a restore and
+`nodes replace` took at most 16 s each, without an election. That size has not been timed with running sensors.
 
 ## A wrong guess
 

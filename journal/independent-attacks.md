@@ -38,7 +38,8 @@ Gateways receive the benefit probe only in rounds of over 1,280 invitations. Oth
 
 - Within the limit, the worst material still loses up to 10 points of recall (second row).
 - All leak holders are slightly over 10% on two seeds, but 89 of them on seed 1 also cost 5 points. No honest vote then knows a leak, and
-  the release ends below version 0 (88.1, 90.1, 89.1), within the gate's tolerance.
+  the release ends below version 0 (88.1, 90.1, 89.1), within the gate's tolerance. [The changes to the benefit probe](benefit-probe.md#attackers-who-own-a-stratum-set-its-scale)
+  fixed that: an independent rerun of 0.2.0 on the same three seeds lost 1.9, 2.3 and 1.9 points.
 - With trusted clips from two districts, the plain mean gets 82.7, 91.1 and 92.6 without attackers. The rule itself costs up to 2.9 there.
 - Without a quorum, the reporting districts hold just under a third of the invited sensors, so round 13 never commits.
 

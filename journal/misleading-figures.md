@@ -47,5 +47,5 @@ the path, and a hash of the rows and clips, so that edited recordings are refuse
 take integer linear algebra on the commit path. Instead each node records its kernels and a hash of some probe computations. A verifier
 whose own differ recomputes only the round after each checkpoint, because the rule's samples depend on every bit of the state. It accepts
 a version if fewer than a quarter of the changed levels, plus 0.5% of all, differ. With the Nehalem kernels, none did in ten
-rounds. That catches wrong votes but not one vote counted twice, and
-`verify` says so.
+rounds. That caught wrong votes but not one vote counted twice, which
+[a later change](bug-verify-other-rounding.md) does.

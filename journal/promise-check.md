@@ -97,7 +97,7 @@ share of the cores, those runs passed.
 
 ### Mistakes in the checker
 
-The other reports were errors of the check.
+The other reports were taken for errors of the check. The exemptions that followed were too wide, and [have been replaced](bug-checker-exemptions.md).
 
 - It held rounds that a restore had discarded against later outcomes (634 votes), and counted the labels that a restore resets as delivered twice.
 - It took the leader's event for the end of a round, but after an early first pass the gateways answer at the deadline by themselves. It
@@ -212,7 +212,8 @@ None was a broken safety promise. Findings 6 and 7 broke the promise that commit
    the same cluster logged its backlog at three entries a second without an election.
 
    The cost is that one gateway logs at most 512 votes per entry, so its backlog of thousands takes several of the doubling delays.
-   Not fixed, and not measured: a lying gateway's message can name 512 different rounds, each of which is a lookup.
+   A lying gateway's message can name 512 different rounds, so the leader now looks up 32 per step. In an independent test of 0.2.0, six sensors
+   each declared lost votes in 1,100 rounds of 370 kB entries: there was no election, and the slowest command took 0.47 s.
 
 ### Mistakes in the check itself
 

@@ -1,5 +1,6 @@
 """The promises under faults, on real processes, sockets and disks."""
 
+import json
 import sqlite3
 import sys
 from contextlib import closing
@@ -64,6 +65,16 @@ def find_fault_time(history, node, change):
     return next(record.time_s for _, record in changes if (record.node, record.change) == (node, change))
 
 
+def list_elections(run_directory):
+    """Return (time, winner) in order. A loaded machine can replace the first leader without a fault."""
+    return sorted(
+        (json.loads(line)["time_s"], path.stem)
+        for path in (run_directory / "logs").glob("cloud-*.log")
+        for line in path.read_text().splitlines()
+        if '"leader_ready"' in line
+    )
+
+
 def count_saved_votes(history, round_number, sensor_count):
     rows = history.tables["acknowledgments"]
     is_saved = (rows["round"] == round_number) & (rows["status"] == VoteStatus.SAVED)
@@ -86,10 +97,10 @@ def test_one_failed_node_changes_no_mask(tmp_path, fault_free, target, action):
     else:
         history = load_history(tmp_path / "run")
         assert len({source.name for source, _ in history.iterate_records(records.VersionCertified)}) == 3
-        assert summary["faults"][0]["node"] == "cloud-0"
-        assert "leader_ready" in "".join(
-            (tmp_path / f"run/logs/cloud-{index}.log").read_text() for index in (1, 2)
-        )
+        struck = summary["faults"][0]["node"]
+        fault_s, elections = find_fault_time(history, struck, "started"), list_elections(tmp_path / "run")
+        assert [node for time_s, node in elections if time_s < fault_s][-1] == struck
+        assert any(time_s > fault_s and node != struck for time_s, node in elections)
 
 
 @pytest.mark.parametrize(
@@ -131,6 +142,19 @@ def test_500_saved_votes_count_once_after_their_gateway_is_killed(tmp_path, acti
     summary = run_scenario_keys(tmp_path, **LARGE_DISTRICT, fault=faults)
     assert count_saved_votes(load_history(tmp_path / "run"), 2, 500) == 500
     assert summary["rounds"][1]["votes_counted"] == 516
+
+
+def test_default_network_commits_the_same_masks_under_faults(tmp_path):
+    keys = {"rounds": 4, "fleet": FLEET, "model": {}}
+    faults = [
+        create_fault(2, "report", "cloud:leader", "pause", end_round=3),
+        create_fault(3, "collect", "gateway:2", "wipe_disk", end_round=4),
+        create_fault(4, "commit", "cloud:leader", "kill", duration_s=0.0),
+    ]
+    summary = run_scenario_keys(tmp_path / "faults", **keys, fault=faults)
+    assert [fault["change"] for fault in summary["faults"]].count("started") == 3
+    assert list_version_hashes(summary) == list_version_hashes(run_scenario_keys(tmp_path / "none", **keys))
+    assert summary["votes_counted"] == summary["votes_acknowledged"]
 
 
 def test_gateway_wiped_with_votes_in_flight_loses_none(tmp_path):

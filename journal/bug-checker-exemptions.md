@@ -1,0 +1,26 @@
+# The independent checker excused real losses
+
+**Found by** a comparison of each check with its earlier commits, and an independent record of clients under faults.
+
+**Symptom.** A pause and a change of leader dropped 10 of 30 saved votes, and the checker would have passed that run.
+
+**Cause.** Each exemption had answered one report that was, or looked like, an error of the checker, and covered more than that report.
+
+**Fix.**
+
+| Exemption | What it hid | Now |
+|---|---|---|
+| A vote had to count only if it was saved before the round's first deadline | Votes saved in a pause or in a delayed round | The deadline of the attempt that committed. If a pause passed it, the first collection after `resume` |
+| Any outcome of a round that a restore discarded | A counted vote that is later called lost, or never answered | Such a vote may only become `unknown`, and its sensor must be told |
+| A repeated label delivery after a restore | Any number of sensors fetching their labels again | Only in place of a delivery that the restore discarded |
+| Alarms acknowledged up to 10 s after a restore | Receipts from a gateway's outdated marks | Up to the restore's commit |
+| A longer wait at the end of the run | Labels and alarms had no other deadline | Each answered wake delivers the labels, and an alarm is logged after two wakes |
+| Sensors with a lying gateway | A withheld release or label | They get 8 more periods |
+| The open round | Votes without an outcome | The run must end that round |
+
+The earlier false reports, of 1 and 170 votes, came from gateways that answer at the deadline after an early first pass. The deadline therefore
+still closes an attempt, even if the leader's event is later.
+
+**Cost.** None for the product. A run with a lying gateway and a cohort is held to 8 periods, which is stricter than the documented day.
+
+**Test.** `tests/benchmarks/test_multi_machine_checks.py` plants a violation for each row.

@@ -1,0 +1,15 @@
+# `verify` did not time the release
+
+**Found by** a comparison of the checks with the promises.
+
+**Symptom.** P10 promises 12 h, and `verify` passed a rollout of 14.4 h.
+
+**Cause.** Its limit was 24 h. It also looked only at sensors that never got the release, so even a delivery after 30 h passed. The history had
+neither the time of a delivery nor the wakes that a sensor missed, and without those a shorter limit blames the product for an absent sensor.
+
+**Fix.** The history has each wake from the schedule's end to the delivery, with its result. A sensor's wait is the time until the delivery, less
+the time from each missed or unanswered wake to the next. It may be 12 h.
+
+**Cost.** 13 bytes of history per such wake.
+
+**Test.** `tests/simulation/history/test_checker.py` plants five late or missing deliveries, and one that absence explains.
