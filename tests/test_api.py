@@ -67,3 +67,18 @@ def test_scenario_on_recordings_gives_a_model_that_matches_its_summary(tmp_path)
 def test_invalid_scenario_raises_the_message_of_the_command(tmp_path):
     with pytest.raises(api.InputError, match=r"^\S*scenario\.toml: .*roundz"):
         api.run_scenario({"roundz": 3}, tmp_path / "run")
+
+
+@pytest.mark.parametrize("rate", [np.array(8000), np.array([[8000.0]]), np.int16(8000)])
+def test_sample_rate_may_come_from_numpy(rate):
+    model, samples = create_model(), generate_samples(1, 8000, 1)
+    assert api.predict_waveform(model, samples, rate) == api.predict_waveform(model, samples, 8000)
+    with pytest.raises(api.InputError, match="expected one number"):
+        api.predict_waveform(model, samples, "8000")
+
+
+def test_recordings_of_a_mapping_are_relative_to_the_working_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "manifest.csv").write_text("path\n")
+    with pytest.raises(api.InputError, match="has no column 'sensor_id'"):
+        api.run_scenario({"signals": {"recordings": "manifest.csv"}}, "run")

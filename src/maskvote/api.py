@@ -71,10 +71,19 @@ def _list_predictions(model: Model, result: Assessment, paths: Sequence[Path | N
     ]
 
 
+def _convert_sample_rate(value: object) -> int | float:
+    """Accept NumPy's scalars and arrays of one number, as `numpy.load` and `scipy.io.loadmat` return."""
+    array = np.asarray(value)
+    if array.size != 1 or array.dtype.kind not in "iuf":
+        raise InputError(f"sample_rate_hz is {value!r}, expected one number")
+    rate_hz: int | float = array.item()
+    return rate_hz
+
+
 def predict_waveform(model: Model, samples: ArrayLike, sample_rate_hz: int) -> Prediction:
     """Score float[sample_count] or float[sample_count, channel_count] with full scale 1."""
     analysis = audio.analyze_samples(
-        np.asarray(samples), sample_rate_hz, model.settings.scaling.feature_version
+        np.asarray(samples), _convert_sample_rate(sample_rate_hz), model.settings.scaling.feature_version
     )
     return _list_predictions(model, assess_clips(model, analysis), [None])[0]
 
@@ -144,6 +153,9 @@ def run_scenario(
     arguments = ["simulate", *(f"--{name}={value}" for name, value in options.items() if value is not None)]
     with tempfile.TemporaryDirectory() as temporary_directory:
         if isinstance(scenario, Mapping):
+            signals = scenario.get("signals")
+            if isinstance(signals, Mapping) and isinstance(manifest := signals.get("recordings"), str | Path):
+                scenario = {**scenario, "signals": {**signals, "recordings": str(Path(manifest).absolute())}}
             try:
                 text = tomli_w.dumps(scenario)
             except TypeError as error:

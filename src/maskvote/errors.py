@@ -1,8 +1,10 @@
 """Exceptions that the command line maps to exit statuses."""
 
+import errno
 import os
 import sys
 import traceback
+from contextlib import suppress
 
 
 class InputError(ValueError):
@@ -29,13 +31,19 @@ class DamagedRowError(StorageError):
 
 
 EXIT_STATUSES: dict[type[Exception], int] = {InputError: 2, StalledError: 3, StorageError: 4}
+_DISK_ERROR_NUMBERS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO, errno.EROFS)
 
 
 def report_error(error: BaseException) -> int:
     """Print `error`, and return its exit status. An unexpected one must not give 1, a broken promise."""
-    for error_type, status in EXIT_STATUSES.items():
-        if isinstance(error, error_type):
+    if isinstance(error, OSError) and error.errno in _DISK_ERROR_NUMBERS:
+        error = StorageError(
+            f"cannot read or write {error.filename or 'a file or the output'}: {error.strerror}"
+        )
+    status = next((status for kind, status in EXIT_STATUSES.items() if isinstance(error, kind)), None)
+    with suppress(OSError):  # Standard error may be on the disk that failed.
+        if status is None:
+            traceback.print_exception(error)
+        else:
             print(f"maskvote: {error}", file=sys.stderr)
-            return status
-    traceback.print_exception(error)
-    return os.EX_SOFTWARE
+    return status or os.EX_SOFTWARE

@@ -5,6 +5,7 @@ import resource
 import subprocess
 import sys
 from importlib.metadata import version
+from pathlib import Path
 
 import pytest
 
@@ -70,3 +71,14 @@ def test_closed_output_pipe_is_not_reported_as_a_broken_promise():
     os.close(reader)
     with os.fdopen(writer, "wb") as output:
         assert subprocess.run([sys.executable, "-m", "maskvote", "--help"], stdout=output).returncode == 141
+
+
+@pytest.mark.skipif(not Path("/dev/full").exists(), reason="needs /dev/full")
+@pytest.mark.parametrize(
+    ("arguments", "stream", "expected"), [(["--version"], "stdout", 4), (["verify", "absent"], "stderr", 2)]
+)
+def test_full_disk_gives_its_exit_status_without_a_traceback(arguments, stream, expected):
+    with Path("/dev/full").open("wb") as full:
+        streams = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, stream: full}
+        result = subprocess.run([sys.executable, "-m", "maskvote", *arguments], **streams)
+    assert result.returncode == expected and b"Traceback" not in (result.stderr or b"")

@@ -51,3 +51,11 @@ def test_trusted_clips_are_the_validation_rows_and_need_both_labels(tmp_path):
     assert len(notes) == 1 and "only 1 of the validation clips have the label" in notes[0]
     with pytest.raises(InputError, match="none of the 1 validation clips has the value 'no_leak'"):
         load_trusted_clips(write_manifest(tmp_path, rows[:2]))
+
+
+def test_trusted_clips_need_no_label_in_a_train_row(tmp_path):
+    rows = [("a.wav", "", "", "leak", "validation"), ("b.wav", "", "", "no_leak", "validation")]
+    manifest = write_manifest(tmp_path, [*rows, ("c.wav", "s1", "d1", "", "train")])
+    assert load_trusted_clips(manifest)[0].labels.tolist() == [True, False]
+    with pytest.raises(InputError, match="line 4: column 'label'"):
+        load_trusted_clips(write_manifest(tmp_path, [*rows, ("c.wav", "", "", "", "validation")]))

@@ -254,3 +254,17 @@ def test_configured_address_is_dialed_in_turn_with_a_learned_one(tmp_path):
         assert dialed[:3] == [learned, transport._config.cloud_addresses[1], learned]
 
     uvloop.run(run_dialer())
+
+
+def test_silent_peer_is_probed_and_a_probe_is_answered(tmp_path):
+    async def run_client(directory, link_timeout_s, request, expected):
+        _, node, writer = await connect_client(directory, "gateway-0", link_timeout_s)
+        writer.write(request)
+        await asyncio.wait_for(node.client_reader.readuntil(expected), 30)
+        assert node.messages == []
+
+    probe = bytes(encode_frame(None))
+    for name in ("short", "long"):
+        (tmp_path / name).mkdir()
+    uvloop.run(run_client(tmp_path / "short", 2.0, b"", probe))
+    uvloop.run(run_client(tmp_path / "long", 600.0, probe, KEEPALIVE_FRAME))

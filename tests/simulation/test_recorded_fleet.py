@@ -147,3 +147,12 @@ def test_clip_that_overlaps_a_training_clip_is_not_scored(tmp_path):
     write_clip(tmp_path / "x.wav", recording[7777:], 8000)
     data, (note,) = load_fleet_data(read_recorded_fleet(manifest, 1))
     assert "x.wav" not in data.test_names and "1 of the 4 test clips" in note
+
+
+def test_the_same_spelling_of_a_repeated_clip_is_kept_in_any_row_order(tmp_path):
+    write_manifest(tmp_path, ROWS)
+    (tmp_path / "z.wav").symlink_to("c.wav")
+    rows = [*ROWS, ("z.wav", *ROWS[2][1:])]
+    fleets = [read_without_clips(tmp_path, order) for order in (rows, rows[::-1])]
+    names = [[fleet.manifest.paths[row].name for row in fleet.train_rows] for fleet in fleets]
+    assert names[0] == names[1]

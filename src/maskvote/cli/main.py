@@ -60,17 +60,32 @@ def create_app(first_argument: str = "") -> typer.Typer:
     return app
 
 
+def _exit_after_error(status: int) -> None:
+    """Discard output that cannot be written, since a failed final flush would replace `status` with 120."""
+    for stream in (sys.stdout, sys.stderr):
+        try:
+            stream.flush()
+        except OSError:
+            os.dup2(os.open(os.devnull, os.O_WRONLY), stream.fileno())
+    sys.exit(status)
+
+
 def run_cli() -> None:
     # OpenBLAS starts its threads when NumPy is imported. Parallelism here comes from processes.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     if isinstance(sys.stdout, io.TextIOWrapper):  # Users' names may be outside the locale's encoding.
         sys.stdout.reconfigure(errors="backslashreplace")
     try:
-        create_app(*sys.argv[1:2])(prog_name="maskvote")
+        try:
+            create_app(*sys.argv[1:2])(prog_name="maskvote")
+        finally:
+            sys.stdout.flush()
+    except BrokenPipeError:
+        _exit_after_error(128 + signal.SIGPIPE)
     except SystemExit as error:
         # Typer and Rich exit with status 1 on a closed pipe, and that status means a broken promise here.
         if isinstance(error.__context__, BrokenPipeError):
             sys.exit(128 + signal.SIGPIPE)
         raise
     except Exception as error:
-        sys.exit(report_error(error))
+        _exit_after_error(report_error(error))

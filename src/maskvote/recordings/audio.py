@@ -49,7 +49,7 @@ class Waveform:
     sample_rate_hz: int
 
 
-def _mix_chunks(chunks: Iterable[Floats], sample_rate_hz: int) -> Iterator[Floats]:
+def _mix_chunks(chunks: Iterable[Floats], sample_rate_hz: float) -> Iterator[Floats]:
     """Map float32[frame_count, channel_count] to [frame_count]; raise ClipError if the clip is unusable."""
     frame_count, lowest, highest, weights = 0, np.inf, -np.inf, None
     for channels in chunks:
@@ -98,7 +98,9 @@ def read_waveform(path: Path) -> Waveform:
         return Waveform(np.concatenate(list(chunks)), sample_rate_hz)
 
 
-def analyze_samples(samples: NDArray[np.floating], sample_rate_hz: int, feature_version: int) -> ClipAnalysis:
+def analyze_samples(
+    samples: NDArray[np.floating], sample_rate_hz: float, feature_version: int
+) -> ClipAnalysis:
     """Treat float[sample_count] or float[sample_count, channel_count] like a file's content."""
     is_valid = samples.ndim in (1, 2) and samples.dtype.kind == "f"
     if not (is_valid and 0 < samples.size <= MAX_CHANNEL_COUNT * len(samples)):

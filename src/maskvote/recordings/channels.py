@@ -22,7 +22,7 @@ DEAD_DEFICIT_DB, DEAD_BAND_SHARE = 20, 0.4
 _BAND_WIDTHS_HZ = np.diff(get_band_edges(FINE_BAND_COUNT))
 
 
-def _find_live_channels(channels: Floats, sample_rate_hz: int) -> NDArray[np.bool_]:
+def _find_live_channels(channels: Floats, sample_rate_hz: float) -> NDArray[np.bool_]:
     """The reference is the loudest channel in most bands at most times.
 
     A dead input can have the highest variance, from one pop or from mains hum.
@@ -45,7 +45,7 @@ def _find_live_channels(channels: Floats, sample_rate_hz: int) -> NDArray[np.boo
     return np.asarray(is_audible & ((reference - levels_db > DEAD_DEFICIT_DB).mean(1) <= DEAD_BAND_SHARE))
 
 
-def compute_channel_weights(channels: Floats, sample_rate_hz: int) -> Floats:
+def compute_channel_weights(channels: Floats, sample_rate_hz: float) -> Floats:
     """Return float32[channel_count] for float32[sample_count, channel_count].
 
     The weights average the live channels, and invert those that correlate negatively with the strongest.

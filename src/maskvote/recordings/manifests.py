@@ -4,7 +4,7 @@ import math
 import os
 import unicodedata
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path, PureWindowsPath
 from typing import Literal
 
@@ -210,8 +210,9 @@ def load_all_trusted_clips(
 
 
 def _read_trusted_rows(manifest_path: Path) -> tuple[Manifest, Rows, NDArray[np.bool_]]:
-    manifest = read_manifest(manifest_path, ["label"], ["split"])
-    labels, rows = parse_labels(manifest.table), np.arange(len(manifest.paths))
-    if "split" in manifest.table.columns:
-        rows = rows[np.array(parse_splits(manifest.table)) == "validation"]
-    return manifest, rows, labels
+    manifest = read_manifest(manifest_path, ["label"], ["split"], nullable=["label"])
+    table, is_trusted = manifest.table, np.ones(len(manifest.paths), np.bool_)
+    if "split" in table.columns:
+        is_trusted = np.array(parse_splits(table)) == "validation"
+    cells = [cell if is_trusted[row] else LABEL_NAMES[0] for row, cell in enumerate(table.columns["label"])]
+    return manifest, np.flatnonzero(is_trusted), parse_labels(replace(table, columns={"label": cells}))

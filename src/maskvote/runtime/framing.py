@@ -4,6 +4,8 @@ import msgspec
 
 PREFIX_SIZE_BYTES = 4
 KEEPALIVE_FRAME = bytes(PREFIX_SIZE_BYTES)
+# Asks for a keepalive, since the peer's own interval follows its timeout, which may be longer.
+PROBE_BODY = msgspec.msgpack.encode(None)
 
 _ENCODER = msgspec.msgpack.Encoder()
 

@@ -18,7 +18,7 @@ from maskvote.protocol.backhaul_messages import DECODERS
 from maskvote.protocol.config import NodeConfig, split_address
 from maskvote.protocol.keys import Identity, Role, parse_node_name, read_identity
 from maskvote.runtime.credentials import create_tls_context, find_validity_problem
-from maskvote.runtime.framing import KEEPALIVE_FRAME, FrameReader, encode_frame
+from maskvote.runtime.framing import KEEPALIVE_FRAME, PROBE_BODY, FrameReader, encode_frame
 from maskvote.runtime.host import Host, StateMachine
 from maskvote.runtime.sockets import bind_sockets, connect_socket
 from maskvote.runtime.tls_server import TlsServerConnection
@@ -83,10 +83,13 @@ class Session(asyncio.Protocol):
         self.silent_interval_count = 0
         self.links.host.counters["backhaul_bytes_received"] += len(data)
         try:
-            messages = [self._decoder.decode(frame) for frame in self._reader.read_frames(data)]
+            frames = self._reader.read_frames(data)
+            messages = [self._decoder.decode(frame) for frame in frames if frame != PROBE_BODY]
         except MALFORMED_FRAME_ERRORS as error:
             self.reject("malformed_message", str(error))
             return
+        if len(messages) < len(frames):
+            self.write_frame(KEEPALIVE_FRAME)
         if self._reader.has_partial_frame:
             self.links.host.partial_read_peers.add(self.peer)
             self.links.host.counters["partial_gateway_reads"] += self.role == "gateway"
@@ -257,6 +260,8 @@ class Links:
                 session.close(f"no data for link_timeout_s = {self._config.link_timeout_s}")
             elif session.is_write_buffer_full():
                 session.reject("unread_messages", "the peer does not read its messages")
+            elif session.silent_interval_count > KEEPALIVES_PER_TIMEOUT // 2:
+                session.write_frame(encode_frame(None))
             elif not session.has_sent:
                 session.write_frame(KEEPALIVE_FRAME)
             session.has_sent = False

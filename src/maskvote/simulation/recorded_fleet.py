@@ -84,8 +84,9 @@ def _find_distinct_rows(
     is_test = splits == "test"
     rows_by_file: dict[Hashable, int] = {}
     uses: set[tuple[int, str, str]] = set()
-    for row, path in enumerate(manifest.paths):
-        first_row = rows_by_file.setdefault(_identify_file(path), row)
+    # Of a file's spellings, the same one is kept in any order of the rows.
+    for row in sort_rows_by_path(manifest, np.arange(len(manifest.paths))).tolist():
+        first_row = rows_by_file.setdefault(_identify_file(manifest.paths[row]), row)
         if first_row == row:
             continue
         for column, values in (("split", is_test), ("label", labels)):

@@ -107,6 +107,9 @@ def load_history(directory: Path) -> History:
                 datagram_rounds.append(np.full(len(tables["datagrams"][-1]), record.round_number, np.uint32))
             else:
                 history.records_by_type[type(record)].append((source, record))
+    if len(starts := history.records_by_type[records.RunStarted]) > 1:
+        paths = ", ".join(str(source.path.parent) for source, _ in starts[:3])
+        raise InputError(f"{directory}: it holds {len(starts)} runs ({paths}); verify one at a time")
     history.tables = {name: _concatenate_rows(parts) for name, parts in tables.items()}
     history.datagram_rounds = np.concatenate(datagram_rounds)
     stored = defaultdict(list)
