@@ -35,6 +35,7 @@ noise itself, after each peak of the whitened envelope. Percent found in the wor
 
 A splice changes the whitening filter. With one hash key per code it was found in 11%, with each word as a key in 42%, and with a smoother
 filter and denser, shorter codes in 60%. The fingerprints cost a second read, 0.3 to 0.7 ms per second of audio. The spectra stay for clips under 0.2 s.
+[Shorter windows](bug-spliced-test-clips.md) later raised the splices to 97%.
 
 ## A resolved scenario without its recordings
 

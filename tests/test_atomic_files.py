@@ -92,3 +92,30 @@ def test_content_is_synced_before_the_rename_and_the_parent_after_it(tmp_path, m
         (staged / "nodes").mkdir()
         (staged / "nodes" / "key").touch()
     assert synced == [(staged.name, False), ("nodes", False), ("key", False), (tmp_path.name, True)]
+
+
+def test_each_file_is_synced_where_syncfs_hides_errors(tmp_path, monkeypatch):
+    synced_paths = []
+    monkeypatch.setattr("platform.release", lambda: "5.4.0-generic")
+    monkeypatch.setattr(atomic_files, "MAX_SEPARATE_SYNC_COUNT", 0)
+    monkeypatch.setattr(atomic_files, "sync_path", synced_paths.append)
+    with create_directory(tmp_path / "output") as staged:
+        (staged / "key").touch()
+    assert staged / "key" in synced_paths
+
+
+def test_failed_rename_leaves_the_working_directory_empty(tmp_path, monkeypatch):
+    rename, targets = Path.rename, []
+
+    def fail_second_rename(path, target):
+        targets.append(target)
+        if len(targets) == 2:
+            raise OSError(28, "No space left on device")
+        return rename(path, target)
+
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(Path, "rename", fail_second_rename)
+    with pytest.raises(InputError, match="No space"), create_directory(tmp_path) as staged:
+        for name in "abc":
+            (staged / name).touch()
+    assert list_names(tmp_path) == []

@@ -47,7 +47,8 @@ def measure_family(family, seed):
         durations_s = [edited.shape[1] / edited_hz] * len(edited)
         by_spectrum = find_copies(analyze_waveforms(edited, edited_hz).features, durations_s, features) >= 0
         by_code = (
-            match_fingerprints([compute_fingerprint([row], edited_hz) for row in edited], fingerprints) >= 0
+            match_fingerprints([compute_fingerprint([row], edited_hz, True) for row in edited], fingerprints)
+            >= 0
         )
         shares = (100 * flags.mean() for flags in (by_spectrum, by_code, by_spectrum | by_code))
         print("  {:22} spectrum {:5.1f}, fingerprint {:5.1f}, either {:5.1f}".format(name, *shares))

@@ -8,11 +8,13 @@ import ctypes
 import errno
 import fcntl
 import os
+import platform
+import re
 import shutil
 import stat
 import sys
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -76,8 +78,10 @@ def create_directory(path: Path, is_private: bool = False) -> Iterator[Path]:
             yield staged
             _sync_tree(staged, descriptor)
             if is_fixed:
-                for entry in list(staged.iterdir()):
-                    entry.rename(target / entry.name)
+                with ExitStack() as rollback:
+                    for entry in list(staged.iterdir()):
+                        rollback.callback(entry.rename(target / entry.name).rename, entry)
+                    rollback.pop_all()
             else:
                 staged.rename(target)
         sync_path(target if is_fixed else target.parent)
@@ -160,9 +164,14 @@ def _is_same_file(path: Path, descriptor: int) -> bool:
         return False
 
 
+def _has_reliable_syncfs() -> bool:
+    """Before Linux 5.8, syncfs(2) reports no write error."""
+    return sys.platform == "linux" and list(map(int, re.findall(r"\d+", platform.release())[:2])) >= [5, 8]
+
+
 def _sync_tree(directory: Path, descriptor: int) -> None:
     paths = [directory, *directory.rglob("*")]
-    if sys.platform == "linux" and len(paths) > MAX_SEPARATE_SYNC_COUNT:
+    if len(paths) > MAX_SEPARATE_SYNC_COUNT and _has_reliable_syncfs():
         if ctypes.CDLL(None, use_errno=True).syncfs(descriptor) != 0:
             raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
         return

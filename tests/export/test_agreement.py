@@ -12,6 +12,7 @@ import pytest
 from benchmarks.recordings.disturbances import ARTIFACTS, SOUNDS
 from maskvote.cli.export import run_export_command
 from maskvote.cli.predict import run_predict_command
+from maskvote.model.assessment import Cause
 from maskvote.model.model_file import load_model, save_model
 from maskvote.recordings.prediction import assess_files
 from tests.export.runners import compile_sources, open_onnx_session, run_example, run_onnx
@@ -110,3 +111,12 @@ def test_compiled_c_agrees_with_predict_after_a_loud_first_sample(reference, tmp
     expected = assess_files(load_model(reference.directory.parent / "model.maskvote"), paths).scores
     program = compile_sources(reference.directory.glob("c/*.c"), tmp_path / "example")
     np.testing.assert_allclose(run_example(program, tmp_path, rate, clips)[0], expected, rtol=0, atol=1e-4)
+
+
+@pytest.mark.parametrize(("value", "sample_count"), [(np.nan, 8000), (np.inf, 8000), (0.1, 399)])
+def test_onnx_marks_a_clip_that_predict_refuses_as_uncertain(reference, value, sample_count):
+    session, samples = open_onnx_session(reference.directory / "model.onnx"), generate_samples(1, 8000, 1)
+    samples[5] = value
+    inputs = {"waveforms": samples[None, :sample_count], "sample_rate_hz": np.array(8000)}
+    uncertain, causes = session.run(["uncertain", "causes"], inputs)
+    assert uncertain[0] and causes[0] & Cause.INCOMPLETE

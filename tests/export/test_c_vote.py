@@ -165,3 +165,16 @@ def test_votes_computed_in_c_count_on_a_running_cluster(tmp_path, monkeypatch):
     levels = load_model(tmp_path / "1.maskvote").publication.levels
     changes = np.subtract(list(levels), list(version["levels"]))[settings.voted_indexes]
     assert np.corrcoef(changes, sum(votes[name].expected_vote for name in voters))[0, 1] > 0.3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the C export cannot whiten each version anew")
+def test_vote_on_a_later_version_matches_in_a_cluster_without_fixed_whitening(tmp_path):
+    model = create_model(**NETWORKS["stored_three_bit"])
+    model = msgspec.structs.replace(
+        model, settings=msgspec.structs.replace(model.settings, initial_levels=b"")
+    )
+    publication = create_model(seed=4, **NETWORKS["stored_three_bit"]).publication
+    vectors = build_test_vectors(msgspec.structs.replace(model, publication=publication))["training"]
+    vote = Firmware(model, tmp_path).compute_vote(**list_arguments(vectors, vectors["cases"][0]))
+    expected = parse_floats(vectors["cases"][0]["expected_vote"])
+    assert np.abs(vote.expected_vote - expected).max() < 1e-3 * np.abs(expected).max()

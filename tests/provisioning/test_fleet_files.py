@@ -133,3 +133,17 @@ def test_similar_district_codes_stay_distinct(tmp_path):
     rows = "".join(f"s{index},{name}\n" for index, name in enumerate(names))
     path.write_text(f"sensor_id,district_id\n{rows}", encoding="utf-8")
     assert read_fleet_file(path).districts == names
+
+
+@pytest.mark.parametrize("names", [("Zone 7", "Zone 07"), ("D-1", "D-01")])
+def test_districts_that_differ_in_a_numbers_leading_zeros_are_refused(tmp_path, names):
+    text = "sensor_id,district_id\ns1,{}\ns2,{}\n"
+    with pytest.raises(InputError, match="leading zeros"):
+        read_fleet_file(write_file(tmp_path, text.format(*names)))
+    assert len(read_fleet_file(write_file(tmp_path, text.format("D1.01", "D1.1"))).list_districts()) == 2
+
+
+@pytest.mark.parametrize("title", ["Primary", "standby", "primary_gatway", "Standby gateways"])
+def test_misspelled_gateway_column_is_not_ignored(tmp_path, title):
+    with pytest.raises(InputError, match=f"column '{title}' resembles"):
+        read_fleet_file(write_file(tmp_path, f"sensor_id,district_id,{title}\ns1,d1,0\n"))

@@ -3,6 +3,7 @@ import pytest
 from scipy.signal import lfilter, resample_poly
 
 from maskvote.recordings.fingerprints import MAX_LANDMARK_COUNT, compute_fingerprint, match_fingerprints
+from maskvote.simulation.fleet_data import FleetSource, generate_waveforms
 
 RATE_HZ = 8000
 
@@ -46,6 +47,9 @@ def test_separate_recordings_of_the_same_source_do_not_match(kind):
     source = hum if kind == "hum" else lfilter([1], [1, -1.7, 0.98], np.arange(len(times_s)) % 3000 == 900)
     fingerprints = list_fingerprints(source + generate_noise(seed, 2) for seed in range(60))
     assert match_fingerprints(fingerprints[:30], fingerprints[30:]).max() == -1
+    waveforms = ((source + generate_noise(seed, 2)).astype(np.float32) for seed in range(30))
+    queries = [compute_fingerprint([samples], RATE_HZ, is_query=True) for samples in waveforms]
+    assert match_fingerprints(queries, fingerprints[30:]).max() == -1
 
 
 def test_different_sounds_before_digital_silence_do_not_match():
@@ -59,3 +63,20 @@ def test_clips_without_landmarks_match_nothing():
     assert match_fingerprints(empty + noise, empty).tolist() == [-1] * 4
     assert match_fingerprints(empty + noise, empty + noise).tolist() == [-1, -1, -1, 3]
     assert not len(match_fingerprints([], noise))
+
+
+def test_half_of_a_clip_matches_after_a_splice_to_another():
+    source = FleetSource("independent_c", 2, (1,) * 2)
+    clips, others = (
+        np.concatenate([generate_waveforms(source, index)[0][start:30:2] for index in range(2)])
+        for start in (0, 1)
+    )
+    half, rate_hz = clips.shape[1] // 2 + 7, int(source.sample_rate_hz)
+    originals = list_fingerprints(clips, rate_hz)
+
+    def count_matches(waveforms):
+        queries = [compute_fingerprint([samples], rate_hz, is_query=True) for samples in waveforms]
+        return np.count_nonzero(match_fingerprints(queries, originals) >= 0)
+
+    assert count_matches(np.hstack([clips[:, half:], others[:, :half]])) >= 0.9 * len(clips)
+    assert count_matches(others) == 0

@@ -6,11 +6,13 @@ from collections.abc import Iterable
 
 _SEPARATORS = re.compile(r"[\s_.,;:!?'\"`\u00ad\u200b-\u201f\u2060\ufeff-]+")
 _SPACE_OUTSIDE_NUMBERS = re.compile(r"(?<!\d) | (?!\d)")
+# Not those of a number's later groups: 1.01 and 1.1 are distinct.
+_LEADING_ZEROS = re.compile(r"(?<![\d ])0+(?=\d)")
 
 
 def _compute_spelling_key(name: str) -> str:
     words = _SEPARATORS.sub(" ", unicodedata.normalize("NFKC", name).casefold())
-    return _SPACE_OUTSIDE_NUMBERS.sub("", words).lstrip("0")
+    return _LEADING_ZEROS.sub("", _SPACE_OUTSIDE_NUMBERS.sub("", words)).lstrip("0")
 
 
 def find_respelled_district(existing: Iterable[str], added: Iterable[str]) -> tuple[str, str] | None:

@@ -8,6 +8,7 @@ from maskvote.export.onnx_graph import Value
 from maskvote.model import features
 from maskvote.model.features import COARSE_BAND_COUNT, DENSITY_FLOOR, FINE_BAND_COUNT
 from maskvote.model.views import FULL_VIEW, STEADY_VIEW
+from maskvote.recordings.audio import MAX_AMPLITUDE, MIN_DURATION_S
 
 
 def _add_frame_length(sample_rate_hz: Value) -> Value:
@@ -122,6 +123,11 @@ def add_analysis(waveforms: Value, sample_rate_hz: Value, feature_version: int) 
             analyzer.add_two_views(samples) if feature_version > 1 else (analyzer.add_view(samples), count)
         )
         saturated_count = _count_peak_repeats(samples) + _count_peak_repeats(samples * -1.0)
+        # A graph cannot refuse a clip that `predict` refuses, so none of such a clip's samples is usable.
+        valid_count = (samples.apply_operator("Abs") < MAX_AMPLITUDE + 1).reduce_axis("Sum")
+        min_count = sample_rate_hz.cast_to(np.float64) * MIN_DURATION_S
+        is_invalid = (valid_count < count.apply_operator("Max", min_count)).cast_to(np.bool_)
+        usable_count = is_invalid.apply_operator("Where", 0.0, usable_count)
         return [views, usable_count / count, saturated_count / count]
 
     return waveforms.graph.add_loop(waveforms.get_size(), add_clip)

@@ -7,7 +7,7 @@ Two codes match if one of their 32-bit words is equal and the others are close
 (journal/misleading-figures.md).
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -29,6 +29,7 @@ LANDMARK_SPACING_S = 0.01  # a landmark is the maximum within this time on each 
 MAX_LANDMARK_COUNT = 256  # per clip; the highest are kept
 MAX_CANDIDATE_COUNT = 4  # per key
 WHITENING_WIDTH_HZ, TONE_WIDTH_HZ, TONE_RATIO = 150, 5, 8.0
+WINDOW_HOP_S, QUERY_CODE_FACTOR = 0.25, 3  # A sample is in one block and two windows.
 TAPER_S = 0.05
 MIN_TRANSITION_SHARE = 0.5  # noise changes direction at 2/3 of its samples, and a decay into silence at none
 
@@ -64,17 +65,35 @@ def _find_landmarks(envelope: Floats) -> tuple[Codes, Floats]:
     return np.packbits(bits[is_noise], axis=1).view(np.uint32), envelope[peaks[is_noise]]
 
 
-def compute_fingerprint(chunks: Iterable[Floats], sample_rate_hz: int) -> Codes:
-    """Return the codes of the clip whose samples, at least one, are the concatenated `chunks`."""
+def _add_short_windows(blocks: Iterable[Floats], hop_length: int) -> Iterator[Floats]:
+    """Yield each block, and windows of two hops. One without a splice is whitened as its original is."""
+    samples = np.empty(0, np.float32)
+    for block in blocks:
+        yield block
+        samples = np.concatenate([samples[-hop_length:], block])
+        for start in range(0, len(samples) - 3 * hop_length // 2, hop_length):
+            yield samples[start : start + 2 * hop_length]
+
+
+def compute_fingerprint(chunks: Iterable[Floats], sample_rate_hz: int, is_query: bool = False) -> Codes:
+    """Return the codes of the clip whose samples, at least one, are the concatenated `chunks`.
+
+    A query has further codes, which match also if it was spliced from several recordings.
+    """
     blocks = split_blocks(chunks, sample_rate_hz)
+    if is_query:
+        blocks = _add_short_windows(blocks, round(WINDOW_HOP_S * sample_rate_hz))
     landmarks = [_find_landmarks(_compute_envelope(block, sample_rate_hz)) for block in blocks]
     codes, heights = map(np.concatenate, zip(*landmarks, strict=True))
-    return np.asarray(codes[np.argsort(heights)[-MAX_LANDMARK_COUNT:]])
+    return np.asarray(
+        codes[np.argsort(heights)[-MAX_LANDMARK_COUNT * (QUERY_CODE_FACTOR if is_query else 1) :]]
+    )
 
 
-def read_fingerprint(path: Path) -> Codes:
-    with open_clip(path) as (chunks, sample_rate_hz):
-        return compute_fingerprint(chunks, sample_rate_hz)
+def read_fingerprint(job: tuple[Path, bool]) -> Codes:
+    """`job` is (path, is_query)."""
+    with open_clip(job[0]) as (chunks, sample_rate_hz):
+        return compute_fingerprint(chunks, sample_rate_hz, job[1])
 
 
 def match_fingerprints(queries: Sequence[Codes], originals: Sequence[Codes]) -> NDArray[np.int64]:

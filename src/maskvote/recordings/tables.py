@@ -7,7 +7,8 @@ import unicodedata
 from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from itertools import islice
+from difflib import get_close_matches
+from itertools import islice, product
 from pathlib import Path
 from typing import TYPE_CHECKING, TextIO, TypeVar
 
@@ -244,6 +245,22 @@ def _locate_columns(path: Path, line_number: int, header: list[str], names: Sequ
     }
 
 
+def _refuse_misspelled_columns(
+    path: Path, line_number: int, header: list[str], absent_names: Sequence[str], indexes: Mapping[str, int]
+) -> None:
+    """Ignoring a misspelled optional column would silently apply its default."""
+    for name, (index, cell) in product(absent_names, enumerate(header)):
+        title = _normalize_name(cell)[:MAX_IDENTIFIER_LENGTH]
+        is_similar = title == name.partition("_")[0] or get_close_matches(
+            title, [_normalize_name(name)], 1, 0.85
+        )
+        if is_similar and index not in indexes.values():
+            raise InputError(
+                f"{path}: line {line_number}: column {_quote_value(cell)} resembles {name!r}; give it that "
+                "name, or another one if it is to be ignored"
+            )
+
+
 def read_table(
     path: Path,
     required: Sequence[str],
@@ -263,6 +280,9 @@ def read_table(
     indexes = _locate_columns(path, header_line, header, column_names)
     # Empty lines replace the preamble, so that a quote in a title cannot affect the rows.
     body = "\n" * header_lines.stop + text[sum(map(len, lines[: header_lines.stop])) :]
+    _refuse_misspelled_columns(
+        path, header_line, header, [name for name in optional if name not in indexes], indexes
+    )
     required_indexes = [indexes[name] for name in required]
     rows = _parse_rows(path, body, separator, required_indexes)
 

@@ -54,7 +54,8 @@ def find_copies(
 
 def find_overlaps(paths: Sequence[Path], original_paths: Sequence[Path]) -> NDArray[np.int64]:
     """Return, for each of `paths`, the index of an original that has a part of its audio, or -1."""
-    jobs = [*paths, *original_paths] if paths else []
-    batches, worker_count = split_batches(jobs)
+    all_paths = [*paths, *original_paths] if paths else []
+    batches, worker_count = split_batches(all_paths)
+    jobs = [(path, index < len(paths)) for index, path in enumerate(all_paths)]
     fingerprints = map_in_processes(read_fingerprint, jobs, worker_count, len(jobs) // len(batches))
     return match_fingerprints(fingerprints[: len(paths)], fingerprints[len(paths) :])

@@ -11,9 +11,11 @@ from maskvote.cloud.dashboard import relay as relay_module
 from maskvote.cloud.dashboard.page import render_dashboard
 from maskvote.cloud.field.queries import build_field_overview
 from maskvote.errors import InputError, StalledError
+from maskvote.protocol.field_messages import NIGHT_LENGTH_S
 from tests.cloud.dashboard import browser
 from tests.cloud.dashboard.browser import read_figures, read_table, wait_for_banner
 from tests.cloud.dashboard.large_fleet import DISTRICT_NAMES, TIME_S, create_overview, create_snapshot
+from tests.field.test_delivery import FieldCluster
 
 pytestmark = browser.needs_chromium
 
@@ -192,3 +194,23 @@ def test_each_failure_names_its_cause(relay, page):
     relay.secret_path = "/restarted"
     wait_for_banner(page, "Disconnected")
     assert "undefined" not in page.inner_html("main")
+
+
+def test_a_clusters_alarm_and_silence_follow_the_time(relay, page):
+    field = FieldCluster()
+    field.hear_nights(0, is_leak=True)
+    field.wait_until(
+        lambda: any(field.list_alarm_states()) and field.take_snapshot().statuses["contact_s"].all()
+    )
+
+    def show_snapshot(delay_s):
+        show_overview(relay, page, field=build_field_overview(field.take_snapshot(delay_s), 100))
+        ((name, _, _, _, night_count, *_),) = read_table(page, "alarms")
+        assert name == field.sensors[0].name
+        return int(night_count), [row[-1] for row in read_table(page, "silent")].count("no radio contact")
+
+    night_count, silent_count = show_snapshot(0)
+    assert silent_count == 0
+    assert show_snapshot(NIGHT_LENGTH_S) == (night_count + 1, 0)
+    assert show_snapshot(2 * NIGHT_LENGTH_S + 60)[1] == len(field.sensors) - 1
+    assert read_table(page, "alarms")[0][2] == "leak, no radio contact"
