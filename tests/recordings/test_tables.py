@@ -173,3 +173,9 @@ def test_joined_exports_give_all_their_rows(tmp_path_factory, data):
             writer.writerow([expected[-1], "north", note])
         content += data.draw(st.sampled_from(["", "\ufeff"])) + output.getvalue()
     assert read_bytes(tmp_path_factory.getbasetemp(), content).columns["sensor_id"] == expected
+
+
+def test_identifiers_that_differ_in_a_leading_apostrophe_survive_the_csv_output(tmp_path):
+    names, output = ["=A", "'=A", "''=A", "'A"], io.StringIO()
+    write_table(output, ["id"], [[name] for name in names])
+    assert read_bytes(tmp_path, output.getvalue(), ["id"]).parse_identifiers("id") == names

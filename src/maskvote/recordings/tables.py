@@ -25,7 +25,7 @@ MAX_IDENTIFIER_LENGTH = 200
 _SEPARATORS = ",;\t|"
 _HEADER_SEARCH_LENGTH = 1 << 18
 _FORMULA_PREFIXES = ("=", "+", "-", "@", "\t", "\r", "\n")
-_FORMULA_CELL = re.compile(f"\0 *[{re.escape(''.join(_FORMULA_PREFIXES))}]")
+_FORMULA_CELL = re.compile(f"\0'* *[{re.escape(''.join(_FORMULA_PREFIXES))}]")
 _WRITE_BATCH_ROW_COUNT = 1024
 _NAME_PUNCTUATION = re.compile(r"[\s_-]+")
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f]")
@@ -349,13 +349,13 @@ def sort_naturally(names: Iterable[str]) -> list[str]:
 
 
 def _escape_formula(value: object) -> object:
-    is_formula = isinstance(value, str) and value.lstrip(" ").startswith(_FORMULA_PREFIXES)
+    is_formula = isinstance(value, str) and value.lstrip("'").lstrip(" ").startswith(_FORMULA_PREFIXES)
     return f"'{value}" if is_formula else value
 
 
 def _unescape_formula(cell: str) -> str:
     """Remove the apostrophe that `write_table` puts before a string such as +4670."""
-    return cell[1:] if cell.startswith(("'=", "'+", "'@", "'-")) else cell
+    return cell[1:] if cell.startswith("'") and cell.lstrip("'").startswith(_FORMULA_PREFIXES) else cell
 
 
 def write_table(file: TextIO, header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
