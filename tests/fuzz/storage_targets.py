@@ -19,7 +19,13 @@ from maskvote.provisioning import authority as authorities
 from maskvote.provisioning.bundles import NODE_CONFIG_FILE_NAME
 from maskvote.provisioning.local_cluster import list_node_jobs
 from maskvote.runtime.credentials import create_tls_context, find_validity_problem, load_credentials
-from maskvote.runtime.store import STORE_FILE_NAME, SqliteStore, find_damaged_rows
+from maskvote.runtime.store import (
+    FIRST_ROW,
+    LOST_COMMITS_ROW,
+    STORE_FILE_NAME,
+    SqliteStore,
+    find_damaged_rows,
+)
 from tests.fuzz.file_targets import get_scratch_directory
 from tests.fuzz.target import Target
 
@@ -107,7 +113,7 @@ def create_store_files():
 
 
 def check_store(data):
-    """Each read fails or is right. SQLite reads a damaged WAL as an earlier commit, like an old disk."""
+    """Each read fails or is right. A damaged WAL may give an earlier commit, which is then reported."""
     closed_files, killed_files, states = create_store_files()
     files, name, states = (
         (killed_files, f"{STORE_FILE_NAME}-wal", states)
@@ -120,9 +126,11 @@ def check_store(data):
     for file_name, content in (files | {name: apply_edits(files[name], data[1:])}).items():
         (directory / file_name).write_bytes(content)
     with suppress(StorageError), closing(SqliteStore(directory, PAGE_SIZE_BYTES)) as store:
-        # Several flipped bits of a key cannot be told from a damaged value, so that row is only reported.
-        if int.from_bytes(data[EDIT.size :: EDIT.size]).bit_count() > 1 and find_damaged_rows(store):
+        # A damaged key beside other damage to its row cannot be told from a damaged value.
+        if sum(map(bool, data[EDIT.size :: EDIT.size])) > 1 and find_damaged_rows(store):
             return
+        if LOST_COMMITS_ROW not in store.verify_rows(FIRST_ROW, PAGE_SIZE_BYTES)[0]:
+            states = states[-1:]
         for table, key in sorted({row for commit in COMMITS for row in commit}):
             with suppress(StorageError):
                 value = store.get(table, key)

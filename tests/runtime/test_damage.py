@@ -1,13 +1,17 @@
 """Checksums, scrubbing and migrations of stored rows."""
 
+import os
 import random
+import shutil
 import sqlite3
+import sys
 from collections import Counter
 from contextlib import closing
 
 import pytest
 
 from maskvote.errors import DamagedRowError, StorageError
+from maskvote.runtime.commit_marker import COMMIT_NUMBER_MODULUS
 from maskvote.runtime.host import SCRUB_INTERVAL_S, Host
 from maskvote.runtime.migrations import FORMAT_TABLE, migrate_table
 from maskvote.runtime.scrubbing import start_scrubbing
@@ -62,13 +66,14 @@ def test_damaged_row_is_refused_until_it_is_rewritten(store, change):
     assert (store.scan("rows"), find_damaged_rows(store)) == (ROWS, [])
 
 
-def test_row_under_a_damaged_key_is_refused(store):
-    execute_script(store.path, "UPDATE rows SET key = 7 WHERE key = 4")
+def test_row_of_format_2_under_a_damaged_key_is_refused(store):
+    execute_script(store.path, "UPDATE rows SET key = 7, key_copy = NULL WHERE key = 4")
     assert find_damaged_rows(store) == [("rows", 7)]
 
 
-def test_flipped_bit_of_a_key_stops_the_store_before_its_row_seems_absent(store):
-    execute_script(store.path, "UPDATE rows SET key = 6 WHERE key = 4")
+@pytest.mark.parametrize("change", ["key = 6, key_copy = NULL", "key = 6", "key = 7", "key = 123"])
+def test_flipped_bit_of_a_key_stops_the_store_before_its_row_seems_absent(store, change):
+    execute_script(store.path, f"UPDATE rows SET {change} WHERE key = 4")
     for read_row in (find_damaged_rows, lambda store: store.get("rows", 4), reopen_store):
         with pytest.raises(StorageError, match=r"the key of row 4 .* move the state directory away"):
             read_row(store)
@@ -122,6 +127,95 @@ def test_store_of_format_1_gets_checksums(tmp_path):
         "INSERT INTO rows VALUES (3, x'0102'); PRAGMA user_version=1",
     )
     assert reopen_store(SqliteStore(tmp_path)).scan("rows") == [(3, b"\1\2")]
+
+
+def test_store_of_format_2_keeps_its_rows(store):
+    store.close()
+    execute_script(store.path, "ALTER TABLE rows DROP COLUMN key_copy; PRAGMA user_version=2")
+    store = SqliteStore(store.path.parent)
+    store.put("rows", 5, b"new")
+    store.sync()
+    assert reopen_store(store).scan("rows") == [*ROWS, (5, b"new")]
+
+
+def copy_with_damaged_wal(store, directory, offset):
+    """Copy the files as a kill leaves them. `offset` is that of a flipped byte, or None."""
+    shutil.copytree(store.path.parent, directory)
+    wal_file = directory / f"{STORE_FILE_NAME}-wal"
+    content = bytearray(wal_file.read_bytes())
+    if offset is not None:
+        content[offset] ^= 1
+    wal_file.write_bytes(content)
+    return directory
+
+
+def count_damage_reports(store):
+    clock = ManualClock()
+    host = Host(store, RecordingTransport(), clock, clock, lambda *_: None)
+    start_scrubbing(host, pytest.fail)
+    clock.advance_time(2.5 * SCRUB_INTERVAL_S)
+    return host.counters["damaged_rows"]
+
+
+@pytest.mark.parametrize("first_commit_number", [0, COMMIT_NUMBER_MODULUS - 3])
+def test_commits_that_a_damaged_wal_loses_are_reported_once(tmp_path, first_commit_number):
+    SqliteStore(tmp_path / "live").close()
+    execute_script(tmp_path / "live" / STORE_FILE_NAME, f"PRAGMA application_id={first_commit_number}")
+    store, rng = SqliteStore(tmp_path / "live"), random.Random(0)
+    for key, value in ROWS:
+        store.put("rows", key, value)
+        store.sync()
+    wal_size_bytes = store.path.with_name(f"{STORE_FILE_NAME}-wal").stat().st_size
+    for offset in (None, 0, 20, wal_size_bytes - 1, *rng.sample(range(32, wal_size_bytes), 20)):
+        with closing(SqliteStore(copy_with_damaged_wal(store, tmp_path / str(offset), offset))) as reopened:
+            assert (reopened.scan("rows") == ROWS) == (offset is None)
+            assert count_damage_reports(reopened) == (offset is not None)
+
+
+def test_commit_that_a_crash_tore_before_its_sync_is_no_damage(store, tmp_path_factory):
+    marker_file = store.path.with_name(f"{STORE_FILE_NAME}-commit")
+    marker = marker_file.read_bytes()
+    store.put("rows", 9, b"torn")
+    store.sync()
+    marker_file.write_bytes(marker)
+    reopened = SqliteStore(copy_with_damaged_wal(store, tmp_path_factory.mktemp("torn") / "state", -1))
+    assert (reopened.scan("rows"), count_damage_reports(reopened)) == (ROWS, 0)
+
+
+def test_file_that_a_damaged_wal_partly_reverts_is_refused_at_every_start(store, tmp_path_factory):
+    for table in ("other", "rows"):
+        store.put(table, 0, b"later")
+    store.sync()
+    store._execute("PRAGMA wal_checkpoint(PASSIVE)")
+    directory = copy_with_damaged_wal(store, tmp_path_factory.mktemp("reverted") / "state", -1)
+    for _ in range(2):
+        with pytest.raises(StorageError, match="move the state directory away"):
+            SqliteStore(directory)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux drops cached pages on request")
+def test_scrubbing_finds_damage_that_the_page_cache_hides(store, monkeypatch):
+    """The file stands for the cache, so the medium's damage reaches it once its range is dropped."""
+    for key in range(6):
+        store.put("large", key, bytes(2**19))
+    store.put("small", 0, b"cached value")
+    store.sync()
+    found = []
+    clock = create_scrubbed_clock(store, lambda *row: found.append(row))
+    clock.advance_time(1)
+
+    def drop_pages(_, offset, size_bytes, advice):
+        with store.path.open("r+b") as file:
+            index = os.pread(file.fileno(), size_bytes, offset).find(b"cached value")
+            if index >= 0 and advice == os.POSIX_FADV_DONTNEED:
+                os.pwrite(file.fileno(), b"medium", offset + index)
+
+    monkeypatch.setattr(os, "posix_fadvise", drop_pages)
+    store.delete("large")  # SQLite's own cache then keeps the row's page.
+    store.sync()
+    assert store.get("small") == b"cached value"
+    clock.advance_time(SCRUB_INTERVAL_S + 1)
+    assert found == [("small", 0)]
 
 
 def test_migrations_run_once_also_after_a_crash(store):

@@ -30,8 +30,8 @@ def test_second_process_is_refused(tmp_path):
 
 
 def test_later_format_is_refused(tmp_path):
-    sqlite3.connect(tmp_path / STORE_FILE_NAME).execute("PRAGMA user_version=3")
-    with pytest.raises(StorageError, match="format 3"):
+    sqlite3.connect(tmp_path / STORE_FILE_NAME).execute("PRAGMA user_version=4")
+    with pytest.raises(StorageError, match="format 4"):
         SqliteStore(tmp_path)
 
 

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from maskvote.runtime.host import Host
 from maskvote.runtime.migrations import FORMAT_TABLE, repair_format_row
-from maskvote.runtime.store import FIRST_ROW, RowId
+from maskvote.runtime.store import FIRST_ROW, LOST_COMMITS_ROW, RowId
 
 BATCH_SIZE_BYTES = 2**20
 BATCH_INTERVAL_S = 0.05
@@ -15,7 +15,8 @@ def start_scrubbing(
 ) -> None:
     """Call `handle_damage(table, key)` for each damaged row, in every pass until it is rewritten or deleted.
 
-    The first pass starts at once. A pass reads at most 20 MiB/s, in steps of about 1 ms.
+    The first pass starts at once. A pass reads the file from the medium and then verifies its rows, each at
+    20 MiB/s at most.
     """
 
     def verify_batch(start: RowId) -> None:
@@ -25,7 +26,7 @@ def start_scrubbing(
             host.record_event("row_damaged", table=table, key=key)
             if table == FORMAT_TABLE:
                 repair_format_row(host.store, key)
-            else:
+            elif (table, key) != LOST_COMMITS_ROW:  # The node catches up, as it does from an old disk.
                 handle_damage(table, key)
         delay_s = (pass_interval_s or host.scrub_interval_s) if next_row is None else BATCH_INTERVAL_S
         host.clock.call_later(delay_s, lambda: verify_batch(next_row or FIRST_ROW))
