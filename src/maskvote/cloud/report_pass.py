@@ -254,8 +254,10 @@ class ReportPass(Generic[ContentT]):
         )
 
     def _extend_request(self, district: int, gateway: int) -> None:
-        end_s = self._asked[district, gateway] + self._transfers.estimate_transfer_s(gateway)
-        remaining_s = min(end_s, self._transfers.max_pass_duration_s) - self._get_elapsed_s()
+        """The pass has time for one report at least, or every round would omit a large district."""
+        transfer_s = self._transfers.estimate_transfer_s(gateway)
+        max_duration_s = max(transfer_s, self._transfers.max_pass_duration_s)
+        remaining_s = min(self._asked[district, gateway] + transfer_s, max_duration_s) - self._get_elapsed_s()
         if remaining_s > 0 and self._directory.is_responsive(gateway):
             self._extended.add((district, gateway))
             end_extension = partial(self._end_extension, district, gateway)

@@ -16,7 +16,7 @@ from maskvote.cloud.state import ClusterState
 
 # The line also carries vote copies, and the rate is an estimate.
 TRANSFER_MARGIN = 1.5
-# For each of the two passes.
+# For each of the two passes, unless one report needs longer.
 MAX_PERIOD_SHARE = 0.4
 BYTES_PER_INVITATION = 20  # its share of the update, of both requests and of the tally
 

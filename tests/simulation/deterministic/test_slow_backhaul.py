@@ -5,6 +5,7 @@ import pytest
 from maskvote.cloud.collection import Collection
 from maskvote.protocol.backhaul_messages import VoteInventory
 from maskvote.protocol.votes import VoteStatus
+from tests.simulation.deterministic import throttled_cluster
 from tests.simulation.deterministic.throttled_cluster import ROUND_PERIOD_S, create_throttled_cluster
 
 DISTRICT_SIZES = (200, 8, 8, 8, 8)
@@ -86,3 +87,12 @@ def test_wiped_gateway_gets_no_inventory_until_it_has_its_assignment(monkeypatch
     assert cluster.scheduler.run_for(60, lambda: wiped.node.intake.districts.replicators)
     assert (dialer.name, VoteInventory) not in sent
     assert cluster.scheduler.run_for(5, lambda: (dialer.name, VoteInventory) in sent)
+
+
+def test_district_whose_report_needs_most_of_the_period_is_counted(monkeypatch):
+    monkeypatch.setattr(throttled_cluster, "ROUND_PERIOD_S", 40.0)
+    cluster = create_throttled_cluster(monkeypatch, (120, *[5] * 14), [SLOW_BIT_RATE] * 15)
+    cluster.boot_machines()
+    assert cluster.scheduler.run_for(ROUND_PERIOD_S, lambda: cluster.log.count_rounds() == 3)
+    rounds = [record.round for record in cluster.log.records.values() if record.round]
+    assert [len(record.reporters) for record in rounds[1:]] == [15, 15]  # Round 1 includes the start-up.
