@@ -13,7 +13,8 @@ A store that opens behind its own header is refused. Each row also has a copy of
 
 Parsing the WAL for valid frames after the invalid one would need no second file, but cannot tell damage in the last commit from a torn write.
 
-**Cost.** Store format 3, and one more page and one unsynced write per commit. A loss is missed if a power cut also takes the second file's last writes.
+**Cost.** Store format 3, and one more page and one unsynced write per commit. In three alternating runs on a busy machine, the CPU time of a one-row
+commit rose from 104 to 132 µs to 141 to 162 µs with 4 kB pages, and from 119 to 135 µs to 181 to 202 µs with 32 kB pages. A loss is missed if a power cut also takes the second file's last writes.
 Rows from before the upgrade have no copy of their key until they are rewritten.
 
 **Test.** `test_commits_that_a_damaged_wal_loses_are_reported_once`, its neighbors, and the fuzz target `store`.

@@ -16,8 +16,7 @@ The guess that this was enough was wrong. One random bit was flipped in each of 
 
 The silent cases were not page headers, as first assumed. A flipped bit in `INTEGER PRIMARY KEY` leaves a valid schema in which
 every key reads as NULL, so a table of Paxos promises seems empty. `quick_check` stays, since it finds a lowered cell count.
-`tests/runtime/test_damage.py` has a smaller sweep. The scrubber reads through the page cache, so it finds damage on the medium only once
-a page has been evicted, or after a reboot.
+`tests/runtime/test_damage.py` has a smaller sweep.
 
 ## Outputs
 
