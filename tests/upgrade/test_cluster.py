@@ -87,7 +87,7 @@ def run_until_commit(job, commit_number):
 
 def wait_for_secret_deletion(cluster):
     jobs = local_cluster.list_node_jobs(cluster.directory)
-    files = [file for name in CLOUDS if (file := jobs[name].args[0].fleet_secret_file)]
+    files = [jobs[name].args[0].fleet_secret_file for name in CLOUDS]
     wait_until(lambda: not any(file.exists() for file in files), "the deletion of each fleet.secret")
     assert (cluster.directory / "authority/fleet.secret").exists()
 
