@@ -70,3 +70,9 @@ def test_names_outside_the_locale_s_encoding_are_found_and_printed(tmp_path):
     command = [sys.executable, "-m", "maskvote", "predict", "model.maskvote", "clips.csv"]
     environment = os.environ | {"LC_ALL": "C", "PYTHONUTF8": "0", "PYTHONCOERCECLOCALE": "0"}
     assert subprocess.check_output(command, cwd=tmp_path, env=environment).splitlines()[1].startswith(name)
+
+
+def test_clip_in_place_of_the_manifest_is_named_as_such(tmp_path):
+    save_model(tmp_path / "model.maskvote", create_model())
+    with pytest.raises(InputError, match="this is a clip; expected a CSV file"):
+        run_predict_command(tmp_path / "model.maskvote", write_clip(tmp_path / "a.WAV", generate_samples(1)))

@@ -1,22 +1,35 @@
-"""Random commands, a backup, more commands and a restore, compared with what the backup held."""
+"""Random commands, a backup, more commands and a restore, compared with what the backup held.
 
+MASKVOTE_RESTORE_SEEDS=START:STOP runs other seeds.
+"""
+
+import os
+import random
 import zlib
+from contextlib import suppress
+from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from maskvote.cloud import commands, releaser
+from maskvote.cloud.commands_apply import get_operations
 from maskvote.cloud.commands_restore import build_restore_command
-from maskvote.model.clips import encode_clips
+from maskvote.cloud.operators import Operator
+from maskvote.cloud.state import ClusterState
+from maskvote.errors import InputError
+from maskvote.model.clips import encode_clips, list_training_rows
 from maskvote.model.mask import Publication
 from maskvote.release.computation import ReleaseResult
 from maskvote.release.gate import ReleaseState, split_trusted_clips
 from tests.cloud.cluster_harness import Cluster
 from tests.cloud.test_releases import finish_schedule, wait_for_rollout
+from tests.cloud.test_restored_revocations import enroll_gateway, wait_for_receipts
 from tests.cloud.test_trusted_clips import create_clips, list_identities
 from tests.simulation.deterministic.scenarios import wait_until
 
-RELEASE_DURATION_S = 1.5
+RELEASE_DURATION_S, STEP_COUNT, POOL_SIZE = 1.5, 8, 60
 
 
 def compute_release(inputs):
@@ -102,3 +115,141 @@ def test_withdrawn_release_is_not_served_while_a_restored_rollback_is_computed(m
     for gateway in cluster.gateways:
         held = gateway.node._held
         assert (held.round.certified.version, held.release.release) == (cluster.state.version, expected)
+
+
+class RandomOperator:
+    """`exposed` has every clip that was ever shared, and `credentials` every operator that was enrolled."""
+
+    def __init__(self, seed):
+        self.random, self.cluster = random.Random(seed), Cluster(sensor_count=6)
+        for cloud in self.cluster.clouds:
+            cloud.node.host.worker.delay_s = RELEASE_DURATION_S
+        self.pool, self.exposed = create_clips(self.cluster, POOL_SIZE, seed), list_roles(self.cluster)[0]
+        self.credentials = []
+
+    def run_steps(self):
+        steps = [self.change_training] * 4 + [self.change_clips] * 2 + [self.change_credentials] * 2
+        for step in self.random.choices(steps, k=STEP_COUNT):
+            self.cluster.scheduler.run_for(self.random.choice([0, 0, 1, 8]))
+            with suppress(InputError):
+                step()
+            self.exposed |= list_roles(self.cluster)[0]
+        wait_for_receipts(self.cluster)
+
+    def change_training(self):
+        state = self.cluster.state
+        unapproved = state.releases.unapproved
+        options = [
+            commands.RollBack(self.random.randint(0, state.version.number)),
+            commands.Retrain(),
+            commands.Configure(rounds=3, requires_approval=self.random.random() < 0.6),
+            commands.ApproveRelease(unapproved.release.number)
+            if unapproved
+            else commands.Configure(rounds=3),
+        ]
+        self.cluster.run_command(self.random.choice(options))
+
+    def change_clips(self):
+        start = self.random.randrange(POOL_SIZE - 12)
+        clips = encode_clips(self.pool.select_rows(slice(start, self.random.randint(start + 12, POOL_SIZE))))
+        self.cluster.run_command(self.random.choice([commands.Retrain, commands.AddTrusted])(clips, True))
+
+    def change_credentials(self):
+        cluster, name = self.cluster, self.random.choice("ab")
+        generation = sum(credential.name == name for credential in self.credentials)
+        sensors = [f"sensor-{self.random.randrange(3, 6)}"]
+        match self.random.randrange(4):
+            case 0:
+                cluster.run_command(commands.EnrollOperator(name, "administrator", generation))
+                self.credentials.append(Operator(name, "administrator", generation))
+            case 1:
+                cluster.run_command(commands.RevokeOperator(name))
+            case 2 if cluster.state.topology.gateways[2].generation < 2:
+                enroll_gateway(cluster, 2, cluster.state.topology.gateways[2].generation + 1)
+            case _:
+                types = [commands.RevokeSensors, commands.ReinstateSensors, commands.RotateSensorKeys]
+                cluster.run_command(self.random.choice(types)(sensors))
+
+    def list_keys(self):
+        """Return the accepted operators, and the records of the sensors and gateways."""
+        state = self.cluster.state
+        operators = set(filter(get_operations(state).is_authorized, self.credentials))
+        return operators, (
+            state.next_fleet.revoked,
+            state.next_fleet.key_generations,
+            state.topology.gateways,
+        )
+
+
+def describe_releases(state):
+    """Return the deployed mask, the one that awaits approval, and the release jobs."""
+    deployed, unapproved = (
+        candidate and candidate.release.publication
+        for candidate in (state.releases.deployed, state.releases.unapproved)
+    )
+    return deployed, unapproved, [(job.optimizer, job.is_forced) for job in state.release_jobs]
+
+
+@pytest.mark.parametrize("is_disk_lost", [False, True], ids=["running", "disk_loss"])
+@pytest.mark.parametrize(
+    "seed", range(*map(int, os.environ.get("MASKVOTE_RESTORE_SEEDS", "0:12").split(":")))
+)
+def test_restore_brings_back_the_backup_and_no_revoked_key(seed, is_disk_lost):
+    operator = RandomOperator(seed)
+    cluster = operator.cluster
+    operator.run_steps()
+    backup, (deployed, unapproved, jobs) = cluster.take_backup(), describe_releases(cluster.state)
+    learning, (shared, secret) = cluster.state.learning, list_roles(cluster)
+    operator.run_steps()
+    operators, records = operator.list_keys()
+    last_number, later = cluster.state.version.number, describe_releases(cluster.state)
+
+    if is_disk_lost:
+        index = cluster.restore_after_disk_loss(backup)
+    else:
+        index = cluster.run_command(build_restore_command(0, backup))
+    state, version = read_state(cluster, index), cluster.log.records[index].version
+    assert version.number > last_number and version.publication == learning.publication
+    restored = describe_releases(state)
+    assert restored[1] == unapproved
+    if jobs and jobs[0][1]:  # The rollback replaces whatever is deployed, which must not be renumbered.
+        assert restored[2] == jobs and cluster.log.records[index].release is None
+    elif deployed is not None or is_disk_lost:
+        assert (restored[0], restored[2]) == (deployed, jobs)
+    else:  # No restore can take a release from the sensors.
+        assert restored[0] == later[0] and [job for job in restored[2] if not job[1]] == jobs
+    is_shared = np.isin(np.arange(len(state.trusted)), list_training_rows(state.trusted))
+    roles = [list_identities(state.trusted.select_rows(rows)) for rows in (is_shared, ~is_shared)]
+    assert roles == [shared | (secret & operator.exposed), secret - operator.exposed]
+    assert operator.list_keys()[0] <= operators and operator.list_keys()[1] == records
+
+    wait_until(cluster, lambda: not cluster.state.release_jobs, "the release jobs")
+    if jobs and jobs[0][1] and len(jobs) == 1:
+        assert cluster.state.release.publication.levels == jobs[0][0].levels
+    operator.exposed |= roles[0]
+    cluster.run_command(commands.AddTrusted(encode_clips(create_clips(cluster, 4, 1000)), True))
+    with suppress(InputError):  # All of them may be trusted already.
+        cluster.run_command(commands.AddTrusted(encode_clips(operator.pool), True))
+    assert not list_roles(cluster)[1] & operator.exposed
+
+
+def read_state(cluster, index):
+    """Return the state after entry `index`, from the checker's copy of the log."""
+    hashes = cluster.log.entries[index].part_hashes
+    log = SimpleNamespace(
+        commit_index=index, get_part_hash=hashes.get, get_part=lambda name: cluster.log.parts[hashes[name]]
+    )
+    return ClusterState(log)
+
+
+@pytest.mark.parametrize("is_disk_lost", [False, True], ids=["running", "disk_loss"])
+def test_secret_clip_of_the_backup_that_was_shared_since_stays_shared(is_disk_lost):
+    cluster = Cluster()
+    backup, (shared, secret) = cluster.take_backup(), list_roles(cluster)
+    for clips in (create_clips(cluster, 40), split_trusted_clips(cluster.state.trusted)[1]):
+        cluster.run_command(commands.Retrain(encode_clips(clips), True))
+    exposed = list_roles(cluster)[0]
+    assert exposed and exposed < secret
+    wait_for_receipts(cluster)
+    cluster.restore_after_disk_loss(backup) if is_disk_lost else restore_backup(cluster, backup)
+    assert list_roles(cluster) == (shared | exposed, secret - exposed)

@@ -1,5 +1,6 @@
 """Revocations and replaced keys after the loss of all cloud disks."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -9,10 +10,13 @@ from maskvote.cloud.operators import Operator
 from maskvote.cloud.revocation_adoption import select_revocations
 from maskvote.errors import InputError
 from maskvote.gateway.revocations import REVOCATION_TABLE
+from maskvote.model.clips import encode_clips
 from maskvote.protocol.revocation_messages import SignedRevocations
 from maskvote.provisioning.cluster import FIRST_OPERATOR
+from maskvote.release.gate import split_trusted_clips
 from maskvote.simulation.deterministic.deployment import create_key_set, create_node_record
 from tests.cloud.cluster_harness import Cluster
+from tests.cloud.test_trusted_clips import create_clips, list_identities
 from tests.simulation.deterministic.scenarios import commit_rounds, wait_until
 
 SECOND_OPERATOR = Operator("second", "administrator")
@@ -116,3 +120,59 @@ def test_override_restores_although_the_backup_lacks_the_lost_gateways():
     cluster.restore_after_disk_loss(backup, lost_gateways=(2, 3, 4))
     assert [record.is_enrolled for record in cluster.state.topology.gateways] == [True] * 2 + [False] * 3
     commit_rounds(cluster, 1)
+
+
+def enroll_sensors(cluster, names):
+    cluster.run_command(commands.EnrollSensors(list(names), ["district-0"] * len(names)))
+
+
+@pytest.mark.parametrize(
+    ("batches", "revoked", "generations"),
+    [
+        (["ab", "c"], [False, True, False], [0, 0, 1]),
+        (["abcd"], [False, True, False, False], [0, 0, 1, 0]),
+        (["ba", "c"], [False, False, False], [1, 1, 1]),
+        (["x", "yz"], [False, False, False], [1, 1, 2]),
+    ],
+)
+def test_only_a_repeated_enrollment_gets_the_keys_of_a_lost_one(batches, revoked, generations):
+    cluster = Cluster()
+    backup = cluster.take_backup()
+    for names in ("ab", "c"):
+        enroll_sensors(cluster, names)
+    for command in (commands.RevokeSensors(["b"]), commands.RotateSensorKeys(["c"])):
+        cluster.run_command(command)
+    for _ in range(2):
+        wait_for_receipts(cluster)
+        cluster.restore_after_disk_loss(backup)
+    for names in batches:
+        enroll_sensors(cluster, names)
+    fleet = cluster.state.next_fleet
+    assert (fleet.get_revoked()[3:].tolist(), fleet.get_key_generations()[3:].tolist()) == (
+        revoked,
+        generations,
+    )
+
+
+def test_clip_that_was_shared_in_a_lost_entry_never_becomes_secret():
+    cluster = Cluster()
+    backup, clips = cluster.take_backup(), create_clips(cluster, 80)
+    cluster.run_command(commands.AddTrusted(encode_clips(clips), True))
+    shared = list_identities(split_trusted_clips(cluster.state.trusted)[0])
+    wait_for_receipts(cluster)
+    cluster.restore_after_disk_loss(backup)
+    clips.features[..., :128] += 1 + 1e-3 * np.random.default_rng(0).normal(size=128)  # another gain
+    cluster.run_command(commands.AddTrusted(encode_clips(clips.select_rows(slice(None, None, -1))), True))
+    assert list_identities(split_trusted_clips(cluster.state.trusted)[0]) == shared
+
+
+def test_addition_that_costs_the_quorum_is_acknowledged_and_ends_with_the_new_gateways_start():
+    cluster = Cluster()
+    leader = cluster.leader
+    cluster.gateways[0].kill()
+    added = cluster.add_gateway()
+    enroll_gateway(cluster, 3, 0)
+    cluster.scheduler.run_for(5)
+    assert cluster.find_leader() is None and leader.revocations.is_list_stored()
+    added.boot()
+    cluster.run_command(commands.Pause())

@@ -197,11 +197,12 @@ def _commit_with_bundles(
                 raise InputError(f"{error_prefix}{error}") from error
             is_committed = True
             _write_bundles(session, issuer, command.sensors, staged)
-    except (InputError, StalledError) as error:
+    except (InputError, StalledError, KeyboardInterrupt) as error:
         if not is_committed:
             raise
         advice = "The command is committed. Write the bundles with `maskvote sensors bundle`."
-        raise type(error)(f"{error}\n{advice}") from error
+        error_type = InputError if isinstance(error, InputError) else StalledError
+        raise error_type(f"{str(error) or 'interrupted'}\n{advice}") from error
 
 
 def _is_completed(session: FleetSession, output_directory: Path) -> bool:

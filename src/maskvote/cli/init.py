@@ -53,7 +53,7 @@ def run_init_command(
     from maskvote.model.views import FEATURE_VERSION
     from maskvote.provisioning.deployment import build_cluster_plan, provision_deployment
     from maskvote.provisioning.fleet_files import read_fleet_file
-    from maskvote.provisioning.planning import create_restarted_state, plan_parameters
+    from maskvote.provisioning.planning import create_restarted_state, find_initial_release, plan_parameters
     from maskvote.recordings.manifests import load_trusted_clips
     from maskvote.training.plan_radio import RadioSettings
 
@@ -85,7 +85,9 @@ def run_init_command(
     plan = build_cluster_plan(fleet_file, nodes, parameters, clips, budget)
     if start_model is not None:
         initial_state = create_restarted_state(parameters.settings, clips, start_model)
-        plan = dataclasses.replace(plan, initial_state=initial_state)
+        plan = dataclasses.replace(
+            plan, initial_state=initial_state, initial_release=find_initial_release(start_model)
+        )
     provision_deployment(plan, output_directory)
     for note in notes:
         print(note)

@@ -7,6 +7,8 @@ from typing import Annotated
 
 import typer
 
+from maskvote.errors import InputError
+
 
 def run_predict_command(
     model: Annotated[Path, typer.Argument(help="A model.maskvote file.")],
@@ -17,7 +19,10 @@ def run_predict_command(
     from maskvote.recordings import prediction
     from maskvote.recordings.manifests import read_manifest
     from maskvote.recordings.tables import write_table
+    from maskvote.sensor.clip_files import CLIP_SUFFIXES
 
+    if manifest.name.lower().endswith(CLIP_SUFFIXES):
+        raise InputError(f"{manifest}: this is a clip; expected a CSV file that lists it in a `path` column")
     loaded_model, clips = load_model(model), read_manifest(manifest, allow_empty=True)
     result = prediction.assess_manifest(loaded_model, clips)
     for warning in prediction.describe_uncertain_clips(loaded_model, result, clips.paths):

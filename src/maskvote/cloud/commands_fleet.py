@@ -10,6 +10,13 @@ from numpy.typing import NDArray
 
 from maskvote.cloud import commands
 from maskvote.cloud.commands_nodes import assign_districts
+from maskvote.cloud.revocation_list import (
+    ENROLLMENTS_PART,
+    MAX_ENROLLMENT_COUNT,
+    build_enrollment,
+    get_enrollments,
+    get_inherited_revocations,
+)
 from maskvote.cloud.state import ClusterState
 from maskvote.errors import InputError
 from maskvote.protocol.cohorts import create_planner
@@ -59,16 +66,21 @@ def enroll_sensors(state: ClusterState, command: commands.EnrollSensors) -> dict
         added.add(key)
     topology = assign_districts(state.topology, command.new_districts, may_reassign=False)
     districts = _find_districts(topology, command.districts).astype("<i4")
+    revoked, generations = get_inherited_revocations(state).build_sensor_keys(
+        fleet.sensor_count, command.sensors
+    )
+    enrollments = [*get_enrollments(state), build_enrollment(fleet.sensor_count, command.sensors)]
     next_fleet = Fleet(
         fleet.epoch + 1,
         fleet.districts + districts.tobytes(),
-        fleet.revoked + bytes(added_count),
-        fleet.key_generations + bytes(2 * added_count),
+        fleet.revoked + revoked.tobytes(),
+        fleet.key_generations + generations.tobytes(),
         fleet.strata,
     )
     parts: dict[str, object] = {
         "next_fleet": next_fleet,
         "sensor_names": state.sensor_names + command.sensors,
+        ENROLLMENTS_PART: enrollments[-MAX_ENROLLMENT_COUNT:],
     }
     return parts if topology == state.topology else parts | {"topology": topology}
 

@@ -9,7 +9,7 @@ import msgspec
 from maskvote.aggregation.rounds import restart_schedule, roll_back_state
 from maskvote.cloud.commands import Configure
 from maskvote.cloud.operators import OPERATIONS_PART, Operations
-from maskvote.cloud.release_state import Candidate, ReleaseJob
+from maskvote.cloud.release_state import INITIAL_RELEASE_PART, Candidate, ReleaseJob
 from maskvote.cloud.state import ClusterState
 from maskvote.cloud.version_archive import find_archived_version
 from maskvote.cloud.version_lookup import read_version_entry
@@ -53,7 +53,9 @@ def find_version(state: ClusterState, number: int) -> Version:
 
 
 def find_release(state: ClusterState, version_number: int) -> Release | None:
-    """Return the release that was deployed for the version, or that waits for approval."""
+    """Return the release that was deployed for the version, waits for approval, or came from `init`."""
+    if version_number == 0 and state.log.has_part(INITIAL_RELEASE_PART):
+        return state.read_part(INITIAL_RELEASE_PART, Release)
     releases = state.releases
     if releases.unapproved is not None and releases.unapproved.release.number == version_number:
         return releases.unapproved.release

@@ -7,6 +7,9 @@ from maskvote.protocol.releases import Release
 from maskvote.release.gate import ReleaseState
 from maskvote.training.optimizer import OptimizerState
 
+# The Release that `init --model` was given, if any. Only a rollback to version 0 deploys it.
+INITIAL_RELEASE_PART = "initial_release"
+
 
 class ReleaseJob(msgspec.Struct, frozen=True):
     """A version that waits for its release. It is in the log, so that any leader can compute it.

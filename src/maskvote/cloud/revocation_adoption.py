@@ -7,8 +7,9 @@ from typing import Any, cast
 import msgspec
 
 from maskvote.cloud.operators import OPERATIONS_PART, Operations, Operator
-from maskvote.cloud.revocations import RevocationList, decode_revocations
+from maskvote.cloud.revocation_list import INHERITED_PART, RevocationList, decode_revocations
 from maskvote.cloud.state import ClusterState, encode_parts
+from maskvote.cloud.trusted_clips import restore_trusted_clips
 from maskvote.consensus.chain import compute_hash
 from maskvote.consensus.log import QuorumLog
 from maskvote.errors import InputError
@@ -87,6 +88,8 @@ def adopt_revocations(
             }
             parts[OPERATIONS_PART] = msgspec.structs.replace(operations, operators=operators)
             parts["next_fleet"] = _merge_fleet(state.next_fleet, later)
+            parts[INHERITED_PART] = later
+            parts |= restore_trusted_clips(amend_state(state, parts), state.log.get_part("trusted"), b"")
     gateways = tuple(
         _adopt_identity(record, peers.get(get_gateway_name(index))) for index, record in enumerate(gateways)
     )

@@ -1,22 +1,22 @@
-"""The revocation list: which credentials the log accepts, and which trusted clips sensors may hold.
+"""Builds the revocation list of the committed state, and brings each gateway's copy up to it."""
 
-Every gateway stores a signed copy, and a restore after disk loss applies the latest to the backup
-(journal/bug-revocations-lost-with-disks.md).
-"""
-
-import zlib
 from collections.abc import Mapping
-from typing import Literal
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from maskvote.cloud.gateway_session import GatewaySession
-from maskvote.cloud.operators import OPERATIONS_PART, Operations, Operator
+from maskvote.cloud.operators import OPERATIONS_PART, Operations
+from maskvote.cloud.revocation_list import (
+    RevocationList,
+    encode_revocations,
+    get_enrollments,
+    get_inherited_revocations,
+    summarize_fingerprints,
+)
 from maskvote.cloud.state import ClusterState
+from maskvote.cloud.trusted_clips import list_exposed_fingerprints
 from maskvote.protocol.keys import get_gateway_name
-from maskvote.protocol.registry import NodeRecord
 from maskvote.protocol.revocation_messages import Rank, SignedRevocations
 from maskvote.runtime.credentials import Credentials
 from maskvote.runtime.host import Host
@@ -24,35 +24,20 @@ from maskvote.runtime.host import Host
 NO_RANK = (0, 0)
 
 
-class RevocationList(msgspec.Struct, frozen=True):
-    """`revoked_sensors` is a bitmap, and `key_generations` is uint16[N], as in the next fleet."""
-
-    format: Literal[1]
-    operators: dict[str, Operator]
-    gateways: tuple[NodeRecord, ...]
-    revoked_sensors: bytes
-    key_generations: bytes
-
-    def get_key_generations(self) -> NDArray[np.uint16]:
-        return np.frombuffer(self.key_generations, "<u2")
-
-    def get_revoked(self) -> NDArray[np.bool_]:
-        bits = np.frombuffer(self.revoked_sensors, np.uint8)
-        return np.unpackbits(bits, count=len(self.get_key_generations())).astype(np.bool_)
-
-
-def encode_revocations(state: ClusterState) -> bytes:
-    fleet, operations = state.next_fleet, state.read_part(OPERATIONS_PART, Operations)
-    revoked = np.packbits(fleet.get_revoked()).tobytes()
-    revocations = RevocationList(
-        1, operations.operators, state.topology.gateways, revoked, fleet.key_generations
+def build_revocations(state: ClusterState) -> RevocationList:
+    """It keeps what the last restore inherited, until an enrollment takes those sensors' indexes."""
+    fleet, inherited = state.next_fleet, get_inherited_revocations(state)
+    revoked = np.concatenate([fleet.get_revoked(), inherited.get_revoked()[fleet.sensor_count :]])
+    summaries = summarize_fingerprints(list_exposed_fingerprints(state))
+    return RevocationList(
+        operators=state.read_part(OPERATIONS_PART, Operations).operators,
+        gateways=state.topology.gateways,
+        revoked_sensors=np.packbits(revoked).tobytes(),
+        key_generations=fleet.key_generations + inherited.key_generations[len(fleet.key_generations) :],
+        enrollments=get_enrollments(state)
+        + [entry for entry in inherited.enrollments if entry.start >= fleet.sensor_count],
+        exposed_clips=np.unique(np.concatenate([summaries, inherited.get_exposed_clips()]), axis=0).tobytes(),
     )
-    return zlib.compress(msgspec.msgpack.encode(revocations))
-
-
-def decode_revocations(content: bytes) -> RevocationList:
-    """`content` must have a valid signature."""
-    return msgspec.msgpack.decode(zlib.decompress(content), type=RevocationList)
 
 
 class RevocationPublisher:
@@ -122,7 +107,10 @@ class RevocationPublisher:
         if self._signed is None or self._signed.rank != self._get_rank():
             rank, credentials = self._get_rank(), self._credentials
             unsigned = SignedRevocations(
-                rank[1], encode_revocations(self._state), self._state.topology.key_set, credentials.index
+                rank[1],
+                encode_revocations(build_revocations(self._state)),
+                self._state.topology.key_set,
+                credentials.index,
             )
             signature = credentials.signing_key.sign(
                 unsigned.get_signed_content(credentials.anchor.cluster_id)

@@ -4,6 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.cloud.commands import MAX_TRUSTED_CLIP_COUNT
+from maskvote.cloud.revocation_list import get_inherited_revocations
 from maskvote.cloud.state import ClusterState
 from maskvote.errors import InputError
 from maskvote.model.clip_copies import FINGERPRINT_SIZE, compute_fingerprints, find_original_rows, mark_known
@@ -74,7 +75,7 @@ def change_trusted_clips(
     if len(clips) > MAX_TRUSTED_CLIP_COUNT:
         raise InputError(f"{len(clips)} trusted clips would exceed the limit of {MAX_TRUSTED_CLIP_COUNT}")
     fingerprints, exposed = compute_fingerprints(clips), list_exposed_fingerprints(state)
-    was_shared = mark_known(fingerprints, exposed)
+    was_shared = _mark_exposed(state, fingerprints, exposed)
     was_trusted = mark_known(fingerprints, compute_fingerprints(current))
     if is_addition and was_trusted.all():
         raise InputError(f"all {len(offered)} clips are already trusted")
@@ -90,7 +91,7 @@ def restore_trusted_clips(state: ClusterState, data: bytes, retired_part: bytes)
         raise InputError("trusted lacks a shared clip of each label")
     retired, exposed = _decode_fingerprints(retired_part), list_exposed_fingerprints(state)
     exposed = np.concatenate([exposed, retired[~mark_known(retired, exposed)]])
-    is_shared |= mark_known(compute_fingerprints(saved), exposed)
+    is_shared |= _mark_exposed(state, compute_fingerprints(saved), exposed)
     return _encode_parts(LabelledClips(saved.features, saved.labels, is_shared), exposed)
 
 
@@ -98,6 +99,13 @@ def list_exposed_fingerprints(state: ClusterState) -> NDArray[np.float32]:
     """Return those of the clips that sensors may hold."""
     shared = compute_fingerprints(state.trusted)[list_training_rows(state.trusted)]
     return np.concatenate([_decode_fingerprints(state.log.get_part(RETIRED_PART)), shared])
+
+
+def _mark_exposed(
+    state: ClusterState, fingerprints: NDArray[np.float32], exposed: NDArray[np.float32]
+) -> Flags:
+    """The log lacks the fingerprints of clips that were shared in entries which a restore has discarded."""
+    return mark_known(fingerprints, exposed) | get_inherited_revocations(state).mark_exposed(fingerprints)
 
 
 def _decode_offered_clips(state: ClusterState, data: bytes) -> LabelledClips:

@@ -16,11 +16,13 @@ from maskvote.aggregation.rounds import LearningState
 from maskvote.atomic_files import PRIVATE_DIRECTORY_MODE
 from maskvote.cloud.operators import OPERATIONS_PART, Operations, Operator, RadioBudget
 from maskvote.cloud.pair_keys import PAIR_KEYS_PART, list_key_requests
+from maskvote.cloud.release_state import INITIAL_RELEASE_PART
 from maskvote.cloud.state import build_genesis_content
 from maskvote.consensus.genesis import create_genesis
 from maskvote.model.clips import LabelledClips
 from maskvote.protocol.keys import Identity, TrustAnchor, get_cloud_name, get_gateway_name, sign_key_set
 from maskvote.protocol.registry import ClusterParameters, District, NodeRecord, Topology, create_fleet
+from maskvote.protocol.releases import Release
 from maskvote.protocol.sealed_keys import seal_keys
 from maskvote.protocol.versions import Version
 from maskvote.provisioning.addresses import NodeAddresses as NodeAddresses
@@ -53,6 +55,7 @@ class ClusterPlan:
     gateways: Sequence[NodeAddresses]
     start_time_s: float
     initial_state: LearningState | None = None  # None pretrains on `trusted`.
+    initial_release: Release | None = None
     cloud_overrides: Mapping[str, Any] = field(default_factory=dict)
     gateway_overrides: Mapping[str, Any] = field(default_factory=dict)
     radio_budget: RadioBudget = field(default_factory=RadioBudget)
@@ -128,6 +131,8 @@ def provision_cluster(plan: ClusterPlan, output_directory: Path) -> ProvisionedC
     ]
     sealed_keys = map_in_processes(operator.call, jobs, fleet.sensor_count // MIN_SENSORS_PER_PROCESS)
     parts[PAIR_KEYS_PART] = msgspec.msgpack.encode(dict(enumerate(sealed_keys)))
+    if plan.initial_release is not None:
+        parts[INITIAL_RELEASE_PART] = msgspec.msgpack.encode(plan.initial_release)
     genesis = create_genesis(
         authority.root_key, anchor.cluster_id, record, {**parts, OPERATIONS_PART: operations}
     )

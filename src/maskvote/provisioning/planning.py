@@ -8,11 +8,13 @@ import numpy as np
 
 from maskvote.aggregation.rounds import LearningState, initialize_state, restart_schedule
 from maskvote.model.clips import LabelledClips
+from maskvote.model.mask import round_to_release
 from maskvote.model.model_file import Model
 from maskvote.model.settings import DEFAULT_MIN_VOTE_CLIP_COUNT, TrainingSettings, create_settings
 from maskvote.model.specification import compute_scoring_hash
 from maskvote.protocol.cohorts import create_planner
 from maskvote.protocol.registry import ClusterParameters, create_fleet
+from maskvote.protocol.releases import Release
 from maskvote.provisioning.deployment import build_districts
 from maskvote.provisioning.fleet_files import FleetFile
 from maskvote.release.gate import validate_trusted_labels
@@ -55,6 +57,13 @@ def plan_parameters(
 def create_restarted_state(settings: TrainingSettings, trusted: LabelledClips, model: Model) -> LearningState:
     """Return a version 0 that scores as `model` does, and trains on at the lower rate of `retrain`."""
     return restart_schedule(settings, initialize_state(settings, trusted), model.publication)
+
+
+def find_initial_release(model: Model) -> Release | None:
+    """Return None for an unreleased version, whose mask is not distilled and has no novelty model."""
+    is_release = bool(model.novelty) or not model.settings.initial_levels  # 0.1.0 wrote neither.
+    is_release &= round_to_release(model.settings, model.publication.levels) == model.publication.levels
+    return Release(0, model.publication, model.novelty) if is_release else None
 
 
 def adopt_model(

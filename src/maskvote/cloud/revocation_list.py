@@ -1,0 +1,118 @@
+"""The revocation list: which credentials the log accepts, and which trusted clips sensors may hold.
+
+Every gateway stores a signed copy, and a restore after disk loss applies the latest to the backup
+(journal/bug-revocations-lost-with-disks.md).
+"""
+
+import hashlib
+import zlib
+from collections.abc import Sequence
+from typing import Literal, NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.cloud.operators import Operator
+from maskvote.cloud.state import ClusterState
+from maskvote.model.clip_copies import FINGERPRINT_SIZE, FINGERPRINT_TOLERANCE, Fingerprints, mark_known
+from maskvote.protocol.registry import NodeRecord
+
+# The list that the last restore applied. It also describes sensors and clips that the backup lacked.
+INHERITED_PART = "inherited_revocations"
+ENROLLMENTS_PART, MAX_ENROLLMENT_COUNT = "enrollments", 256
+# A clip's summary has some bands of its fingerprint, in steps that add the tolerance once more.
+SUMMARY_SIZE, SUMMARY_STEP = 8, 2 * FINGERPRINT_TOLERANCE
+
+
+class Enrollment(NamedTuple):
+    """The sensors from index `start` to `stop` that one command added, and a hash of their names."""
+
+    start: int
+    stop: int
+    digest: bytes
+
+
+class RevocationList(msgspec.Struct, frozen=True):
+    """`revoked_sensors` is a bitmap, and `key_generations` is uint16[N], as in the next fleet.
+
+    `exposed_clips` is int8[n, SUMMARY_SIZE].
+    """
+
+    format: Literal[1] = 1
+    operators: dict[str, Operator] = {}
+    gateways: tuple[NodeRecord, ...] = ()
+    revoked_sensors: bytes = b""
+    key_generations: bytes = b""
+    enrollments: list[Enrollment] = []
+    exposed_clips: bytes = b""
+
+    def get_key_generations(self) -> NDArray[np.uint16]:
+        return np.frombuffer(self.key_generations, "<u2")
+
+    def get_revoked(self) -> NDArray[np.bool_]:
+        bits = np.frombuffer(self.revoked_sensors, np.uint8)
+        return np.unpackbits(bits, count=len(self.get_key_generations())).astype(np.bool_)
+
+    def get_exposed_clips(self) -> NDArray[np.int8]:
+        return np.frombuffer(self.exposed_clips, np.int8).reshape(-1, SUMMARY_SIZE)
+
+    def mark_exposed(self, fingerprints: Fingerprints) -> NDArray[np.bool_]:
+        scale = np.float32(FINGERPRINT_TOLERANCE)  # The tolerance is then one step.
+        return mark_known(_scale_fingerprints(fingerprints) * scale, self.get_exposed_clips() * scale)
+
+    def build_sensor_keys(
+        self, start: int, names: Sequence[str]
+    ) -> tuple[NDArray[np.bool_], NDArray[np.uint16]]:
+        """Return `revoked` and `key_generations` for new sensors at the indexes from `start` on.
+
+        A repeated enrollment has its earlier keys and revocations. Any other gets later keys, since a key
+        derives from the index, and the bundle of the sensor that had it would otherwise work for the new one.
+        """
+        stop = start + len(names)
+        revoked, generations = np.zeros(len(names), np.bool_), np.zeros(len(names), "<u2")
+        earlier = self.get_key_generations()[start:stop]
+        generations[: len(earlier)] = np.minimum(earlier, np.iinfo(np.uint16).max - 1) + 1
+        for entry in self.enrollments:
+            rows = slice(entry.start - start, entry.stop - start)
+            if (
+                start <= entry.start
+                and entry.stop <= stop
+                and entry == build_enrollment(entry.start, names[rows])
+            ):
+                revoked[rows], generations[rows] = self.get_revoked()[entry.start : entry.stop], earlier[rows]
+        return revoked, generations
+
+
+def encode_revocations(revocations: RevocationList) -> bytes:
+    return zlib.compress(msgspec.msgpack.encode(revocations))
+
+
+def decode_revocations(content: bytes) -> RevocationList:
+    """`content` must have a valid signature."""
+    return msgspec.msgpack.decode(zlib.decompress(content), type=RevocationList)
+
+
+def get_inherited_revocations(state: ClusterState) -> RevocationList:
+    is_restored = state.log.has_part(INHERITED_PART)
+    return state.read_part(INHERITED_PART, RevocationList) if is_restored else RevocationList()
+
+
+def get_enrollments(state: ClusterState) -> list[Enrollment]:
+    """Return the latest MAX_ENROLLMENT_COUNT."""
+    return state.read_part(ENROLLMENTS_PART, list[Enrollment]) if state.log.has_part(ENROLLMENTS_PART) else []
+
+
+def build_enrollment(start: int, names: Sequence[str]) -> Enrollment:
+    return Enrollment(
+        start, start + len(names), hashlib.sha256("\n".join(names).casefold().encode()).digest()[:8]
+    )
+
+
+def summarize_fingerprints(fingerprints: Fingerprints) -> NDArray[np.int8]:
+    return np.rint(_scale_fingerprints(fingerprints)).astype(np.int8)
+
+
+def _scale_fingerprints(fingerprints: Fingerprints) -> Fingerprints:
+    steps = fingerprints[:, :: FINGERPRINT_SIZE // SUMMARY_SIZE] / SUMMARY_STEP
+    return np.asarray(np.clip(steps, -127, 127), np.float32)
