@@ -9,4 +9,4 @@
 **Fix.** A header above the backup's position needs at least the backup's key set. It costs nothing. A key that was replaced after the backup
 still signs valid headers, since the lost entries before its replacement have such headers too; the manual asks for a backup after each replacement.
 
-**Tests.** `test_header_of_a_key_that_the_backup_has_replaced_does_not_count`; `FORGED_HEADER` in `spec/restore.pml`.
+**Tests.** `test_header_of_a_replaced_key_does_not_count`; `FORGED_HEADER` in `spec/restore.pml`.

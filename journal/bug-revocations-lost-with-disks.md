@@ -23,7 +23,7 @@ A list counts if its signer is in the newest key set. A cloud key that was repla
 gateways hold counts too.
 
 **Cost.** Such a command takes one more round trip and sync at the gateways. `nodes revoke`, `nodes replace` and `sensors rotate` must no longer be
-repeated after a restore. The new keys' pair keys are not in the list, so `sensors bundle` has to upload them; until then a replaced gateway uses those on its disk.
+repeated after a restore. The new keys' pair keys are not in the list, so the restore uploads them if it has the authority, or else `sensors bundle` does; until then a replaced gateway uses those on its disk.
 
 **Limit.** While a change of the witnesses is itself unacknowledged, the restore's quorum may miss the holders of the previous list.
 

@@ -6,8 +6,8 @@
 
 **Cause.** Only the command line normalized IDs. The API stored them as sent.
 
-**Fix.** The cloud refuses a new sensor or district whose ID is not normalized, and names the expected spelling. For IDs that 0.2.0 has stored, an
-argument of the `sensors` commands selects the stored spelling before the normalized one. A `--file` is still normalized.
+**Fix.** The cloud refuses a new sensor or district whose ID is not normalized, and names the expected spelling. For IDs that 0.2.0 has stored, the
+`sensors` commands find the stored spelling, and refuse a file's row that fits two sensors. `labels import` and `votes` still say that such an ID is unknown.
 
 **Cost.** A program that enrolled such IDs now gets 400.
 

@@ -145,12 +145,22 @@ def test_restore_and_override_reuse_no_index_that_only_the_lost_gateways_saw():
     assert cluster.run_recovery(cluster.clouds[0], b"both", lost={2, 3, 4}, backup=backup) > last_index
 
 
-def test_header_of_a_key_that_the_backup_has_replaced_does_not_count():
+@pytest.mark.parametrize(
+    "is_replaced_before_backup",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, reason="lost entries have such headers too")
+        ),
+    ],
+)
+def test_header_of_a_replaced_key_does_not_count(is_replaced_before_backup):
     cluster = LogCluster()
+    backup = cluster.create_backup()
     cluster.commit(b"rotate", topology=encode_topology(range(5), 5, cloud_generations=(0, 1, 0)))
     cluster.clouds[1].generation = 1
     cluster.clouds[1].kill()
-    backup = cluster.create_backup()
+    backup = cluster.create_backup() if is_replaced_before_backup else backup
     last_index = cluster.commit(b"lost")
     cluster.run_for(1)
     header = Header(2**40, Ballot(1, 1, bytes(8)), bytes(32), next_witnesses=b"\x01")

@@ -65,7 +65,7 @@ def run_restore_command(
     origin = f"It continues from version {backup.version}, saved at {format_time(backup.time_s)}."
     if after_disk_loss:
         select_recovery_credential(session, authority)
-        _restore_log(session, data)
+        _restore_log(session, data, authority)
         return
     status = session.client.get_status()
     if not status.is_caught_up:
@@ -109,12 +109,12 @@ def select_recovery_credential(session: Session, authority: Path | None) -> None
     )
 
 
-def _restore_log(session: ChangeSession, data: bytes) -> None:
+def _restore_log(session: ChangeSession, data: bytes, authority: Path | None) -> None:
     from maskvote.cloud.api.recovery_client import RestoreOptions
 
     registry = session.client.known_clouds.registry
     try:
-        commit_recovery(session, RestoreOptions(clouds=registry), "The log is restored.", data)
+        commit_recovery(session, RestoreOptions(clouds=registry), "The log is restored.", authority, data)
     except StalledError as error:
         advice = (
             "A restore requires all three cloud nodes to be running and connected, and 60% of the gateways. "
@@ -125,7 +125,11 @@ def _restore_log(session: ChangeSession, data: bytes) -> None:
 
 
 def commit_recovery(
-    session: ChangeSession, options: "RecoveryOptions", message: str, backup: bytes | None = None
+    session: ChangeSession,
+    options: "RecoveryOptions",
+    message: str,
+    authority: Path | None,
+    backup: bytes | None = None,
 ) -> None:
     """Run a recovery ballot and print the result, with `message` unless the output is JSON."""
     from maskvote.cloud.api.recovery_client import run_recovery
@@ -135,11 +139,27 @@ def commit_recovery(
     result = run_recovery(session.client, options, backup)
     if session.is_json:
         print_json(result)
+    else:
+        print(f"Committed as entry {result.entry_index}; the version is {result.version}. {message}")
+    if result.restored_version is None:
         return
-    print(f"Committed as entry {result.entry_index}; the version is {result.version}. {message}")
-    if result.restored_version is not None:
+    advice = "No gateway has a revocation list, so repeat all commands given since then."
+    if result.has_revocations:
+        advice = "Revocations and replaced keys are kept; repeat the other commands given since then."
+        _upload_replaced_keys(session, authority)
+    if not session.is_json:
+        print(f"It continues from version {result.restored_version}. {advice}")
+
+
+def _upload_replaced_keys(session: Session, authority: Path | None) -> None:
+    """The backup lacks the pair keys of the sensors and gateways whose keys were replaced after it."""
+    from maskvote.provisioning.pair_keys import upload_missing_keys
+
+    try:
+        upload_missing_keys(session.load_authority(authority), session.client)
+    except (InputError, StalledError) as error:
         print(
-            f"It continues from version {result.restored_version}. "
-            "Revocations and replaced keys are kept; "
-            "repeat the other commands given since then, and check `maskvote status`."
+            "If `maskvote status` reports missing sensor keys, run any `maskvote sensors bundle`. "
+            f"This command could not supply them: {error}",
+            file=sys.stderr,
         )

@@ -163,12 +163,23 @@ def _collect_names(session: Session, sensors: list[str] | None, file: Path | Non
     from maskvote.provisioning.fleet_files import read_sensor_names
     from maskvote.recordings.tables import normalize_identifier
 
-    arguments = {name: normalize_identifier(name) for name in sensors or ()}
-    if any(name != normalized for name, normalized in arguments.items()):
+    arguments, listed = sensors or [], read_sensor_names(file) if file else []
+    spellings: dict[str, list[str]] = {}
+    if file or any(name != normalize_identifier(name) for name in arguments):
         # The API of release 0.2.0 stored an ID as it was sent, even beside its normalized spelling.
-        stored = {row[0].casefold() for row in _list_sensors(session, None)}
-        arguments |= {name: name for name in arguments if name.casefold() in stored}
-    names = [*arguments.values(), *(read_sensor_names(file) if file else ())]
+        for name, *_ in _list_sensors(session, None):
+            spellings.setdefault(normalize_identifier(name).casefold(), []).append(name)
+
+    def select_spelling(name: str, is_verbatim: bool) -> str:
+        stored = spellings.get((normalized := normalize_identifier(name)).casefold(), [normalized])
+        if len(stored) == 1:
+            return stored[0]
+        if not (is_verbatim and name.casefold() in map(str.casefold, stored)):
+            raise InputError(f"sensor {name!r} could be any of {stored!a}; pass the exact ID as an argument")
+        return name
+
+    names = [select_spelling(name, True) for name in arguments]
+    names += [select_spelling(name, False) for name in listed]
     if not names:
         raise InputError("name at least one sensor, or pass --file")
     return list({name.casefold(): name for name in names}.values())

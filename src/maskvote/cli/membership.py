@@ -91,7 +91,9 @@ def run_override_command(
             "one old or empty cloud disk. If they are permanently lost, add --confirm"
         )
     select_recovery_credential(session, authority)
-    commit_recovery(session, OverrideRequest(gateways=indexes), f"Gateways revoked: {len(indexes)}.")
+    commit_recovery(
+        session, OverrideRequest(gateways=indexes), f"Gateways revoked: {len(indexes)}.", authority
+    )
     _report_health(session)
 
 

@@ -103,6 +103,8 @@ def build_command_change(
 
 def _may_change_revocations(command: commands.Command) -> bool:
     """Otherwise the gateways need no new copy of the revocation list."""
+    if isinstance(command, commands.Retrain):
+        return command.trusted is not None
     return not isinstance(
         command,
         commands.Pause

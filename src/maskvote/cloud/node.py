@@ -365,8 +365,8 @@ class CloudNode:
             self._apply_topology()
         self._certifier.sign_version()
         self._coordinator.reset_round()
+        self.revocations.publish_list()  # On a slow line the command would wait behind the new rosters.
         self._publisher.publish_state()
-        self.revocations.publish_list()
         self.releaser.update_job()
         self._adopter.request_releases(self._publisher.sessions.values())
         self.field.handle_log_change()

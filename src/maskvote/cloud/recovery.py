@@ -36,7 +36,7 @@ from maskvote.runtime.host import Callback, Host, Timer
 # A restore that lacks gateways leaves its backup in memory for this long, for an override of those gateways.
 BACKUP_RETENTION_S = 3600.0
 POLL_INTERVAL_S = 0.02
-RESTORED_VERSION_ARGUMENT = "restored_version"
+RESTORED_VERSION_ARGUMENT, REVOCATION_INDEX_ARGUMENT = "restored_version", "revocation_index"
 
 
 def _has_command_id(command_id: str, record: bytes) -> bool:
@@ -163,9 +163,11 @@ class Recoverer:
             enrolled = tuple(index for index in state.topology.list_enrolled_gateways() if index in lost)
             command = commands.RevokeGateways(enrolled)
         record = build_command_record(operator, request)
-        record = msgspec.structs.replace(
-            record, arguments=record.arguments | {RESTORED_VERSION_ARGUMENT: state.version.number}
-        )
+        arguments = {
+            RESTORED_VERSION_ARGUMENT: state.version.number,
+            REVOCATION_INDEX_ARGUMENT: revocations.index if revocations else 0,
+        }
+        record = msgspec.structs.replace(record, arguments=record.arguments | arguments)
         prepared = PreparedCommand(record, partial(build_command_parts, anchor=self._anchor, command=command))
         change = build_command_change(state, self._anchor, operator, request, now_s, is_restore, prepared)
         version_parts = build_version_change(state, state.learning, now_s).parts

@@ -18,6 +18,7 @@ from maskvote.cloud.api.preparation import CommandPreparer
 from maskvote.cloud.api.reads import ReleasePendingError
 from maskvote.cloud.api.recovery_client import OverrideRequest, run_recovery
 from maskvote.cloud.api.status import build_status
+from maskvote.cloud.node import NotLeaderError
 from maskvote.cloud.operators import Operator
 from maskvote.cloud.release_state import ReleaseJob
 from maskvote.cloud.state import Change
@@ -84,9 +85,14 @@ def test_name_that_the_commands_send_is_accepted(text):
     assert normalize_identifier(name) == name
 
 
-def test_argument_selects_the_spelling_that_an_earlier_release_stored(monkeypatch):
+def test_argument_selects_the_spelling_that_an_earlier_release_stored(monkeypatch, tmp_path):
     monkeypatch.setattr("maskvote.cli.fleet._list_sensors", lambda *_: [("S1",), ("S1 ",), ("7.0",), ("8",)])
     assert _collect_names(None, ["s1 ", "7.0", "8.0"], None) == ["s1 ", "7.0", "8"]
+    (file := tmp_path / "sensors.csv").write_text("sensor_id\n7.0\n")
+    assert _collect_names(None, None, file) == ["7.0"]
+    file.write_text("sensor_id\nS1 \n")
+    with pytest.raises(InputError, match="could be any of"):
+        _collect_names(None, None, file)
 
 
 def test_retrain_waits_for_the_verdict_and_never_starts_from_an_unreleased_version(monkeypatch):
@@ -125,3 +131,24 @@ def test_cloud_node_that_lacks_old_entries_is_not_ready():
     client = SimpleNamespace(get_status=lambda: build_status(leader), get_node_status=statuses.get)
     assert build_status(leader).clouds[follower.index].state == "catching_up"
     assert _find_unready_nodes(client) == f"not ready: cloud-{follower.index}"
+
+
+def test_revocation_is_acknowledged_only_once_the_gateways_have_stored_it(monkeypatch):
+    cluster, body = Cluster(), commands.CommandRequest("revocation-1", commands.RevokeSensors(["sensor-0"]))
+
+    async def commit_change(node, build):
+        node.submit_change(build, (results := []).append)
+        assert cluster.scheduler.run_for(5, lambda: results)
+        return results[0]
+
+    def send_command():
+        preparer = CommandPreparer(cluster.state, cluster.leader.anchor)
+        request = create_request(lambda: msgspec.json.encode(body))
+        return asyncio.run(writes.run_command(cluster.leader, preparer, request, FIRST_OPERATOR))
+
+    monkeypatch.setattr(writes, "commit_change", commit_change)
+    monkeypatch.setattr(writes, "COMMIT_TIMEOUT_S", 0)
+    with pytest.raises(NotLeaderError, match="too few gateways have stored"):
+        send_command()
+    cluster.scheduler.run_for(1)
+    assert send_command().command_id == body.command_id

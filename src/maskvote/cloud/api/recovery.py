@@ -20,7 +20,7 @@ from maskvote.cloud.commands_apply import build_command_record
 from maskvote.cloud.commands_nodes import adopt_cloud_registry
 from maskvote.cloud.node import CloudNode
 from maskvote.cloud.operators import Operator
-from maskvote.cloud.recovery import RESTORED_VERSION_ARGUMENT
+from maskvote.cloud.recovery import RESTORED_VERSION_ARGUMENT, REVOCATION_INDEX_ARGUMENT
 from maskvote.consensus.backup import VerifiedBackup, decode_snapshot
 from maskvote.consensus.recovery import LogIntactError
 from maskvote.errors import InputError
@@ -101,5 +101,9 @@ async def _commit_command(
     await wait_for_revocations(node, index)
     restored = arguments.get(RESTORED_VERSION_ARGUMENT)
     return RecoveryResult(
-        request.command_id, index, record.version_number, restored if isinstance(restored, int) else None
+        request.command_id,
+        index,
+        record.version_number,
+        restored if isinstance(restored, int) else None,
+        bool(arguments.get(REVOCATION_INDEX_ARGUMENT)),
     )

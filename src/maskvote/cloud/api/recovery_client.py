@@ -33,9 +33,13 @@ class RestoreOptions(RecoveryOptions, frozen=True):
 
 
 class RecoveryResult(CommandResult, frozen=True):
-    """`restored_version` is the version that the log continues from, if it was restored."""
+    """`restored_version` is the version that the log continues from, if it was restored.
+
+    `has_revocations` says that a gateway supplied a revocation list for that restore.
+    """
 
     restored_version: int | None = None
+    has_revocations: bool = False
 
 
 def run_recovery(client: ApiClient, options: RecoveryOptions, backup: bytes | None = None) -> RecoveryResult:
