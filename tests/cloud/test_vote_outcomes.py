@@ -82,6 +82,24 @@ def test_every_gateway_that_served_a_sensor_may_log_that_rounds_vote(seed):
     assert all(select_own_votes(cluster.state, gateway, [vote]) for gateway, vote in served)
 
 
+@pytest.mark.parametrize(
+    ("assignments", "ends_round"),
+    [
+        ([(1, 0)], False),
+        ([(2, 1)], False),
+        ([(0, None), (0, 2)], False),
+        ([(2, 3)], True),
+        ([(2, None)], True),
+        ([(2, 1), (2, 3)], True),
+    ],
+)
+def test_round_ends_if_no_gateway_of_a_district_is_certain_to_hold_its_saved_votes(assignments, ends_round):
+    cluster, round_number = start_paused_cluster()
+    for gateways in assignments:
+        assign_district(cluster, *gateways)
+    assert cluster.state.version.number == round_number + ends_round
+
+
 def revoke_sensor_with_pending_votes(round_count):
     """Return the cluster, and `round_count` ended rounds that did not count sensor 0."""
     cluster, first_round = start_paused_cluster()

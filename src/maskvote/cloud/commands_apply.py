@@ -11,7 +11,7 @@ from maskvote.cloud import commands, commands_fleet, commands_nodes, commands_tr
 from maskvote.cloud.commands_restore import restore_training
 from maskvote.cloud.field.label_import import import_labels
 from maskvote.cloud.field.tables import set_false_alarm_rate
-from maskvote.cloud.former_assignments import record_former_assignments
+from maskvote.cloud.former_assignments import record_former_assignments, removes_vote_holders
 from maskvote.cloud.operators import OPERATIONS_PART, CloudRegistry, Operations, Operator
 from maskvote.cloud.pair_keys import replace_gateway_keys
 from maskvote.cloud.state import Change, ClusterState, build_version_change
@@ -81,6 +81,8 @@ def build_command_change(
         learning = state.learning
     # A partner may not hear of a revocation in time, and go on accepting the revoked gateway's votes.
     if state.version.is_training and _revokes_gateway_key(state, parts.get("topology")):
+        learning = state.learning
+    if state.version.is_training and removes_vote_holders(state, parts.get("topology")):
         learning = state.learning
     if isinstance(learning, LearningState):
         fleet = next_fleet if isinstance(next_fleet, Fleet) else None

@@ -54,6 +54,19 @@ def record_former_assignments(state: ClusterState, parts: Mapping[str, object]) 
     return {} if updated == former else {FORMER_ASSIGNMENTS_PART: updated}
 
 
+def removes_vote_holders(state: ClusterState, topology: object) -> bool:
+    """Return whether `topology` may leave a district with no gateway that has had it for the whole round.
+
+    Only such a gateway is certain to hold each saved vote, and so to refuse another vote of its sensor.
+    """
+    last_rounds, open_round = get_former_assignments(state).last_rounds, state.version.number + 1
+    return any(
+        len(gateways) == len(state.topology.districts[district].get_gateways())
+        or any(rounds.get(district) == open_round for rounds in last_rounds.values())
+        for district, gateways in _find_removed_gateways(state, topology).items()
+    )
+
+
 def select_own_votes(
     state: ClusterState, gateway: int, votes: Sequence[UncountedVote]
 ) -> list[UncountedVote]:
