@@ -35,6 +35,7 @@ from maskvote.consensus.storage import LOG_TABLES
 from maskvote.errors import StorageError
 from maskvote.model.specification import compute_specification_hash
 from maskvote.protocol import backhaul_messages as messages
+from maskvote.protocol.attestations import CloudKeyAttestations
 from maskvote.protocol.config import CloudConfig
 from maskvote.protocol.entries import decode_record
 from maskvote.protocol.field_backhaul import AlarmReport, FieldRequest, StatusReport
@@ -95,6 +96,7 @@ class CloudNode:
             archive_versions,
         )
         self._peers: dict[str, Identity] = {}
+        self._attestations = CloudKeyAttestations()
         self._relay = Relay(host, self._peers)
         self._fan_out: FanOut = FanOut(host, config, self.index, self._can_relay, self._get_update_duration_s)
         self.state = ClusterState(self.log)
@@ -155,7 +157,11 @@ class CloudNode:
     def is_authorized(self, identity: Identity) -> bool:
         if self.log.is_restoring and identity.name.startswith("gateway-"):
             return True
-        return identity.name != get_cloud_name(self.index) and self.state.topology.is_authorized(identity)
+        topology = self.state.topology
+        return identity.name != get_cloud_name(self.index) and (
+            topology.is_authorized(identity)
+            or self._attestations.is_attested(identity, topology.clouds, topology.list_enrolled_gateways())
+        )
 
     def get_peer_identity(self, peer: str) -> Identity | None:
         return self._peers.get(peer)
@@ -202,8 +208,10 @@ class CloudNode:
             case messages.SummaryReport() | messages.TallyReport():
                 self._coordinator.handle_report(index, message)
             case messages.CloudAddresses():
-                self._cloud_directory.update_addresses(message.clouds)
-                self._set_dial_targets()
+                self._attestations.set_records(peer, message.clouds)
+                if role == "cloud":
+                    self._cloud_directory.update_addresses(message.clouds)
+                    self._set_dial_targets()
             case messages.EarlySummaries():
                 self._coordinator.handle_summaries(message)
                 self._publisher.prepare_succession()

@@ -15,6 +15,7 @@ from maskvote.gateway.reporter import Reporter, Request
 from maskvote.gateway.revocations import REVOCATION_TABLE, RevocationStore
 from maskvote.gateway.vote_intake import VoteIntake
 from maskvote.protocol import backhaul_messages as messages
+from maskvote.protocol.attestations import CloudKeyAttestations
 from maskvote.protocol.config import GatewayConfig
 from maskvote.protocol.field_backhaul import FieldUpdate, StatusReceipt
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Identity, TrustAnchor, get_cloud_name, parse_node_name
@@ -50,6 +51,7 @@ class GatewayNode:
         self._nonce: bytes | None = host.get_random_bytes(NONCE_SIZE_BYTES)
         self._has_partner_timeout_passed = self._has_merge_timeout_passed = False
         self._peers: dict[str, Identity] = {}
+        self._attestations = CloudKeyAttestations()
         self._uninformed_clouds: tuple[str, ...] = ()
         self._reporter = Reporter(self._held, self.intake)
 
@@ -65,7 +67,11 @@ class GatewayNode:
     def is_authorized(self, identity: Identity) -> bool:
         if identity.name in CLOUD_NAMES:
             assignment, index = self._held.assignment, CLOUD_NAMES.index(identity.name)
-            return assignment is None or assignment.clouds[index].accepts_identity(identity)
+            return (
+                assignment is None
+                or assignment.clouds[index].accepts_identity(identity)
+                or self._attestations.is_attested(identity, assignment.clouds)
+            )
         records = [
             district.partner_record for district in self._districts.list_shared_districts(identity.name)
         ]
@@ -77,6 +83,7 @@ class GatewayNode:
             self._revocations.send_receipt((identity.name,))
             self._send_state((identity.name,), self._held.build_cohort_position(self._vote_log.payloads))
             self.intake.field.statuses.handle_connect(identity.name)
+            self._send_cloud_records((identity.name,))
         self._districts.start_exchanges(identity.name, is_new_session=True)
 
     def handle_disconnect(self, peer: str) -> None:
@@ -94,6 +101,7 @@ class GatewayNode:
             case messages.RoundUpdate():
                 self._handle_update(peer, message)
             case messages.CloudAddresses():
+                self._attestations.set_records(peer, message.clouds)
                 self._cloud_directory.update_addresses(message.clouds)
                 self._set_dial_targets()
             case messages.RoundSchedule():
@@ -247,6 +255,7 @@ class GatewayNode:
         """Rebuild the districts, and keep sessions to exactly the assigned cloud nodes and partners."""
         if (assignment := self._held.assignment) is not None:
             self._cloud_directory.update_addresses(assignment.clouds)
+            self._send_cloud_records(CLOUD_NAMES)
             self._districts.apply_assignment(assignment)
             self.intake.field.retain_sensors(self._districts.sensor_districts)
         self._set_dial_targets()
@@ -255,6 +264,11 @@ class GatewayNode:
                 self._districts.start_exchanges(name)
             else:
                 self.host.transport.disconnect(name)
+
+    def _send_cloud_records(self, clouds: tuple[str, ...]) -> None:
+        assignment = self._held.assignment
+        if assignment is not None and any(record.generation for record in assignment.clouds):
+            self.host.broadcast(clouds, messages.CloudAddresses(assignment.clouds))
 
     def _repair_row(self, table: str, key: int) -> None:
         """Memory has a copy of every row but old levels, which only shorten deltas."""

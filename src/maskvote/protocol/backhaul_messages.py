@@ -87,7 +87,10 @@ class Assignment(Message, frozen=True):
 
 
 class CloudAddresses(Message, frozen=True, tag=48):
-    """Any cloud node sends it, since a node that has missed the leader's move cannot ask the leader."""
+    """Any cloud node sends it, since a node that has missed the leader's move cannot ask the leader.
+
+    A gateway sends those of its assignment, which attest a replaced node's key (protocol/attestations.py).
+    """
 
     clouds: Annotated[tuple[NodeRecord, ...], msgspec.Meta(max_length=CLOUD_NODE_COUNT)]
 
@@ -419,6 +422,7 @@ CloudToGatewayMessage = (
 GatewayToCloudMessage = (
     WitnessReply
     | GatewayState
+    | CloudAddresses
     | RadioReport
     | ReleaseOffer
     | SignedRevocations
