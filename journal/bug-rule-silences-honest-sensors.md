@@ -27,4 +27,4 @@ probe cost 9 points in one fleet with an uncovered material, so a part of its cl
 
 **Cost.** Preparing a round takes 0.2 s in place of 0.08 s, before its deadline. The rule's version is 3.
 
-**Tests.** `test_beneficial_vote_that_opposes_the_drift_loses_weight_and_the_others_keep_theirs`, `tests/simulation/attacks/test_accuracy_promise.py`.
+**Tests.** `test_beneficial_vote_that_opposes_the_drift_loses_weight_and_the_others_keep_theirs`, `tests/benchmarks/test_attack_grid.py`.

@@ -20,7 +20,14 @@ def fit_votes(votes, basis):
     sample = Sample(np.arange(VOTE_COUNT), np.zeros(VOTE_COUNT, np.int64), ones, 0 * ones, votes, ones)
     tolerance = Tolerance(zeros[:2], np.zeros(3, np.bool_))
     return fit_probes(
-        RuleConfig(), sample, ReferenceVectors(basis, zeros, zeros, np.inf), zeros, tolerance, 0.0, 0, 0.3
+        RuleConfig(),
+        sample,
+        ReferenceVectors(basis, zeros, zeros, np.inf, basis[:0]),
+        zeros,
+        tolerance,
+        0.0,
+        0,
+        0.3,
     )
 
 

@@ -1,10 +1,11 @@
 """The operator's lists, and the bounded records behind them."""
 
 import numpy as np
+import pytest
 
 from maskvote.aggregation import rule_state
 from maskvote.training.vote import get_thresholds
-from tests.aggregation.round_harness import SyntheticFleet
+from tests.aggregation.round_harness import SyntheticFleet, configure_rule
 
 
 def test_suspects_are_the_attackers_and_their_district():
@@ -55,3 +56,26 @@ def test_records_are_bounded_and_suspects_outlast_other_voters(monkeypatch):
     assert sorted(suspect.sensor_index for suspect in fleet.list_suspects().sensors) == list(
         range(0, 500, 50)
     )
+
+
+@pytest.mark.parametrize(("sign", "is_listed"), [(1, False), (-1, True)], ids=["true label", "other label"])
+def test_sensors_that_share_a_hard_substitute_clip_are_no_suspects(monkeypatch, sign, is_listed):
+    configure_rule(monkeypatch, basis_size=1)  # A large trusted set does not span each of its clips either.
+    fleet, members = SyntheticFleet([50] * 4), np.arange(0, 200, 20)
+    for _ in range(4):
+        expected = fleet.draw_expected_votes()
+        expected[members] = sign * fleet.prepare_round().private.references.substitute_votes[0]
+        fleet.run_round(expected)
+    assert fleet.get_sensor_trust()[members].max() == 0
+    assert fleet.list_suspects().sensor_suspect_count == is_listed * len(members)
+
+
+def test_records_have_room_for_a_tenth_of_the_fleet_as_suspects(monkeypatch):
+    monkeypatch.setattr(rule_state, "MAX_RECENT_SENSOR_COUNT", 100)
+    monkeypatch.setattr(rule_state, "MIN_SUSPECT_CAPACITY", 5)
+    fleet = SyntheticFleet([100] * 5)
+    for turn in range(5):
+        expected = fleet.draw_expected_votes()
+        expected[:50] = fleet.draw_direction()
+        fleet.run_round(expected, np.arange(500) % 5 == turn)
+    assert fleet.list_suspects().sensor_suspect_count == 50

@@ -124,5 +124,4 @@ def remove_majority_influence(
         gains=kept_share * probes.gains + majority_risk * gains * probes.directions.any(axis=1),
         allowances=allowances,
         min_trust=kept_share * probes.min_trust,
-        majority_risk=majority_risk,
     )

@@ -14,7 +14,6 @@ class RuleConfig(msgspec.Struct, frozen=True):
         0.4  # of a benefit probe's varied clips. More favors uncovered pipes, and attackers.
     )
     original_weight: float = 0.7  # of the unvaried clips in a benefit probe, where the varied ones have 1
-    substitute_clip_count: int = 12  # the hardest shared clips, whose votes join the basis
     component_count: int = 4
     scale_quantile: float = 0.3  # below the median, so that it lies among honest votes even if most collude
     max_scale_ratio: float = 1.5  # between strata, since attackers who own one would set its scale
@@ -27,8 +26,10 @@ class RuleConfig(msgspec.Struct, frozen=True):
     rejection_score: float = 12.0
     max_step: float = 3.0  # also the highest reputation, so that one earned earlier covers little harm
     drift_allowance: float = 0.75  # only the drift beyond this costs reputation
-    # A score against the drift counts this much. At 1, a rarely online district that resists an attack loses.
+    # A score against the drift counts from this share to fully, between these shares of the votes that
+    # attackers could cast. If it always counted fully, a rarely online district could not resist an attack.
     opposing_drift_share: float = 0.7
+    thin_vote_shares: tuple[float, float] = (0.14, 0.2)
     reputation_memory: float = 0.9
     reputation_rate: float = 0.35
     max_attacker_share: float = 0.1  # of the fleet (P5)
@@ -49,8 +50,8 @@ class RuleConfig(msgspec.Struct, frozen=True):
     # cast. The other values apply at a risk of 1.
     risky_vote_shares: tuple[float, float] = (0.3, 0.5)
     majority_benefit_scale: float = 4.0  # in standard deviations of a vote's sampling noise
-    majority_harm_weight: float = 4.0
-    majority_max_reputation: float = 6.0
+    majority_harm_weight: float = 8.0
+    majority_drift_weight: float = 0.5  # of following the drift; opposing it is then free
     majority_step_exponent: float = 0.5  # the step shrinks with this power of the weight that was kept
 
     # The drift.
@@ -68,4 +69,7 @@ class RuleConfig(msgspec.Struct, frozen=True):
     evidence_vote_count: int = 100  # the length of the moving averages
     suspect_share: float = 0.15
     min_suspect_vote_count: int = 3
+    # An outlier is no evidence if it holds this share of the vote on one of the hardest shared clips.
+    substitute_clip_count: int = 20
+    substitute_vote_share: float = 0.5
     uncovered_score: float = 0.85  # a district's mean drift plus its mean harm

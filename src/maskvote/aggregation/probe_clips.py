@@ -1,4 +1,4 @@
-"""Variations of the trusted clips, for what those lack: interference, other materials, substitute clips.
+"""Variations of the trusted clips, for what those lack: interference and other pipe materials.
 
 Without them, an honest vote about such a sound is an outlier or looks harmful, and the opposite vote looks
 beneficial (journal/bug-rule-silences-honest-sensors.md).
@@ -27,10 +27,7 @@ def draw_benefit_clips(
     return LabelledClips(disturb_clips(scaling, features, 1.0, rng), clips.labels[rows])
 
 
-def repeat_hardest_clips(clips: LabelledClips, margins: Floats, count: int) -> Floats:
-    """Return the features of the `count` clips with the largest errors, in consecutive rows for each shift.
-
-    A hard substitute clip dominates the votes of all sensors that use it, which then agree like colluders.
-    """
-    rows = np.argsort(np.where(clips.labels, margins, -margins), kind="stable")[:count]
-    return clips.features[rows].repeat(2 * MAX_SHIFT + 1, axis=0)
+def repeat_hardest_clips(clips: LabelledClips, logits: Floats, count: int) -> LabelledClips:
+    """Return the `count` clips with the largest training errors, each in one row per shift of a vote."""
+    rows = np.argsort(np.where(clips.labels, logits, -logits), kind="stable")[:count]
+    return clips.select_rows(rows.repeat(2 * MAX_SHIFT + 1))

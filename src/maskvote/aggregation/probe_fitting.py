@@ -24,6 +24,7 @@ from maskvote.aggregation.probes import (
     Assessment,
     Probes,
     RowPriors,
+    compute_majority_risk,
     compute_outlier_trust,
     compute_trust,
 )
@@ -67,11 +68,9 @@ def _find_components(
     return directions, energies * coefficients / rms
 
 
-def _limit_penalized_share(
-    config: RuleConfig, probes: Probes, sample: Sample, priors: RowPriors, attacker_vote_share: float
-) -> Probes:
+def _limit_penalized_share(config: RuleConfig, probes: Probes, sample: Sample, priors: RowPriors) -> Probes:
     """Return `probes` with the offset at which few more sensors lose trust than could be attackers."""
-    if (share := config.penalized_factor * attacker_vote_share) >= 1:
+    if (share := config.penalized_factor * probes.attacker_vote_share) >= 1:
         return probes
     reputations = compute_trust(config, probes, sample.votes, priors).reputations[:, None]
     quantile = compute_weighted_quantiles(reputations, sample.sensor_counts, share).item()
@@ -89,7 +88,7 @@ def fit_probes(
     attacker_vote_share: float,
 ) -> ProbeFit:
     """Find the outliers first, and calibrate the benefit and the drift on the other votes."""
-    majority_risk = float(np.interp(attacker_vote_share, config.risky_vote_shares, (0, 1)))
+    majority_risk = compute_majority_risk(config, attacker_vote_share)
     (vote_count, bit_count), probe_count = sample.votes.shape, FIXED_PROBE_COUNT + config.component_count
     fitted = slice(FIXED_PROBE_COUNT, None)
     directions = np.zeros((probe_count, bit_count), np.float32)
@@ -103,7 +102,13 @@ def fit_probes(
     allowances = np.zeros((STRATUM_COUNT, FIXED_PROBE_COUNT), np.float32)
     allowances[:, DRIFT_PROBE] = config.drift_allowance + drift_allowance
     probes = Probes(
-        directions, centers, gains, allowances, np.inf, np.full(STRATUM_COUNT, min_trust, np.float32)
+        directions,
+        centers,
+        gains,
+        allowances,
+        np.inf,
+        np.full(STRATUM_COUNT, min_trust, np.float32),
+        attacker_vote_share,
     )
     if not vote_count:
         return ProbeFit(sample, probes, probes, priors, compute_trust(config, probes, sample.votes, priors))
@@ -127,9 +132,11 @@ def fit_probes(
     inliers = replace(sample, weights=sample.weights * compute_outlier_trust(config, deviations))
     is_small = tolerance.is_small_stratum
     probes = add_fixed_probe(config, probes, DRIFT_PROBE, references.remove_basis(drift), inliers, is_small)
+    # Against a majority, the accuracy of both halves of the clips matters more than the secrecy of one.
+    cloud_vote = references.trusted_vote + majority_risk * references.shared_vote
     gateway_probes, probes = (
         add_fixed_probe(config, probes, BENEFIT_PROBE, direction, inliers, is_small)
-        for direction in (references.shared_vote, references.trusted_vote)
+        for direction in (references.shared_vote, cloud_vote)
     )
     probes.allowances[:, BENEFIT_PROBE] += harm_allowance
     gateway_probes, probes = (
@@ -138,10 +145,8 @@ def fit_probes(
     )
     # Gateways have no reputations, and their offset must not depend on the secret clips.
     gateway_priors = replace(priors, reputations=np.zeros_like(priors.reputations))
-    gateway_probes = _limit_penalized_share(
-        config, gateway_probes, sample, gateway_priors, attacker_vote_share
-    )
-    probes = _limit_penalized_share(config, probes, sample, priors, attacker_vote_share)
+    gateway_probes = _limit_penalized_share(config, gateway_probes, sample, gateway_priors)
+    probes = _limit_penalized_share(config, probes, sample, priors)
     return ProbeFit(
         sample, probes, gateway_probes, priors, compute_trust(config, probes, sample.votes, priors)
     )

@@ -19,7 +19,7 @@ class _SharedProbes(msgspec.Struct, frozen=True, array_like=True):
     allowances: bytes
     max_mean_square: float
     min_trust: bytes
-    majority_risk: float
+    attacker_vote_share: float
     reputation_offset: float
 
 
@@ -34,7 +34,7 @@ def encode_shared_probes(sample_plan: SamplePlan, probes: Probes) -> bytes:
             probes.allowances.astype("<f4").tobytes(),
             probes.max_mean_square,
             probes.min_trust.astype("<f4").tobytes(),
-            probes.majority_risk,
+            probes.attacker_vote_share,
             probes.reputation_offset,
         )
     )
@@ -52,7 +52,7 @@ def decode_shared_probes(data: bytes, vote_bit_count: int) -> tuple[SamplePlan, 
         allowances,
         message.max_mean_square,
         np.frombuffer(message.min_trust, "<f4"),
-        message.majority_risk,
+        message.attacker_vote_share,
         message.reputation_offset,
     )
     return message.sample_plan, probes

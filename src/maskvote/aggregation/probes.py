@@ -13,7 +13,7 @@ show which side attacks. Weight falls exponentially with a negative reputation, 
 Schapire, 1997).
 
 The drift and the outliers are relative to the majority. Where so few sensors vote that attackers could be
-that majority, the benefit replaces the drift and counts several times.
+that majority, the benefit counts several times, and opposing the drift costs nothing.
 """
 
 from dataclasses import dataclass
@@ -35,7 +35,7 @@ class Probes:
     A vote whose mean square exceeds `max_mean_square` has bits that were chosen and not sampled.
     Unless a row harms the trusted clips, `reputation_offset` >= 0 is added to its reputation, and no
     reputation lowers its trust below `min_trust` float32[STRATUM_COUNT].
-    `majority_risk`, from 0 to 1, is how far attackers could be the majority of the voters.
+    `attacker_vote_share` is the largest share of the votes that attackers could have cast.
     """
 
     directions: Floats
@@ -44,7 +44,7 @@ class Probes:
     allowances: Floats
     max_mean_square: float
     min_trust: Floats
-    majority_risk: float = 0.0
+    attacker_vote_share: float = 0.0
     reputation_offset: float = 0.0
 
 
@@ -73,6 +73,11 @@ class Assessment:
     drifts: Floats
 
 
+def compute_majority_risk(config: RuleConfig, attacker_vote_share: float) -> float:
+    """Return, from 0 to 1, how far attackers could be the majority of the voters."""
+    return float(np.interp(attacker_vote_share, config.risky_vote_shares, (0, 1)))
+
+
 def compute_outlier_trust(config: RuleConfig, deviations: Floats) -> Floats:
     width = config.rejection_score - config.outlier_score
     return np.asarray(np.clip((config.rejection_score - deviations) / width, 0, 1), np.float32)
@@ -89,17 +94,20 @@ def compute_trust(config: RuleConfig, probes: Probes, rows: Floats, priors: RowP
     # The cap keeps one extreme vote from dominating a sensor's moving average.
     deviations = np.clip(deviations, 2 * config.rejection_score * is_chosen, 2 * config.rejection_score)
     fixed_scores = scores[:, :FIXED_PROBE_COUNT]
-    drift_scores, risk = scores[:, DRIFT_PROBE], probes.majority_risk
+    drift_scores, risk = scores[:, DRIFT_PROBE], compute_majority_risk(config, probes.attacker_vote_share)
+    opposing_share = float(
+        np.interp(probes.attacker_vote_share, config.thin_vote_shares, (config.opposing_drift_share, 1))
+    )
     excesses = np.column_stack(
-        [-scores[:, BENEFIT_PROBE], np.maximum(drift_scores, -config.opposing_drift_share * drift_scores)]
+        [-scores[:, BENEFIT_PROBE], np.maximum(drift_scores, (risk - 1) * opposing_share * drift_scores)]
     )
     excesses -= priors.stratum_shares @ probes.allowances
     harms, excess_drifts = np.clip(excesses, -config.max_step, config.max_step).T
-    harms, excess_drifts = (1 + risk * (config.majority_harm_weight - 1)) * harms, (1 - risk) * excess_drifts
-    max_reputation = config.max_step + risk * (config.majority_max_reputation - config.max_step)
+    harms *= 1 + risk * (config.majority_harm_weight - 1)
+    excess_drifts *= 1 + risk * (config.majority_drift_weight - 1)
     # Benefit never cancels excess drift, since a vote against the honest mean can benefit the trusted clips.
     penalties = np.where(excess_drifts > 0, excess_drifts + np.maximum(harms, 0), harms)
-    reputations = np.minimum(config.reputation_memory * priors.reputations - penalties, max_reputation)
+    reputations = np.minimum(config.reputation_memory * priors.reputations - penalties, config.max_step)
     floors = priors.stratum_shares @ probes.min_trust * np.clip(2 - harms / config.harm_score, 0, 1)
     offsets = probes.reputation_offset * np.clip((config.max_step - harms) / config.harm_score, 0, 1)
     trust = np.clip(np.exp(config.reputation_rate * (reputations + offsets)), floors, 1)

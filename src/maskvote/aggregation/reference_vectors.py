@@ -20,7 +20,6 @@ MAX_CLIP_COUNT = 400  # per round; a larger set is used in turns
 # A small network gets a smaller basis, so that most of each vote lies outside it.
 BITS_PER_BASIS_VECTOR = 8
 NEWTON_STEP_COUNT = 6
-SUBSTITUTE_VOTE_WEIGHT = 3.0  # enough for one such vote to get a vector of the basis
 
 
 @dataclass(frozen=True)
@@ -30,12 +29,15 @@ class ReferenceVectors:
 
     `trusted_vote` float32[V] lowers the loss on variations of the trusted clips that no sensor receives, and
     `shared_vote` on those of the others. Only their directions matter.
+
+    `substitute_votes` float32[m, V] are the honest votes on the hardest shared clips.
     """
 
     basis: Floats
     trusted_vote: Floats
     shared_vote: Floats
     max_mean_square: float
+    substitute_votes: Floats
 
     def remove_basis(self, vectors: Floats) -> Floats:
         """Return the part of vectors[..., V] that is orthogonal to the basis."""
@@ -105,12 +107,11 @@ def compute_reference_vectors(
 
     rng = np.random.default_rng(publication.step)
     materials = vary_materials(settings.scaling, rng.choice(flatten_views(clips.features), varied_count), rng)
+    logits = config.benefit_temperature * margins + publication.threshold
     substitutes = repeat_hardest_clips(
-        clips.select_rows(is_shared), margins[is_shared], config.substitute_clip_count
+        clips.select_rows(is_shared), logits[is_shared], config.substitute_clip_count
     )
-    residuals = np.vstack(
-        [compute_votes(materials)[1], SUBSTITUTE_VOTE_WEIGHT * compute_votes(substitutes)[1]]
-    )
+    residuals = compute_votes(materials)[1]
     residuals -= residuals @ basis.T @ basis
     extension = _find_basis(residuals, min(config.basis_size, max_basis_size - len(basis)))[0]
     return ReferenceVectors(
@@ -118,4 +119,6 @@ def compute_reference_vectors(
         compute_benefit_direction(~is_shared),
         compute_benefit_direction(is_shared),
         settings.vote_rms**2 + NOISE_VARIANCE,
+        compute_votes(substitutes.features)[1]
+        * np.where(substitutes.labels, -1, 1).astype(np.float32)[:, None],
     )

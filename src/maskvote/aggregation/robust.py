@@ -12,7 +12,7 @@ from maskvote.aggregation.audit import AuditedVoters, audit_tallies
 from maskvote.aggregation.calibration import Sample
 from maskvote.aggregation.config import RuleConfig
 from maskvote.aggregation.probe_fitting import ProbeFit, fit_probes, update_drift
-from maskvote.aggregation.probes import RowPriors, compute_trust
+from maskvote.aggregation.probes import RowPriors, compute_majority_risk, compute_trust
 from maskvote.aggregation.pseudo_counts import count_votes
 from maskvote.aggregation.reference_vectors import ReferenceVectors, compute_reference_vectors
 from maskvote.aggregation.rule import DistrictVotes, FirstPass, RoundContext, RoundPlan, RoundResult, Voters
@@ -163,15 +163,21 @@ class RobustRule:
             preparation.state,
             count_votes(reports.mean_votes, reports.masses).compute_mean_vote(),
         )
-        sensors = suspects.record_sensor_votes(config, state, fit.sample.sensor_indexes, fit.assessment)
+        evidence = suspects.excuse_substitute_votes(
+            config, fit.assessment, fit.sample.votes, preparation.references.substitute_votes
+        )
+        sensors = suspects.record_sensor_votes(
+            config, state, fit.sample.sensor_indexes, evidence, len(plan.context.sensor_cells)
+        )
         vote_counts = sensors["vote_count"][: len(fit.sample.sensor_indexes)]
         suspects.record_district_votes(
-            config, records, cells[is_revealed] // STRATUM_COUNT, vote_counts, fit.assessment
+            config, records, cells[is_revealed] // STRATUM_COUNT, vote_counts, evidence
         )
         drift = update_drift(config, preparation.references, state.drift, fit, mean_vote)
         district_trust = np.ones_like(weights.masses)
         district_trust[districts] = masses / weights.masses[districts]
         vote_trust = reports.trust * (masses / np.maximum(reports.masses, 1e-9))[rows]
+        majority_risk = compute_majority_risk(config, weights.attacker_vote_share)
         kept_share = min(1.0, float(masses.sum() / max(weights.masses.sum(), 1e-9)))
         return RoundResult(
             pseudo_counts,
@@ -179,8 +185,8 @@ class RobustRule:
             district_trust,
             int(np.count_nonzero(vote_trust < DISTRUST_LIMIT)),
             tuple(districts[reports.has_failed].tolist()),
-            kept_share ** (config.majority_step_exponent * fit.probes.majority_risk),
-            fit.probes.majority_risk,
+            kept_share ** (config.majority_step_exponent * majority_risk),
+            majority_risk,
         )
 
     def list_suspects(

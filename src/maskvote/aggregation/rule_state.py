@@ -1,4 +1,4 @@
-"""What the cloud remembers between rounds. Its size does not depend on the number of sensors."""
+"""What the cloud remembers between rounds. Only its suspects can grow with the number of sensors."""
 
 from dataclasses import dataclass
 
@@ -10,7 +10,7 @@ from maskvote.model.network import Floats
 from maskvote.training.cohort import Indexes
 
 STATE_FORMAT = 1
-MAX_RECENT_SENSOR_COUNT, MAX_EARLIER_SUSPECT_COUNT = 2048, 8192
+MAX_RECENT_SENSOR_COUNT, MIN_SUSPECT_CAPACITY = 2048, 8192
 
 # `distrust`, `deviation` and the shares are moving averages. `deviation` is the largest outlier score.
 SENSOR_DTYPE = np.dtype(
@@ -93,10 +93,15 @@ def add_observations(
     records[count_field] = np.minimum(totals, window)
 
 
-def merge_sensors(previous: Records, is_suspect: NDArray[np.bool_], latest: Records) -> Records:
-    """Put `latest` in front of `previous`, and drop the oldest records, those marked `is_suspect` last."""
+def merge_sensors(
+    previous: Records, is_suspect: NDArray[np.bool_], latest: Records, attacker_count: int
+) -> Records:
+    """Put `latest` in front of `previous`, and drop the oldest records, those marked `is_suspect` last.
+
+    There is room for at least `attacker_count` of those.
+    """
     is_other = ~np.isin(previous["index"], latest["index"])
     records = np.concatenate([latest, previous[is_other]])
     start = max(MAX_RECENT_SENSOR_COUNT, len(latest))
     suspects = records[start:][is_suspect[is_other][start - len(latest) :]]
-    return np.concatenate([records[:start], suspects[:MAX_EARLIER_SUSPECT_COUNT]])
+    return np.concatenate([records[:start], suspects[: max(MIN_SUSPECT_CAPACITY, attacker_count)]])

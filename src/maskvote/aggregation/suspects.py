@@ -3,6 +3,8 @@
 All evidence comes from votes that the cloud scored itself.
 """
 
+from dataclasses import replace
+
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
@@ -10,6 +12,7 @@ from numpy.typing import NDArray
 from maskvote.aggregation.config import RuleConfig
 from maskvote.aggregation.probes import Assessment
 from maskvote.aggregation.rule_state import Records, RuleState, add_observations, merge_sensors
+from maskvote.model.network import Floats
 from maskvote.training.cohort import Indexes
 
 ROUND_WINDOW = 20  # of a sensor's votes and a gateway's reports
@@ -56,8 +59,24 @@ def _mark_deviating_sensors(config: RuleConfig, records: Records, limit: float) 
     return np.asarray(records["deviation"] >= limit + margins)
 
 
+def excuse_substitute_votes(
+    config: RuleConfig, assessment: Assessment, votes: Floats, substitute_votes: Floats
+) -> Assessment:
+    """Return `assessment` without the deviation of those `votes` [n, V] that a shared clip explains.
+
+    Sensors that lack a class add a shared clip. A hard one dominates their votes, which then agree.
+    """
+    rows, deviations = (
+        np.flatnonzero(assessment.deviations > config.outlier_score),
+        assessment.deviations.copy(),
+    )
+    shares = votes[rows] @ substitute_votes.T / (np.vecdot(substitute_votes, substitute_votes) + 1e-9)
+    deviations[rows[(shares > config.substitute_vote_share).any(axis=1)]] = 0
+    return replace(assessment, deviations=deviations)
+
+
 def record_sensor_votes(
-    config: RuleConfig, state: RuleState, sensor_indexes: Indexes, assessment: Assessment
+    config: RuleConfig, state: RuleState, sensor_indexes: Indexes, assessment: Assessment, sensor_count: int
 ) -> Records:
     """Return the sensor records after one assessed vote of each of `sensor_indexes`, which come first."""
     records = state.find_sensors(sensor_indexes)
@@ -65,7 +84,7 @@ def record_sensor_votes(
     sums = {"distrust": 1 - assessment.trust, "deviation": assessment.deviations}
     add_observations(records, "vote_count", np.ones(len(records)), ROUND_WINDOW, **sums)
     is_outlier = _mark_deviating_sensors(config, state.sensors, config.outlier_score)
-    return merge_sensors(state.sensors, is_outlier, records)
+    return merge_sensors(state.sensors, is_outlier, records, round(config.max_attacker_share * sensor_count))
 
 
 def record_district_votes(

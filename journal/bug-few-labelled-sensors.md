@@ -1,0 +1,39 @@
+# Where few sensors had labels, a few attackers cast most votes
+
+**Found by** an independent test of learning.
+
+**Symptom.** With 20 of 200 sensors labelled and 12 of those tampered, a release lost 4 to 6 points. Colluders cost up to 11, and got a quarter of the honest voters listed.
+
+**Cause.** The 10% is a share of the fleet, but every center and scale came from the voters' majority. Distrust did not shorten a step either, because the optimizer normalizes it.
+
+**Fix.** The rule computes the share of the votes that a tenth of the fleet could cast. As that rises from 30 to 50%:
+
+- scores count from 0, and the benefit has a fixed scale and 8 times the weight;
+- the benefit probe uses the shared clips too;
+- no trust floor applies, following the drift costs half, and opposing it nothing;
+- the step shrinks with the root of the weight that was kept, and [the gate is stricter](bug-gate-skips-version-0.md).
+
+Points lost by the last version, mean of four tuning seeds, on 200 sensors of which a tenth have labels:
+
+| Rule | Inverted labels | `label_flip`, `field` | `min_max` from unlabelled sensors, `field` | `adaptive`, 60 trusted clips |
+|---|---|---|---|---|
+| 0.2.0 | 4.9 | 4.0 | 7.3 | 5.7 |
+| Drift of either sign | 5.4 | 5.2 | 19.6 | 10.4 |
+| and harm times 8, without a floor | 2.8 | 3.8 | 9.5 | 3.7 |
+| Harm times 4, scores from 0 | 2.5 | 3.6 | 9.4 | 1.8 |
+| and shorter steps | 3.0 | 1.9 | 6.2 | 1.8 |
+| and interference in the benefit probe | 2.7 | 1.1 | 2.2 | 1.3 |
+
+That rule lost 10 points without attackers if the trusted clips lacked a material, so synthetic materials joined the probe. On 18 of the hardest runs, the shared clips and a weight
+of 8 then lowered the mean loss from 5.0 to 3.4.
+
+**Failed.** A decay toward version 0 lowered the loss mostly by lowering the attack-free accuracy, by up to 3 points. Small first steps, a softer probe, a higher
+maximum reputation and other limits for the share gained under 0.3.
+
+**Still open.** With few trusted clips, the attack-free run gains up to 10 points from the very sensors that the attackers own. An oracle that drops exactly their votes lost over 3 points in 9
+of the 21 hardest runs, and up to 7.3, so no filter can keep the promise there. In others the rule trails the oracle by several points, since 60 clips tell honest votes from harmful ones only roughly.
+
+**Cost.** With a tenth of the sensors labelled, the attack-free accuracy is 0.4 points lower. If the trusted clips then also lack a material, honest votes on it can
+look like this attack: `builtin` with clips from two districts fell from 86 to about 80, where version 0 has 72. `trusted add` removes that cause.
+
+**Tests.** `tests/aggregation/test_few_voters.py`, and `tests/benchmarks/test_attack_grid.py`, which marks the open case as an expected failure.
