@@ -322,7 +322,7 @@ Left as it is:
 | reading | Port 70000 silently became 4464. `/dev/zero` as a configuration file was read without limit. Integers of 5,000 digits, a null in a path and some key names gave tracebacks. | `InputError` | `protocol/test_config.py` |
 | reading | A preallocated, zero-filled WAV file was walked 8 bytes at a time. | At most 1,000 chunks | `recordings/test_audio.py` |
 
-Three SQLite changes have no test, because they need another platform or file system: the result of `journal_mode=WAL` is checked,
+Three SQLite changes need another platform or file system to matter, so `runtime/test_store.py` checks only that they are made: the result of `journal_mode=WAL` is checked,
 `fullfsync` is on for macOS, and the entries of newly created parent directories are synced.
 
 The two stalls found by fuzzing hit 35 of 150 random inputs of the `lying_gateway` target with 4 gateways. After the fixes they hit

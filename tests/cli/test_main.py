@@ -1,6 +1,7 @@
 """The `maskvote` process: its version, mistaken bundles, and a locale without UTF-8."""
 
 import os
+import re
 import resource
 import subprocess
 import sys
@@ -82,3 +83,14 @@ def test_full_disk_gives_its_exit_status_without_a_traceback(arguments, stream, 
         streams = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, stream: full}
         result = subprocess.run([sys.executable, "-m", "maskvote", *arguments], **streams)
     assert result.returncode == expected and b"Traceback" not in (result.stderr or b"")
+
+
+@pytest.mark.parametrize("option", ["--rounds", "--cohort-size"])
+def test_init_and_configure_accept_the_same_range(option):
+    init_range, configure_range = (
+        re.search(rf"{option} .*?(\d+<=x<=\d+)", run_maskvote(command, "--help").stdout.decode(), re.DOTALL)[
+            1
+        ]
+        for command in ("init", "configure")
+    )
+    assert init_range == configure_range

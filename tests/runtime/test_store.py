@@ -1,5 +1,7 @@
+import os
 import shutil
 import sqlite3
+from contextlib import closing
 from functools import partial
 
 import pytest
@@ -103,3 +105,26 @@ def test_failed_open_releases_the_lock(tmp_path):
         SqliteStore(tmp_path)
     (tmp_path / STORE_FILE_NAME).unlink()
     assert SqliteStore(tmp_path).get("votes") is None
+
+
+def test_file_system_without_wal_support_is_refused(tmp_path, monkeypatch):
+    """SQLite's `unix-none` layer has no shared memory, like some network file systems."""
+    connect = partial(sqlite3.connect, uri=True)
+    monkeypatch.setattr(
+        sqlite3, "connect", lambda path, **keys: connect(f"file:{path}?vfs=unix-none", **keys)
+    )
+    with pytest.raises(StorageError, match="has journal_mode 'delete', expected 'wal'"):
+        SqliteStore(tmp_path)
+
+
+def test_commits_ask_the_drive_to_flush_its_cache(tmp_path):
+    with closing(SqliteStore(tmp_path)) as store:
+        assert [store._execute(f"PRAGMA {name}") for name in ("synchronous", "fullfsync")] == [[(2,)], [(1,)]]
+
+
+def test_entry_of_each_new_parent_directory_is_synced(tmp_path, monkeypatch):
+    synced_inodes, fsync = set(), os.fsync
+    monkeypatch.setattr(os, "fsync", lambda file: (synced_inodes.add(os.fstat(file).st_ino), fsync(file)))
+    state_directory = tmp_path / "var" / "maskvote" / "state"
+    SqliteStore(state_directory).close()
+    assert {path.stat().st_ino for path in state_directory.parents[:3]} <= synced_inodes

@@ -17,7 +17,7 @@ def run_configure_command(
     round_period_s: Annotated[float | None, typer.Option(help="Seconds per round, 1 to 86400.")] = None,
     rounds: Annotated[int | None, typer.Option(min=1, max=1_000_000, help="The schedule's length.")] = None,
     cohort_size: Annotated[
-        int | None, typer.Option(min=1, max=2_000_000, help="Sensors invited per round.")
+        int | None, typer.Option(min=1, max=10**9, help="Sensors invited per round.")
     ] = None,
     is_fitted: Annotated[
         bool, typer.Option("--fit", help="Choose the omitted ones of these three for the current fleet.")

@@ -24,7 +24,7 @@ def run_init_command(
         float | None, typer.Option(min=1, max=86400, help="Time between deadlines. Default: fit the fleet.")
     ] = None,
     rounds: Annotated[
-        int | None, typer.Option(min=1, max=10_000, help="Per schedule, at most. Default: fit the fleet.")
+        int | None, typer.Option(min=1, max=1_000_000, help="Per schedule, at most. Default: fit the fleet.")
     ] = None,
     cohort_size: Annotated[
         int | None, typer.Option(min=1, max=10**9, help="Sensors invited per round. Default: fit the fleet.")

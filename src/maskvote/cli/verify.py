@@ -45,6 +45,8 @@ def run_verify_command(
             "Rounds were compared up to rounding, which can hide one miscounted vote in a round of over "
             f"{MAX_RESOLVED_VOTE_COUNT:,}. For the exact comparison, verify on a machine like theirs."
         )
+    if clock_skew_s:
+        print(f"A commit or a version that came up to {clock_skew_s:g} s too early passes P1 and P2.")
     print("P5 and P7 compare the accuracy of two runs, so one history cannot decide them.")
     if verdict.violations:
         raise typer.Exit(VIOLATION_EXIT_STATUS)

@@ -13,6 +13,7 @@ from maskvote.protocol.keys import KeySet
 from maskvote.recordings.tables import normalize_identifier
 
 MAX_SENSOR_COUNT = 2_000_000
+MAX_COHORT_SIZE = 10**9  # Any size from the fleet's on invites every sensor.
 MAX_DISTRICT_COUNT = 10_000
 MAX_GATEWAY_COUNT = 10_000
 MAX_TRUSTED_CLIP_COUNT = 10_000
@@ -71,7 +72,7 @@ class Configure(BaseCommand, frozen=True, tag="configure"):
 
     round_period_s: Annotated[float, msgspec.Meta(ge=1, le=86400)] | None = None
     rounds: RoundCount | None = None
-    cohort_size: Annotated[int, msgspec.Meta(ge=1, le=MAX_SENSOR_COUNT)] | None = None
+    cohort_size: Annotated[int, msgspec.Meta(ge=1, le=MAX_COHORT_SIZE)] | None = None
     is_fitted: bool = False
     requires_approval: bool | None = None
     release_interval_rounds: RoundCount | None = None
