@@ -6,7 +6,13 @@
 
 **Cause.** Headers were compared with the node's own key set, which on an empty disk is the genesis's.
 
-**Fix.** A header above the backup's position needs at least the backup's key set. It costs nothing. A key that was replaced after the backup
-still signs valid headers, since the lost entries before its replacement have such headers too; the manual asks for a backup after each replacement.
+**Fix.** A header above the backup's position needs at least the backup's key set. For a key that was replaced after the backup, the lost entries have
+true headers too. The restore therefore keeps each signer's highest header, and ignores those whose signer the newest key set among them lacks: a true one is below the header that has
+that set. A lying gateway can attach the new set to an old header, though, and so hide a true highest one. If an ignored header ranks highest, the restore skips
+2^20 indexes, as an override does, so that none is reused, and it still needs a quorum of that header's witnesses.
 
-**Tests.** `test_header_of_a_replaced_key_does_not_count`; `FORGED_HEADER` in `spec/restore.pml`.
+**Failed attempt.** Without those witnesses, the model checker found a second restore that never hears of the first, and goes back below its index.
+
+**Still open.** Such a forged header can name witnesses that do not exist. The restore then waits until the lying gateway is disconnected.
+
+**Tests.** `test_header_of_a_replaced_key_does_not_count`; `FORGED_HEADER` and `HIDDEN_HEADER` in `spec/restore.pml`.

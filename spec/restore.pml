@@ -8,6 +8,8 @@
  * OVERRIDE: one restore needs only one gateway, and new gateways take the place of the others.
  * REVOCATIONS: the running cluster sends each entry's revocation list to any gateways, and acknowledges it once a
  * quorum has it. A change of witnesses is such an entry too, and until its acknowledgment nothing is promised.
+ * HIDDEN_HEADER: a restore may ignore its highest header as a replaced key's. It then leaves a gap in
+ * the indexes, and still needs that header's witnesses.
  * FORGED_HEADER: a restore also counts a header that a replaced cloud key signed, with any witnesses.
  */
 
@@ -36,7 +38,7 @@
 #elif defined(WITHOUT_SLOT_WITNESSES)
 #define REQUIRED_SETS next_witnesses[highest]
 #else
-#define REQUIRED_SETS (witnesses[highest] | next_witnesses[highest])
+#define REQUIRED_SETS (witnesses[highest] | next_witnesses[highest] | hidden_sets)
 #endif
 
 byte incarnation[HEADERS + 2], entry_index[HEADERS + 2], witnesses[HEADERS + 2];
@@ -49,7 +51,8 @@ bool is_running = true;
 
 /* A list is named by its entry's index. `learned` is the latest that a restore has received. */
 byte listed[5], acknowledged, learned;
-bool has_overridden;
+byte hidden_sets;
+bool has_overridden, is_hidden;
 
 #ifdef WITHOUT_INDEX_GAP
 #define INDEX_GAP 0
@@ -158,6 +161,18 @@ active proctype cloud() {
             :: skip
             fi
         }
+#ifdef HIDDEN_HEADER
+        if
+        :: !has_overridden && HAS(committed, backup) && ARE_QUORUMS(answered, REQUIRED_SETS) ->
+            has_overridden = true; is_hidden = true;
+#ifndef WITHOUT_HIDDEN_WITNESSES
+            hidden_sets = REQUIRED_SETS;
+#endif
+            select(gateway : 0 .. 4);
+            highest = stored[gateway]
+        :: skip
+        fi;
+#endif
 #ifdef FORGED_HEADER
         highest = HEADERS + 1; entry_index[highest] = entry_index[backup] + 1;
         next_witnesses[highest] = SECOND_SET;
@@ -166,13 +181,13 @@ active proctype cloud() {
         :: HAS(committed, backup) && ARE_QUORUMS(answered, REQUIRED_SETS) ->
             assert(learned >= acknowledged);  /* No acknowledged revocation is lost. */
             learned = 0;
-            sign_header(count, entry_index[highest] + 1, REQUIRED_SETS, next_witnesses[backup]);
+            sign_header(count, entry_index[highest] + 1 + is_hidden * INDEX_GAP, REQUIRED_SETS, next_witnesses[backup]);
 #ifdef WITHOUT_INHERITED_SETS
             witnesses[count] = (witnesses[highest] + (witnesses[highest] == 0) * next_witnesses[highest]);
 #endif
-            backup = 0; highest = 0;
+            backup = 0; highest = 0; is_hidden = false; hidden_sets = 0;
             run_phase_2()
-        :: else -> backup = 0; highest = 0; learned = 0; answered = 0
+        :: else -> backup = 0; highest = 0; learned = 0; is_hidden = false; hidden_sets = 0; answered = 0
         fi
     }
     od

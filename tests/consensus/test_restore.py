@@ -145,16 +145,8 @@ def test_restore_and_override_reuse_no_index_that_only_the_lost_gateways_saw():
     assert cluster.run_recovery(cluster.clouds[0], b"both", lost={2, 3, 4}, backup=backup) > last_index
 
 
-@pytest.mark.parametrize(
-    "is_replaced_before_backup",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, reason="lost entries have such headers too")
-        ),
-    ],
-)
-def test_header_of_a_replaced_key_does_not_count(is_replaced_before_backup):
+def forge_header(is_replaced_before_backup, liar, next_witnesses):
+    """Return the cluster after the loss of its disks, its backup and its last index."""
     cluster = LogCluster()
     backup = cluster.create_backup()
     cluster.commit(b"rotate", topology=encode_topology(range(5), 5, cloud_generations=(0, 1, 0)))
@@ -163,12 +155,26 @@ def test_header_of_a_replaced_key_does_not_count(is_replaced_before_backup):
     backup = cluster.create_backup() if is_replaced_before_backup else backup
     last_index = cluster.commit(b"lost")
     cluster.run_for(1)
-    header = Header(2**40, Ballot(1, 1, bytes(8)), bytes(32), next_witnesses=b"\x01")
+    header = Header(2**40, Ballot(1, 1, bytes(8)), bytes(32), next_witnesses=next_witnesses)
     signature = get_cloud_key(1).sign(get_header_content(ANCHOR.cluster_id, header))
-    witness = cluster.gateways[0].node
+    witness = cluster.gateways[liar].node
     witness._state = WitnessState(witness._state.promised, SignedHeader(header, create_key_set(), signature))
     cluster.wipe_clouds()
-    assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) == last_index + 1
+    return cluster, backup, last_index
+
+
+@pytest.mark.xfail(strict=True, reason="the header may be true, so the restore waits for its witnesses")
+def test_header_of_a_key_that_was_replaced_after_the_backup_cannot_block_the_restore():
+    cluster, backup, _ = forge_header(False, 0, next_witnesses=b"\x80")
+    assert isinstance(cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup), int)
+
+
+@pytest.mark.parametrize("liar", [0, 4])
+@pytest.mark.parametrize("is_replaced_before_backup", [True, False])
+def test_header_of_a_replaced_key_does_not_count(is_replaced_before_backup, liar):
+    cluster, backup, last_index = forge_header(is_replaced_before_backup, liar, next_witnesses=b"\x01")
+    gap = 0 if is_replaced_before_backup else recovery.UNWITNESSED_ENTRY_COUNT
+    assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) == last_index + 1 + gap
 
 
 def run_restore_after_growth():

@@ -18,7 +18,15 @@ from maskvote.consensus.snapshot import MANIFEST_PART, Manifest, Snapshot
 from maskvote.consensus.witness_set import decode_members, encode_members, read_membership
 from maskvote.errors import InputError
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, KeySet, is_key_set_valid, parse_node_name
-from maskvote.protocol.log_messages import NULL_BALLOT, Ballot, Entry, Header, SignedHeader, Status
+from maskvote.protocol.log_messages import (
+    NULL_BALLOT,
+    Ballot,
+    Entry,
+    Header,
+    SignedHeader,
+    Status,
+    is_header_valid,
+)
 from maskvote.protocol.registry import get_quorum_size
 
 # A gateway that the genesis does not list is admitted only during a restore, and needs this long to redial.
@@ -110,6 +118,7 @@ class RecoveryProposer(Proposer):
         self.entry: Entry | None = None
         self._backup_header: Header | None = None
         self._backup_key_generation = 0
+        self._highest_headers: dict[tuple[KeySet, int], Header] = {}  # by key set and signer
         if self._backup is not None:
             head, incarnation = self._backup.snapshot.head, self._backup.snapshot.manifest.incarnation
             members, key_set = read_membership(head, self._backup.parts)
@@ -138,10 +147,38 @@ class RecoveryProposer(Proposer):
 
     def _record_header(self, signed: SignedHeader) -> bool:
         self._learn_key_set(signed.key_set)
+        if self._backup_header is None:
+            return super()._record_header(signed)
         # Every entry after the backup has its keys or newer ones, so a replaced key signed such a header.
-        if self._backup_header is not None and signed.key_set.generation < self._backup_key_generation:
+        if signed.key_set.generation < self._backup_key_generation:
             return signed.header.position <= self._backup_header.position
-        return super()._record_header(signed)
+        header, held = signed.header, self._highest_headers.get((signed.key_set, signed.header.ballot.node))
+        if header.position <= self._storage.snapshot.position or (
+            held and header.get_rank() <= held.get_rank()
+        ):
+            return True
+        is_current = signed.key_set.generation >= self._witnesses.key_set.generation
+        if not (is_current and is_header_valid(self._context.anchor, signed)):
+            return False
+        self._highest_headers[signed.key_set, header.ballot.node] = header
+        self._named = max(self._list_credible_headers(), key=Header.get_rank)
+        return True
+
+    def _list_credible_headers(self) -> list[Header]:
+        """A key that a lost entry replaced signed nothing above the headers that have its successor."""
+        newest = max((key_set for key_set, _ in self._highest_headers), key=lambda entry: entry.generation)
+        return [
+            header
+            for (key_set, signer), header in self._highest_headers.items()
+            if key_set.public_keys[signer] in newest.public_keys
+        ]
+
+    def _list_doubtful_headers(self, last: Header) -> list[Header]:
+        """Those above `last` are not credible, but true if a gateway has lied about the keys of `last`.
+
+        The restore needs their witnesses, but does not let them choose its index.
+        """
+        return [header for header in self._highest_headers.values() if header.get_rank() > last.get_rank()]
 
     def _has_quorum(self, cloud_count: int) -> bool:
         self._cloud_count = cloud_count
@@ -156,7 +193,11 @@ class RecoveryProposer(Proposer):
         """The result is not kept: with three cloud nodes in the quorum, each decision needs all their
         states."""
         if self._backup_header is not None:
-            self._required_sets = tuple(map(decode_members, self._list_witness_sets(self._get_last_header())))
+            headers = (last := self._get_last_header(), *self._list_doubtful_headers(last))
+            bitmaps = dict.fromkeys(
+                bitmap for header in headers for bitmap in self._list_witness_sets(header)
+            )
+            self._required_sets = tuple(map(decode_members, bitmaps))
         is_listening = self._backup is not None and self.age_ticks < REDIAL_TICK_COUNT
         return self._has_quorum(1 + len(acceptors)) and not is_listening
 
@@ -202,7 +243,8 @@ class RecoveryProposer(Proposer):
                 return False
             base = self._backup.snapshot
         index = max(header.index, base.head.index) + 1
-        if not all(has_quorum(self._acceptors, members) for members in self._required_sets):
+        has_full_quorum = all(has_quorum(self._acceptors, members) for members in self._required_sets)
+        if not has_full_quorum or self._list_doubtful_headers(self._get_last_header()):
             index += UNWITNESSED_ENTRY_COUNT
         record, parts = self._build_content(base, index, self._key_set, True)
         manifest = Manifest(self.ballot, index, base.manifest.examined_index, base.hashes)
