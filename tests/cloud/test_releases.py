@@ -1,5 +1,8 @@
 """Releases as entries (P10)."""
 
+import inspect
+from functools import partial
+
 import msgspec
 import pytest
 
@@ -7,7 +10,12 @@ from maskvote.cloud import commands, releaser
 from maskvote.cloud.api.status import build_status
 from maskvote.cloud.commands_restore import build_restore_command
 from maskvote.errors import InputError
+from maskvote.release import computation
 from maskvote.release.computation import compute_release
+from maskvote.release.gate import ReleaseState
+from maskvote.simulation.deterministic import deployment
+from maskvote.training.pretraining import create_pretrained_settings
+from tests.cloud import cluster_harness
 from tests.cloud.cluster_harness import Cluster
 from tests.simulation.deterministic.scenarios import commit_rounds, wait_until
 
@@ -152,3 +160,25 @@ def test_failed_computation_is_reported_and_repeated(gate):
     wait_until(
         cluster, lambda: cluster.state.release and cluster.state.release.number == number, "the release"
     )
+
+
+def test_retrain_without_a_release_starts_from_version_0_and_not_from_the_withheld_one(gate, monkeypatch):
+    monkeypatch.setattr(deployment, "create_settings", partial(create_pretrained_settings, learning_rate=1.0))
+    monkeypatch.setattr(cluster_harness, "create_deployment", inspect.unwrap(deployment.create_deployment))
+    cluster, gate.note = Cluster(), "trusted accuracy fell"
+    finish_schedule(cluster)
+    initial_levels = cluster.state.parameters.settings.initial_levels
+    assert cluster.state.version.publication.levels != initial_levels
+    cluster.run_command(commands.Retrain())
+    assert cluster.state.version.publication.levels == initial_levels
+
+
+def test_rollback_keeps_the_best_release_as_a_reference_of_the_gate(monkeypatch):
+    monkeypatch.setattr(
+        computation, "apply_gate", lambda _, candidate, *others: ("", ReleaseState(candidate))
+    )
+    cluster = Cluster()
+    number = finish_schedule(cluster)
+    best = cluster.state.releases.gate_state.best
+    cluster.run_command(commands.RollBack(number))
+    assert cluster.state.releases.gate_state.best == best is not None

@@ -56,5 +56,6 @@ def roll_back_state(
 ) -> LearningState:
     """Publish exactly `publication`; an unfinished schedule goes on from its step."""
     optimizer = restart_optimizer(settings, state.optimizer, publication.levels)
-    optimizer = msgspec.structs.replace(optimizer, step=publication.step)
+    risk_sum = state.optimizer.risk_sum * publication.step / max(1, state.optimizer.step)
+    optimizer = msgspec.structs.replace(optimizer, step=publication.step, risk_sum=risk_sum)
     return msgspec.structs.replace(state, optimizer=optimizer, publication=publication)

@@ -6,7 +6,7 @@ from dataclasses import astuple
 
 import msgspec
 
-from maskvote.aggregation.rounds import restart_schedule, roll_back_state
+from maskvote.aggregation.rounds import initialize_state, restart_schedule, roll_back_state
 from maskvote.cloud.commands import Configure
 from maskvote.cloud.operators import OPERATIONS_PART, Operations
 from maskvote.cloud.release_state import INITIAL_RELEASE_PART, Candidate, ReleaseJob
@@ -73,7 +73,8 @@ def _find_deployed_release(state: ClusterState, version_number: int) -> Release 
 def release_again(state: ClusterState, release: Release, source: Publication, version_number: int) -> Parts:
     """Deploy the mask of `release` under a new number, since sensors accept only higher ones."""
     renumbered = msgspec.structs.replace(release, number=version_number)
-    releases = state.releases.deploy_candidate(Candidate(renumbered, source), state.log.next_index)
+    candidate = Candidate(renumbered, source, state.releases.gate_state)
+    releases = state.releases.deploy_candidate(candidate, state.log.next_index)
     return {"releases": releases, "release_jobs": []}
 
 
@@ -145,5 +146,12 @@ def approve_release(state: ClusterState, version_number: int) -> Parts:
 def start_schedule(state: ClusterState, trusted: LabelledClips) -> Parts:
     """Start from the version of the latest release, or from that of a rollback whose release is pending."""
     job, deployed = next((job for job in state.release_jobs if job.is_forced), None), state.releases.deployed
-    start = job.publication if job else deployed.source if deployed else state.version.publication
-    return {"learning": restart_schedule(state.parameters.settings, state.learning, start)}
+    settings, start = state.parameters.settings, state.version.publication
+    if job:
+        start = job.publication
+    elif deployed:
+        start = deployed.source
+    elif state.releases.note and settings.initial_levels:
+        # Nothing is released, and the current version follows one that was withheld or not approved.
+        start = initialize_state(settings, trusted).publication
+    return {"learning": restart_schedule(settings, state.learning, start)}
