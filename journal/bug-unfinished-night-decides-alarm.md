@@ -23,6 +23,9 @@ An alarm starts and ends at the midnight after its last night, or at the first s
 UTC. The number of nights is the same. A sensor's first release also reports the alarms that started and ended within its last 16
 nights.
 
+In `benchmarks.field.nights` (seed 911, one run), 25 of 53 leaks were listed before their fourth night's clip, and 42 before the
+fifth. [An earlier run](field.md#measurements) had 43 before the fourth. No label or alarm was lost.
+
 ## Test
 
 `test_an_unfinished_night_neither_starts_nor_ends_an_alarm` and `test_a_late_clip_corrects_the_decision_of_its_night` in

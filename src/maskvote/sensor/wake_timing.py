@@ -143,7 +143,10 @@ class WakeTiming:
         factor = min(max(1.0, OUTAGE_BACKOFF_SHARE * self._row.outage_length), max_factor)
         self._update_row(outage_length=self._row.outage_length + factor * is_unreachable)
         delay_s = min(factor * self._get_retry_interval_s(), _get_max_sleep_s(version))
-        self.next_wake_s = wake_s + delay_s * (1 - RETRY_JITTER * self._draw_share() * self.is_in_outage)
+        delay_s *= 1 - RETRY_JITTER * self._draw_share() * self.is_in_outage
+        # A wake that has outlasted the delay must still be followed by a sleep, in which `--once` exits.
+        now_s = self._host.duration_clock.get_time_s()
+        self.next_wake_s = (wake_s if wake_s + delay_s > now_s else now_s) + delay_s
 
     def advance_wake(self, delay_s: float) -> None:
         self.next_wake_s = min(self.next_wake_s, self._host.duration_clock.get_time_s() + delay_s)
