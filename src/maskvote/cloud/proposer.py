@@ -171,8 +171,10 @@ class Proposer:
                 if isinstance(error, CompactedVersionError) or log.is_entry_lost(error.index):
                     bitmaps[number] = None
                 continue
-            record = None if data is None else decode_record(data).round
-            bitmaps[number] = record.counted if record else b""
+            if data is None:  # A restore has discarded the round, which may have counted any vote.
+                bitmaps[number] = None
+            else:
+                bitmaps[number] = record.counted if (record := decode_record(data).round) else b""
         return rounds - bitmaps.keys()
 
     def _resolve_uncounted_batches(self) -> Batches:

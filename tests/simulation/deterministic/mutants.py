@@ -30,7 +30,7 @@ from maskvote.consensus.witness import Witness
 from maskvote.gateway import held_version, reporter
 from maskvote.gateway.vote_log import VoteLog
 from maskvote.protocol import round_quorum
-from maskvote.protocol.entries import EntryRecord
+from maskvote.protocol.entries import EntryRecord, encode_record
 from maskvote.protocol.log_messages import Ballot, Header
 from maskvote.runtime.host import Host
 from maskvote.sensor import held_models
@@ -220,6 +220,7 @@ def remove_unknown_outcome(monkeypatch):
     def read_or_ignore(reader, number):
         with suppress(CompactedVersionError, storage.DamagedEntryError):
             return read_version_entry(reader, number)
+        return encode_record(EntryRecord(0.0, number))
 
     monkeypatch.setattr(cloud_proposer, "read_version_entry", read_or_ignore)
 

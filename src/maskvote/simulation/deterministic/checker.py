@@ -243,14 +243,13 @@ class Checker:
         record = decode_record(entry.record)
         self._check_record(entry, record)
         if record.round is not None:
-            is_equal = compare_round(log, entry, record, self._sent_votes)
-            self.recomputed_round_count += is_equal is not None
+            self.recomputed_round_count += 1
             require(
-                is_equal is not False,
+                compare_round(log, entry, record, self._sent_votes),
                 lambda: f"P3: the votes counted in entry {index}, each taken once, give another state",
             )
         log.append_entry(entry, record)
-        both = {vote for vote in log.counted & log.uncounted if vote[0] not in log.discarded_rounds}
+        both = log.counted & log.uncounted
         require(not both, lambda: f"P3: entry {index} leaves the votes {sorted(both)} counted and uncounted")
         self.on_commit()
 
@@ -330,8 +329,6 @@ class Checker:
     def _check_outcome(self, vote: VoteKey, outcome: Outcome) -> None:
         self.outcomes[vote] = outcome
         is_counted = vote in self.log.counted
-        if vote[0] in self.log.discarded_rounds and outcome is not Outcome.COUNTED:
-            is_counted = False
         require(
             vote[0] <= self.log.version_number
             and (outcome is Outcome.UNKNOWN or is_counted == (outcome is Outcome.COUNTED)),

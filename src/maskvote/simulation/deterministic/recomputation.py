@@ -1,6 +1,7 @@
 """Recomputes a round from the votes that the sensors sent, with the history checker's reference."""
 
 from collections.abc import Mapping
+from itertools import product
 
 import msgspec
 import numpy as np
@@ -16,24 +17,31 @@ from maskvote.simulation.history.round_checks import CommittedRound, decode_regi
 
 def compare_round(
     log: CommittedLog, entry: Entry, record: EntryRecord, sent_payloads: Mapping[VoteKey, set[bytes]]
-) -> bool | None:
+) -> bool:
     """Return whether the votes in `record`, each taken once, give the state in `entry`, which follows `log`.
 
-    Return None if a sensor sent two different votes for the round, since either may have been used.
+    If a sensor sent two different votes for the round, either may have been used.
     """
     assert record.round is not None and record.version is not None
     senders = np.union1d(decode_bitmap(record.round.counted), decode_bitmap(record.round.summarized or b""))
     choices = [sent_payloads[record.version_number, index] for index in senders.tolist()]
-    if any(len(choice) > 1 for choice in choices):
-        return None
-    payloads = np.frombuffer(b"".join(min(choice) for choice in choices), np.uint8).reshape(len(senders), -1)
     registry = decode_registry(log.get_part)
     previous, actual = (
         msgspec.msgpack.decode(part, type=LearningState)
         for part in (log.get_part("learning"), log.parts[entry.part_hashes["learning"]])
     )
     committed = CommittedRound(entry.index, record.version, record.round, registry, previous)
-    expected = recompute_round(committed, previous, senders, payloads, {})
-    is_equal = (expected.optimizer, expected.publication) == (actual.optimizer, record.version.publication)
+    states = (
+        recompute_round(
+            committed,
+            previous,
+            senders,
+            np.frombuffer(b"".join(votes), np.uint8).reshape(len(senders), -1),
+            {},
+        )
+        for votes in product(*map(sorted, choices))
+    )
+    expected = actual.optimizer, record.version.publication
+    is_equal = any((state.optimizer, state.publication) == expected for state in states)
     # The audit corrects a wrong tally, but no gateway of a schedule sends one.
     return is_equal and not record.round.diagnostics.failed_audit_districts
