@@ -50,6 +50,7 @@ class FieldService:
         self._leader: str | None = None
         self._position, self._is_complete, self._update_count = FieldPosition(), False, 0
         self._labels: dict[int, bytes] = {}
+        self._previous_labels: dict[int, bytes] = {}  # These are served until a reload is complete.
         self._marks: dict[int, AlarmMark] = {}
         self._sensor_states: dict[int, tuple[messages.AlarmRule, AlarmMark]] = {}  # from the last statuses
         self._unknown_cursors: dict[int, tuple[int, int]] = {}  # (cursor, update count when first seen)
@@ -80,7 +81,10 @@ class FieldService:
         request."""
         if peer != self._leader or update.request not in (self._position, self._get_refresh_position()):
             return
-        self._labels = self._labels if update.start.label_key else {}
+        if not update.start.label_key:
+            self._previous_labels, self._labels = self._labels | self._previous_labels, {}
+        if update.is_complete:
+            self._previous_labels = {}
         self._marks = self._marks if update.start.alarm_key else {}
         labels, alarms = decode_rows(update.labels, LABEL_ROW), decode_rows(update.alarms, ALARM_ROW)
         for rows in np.split(labels, np.flatnonzero(np.diff(labels["sensor"])) + 1) if len(labels) else ():
@@ -139,7 +143,7 @@ class FieldService:
         self._labels[sensor_index] = rows.tobytes()
 
     def _select_labels(self, sensor_index: int, cursor: int, now_s: int) -> LabelDelivery | None:
-        data = self._labels.get(sensor_index, b"")
+        data = self._previous_labels.get(sensor_index) or self._labels.get(sensor_index, b"")
         latest_entry = int.from_bytes(data[-LABEL_ROW.itemsize :][:4], "little")
         # A sensor measures its clock's error with the delivery's time.
         if cursor == latest_entry or not self._cloud_clock.is_confirmed():

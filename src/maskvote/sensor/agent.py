@@ -168,7 +168,8 @@ class SensorAgent:
         def handle_reply(client: GatewayClient, reply: FetchReply | VoteStatus) -> bool:
             assert isinstance(reply, FetchReply)
             self._drop_untrusted_labels()
-            if request.label_cursor != self.field.label_cursor:  # The reply continues the dropped labels.
+            needs_labels = request.label_cursor != self.field.label_cursor
+            if needs_labels:  # The reply continues the dropped labels.
                 reply.sections.pop(Section.LABELS, None)
             age_s = None if is_resumed else clock.get_time_s() - wake_s
             if reply.sections and (reason := self._apply_sections(client, reply.sections, age_s)):
@@ -178,7 +179,9 @@ class SensorAgent:
                 self.field.skip_gateway(first_client.gateway_index)
             if is_resumed:  # The reply's header is old, and a newer version may exist.
                 self._run_fetch(self._link.list_clients(client), on_done, repeat_count)
-            elif self._confirm_status(client, request, reply) or repeat_count == MAX_REPEAT_COUNT:
+            elif (
+                self._confirm_status(client, request, reply) and not needs_labels
+            ) or repeat_count == MAX_REPEAT_COUNT:
                 self.field.skip_gateway(client.gateway_index)
                 self._handle_round_state(client, reply, on_done)
             else:
