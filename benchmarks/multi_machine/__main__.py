@@ -15,6 +15,7 @@ from benchmarks.multi_machine.operator_client import OperatorClient
 from benchmarks.multi_machine.sensors import run_sensors
 from benchmarks.multi_machine.supervisor import Supervisor
 from benchmarks.multi_machine.transfer import receive_records, send_records
+from maskvote.consensus.snapshot import RETAINED_ENTRY_COUNT
 from maskvote.simulation.attacks.kinds import KINDS
 
 PATH_HELP = {
@@ -56,6 +57,7 @@ def create_parser():
     add("--fault-gap-s", type=float, help="mean time between kills, pauses, and disk faults")
     add("--faults-until", type=float, default=math.inf, help="Unix time")
     add("--wipe-disks", action="store_true", help="start with empty state directories")
+    add("--retained-entries", type=int, default=RETAINED_ENTRY_COUNT, help="fewer cause compaction")
     add("--lying-gateway", action="append", default=[], metavar="NAME", help="it forges tallies and models")
     add(
         "--peak-fault",
@@ -93,6 +95,9 @@ def create_parser():
         "records",
     )
     add("--command-gap-s", type=float, help="mean time between commands; without it, only the status is read")
+    add(
+        "--maintenance-gap-s", type=float, help="on one machine: time between key changes, restores and plans"
+    )
     add("--recovery-gap-s", type=float, help="time between attempts at an override and a restore")
 
     add = add_command("send-records", send_records, "Send this machine's records.", "records")

@@ -163,6 +163,25 @@ def check_nonces_are_unique(record):
     return [f"sensor {row['sensor']} repeated a nonce" for row in rows[1:][rows[1:] == rows[:-1]]]
 
 
+def list_planned_waits_s(record):
+    """Return the (start, end) of each round that waits, at most one longest sleep, for sleeping sensors.
+
+    If a command ends such a round, the next one waits again.
+    """
+    waits_s, is_due, is_waiting, plan = [], False, False, (record.period_s, record.cohort_size)
+    max_wait_s = (delivery_checks.MAX_SLEEP_PERIODS + 1) * delivery_checks.get_max_period_s(record)
+    for entry, state, time_s in zip(record.entries, record.states, record.list_commit_times_s(), strict=True):
+        is_due |= entry.command is not None and entry.command.action == "retrain"
+        if entry.version is not None:
+            period_s = state.settings.get("round_period_s", record.period_s)
+            is_due |= period_s < plan[0] or state.cohort_size > plan[1]
+            is_due |= entry.round is None and is_waiting
+            if is_waiting := is_due:
+                waits_s.append((time_s, min(entry.version.deadline_s, time_s + max_wait_s)))
+            is_due, plan = False, (period_s, state.cohort_size)
+    return waits_s
+
+
 def list_stalls(record):
     """Return (duration, start, node, last reason) of each time without a new version despite a quorum.
 
@@ -183,7 +202,7 @@ def list_stalls(record):
     ]
     finished_s = first_held_s.get(min(finished, default=None), np.inf)
     entry_times_s = record.list_commit_times_s()
-    stalls = {}
+    stalls, waits_s = {}, list_planned_waits_s(record)
     for name in sorted(name for name in record.events if name.startswith("cloud")):
         start_s, previous = None, (-np.inf, 0)
         for _, sample in record.list_events(name, "connectivity"):
@@ -192,7 +211,7 @@ def list_stalls(record):
             gateway_count = len(record.states[np.searchsorted(entry_times_s, time_s) - 1].gateways)
             has_quorum = sample["clouds"] and 10 * sample["gateway_count"] >= 6 * gateway_count
             is_idle = np.searchsorted(pause_edges_s, time_s) % 2 or commit_count == 0 or time_s > finished_s
-            if not has_quorum or is_idle:
+            if not has_quorum or is_idle or any(start <= time_s < end for start, end in waits_s):
                 start_s = None
             elif start_s is None or time_s - previous[0] > MAX_SAMPLE_GAP_S or commit_count != previous[1]:
                 start_s = time_s

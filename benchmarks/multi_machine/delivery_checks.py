@@ -108,26 +108,36 @@ def group_sensor_events(record, kind):
     return events
 
 
+def list_replacements(record):
+    """Return (time, gateway) for each new key of a gateway."""
+    faults = (fault for _, fault in record.list_events("supervisor", "fault"))
+    return [
+        (fault["time_s"], int(fault["node"].partition("-")[2]))
+        for fault in faults
+        if fault["action"] == "replace_key" and fault["node"].startswith("gateway")
+    ]
+
+
 def check_labels_reach_sensors(record):
     """A sensor holds only labels that it had in the log, gets no delivery twice, and ends with the last.
 
-    A delivery may return once: to replace a later one that a restore has discarded.
+    A delivery may be repeated once for each replacement of the sensor's gateways, and in place of a later one
+    that a restore has discarded.
     """
     tables = [next(group).labels for _, group in groupby(record.states, lambda state: id(state.labels))]
-    violations = []
+    violations, replacements = [], list_replacements(record)
     for sensor, events in group_sensor_events(record, "labels_received").items():
-        cursors = []
+        cursors, discarded = [], record.discarded_indexes
+        gateways = record.district_gateways[record.sensor_districts[sensor]]
+        replaced_s = [time_s for time_s, gateway in replacements if gateway in gateways]
         for event in events:
+            cursor = event["cursor"]
             if not any(table.get(sensor, NO_LABELS) == event["labels"] for table in tables):
                 violations.append(f"sensor {sensor} held the labels {event['labels']}, never imported")
-            if event["cursor"] in cursors and not (
-                event["cursor"]
-                < record.discarded_indexes.start
-                <= cursors[-1]
-                < record.discarded_indexes.stop
-            ):
-                violations.append(f"sensor {sensor} got the labels of cursor {event['cursor']} twice")
-            cursors.append(event["cursor"])
+            is_repeated = cursor in cursors and not cursor < discarded.start <= cursors[-1] < discarded.stop
+            if is_repeated and (not replaced_s or replaced_s.pop(0) > event["time_s"]):
+                violations.append(f"sensor {sensor} got the labels of cursor {cursor} twice")
+            cursors.append(cursor)
     for _, event in record.list_events("sensors", "rollout_finished"):
         for sensor, labels in enumerate(event["labels"], event["first"]):
             if labels != (expected := tables[-1].get(sensor, NO_LABELS)):

@@ -83,6 +83,14 @@ def load_deployment(directory: Path):
     return msgspec.msgpack.decode((directory / DEPLOYMENT_FILE_NAME).read_bytes(), type=Deployment)
 
 
+def list_bundles(directory: Path, node_name):
+    """Return the node's bundle directories by generation."""
+    bundles = [directory / "nodes" / node_name]
+    while (bundle := directory / "nodes" / f"{node_name}.{len(bundles)}").exists():
+        bundles.append(bundle)
+    return bundles
+
+
 def allocate_addresses(hosts, node_count, first_port):
     """Place the nodes round-robin, so that a district's primary and standby are on different hosts."""
     addresses = []

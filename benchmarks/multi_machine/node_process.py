@@ -8,6 +8,7 @@ from functools import partial
 
 import msgspec
 
+from benchmarks.multi_machine.deployment import list_bundles
 from benchmarks.multi_machine.event_log import EventLog
 from benchmarks.multi_machine.lying_gateway import forge_sensor_updates, invert_tally
 from maskvote.cloud.field.tables import ALARMS
@@ -75,8 +76,8 @@ class NodeProcess:
     def run_node(self):
         """Block until SIGTERM. A cloud node then writes every committed record that its disk holds."""
         configure_logging()
-        self._events.append_event("process_started")
-        path = self._arguments.deployment / "nodes" / self._name / "node.toml"
+        self._events.append_event("process_started", retained_entry_count=self._arguments.retained_entries)
+        path = list_bundles(self._arguments.deployment, self._name)[-1] / "node.toml"
         config = load_config(path, CloudConfig if self._is_cloud else GatewayConfig)
         config = msgspec.structs.replace(config, state_directory=self._arguments.state / self._name)
         hooks = ShellHooks(
@@ -100,6 +101,7 @@ class NodeProcess:
             self._events.append_event("lying_started")
             forge_sensor_updates(node.intake)
         if self._is_cloud:
+            node.log.retained_entry_count = self._arguments.retained_entries
             node.handle_message = partial(self._handle_cloud_message, node.handle_message)
             self._record_connectivity()
 

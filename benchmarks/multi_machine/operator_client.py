@@ -14,6 +14,7 @@ import msgspec
 from benchmarks.multi_machine.deployment import get_sensor_name, load_deployment
 from benchmarks.multi_machine.event_log import EventLog
 from benchmarks.multi_machine.log_model import DAY_S, FIRST_LABEL_DAY, LABEL_DAY_COUNT
+from benchmarks.multi_machine.maintenance import Maintenance
 from benchmarks.multi_machine.node_reader import NodeReader
 from maskvote.cloud import commands
 from maskvote.cloud.api.client import ApiClient, Request, UnavailableError
@@ -42,7 +43,7 @@ class OperatorClient:
         self._config_file = arguments.deployment / "operators" / "admin" / "operator.toml"
         self._client = ApiClient(self._config_file, REQUEST_TIMEOUT_S)
         self._events, self._stopped = EventLog(arguments.records, "operator"), threading.Event()
-        self._bundle_directory = tempfile.TemporaryDirectory()
+        self._bundle_directory = tempfile.TemporaryDirectory(dir=arguments.deployment)
         self._credential_files, self._labelled_sensors = [], []
         self._progress = self._backup = None
         self._plan_factor, self._is_restored = 1.0, False
@@ -56,6 +57,8 @@ class OperatorClient:
         signal.signal(signal.SIGTERM, lambda *_: self._stopped.set())
         for target in self._list_background_tasks():
             threading.Thread(target=target, daemon=True).start()
+        maintenance = threading.Thread(target=self._run_maintenance)
+        maintenance.start()
         actions = []
         while not self._wait_for_next_command():
             actions = actions or self._shuffle_actions()
@@ -63,9 +66,15 @@ class OperatorClient:
                 actions.pop()()
             except StalledError as error:
                 self._events.append_event("read_failed", reason=str(error))
+        maintenance.join()
         last_version = self._commit_command(commands.Pause()).version
         result = self._commit_command(commands.RollBack(last_version))
         history.append_record(RunFinished(time.time(), result.version))
+
+    def _run_maintenance(self):
+        if (gap_s := self._arguments.maintenance_gap_s) is not None:
+            inputs = self._arguments.deployment, self._deployment, Path(self._bundle_directory.name)
+            Maintenance(*inputs, self._repeat_request).run_tasks(self._stopped, gap_s)
 
     def _list_background_tasks(self):
         tasks = [self._poll_status]

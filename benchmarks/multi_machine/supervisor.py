@@ -10,7 +10,7 @@ import signal
 import time
 from pathlib import Path
 
-from benchmarks.multi_machine.deployment import load_deployment
+from benchmarks.multi_machine.deployment import list_bundles, load_deployment
 from benchmarks.multi_machine.disk_damage import find_damaged_rows, flip_stored_bit
 from benchmarks.multi_machine.event_log import EventLog
 from benchmarks.multi_machine.node_process import NodeProcess
@@ -45,7 +45,7 @@ class Supervisor:
         self._history = HistoryWriter(arguments.records, f"supervisor-{arguments.host}")
         self._scheduler, self._random = sched.scheduler(), random.Random()
         self._process_ids, self._busy_names, self._disk_faults = {}, set(), {}
-        self._is_stopping = False
+        self._bundle_counts, self._is_stopping = {}, False
 
     def run_nodes(self):
         """Block until SIGTERM, which is passed on to the nodes."""
@@ -59,6 +59,7 @@ class Supervisor:
         self._schedule_fault()
         while not self._is_stopping:
             self._reap_children()
+            self._kill_replaced_nodes()
             self._scheduler.run(blocking=False)
             time.sleep(POLL_INTERVAL_S)
         for name in self._process_ids:
@@ -73,6 +74,7 @@ class Supervisor:
         if (action := self._disk_faults.pop(name, None)) is not None:
             self._replace_disk(name, action)
             self._busy_names.remove(name)
+        self._bundle_counts[name] = len(list_bundles(self._arguments.deployment, name))
         log_file = self._arguments.records / f"{name}.log"
         self._process_ids[name] = Process(lambda: NodeProcess(name, self._arguments).run_node(), log_file).pid
 
@@ -93,6 +95,13 @@ class Supervisor:
                 del self._process_ids[name]
                 self._events.append_event("node_exited", node=name, status=os.waitstatus_to_exitcode(status))
                 self._scheduler.enter(downtime_s, 0, self._start_node, (name,))
+
+    def _kill_replaced_nodes(self):
+        for name in self._process_ids:
+            if (count := len(list_bundles(self._arguments.deployment, name))) > self._bundle_counts[name]:
+                self._bundle_counts[name] = count
+                self._events.append_event("fault", node=name, action="replace_key")
+                self._send_signal(name, signal.SIGKILL)
 
     def _schedule_fault(self):
         if self._arguments.fault_gap_s is not None:

@@ -86,8 +86,7 @@ def check_acknowledged_votes_have_outcomes(record):
     """This includes the open round, so the operator must end it after the sensors have stopped."""
     acknowledged, told = get_row_keys(record.tables["acknowledgments"]), record.tables["outcomes"]
     counted, uncounted = list_counted_keys(record), list_uncounted_keys(record)
-    is_unknown = (told["outcome"] == UNKNOWN) & np.isin(told["round"], record.list_discarded_rounds())
-    accounted = np.concatenate([counted, uncounted, get_row_keys(told[is_unknown])])
+    accounted = np.concatenate([counted, uncounted, get_row_keys(told[mark_unknowable_outcomes(record)])])
     unaccounted = acknowledged[~np.isin(acknowledged, accounted)]
     return [
         *describe_votes(unaccounted, "were acknowledged, but the log has no outcome for them"),
@@ -95,14 +94,29 @@ def check_acknowledged_votes_have_outcomes(record):
     ]
 
 
+def mark_unknowable_outcomes(record):
+    """Return which told outcomes are "unknown", after compaction or a restore has dropped their round."""
+    rows, commit_times_s = record.tables["outcomes"], record.list_commit_times_s()
+    starts = record.list_events("cloud", "process_started")
+    retained_count = min((event["retained_entry_count"] for _, event in starts), default=len(record.entries))
+    dropped_s = {
+        entry.version_number: time_s
+        for entry, time_s in zip(record.entries, commit_times_s[retained_count:], strict=False)
+        if entry.round is not None
+    }
+    dropped_s |= dict.fromkeys(record.list_discarded_rounds(), commit_times_s[record.discarded_indexes.stop])
+    is_unknown = rows["outcome"] == UNKNOWN
+    limits_s = np.array([dropped_s.get(number, np.inf) for number in rows["round"][is_unknown].tolist()])
+    is_unknown[is_unknown] = record.outcome_times_s[is_unknown] > limits_s - CLOCK_MARGIN_S
+    return is_unknown
+
+
 def check_told_outcomes(record):
-    """After a restore, a vote that a discarded round counted may be unknown, but not late or lost."""
+    """Once its round is discarded or compacted, a counted vote may be unknown, but not late or lost."""
     rows = record.tables["outcomes"]
     keys, is_counted = get_row_keys(rows), np.isin(get_row_keys(rows), list_counted_keys(record))
     is_told_counted = rows["outcome"] == COUNTED
-    restored_s = record.list_second_copy_times_s()[record.discarded_indexes.stop] - CLOCK_MARGIN_S
-    is_undone = np.isin(rows["round"], record.list_discarded_rounds()) & (record.outcome_times_s > restored_s)
-    is_counted &= ~(is_undone & (rows["outcome"] == UNKNOWN))
+    is_counted &= ~mark_unknowable_outcomes(record)
     return [
         *describe_votes(keys[is_told_counted & ~is_counted], "were told to be counted, but are not"),
         *describe_votes(

@@ -488,6 +488,34 @@ def test_labels_may_be_delivered_again_to_replace_discarded_ones():
     assert "check_labels_reach_sensors" not in list_failed_checks(record)
 
 
+@pytest.mark.parametrize(("node", "repeat_count"), [("gateway-1", 1), ("gateway-1", 2), ("gateway-2", 1)])
+def test_replaced_gateway_excuses_one_repeated_delivery_to_its_sensors(node, repeat_count):
+    record = create_record()
+    record.events["supervisor"].append(create_event("fault", 20, node=node, action="replace_key"))
+    record.events["sensors-0"] += [create_label_delivery(25, 3)] * repeat_count
+    assert bool(list_failed_checks(record)) == ((node, repeat_count) != ("gateway-1", 1))
+
+
+@pytest.mark.parametrize("retained_count", [1, 3])
+def test_counted_vote_may_be_unknown_once_its_round_is_compacted(retained_count):
+    record = create_record()
+    record.events["cloud-2"].append(create_event("process_started", 0, retained_entry_count=retained_count))
+    set_cell("outcomes", "outcome", 0, Outcome.UNKNOWN)(record)
+    assert bool(list_failed_checks(record)) == (retained_count == 3)
+
+
+@pytest.mark.parametrize(("action", "stall_s"), [("retrain", 450), ("retrain", 550), ("restore", 450)])
+def test_only_a_new_plan_may_wait_and_only_for_the_longest_sleep(action, stall_s):
+    record, command = create_record(), CommandRecord("command-2", "admin", action, {})
+    record.entries.append(
+        create_entry(21, 3, replace(VERSIONS[2], number=3, deadline_s=1000), command=command)
+    )
+    for name in ("cloud-0", "cloud-1"):
+        record.events[name].append(create_event("entry_accepted", 21, index=5, hash="ab"))
+    record.events["cloud-0"] += [STALL_EVENTS[0] | {"time_s": time_s} for time_s in range(21, 21 + stall_s)]
+    assert bool(checks.check_progress(record)) == ((action, stall_s) != ("retrain", 450))
+
+
 def test_gateway_fault_restarts_an_alarms_count_of_wakes():
     record = create_record()
     combine_mutations(ADD_LATE_WAKES, set_event("alarms_logged", time_s=400))(record)
