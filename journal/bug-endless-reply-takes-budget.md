@@ -15,3 +15,6 @@ An allowance of one byte per weight broke honest downloads at 0.5 s per hour, wh
 wake would discard each partial download.
 
 **Tests.** `test_after_any_lies_and_outages_a_release_arrives_in_time_and_the_budget_holds`, and `test_a_wake_without_budget_does_not_use_up_the_cross_check`.
+
+A gateway could also send small blocks slowly enough to stay within the budget, for weeks. An operation now leaves a gateway after an hour
+(`test_a_gateway_that_sends_blocks_slowly_is_left_after_an_hour`).

@@ -62,6 +62,7 @@ def check_sensor_messages(data):
         (messages.decode_vote_request, messages.encode_vote_request),
         (messages.decode_sensor_id, oscore.encode_integer),
         (messages.decode_clock_reading, messages.encode_clock_reading),
+        (messages.decode_usage, messages.encode_usage),
         (updates.decode_key_set, updates.encode_key_set),
         (field_messages.decode_labels, field_messages.encode_labels),
         (field_messages.decode_mark, field_messages.encode_mark),
@@ -95,6 +96,7 @@ def build_section_seeds():
         field_messages.encode_labels(field_messages.LabelDelivery(4, False, 900, [(5, 70, 2), (9, 20, 0)])),
         field_messages.encode_rule(RULE),
         field_messages.encode_mark(MARK),
+        messages.encode_usage(70_000),
     ]
 
 

@@ -250,3 +250,28 @@ def test_a_rollback_during_training_is_in_time_in_a_district_that_sets_the_poll_
     while district.network.clock.time_s < end_s:
         district.run_round()
     assert len(district.release_times_s) == 6000 and max(district.release_times_s.values()) <= end_s
+
+
+def test_a_gateway_without_a_leader_is_stale_after_a_period_of_a_long_round():
+    district = District(3, 3)
+    district.network.publish_state(extension_s=40 * PERIOD_S)
+    district.node.handle_disconnect(CLOUD)
+    for is_expected_stale in (False, True):
+        district.network.clock.advance_time(0.6 * PERIOD_S)
+        assert district.node.intake.is_stale == is_expected_stale
+
+
+def test_a_rollout_that_handshakes_push_over_the_admission_limit_is_in_time(monkeypatch):
+    district = District(6000, round_count=2)
+    district.queue = [(index / 100, index) for index in range(6000)]
+    for is_training in (True, False):
+        district.run_round(is_training=is_training)
+    record_use = district.node.intake.record_radio_use
+    monkeypatch.setattr(
+        district.node.intake,
+        "record_radio_use",
+        lambda index, size_bytes: record_use(index, size_bytes + 260),
+    )
+    district.network.publish_release()
+    district.run_for(district.max_sleep_s)
+    assert len(district.release_times_s) == 6000 and district.node.host.counters["releases_deferred"] > 1000

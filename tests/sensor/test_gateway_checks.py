@@ -9,6 +9,7 @@ from maskvote.protocol.versions import Version, get_signed_content
 from maskvote.sensor.agent import WakeResult
 from maskvote.sensor.gateway_checks import VersionLagMonitor
 from maskvote.sensor.schedule import WakeScheduler
+from tests.sensor.device_harness import Device
 from tests.sensor.radio_harness import RadioNetwork
 
 
@@ -128,3 +129,50 @@ def test_a_reply_for_the_fallback_version_does_not_confirm_a_later_vote():
     forge_replies(network, sections={}, participation=messages.Participation.SAVED)
     network.run_operation(agent.fetch)
     assert list(network.list_voters()) == [agent.sensor_index]
+
+
+def withhold_releases(network):
+    cache = network.gateways[0].service._updates
+    build_sections = cache.build_model_sections
+    cache.build_model_sections = lambda request, has_version, _: build_sections(request, has_version, False)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("is_training", [False, True])
+def test_a_gateway_that_withholds_only_releases_delays_them_by_four_longest_sleeps(is_restarted, is_training):
+    """That is 8 rounds while every sensor is invited."""
+    network = RadioNetwork(1, period_s=100)
+    network.commit_round(is_training=is_training)
+    withhold_releases(network)
+    device = Device(network, is_restarted, seconds_per_hour=300)
+    for wake_count in range(1, 9):
+        for _ in range(wake_count):
+            device.run_wake()
+        if not is_training:
+            network.commit_round()
+        network.publish_release()
+        end_s = network.clock.time_s + 4 * network.version.max_sleep_s
+        while device.agent.release != network.release:
+            device.run_wake()
+            assert network.clock.time_s <= end_s
+
+
+@pytest.mark.xfail(strict=True, reason="a sensor asks its other gateway only after three longest sleeps")
+def test_a_lying_gateway_does_not_delay_a_release_beyond_the_longest_sleep():
+    network = RadioNetwork(1)
+    network.commit_round(is_training=False)
+    withhold_releases(network)
+    network.start_scheduler(agent := network.boot_sensor())
+    network.clock.advance_time(1)
+    network.publish_release()
+    network.clock.advance_time(network.version.max_sleep_s)
+    assert agent.release == network.release
+
+
+def test_a_cross_check_at_a_dead_standby_costs_no_vote():
+    network = RadioNetwork(10, period_s=90)
+    network.kill_gateway(1)
+    for index in network.roster:
+        network.start_scheduler(network.boot_sensor(index, seconds_per_hour=300))
+    network.run_rounds(20, changed_share=0.001)
+    assert len(network.events["vote_acknowledged"]) == 200

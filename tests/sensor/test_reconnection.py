@@ -175,3 +175,54 @@ def test_a_wake_without_budget_does_not_use_up_the_cross_check():
     network.transmissions.clear()
     network.run_operation(agent.fetch)
     assert {item.gateway_index for item in network.transmissions} == {1}
+
+
+def test_a_gateway_that_sends_blocks_slowly_is_left_after_an_hour():
+    network = RadioNetwork(1, max_datagram_bytes=64)
+    replace_replies(network, 0, lambda: (create_header(), encode_clock(0, 900_000)))
+    network.get_delays = lambda item: [LATENCY_S if item.gateway_index else 0.9]
+    results = []
+    network.boot_sensor(seconds_per_hour=3600, max_burst_length=1).fetch(results.append)
+    network.clock.advance_time(3700)
+    assert results == [WakeResult.VOTE_NEEDED]
+
+
+def run_interrupted_wake(network, uptime_s):
+    """Return whether a gateway answered before the power was cut. The next boot is an hour later."""
+    agent, results = network.boot_sensor(), []
+    agent.fetch(results.append)
+    network.clock.advance_time(uptime_s)
+    agent.budget.save_ledger()
+    agent.host.flush()
+    agent.host.clock.is_alive = False
+    network.clock.advance_time(3600)
+    return WakeResult.NOT_INVITED in results
+
+
+@pytest.mark.parametrize("outage_wake_count", [45, 200, 1000])
+def test_a_device_that_cuts_the_power_during_its_wakes_returns_after_any_outage(outage_wake_count):
+    network = RadioNetwork(1)
+    network.commit_round(is_training=False)
+    network.set_impairments(loss_rate=1)
+    assert not any(run_interrupted_wake(network, 20) for _ in range(outage_wake_count))
+    network.set_impairments()
+    assert any(run_interrupted_wake(network, 20) for _ in range(5))
+    for _ in range(20):
+        run_interrupted_wake(network, 20)
+    assert all(run_interrupted_wake(network, 20) for _ in range(5))
+
+
+def test_a_device_that_cuts_the_power_before_the_failover_reaches_its_standby():
+    network = RadioNetwork(1)
+    network.commit_round(is_training=False)
+    network.kill_gateway(0)
+    assert [run_interrupted_wake(network, 10) for _ in range(2)] == [False, True]
+
+
+@pytest.mark.parametrize("loss_rate", [0, 0.05])
+def test_a_vote_above_the_hourly_budget_continues_in_later_hours(loss_rate):
+    network = RadioNetwork(1, max_datagram_bytes=64)
+    network.set_impairments(loss_rate)
+    network.start_scheduler(network.boot_sensor(seconds_per_hour=0.8))
+    network.clock.advance_time(DAY_S)
+    assert network.list_voters() == [0] and network.get_worst_hour_s() <= 0.8

@@ -42,7 +42,7 @@ def record_wakes(seed, is_restarted):
     for index in range(60):
         if rng.random() < 0.3:
             reachable = rng.choice([{0, 1}, {0, 1}, {0}, {1}, set()])
-        losses = {key for key in itertools.product((0, 1), (False, True)) if rng.random() < 0.2}
+        losses = {(gateway_index, rng.random() < 0.5) for gateway_index in (0, 1) if rng.random() < 0.4}
 
         def get_delays(item, reachable=reachable, losses=losses):
             is_lost = (key := (item.gateway_index, item.is_uplink)) in losses

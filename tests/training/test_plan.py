@@ -115,3 +115,16 @@ def test_a_rollout_beyond_the_longest_sleep_is_refused_with_a_size_that_fits(per
     assert planner.estimate_cost(schedule).rollout_s <= planner.build_cohort(schedule, 1).plan.max_sleep_s
     with pytest.raises(InputError, match="a release would take"):
         create_planner([10, max_count + 1]).validate_schedule(schedule)
+
+
+def test_a_budget_in_which_a_sensor_cannot_charge_a_vote_is_refused():
+    vote_s = create_planner([10]).airtimes.vote_s
+    with pytest.raises(InputError, match="for which a sensor needs a budget of"):
+        create_planner([10], seconds_per_hour=2.2 * vote_s).choose_valid_schedule(None, 7200, None)
+
+
+@pytest.mark.xfail(strict=True, reason="the poll interval is sized for one district per gateway")
+def test_the_longest_sleep_has_room_for_a_rollout_after_a_failover():
+    planner, failed_over = create_planner([7000, 7000, 100]), create_planner([14_000, 100])
+    cohort = planner.build_cohort(planner.choose_valid_schedule(None, None, None), 1)
+    assert failed_over.min_rollout_s <= cohort.plan.max_sleep_s

@@ -1,4 +1,4 @@
-"""Counts the radio traffic of authenticated sensors for the operator's view and for admission control."""
+"""Counts the radio traffic of authenticated sensors for the operator's view and for their own ledgers."""
 
 import heapq
 from collections import defaultdict, deque
@@ -35,6 +35,10 @@ class RadioMeter:
             sizes[sensor_index] += size_bytes + listening_bytes
         self._period_bytes[sensor_index] += size_bytes
         self.total_bytes += size_bytes
+
+    def get_hourly_bytes(self, sensor_index: int) -> int:
+        self._expire_buckets(self._get_time_s())
+        return self._window_bytes.get(sensor_index, 0)
 
     def update_use(self, round_period_s: float, channel_count: int) -> None:
         """An interval much shorter than `round_period_s`, as after a command, is joined to the next."""

@@ -11,6 +11,7 @@ from maskvote.training.plan_radio import ADMISSION_OCCUPANCY, ROLLOUT_OCCUPANCY,
 MAX_BURST_DOWNLOAD_COUNT = 5
 # One sensor adds at most this many wakes of each kind to the load of a period.
 MAX_SENSOR_WAKE_COUNT = 2
+OVERLOAD_PERIODS = 2  # A longer queue means more requests than one rollout has slots, as after a failover.
 
 
 class RolloutSlots:
@@ -43,9 +44,9 @@ class AdmissionControl:
     """
 
     def __init__(self) -> None:
-        self._download_s = self._spacing_s = self._seconds_per_byte = self._max_sensor_s = 0.0
+        self._download_s = self._poll_s = self._seconds_per_byte = self._max_sensor_s = 0.0
         self._period_end_s = self._queue_end_s = self._deadline_s = -math.inf
-        self._busy_s = 0.0  # in this period
+        self._period_s = self._busy_s = 0.0  # The second is this period's.
         self._sensor_busy_s: dict[int, float] = {}
         self._has_admitted = False
         self._release_number = 0
@@ -54,8 +55,7 @@ class AdmissionControl:
     def set_radio(self, radio: RadioSettings, airtimes: Airtimes) -> None:
         """Durations are those for which all of the gateway's channels are occupied."""
         self._download_s = airtimes.release_s / radio.channel_count
-        # A deferred download also costs the poll that was refused.
-        self._spacing_s = (airtimes.poll_s + airtimes.release_s) / radio.channel_count / ROLLOUT_OCCUPANCY
+        self._poll_s = airtimes.poll_s / radio.channel_count
         self._seconds_per_byte = 8 / radio.bits_per_second / radio.channel_count
         self._max_sensor_s = MAX_SENSOR_WAKE_COUNT * sum(airtimes) / radio.channel_count
 
@@ -66,8 +66,9 @@ class AdmissionControl:
         self._sensor_busy_s[sensor_index] = sensor_s + added_s
         self._busy_s += added_s
 
-    def observe_period(self, now_s: float, period_end_s: float) -> None:
+    def observe_period(self, now_s: float, period_end_s: float, period_s: float) -> None:
         """Call at each request."""
+        self._period_s = period_s
         if now_s >= self._period_end_s:
             self._period_end_s, self._has_admitted = period_end_s, False
             self._busy_s, self._sensor_busy_s = 0.0, {}
@@ -78,15 +79,14 @@ class AdmissionControl:
             self._release_number, self._deadline_s = release_number, deadline_s
             self._queue_end_s, self._admission_times_s = -math.inf, {}
 
-    def admit_download(self, sensor_index: int, now_s: float, period_s: float) -> bool:
+    def admit_download(self, sensor_index: int, now_s: float) -> bool:
         """An admitted sensor stays so, since it asks again if its first blocks are lost."""
-        download_s, spacing_s = self._download_s, self._spacing_s
+        download_s, spacing_s = self._download_s, self._download_s / ROLLOUT_OCCUPANCY
         burst_s = MAX_BURST_DOWNLOAD_COUNT * download_s - ADMISSION_OCCUPANCY * (self._period_end_s - now_s)
-        has_room = self._busy_s + download_s <= ADMISSION_OCCUPANCY * period_s + min(0.0, burst_s)
+        has_room = self._busy_s + download_s <= ADMISSION_OCCUPANCY * self._period_s + min(0.0, burst_s)
         has_slot = self._admission_times_s.get(sensor_index, math.inf) <= now_s + spacing_s
-        # A queue of over a period means an overload, in which admitting more would delay all.
         next_slot_s = max(self._queue_end_s, now_s) + spacing_s
-        is_urgent = now_s <= self._deadline_s < next_slot_s <= now_s + period_s
+        is_urgent = now_s <= self._deadline_s < next_slot_s and not self._is_overloaded(now_s)
         is_admitted = has_room or has_slot or is_urgent or not self._has_admitted
         if is_admitted:
             self._has_admitted, self._admission_times_s[sensor_index] = True, now_s
@@ -100,6 +100,11 @@ class AdmissionControl:
         """
         if sensor_index not in self._admission_times_s:
             start_s = slots_end_s if slots_end_s + duration_s <= self._deadline_s else now_s
-            self._queue_end_s = max(self._queue_end_s, now_s, start_s) + self._spacing_s
+            # The queue keeps up with the slots. In an overload it leaves room for the polls that it refuses.
+            airtime_s = self._download_s + self._poll_s * self._is_overloaded(now_s)
+            self._queue_end_s = max(self._queue_end_s, now_s, start_s) + airtime_s / ROLLOUT_OCCUPANCY
             self._admission_times_s[sensor_index] = self._queue_end_s
         return self._admission_times_s[sensor_index]
+
+    def _is_overloaded(self, now_s: float) -> bool:
+        return self._queue_end_s > now_s + OVERLOAD_PERIODS * self._period_s

@@ -69,6 +69,8 @@ class UpdateCache:
             )
             sections[Section.CLOCK] = messages.encode_clock_reading(reading)
             sections = intake.field.build_time_section() | sections
+        if request.needs_usage:
+            sections[Section.USAGE] = messages.encode_usage(intake.radio_meter.get_hourly_bytes(sensor_index))
         reply = FetchReply(
             Outcome.UNKNOWN,
             participation,

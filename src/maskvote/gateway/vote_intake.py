@@ -47,7 +47,7 @@ class VoteIntake:
         self.districts = DistrictSet(host, gateway_index, self.vote_log, config.replication_timeout_s)
         self.radio_meter = RadioMeter(config.radio_bits_per_second, host.duration_clock.get_time_s)
         self.admission = AdmissionControl()
-        self._deadline_s = host.duration_clock.get_time_s()
+        self._deadline_s = self._leader_change_s = host.duration_clock.get_time_s()
 
     # Updates from the cloud
 
@@ -92,7 +92,8 @@ class VoteIntake:
         self.radio_meter.update_use(self.parameters.round_period_s, channel_count)
 
     def set_leader(self, leader: str | None) -> None:
-        self.leader = leader
+        if leader != self.leader:
+            self.leader, self._leader_change_s = leader, self.host.duration_clock.get_time_s()
         self.outcomes.set_leader(leader)
         self.field.set_leader(leader)
 
@@ -100,7 +101,11 @@ class VoteIntake:
 
     @property
     def is_stale(self) -> bool:
-        return self.leader is None and self.get_remaining_s() <= 0
+        """Whether the partner may hold a later version, or in a long round a rollback."""
+        if self.leader is not None:
+            return False
+        absence_s = self.host.duration_clock.get_time_s() - self._leader_change_s
+        return self.get_remaining_s() <= 0 or absence_s >= self.parameters.round_period_s
 
     @property
     def is_release_pending(self) -> bool:

@@ -66,10 +66,10 @@ class WakePlanner:
                 plan.poll_interval_s / RETRIES_PER_POLL_INTERVAL,
             )
             retry_periods = min(math.ceil(retry_s / period_s), MAX_RETRY_PERIODS)
-        intake.admission.observe_period(now_s, now_s + period_s - -remaining_s % period_s)
+        intake.admission.observe_period(now_s, now_s + period_s - -remaining_s % period_s, period_s)
         if intake.release is not None:
             intake.admission.observe_release(intake.release.release.number, now_s + plan.max_sleep_s)
-        if not lacks_release or intake.admission.admit_download(sensor_index, now_s, period_s):
+        if not lacks_release or intake.admission.admit_download(sensor_index, now_s):
             return WakePlan(participation, sleep_s, retry_periods, lacks_release)
         intake.host.counters["releases_deferred"] += 1
         duration_s = self._slots.duration_s

@@ -48,7 +48,7 @@ VOTE_STATUS_CODES = {
 # The flags of a fetch request. Those that few requests have are in the varint's second byte.
 _INTEGER_FLAGS = (0x01, 0x02, 0x40, 0x80, 0x04, 0x08)  # in the order of FetchRequest's integers
 _ABSTENTION_FLAG, _SPECIFICATION_FLAG, _CLOCK_FLAG, _VERSION_FLAG = 0x10, 0x20, 0x100, 0x200
-_REQUEST_FLAG_COUNT, _SECTION_KIND_BITS = 10, 3
+_USAGE_FLAG, _REQUEST_FLAG_COUNT, _SECTION_KIND_BITS = 0x400, 11, 3
 
 
 class Participation(IntEnum):
@@ -70,6 +70,7 @@ class Section(IntEnum):
     LABELS = 4
     ALARM_RULE = 5
     ALARM_RECEIPT = 6
+    USAGE = 7
 
 
 class Challenge(msgspec.Struct, frozen=True):
@@ -98,6 +99,7 @@ class FetchRequest(msgspec.Struct, frozen=True, gc=False):
     specification: bytes = b""
     status: Status | None = None
     needs_version: bool = False  # also without an invitation
+    needs_usage: bool = False  # the sensor's bytes in the last hour, as the gateway has metered them
 
 
 class FetchReply(msgspec.Struct, frozen=True, gc=False):
@@ -199,6 +201,7 @@ def encode_fetch_request(request: FetchRequest) -> bytes:
         | request.is_abstaining * _ABSTENTION_FLAG
         | request.needs_clock * _CLOCK_FLAG
         | request.needs_version * _VERSION_FLAG
+        | request.needs_usage * _USAGE_FLAG
         | bool(request.specification) * _SPECIFICATION_FLAG
     )
     status = b"" if request.status is None else encode_status(request.status)
@@ -219,6 +222,7 @@ def decode_fetch_request(data: bytes) -> FetchRequest:
         is_abstaining=bool(flags & _ABSTENTION_FLAG),
         needs_clock=bool(flags & _CLOCK_FLAG),
         needs_version=bool(flags & _VERSION_FLAG),
+        needs_usage=bool(flags & _USAGE_FLAG),
         specification=reader.read_bytes(SPECIFICATION_PREFIX_SIZE_BYTES * bool(flags & _SPECIFICATION_FLAG)),
         status=None if reader.is_at_end else decode_status(reader.read_rest()),
     )
@@ -270,6 +274,17 @@ def decode_clock_reading(data: bytes) -> ClockReading:
     reading = ClockReading(reader.read_bytes(CLOCK_ID_SIZE_BYTES), reader.read_varint())
     reader.check_end()
     return reading
+
+
+def encode_usage(size_bytes: int) -> bytes:
+    return encode_varint(min(size_bytes, 2**32 - 1))
+
+
+def decode_usage(data: bytes) -> int:
+    reader = PayloadReader(data)
+    size_bytes = reader.read_varint()
+    reader.check_end()
+    return size_bytes
 
 
 def encode_vote_request(vote: Vote) -> bytes:

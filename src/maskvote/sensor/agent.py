@@ -200,6 +200,8 @@ class SensorAgent:
         )
         operation = Operation(clients, start_fetch, handle_reply, handle_failure, spare_bytes)
         operation.is_cross_check = is_cross_check
+        is_invited = self.version.invites_everyone and self.version.is_training
+        operation.is_vote_due = is_cross_check and is_invited and not self.field.uninformed_gateways
         self._link.run_operation(operation)
 
     def _confirm_status(self, client: GatewayClient, request: FetchRequest, reply: FetchReply) -> bool:
@@ -238,20 +240,23 @@ class SensorAgent:
         if failure is Failure.OVER_BUDGET:  # A forged retry interval causes no busy loop, and no idle budget.
             min_delay_s = min(BUCKET_LENGTH_S, timing.longest_period_s)
             self.next_wake_s = wake_s + min(max(self.next_wake_s - wake_s, min_delay_s), CHARGE_LIFETIME_S)
-        finish_wake = partial(self._finish_wake, on_done, WakeResult[failure.name])
+        finish_wake = partial(self._finish_failed_wake, on_done, failure)
         uptime_s = min(wake_s + self.budget.take_required_uptime_s(), self.next_wake_s) - clock.get_time_s()
         if uptime_s > 0:  # The device may power off once the wake has ended.
-            clock.call_later(uptime_s, partial(self._finish_uptime, finish_wake))
+            clock.call_later(uptime_s, finish_wake)
         else:
             finish_wake()
 
     def _update_pacing(self) -> None:
         self.budget.set_schedule_length(self.settings.round_count * self.timing.longest_period_s)
 
-    def _finish_uptime(self, finish_wake: Callable[[], None]) -> None:
-        if not self._is_stopped:
-            self.budget.save_ledger()
-            finish_wake()
+    def _finish_failed_wake(self, on_done: DoneCallback, failure: Failure) -> None:
+        if self._is_stopped:
+            return
+        if failure is Failure.UNREACHABLE:
+            self.budget.finish_probes()
+        self.budget.save_ledger()
+        self._finish_wake(on_done, WakeResult[failure.name])
 
     def _drop_untrusted_labels(self) -> None:
         if self.field.retain_label_sources([client.gateway_key for client in self._link.list_clients()]):
@@ -270,6 +275,7 @@ class SensorAgent:
             is_abstaining=self.is_abstaining,
             needs_clock=self.budget.needs_clock or self.field.needs_time(client.gateway_key),
             needs_version=self.timing.needs_version,
+            needs_usage=self.budget.needs_usage,
             specification=messages.get_specification_prefix(self.settings),
             status=self.field.build_status(
                 client.gateway_index, client.id_context, models.verified_release_number
@@ -289,6 +295,8 @@ class SensorAgent:
                 self.budget.apply_clock_reading(
                     messages.decode_clock_reading(sections[Section.CLOCK]), max_age_s
                 )
+            if Section.USAGE in sections and self.budget.needs_usage:
+                self.budget.apply_usage(messages.decode_usage(sections[Section.USAGE]))
         except ValueError:
             return "malformed_update"
         return None

@@ -29,6 +29,7 @@ BUCKET_LENGTH_S = 60
 MAX_BURST_BYTES = 1024
 CLOCK_REQUEST_SHARE = 0.25  # of the budget, from which a gateway is asked for its clock
 OUTAGE_SHARE = 0.6  # of the budget, at which the ledger of a sensor that powers off levels out in an outage
+PROBE_PACING_SHARE = 0.5  # of the budget, from which a sensor whose wakes are cut off spaces its probes
 
 
 class ClockSample(msgspec.Struct, frozen=True, array_like=True):
@@ -47,7 +48,8 @@ class Ledger(msgspec.Struct, array_like=True):
     """`time_s` counts only time that the sensor ran. `charges` maps an expiry bucket to bytes.
 
     `reservation_count` never decreases, so that a StartMarker can recognize an old copy.
-    `pacer_empty_time_s` is on the PersistentClock.
+    `pacer_empty_time_s` is on the PersistentClock. `probe_time_s` is that of the last probe, until a
+    gateway answers or the wake has had its required uptime. `probe_boot_count` boots have sent such probes.
     """
 
     time_s: float = 0.0
@@ -55,6 +57,8 @@ class Ledger(msgspec.Struct, array_like=True):
     reservation_count: int = 0
     sample: ClockSample | None = None
     pacer_empty_time_s: float = -math.inf
+    probe_time_s: float | None = None
+    probe_boot_count: int = 0
 
 
 @dataclass(slots=True)
@@ -89,7 +93,9 @@ class AirtimeBudget:
         stored = store.load_row(LEDGER_TABLE, Ledger)
         ledger, self.was_stored = stored or Ledger(), stored is not None
         self._charges, self.reservation_count = Counter(ledger.charges), ledger.reservation_count
-        self._sample = ledger.sample
+        self._sample, self._probe_time_s = ledger.sample, ledger.probe_time_s
+        self._interrupted_count = self._probe_boot_count = ledger.probe_boot_count  # of earlier wakes
+        self.needs_usage = False  # Set it if the ledger may be an old copy that no StartMarker exposes.
         # The limit applies only if the clock's row was lost.
         max_empty_time_s = clock.get_time_s() + MAX_REPLY_DELAY_S + CHARGE_LIFETIME_S
         self.pacer.empty_time_s = min(ledger.pacer_empty_time_s, max_empty_time_s) - clock.offset_s
@@ -133,9 +139,17 @@ class AirtimeBudget:
         return self._charges.total()
 
     def reserve_exchange(
-        self, request_sizes_bytes: Sequence[int], reply_limit_bytes: int, reply_count: int, spare_bytes: int
+        self,
+        request_sizes_bytes: Sequence[int],
+        reply_limit_bytes: int,
+        reply_count: int,
+        spare_bytes: int,
+        is_probe: bool = False,
     ) -> Reservation | None:
-        """Charge a burst and reserve its replies, if `spare_bytes` then remain. Sync before sending."""
+        """Charge a burst and reserve its replies, if `spare_bytes` then remain. Sync before sending.
+
+        `is_probe` means that the gateway has not answered yet.
+        """
         request_cost = LISTENING_BYTES + sum(map(self.get_cost_bytes, request_sizes_bytes))
         share_bytes = self.get_cost_bytes(reply_limit_bytes)
         # A gateway answers a protected request once, but sends an unprotected error for each copy.
@@ -145,7 +159,9 @@ class AirtimeBudget:
         )
         reply_cost += UNANSWERED_LISTENING_BYTES - LISTENING_BYTES
         reservation = None
-        if request_cost + reply_cost + spare_bytes <= self.get_available_bytes():
+        is_affordable = request_cost + reply_cost + spare_bytes <= self.get_available_bytes()
+        if is_affordable and (not is_probe or self._is_probe_due(request_cost + reply_cost, spare_bytes)):
+            self._record_probe(is_probe)
             reservation = Reservation(
                 self._get_bucket(MAX_REPLY_DELAY_S + CHARGE_LIFETIME_S), reply_cost, share_bytes
             )
@@ -154,6 +170,20 @@ class AirtimeBudget:
             self.reservation_count += 1
         self.save_ledger()
         return reservation
+
+    def finish_probes(self) -> None:
+        """Call this when a gateway has answered, or a wake without an answer has had its required uptime."""
+        self._record_probe(False)
+        self.save_ledger()
+
+    def apply_usage(self, size_bytes: int) -> None:
+        """Charge what a gateway has metered in the last hour beyond the ledger's total."""
+        missing_bytes = min(size_bytes, self.capacity_bytes) - self.get_used_bytes()
+        self.needs_usage = False
+        if missing_bytes > 0:
+            self._charges[self._get_bucket(CHARGE_LIFETIME_S)] += missing_bytes
+            self._store.record_event("ledger_corrected", missing_bytes=missing_bytes)
+            self.save_ledger()
 
     def reserve_capacity(self) -> int:
         """Reserve the whole budget for as long as an earlier charge can count, and return that time."""
@@ -185,13 +215,39 @@ class AirtimeBudget:
         if reservation.bucket in self._charges:
             self._add_charge(reservation.bucket, -released_bytes)
         self._add_charge(self._get_bucket(CHARGE_LIFETIME_S), self.get_cost_bytes(reply_bytes))
-        self.save_ledger()
+        self.finish_probes()
 
     def save_ledger(self) -> None:
         charges = {bucket: size_bytes for bucket, size_bytes in self._charges.items() if size_bytes}
         empty_time_s = self.pacer.empty_time_s + self._clock.offset_s
-        ledger = Ledger(self._get_time_s(), charges, self.reservation_count, self._sample, empty_time_s)
+        ledger = Ledger(
+            self._get_time_s(),
+            charges,
+            self.reservation_count,
+            self._sample,
+            empty_time_s,
+            self._probe_time_s,
+            self._probe_boot_count,
+        )
         self._store.save_row(LEDGER_TABLE, ledger)
+
+    def _record_probe(self, is_unanswered: bool) -> None:
+        if is_unanswered:
+            self._probe_time_s, self._probe_boot_count = self._get_time_s(), self._interrupted_count + 1
+        else:
+            self._probe_time_s, self._probe_boot_count, self._interrupted_count = None, 0, 0
+
+    def _is_probe_due(self, cost_bytes: int, spare_bytes: int) -> bool:
+        """After two unanswered wakes that a power cut has ended, each probe is paid for before the next one.
+
+        The required running time grows without bound as the ledger fills, so it is never full.
+        """
+        if self._interrupted_count < 2 or self._probe_time_s is None:
+            return True
+        usable_bytes, used_bytes = self.capacity_bytes - spare_bytes, self.get_used_bytes()
+        lifetime_s = (MAX_REPLY_DELAY_S + CHARGE_LIFETIME_S) * cost_bytes / usable_bytes
+        factor = (used_bytes - PROBE_PACING_SHARE * usable_bytes) / (2 * (usable_bytes - used_bytes))
+        return self._get_time_s() - self._probe_time_s >= factor * lifetime_s
 
     def _add_charge(self, bucket: int, size_bytes: int) -> None:
         self._charges[bucket] += size_bytes

@@ -61,6 +61,7 @@ class GatewayClient:
     """
 
     __slots__ = (
+        "_acknowledged_upload",
         "_buffer",
         "_burst_length",
         "_context",
@@ -110,6 +111,7 @@ class GatewayClient:
         self.authenticated_id: int | None = None
         self.id_context = self._upload = b""
         self.sequence_number = self._upload_offset = self._upload_end = self._restart_count = 0
+        self._acknowledged_upload = b"", 0  # an unfinished vote, and how much of it this session holds
         self._buffer = DownloadBuffer()
         self._context: oscore.SecurityContext | None = None
         self._is_confirmed = self._is_pinned = self._is_upload_burst_allowed = self.is_reply_complete = False
@@ -152,9 +154,11 @@ class GatewayClient:
         self.sent_status, self._new_session_status, self.error_code = None, new_session_status, 0
 
     def start_vote(self, vote: Vote) -> None:
+        """An upload that was interrupted continues, as long as its session lasts."""
         self._fetch, self._buffer.prefix, self._upload = None, None, messages.encode_vote_request(vote)
         self._is_upload_burst_allowed = self._burst_length > 1
-        self._pending, self._restart_count, self._upload_offset = (), 0, 0
+        upload, offset = self._acknowledged_upload
+        self._pending, self._restart_count, self._upload_offset = (), 0, offset * (upload == self._upload)
 
     def end_session(self) -> None:
         self._context, self._pending = None, ()
@@ -296,7 +300,7 @@ class GatewayClient:
         return self._restart_upload()
 
     def _restart_upload(self, offset: int = 0) -> Progress:
-        self._upload_offset = offset
+        self._upload_offset, self._acknowledged_upload = offset, (self._upload, offset)
         self._restart_count += 1
         return Progress.CONTINUE if self._restart_count <= MAX_RESTART_COUNT else Progress.UNAVAILABLE
 
@@ -389,10 +393,13 @@ class GatewayClient:
                 raise ValueError(
                     f"the gateway acknowledged offset {block.offset}, expected {self._upload_offset}"
                 )
-            self._upload_offset = self._upload_end
+            self._upload_offset, self._acknowledged_upload = (
+                self._upload_end,
+                (self._upload, self._upload_end),
+            )
             return Progress.CONTINUE
         status = _VOTE_STATUSES.get(reply.code, VoteStatus.UNAVAILABLE)
-        self._upload = b""
+        self._upload, self._acknowledged_upload = b"", (b"", 0)
         return Progress.UNAVAILABLE if status is VoteStatus.UNAVAILABLE else status
 
 

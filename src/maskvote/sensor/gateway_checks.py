@@ -2,8 +2,10 @@
 
 from maskvote.protocol.versions import Version
 
-# A sensor cannot verify its invitations, so it also asks its other gateway at this interval.
-CROSS_CHECK_INTERVAL_S = 86400
+# A sensor cannot tell that a release or an invitation is withheld, so it also asks its other gateway after
+# this many of its longest sleeps, and at least once per interval. Wakes recur at whole periods, so a whole
+# number would leave the choice of the wake to their jitter.
+CROSS_CHECK_SLEEP_COUNT, CROSS_CHECK_INTERVAL_S = 2.9, 86400
 MAX_VERSION_LAG_PERIODS = 4
 
 

@@ -18,6 +18,7 @@ from maskvote.sensor.wake_timing import WakeTiming
 DEFAULT_REPLY_TIMEOUT_S = 2.0  # ACK_TIMEOUT of RFC 7252
 MAX_TIMEOUT_PERIODS = 0.25  # of a default timeout, in the longest round period so far
 MAX_OPTIONAL_ATTEMPTS = 2
+MAX_GATEWAY_TIME_S = 3600.0  # per operation, since a gateway could send small blocks slowly for weeks
 
 
 class Failure(Enum):
@@ -30,7 +31,8 @@ class Operation:
     """`start` begins the request on one client. `on_reply` returns False to try the next gateway.
 
     `spare_bytes` of the budget must remain after each exchange. An optional operation gets fewer attempts,
-    and a cross-check gets all of them even at a primary that has failed.
+    and a cross-check gets all of them even at a primary that has failed. With `is_vote_due`, the first
+    gateway gets fewer, so that the second is tried before the deadline.
     """
 
     clients: list[GatewayClient]
@@ -40,8 +42,11 @@ class Operation:
     spare_bytes: int = 0
     is_optional: bool = False
     is_cross_check: bool = False
+    is_vote_due: bool = False
     attempt_count: int = 0
     has_reply: bool = False  # from the current gateway
+    is_retry_refused: bool = False  # by the budget
+    start_s: float = 0.0  # at the current gateway
     reservations: dict[int, Reservation] = field(default_factory=dict)
 
 
@@ -118,13 +123,15 @@ class RadioLink:
             reservation = operation.reservations[client.authenticated_id]
             self.budget.settle_reply(reservation, len(data), client.is_reply_complete)
             self._save_progress(client)
+            self._timing.record_silence(None)
             if client is self._clients[0]:
                 self._timing.prefer_primary()
         if result is Progress.WAIT:
             return
         self._cancel_timer()
         operation.attempt_count, operation.reservations = 0, {}
-        if result is Progress.CONTINUE:
+        is_in_time = self._host.clock.get_time_s() < operation.start_s + MAX_GATEWAY_TIME_S
+        if result is Progress.CONTINUE and is_in_time:
             self._send_request(operation)
             return
         if not isinstance(result, Progress):
@@ -140,10 +147,13 @@ class RadioLink:
             return
         self._cancel_timer()
         client, attempt_count = operation.clients[0], operation.attempt_count
+        if not operation.has_reply:
+            self._timing.record_silence(client.gateway_index)
         is_probe = self._timing.is_in_outage and not operation.has_reply
         if attempt_count >= self._get_attempt_limit(operation):
-            # The gateway has probably restarted, and a hello is the cheapest way to probe it next time.
-            client.end_session()
+            # After all retries the gateway has probably restarted, and a hello is the cheapest next probe.
+            if not operation.is_retry_refused:
+                client.end_session()
             self._fail_over(operation)
         elif is_probe and attempt_count >= self._count_addresses(client.gateway_index):
             self._skip_attempt(operation)  # An outage costs one datagram per address.
@@ -164,7 +174,8 @@ class RadioLink:
         if has_failed and has_alternative and not operation.is_cross_check:
             return 1
         limit = self._config.attempts_per_gateway
-        return min(limit, MAX_OPTIONAL_ATTEMPTS) if operation.is_optional else limit
+        is_optional = operation.is_optional or (operation.is_vote_due and has_alternative)
+        return min(limit, MAX_OPTIONAL_ATTEMPTS) if is_optional else limit
 
     def _fail_over(self, operation: Operation) -> None:
         self._record_failure(operation.clients.pop(0))
@@ -182,11 +193,13 @@ class RadioLink:
             self._fail_operation(operation, Failure.UNREACHABLE)
             return
         operation.attempt_count, operation.has_reply, operation.reservations = 0, False, {}
+        operation.is_retry_refused, operation.start_s = False, self._host.clock.get_time_s()
         operation.start(operation.clients[0])
         self._send_request(operation)
 
     def _fail_operation(self, operation: Operation, failure: Failure) -> None:
         self._operation = None
+        self._timing.record_silence(None)
         operation.on_failure(failure)
 
     def _send_request(self, operation: Operation) -> None:
@@ -197,7 +210,10 @@ class RadioLink:
         spare_bytes = operation.spare_bytes
         if not client.has_session:  # A hello is wasted unless the exchange after it is affordable.
             spare_bytes += self.budget.get_cost_bytes(self.budget.max_datagram_bytes + 2 * MIN_DATAGRAM_BYTES)
-        reservation = self.budget.reserve_exchange(sizes_bytes, reply_limit_bytes, reply_count, spare_bytes)
+        reservation = self.budget.reserve_exchange(
+            sizes_bytes, reply_limit_bytes, reply_count, spare_bytes, is_probe=not operation.has_reply
+        )
+        operation.is_retry_refused = reservation is None
         if reservation is None:
             self._host.counters["over_budget"] += 1
             if operation.attempt_count:

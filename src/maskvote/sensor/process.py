@@ -40,6 +40,7 @@ from maskvote.training.vote import encode_vote
 SCORES_FILE_NAME = "scores.csv"
 MAX_SCAN_INTERVAL_S = 60.0
 SCAN_SLICE_S = 0.05
+EARLY_SAVE_INTERVAL_S = 2  # of the ledger, until the first periodic scan
 MAX_FIRST_SCAN_WAIT_S = 10.0  # The first wake waits this long for the labels and scores of new clips.
 SCRUB_INTERVAL_S = 86400.0
 MAX_VOTE_CLIPS_PER_CLASS = 256
@@ -68,7 +69,7 @@ class SensorProcess:
         self._agent = agent = SensorAgent(
             host, config, enrollment, self._send_datagram, self._count_addresses
         )
-        agent.clock.can_power_off = on_idle is not None
+        agent.clock.can_power_off, agent.budget.needs_usage = on_idle is not None, True
         self._start_marker.restrict_models(agent)
         self._store = SensorStore(host, config.sensor_index)
         addresses = self._store.load_row(ADDRESS_TABLE, dict[str, list[SocketAddress]]) or {}
@@ -96,6 +97,9 @@ class SensorProcess:
     def start(self) -> None:
         self._scan_periodically()
         self._host.clock.call_later(MAX_FIRST_SCAN_WAIT_S, self._start_scheduler)
+        if self._agent.budget.needs_clock:  # The power may be cut long before the next periodic save.
+            for delay_s in range(EARLY_SAVE_INTERVAL_S, int(MAX_SCAN_INTERVAL_S), EARLY_SAVE_INTERVAL_S):
+                self._host.clock.call_later(delay_s, self._save_ledger)
         start_scrubbing(self._host, self._repair_row, SCRUB_INTERVAL_S)
 
     def stop(self) -> None:
@@ -168,9 +172,13 @@ class SensorProcess:
         self._is_over_budget = result is WakeResult.OVER_BUDGET
         self._start_scan()
 
+    def _save_ledger(self) -> None:
+        """After a reset, only the time up to the last save counts."""
+        if self._agent.budget.get_used_bytes() and not self._is_stopped:
+            self._host.call_before_sync(self._agent.budget.save_ledger)
+
     def _scan_periodically(self) -> None:
-        if self._agent.budget.get_used_bytes():  # After a reset, only the time up to the last save counts.
-            self._agent.budget.save_ledger()
+        self._save_ledger()
         self._scheduler.restart_timer()
         self._start_scan()
         interval_s = min(MAX_SCAN_INTERVAL_S, self._agent.timing.longest_period_s)

@@ -5,7 +5,7 @@ import msgspec
 from maskvote.protocol.cohorts import INVITED_SLEEP_PERIODS
 from maskvote.protocol.sensor_messages import MAX_SLEEP_S, FetchReply, Participation, Section
 from maskvote.protocol.versions import Version
-from maskvote.sensor.gateway_checks import CROSS_CHECK_INTERVAL_S, VersionLagMonitor
+from maskvote.sensor.gateway_checks import CROSS_CHECK_INTERVAL_S, CROSS_CHECK_SLEEP_COUNT, VersionLagMonitor
 from maskvote.sensor.persistent_clock import PersistentClock
 from maskvote.sensor.state import WAKE_TABLE, SensorStore
 
@@ -26,7 +26,8 @@ class _WakeRow(msgspec.Struct, frozen=True, array_like=True):
     a failure of the primary until it answers again. `checked_deadline_s` is that of the version which the lag
     monitor saw last, and `retried_version` is the last one whose round had an extra wake. `unfinished_bytes`
     went to the gateway in use since the last complete reply, and `allowance_factor` scales their limit.
-    `skipped_sleep_s` is the clock's sum since the last cross-check.
+    `skipped_sleep_s` is the clock's sum since the last cross-check. `silent_gateway` has yet to answer the
+    operation in progress. `unchecked_s` runs from the last cross-check to `reply_time_s`, less outages.
     """
 
     round_period_s: float
@@ -44,6 +45,9 @@ class _WakeRow(msgspec.Struct, frozen=True, array_like=True):
     unfinished_bytes: int = 0
     allowance_factor: int = 1
     skipped_sleep_s: float = 0.0
+    silent_gateway: int | None = None
+    reply_time_s: float | None = None
+    unchecked_s: float = 0.0
 
 
 class WakeTiming:
@@ -61,6 +65,8 @@ class WakeTiming:
             self._update_row(current_until_s=now_s)
         if self._row.checked_deadline_s is None:
             self._update_row(checked_deadline_s=version.deadline_s)
+        if self._row.silent_gateway is not None:  # The power was cut before the failover.
+            self._update_row(suspected_gateway=self._row.silent_gateway, silent_gateway=None)
         self._update_row(skipped_sleep_s=self._row.skipped_sleep_s + clock.skipped_sleep_s)
         self.next_wake_s = self._host.duration_clock.get_time_s()
 
@@ -121,7 +127,15 @@ class WakeTiming:
         monitor.deadline_s = row.checked_deadline_s
         if is_invited or (version.invites_everyone and version.is_training):
             is_lagging = monitor.check_lag(version, now_s, period_s)
+        sleep_s, unchecked_s = max(min(reply.sleep_s, max_sleep_s), MIN_SLEEP_PERIODS * period_s), 0.0
+        if row.suspected_gateway not in (None, gateway_index):
+            self._update_row(cross_check_time_s=now_s, skipped_sleep_s=0.0)
+        if row.suspected_gateway is None and row.reply_time_s is not None:
+            unchecked_s = row.unchecked_s + min(abs(now_s - row.reply_time_s), max_sleep_s)
+        is_check_due = unchecked_s + sleep_s >= CROSS_CHECK_SLEEP_COUNT * max_sleep_s
         self._update_row(
+            reply_time_s=now_s,
+            unchecked_s=unchecked_s,
             round_period_s=period_s,
             longest_period_s=max(self.longest_period_s, period_s),
             retry_periods=min(reply.retry_periods, int(max_sleep_s / period_s)),
@@ -130,11 +144,10 @@ class WakeTiming:
             deadline_s=now_s + reply.remaining_s,
             current_until_s=monitor.current_until_s,
             checked_deadline_s=monitor.deadline_s,
-            suspected_gateway=gateway_index if is_lagging or is_forged else None,
+            suspected_gateway=gateway_index if is_lagging or is_forged or is_check_due else None,
             unfinished_bytes=0,
             allowance_factor=1,
         )
-        sleep_s = max(min(reply.sleep_s, max_sleep_s), MIN_SLEEP_PERIODS * period_s)
         self.next_wake_s = self._host.duration_clock.get_time_s() + sleep_s
 
     def handle_failure(self, wake_s: float, is_unreachable: bool, version: Version) -> None:
@@ -174,6 +187,11 @@ class WakeTiming:
                 suspected_gateway=gateway_index,
                 unfinished_bytes=0,
             )
+
+    def record_silence(self, gateway_index: int | None) -> None:
+        self._update_row(silent_gateway=gateway_index)
+        if gateway_index is not None:
+            self._host.call_after_sync(lambda: None)
 
     def suspect_gateway(self, gateway_index: int) -> None:
         self._update_row(suspected_gateway=gateway_index)

@@ -32,6 +32,8 @@ FIRST_CONTACT_OCCUPANCY = 0.15
 # A sensor of a preferred stratum or a tiny district is invited for at most this much airtime per schedule,
 # and any sensor for at most this share of its hourly budget.
 MAX_PREFERRED_AIRTIME_S, MAX_BUDGET_SHARE = 9.0, 0.5
+# A sensor charges each datagram twice by default, and reserves replies, so a vote's wake may take this share.
+MAX_VOTE_WAKE_SHARE = 0.4
 # The share of invited votes that arrive when an invitation has spare rounds, at EXPECTED_TURNOUT.
 USED_VOTE_SHARE = 0.86
 
@@ -188,6 +190,12 @@ class Planner:
             raise InputError(
                 f"one wake takes {max(self.airtimes):.3g} s at {self.radio.bits_per_second:g} bit/s, "
                 f"more than the budget of {budget_s:g} s per hour; use a faster radio or a narrower network"
+            )
+        if (needed_s := self.airtimes.vote_s / MAX_VOTE_WAKE_SHARE) > budget_s:
+            raise InputError(
+                f"a vote takes {self.airtimes.vote_s:.3g} s at {self.radio.bits_per_second:g} bit/s, for "
+                f"which a sensor needs a budget of {math.ceil(10 * needed_s) / 10:g} s per hour, not "
+                f"{budget_s:g} s; raise the budget, or use a faster radio or a narrower network"
             )
         self.validate_rollout()
         invited_count = min(schedule.cohort_size, self.sensor_count)

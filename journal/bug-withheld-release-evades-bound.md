@@ -1,0 +1,19 @@
+# A gateway that withheld only the release evaded the bound of 8 rounds
+
+**Found by** an independent test of the gateways and sensors.
+
+**Symptom.** While every sensor was invited, a primary that relayed versions but no release kept a rollback from its sensors for a day.
+
+**Cause.** The sensor watched only the versions' lag, and a version does not name the latest release.
+
+**Fix.** A sensor asks its other gateway after 2.9 of its signed longest sleeps, which is every sixth or seventh round if all are invited. That fetch
+replaces the usual one. A dead partner gets two attempts, so that the vote is still in time. With a cohort, the bound falls from a day plus one
+longest sleep to at most four of them.
+
+**Rejected.** The release's number in each signed version: firmware of format 2 could no longer verify it. Elapsed time as the trigger: it
+discarded downloads that take several hours, and sent a sensor to its standby after every outage, so only time between replies counts. Asking both
+gateways at every poll would remove the delay, but doubles an idle sensor's airtime, beyond the tested 840 bytes a day.
+
+**Cost.** One more handshake for a running sensor. A gateway's clock reading is lost at each change, so the ledger of a `--once` sensor drains a little later.
+
+**Tests.** `test_a_gateway_that_withholds_only_releases_delays_them_by_four_longest_sleeps`. The remaining delay is the expected failure after it.

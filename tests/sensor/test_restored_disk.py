@@ -1,0 +1,60 @@
+"""The whole disk is restored, so the start marker is as old as the state and exposes nothing."""
+
+import pytest
+
+from maskvote.protocol.sensor_messages import Section, encode_sections, encode_usage
+from maskvote.sensor.agent import WakeResult
+from tests.sensor.radio_harness import MemoryStore, RadioNetwork
+from tests.sensor.test_reconnection import create_header, replace_replies
+
+
+def boot_restored_sensor(network, rows):
+    agent = network.boot_sensor(store=MemoryStore(rows), max_duplicates=0)
+    agent.budget.needs_usage = True  # as SensorProcess sets it
+    return agent
+
+
+def spend_budget_after_each_restore(restore_count):
+    network = RadioNetwork(1)
+    for _ in range(1 + restore_count):
+        agent = boot_restored_sensor(network, {})
+        while network.run_operation(agent.fetch) is not WakeResult.OVER_BUDGET:
+            pass
+    return network.get_worst_hour_s()
+
+
+@pytest.mark.parametrize("restore_count", [1, 3])
+def test_the_gateways_meter_keeps_a_restored_sensor_within_its_budget(restore_count):
+    assert 25 < spend_budget_after_each_restore(restore_count) <= 30
+
+
+@pytest.mark.xfail(strict=True, reason="each restored boot makes one exchange before it learns of its usage")
+def test_the_budget_holds_if_every_boot_restores_the_disk():
+    assert spend_budget_after_each_restore(20) <= 30
+
+
+@pytest.mark.xfail(
+    strict=True, reason="neither the restored sensor nor a lagging gateway knows the later version"
+)
+def test_a_restored_sensor_accepts_no_version_before_one_that_it_has_seen():
+    network = RadioNetwork(1)
+    network.commit_round()
+    lagging = network.gateways.pop(0)
+    network.commit_round()
+    network.run_operation(boot_restored_sensor(network, {}).fetch)
+    network.gateways[0] = lagging
+    network.run_operation(boot_restored_sensor(network, {}).fetch)
+    numbers = network.list_event_values("version_accepted", "version_number")
+    assert numbers == sorted(numbers)
+
+
+def test_a_forged_usage_costs_one_hour_and_counts_once_per_boot():
+    network = RadioNetwork(1)
+    replace_replies(
+        network, 0, lambda: (create_header(), encode_sections({Section.USAGE: encode_usage(2**40)}))
+    )
+    agent = boot_restored_sensor(network, {})
+    results = [network.run_operation(agent.fetch) for _ in range(2)]
+    assert results == [WakeResult.NOT_INVITED, WakeResult.OVER_BUDGET]
+    network.clock.advance_time(3720)
+    assert WakeResult.OVER_BUDGET not in {network.run_operation(agent.fetch) for _ in range(3)}
