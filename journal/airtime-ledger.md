@@ -52,3 +52,6 @@ one hour, and their retries reserve about 120 kB of the 75 kB. Only running time
 
 The price is power: such a wake lasts up to 3 minutes, with the radio off. A device that cuts the power before the wake has ended keeps
 its budget, but a long outage then fills its ledger, and it is silent until it has run for long enough.
+
+Later fixes: [a forged gateway clock](bug-forged-clock-exceeds-budget.md), [power cuts during a wake](bug-power-cuts-fill-ledger.md) and
+[a restored disk](bug-restored-sensor-disk.md).

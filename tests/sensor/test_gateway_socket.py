@@ -13,7 +13,16 @@ from maskvote.sensor.gateway_socket import GatewaySocket, SocketAddress
 from maskvote.sensor.state import decode_row, encode_row
 
 
-def test_a_name_may_fail_to_resolve_have_a_dead_address_and_move(monkeypatch, caplog):
+@pytest.fixture
+def servers():
+    with ExitStack() as resources:
+        servers = [resources.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(3)]
+        for server in servers:
+            server.bind(("127.0.0.1", 0))
+        yield servers
+
+
+def test_a_name_may_fail_to_resolve_have_a_dead_address_and_move(monkeypatch, caplog, servers):
     records, replies = [], []
 
     def resolve_name(host, port, type, flags):
@@ -44,11 +53,7 @@ def test_a_name_may_fail_to_resolve_have_a_dead_address_and_move(monkeypatch, ca
         link.close()
 
     monkeypatch.setattr(socket, "getaddrinfo", resolve_name)
-    with ExitStack() as resources:
-        servers = [resources.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(3)]
-        for server in servers:
-            server.bind(("127.0.0.1", 0))
-        asyncio.run(run_scenario(*servers))
+    asyncio.run(run_scenario(*servers))
     assert caplog.text.count("gateway 7: cannot resolve 'gateway.invalid'") == 1
 
 
@@ -61,7 +66,9 @@ def test_a_name_that_can_never_resolve_is_an_input_error():
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_unanswered_requests_visit_every_address_and_a_late_reply_selects_its_own(monkeypatch, is_restarted):
+def test_unanswered_requests_visit_every_address_and_a_late_reply_selects_its_own(
+    monkeypatch, servers, is_restarted
+):
     def resolve_name(host, port, type, flags):
         if flags:
             raise socket.gaierror("Name or service not known")
@@ -92,8 +99,4 @@ def test_unanswered_requests_visit_every_address_and_a_late_reply_selects_its_ow
         link.close()
 
     monkeypatch.setattr(socket, "getaddrinfo", resolve_name)
-    with ExitStack() as resources:
-        servers = [resources.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(3)]
-        for server in servers:
-            server.bind(("127.0.0.1", 0))
-        asyncio.run(asyncio.wait_for(run_scenario(), 60))
+    asyncio.run(asyncio.wait_for(run_scenario(), 60))
