@@ -194,6 +194,24 @@ def test_round_keeps_its_first_pass_and_its_deadline_when_all_gateways_reconnect
     assert not [message for message in sent if isinstance(message, SummaryRequest)]
 
 
+def test_round_waits_for_a_district_whose_sessions_end_after_the_others_have_returned():
+    cluster = Cluster(5, 10, round_period_s=20.0, round_count=1)
+    leader, backhaul = cluster.find_leader(), cluster.backhaul
+    cluster.scheduler.run_for(leader.node._coordinator.get_remaining_s() - 0.2)
+    for gateway in cluster.gateways[:3]:
+        leader.host.transport.disconnect(gateway.name)
+    links = [(gateway.name, leader.name) for gateway in cluster.gateways[3:]]
+    backhaul.block_links(links)
+    cluster.scheduler.run_for(0.25)
+    assert leader.node.get_status().phase == "report"
+    for gateway in cluster.gateways[3:]:
+        leader.host.transport.disconnect(gateway.name)
+    cluster.scheduler.run_for(0.1)
+    backhaul.unblock_links(links)
+    commit_rounds(cluster, 1)
+    assert len(decode_bitmap(cluster.list_rounds()[1].counted)) == 10
+
+
 @pytest.mark.parametrize("changes_payload", [False, True])
 def test_tally_that_was_begun_early_equals_one_counted_at_once(changes_payload):
     rng, trusted = np.random.default_rng(0), Cluster(round_count=0).state.trusted

@@ -64,9 +64,10 @@ class Collection:
         on_stall: Callback,
         on_finish: Callback,
         on_handover: Callback,
+        is_awaiting_redial: Callable[[], bool],
         early_deadline_s: float | None = None,
     ) -> None:
-        self._on_handover = on_handover
+        self._on_handover, self._is_awaiting_redial = on_handover, is_awaiting_redial
         self._host, self._config, self._state, self._publisher = host, config, state, publisher
         self._attempt, self._on_stall, self._on_finish = attempt, on_stall, on_finish
         self._key, self._id = state.round_key, int.from_bytes(host.get_random_bytes(COLLECTION_ID_SIZE_BYTES))
@@ -205,6 +206,7 @@ class Collection:
             self._publisher.is_redundant(),
             get_required_turnout(len(self._invited.indexes)),
             get_spare_gateways(self._state),
+            self._is_awaiting_redial,
         )
         self._add_known_signers(report_pass, candidates)
         return report_pass

@@ -288,6 +288,7 @@ class Coordinator:
             self._delay_round,
             self._handle_finish,
             self._start_heartbeats,
+            self._is_awaiting_gateways,
             self.deadline_s if handover else early_deadline_s,
         )
         if handover is None or early_deadline_s is not None:

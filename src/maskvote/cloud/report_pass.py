@@ -17,6 +17,7 @@ from maskvote.runtime.host import Callback, Clock, Timer
 ContentT = TypeVar("ContentT")
 # Multiples of the time that the quorum took, until the standby is asked and until a district is omitted.
 HEDGE_FACTOR, TIMEOUT_FACTOR = 1.0, 4.0
+REDIAL_POLL_INTERVAL_S = 0.01
 
 
 class GatewayDirectory(Protocol):
@@ -61,6 +62,8 @@ class ReportPass(Generic[ContentT]):
 
     The `spare_gateways` are no district's primary, so the pass may use none of their reports. Each is asked
     after the primary has answered, and counts toward the quorum once it has reported.
+
+    The pass does not finish while `is_awaiting_redial` holds, since a district's gateways may return.
     """
 
     def __init__(
@@ -78,6 +81,7 @@ class ReportPass(Generic[ContentT]):
         is_redundant: bool = False,
         min_answer_count: int = 0,
         spare_gateways: Container[int] = (),
+        is_awaiting_redial: Callable[[], bool] = lambda: False,
     ) -> None:
         self._clock, self._config, self._directory, self._transfers = clock, config, directory, transfers
         self._candidates, self._quorum_size, self._send_request = candidates, quorum_size, send_request
@@ -86,7 +90,8 @@ class ReportPass(Generic[ContentT]):
         self.is_suspended, self._missing_answer_count = False, min_answer_count
         self.reports: dict[int, DistrictReport[ContentT]] = {}
         self._signer_counts: Counter[int] = Counter()
-        self._spare_gateways = spare_gateways
+        self._spare_gateways, self._is_awaiting_redial = spare_gateways, is_awaiting_redial
+        self._redial_timer: Timer | None = None
         self.spare_signers: dict[int, int | None] = {}  # the district that each has reported
         self._asked: dict[tuple[int, int], float] = {}  # in seconds since the start
         self._outstanding: set[tuple[int, int]] = set()
@@ -275,13 +280,20 @@ class ReportPass(Generic[ContentT]):
         if self._is_finished or self.is_suspended:
             return
         if not self._outstanding or (self.has_quorum() and not self._is_waiting()):
-            self.cancel()
-            self._on_finish()
+            if not self._is_awaiting_redial():
+                self.cancel()
+                self._on_finish()
+            elif self._redial_timer is None:
+                self._redial_timer = self._clock.call_later(REDIAL_POLL_INTERVAL_S, self._handle_redial_timer)
         elif self.has_quorum() and not self._has_quorum_timers:
             self._has_quorum_timers = True
             self._cancel_timers()
             hedge_delay_s = max(self._config.hedge_delay_s, HEDGE_FACTOR * self._get_elapsed_s())
             self._timers.append(self._clock.call_later(hedge_delay_s, self._hedge_requests))
+
+    def _handle_redial_timer(self) -> None:
+        self._redial_timer = None
+        self._check_progress()
 
     def _get_elapsed_s(self) -> float:
         return self._clock.get_time_s() - self._started_s
