@@ -96,7 +96,7 @@ def run_audit_command(session: Session, limit: LimitOption = 50, is_csv: CsvOpti
     rows = [
         (
             row.entry_index,
-            format_time(row.time_s),
+            None if row.time_s is None else format_time(row.time_s),
             row.version,
             row.operator,
             row.action,

@@ -103,11 +103,13 @@ def _describe_version(
         compute_mask_hash(version.publication),
     )
     release_hash = compute_mask_hash(release.publication) if release else ""
+    note = verdict.note if verdict and not release else ""
     if record.round is None:
         command = record.command
         target = command.arguments.get("version") if command and command.action == "rollback" else None
+        source_version = target if isinstance(target, int) else None
         return views.VersionRow(
-            *fields, release_sha256=release_hash, source_version=target if isinstance(target, int) else None
+            *fields, note=note, release_sha256=release_hash, source_version=source_version
         )
     reporters = record.round.reporters
     audited = {reporters[district] for district in record.round.diagnostics.failed_audit_districts}
@@ -118,7 +120,7 @@ def _describe_version(
         reporting_gateways=len(record.round.list_reporting_gateways()),
         was_delayed=record.round.was_delayed,
         trusted_accuracy=round((verdict or record.round.diagnostics).trusted_accuracy, 2),
-        note=verdict.note if verdict and not release else "",
+        note=note,
         failed_audit_gateways=" ".join(map(get_gateway_name, sorted(audited))),
         invited_sensors=record.round.invited_count or None,
         release_sha256=release_hash,
@@ -251,12 +253,14 @@ async def list_commands(
 ) -> list[views.AuditRow]:
     """Return the latest `limit` lines of the audit trail, oldest first."""
     rows = []
-    indexes = [
-        index for key, index in get_operations(state).command_indexes.items() if command_id in (None, key)
+    commands = [
+        item for item in get_operations(state).command_indexes.items() if command_id in (None, item[0])
     ]
-    for index in indexes[-limit:]:
+    for key, index in commands[-limit:]:
         record = await read_record(state, index)
-        if record is not None and (command := record.command) is not None:
+        if record is None:
+            rows.append(views.AuditRow(index, None, None, "", "damaged", {}, key))
+        elif (command := record.command) is not None:
             fields = (command.operator, command.action, command.arguments, command.command_id)
             rows.append(views.AuditRow(index, record.time_s, record.version_number, *fields))
         await asyncio.sleep(0)

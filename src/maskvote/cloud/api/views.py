@@ -206,9 +206,11 @@ class SensorTable(msgspec.Struct, frozen=True):
 
 
 class AuditRow(msgspec.Struct, frozen=True):
+    """`action` is "damaged" if no reachable node can read the entry. Only its index and ID are then known."""
+
     entry_index: int
-    time_s: float
-    version: int
+    time_s: float | None
+    version: int | None
     operator: str
     action: str
     arguments: dict[str, str | int | float | bool | list[str] | None]
