@@ -5,7 +5,7 @@
  * A step delivers one request and its reply. Steps are optional and interleave freely, which covers lost and
  * delayed messages, pauses and partitions. Two reductions keep the search exhaustive: phase 1 reaches its
  * witnesses in one step, and a proposer's messages do not outlive it. Elections are left out: any node may
- * start any unused ballot at any time.
+ * start any unused ballot at any time. GENESIS stands for any committed entry, so no witness starts blank.
  */
 
 #ifndef SLOTS
@@ -21,7 +21,7 @@
 #define SNAPSHOTS 0       /* 1: one cloud disk is copied at any time */
 #endif
 #ifndef WIPES
-#define WIPES 0           /* gateways that lose their disk, or lie that they have */
+#define WIPES 0           /* gateways that lose their disk. With OLD_DISKS they forget without knowing it, or lie */
 #endif
 #ifndef OLD_WITNESSES
 #define OLD_WITNESSES 7   /* bit masks over the gateways: {0, 1, 2} changes to {1, 2, 3} */
@@ -61,7 +61,10 @@
 #else
 #define IS_HALF(mask, members) (2 * COUNT(mask) + (((mask) & (members) & -(members)) > 0) > COUNT(members))
 #endif
-#define NEEDS_ALL_CLOUDS(mask) (survivors[self] && !IS_HALF(mask, WITNESSES_AFTER(committed[self])))
+/* A quorum that needs a blank witness also needs the third cloud node. */
+#define IS_INFORMED(mask) (!WIPES || IS_QUORUM(mask, WITNESSES_AFTER(committed[self])))
+#define NEEDS_ALL_CLOUDS(mask, admitted_mask) \
+    (survivors[self] -> !IS_HALF(mask, WITNESSES_AFTER(committed[self])) : !IS_INFORMED(admitted_mask))
 #define COUNTED(members) (survivors[self] -> survivors[self] : (members))
 
 #ifdef WITHOUT_SINGLE_PURPOSE
@@ -95,6 +98,8 @@
 #define MAY_SEND_HEADER (phase[self] == WITNESSING)
 #endif
 
+#define HAS_CLOUD_QUORUM (IS_INFORMED(ADMITTING(promised[self]) & ~blank) -> \
+    ACCEPTS(LEFT) || ACCEPTS(RIGHT) : ACCEPTS(LEFT) && ACCEPTS(RIGHT))
 #ifdef WITHOUT_WITNESSED_READS
 #define IS_CONFIRMED true
 #else
@@ -106,12 +111,13 @@ mtype = { IDLE, RECOVERING, READY, REPLICATING, WITNESSING };
 /* Disks. */
 byte promised[3], accepted[3], committed[3] = GENESIS;
 byte witness_promised[4], witness_header[4];
+byte blank;  /* The witnesses that have lost their disk, and that no leader has admitted since. */
 byte snapshot_node, snapshot_promised, snapshot_accepted, snapshot_committed;
 
 /* A proposer's memory. Its ballot is promised[node]. */
 mtype phase[3] = IDLE;
-byte named[3], acknowledged[3];
-/* Of an override only: the gateways that it keeps, and the peers that hold its entry. */
+byte named[3], acknowledged[3], admitted[3];
+/* The gateways that an override keeps, and the peers that hold the entry where all may be needed. */
 byte survivors[3], holders[3];
 bool needs_all_clouds[3];
 
@@ -121,7 +127,7 @@ byte owner[4], rollback_count, wipe_count, chosen = GENESIS;
 hidden byte highest, entry, w;
 
 inline stop_proposer(node) {
-    phase[node] = IDLE; named[node] = 0; acknowledged[node] = 0;
+    phase[node] = IDLE; named[node] = 0; acknowledged[node] = 0; admitted[node] = 0;
     survivors[node] = 0; holders[node] = 0; needs_all_clouds[node] = false
 }
 
@@ -176,7 +182,7 @@ inline prepare() {
     owner[ballot] = self + 1;
     phase[self] = RECOVERING;
     survivors[self] = kept;
-    needs_all_clouds[self] = NEEDS_ALL_CLOUDS(quorum);
+    needs_all_clouds[self] = NEEDS_ALL_CLOUDS(quorum, quorum & ~blank);
     for (w : 0 .. 3) {
         if
         :: HAS(quorum, w) ->
@@ -220,13 +226,14 @@ inline replicate(peer) {
     promise(peer, promised[self]);
     catch_up(peer, self);
     accepted[peer] = accepted[self];
-    holders[self] = (survivors[self] -> holders[self] | 1 << peer : 0);
+    holders[self] = (survivors[self] || blank -> holders[self] | 1 << peer : holders[self]);
     phase[self] = WITNESSING
 }
 
 inline request_witness(gateway) {
     store_header(gateway, promised[self], ENTRY(accepted[self]));
-    acknowledged[self] = acknowledged[self] | 1 << gateway
+    acknowledged[self] = acknowledged[self] | 1 << gateway;
+    admitted[self] = (WIPES -> admitted[self] | 1 << gateway & ~blank : 0)
 }
 
 inline commit() {
@@ -234,7 +241,7 @@ inline commit() {
     assert(IS_PREFIX(entry, chosen) || IS_PREFIX(chosen, entry));  /* Agreement: the log never forks. */
     chosen = MAX(chosen, entry);
     phase[self] = RECOVERING;
-    acknowledged[self] = 0; holders[self] = 0;
+    acknowledged[self] = 0; admitted[self] = 0; holders[self] = 0;
     named[self] = (INDEX(ENTRY(named[self])) > INDEX(entry) -> named[self] : 0);
     set_committed(self, entry)
 }
@@ -268,9 +275,16 @@ inline restore_disk(old_promised, old_accepted, old_committed) {
     :: d_step { (phase[self] == REPLICATING || (holders[self] && !HAS(holders[self], peer))) && ACCEPTS(peer) && \
                 INDEX(committed[peer]) <= INDEX(committed[self]) -> replicate(peer) } \
     :: d_step { phase[self] == IDLE && INDEX(committed[peer]) > INDEX(committed[self]) -> catch_up(self, peer) }
+#ifdef WITHOUT_ADMISSION_CHECK
+#define MAY_ADMIT (phase[self] != IDLE)
+#else
+#define MAY_ADMIT (IS_SERVING && HAS_CLOUD_QUORUM && IS_CONFIRMED)
+#endif
 #define WITNESS_STEP(g) \
     :: d_step { MAY_SEND_HEADER && HAS(SLOT_WITNESSES & ~acknowledged[self], g) && ADMITS(g, promised[self]) -> \
-                request_witness(g) }
+                request_witness(g) } \
+    :: d_step { HAS(blank, g) && ADMITS(g, promised[self]) && MAY_ADMIT -> \
+                store_header(g, promised[self], committed[self]); blank = blank & ~(1 << g) }
 
 active [3] proctype cloud_node() {
     byte self = _pid, ballot, quorum, kept, eligible, counted;
@@ -311,10 +325,10 @@ active [3] proctype cloud_node() {
     WITNESS_STEP(3)
     :: d_step {
         phase[self] == WITNESSING && IS_QUORUM(acknowledged[self], COUNTED(SLOT_WITNESSES)) &&
-        (!NEEDS_ALL_CLOUDS(acknowledged[self]) || COUNT(holders[self]) == 2) -> commit()
+        (!NEEDS_ALL_CLOUDS(acknowledged[self], admitted[self]) || COUNT(holders[self]) == 2) -> commit()
     }
     :: d_step {
-        IS_SERVING && (ACCEPTS(LEFT) || ACCEPTS(RIGHT)) && IS_CONFIRMED ->
+        IS_SERVING && HAS_CLOUD_QUORUM && IS_CONFIRMED ->
 #ifndef AGREEMENT_ONLY
         assert(committed[self] == chosen)  /* Freshness: a confirmed leader holds every committed entry. */
 #else
@@ -340,8 +354,13 @@ active [3] proctype cloud_node() {
     od
 }
 
+#ifdef OLD_DISKS
+#define KNOWS_OF_LOSS 0
+#else
+#define KNOWS_OF_LOSS 1
+#endif
 #define WIPE_STEP(g) :: d_step { wipe_count < WIPES && witness_promised[g] > 0 -> \
-    wipe_count++; witness_promised[g] = 0; witness_header[g] = 0 }
+    wipe_count++; witness_promised[g] = 0; witness_header[g] = 0; blank = blank | KNOWS_OF_LOSS << g }
 
 active proctype gateway_faults() {
     do

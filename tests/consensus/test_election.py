@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from tests.consensus import log_harness
 from tests.consensus.log_harness import ELECTION_TIMEOUT_S, LINK_TIMEOUT_S, LogCluster
 
 SEEDS = range(10)
@@ -162,3 +163,15 @@ def test_wait_reason_names_the_missing_cloud_nodes():
     cluster.run_for(1)
     assert not cluster.clouds[0].node.is_leader
     assert cluster.clouds[0].node.get_wait_reason() == "1 of 3 cloud nodes answered; 2 are required"
+
+
+@pytest.mark.parametrize("slow_index", range(3))
+def test_node_with_a_longer_election_timeout_stays_live_for_its_peers(slow_index, monkeypatch):
+    cluster = start_cluster()
+    monkeypatch.setattr(log_harness, "ELECTION_TIMEOUT_S", 10.0)
+    cluster.clouds[slow_index].kill()
+    cluster.clouds[slow_index].boot()
+    cluster.clouds[slow_index - 1].kill()
+    cluster.run_for(30)
+    leader = cluster.wait_for_leader().node
+    assert not cluster.scheduler.run_for(30, lambda: not leader.is_leader)

@@ -177,7 +177,9 @@ def test_wiped_witness_gets_the_last_header_when_it_reconnects():
 
 
 def test_new_witnesses_replace_the_old_ones_from_the_next_slot():
-    cluster = LogCluster(6, enrolled={0, 1, 2})
+    cluster = LogCluster(6)  # All are admitted first, or the new ones would need the third cloud node.
+    cluster.commit(b"start", topology=encode_topology({0, 1, 2}, 6))
+    cluster.wait_for_agreement()
     cluster.clouds[2].kill()
     cluster.commit(b"change", topology=encode_topology({3, 4, 5}, 6))
     for gateway in cluster.gateways[:3]:
@@ -185,7 +187,7 @@ def test_new_witnesses_replace_the_old_ones_from_the_next_slot():
     cluster.commit(b"after")
     cluster.clouds[0].kill()
     cluster.clouds[2].boot()
-    assert cluster.wait_for_agreement() == [b"change", b"after"]
+    assert cluster.wait_for_agreement() == [b"start", b"change", b"after"]
 
 
 def test_leader_whose_key_is_rotated_out_resigns_and_its_replacement_can_lead():

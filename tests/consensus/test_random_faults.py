@@ -19,6 +19,7 @@ class RandomRun:
         self.proposal_count = 0
         # Either kind of disk may be lost without limit while the other kind is intact.
         self.loses_cloud_disks = seed % 4 > 0
+        self.faulty_clouds, self.loses_gateway_disks = self.cluster.clouds, not self.loses_cloud_disks
 
     def use_leaders(self):
         for cloud in self.cluster.clouds:
@@ -50,10 +51,10 @@ class RandomRun:
             self.heals.append(cluster.partition([machine], others, is_one_way=random.random() < 0.3))
         elif action != "disk":
             getattr(machine, action)()
-        elif machine in cluster.gateways and not self.loses_cloud_disks:
+        elif machine in cluster.gateways and self.loses_gateway_disks:
             machine.restore_disk({})
         elif (
-            machine in cluster.clouds
+            machine in self.faulty_clouds
             and self.loses_cloud_disks
             and has_other_log_copy(machine, cluster.clouds)
         ):
@@ -88,3 +89,11 @@ class RandomRun:
 def test_log_never_forks_confirms_only_fresh_state_and_converges(seed, monkeypatch):
     monkeypatch.setattr(transfer, "CHUNK_SIZE_BYTES", 1000)
     RandomRun(seed).run_steps()
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_log_survives_any_wiped_gateways_together_with_one_old_cloud_disk(seed):
+    run = RandomRun(seed)
+    run.loses_cloud_disks = run.loses_gateway_disks = True
+    run.faulty_clouds = [run.cluster.clouds[seed % 3]]
+    run.run_steps()

@@ -45,7 +45,8 @@ class WitnessUnderTest:
 
 def test_promise_is_durable_and_refuses_lower_ballots():
     witness, high, low = WitnessUnderTest(), sign_header(5, 1), sign_header(4, 2)
-    assert witness.send_request(WitnessAccept(high)) == WitnessAccepted(high.header.ballot, 1, None)
+    assert witness.send_request(WitnessAccept(high)) == WitnessAccepted(high.header.ballot, 1, None, True)
+    assert witness.send_request(WitnessAccept(high, True)) == WitnessAccepted(high.header.ballot, 1, None)
     assert witness.send_request(WitnessAccept(low)) == WitnessRefused(high)
     assert witness.send_request(WitnessConfirm(low.header.ballot, 1)) == WitnessRefused(high)
     assert witness.send_request(WitnessConfirm(high.header.ballot, 7)) == WitnessConfirmed(

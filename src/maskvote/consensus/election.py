@@ -15,9 +15,10 @@ class Election:
     `live` holds the last status of each peer that this node hears and that hears this node.
     """
 
-    def __init__(self, node_index: int) -> None:
-        self._node_index = node_index
+    def __init__(self, node_index: int, tick_interval_s: float) -> None:
+        self._node_index, self._tick_interval_s = node_index, tick_interval_s
         self._silent_ticks: dict[int, int] = {}
+        self._timeout_factors: dict[int, float] = {}  # A peer with a longer timeout sends fewer statuses.
         self._ballots_since_commit = 0
         self._has_seen_ballot = False
         self._leaderless_ticks = 0
@@ -44,6 +45,7 @@ class Election:
 
     def record_status(self, peer: int, status: Status) -> None:
         self._silent_ticks[peer] = 0
+        self._timeout_factors[peer] = max(1.0, status.tick_interval_s / self._tick_interval_s)
         if self._node_index in status.heard_peers:
             self.live[peer] = status
         else:
@@ -67,12 +69,12 @@ class Election:
     def handle_tick(self, own: Status, is_witness_quorum_connected: bool, member_count: int) -> None:
         for peer in list(self._silent_ticks):
             self._silent_ticks[peer] += 1
-            if self._silent_ticks[peer] > self.timeout_ticks:
+            if self._silent_ticks[peer] > self.timeout_ticks * self._timeout_factors[peer]:
                 self.remove_peer(peer)
         self._has_seen_ballot |= own.proposer is not None
         is_leaderless = own.proposer is None and own.can_campaign and self._has_leaderless_peer()
         self._leaderless_ticks = self._leaderless_ticks + 1 if is_leaderless else 0
-        self._blocked_ticks = self._blocked_ticks + 1 if self._can_supply_missing_entry(own) else 0
+        self._blocked_ticks = self._blocked_ticks + 1 if self._can_unblock_log(own) else 0
         # The better node may be reachable only through the third one.
         indirect_counts = [status.peer_witness_count for status in self.live.values()]
         best_count = max([self.get_peer_witness_count(), *indirect_counts])
@@ -99,14 +101,16 @@ class Election:
         return self._has_seen_ballot or self._leaderless_ticks >= self._node_index * TICKS_PER_TIMEOUT
 
     def should_replace_proposer(self) -> bool:
-        """The proposer has waited for an entry that it cannot reach, and this node can."""
+        """The proposer has waited for an entry or a cloud node that it cannot reach, and this node can."""
         return self._blocked_ticks > self.timeout_ticks
 
     def should_resign(self) -> bool:
         """For a proposer: it has no peer, or another node has reached the witnesses better."""
         return not self.live or self._isolated_ticks > self.timeout_ticks or self.is_outranked
 
-    def _can_supply_missing_entry(self, own: Status) -> bool:
+    def _can_unblock_log(self, own: Status) -> bool:
+        if len(self.live) > 1 and any(status.needs_third_node for status in self.live.values()):
+            return True
         missing_hashes = {status.missing_hash for status in self.live.values()}
         return own.proposer != self._node_index and any(
             status.accepted is not None and status.accepted.entry_hash in missing_hashes

@@ -27,6 +27,11 @@ class QuorumLog(Replica):
     def promised_ballot(self) -> Ballot:
         return self._storage.promised
 
+    @property
+    def is_confirming(self) -> bool:
+        """A leadership check waits for its answers."""
+        return self._proposer is not None and self._proposer.is_confirming
+
     def is_peer_live(self, peer: str) -> bool:
         return self._peers[peer] in self._election.live
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
@@ -10,7 +11,7 @@ from maskvote.consensus.chain import create_entry
 from maskvote.consensus.storage import LogStorage
 from maskvote.consensus.transfer import MIN_CHUNK_SIZE_BYTES, Fetcher
 from maskvote.consensus.witness_set import WitnessSet, encode_members, read_membership
-from maskvote.protocol.keys import KeySet, TrustAnchor
+from maskvote.protocol.keys import CLOUD_NODE_COUNT, KeySet, TrustAnchor
 from maskvote.protocol.log_messages import (
     Accept,
     Ballot,
@@ -63,7 +64,11 @@ class ProposerContext:
 
 
 class Proposer:
-    """A ballot has one witness set. It has no timeout: a request is repeated whenever a session opens."""
+    """A ballot has one witness set. It has no timeout: a request is repeated whenever a session opens.
+
+    A quorum that needs a blank witness also needs all three cloud nodes, except before the first commit. The
+    leader admits such a witness after a leadership check (journal/bug-wiped-witness-forks-log.md).
+    """
 
     def __init__(self, context: ProposerContext, ballot: Ballot) -> None:
         self._context = context
@@ -81,6 +86,9 @@ class Proposer:
         self._waiting_callbacks: list[Callback] = []
         self._confirming_callbacks: list[Callback] = []
         self._confirmers: set[str] = set()
+        self._admitted_confirmers: set[str] = set()
+        self._admission_tokens: dict[str, object] = {}  # by blank witness, of its session's leadership check
+        self._peer_count = self._third_node_ticks = 0
         self._holders: set[int] = set()
         self._new_entry_hash = b""
         self._request_witnesses(self._storage.committed)
@@ -89,6 +97,14 @@ class Proposer:
     def missing_hash(self) -> bytes | None:
         """The entry that phase 1 waits for, unless only a restore can commit it."""
         return None if self._missing is None or self._missing.is_restore else self._missing.entry_hash
+
+    @property
+    def needs_third_node(self) -> bool:
+        return self._third_node_ticks > 1
+
+    @property
+    def is_confirming(self) -> bool:
+        return bool(self._confirming_callbacks)
 
     def is_witness(self, name: str) -> bool:
         return name in self.members
@@ -114,8 +130,16 @@ class Proposer:
         )
         self._request = WitnessAccept(SignedHeader(header, self._get_key_set(), signature))
         self._acceptors: set[str] = set()
+        self._admitted_acceptors: set[str] = set()
         self._waiting_ticks = 0
-        self._context.send_header(tuple(filter(self.is_witness, self._witnesses.sessions)), self._request)
+        self._context.send_header(
+            tuple(filter(self.is_witness, self._witnesses.sessions)), self._get_request()
+        )
+
+    def _get_request(self) -> WitnessAccept:
+        """Every witness of a new cluster is blank, so the header of the first proposal admits them."""
+        is_first = self._storage.committed.index == 0 < self._request.signed.header.index
+        return replace(self._request, is_admission=True) if is_first else self._request
 
     def handle_peer_connect(self, name: str) -> None:
         if self.in_flight is not None:
@@ -123,8 +147,9 @@ class Proposer:
             self._host.send(name, replace(self.in_flight, parts=parts))
 
     def handle_witness_connect(self, name: str) -> None:
-        """Repeat the open requests. The header also restores a witness that lost its disk."""
-        self._host.send(name, self._request)
+        """Repeat the open requests. The answer also shows whether the witness has lost its disk."""
+        self._admission_tokens.pop(name, None)
+        self._host.send(name, self._get_request())
         if self._confirming_callbacks:
             self._host.send(name, WitnessConfirm(self.ballot, self.confirm_sequence))
 
@@ -132,20 +157,43 @@ class Proposer:
         """Return True if the reply may let the ballot advance."""
         if reply.ballot != self.ballot or not self.is_witness(name):
             return False
+        is_admitted, quorum_size = not reply.is_blank, self._witnesses.quorum_size
         if isinstance(reply, WitnessConfirmed):
             if reply.sequence == self.confirm_sequence:
                 self._confirmers.add(name)
-            return len(self._confirmers) == self._witnesses.quorum_size
+                if is_admitted:
+                    self._admitted_confirmers.add(name)
+            return reply.is_blank or quorum_size in (len(self._confirmers), len(self._admitted_confirmers))
         if reply.index != self._request.signed.header.index:
             return False
         if reply.later is not None and not self._is_prepared and not self._record_header(reply.later):
             self._host.counters["rejected_witness_header"] += 1
             return False
         self._acceptors.add(name)
-        return self._is_reply_decisive()
+        if is_admitted:
+            self._admitted_acceptors.add(name)
+            self._admission_tokens.pop(name, None)
+            if name in self._confirmers and name not in self._admitted_confirmers:
+                self._admitted_confirmers.add(name)
+                return True
+        elif self.is_ready:
+            self._request_admission(name)
+        return reply.is_blank or self._is_reply_decisive()
 
     def _is_reply_decisive(self) -> bool:
-        return len(self._acceptors) == self._witnesses.quorum_size
+        return self._witnesses.quorum_size in (len(self._acceptors), len(self._admitted_acceptors))
+
+    def _request_admission(self, name: str) -> None:
+        if name not in self._admission_tokens and self._storage.committed.index > 0:
+            token = self._admission_tokens[name] = object()
+            self.request_confirmation(partial(self._admit_witness, name, token))
+
+    def _admit_witness(self, name: str, token: object) -> None:
+        """The check began after the witness lost its disk, so this ballot and its header are the latest."""
+        if self._admission_tokens.get(name) is token:
+            if self._request.signed.header.index < self._storage.committed.index:  # Phase 1 copied entries.
+                self._request_witnesses(self._storage.committed)
+            self._host.send(name, replace(self._request, is_admission=True))
 
     def _record_header(self, signed: SignedHeader) -> bool:
         """Keep the highest header. Only a new maximum costs a signature check."""
@@ -164,6 +212,12 @@ class Proposer:
     def handle_tick(self) -> None:
         self._waiting_ticks += 1
         self.age_ticks += 1
+        is_accepting = not self.is_ready or self.in_flight is not None
+        is_blocked = self._peer_count == 1 and (
+            (is_accepting and self._needs_all_clouds(self._acceptors, self._admitted_acceptors))
+            or (self.is_confirming and self._needs_all_clouds(self._confirmers, self._admitted_confirmers))
+        )
+        self._third_node_ticks = self._third_node_ticks + 1 if is_blocked else 0
 
     def is_overtaken(self) -> bool:
         """Return True if the node learned of a commit that this ballot's own proposals do not explain."""
@@ -175,6 +229,7 @@ class Proposer:
     def advance(self, live: Mapping[int, Status]) -> bool:
         """Take the next step that the replies allow. Return True if one was taken."""
         acceptors = {peer: status for peer, status in live.items() if status.promised == self.ballot}
+        self._peer_count = len(acceptors)
         if self.in_flight is not None:
             has_advanced = self._advance_slot(self.in_flight.entry, acceptors)
         else:
@@ -183,11 +238,20 @@ class Proposer:
 
     def _has_quorum(self, cloud_count: int) -> bool:
         """`cloud_count` nodes, this one included, and the witnesses in `_acceptors` have answered."""
-        return cloud_count >= 2 and len(self._acceptors) >= self._witnesses.quorum_size
+        return self._is_quorum(cloud_count, self._acceptors, self._admitted_acceptors)
+
+    def _is_quorum(self, cloud_count: int, answered: set[str], admitted: set[str]) -> bool:
+        required_count = CLOUD_NODE_COUNT if self._needs_all_clouds(answered, admitted) else 2
+        return cloud_count >= required_count and len(answered) >= self._witnesses.quorum_size
+
+    def _needs_all_clouds(self, answered: set[str], admitted: set[str]) -> bool:
+        is_new_cluster = self._storage.committed.index == 0
+        return len(admitted) < self._witnesses.quorum_size <= len(answered) and not is_new_cluster
 
     def _finish_phase_1(self, acceptors: Mapping[int, Status]) -> bool:
-        self._is_prepared |= self._has_quorum(1 + len(acceptors))
-        return self._is_prepared
+        """A result that rests on blank witnesses is not kept, since each decision then needs every peer."""
+        self._is_prepared |= bool(acceptors) and len(self._admitted_acceptors) >= self._witnesses.quorum_size
+        return self._is_prepared or self._has_quorum(1 + len(acceptors))
 
     def _advance_phase_1(self, acceptors: Mapping[int, Status]) -> bool:
         """Finish phase 1: propose the highest entry that the quorum names, or else become ready."""
@@ -228,6 +292,8 @@ class Proposer:
     def _become_ready(self) -> bool:
         self.is_ready = True
         self._base = self._storage.committed
+        for name in sorted(self._acceptors - self._admitted_acceptors):
+            self._request_admission(name)
         return True
 
     def propose(self, record: bytes, parts: Mapping[str, bytes | None]) -> int:
@@ -280,9 +346,10 @@ class Proposer:
 
     def _advance_confirmation(self, acceptors: Mapping[int, Status]) -> bool:
         if self._confirming_callbacks:
-            if len(self._confirmers) < self._witnesses.quorum_size or not any(
+            echo_count = sum(
                 status.confirm_sequence == self.confirm_sequence for status in acceptors.values()
-            ):
+            )
+            if not self._is_quorum(1 + echo_count, self._confirmers, self._admitted_confirmers):
                 return False
             callbacks, self._confirming_callbacks = self._confirming_callbacks, []
             for callback in callbacks:
@@ -298,7 +365,7 @@ class Proposer:
             self._host.clock.call_later(interval_s, self._end_confirmation_interval)
         self._confirming_callbacks, self._waiting_callbacks = self._waiting_callbacks, []
         self.confirm_sequence += 1
-        self._confirmers = set()
+        self._confirmers, self._admitted_confirmers = set(), set()
         self._host.broadcast(
             tuple(self._witnesses.connected), WitnessConfirm(self.ballot, self.confirm_sequence)
         )
@@ -309,6 +376,11 @@ class Proposer:
         self._context.advance_log()
 
     def get_wait_reason(self, timeout_ticks: int) -> str | None:
+        if self.needs_third_node:
+            return (
+                f"fewer than {self._witnesses.quorum_size} of the gateways that answer have kept their "
+                "disks, so all three cloud nodes are required"
+            )
         if self._missing is not None and self._missing.is_restore:
             return (
                 f"a restore proposed entry {self._missing.index}, which no reachable cloud node has"

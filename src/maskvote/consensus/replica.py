@@ -60,7 +60,7 @@ class Replica(LogReader):
         storage = LogStorage(host, *read_genesis(anchor, genesis))
         super().__init__(storage, upgrade_parts, is_permanent, archive_records)
         self._witnesses = WitnessSet(*read_membership(self._storage.committed, self._storage.parts))
-        self._election = Election(node_index)
+        self._election = Election(node_index, self._tick_interval_s)
         self._fetcher = Fetcher(host, self._storage, self._election.live)
         resources = (tuple(self._peers), self._storage, self._witnesses, self._fetcher)
         self._context = ProposerContext(
@@ -303,6 +303,8 @@ class Replica(LogReader):
             self._attempt = None
             if isinstance(self._proposer, RecoveryProposer):
                 self._proposer = None
+                if self._can_campaign():  # The peers still follow this node, so no second one campaigns.
+                    self._start_ballot(Proposer)
         return has_stepped or attempt.is_finished
 
     def _start_ballot(self, create_proposer: Callable[[ProposerContext, Ballot], Proposer]) -> None:
@@ -331,8 +333,8 @@ class Replica(LogReader):
         )
 
     def _build_status(self) -> Status:
-        storage = self._storage
-        proposer = self._proposer or self._election.find_proposer(storage.promised)
+        storage, own = self._storage, self._proposer
+        proposer = own or self._election.find_proposer(storage.promised)
         return Status(
             boot_id=self._boot_id,
             promised=storage.promised,
@@ -343,8 +345,8 @@ class Replica(LogReader):
             heard_peers=self._election.list_heard_peers(),
             proposer=None if proposer is None else storage.promised.node,
             is_serving=self.is_leader,
-            # A node that lacks an entry must not outrank the one that can supply it.
-            can_campaign=self._can_campaign() and not (self._proposer and self._proposer.missing_hash),
+            # A blocked proposer must not outrank the node that can replace it.
+            can_campaign=self._can_campaign() and not (own and (own.missing_hash or own.needs_third_node)),
             read_sequence=self._reads.get_open_sequence(),
             is_recovering=isinstance(self._proposer, RecoveryProposer),
             wait_reason=None if self._proposer is None else self.get_wait_reason(),
@@ -353,4 +355,6 @@ class Replica(LogReader):
             peer_witness_count=self._election.get_peer_witness_count(),
             damaged_indexes=tuple(self._repairer.list_damaged_indexes()[: messages.MAX_REPORTED_INDEX_COUNT]),
             missing_hash=None if proposer is None else proposer.missing_hash,
+            needs_third_node=own is not None and own.needs_third_node,
+            tick_interval_s=self._tick_interval_s,
         )

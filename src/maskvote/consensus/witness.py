@@ -22,10 +22,15 @@ WITNESS_TABLE = "witness"
 
 
 class WitnessState(msgspec.Struct, frozen=True, array_like=True):
-    """`promised` has the highest ballot and the newest key set; `highest` has the highest rank."""
+    """`promised` has the highest ballot and the newest key set; `highest` has the highest rank.
+
+    `is_blank`: the disk was empty, and no leader has admitted this witness since. It may have forgotten a
+    promise or a header, so its answers alone decide nothing.
+    """
 
     promised: SignedHeader
     highest: SignedHeader
+    is_blank: bool = False
 
 
 class Witness:
@@ -33,7 +38,7 @@ class Witness:
         self._host = host
         self._anchor = anchor
         migrate_table(host.store, WITNESS_TABLE)
-        # A damaged row counts as an empty disk, until the leader sends its header.
+        # A damaged row counts as an empty disk, until the leader admits this witness again.
         self._state: WitnessState | None = read_row(host.store, WITNESS_TABLE, 0, WitnessState)
 
     def repair_row(self) -> None:
@@ -53,14 +58,17 @@ class Witness:
         elif self._state is not None and self._is_superseded(ballot):
             self._host.send(peer, WitnessRefused(self._state.promised))
         elif isinstance(message, WitnessConfirm):
-            self._host.send(peer, WitnessConfirmed(ballot, message.sequence))
+            self._host.send(peer, WitnessConfirmed(ballot, message.sequence, self._is_blank()))
         else:
-            self._accept_header(peer, message.signed)
+            self._accept_header(peer, message.signed, message.is_admission)
+
+    def _is_blank(self) -> bool:
+        return self._state is None or self._state.is_blank
 
     def _is_superseded(self, ballot: Ballot) -> bool:
         return self._state is not None and ballot < self._state.promised.header.ballot
 
-    def _accept_header(self, peer: str, signed: SignedHeader) -> None:
+    def _accept_header(self, peer: str, signed: SignedHeader, is_admission: bool) -> None:
         signed = SignedHeader(signed.header, self._select_key_set(signed.key_set), signed.signature)
         if not is_header_valid(self._anchor, signed):
             self._host.counters["rejected_header_signature"] += 1
@@ -69,12 +77,12 @@ class Witness:
         highest = signed
         if self._state is not None and self._state.highest.header.get_rank() > header.get_rank():
             highest = self._state.highest
-        state = WitnessState(signed, highest)
+        state = WitnessState(signed, highest, self._is_blank() and not is_admission)
         if state != self._state:
             self._state = state
             self._host.store.put(WITNESS_TABLE, 0, msgspec.msgpack.encode(state))
         later = highest if highest.header.position > header.position else None
-        self._host.send(peer, WitnessAccepted(header.ballot, header.index, later))
+        self._host.send(peer, WitnessAccepted(header.ballot, header.index, later, state.is_blank))
 
     def _select_key_set(self, offered: KeySet) -> KeySet:
         """Return the newest key set, so that a rotated-out key signs nothing more."""

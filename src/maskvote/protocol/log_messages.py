@@ -106,7 +106,8 @@ class Status(msgspec.Struct, frozen=True, array_like=True, tag=1):
     A proposer raises `ping_count` to make its peers ping the witnesses.
     `peer_witness_count` is the most witness sessions of any live peer of the sender that can campaign.
     `missing_hash` names the entry that the proposer waits for, since none of its peers holds it. Its
-    acceptors echo it.
+    acceptors echo it. `needs_third_node`: the proposer's quorum has blank witnesses, and it has one peer.
+    `tick_interval_s` is the longest time between the sender's statuses.
     """
 
     boot_id: BootId
@@ -127,6 +128,8 @@ class Status(msgspec.Struct, frozen=True, array_like=True, tag=1):
     peer_witness_count: Natural = 0
     damaged_indexes: Annotated[tuple[Natural, ...], msgspec.Meta(max_length=MAX_REPORTED_INDEX_COUNT)] = ()
     missing_hash: Digest | None = None
+    needs_third_node: bool = False
+    tick_interval_s: Annotated[float, msgspec.Meta(ge=0)] = 0.0
 
     @property
     def witness_count(self) -> int:
@@ -182,9 +185,13 @@ class PartChunk(msgspec.Struct, frozen=True, array_like=True, tag=7):
 
 
 class WitnessAccept(msgspec.Struct, frozen=True, array_like=True, tag=10):
-    """Both phases: phase 1 sends the header of the last committed entry, phase 2 that of the new one."""
+    """Both phases: phase 1 sends the header of the last committed entry, phase 2 that of the new one.
+
+    `is_admission`: a blank witness, which started with an empty disk, has caught up once it stores it.
+    """
 
     signed: SignedHeader
+    is_admission: bool = False
 
 
 class WitnessConfirm(msgspec.Struct, frozen=True, array_like=True, tag=11):
@@ -198,11 +205,13 @@ class WitnessAccepted(msgspec.Struct, frozen=True, array_like=True, tag=12):
     ballot: Ballot
     index: Natural
     later: SignedHeader | None
+    is_blank: bool = False
 
 
 class WitnessConfirmed(msgspec.Struct, frozen=True, array_like=True, tag=13):
     ballot: Ballot
     sequence: Natural
+    is_blank: bool = False
 
 
 class WitnessRefused(msgspec.Struct, frozen=True, array_like=True, tag=14):

@@ -7,6 +7,9 @@ _ADVICE_BY_PATTERN = {
     r"cloud nodes answered|second cloud node": (
         "Start a second cloud node, even with an empty disk, or repair the network between the cloud nodes."
     ),
+    r"have kept their disks": (
+        "Start the third cloud node, even with an empty disk, or the unavailable gateways."
+    ),
     r"no reachable cloud node": (
         "Start the missing cloud node. If all three cloud disks are lost, run "
         "`maskvote restore FILE --after-disk-loss`."

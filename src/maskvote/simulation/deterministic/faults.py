@@ -42,13 +42,15 @@ Fault = Callable[[Machine[Any]], None]
 class FaultInjector:
     """`witness_tolerance` gateways may lose their disks together with cloud disks; any number may without.
 
-    At most `cloud_tolerance` cloud nodes lose theirs.
+    At most `cloud_tolerance` cloud nodes lose theirs. With `allows_any_wipes` and only one such cloud node, a
+    gateway whose disk is wiped does not count.
     """
 
     def __init__(self, cluster: SimulatedCluster, witness_tolerance: int, cloud_tolerance: int) -> None:
         self._cluster, self._scheduler, self._random = cluster, cluster.scheduler, cluster.random
         self._witness_tolerance, self._cloud_tolerance = witness_tolerance, cloud_tolerance
-        self.will_lose_cloud_disks = False
+        self.will_lose_cloud_disks = self.allows_any_wipes = False
+        self._unaware_names: set[str] = set()  # of the machines that have had an old or damaged disk
         self._snapshots: dict[str, list[Tables]] = {}
         self._triggers: dict[str, list[Fault]] = {}
         self._repairs: dict[Callback, None] = {}
@@ -165,15 +167,18 @@ class FaultInjector:
         self.kill_process(machine)
 
     def _lose_disk(self, machine: Machine[Any], snapshot: Tables) -> None:
-        if self._can_lose_disk(machine):
+        if self._can_lose_disk(machine, is_wipe=not snapshot):
             self.counts[f"lost_{machine.name.partition('-')[0]}_disk"] += 1
+            self._unaware_names.update([machine.name] if snapshot else [])
             machine.restore_disk(snapshot)
 
-    def _can_lose_disk(self, machine: Machine[Any]) -> bool:
+    def _can_lose_disk(self, machine: Machine[Any], is_wipe: bool = False) -> bool:
         cluster, names = self._cluster, {machine.name, *self._cluster.checker.restore_counts}
         old_cloud_count = sum(cloud.name in names for cloud in cluster.clouds)
         if old_cloud_count > self._cloud_tolerance:
             return False
+        if self.allows_any_wipes and old_cloud_count == 1:
+            names = self._unaware_names if is_wipe else {machine.name, *self._unaware_names}
         has_old_cloud = old_cloud_count > 0 or self.will_lose_cloud_disks
         if (
             has_old_cloud
@@ -191,6 +196,7 @@ class FaultInjector:
                 LEDGER_TABLE, None
             )  # The district's only sensor would rightly be silent for two hours.
         if tables and self._can_lose_disk(machine):
+            self._unaware_names.add(machine.name)
             for table in random.sample(sorted(tables), min(len(tables), random.randint(1, 3))):
                 self.counts[f"damaged_{machine.name.partition('-')[0]}_rows"] += 1
                 # Both copies of a format number are damaged only in tests/runtime, since that stops the node.

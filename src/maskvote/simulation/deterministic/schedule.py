@@ -72,6 +72,7 @@ class Schedule:
         self._injector = FaultInjector(cluster, *((0, 1) if self._disaster == "override" else (tolerance, 3)))
         self._injector.will_lose_cloud_disks = self._disaster == "restore"
         self._injector.needs_all_cloud_links = self._disaster is not None
+        self._injector.allows_any_wipes = self._disaster is None
         self._injector.on_fault = lambda action, name: self._record_event(name, "FAULT", {"action": action})
         self._actions, self._reader = OperatorActions(cluster, gateway_change), Reader(cluster)
         self._disasters = Disasters(cluster, self._injector, self._reader)
