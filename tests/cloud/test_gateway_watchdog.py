@@ -3,6 +3,8 @@ import pytest
 from maskvote.protocol.log_messages import WitnessPing
 from tests.simulation.deterministic.scenarios import (
     commit_rounds,
+    create_cluster,
+    cut_links,
     heal_and_check_agreement,
     parametrize_relay_mode,
     start_cluster,
@@ -93,12 +95,12 @@ def test_slow_backhaul_causes_no_ping_once_its_speed_is_known(is_relayed):
     assert senders == [] and cluster.find_leader() is leader
 
 
-def test_report_that_is_still_arriving_causes_no_ping():
+def test_reports_that_are_still_arriving_cause_no_ping():
     cluster = start_cluster(5, seed=1, is_relayed=False)
     senders = record_pings(cluster)
     leader = cut_leader_off(cluster, "collection_started", "incoming", cluster.gateways)
     for _ in range(15):
-        leader.host.counters["partial_gateway_reads"] += 1
+        leader.host.partial_read_peers.update(gateway.name for gateway in cluster.gateways[:3])
         cluster.scheduler.run_for(0.1)
     assert senders == []
     assert cluster.scheduler.run_for(1, lambda: senders)
@@ -113,3 +115,24 @@ def test_relayed_replies_do_not_hide_that_the_leader_is_cut_off():
     assert cluster.scheduler.run_for(1, lambda: leader.name in senders)
     commit_rounds(cluster, 2)
     heal_and_check_agreement(cluster)
+
+
+@parametrize_relay_mode
+@pytest.mark.parametrize("lost_count", [3, 4, 5])
+@pytest.mark.parametrize("is_trickling", [False, True])
+def test_read_passes_in_3_s_if_an_idle_leader_silently_loses_its_gateways(
+    is_relayed, lost_count, is_trickling
+):
+    """With `is_trickling`, the gateways that it still reaches send frames that never end."""
+    cluster, results = create_cluster(5, round_period_s=60.0, is_relayed=is_relayed), []
+    cluster.backhaul.link_timeout_s = 10.0
+    cluster.boot_machines()
+    cluster.scheduler.run_for(10)
+    leader = cluster.find_leader()
+    cut_links(cluster, leader, cluster.gateways[:lost_count])
+    cluster.clouds[2].node.log.request_read_barrier(3.0, results.append)
+    while not results:
+        if is_trickling:
+            leader.host.partial_read_peers.update(gateway.name for gateway in cluster.gateways[lost_count:])
+        cluster.scheduler.run_for(0.1)
+    assert results == [True]

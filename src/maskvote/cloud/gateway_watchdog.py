@@ -9,7 +9,7 @@ from maskvote.cloud.publisher import Publisher
 from maskvote.cloud.state import ClusterState
 from maskvote.consensus.election import TICKS_PER_TIMEOUT
 from maskvote.protocol.backhaul_messages import GatewayState, SummaryReport, TallyReport
-from maskvote.protocol.log_messages import WitnessAccepted
+from maskvote.protocol.log_messages import WitnessAccepted, WitnessConfirmed
 from maskvote.runtime.host import Host
 
 MIN_SILENT_TICK_COUNT = 2
@@ -31,23 +31,30 @@ class GatewayWatchdog:
     ) -> None:
         self._host, self._state, self._publisher, self._coordinator = host, state, publisher, coordinator
         self._tick_interval_s = election_timeout_s / TICKS_PER_TIMEOUT
-        self._silent_tick_count = self._partial_read_count = 0
+        self._silent_tick_count = 0
+        self._heard_gateways: set[str] = set()  # during this silence
         self._has_checked = False
 
     def start(self) -> None:
         self._host.clock.call_later(self._tick_interval_s, self._handle_tick)
 
-    def record_message(self, message: object) -> None:
+    def record_message(self, gateway: str, message: object) -> None:
         """Only an answer on the leader's own sessions ends a silence, so do not pass a relayed one."""
-        if isinstance(message, (SummaryReport, TallyReport, WitnessAccepted, GatewayState)):
-            self._silent_tick_count, self._has_checked = 0, False
+        if isinstance(message, (SummaryReport, TallyReport, WitnessAccepted, WitnessConfirmed, GatewayState)):
+            self._heard_gateways.add(gateway)
 
     def _handle_tick(self) -> None:
         self.start()
-        previous_count = self._partial_read_count
-        self._partial_read_count = self._host.counters["partial_gateway_reads"]
-        if self._partial_read_count != previous_count or not self._is_awaiting_gateways():
+        senders = {peer for peer in self._host.partial_read_peers if peer.startswith("gateway-")}
+        self._host.partial_read_peers -= senders
+        self._heard_gateways |= senders
+        # While the silent gateways could form a quorum, they can also answer a ping at once.
+        silent_count = len(self._publisher.sessions) - len(self._heard_gateways)
+        if not self._is_awaiting_gateways() or (
+            self._heard_gateways and silent_count < self._state.quorum_size
+        ):
             self._silent_tick_count, self._has_checked = 0, False
+            self._heard_gateways.clear()
             return
         self._silent_tick_count += 1
         silence_s = (self._silent_tick_count - 1) * self._tick_interval_s
@@ -63,7 +70,11 @@ class GatewayWatchdog:
         log, collection = self._state.log, self._coordinator.collection
         if not log.is_leader:
             return False
-        if not log.can_propose or (collection is not None and collection.is_awaiting_reports()):
+        if (
+            log.is_confirming
+            or not log.can_propose
+            or (collection is not None and collection.is_awaiting_reports())
+        ):
             return True
         sessions = self._publisher.sessions.values()
         unconfirmed_count = sum(session.update_sent_s is not None for session in sessions)

@@ -203,7 +203,7 @@ class CloudNode:
             if (self._is_reply_for_peer(message) and self._relay.forward_reply(peer, message)) or is_kept:
                 return
             if not is_relayed:
-                self._watchdog.record_message(message)
+                self._watchdog.record_message(peer, message)
         match message:
             case messages.SummaryReport() | messages.TallyReport():
                 self._coordinator.handle_report(index, message)
