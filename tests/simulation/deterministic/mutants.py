@@ -108,6 +108,8 @@ def remove_witness_headers(monkeypatch):
 
 
 def remove_witness_quorum(monkeypatch):
+    """One witness suffices, even one that has lost its disk."""
+    monkeypatch.setattr(Witness, "_is_blank", lambda witness: False)
     monkeypatch.setattr(witness_set, "get_quorum_size", lambda gateway_count: 1)
 
 
