@@ -173,5 +173,6 @@ def test_node_with_a_longer_election_timeout_stays_live_for_its_peers(slow_index
     cluster.clouds[slow_index].boot()
     cluster.clouds[slow_index - 1].kill()
     cluster.run_for(30)
+    cluster.commit(b"second")  # It ends the backoff of the timeout.
     leader = cluster.wait_for_leader().node
     assert not cluster.scheduler.run_for(30, lambda: not leader.is_leader)
