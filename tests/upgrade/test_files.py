@@ -4,10 +4,14 @@ import csv
 import json
 import subprocess
 import sys
+import tarfile
+from pathlib import Path
 
 import pytest
 
 from maskvote.model.clips import decode_clips
+from maskvote.model.model_file import load_model
+from maskvote.model.specification import compute_specification_hash
 from maskvote.protocol.config import load_config
 from maskvote.protocol.keys import is_key_set_valid
 from maskvote.provisioning.authority import load_authority
@@ -46,3 +50,10 @@ def test_sensor_bundles_and_enrollment_file_load(fixture_directory, request):
     assert is_key_set_valid(enrollment.anchor, enrollment.key_set)
     assert len(decode_clips(enrollment.shared_clips)) == clips.TRUSTED_CLIP_COUNT // 2
     assert enrollment.parameters.settings.mask_bits_per_weight == (3 if "0.1.0" in request.node.name else 1)
+
+
+def test_sensors_and_firmware_of_release_0_2_0_are_still_accepted(tmp_path):
+    with tarfile.open(Path(__file__).with_name("release-0.2.0.tar.xz")) as archive:
+        (tmp_path / "model").write_bytes(archive.extractfile("model.maskvote").read())
+    actual = compute_specification_hash(load_model(tmp_path / "model").settings)
+    assert actual.hex() == "a49d62def04e4823623e09ffbcaf34485e4f4501cf0a8616af8a6a43923916fe"

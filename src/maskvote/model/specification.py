@@ -19,7 +19,8 @@ from maskvote.errors import InputError
 from maskvote.model.settings import TrainingSettings
 
 NETWORK_VERSION = 1
-RULE_VERSION = 3
+# Sensors and exported firmware must agree with it, so it changes only with the meaning of a vote.
+RULE_VERSION = 2
 
 
 class Specification(msgspec.Struct, frozen=True):
