@@ -18,6 +18,19 @@ from maskvote.runtime.host import Callback
 class QuorumLog(Replica):
     """Proposals, linearizable reads, backups and recoveries. Replica handles the messages and timers."""
 
+    _awaited_index, _lag_s = 0, 0.0
+
+    def _handle_tick(self) -> None:
+        if self.commit_index >= self._awaited_index:
+            self._awaited_index, self._lag_s = max(self.get_peer_commit_indexes().values(), default=0), 0.0
+        else:
+            self._lag_s += self._tick_interval_s
+        super()._handle_tick()
+
+    def get_lag_s(self) -> float:
+        """Return for how long this node has lacked an entry that a peer has committed."""
+        return self._lag_s if self.commit_index < self._awaited_index else 0.0
+
     @property
     def is_restoring(self) -> bool:
         """This node runs a restore, which must hear every gateway that the root key has certified."""

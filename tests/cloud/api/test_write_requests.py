@@ -130,6 +130,7 @@ def test_cloud_node_that_lacks_old_entries_is_not_ready():
     }
     client = SimpleNamespace(get_status=lambda: build_status(leader), get_node_status=statuses.get)
     assert build_status(leader).clouds[follower.index].state == "catching_up"
+    assert (build_status(follower).is_caught_up, build_status(follower).health) == (False, "stalled")
     assert _find_unready_nodes(client) == f"not ready: cloud-{follower.index}"
 
 

@@ -46,7 +46,7 @@ def build_status(node: CloudNode) -> Status:
     return Status(
         node=get_cloud_name(node.index),
         is_from_leader=log.is_leader,
-        is_caught_up=log.is_caught_up,
+        is_caught_up=_is_caught_up(node),
         health=health,
         reason=reason,
         leader=next((row.node for row in clouds if row.state == "leader"), None),
@@ -124,7 +124,7 @@ def _find_stall_reason(
         return log_reason + absence
     if status.wait_reason is not None:
         return status.wait_reason + ("" if status.is_delayed else absence)
-    if not node.log.is_caught_up:
+    if not _is_caught_up(node):
         return f"{get_cloud_name(node.index)} is catching up with the log{absence}"
     if status.phase == "no_leader":
         return f"the cloud nodes are electing a leader{absence}"
@@ -169,6 +169,11 @@ def _build_row(name: str, state: NodeState, record: NodeRecord) -> NodeRow:
     return NodeRow(name, state, record.generation, record.address, record.client_address)
 
 
+def _is_caught_up(node: CloudNode) -> bool:
+    """`log.is_caught_up` stays set when the node falls behind again."""
+    return node.log.is_caught_up and node.log.get_lag_s() <= MAX_CLOUD_LAG_S
+
+
 def _list_lagging_clouds(node: CloudNode) -> list[int]:
     """Return the peers that lack an entry of more than MAX_CLOUD_LAG_S ago, as after a partition."""
     log, now_s, lagging = node.log, node.host.schedule_clock.get_time_s(), []
@@ -184,7 +189,7 @@ def _list_lagging_clouds(node: CloudNode) -> list[int]:
 def _list_clouds(node: CloudNode, status: RoundStatus) -> list[NodeRow]:
     states: dict[int, NodeState] = dict.fromkeys(status.connected_clouds, "up")
     states |= dict.fromkeys(_list_lagging_clouds(node), "catching_up")
-    states[node.index] = "up" if node.log.is_caught_up else "catching_up"
+    states[node.index] = "up" if _is_caught_up(node) else "catching_up"
     if status.phase != "no_leader" and node.log.leader_index in states:
         states[node.log.leader_index] = "leader"
     records = enumerate(node.state.topology.clouds)
