@@ -39,3 +39,4 @@ witnesses for that case.
 ## Test
 
 `tests/consensus/test_blank_witnesses.py`, the last test of `tests/consensus/test_random_faults.py`, and five cases of `spec/check`.
+The old gateway disk has an expected failure in the first file.

@@ -19,12 +19,12 @@ def commit_on_a_bare_quorum(cluster):
     return snapshot
 
 
-def lose_entry_2(cluster, snapshot):
+def lose_entry_2(cluster, snapshot, gateway_snapshot=None):
     """Leave no running node that knows entry 2, with one old cloud disk and one wiped gateway."""
     for machine in (cluster.clouds[0], *cluster.gateways[:2]):
         machine.kill()
     cluster.clouds[1].restore_disk(snapshot)
-    cluster.gateways[2].restore_disk({})
+    cluster.gateways[2].restore_disk(gateway_snapshot or {})
     for machine in (*cluster.clouds[1:], *cluster.gateways[2:]):
         machine.boot()
     cluster.run_for(5)
@@ -54,6 +54,16 @@ def test_log_forks_if_a_wiped_gateway_counts_at_once(monkeypatch):
     with pytest.raises(AssertionError, match="fork at entry 2"):
         cluster.wait_for_leader().node.propose(b"other", {})
         cluster.run_for(1)
+
+
+@pytest.mark.xfail(strict=True, reason="a gateway with an old disk looks like one that was down")
+def test_old_cloud_disk_and_old_gateway_disk_wait_for_the_lost_entry():
+    cluster = LogCluster()
+    cluster.commit(b"earlier")
+    cluster.run_for(1)
+    gateway_snapshot = cluster.gateways[2].disk.take_snapshot()
+    lose_entry_2(cluster, commit_on_a_bare_quorum(cluster), gateway_snapshot)
+    assert cluster.find_leader() is None
 
 
 def wipe_gateways(cluster, gateways):

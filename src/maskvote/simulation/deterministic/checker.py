@@ -64,7 +64,8 @@ class Checker:
         self._tally_voters: dict[tuple[str, int, int], list[bytes]] = defaultdict(list)
         self.refused_command_ids: set[str] = set()
         self.unknown_votes: set[VoteKey] = set()
-        self._paused_votes: set[VoteKey] = set()  # saved before the end of a pause in their round
+        # The holders of each vote that was saved before the end of a pause in its round, at that time.
+        self._paused_votes: dict[VoteKey, set[str]] = {}
         self._nonces: set[tuple[int, int, bytes, int]] = set()
 
     def observe_vote_log(self, name: str, vote_log: VoteLog) -> None:
@@ -154,7 +155,7 @@ class Checker:
             and msgspec.msgpack.decode(log.get_part("control"))["is_paused"]
         ):
             self._paused_votes.update(
-                vote
+                (vote, set(self.vote_holders[vote]))
                 for vote, status in self.acknowledged.items()
                 if vote[0] == log.version_number + 1 and status is VoteStatus.SAVED
             )
@@ -167,7 +168,7 @@ class Checker:
                 names = set(
                     map(get_gateway_name, self.log.topology.districts[districts[vote[1]]].get_gateways())
                 )
-                if names <= self.vote_holders[vote] and names.isdisjoint(self.restore_counts):
+                if names <= self._paused_votes[vote] and names.isdisjoint(self.restore_counts):
                     raise ViolationError(
                         f"P3: round {number} dropped the vote of sensor {vote[1]}, saved in a pause"
                     )
