@@ -19,6 +19,8 @@ from maskvote.simulation.history.files import HistoryWriter
 from maskvote.simulation.history.records import FaultChanged
 
 POLL_INTERVAL_S = 0.05
+# Nothing commits without gateways, so by then each cloud node knows of the last commit.
+CLOUD_STOP_DELAY_S = 3.0
 OLD_DISK_AGE_PERIODS = 2.5
 # The cloud nodes take turns at disk faults, with an idle turn between any two, since no design keeps an
 # entry whose copies are all destroyed.
@@ -62,9 +64,10 @@ class Supervisor:
             self._kill_replaced_nodes()
             self._scheduler.run(blocking=False)
             time.sleep(POLL_INTERVAL_S)
-        for name in self._process_ids:
-            self._send_signal(name, signal.SIGTERM)
-            self._send_signal(name, signal.SIGCONT)
+        self._signal_role("gateway", signal.SIGTERM)
+        self._signal_role("", signal.SIGCONT)
+        time.sleep(CLOUD_STOP_DELAY_S)
+        self._signal_role("cloud", signal.SIGTERM)
         for name, process_id in self._process_ids.items():
             os.waitpid(process_id, 0)
             rows = find_damaged_rows(self._arguments.state / name)
@@ -81,6 +84,11 @@ class Supervisor:
     def _send_signal(self, name, signal_number):
         if name in self._process_ids:
             os.kill(self._process_ids[name], signal_number)
+
+    def _signal_role(self, name_prefix, signal_number):
+        for name in self._process_ids:
+            if name.startswith(name_prefix):
+                self._send_signal(name, signal_number)
 
     def _reap_children(self):
         """Restart a node that has exited, and continue one that is stopped, after the downtime."""
