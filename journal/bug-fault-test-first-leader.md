@@ -9,8 +9,11 @@ busy cores, `test_one_failed_node_changes_no_mask[cloud:leader-pause]` failed. I
 processor time with the default network. With a quarter of a core it was silent for over 0.75 s, and cloud-1 replaced it before round 1, as documented.
 The first failure left no log, so its cause is inferred from this one.
 
-**Fix.** The test reads the elections from the nodes' logs. The fault must strike the node that led at that time, and another node must be elected
+**Fix.** The test reads the elections from the nodes' logs. The fault must strike a node that has led in that round, and another node must be elected
 afterwards. That a healthy leader stays is tested on a simulated clock.
+
+The first attempt took the last leader before the fault's record, and failed in CI. That record is written after the kill and the disk's copy,
+and a killed leader is replaced within milliseconds.
 
 **Cost.** None. A cloud node that gets under a third of a core can still cause a needless election in each round.
 

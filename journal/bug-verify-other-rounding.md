@@ -12,6 +12,7 @@ difference between the recorded and the recomputed velocity on each counted vote
 | Difference | Largest projection |
 |---|---|
 | Nehalem kernels, 25 rounds of 800 votes with attackers | 0.04 in one round, and at most 0.0001 in the others |
+| Nehalem and Haswell kernels, 160 further rounds of about 25 and 155 votes, after the limit was set | 0.04 |
 | One of 150 votes counted twice | 0.97 |
 | Limit | 0.25 |
 

@@ -97,10 +97,15 @@ def test_one_failed_node_changes_no_mask(tmp_path, fault_free, target, action):
     else:
         history = load_history(tmp_path / "run")
         assert len({source.name for source, _ in history.iterate_records(records.VersionCertified)}) == 3
-        struck = summary["faults"][0]["node"]
-        fault_s, elections = find_fault_time(history, struck, "started"), list_elections(tmp_path / "run")
-        assert [node for time_s, node in elections if time_s < fault_s][-1] == struck
-        assert any(time_s > fault_s and node != struck for time_s, node in elections)
+        # The fault's record follows the kill, and the successor can be elected in between.
+        struck, elections = summary["faults"][0]["node"], list_elections(tmp_path / "run")
+        held = (record for _, record in history.iterate_records(records.VersionHeld))
+        opened_s = min(record.time_s for record in held if record.version_number == 2)
+        leaders = [node for time_s, node in elections if time_s < opened_s][-1:]
+        leaders += [node for time_s, node in elections if time_s >= opened_s]
+        fault_s = find_fault_time(history, struck, "started")
+        assert struck in leaders[: 1 + sum(opened_s <= time_s < fault_s for time_s, _ in elections)]
+        assert set(leaders[leaders.index(struck) :]) > {struck}
 
 
 @pytest.mark.parametrize(
