@@ -27,8 +27,11 @@ Points lost by the last version, mean of four tuning seeds, on 200 sensors of wh
 That rule lost 10 points without attackers if the trusted clips lacked a material, so synthetic materials joined the probe. On 18 of the hardest runs, the shared clips and a weight
 of 8 then lowered the mean loss from 5.0 to 3.4.
 
+An independent test then attacked that rule. Colluders who added a part of the benefit probe, estimated from the shared clips, cost 9 points, and `min_max` cost 5 with 45% of the sensors
+labelled. Nearly parallel votes now share one vote's weight. On 12 such runs, that lowered the mean loss from 5.2 to 1.8, and the attack-free accuracy by 0.4.
+
 **Failed.** A decay toward version 0 lowered the loss mostly by lowering the attack-free accuracy, by up to 3 points. Small first steps, a softer probe, a higher
-maximum reputation and other limits for the share gained under 0.3.
+maximum reputation and other limits for the share gained under 0.3. Allowing some harm recovered up to 8 points for an uncovered material, but let label flippers cost up to 7.
 
 **Still open.** With few trusted clips, the attack-free run gains up to 10 points from the very sensors that the attackers own. An oracle that drops exactly their votes lost over 3 points in 9
 of the 21 hardest runs, and up to 7.3, so no filter can keep the promise there. In others the rule trails the oracle by several points, since 60 clips tell honest votes from harmful ones only roughly.

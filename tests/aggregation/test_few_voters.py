@@ -43,3 +43,12 @@ def test_distrust_shortens_the_step_only_if_attackers_could_be_the_majority(is_o
     assert step_share < 0.7 if risk else step_share == 1
     fleet.complete_round(passes)
     assert fleet.state.optimizer.risk_sum == risk
+
+
+def test_colluding_majority_of_few_voters_counts_as_one_vote_even_if_it_looks_beneficial():
+    fleet = SyntheticFleet([50] * 8)
+    expected, basis = fleet.draw_expected_votes(), fleet.prepare_round().private.references.basis
+    expected[ATTACKERS] = 0.5 * basis[5] / basis[5].std() + 0.15 * compute_trusted_direction(fleet)
+    fleet.run_round(expected, IS_VOTER)
+    trust = fleet.get_sensor_trust()
+    assert trust[ATTACKERS].sum() < 1.5 < trust[HONEST].sum() / 4

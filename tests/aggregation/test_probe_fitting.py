@@ -22,12 +22,12 @@ def fit_votes(votes, basis):
     return fit_probes(
         RuleConfig(),
         sample,
-        ReferenceVectors(basis, zeros, zeros, np.inf, basis[:0]),
+        ReferenceVectors(basis, zeros, zeros, np.inf, basis[:0], zeros),
         zeros,
         tolerance,
         0.0,
         0,
-        0.3,
+        0.1,
     )
 
 

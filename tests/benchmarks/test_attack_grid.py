@@ -1,9 +1,10 @@
-"""P5 on whole training runs. Each scores the last version, since a release takes much longer."""
+"""P5 and P7 on whole training runs. Each scores the last version, since a release takes much longer."""
 
 import pytest
 from threadpoolctl import threadpool_limits
 
 from benchmarks.attacks import grid, measure
+from benchmarks.attacks.cases import build_scenario
 
 
 @pytest.fixture(autouse=True)
@@ -34,3 +35,35 @@ def test_attacks_on_sounds_that_the_trusted_clips_lack_cost_at_most_3_points():
 )
 def test_attackers_among_few_labelled_sensors_and_few_trusted_clips_cost_at_most_3_points():
     assert measure_loss("min_max/builtin/200/60/10/60", 2) <= grid.MAX_LOSS
+
+
+def measure_thin_coverage(case_suffix, rule, seed):
+    """The trusted clips come from one of eight districts, so the votes must teach the other materials."""
+    return measure.measure_case(
+        build_scenario(f"none+n200+d8+equal+trusted10{case_suffix}", seed), rule, False
+    )
+
+
+def test_model_is_as_accurate_on_the_material_of_rarely_online_districts_as_if_they_were_online():
+    online, skewed = (
+        measure.measure_case(build_scenario(f"none+n200+d8+equal{suffix}", 2), "robust", False)
+        for suffix in ("", "+skew2")
+    )
+    assert skewed["material_accuracy"]["plastic"] >= online["material_accuracy"]["plastic"] - 2
+    assert skewed["accuracy"] >= online["accuracy"] - 1
+
+
+@pytest.mark.xfail(strict=True, reason="honest votes on a material without trusted clips resemble an attack")
+def test_defenses_cost_at_most_3_points_if_the_trusted_clips_lack_a_material():
+    robust, mean = (measure_thin_coverage("", rule, 3)["accuracy"] for rule in ("robust", "mean"))
+    assert robust >= mean - grid.MAX_LOSS
+
+
+@pytest.mark.xfail(
+    strict=True, reason="with few voters, the rule follows only what the trusted clips confirm"
+)
+def test_few_labelled_sensors_teach_a_material_that_the_trusted_clips_lack():
+    robust, mean = (
+        measure_thin_coverage("+unlabelled80", rule, 1)["accuracy"] for rule in ("robust", "mean")
+    )
+    assert robust >= mean - grid.MAX_LOSS

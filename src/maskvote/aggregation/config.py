@@ -54,6 +54,12 @@ class RuleConfig(msgspec.Struct, frozen=True):
     majority_drift_weight: float = 0.5  # of following the drift; opposing it is then free
     majority_step_exponent: float = 0.5  # the step shrinks with this power of the weight that was kept
 
+    # Parallel votes share one vote's weight. That phases in between these shares of the votes that attackers
+    # could cast, and between these cosines of two expected votes.
+    redundancy_vote_shares: tuple[float, float] = (0.18, 0.25)
+    redundant_cosines: tuple[float, float] = (0.35, 0.7)
+    honest_group_share: float = 0.02  # in a large round, they share the weight of this share of the votes
+
     # The drift.
     drift_memory: float = 0.7
     follower_gain: float = 2.0

@@ -29,6 +29,7 @@ from maskvote.aggregation.probes import (
     compute_trust,
 )
 from maskvote.aggregation.quantization import round_directions
+from maskvote.aggregation.redundancy import compute_redundancy_trust
 from maskvote.aggregation.reference_vectors import ReferenceVectors
 from maskvote.aggregation.tolerance import Tolerance
 from maskvote.model.network import Floats
@@ -133,7 +134,7 @@ def fit_probes(
     is_small = tolerance.is_small_stratum
     probes = add_fixed_probe(config, probes, DRIFT_PROBE, references.remove_basis(drift), inliers, is_small)
     # Against a majority, the accuracy of both halves of the clips matters more than the secrecy of one.
-    cloud_vote = references.trusted_vote + majority_risk * references.shared_vote
+    cloud_vote = (1 - majority_risk) * references.trusted_vote + majority_risk * references.varied_vote
     gateway_probes, probes = (
         add_fixed_probe(config, probes, BENEFIT_PROBE, direction, inliers, is_small)
         for direction in (references.shared_vote, cloud_vote)
@@ -147,9 +148,9 @@ def fit_probes(
     gateway_priors = replace(priors, reputations=np.zeros_like(priors.reputations))
     gateway_probes = _limit_penalized_share(config, gateway_probes, sample, gateway_priors)
     probes = _limit_penalized_share(config, probes, sample, priors)
-    return ProbeFit(
-        sample, probes, gateway_probes, priors, compute_trust(config, probes, sample.votes, priors)
-    )
+    assessment = compute_trust(config, probes, sample.votes, priors)
+    trust = assessment.trust * compute_redundancy_trust(config, sample.votes, attacker_vote_share)
+    return ProbeFit(sample, probes, gateway_probes, priors, replace(assessment, trust=trust))
 
 
 def update_drift(

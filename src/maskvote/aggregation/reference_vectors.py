@@ -30,7 +30,8 @@ class ReferenceVectors:
     `trusted_vote` float32[V] lowers the loss on variations of the trusted clips that no sensor receives, and
     `shared_vote` on those of the others. Only their directions matter.
 
-    `substitute_votes` float32[m, V] are the honest votes on the hardest shared clips.
+    `substitute_votes` float32[m, V] are the honest votes on the hardest shared clips. `varied_vote`
+    float32[V] is from the variations of both halves, without the clips themselves.
     """
 
     basis: Floats
@@ -38,6 +39,7 @@ class ReferenceVectors:
     shared_vote: Floats
     max_mean_square: float
     substitute_votes: Floats
+    varied_vote: Floats
 
     def remove_basis(self, vectors: Floats) -> Floats:
         """Return the part of vectors[..., V] that is orthogonal to the basis."""
@@ -93,17 +95,21 @@ def compute_reference_vectors(
     margins, votes = compute_votes(clips.features)
     basis, squares = _find_basis(votes, min(config.basis_size, max_basis_size))
 
-    def compute_benefit_direction(is_used: NDArray[np.bool_]) -> Floats:
-        """Damp the directions in which honest votes vary most, as a linear discriminant does."""
+    def compute_benefit_directions(is_used: NDArray[np.bool_]) -> Floats:
+        """Return float32[2, V]: the vote of the varied clips with the original ones, and without.
+
+        The directions in which honest votes vary most are damped, as a linear discriminant does.
+        """
         # A class with a single clip is in both halves, as for the release gate.
         is_used = is_used | (len(np.unique(clips.labels[is_used])) < 2)
         source, rng = clips.select_rows(is_used), np.random.default_rng(publication.step)
         varied = draw_benefit_clips(settings.scaling, source, varied_count, config.material_share, rng)
         varied_margins, varied_votes = compute_votes(varied.features)
         vote = sum_clip_votes(varied_margins, varied.labels, varied_votes)
-        vote += config.original_weight * sum_clip_votes(margins[is_used], source.labels, votes[is_used])
+        original_vote = sum_clip_votes(margins[is_used], source.labels, votes[is_used])
+        pair = np.array([vote + config.original_weight * original_vote, vote])
         damping = squares.sum() / max(1, len(squares))
-        return np.asarray(vote - (basis @ vote * squares / (squares + damping)) @ basis, np.float32)
+        return np.asarray(pair - (pair @ basis.T * squares / (squares + damping)) @ basis, np.float32)
 
     rng = np.random.default_rng(publication.step)
     materials = vary_materials(settings.scaling, rng.choice(flatten_views(clips.features), varied_count), rng)
@@ -114,11 +120,13 @@ def compute_reference_vectors(
     residuals = compute_votes(materials)[1]
     residuals -= residuals @ basis.T @ basis
     extension = _find_basis(residuals, min(config.basis_size, max_basis_size - len(basis)))[0]
+    secret_votes, shared_votes = map(compute_benefit_directions, (~is_shared, is_shared))
     return ReferenceVectors(
         np.vstack([basis, extension]),
-        compute_benefit_direction(~is_shared),
-        compute_benefit_direction(is_shared),
+        secret_votes[0],
+        shared_votes[0],
         settings.vote_rms**2 + NOISE_VARIANCE,
         compute_votes(substitutes.features)[1]
         * np.where(substitutes.labels, -1, 1).astype(np.float32)[:, None],
+        secret_votes[1] + shared_votes[1],
     )
