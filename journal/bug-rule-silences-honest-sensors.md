@@ -25,6 +25,6 @@ the honest suspects from 8% to 0.1%. The 30% limit lowered the weight that hones
 **Failed.** The first row alone more than doubled the loss [where few sensors vote](bug-few-labelled-sensors.md). Interference alone in the benefit
 probe cost 9 points in one fleet with an uncovered material, so a part of its clips is also moved to synthetic materials. That part helps attackers who hide one material.
 
-**Cost.** Preparing a round takes 0.2 s in place of 0.08 s, before its deadline. The rule's version is 3.
+**Cost.** Preparing a round takes 0.2 s in place of 0.08 s, before its deadline.
 
 **Tests.** `test_beneficial_vote_that_opposes_the_drift_loses_weight_and_the_others_keep_theirs`, `tests/benchmarks/test_attack_grid.py`.
