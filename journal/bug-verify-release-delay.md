@@ -2,7 +2,7 @@
 
 **Found by** a comparison of the checks with the promises.
 
-**Symptom.** P10 promises 12 h, and `verify` passed a rollout of 14.4 h.
+**Symptom.** P10 promises 12 h, but `verify` called it kept if a release took longer.
 
 **Cause.** Its limit was 24 h. It also looked only at sensors that never got the release, so even a delivery after 30 h passed. The history had
 neither the time of a delivery nor the wakes that a sensor missed, and without those a shorter limit blames the product for an absent sensor.

@@ -13,4 +13,5 @@ an earlier batch, which the history also shows.
 
 **Cost.** None.
 
-**Test.** `test_lost_vote_must_be_in_the_entry_that_uses_its_gateways_next_report`.
+**Test.** `test_lost_vote_must_be_in_the_entry_that_uses_its_gateways_next_report`. The review's fault was also planted again on real processes:
+the old rule passed it, the new one reports two votes, and the same run without the fault passes both.

@@ -6,6 +6,31 @@ The product, its simulator and `maskvote verify` were written together, so they 
 kill processes, which keeps the page cache: they cannot show that a write was synced. This check starts from the documented promises alone:
 `benchmarks/multi_machine/{checks,vote_checks}.py` share nothing with the checks of `verify`.
 
+## On one machine, without the exemptions
+
+After [the exemptions were removed](bug-checker-exemptions.md), clusters of 600 sensors and 10 gateways ran for 3 to 5 minutes each, with periods of 2 or 3 s.
+All had random kills, pauses, old, empty and damaged disks, 10% attackers, a lying gateway, commands, label imports and alarms.
+
+| Seed | Also | Acknowledged votes | Reports |
+|---|---|---|---|
+| 901 | All cloud disks lost | 5,555 | None |
+| 902 | Every sensor invited | 16,479 | None |
+| 903 | Replaced keys, `retrain`, restores on the running cluster, faster plans | 5,337 | [Missing labels](bug-labels-missing-for-a-wake.md); a repeated delivery; 11 s without a round |
+| 904 | Compaction after 24 entries | 8,302 | 143 counted votes were `unknown` |
+| 905 | Old and empty sensor disks | 13,777 | [Missing labels](bug-labels-missing-for-a-wake.md) |
+| After the fixes: | | | |
+| 906 | As 903, and compaction after 64 entries | 8,728 | None |
+| 901 | All cloud disks lost, and a second liar at the largest district | 8,843 | None |
+| 907 | As 905 | 20,913 | None |
+
+The other three reports were of cases that the checker had never met, and it now allows exactly those. A sensor fetches its labels again after a gateway's replacement, and
+a compacted round's votes are `unknown`; both are documented. A round that waits for sleeping sensors waits again if a command ends it, because sensors that
+have voted in it sleep again. With a command every few seconds, that run had no round for over two longest sleeps.
+
+A load test of 200 sensors on a 20 kbit/s backhaul, with five faults, passed `verify`.
+
+Not covered: power loss, partitions, wrong clocks, relayed requests, added gateways, moved sensors, forged labels or acknowledgments, full disks, P7's skew, and the full size.
+
 ## Release 0.2: P1 to P11
 
 The checks of 0.1, [below](#release-01), found no violation, yet that release forked its log after a refused override, let attackers
@@ -83,6 +108,8 @@ version. One reduction stands: CI runs 125 schedules per core in place of 4,000,
 times could also delay a sensor by two days in place of 8 rounds. That is fixed by a [signed sleep limit](sleep-limit.md).
 
 ### Open after the fourth run
+
+An independent test later reproduced both symptoms, from what gateways kept through a restore, and that is fixed. They were not seen in [the runs on one machine](#on-one-machine-without-the-exemptions).
 
 Eight of its nine clusters kept every check. The full-size one broke two, both after all three cloud disks were wiped and a backup restored:
 
