@@ -12,6 +12,10 @@ enrollment with the same names at the same indexes, alone or within a larger one
 
 Listing the names themselves would allow any order, but a fleet that grew by enrollment would send each gateway all its names with every revocation.
 
+An independent test of this fix found two faults in its first version. Enrollments of 0.2.0 have no hash, and lost their keys and revocations; an index
+without a hash now keeps both. And a second restore, of a newer backup, applied the list to other sensors at the same indexes; it now compares the hashes with the
+backup's names, keeps the backup's revocations where they differ, and raises those keys above both.
+
 **Cost.** Sensors that are enrolled again in another order, or in smaller batches, need their new bundles.
 
-**Test.** `test_only_a_repeated_enrollment_gets_the_keys_of_a_lost_one`.
+**Tests.** `tests/cloud/test_restored_revocations.py`.

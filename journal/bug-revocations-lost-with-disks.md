@@ -27,4 +27,7 @@ repeated after a restore. The new keys' pair keys are not in the list, so the re
 
 **Limit.** While a change of the witnesses is itself unacknowledged, the restore's quorum may miss the holders of the previous list.
 
+**With an override,** the survivors may lack the last lists, and no other copy exists. The first version still printed that revocations were kept, as an
+independent test of this fix showed. Such a restore now refuses every operator but its caller, and tells the operator to check the sensors and nodes.
+
 **Tests.** `tests/cloud/test_restored_revocations.py`; `REVOCATIONS` in `spec/restore.pml`.

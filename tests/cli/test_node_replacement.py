@@ -17,8 +17,12 @@ from maskvote.protocol.registry import NodeRecord
 from maskvote.provisioning.addresses import NodeAddresses, allocate_local_addresses
 from maskvote.provisioning.authority import create_authority, issue_certificate, load_authority
 from maskvote.provisioning.bundles import get_addresses_file
-from maskvote.provisioning.local_cluster import list_node_jobs, list_unconfirmed_replacements
-from maskvote.provisioning.replacement import resolve_addresses
+from maskvote.provisioning.local_cluster import (
+    list_committed_replacements,
+    list_node_jobs,
+    list_unconfirmed_replacements,
+)
+from maskvote.provisioning.replacement import issue_node, resolve_addresses
 from tests.cli.test_credentials import expect_timeout
 from tests.provisioning.running_cluster import WAIT_TIMEOUT_S, RunningCluster, run_cli, wait_until
 
@@ -102,14 +106,17 @@ def test_explicit_id_finds_the_bundle_of_an_earlier_attempt_without_it(cluster):
     arguments = ("nodes", "replace", "gateway-1")
     with expect_timeout(is_committed=False):
         cluster.run(*arguments)
-    assert list_unconfirmed_replacements(cluster.directory) == [cluster.directory / "nodes/gateway-1.1"]
+    unconfirmed = list_unconfirmed_replacements(cluster.directory)
+    assert list(unconfirmed) == [cluster.directory / "nodes/gateway-1.1"]
+    assert list_committed_replacements(cluster.directory, unconfirmed) == []
     job = list_node_jobs(cluster.directory, list_unconfirmed_replacements(cluster.directory))["gateway-1"]
     assert job.args[0].certificate_file.parent.name == "gateway-1"
     with expect_timeout(is_committed=True):
         cluster.run(*arguments, "--command-id", "ticket-4711")
+    wait_until(lambda: list_committed_replacements(cluster.directory, unconfirmed), "the new generation")
     cluster.run(*arguments, "--command-id", "ticket-4711")
     assert get_generation(cluster, "gateway-1") == 1
-    assert list_unconfirmed_replacements(cluster.directory) == []
+    assert list_unconfirmed_replacements(cluster.directory) == {}
 
 
 def test_unanswered_credential_that_was_revoked_is_not_reported_as_issued(cluster, tmp_path):
@@ -155,3 +162,12 @@ def test_commands_route_refuses_recoveries_and_invalid_ports(cluster):
     ):
         with pytest.raises(InputError, match=message):
             cluster.client.run_command(command)
+
+
+def test_addition_refuses_a_confirmed_bundle_with_other_addresses(cluster):
+    topology, authority = cluster.provisioned.topology, load_authority(cluster.directory / "authority")
+    first, second = (astuple(node)[:2] + (None,) * 3 for node in allocate_local_addresses(2))
+    cluster.run("nodes", "add", "--address", first[0], "--client-address", first[1])
+    assert not issue_node(authority, topology, None, first, None, None)[0].is_new
+    with pytest.raises(InputError, match="an earlier gateway-3, with other addresses"):
+        issue_node(authority, topology, None, second, None, None)

@@ -7,7 +7,9 @@ from msgspec.structs import replace
 from maskvote.cloud import commands
 from maskvote.cloud.commands_apply import get_operations
 from maskvote.cloud.operators import Operator
+from maskvote.cloud.pair_keys import get_missing_keys
 from maskvote.cloud.revocation_adoption import select_revocations
+from maskvote.cloud.revocation_list import RevocationList
 from maskvote.errors import InputError
 from maskvote.gateway.revocations import REVOCATION_TABLE
 from maskvote.model.clips import encode_clips
@@ -176,3 +178,63 @@ def test_addition_that_costs_the_quorum_is_acknowledged_and_ends_with_the_new_ga
     assert cluster.find_leader() is None and leader.revocations.is_list_stored()
     added.boot()
     cluster.run_command(commands.Pause())
+
+
+def test_override_that_restores_accepts_no_other_operator():
+    cluster = Cluster()
+    cluster.run_command(commands.EnrollOperator("second", "administrator", 0))
+    backup = cluster.take_backup()
+    cluster.gateways[2].kill()
+    cluster.run_command(commands.RevokeOperator("second"))
+    for gateway in cluster.gateways:
+        gateway.kill()
+    cluster.restore_after_disk_loss(backup, lost_gateways=(0, 1))
+    operations = get_operations(cluster.state)
+    assert operations.is_revoked(SECOND_OPERATOR) and operations.is_authorized(FIRST_OPERATOR)
+
+
+def test_added_gateway_stays_enrolled_and_gets_its_wrapping_key():
+    cluster = Cluster()
+    backup, record = cluster.take_backup(), create_node_record("gateway-3")
+    cluster.run_command(
+        commands.EnrollNode("gateway-3", 0, record.address, record.client_address, None, bytes(32))
+    )
+    wait_for_receipts(cluster)
+    cluster.restore_after_disk_loss(backup)
+    state = cluster.clouds[0].node.state
+    assert state.topology.list_enrolled_gateways() == [0, 1, 2, 3]
+    assert [request.gateway for request in get_missing_keys(state)] == [3]
+
+
+def test_lost_enrollment_of_an_earlier_release_keeps_its_keys_and_revocations():
+    inherited = RevocationList(revoked_sensors=bytes([0b0010_0000]), key_generations=bytes(6))
+    assert [array.tolist() for array in inherited.build_sensor_keys(1, "abc")] == [
+        [False, True, False],
+        [0] * 3,
+    ]
+
+
+def test_newer_backup_shares_no_key_with_a_sensor_that_took_its_index_meanwhile():
+    cluster = Cluster()
+    older = cluster.take_backup()
+    enroll_sensors(cluster, "a")
+    cluster.run_command(commands.RevokeSensors(["a"]))
+    newer = cluster.take_backup()
+    wait_for_receipts(cluster)
+    cluster.restore_after_disk_loss(older)
+    enroll_sensors(cluster, "b")
+    wait_for_receipts(cluster)
+    cluster.restore_after_disk_loss(newer)
+    assert (cluster.state.fleet.get_revoked()[3], cluster.state.fleet.get_key_generations()[3]) == (True, 2)
+
+
+@pytest.mark.xfail(strict=True, reason="every copy of the revocation is destroyed")
+def test_sensor_revocation_that_only_lost_gateways_stored_survives():
+    cluster = Cluster()
+    backup = cluster.take_backup()
+    cluster.gateways[2].kill()
+    cluster.run_command(commands.RevokeSensors(["sensor-0"]))
+    for gateway in cluster.gateways:
+        gateway.kill()
+    cluster.restore_after_disk_loss(backup, lost_gateways=(0, 1))
+    assert cluster.state.fleet.get_revoked()[0]

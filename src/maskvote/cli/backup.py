@@ -146,7 +146,12 @@ def commit_recovery(
     advice = "No gateway has a revocation list, so repeat all commands given since then."
     if result.has_revocations:
         advice = "Revocations and replaced keys are kept; repeat the other commands given since then."
-        _upload_replaced_keys(session, authority)
+    elif backup is None:
+        advice = (
+            "The surviving gateways may have missed revocations and key changes: check the lists of sensors "
+            "and nodes, and repeat the commands given since then. Issue every other operator again."
+        )
+    _upload_replaced_keys(session, authority)
     if not session.is_json:
         print(f"It continues from version {result.restored_version}. {advice}")
 

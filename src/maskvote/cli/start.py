@@ -13,7 +13,7 @@ import typer
 
 from maskvote.errors import InputError, StalledError
 
-POLL_INTERVAL_S = 0.1
+POLL_INTERVAL_S, REPLACEMENT_POLL_INTERVAL_S = 0.1, 1.0
 
 
 def run_start_command(
@@ -24,16 +24,19 @@ def run_start_command(
 ) -> None:
     """Run every node of a cluster on this machine until Ctrl-C. A node that exits is not restarted."""
     from maskvote.provisioning.local_cluster import (
+        list_committed_replacements,
         list_node_jobs,
         list_sensor_jobs,
         list_unconfirmed_replacements,
         run_processes,
+        start_process,
     )
+    from maskvote.runtime.launcher import stop_processes
 
     for directory in (unconfirmed := list_unconfirmed_replacements(cluster_directory)):
         print(
-            f"Note: {directory} is not started, since its `nodes replace` got no answer. Repeat that "
-            "command with its --command-id, then start again.",
+            f"Note: {directory} starts only once the cluster lists it, since its `nodes replace` got no "
+            "answer. Repeat that command with its --command-id.",
             file=sys.stderr,
         )
     jobs, run_directory = list_node_jobs(cluster_directory, unconfirmed), cluster_directory / "run"
@@ -49,7 +52,14 @@ def run_start_command(
         print(f"Started {len(processes)} processes; their logs and process IDs are in {run_directory}.")
         print(f"Watch with: maskvote status -c {cluster_directory}\nStop with Ctrl-C.", flush=True)
         while processes:
-            time.sleep(POLL_INTERVAL_S)
+            time.sleep(REPLACEMENT_POLL_INTERVAL_S if unconfirmed else POLL_INTERVAL_S)
+            for directory in (
+                list_committed_replacements(cluster_directory, unconfirmed) if unconfirmed else ()
+            ):
+                name = unconfirmed.pop(directory).name
+                stop_processes([processes.pop(name)] if name in processes else [])
+                job = list_node_jobs(cluster_directory, unconfirmed)[name]
+                processes[name] = start_process(name, job, run_directory)
             for name, process in list(processes.items()):
                 if (result := process.get_exit()) is not None:
                     del processes[name]

@@ -62,8 +62,11 @@ def get_missing_keys(state: ClusterState) -> list[SealedKeys]:
         for gateway in state.topology.list_enrolled_gateways():
             required = get_required_keys(state)[gateway]
             key_ids = required.get_key_ids()
-            is_present = get_sealed_keys(state, gateway, required.generation).find_rows(key_ids)[1]
-            if not is_present.all():
+            held = get_sealed_keys(state, gateway, required.generation)
+            is_present = held.find_rows(key_ids)[1]
+            # After a restore, a gateway without a district lacks only its sealed wrapping key.
+            can_seal = not held.sealed_secret and state.topology.gateways[gateway].public_key
+            if can_seal or not is_present.all():
                 requests.append(SealedKeys(gateway, required.generation, key_ids[~is_present].tobytes()))
         return requests
 

@@ -1,13 +1,20 @@
 """Applies the gateways' latest revocation list to the backup that a restore after disk loss continues."""
 
 from collections import Counter
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any, cast
 
 import msgspec
+import numpy as np
 
 from maskvote.cloud.operators import OPERATIONS_PART, Operations, Operator
-from maskvote.cloud.revocation_list import INHERITED_PART, RevocationList, decode_revocations
+from maskvote.cloud.revocation_list import (
+    INHERITED_PART,
+    RevocationList,
+    build_enrollment,
+    decode_revocations,
+    raise_generations,
+)
 from maskvote.cloud.state import ClusterState, encode_parts
 from maskvote.cloud.trusted_clips import restore_trusted_clips
 from maskvote.consensus.chain import compute_hash
@@ -70,7 +77,7 @@ def adopt_revocations(
     Of the sensors and operators that the backup lacks it enrolls only `caller`, unless that is revoked.
     """
     operations, topology, parts = state.read_part(OPERATIONS_PART, Operations), state.topology, Parts()
-    gateways = topology.gateways
+    gateways, operators = topology.gateways, operations.operators
     if signed is not None:
         later = decode_revocations(signed.content)
         # This holds whatever the backup's index, since the caller supplies the backup.
@@ -79,40 +86,40 @@ def adopt_revocations(
         if signed.index > state.log.commit_index:
             if unknown := [index for index in lost_gateways if index >= len(later.gateways)]:
                 raise InputError(f"{get_gateway_name(unknown[0])} is not enrolled")
-            gateways = _merge_gateways(gateways, later.gateways, lost_gateways)
+            gateways = (*later.gateways, *gateways[len(later.gateways) :])
             operators = operations.operators | {
                 name: record
                 if name in operations.operators or name == caller.name
                 else msgspec.structs.replace(record, is_enrolled=False)
                 for name, record in later.operators.items()
             }
-            parts[OPERATIONS_PART] = msgspec.structs.replace(operations, operators=operators)
-            parts["next_fleet"] = _merge_fleet(state.next_fleet, later)
+            parts["next_fleet"] = _merge_fleet(state.next_fleet, state.sensor_names, later)
             parts[INHERITED_PART] = later
             parts |= restore_trusted_clips(amend_state(state, parts), state.log.get_part("trusted"), b"")
+    if lost_gateways:  # The survivors may have missed the last lists, so any operator may be a revoked one.
+        operators = {
+            name: record if name == caller.name else msgspec.structs.replace(record, is_enrolled=False)
+            for name, record in operators.items()
+        }
+    parts[OPERATIONS_PART] = msgspec.structs.replace(operations, operators=operators)
     gateways = tuple(
         _adopt_identity(record, peers.get(get_gateway_name(index))) for index, record in enumerate(gateways)
     )
     return parts | {"topology": msgspec.structs.replace(topology, gateways=gateways)}
 
 
-def _merge_gateways(
-    saved: tuple[NodeRecord, ...], later: tuple[NodeRecord, ...], lost_gateways: Collection[int]
-) -> tuple[NodeRecord, ...]:
-    """An added gateway has no district in the backup, so it stays only to keep its earlier key refused.
-
-    All of them stay if no other gateway would remain.
-    """
-    changed = [index for index, record in enumerate(later) if record.generation or not record.is_enrolled]
-    kept = later[: max([len(saved) - 1, *changed, *lost_gateways]) + 1]
-    has_survivor = any(record.is_enrolled and index not in lost_gateways for index, record in enumerate(kept))
-    return (*(kept if has_survivor else later), *saved[len(later) :])
-
-
-def _merge_fleet(saved: Fleet, later: RevocationList) -> Fleet:
+def _merge_fleet(saved: Fleet, names: Sequence[str], later: RevocationList) -> Fleet:
     revoked, generations = saved.get_revoked().copy(), saved.get_key_generations().copy()
     count = min(saved.sensor_count, len(later.get_key_generations()))
     revoked[:count], generations[:count] = later.get_revoked()[:count], later.get_key_generations()[:count]
+    for entry in later.enrollments:
+        rows = slice(entry.start, entry.stop)
+        # After the restore of an older backup, other sensors took these indexes, and have their keys.
+        if entry.start < count and entry != build_enrollment(entry.start, names[rows]):
+            revoked[rows] = saved.get_revoked()[rows]
+            generations[rows] = raise_generations(
+                np.maximum(generations[rows], saved.get_key_generations()[rows])
+            )
     fleet = msgspec.structs.replace(saved, revoked=revoked.tobytes(), key_generations=generations.tobytes())
     return saved if fleet == saved else msgspec.structs.replace(fleet, epoch=saved.epoch + 1)
 

@@ -66,22 +66,23 @@ class RevocationList(msgspec.Struct, frozen=True):
     ) -> tuple[NDArray[np.bool_], NDArray[np.uint16]]:
         """Return `revoked` and `key_generations` for new sensors at the indexes from `start` on.
 
-        A repeated enrollment has its earlier keys and revocations. Any other gets later keys, since a key
-        derives from the index, and the bundle of the sensor that had it would otherwise work for the new one.
+        An index that a lost entry used keeps its key and revocation, unless other sensors are known to have
+        had it. It then gets a later key, since their bundles would otherwise work for the new sensors.
         """
         stop = start + len(names)
         revoked, generations = np.zeros(len(names), np.bool_), np.zeros(len(names), "<u2")
         earlier = self.get_key_generations()[start:stop]
-        generations[: len(earlier)] = np.minimum(earlier, np.iinfo(np.uint16).max - 1) + 1
+        revoked[: len(earlier)], generations[: len(earlier)] = self.get_revoked()[start:stop], earlier
         for entry in self.enrollments:
-            rows = slice(entry.start - start, entry.stop - start)
-            if (
-                start <= entry.start
-                and entry.stop <= stop
-                and entry == build_enrollment(entry.start, names[rows])
-            ):
-                revoked[rows], generations[rows] = self.get_revoked()[entry.start : entry.stop], earlier[rows]
+            if entry.stop > start and entry.start < stop:
+                rows = slice(max(0, entry.start - start), entry.stop - start)
+                if entry != build_enrollment(entry.start, names[rows]):
+                    revoked[rows], generations[rows] = False, raise_generations(generations[rows])
         return revoked, generations
+
+
+def raise_generations(generations: NDArray[np.uint16]) -> NDArray[np.uint16]:
+    return np.asarray(np.minimum(generations, np.iinfo(np.uint16).max - 1) + 1, np.uint16)
 
 
 def encode_revocations(revocations: RevocationList) -> bytes:

@@ -28,14 +28,18 @@ def build_revocations(state: ClusterState) -> RevocationList:
     """It keeps what the last restore inherited, until an enrollment takes those sensors' indexes."""
     fleet, inherited = state.next_fleet, get_inherited_revocations(state)
     revoked = np.concatenate([fleet.get_revoked(), inherited.get_revoked()[fleet.sensor_count :]])
+    lost_enrollments = [  # The rest of one that is partly taken matches no names any more.
+        entry._replace(start=max(entry.start, fleet.sensor_count))
+        for entry in inherited.enrollments
+        if entry.stop > fleet.sensor_count
+    ]
     summaries = summarize_fingerprints(list_exposed_fingerprints(state))
     return RevocationList(
         operators=state.read_part(OPERATIONS_PART, Operations).operators,
         gateways=state.topology.gateways,
         revoked_sensors=np.packbits(revoked).tobytes(),
         key_generations=fleet.key_generations + inherited.key_generations[len(fleet.key_generations) :],
-        enrollments=get_enrollments(state)
-        + [entry for entry in inherited.enrollments if entry.start >= fleet.sensor_count],
+        enrollments=get_enrollments(state) + lost_enrollments,
         exposed_clips=np.unique(np.concatenate([summaries, inherited.get_exposed_clips()]), axis=0).tobytes(),
     )
 

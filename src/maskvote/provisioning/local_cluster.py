@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
@@ -11,8 +11,9 @@ import msgspec
 import uvloop
 from cryptography import x509
 
+from maskvote.cloud.api.client import ApiClient
 from maskvote.cloud.main import run_cloud
-from maskvote.errors import InputError
+from maskvote.errors import InputError, StalledError
 from maskvote.gateway.main import run_gateway
 from maskvote.protocol.config import CloudConfig, GatewayConfig, load_config
 from maskvote.protocol.keys import Identity, read_identity
@@ -49,15 +50,25 @@ def _read_bundle_identities(cluster_directory: Path) -> dict[Path, Identity]:
     return dict(sorted(identities.items(), key=lambda item: item[1].generation))
 
 
-def list_unconfirmed_replacements(cluster_directory: Path) -> list[Path]:
+def list_unconfirmed_replacements(cluster_directory: Path) -> dict[Path, Identity]:
     """Return the bundles above a node's last confirmed one, whose commands may never have committed."""
     identities = _read_bundle_identities(cluster_directory)
     confirmed = {entry.name: entry.generation for entry in identities.values() if not entry.is_provisional}
-    return [
-        directory
+    return {
+        directory: identity
         for directory, identity in identities.items()
         if identity.generation > confirmed.get(identity.name, identity.generation)
-    ]
+    }
+
+
+def list_committed_replacements(cluster_directory: Path, unconfirmed: Mapping[Path, Identity]) -> list[Path]:
+    """Return those of `unconfirmed` whose generation a running cloud node lists. It needs no quorum."""
+    try:
+        status = ApiClient(cluster_directory / "operators/admin/operator.toml", timeout_s=0).get_status()
+    except (InputError, StalledError):
+        return []
+    listed = {(row.node, row.generation) for row in (*status.clouds, *status.gateways)}
+    return [path for path, identity in unconfirmed.items() if (identity.name, identity.generation) in listed]
 
 
 def list_node_jobs(cluster_directory: Path, excluded: Collection[Path] = ()) -> dict[str, Job]:

@@ -100,6 +100,18 @@ def issue_node(
             _require_unused_key(bundle, identity.generation)
         bundle = add_command_id(bundle, command_id)
     addresses = resolve_addresses(authority, node, find_node_record(topology, node), options)
+    if (
+        name is None
+        and bundle
+        and not bundle.identity.is_provisional
+        and command_id not in bundle.command_ids
+    ):
+        issued = bundles.read_issued_addresses(authority, node)
+        if issued is None or (issued.address, issued.client_address) != tuple(options[:2]):
+            raise InputError(
+                f"{directory}: the output directory holds an earlier {node}, with other addresses; "
+                "pass those, or an empty --output-directory"
+            )
     cloud_addresses, (role, index) = [cloud.address for cloud in topology.clouds], parse_node_name(node)
     if role == "cloud":
         cloud_addresses[index] = addresses.address

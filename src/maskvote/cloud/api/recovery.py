@@ -105,5 +105,5 @@ async def _commit_command(
         index,
         record.version_number,
         restored if isinstance(restored, int) else None,
-        bool(arguments.get(REVOCATION_INDEX_ARGUMENT)),
+        bool(arguments.get(REVOCATION_INDEX_ARGUMENT)) and "gateways" not in arguments,
     )

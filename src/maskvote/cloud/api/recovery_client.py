@@ -35,7 +35,7 @@ class RestoreOptions(RecoveryOptions, frozen=True):
 class RecoveryResult(CommandResult, frozen=True):
     """`restored_version` is the version that the log continues from, if it was restored.
 
-    `has_revocations` says that a gateway supplied a revocation list for that restore.
+    `has_revocations` says that the restore applied a revocation list which a full quorum vouches for.
     """
 
     restored_version: int | None = None
