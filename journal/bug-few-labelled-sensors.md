@@ -36,7 +36,17 @@ maximum reputation and other limits for the share gained under 0.3. Allowing som
 **Still open.** With few trusted clips, the attack-free run gains up to 10 points from the very sensors that the attackers own. An oracle that drops exactly their votes lost over 3 points in 9
 of the 21 hardest runs, and up to 7.3, so no filter can keep the promise there. In others the rule trails the oracle by several points, since 60 clips tell honest votes from harmful ones only roughly.
 
-**Cost.** With a tenth of the sensors labelled, the attack-free accuracy is 0.4 points lower. If the trusted clips then also lack a material, honest votes on it can
-look like this attack: `builtin` with clips from two districts fell from 86 to about 80, where version 0 has 72. `trusted add` removes that cause.
+**Cost.** With a tenth of the sensors labelled, the attack-free accuracy is about half a point lower. If the trusted clips then also lack a material, honest votes on it
+resemble flipped labels. Their benefit scores overlap, and so does the share of a vote within the trusted clips' basis. We found no setting that serves both:
 
-**Tests.** `tests/aggregation/test_few_voters.py`, and `tests/benchmarks/test_attack_grid.py`, which marks the open case as an expected failure.
+| A tenth labelled, tuning seeds | Loss in 11 attacked runs: mean, worst, runs over 3 | No attack, trusted clips from two districts: mean of 6 runs, and the worst change |
+|---|---|---|
+| 0.2.0 | 6.6, 11.0, 9 | 85.5 |
+| The current rule without the four changes in the list above | 3.1, 7.3, 4 | 84.6, −4.9 |
+| With them at half strength | 1.4, 3.4, 1 | 82.4, −13.7 |
+| **With them** | 1.8, 3.6, 1 | 82.0, −15.9 |
+
+Half strength lost up to 4.4 in four further runs, against 2.8. We kept the changes: the old loss broke P5 with correct and complete trusted clips, and left models below version 0.
+The new one needs incomplete clips, left all six models above version 0 (77.3), and `trusted add` removes its cause.
+
+**Tests.** `tests/aggregation/test_few_voters.py`, and `tests/benchmarks/test_attack_grid.py`, which marks the open cases as expected failures.

@@ -167,7 +167,7 @@ def test_few_secret_leaks_do_not_waive_the_comparison_with_version_0(leak_count)
 
 
 @pytest.mark.parametrize("leak_count", [3, 5, 9])
-def test_few_voters_and_few_secret_leaks_require_a_measured_gain(leak_count):
+def test_few_voters_and_few_secret_leaks_tolerate_no_measurable_loss(leak_count):
     evidence = Evidence(has_few_voters=True)
     assert measure_withheld_share_of_few_leaks(1.05, leak_count, evidence) > 0.9  # 4 points worse
     assert measure_withheld_share_of_few_leaks(1.5, leak_count, evidence) < 0.1

@@ -31,7 +31,9 @@ MAX_ERROR_RATE = 0.3  # of a usable model, in one class
 # passes: it may be the cost of learning materials that the trusted clips lack.
 PAIRED_TEST_DEVIATIONS, ALLOWED_LOSS_INCREASE = 1.645, 0.06
 MAX_LOSS_INCREASE = 0.12  # never passes, however wide the sampling error of few clips is
-MIN_PAIRED_CLIP_COUNT = 10  # per class; with fewer, only a measured gain shows that votes are not poisoned
+# With few voters and fewer secret clips of a class, a release must be level with version 0. A rise of 0 would
+# withhold half of the models that only add a material which those clips lack.
+MIN_PAIRED_CLIP_COUNT, UNCERTAIN_LOSS_INCREASE = 10, 0.01
 # Clips of distinct recordings reach these shares of near copies, by label. Beyond that, version 0 has been
 # trained on the secret clips in effect, and leads a better model by up to this loss and these points.
 USUAL_NEAR_COPY_SHARES, MEMORIZED_LOSS, MEMORIZED_POINTS = (0.6, 0.3), 0.4, 20.0
@@ -128,8 +130,8 @@ def _compare_with_initial_version(
     differences, clip_count = losses - initial_losses, np.bincount(labels, minlength=2).min()
     has_few_clips, advice = clip_count < MIN_PAIRED_CLIP_COUNT, ""
     if evidence.has_few_voters and has_few_clips:
-        tolerance = 0.0
-        advice = f"; few sensors voted and a label has only {clip_count} secret clips, so a gain is required"
+        tolerance = UNCERTAIN_LOSS_INCREASE
+        advice = f"; few sensors voted and a label has only {clip_count} secret clips, so add trusted clips"
     elif evidence.has_few_voters:
         tolerance = ALLOWED_LOSS_INCREASE
     elif clip_count < 2:
