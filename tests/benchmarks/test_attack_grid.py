@@ -25,7 +25,11 @@ def measure_loss(name, seed):
 
 def test_attacks_on_sounds_that_the_trusted_clips_lack_cost_at_most_3_points():
     """The cases share their fleet. In the last one, attackers are 60% of the few labelled sensors."""
-    names = "min_max/field/200/100/100/400", "label_flip/field/200/70/100/400", "label_flip/field/200/100/10/400"
+    names = (
+        "min_max/field/200/100/100/400",
+        "label_flip/field/200/70/100/400",
+        "label_flip/field/200/100/10/400",
+    )
     losses = {name: measure_loss(name, 1) for name in names}
     assert max(losses.values()) <= grid.MAX_LOSS, losses
 
