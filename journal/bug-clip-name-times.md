@@ -13,7 +13,8 @@ Only the first match of the pattern was tried, and it knew neither fractions nor
 
 All matches, also overlapping ones, are candidates. A valid one with a time of day wins, then the one in the year of the
 modification time, then the first. Digits after a hyphen count as an offset only after seconds, and only if they are a plausible
-one, since counters and end times look the same.
+one, since counters and end times look the same. An independent test of the first version had `-01_001` and `+12dB` read as offsets, so a negative one
+needs its minutes, and no letter or further field may follow.
 
 ## Test
 

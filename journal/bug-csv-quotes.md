@@ -12,8 +12,10 @@ The reader guessed from the number of separators in a cell whether it had consum
 ## Fix
 
 A record of several lines is parsed again in the `csv` module's strict mode. Using that mode everywhere would refuse harmless
-cells such as `"6" main`. Two stray quotes are valid CSV, so such a record is also refused if two of its lines have all required
-cells, with digits in the same ones. The header is parsed as a record.
+cells such as `"6" main`. Two stray quotes are valid CSV, so such a record is also refused if two of its lines have all required cells,
+unless one reads as prose: a space after its separator, and a key of another shape. A first version compared only which cells have
+digits. An independent test of it lost a row whose district had a digit, and had a postal address refused.
+ The header is parsed as a record.
 
 ## Test
 

@@ -23,6 +23,10 @@ libsndfile's log. That log missed an Ogg file cut at 80%; the last page's end-of
 by the median step between frames, which a pop or an offset does not move. An MP3 stream without a length frame is decoded through
 a view that overstates its size, so that the estimate never ends it.
 
+An independent test of this fix found intact MP3 files marked, because their last frame holds only padding; the search now starts
+after the bytes that the length frame counts. It also found a damaged first Ogg page, and audio after a trailing chunk, unmarked.
+Every page's checksum and sequence number is now checked, and trailing chunks are walked to the end.
+
 A first version read the file through `mmap`. A recorder that truncates the file meanwhile would have killed the sensor with
 SIGBUS.
 

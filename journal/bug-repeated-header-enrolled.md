@@ -16,6 +16,9 @@ A row is a header if it names the required columns in any spelling. It is skippe
 Rules are skipped. Summary rows and the usual spellings of a missing value are refused, as is a header that a sort has moved below
 a row. Every ID column removes the apostrophe.
 
+An independent test of the first version enrolled a second export's different title, and had a dated title refused. Lines are now
+compared with the rows by the shape of their key: its runs of letters and digits, and its punctuation.
+
 ## Test
 
 `test_joined_exports_give_all_their_rows`, and the variants and errors in `tests/recordings/test_tables.py`.

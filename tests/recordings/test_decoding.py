@@ -1,6 +1,7 @@
 """Files whose header does not describe their audio, and channels that are dead."""
 
 import io
+import re
 import struct
 
 import numpy as np
@@ -197,3 +198,17 @@ def test_mp3_without_a_length_frame_is_read_to_its_end(tmp_path):
     data = encode_samples("MP3", None, samples, bitrate_mode="VARIABLE", compression_level=0.0)
     stream = data[data.index(data[:2], 4) :]
     assert b"Xing" not in stream and len(read_complete_samples(tmp_path / "clip", stream)) >= len(samples)
+
+
+def test_intact_mp3_files_of_any_length_are_complete(tmp_path):
+    for frame_count in range(8000, 8600, 20):
+        content = encode_samples("MP3", None, SAMPLES[:frame_count])
+        assert len(read_complete_samples(tmp_path / "clip", content)) == frame_count
+
+
+def test_damaged_first_ogg_page_and_audio_after_a_chunk_are_incomplete(tmp_path):
+    ogg = encode_samples("OGG", None, np.random.default_rng(0).normal(0, 0.02, 24_000))
+    assert len(read_complete_samples(tmp_path / "clip", ogg)) == 24_000
+    ogg[[match.start() for match in re.finditer(b"OggS", ogg)][2] + 400] ^= 1
+    wav = encode_samples(samples=SAMPLES[:2000]) + LIST_CHUNK + encode_samples()[4044:]
+    assert [read_complete_samples(tmp_path / "clip", content) for content in (ogg, wav)] == [None, None]

@@ -9,6 +9,7 @@ from maskvote.errors import InputError
 from maskvote.recordings import tables
 from maskvote.recordings.tables import normalize_identifier, read_table, sort_naturally, write_table
 
+NOTES = st.lists(st.sampled_from(["a", "b ", ", ", "; ", '"', "\n"])).map("".join)
 EXPECTED = {"sensor_id": ["s1", "s 2"], "district_id": ["Åby", "d2"]}
 
 
@@ -34,6 +35,8 @@ def read_bytes(directory, content, required=("sensor_id", "district_id"), **opti
         "sensor_id,district_id\ns1,Åby\nSensor ID,District ID,Note\ns 2,d2,x\n",
         "Exported,1 May\nsensor_id,district_id\ns1,Åby\nExported,2 May\nsensor_id,district_id\ns 2,d2\n",
         "s1\nsensor_id,district_id\ns1,Åby\nsensor_id,district_id\ns 2,d2\n",
+        "Exported 2031-03-02,Julvik Water\nsensor_id,district_id\ns1,Åby\ns 2,d2\n",
+        'sensor_id,district_id,note\ns1,Åby,"Pump house\nStorgatan 5, Julvik, Sweden"\ns 2,d2,\n',
         "sensor_id,district_id\n---------,-----------\ns1,Åby\ns 2,d2\n",
         'sensor_id,district_id,note\ns1,Åby,"Main St 4, Harbor\nDug, clamped, tested"\ns 2,d2,\n',
         'sensor_id,"depth\n(m)",district_id\ns1,2,Åby\ns 2,3,d2\n',
@@ -59,7 +62,14 @@ def test_variants_equal_the_clean_file(tmp_path, content):
         ('sensor_id,district_id,note\ns1,d1,"6 inch\ns2,d2\n', "line 2: .*quote"),
         ('sensor_id,district_id,note\ns1,d1,"main\ns2,d2,6"\n', "line 2: .*whole rows"),
         ('note,sensor_id,district_id\n"main,s1,d1\n6",s2,d2\n', "line 2: .*whole rows"),
-        ("s1,d1\nsensor_id,district_id\nt2,d2\n", "line 1 resembles a row"),
+        ("s1,d1\nsensor_id,district_id\nt2,d2\n", "the line of 's1' resembles a row"),
+        ("A1,Harbor\nB2,North 2\nsensor_id,district_id\nT1,Harbor\n", "resembles a row"),
+        ('sensor_id,district_id,note\nS1,Harbor,"6 inch\npump,North 2,8"\n', "line 2: .*whole rows"),
+        ('sensor_id,district_id,note\nS1,Harbor,"\nS2, North 2, "\n', "line 2: .*whole rows"),
+        (
+            "Harbor,May\nsensor_id,district_id\ns1,d1\nOld Town,May\nsensor_id,district_id\ns2,d2\n",
+            "line 4: .*may be the title",
+        ),
         ("sensor_id,district_id\ns1,d1\ndistrict_id,sensor_id\nd2,s2\n", "line 3: this header has other"),
         ("sensor_id,district_id\ns1,Åby\n".encode("cp1252"), "line 2: byte 0xc5 is not valid UTF-8"),
     ],
@@ -168,7 +178,7 @@ def test_joined_exports_give_all_their_rows(tmp_path_factory, data):
         writer = csv.writer(output, delimiter=separator, quoting=quoting)
         spell = data.draw(st.sampled_from([str, str.upper, lambda name: name.replace("_", " ").title()]))
         writer.writerow(map(spell, ["sensor_id", "district_id", "note"]))
-        for note in data.draw(st.lists(st.text('ab ,;"\n'), min_size=1, max_size=3)):
+        for note in data.draw(st.lists(NOTES, min_size=1, max_size=3)):
             expected.append(f"s{len(expected)}")
             writer.writerow([expected[-1], "north", note])
         content += data.draw(st.sampled_from(["", "\ufeff"])) + output.getvalue()

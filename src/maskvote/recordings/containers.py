@@ -8,6 +8,7 @@ import io
 import os
 import re
 import struct
+import zlib
 from dataclasses import dataclass
 
 MAX_CHUNK_COUNT = 1000  # before the data chunk; a zero-filled file would parse as millions
@@ -25,6 +26,8 @@ _FILE_START = re.compile(
 _MPEG_HEADER = re.compile(rb"\xff[\xe2-\xe7\xf2-\xf7\xfa-\xff][\x10-\xeb]")
 _MPEG_LENGTH_FRAME = re.compile(rb"Xing|Info")
 _UNKNOWN_PRESENT_SHARE = 0.5  # of a truncated file that declares no length
+_REVERSED_BITS = bytes(int(f"{byte:08b}"[::-1], 2) for byte in range(256))
+_MAX_UNKNOWN_TRAILER_SIZE_BYTES = 256
 _TAG_SIGNATURES = (b"ID3", b"TAG", b"APETAGEX")
 _FLAC_LENGTH_OFFSET, _FLAC_LENGTH_BITS = 21, 36  # in STREAMINFO (RFC 9639, section 8.2); 0 means unknown
 
@@ -169,6 +172,21 @@ class _ChunkReader:
             for end in (offset, aligned)
         )
 
+    def _count_unknown_bytes(self, offset: int) -> int:
+        """Return the size of what follows the chunks and tags from `offset`, unless it is padding."""
+        for _ in range(MAX_CHUNK_COUNT):
+            aligned = offset + -offset % max(2, self._format.alignment_bytes)
+            if (start := next(filter(self._is_chunk, (offset, aligned)), None)) is not None:
+                offset = start + self._header_size_bytes + self._read_chunk_size(start)
+            elif (
+                end := max(_skip_tags(self._content, offset), _skip_tags(self._content, aligned))
+            ) > aligned:
+                offset = end
+            else:
+                break
+        rest = self._content[offset : offset + _TRAILER_SIZE_BYTES].strip(b"\0\xff")
+        return self._size_bytes - offset if len(rest) > _MAX_UNKNOWN_TRAILER_SIZE_BYTES else 0
+
     def read_layout(self) -> Layout:
         code, counted_size_bytes, fact_offset = (
             self._format.size_code,
@@ -186,7 +204,8 @@ class _ChunkReader:
         declared = max(0, self._read_integer(size_offset, code) - counted_size_bytes)
         if declared and self._is_audio_end(start + declared):
             unpadded_count = self._read_integer(fact_offset, code[0] + "I") if fact_offset else 0
-            return Layout(unpadded_frame_count=unpadded_count)
+            share = declared / (declared + self._count_unknown_bytes(start + declared))
+            return Layout(present_share=share, unpadded_frame_count=unpadded_count)
         max_size_bytes = 256 ** struct.calcsize(code) - 1 - counted_size_bytes
         present = min(max(0, self._find_audio_end(start) - start), max_size_bytes)
         patch, prefix = struct.pack(code, present + counted_size_bytes), self._format.data_prefix_size_bytes
@@ -209,12 +228,36 @@ def _read_flac_layout(content: FileContent, start: int) -> Layout:
     return Layout(offset, (field - frame_count).to_bytes(5), 0 if is_placeholder else frame_count)
 
 
+def _compute_ogg_checksum(page: bytes) -> int:
+    """Ogg's CRC-32 has zlib's polynomial, but the opposite bit order and no inversion."""
+    checksum = ~zlib.crc32((page[:22] + bytes(4) + page[26:]).translate(_REVERSED_BITS), 2**32 - 1) % 2**32
+    return int.from_bytes(checksum.to_bytes(4, "little").translate(_REVERSED_BITS))
+
+
 def _read_ogg_layout(content: FileContent) -> Layout:
-    """A whole stream ends with a complete page that has the end-of-stream flag (RFC 3533, section 6)."""
-    page = content[-2 * _TRAILER_SIZE_BYTES :].rpartition(b"OggS\0")[2]
-    segment_count = int.from_bytes(page[21:22])
-    is_whole = 22 + segment_count + sum(page[22 : 22 + segment_count]) <= len(page) and page[0] & 4
-    return Layout(present_share=1.0 if is_whole else _UNKNOWN_PRESENT_SHARE)
+    """A whole stream has consecutive, intact pages up to the end-of-stream flag (RFC 3533, section 6).
+
+    The decoder skips a damaged page, and takes the loss of the first ones for a later start.
+    """
+    offset, sequence = 0, 0
+    while len(header := content[offset : offset + 27 + 255]) >= 27:
+        page = content[offset : offset + 27 + header[26] + sum(header[27 : 27 + header[26]])]
+        if struct.unpack("<II", header[18:26]) != (sequence, _compute_ogg_checksum(page)):
+            break
+        if header[5] & 4:
+            return Layout()
+        offset, sequence = offset + len(page), sequence + 1
+    return Layout(present_share=_UNKNOWN_PRESENT_SHARE)
+
+
+def _find_declared_mpeg_end(content: FileContent) -> int:
+    """Return the end of the frames that the length frame counts. The last may hold only padding."""
+    header = content[(start := _skip_tags(content, 0)) : start + 64]
+    if match := _MPEG_LENGTH_FRAME.search(header):
+        fields = header[match.end() :].ljust(12, b"\0")
+        if fields[3] & 3 == 3:  # It has the numbers of frames and of bytes.
+            return start + int.from_bytes(fields[8:12])
+    return 0
 
 
 def _skip_tags(content: FileContent, offset: int) -> int:
@@ -251,7 +294,9 @@ def compute_decoded_share(content: FileContent, end_offset: int, is_mpeg: bool) 
     ahead, and only its files lack a signature.
     """
     if is_mpeg:
-        offset = content.find_pattern(_MPEG_HEADER, _skip_tags(content, end_offset))
+        offset = content.find_pattern(
+            _MPEG_HEADER, _skip_tags(content, max(end_offset, _find_declared_mpeg_end(content)))
+        )
     elif match := _FILE_START.match(content[(start := _skip_tags(content, 0)) : start + 64]):
         # A literal prefix makes the search fast.
         signature = re.escape(match[0][:4])

@@ -26,7 +26,7 @@ _SEPARATORS = ",;\t|"
 _HEADER_SEARCH_LENGTH = 1 << 18
 _FORMULA_PREFIXES = ("=", "+", "-", "@", "\t", "\r", "\n")
 _FORMULA_CELL = re.compile(f"\0'* *[{re.escape(''.join(_FORMULA_PREFIXES))}]")
-_WRITE_BATCH_ROW_COUNT = 1024
+_WRITE_BATCH_ROW_COUNT, _SHAPE_ROW_COUNT = 1024, 10_000
 _NAME_PUNCTUATION = re.compile(r"[\s_-]+")
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f]")
 # Spreadsheets and dataframes write long integers as 1.23E+11 or 9e+18, which drops digits, and 7 as 7.0.
@@ -38,6 +38,7 @@ _IMPLAUSIBLE_ZERO_COUNT = 6
 # What databases, data frames and spreadsheets write in a column of IDs.
 _MISSING_VALUES = {"null", "\\n", "nan", "<na>", "n/a", "#n/a", "#ref!", "#value!", "#name?"}
 _SUMMARY_TITLES = {"total", "totals", "subtotal", "grand total", "sum"}
+_LETTER_RUN = re.compile(r"[^\W\d_]+")
 _DIGIT_RUN = re.compile(r"([0-9]+)")
 
 T = TypeVar("T")
@@ -161,11 +162,13 @@ def _create_reader(lines: Iterable[str], separator: str, is_strict: bool = False
     return csv.reader(lines, delimiter=separator, skipinitialspace=True, strict=is_strict)
 
 
-def _get_row_pattern(cells: Sequence[str], required_indexes: Sequence[int]) -> tuple[bool, ...]:
-    """Return whether each required cell has a digit, or () if one is empty. Rows of a table mostly agree."""
-    if len(cells) <= max(required_indexes) or not all(cells[index].strip() for index in required_indexes):
-        return ()
-    return tuple(bool(_DIGIT_RUN.search(cells[index])) for index in required_indexes)
+def _has_required_cells(cells: Sequence[str], required_indexes: Sequence[int]) -> bool:
+    return len(cells) > max(required_indexes) and all(cells[index].strip() for index in required_indexes)
+
+
+def _get_shape(cell: str) -> str:
+    """Reduce each run of letters or digits to one symbol. A table's keys have few shapes."""
+    return _DIGIT_RUN.sub("0", _LETTER_RUN.sub("a", cell.strip()))
 
 
 def _check_multiline_record(
@@ -173,15 +176,29 @@ def _check_multiline_record(
 ) -> None:
     """Raise csv.Error if a stray quote has joined rows into the record `text`, whose cells are `cells`.
 
-    Two stray quotes are valid CSV. The joined lines then have the same row pattern.
+    Two stray quotes are valid CSV. Several lines then have all required cells. Such a line is taken for prose
+    only if it has a space after its first separator, unlike the row, and its key has another shape.
     """
     next(_create_reader(io.StringIO(text), separator, is_strict=True))
     last_index = max(*required_indexes, next(index for index, cell in enumerate(cells) if "\n" in cell))
-    rows = (line.split(separator) for line in text.split("\n"))
-    patterns = [_get_row_pattern(row, required_indexes) for row in rows if len(row) > last_index]
-    patterns = list(filter(None, patterns))
-    if len(patterns) > 1 and patterns[0] in patterns[1:]:
+    lines = (line.split(separator) for line in text.split("\n"))
+    rows = [row for row in lines if len(row) > last_index and _has_required_cells(row, required_indexes)]
+    compact_count = sum(not "".join(row[1:2]).startswith(" ") for row in rows)
+    shapes = [_get_shape(row[required_indexes[0]]) for row in rows]
+    if len(rows) > 1 and (compact_count != 1 or shapes.count(_get_shape(cells[required_indexes[0]])) > 1):
         raise csv.Error(f"a quoted cell contains whole rows: {_quote_value(text)}")
+
+
+def _remove_joined_title(table: Table, key_column: str, title_keys: list[str]) -> None:
+    """Remove the last rows if they are the title of a second export; raise InputError if they may be."""
+    keys, count = table.columns[key_column], len(title_keys)
+    if keys[-count:] == title_keys:
+        for values in table.columns.values():
+            del values[-count:]
+        del table.line_numbers[-count:]
+    elif len(keys) > count and _get_shape(keys[-1]) not in map(_get_shape, keys[:-count]):
+        problem = "may be the title of the export that follows; delete that line, or the repeated header"
+        raise table.create_error(len(keys) - 1, key_column, problem)
 
 
 def _parse_rows(
@@ -290,22 +307,24 @@ def read_table(
     appenders = [(index, table.columns[name].append) for name, index in indexes.items()]
     key_index, width = indexes[required[0]], len(header)
     titles = [_parse_header([line], separator)[0] for line in lines[: header_lines.start]]
-    title_keys = [cells[key_index].strip() for cells in titles if _get_row_pattern(cells, required_indexes)]
+    title_keys = [
+        cells[key_index].strip() for cells in titles if _has_required_cells(cells, required_indexes)
+    ]
+    required_names = set(map(_normalize_name, required))
     # Only a row with such a cell can be a header, and the search is faster than normalizing every cell.
     key_name = re.compile(r"[\s_-]*".join(map(re.escape, _normalize_name(required[0]))), re.IGNORECASE)
     for line_number, cells in rows:
         content = "".join(cells)
-        if key_name.search(content) and set(map(_normalize_name, required)) <= set(
-            map(_normalize_name, cells)
+        if key_name.search(content) and required_names <= set(
+            map(_normalize_name, cells if len(required) > 1 else cells[key_index : key_index + 1])
         ):
             if _locate_columns(path, line_number, cells, column_names) != indexes:
                 raise InputError(
                     f"{path}: line {line_number}: this header has other columns than that of line "
                     f"{header_line}; give the joined files the same columns, in the same order"
                 )
-            if title_keys and table.columns[required[0]][-len(title_keys) :] == title_keys:
-                for values in (table.line_numbers, *table.columns.values()):  # the joined file's title
-                    del values[-len(title_keys) :]  # type: ignore[attr-defined]
+            if title_keys:
+                _remove_joined_title(table, required[0], title_keys)
             width = len(cells)
             continue
         if not content.strip().strip("-= "):  # an empty row, or the rule below a database tool's header
@@ -317,19 +336,19 @@ def read_table(
                     f"(extra text {_quote_value(extra)}); quote values that contain {separator!r}"
                 )
             cells = (cells + [""] * width)[:width]
-        if titles and not table.line_numbers and len(titles[-1]) == width > 1:
-            pattern = _get_row_pattern(cells, required_indexes)
-            if any(pattern) and pattern == _get_row_pattern(titles[-1], required_indexes):
-                raise InputError(
-                    f"{path}: line {header_line - 1} resembles a row, but is above the header, as after "
-                    "a sort; move the header to the first line, or delete the title"
-                )
         if len(table.line_numbers) == MAX_ROW_COUNT:
             raise InputError(f"{path}: line {line_number}: exceeds the limit of {MAX_ROW_COUNT} rows")
         table.line_numbers.append(line_number)
         for index, append in appenders:
             append(cells[index].strip())
 
+    for key in title_keys:
+        shape = _get_shape(key)
+        if shape.strip("a ") and shape in map(_get_shape, table.columns[required[0]][:_SHAPE_ROW_COUNT]):
+            raise InputError(
+                f"{path}: the line of {_quote_value(key)} resembles a row, but is above the header on line "
+                f"{header_line}, as after a sort; move the header to the first line, or delete the title"
+            )
     if not len(table) and not allow_empty:
         raise InputError(f"{path}: no rows follow the header on line {header_line}")
     for name in required:

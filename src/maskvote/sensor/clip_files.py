@@ -17,8 +17,8 @@ _TIME_IN_NAME = re.compile(
         (?:[-_:.m]?(?P<second>\d\d)(?:[.,]\d+|(?:\d{3}){1,3})?)?
         (?:(?P<utc>[_ ]?UTC|Z))?
         # After a hyphen, other digits are more likely a counter or the end time.
-        (?:(?P<offset>\+(?:0\d|1[0-4])|(?(second)-(?:0[1-9]|1[0-2])(?=[-_:]?[034])|(?!)))
-            [-_:]?(?P<offset_minute>00|30|45)?)?
+        (?:(?P<offset>\+(?:0\d|1[0-4])|(?(second)-(?:0[1-9]|1[0-2])(?=:?(?:00|30|45))|(?!)))
+            (?:[-_:]?(?P<offset_minute>00|30|45))?(?![A-Za-z]|[-:]\d\d(?!\d)))?
     )?(?!\d))""",
     re.ASCII | re.VERBOSE,
 )
