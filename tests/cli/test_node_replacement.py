@@ -15,7 +15,12 @@ from maskvote.protocol.config import read_toml
 from maskvote.protocol.keys import Identity
 from maskvote.protocol.registry import NodeRecord
 from maskvote.provisioning.addresses import NodeAddresses, allocate_local_addresses
-from maskvote.provisioning.authority import create_authority, issue_certificate, load_authority
+from maskvote.provisioning.authority import (
+    create_authority,
+    issue_certificate,
+    load_authority,
+    read_issued_identity,
+)
 from maskvote.provisioning.bundles import get_addresses_file
 from maskvote.provisioning.local_cluster import (
     list_committed_replacements,
@@ -171,3 +176,24 @@ def test_addition_refuses_a_confirmed_bundle_with_other_addresses(cluster):
     assert not issue_node(authority, topology, None, first, None, None)[0].is_new
     with pytest.raises(InputError, match="an earlier gateway-3, with other addresses"):
         issue_node(authority, topology, None, second, None, None)
+
+
+@pytest.mark.parametrize("is_addition", [False, True], ids=["uncommitted_replacement", "committed_addition"])
+def test_plain_repetition_after_a_timeout_confirms_the_first_bundle(cluster, is_addition):
+    (node,) = allocate_local_addresses(1)
+    arguments, name = ("replace", "gateway-1"), "gateway-1.1"
+    if is_addition:
+        arguments, name = (
+            ("add", "--address", node.address, "--client-address", node.client_address),
+            "gateway-3.0",
+        )
+    with expect_timeout(is_committed=is_addition):
+        cluster.run("nodes", *arguments)
+    key = (cluster.directory / "nodes" / name / "node.key").read_bytes()
+    cluster.run("nodes", *arguments)
+    (bundle,) = cluster.directory.glob("nodes/*.*")
+    assert (bundle.name, (bundle / "node.key").read_bytes()) == (name, key)
+    assert not read_issued_identity(
+        load_authority(cluster.directory / "authority"), bundle / "node.crt"
+    ).is_provisional
+    assert len(cluster.run_json("audit")) == 1
