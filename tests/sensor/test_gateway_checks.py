@@ -176,3 +176,24 @@ def test_a_cross_check_at_a_dead_standby_costs_no_vote():
         network.start_scheduler(network.boot_sensor(index, seconds_per_hour=300))
     network.run_rounds(20, changed_share=0.001)
     assert len(network.events["vote_acknowledged"]) == 200
+
+
+@pytest.mark.parametrize("trick", ["resumed_download", "refused_vote"])
+def test_a_lying_primary_cannot_cancel_the_daily_cross_check(trick):
+    network = RadioNetwork(1)
+    network.commit_round(is_training=False)
+    withhold_releases(network)
+    network.run_operation((agent := network.boot_sensor()).fetch)
+    network.publish_release()
+    if trick == "resumed_download":
+        network.clock.advance_time(86400 - 3600)
+        agent._select_resuming_gateway(agent._link.list_clients()[0], 1)
+        network.run_operation(agent.fetch)
+        network.clock.advance_time(3601)
+    else:
+        network.clock.advance_time(86401)
+        agent.timing.prefer_standby()
+        network.clock.advance_time(4 * network.version.max_sleep_s)
+    assert agent.release != network.release
+    network.run_operation(agent.fetch)
+    assert agent.release == network.release

@@ -126,7 +126,9 @@ class SensorAgent:
         clients = self._link.list_clients()
         clients.sort(key=lambda client: client.gateway_index not in uninformed)
         clients.sort(key=lambda client: client.gateway_index == suspected)
-        is_cross_check = suspected is not None or clients[0].gateway_index in uninformed
+        resuming = self.timing.resuming_gateway
+        clients.sort(key=lambda client: client.gateway_index != resuming)
+        is_cross_check = (suspected, resuming) != (None, None) or clients[0].gateway_index in uninformed
         self._run_fetch(clients, on_done, is_cross_check=is_cross_check)
 
     def schedule_alarm_report(self) -> None:
@@ -224,7 +226,7 @@ class SensorAgent:
         download_bytes = budget.get_cost_bytes(MAX_DOWNLOAD_BYTES_PER_WEIGHT * self.settings.weight_count)
         allowance_bytes = max(budget.capacity_bytes, download_bytes)
         if self.timing.charge_unfinished_fetch(spent_bytes, allowance_bytes):
-            self.timing.suspect_gateway(self._link.list_clients(client)[-1].gateway_index)
+            self.timing.resume_at_gateway(client.gateway_index)
         else:
             self.timing.suspect_gateway(client.gateway_index)
             self.field.skip_gateway(client.gateway_index)

@@ -28,6 +28,7 @@ class _WakeRow(msgspec.Struct, frozen=True, array_like=True):
     went to the gateway in use since the last complete reply, and `allowance_factor` scales their limit.
     `skipped_sleep_s` is the clock's sum since the last cross-check. `silent_gateway` has yet to answer the
     operation in progress. `unchecked_s` runs from the last cross-check to `reply_time_s`, less outages.
+    `reply_gateway` gave the last complete reply. `resuming_gateway` may hold an unfinished download.
     """
 
     round_period_s: float
@@ -48,6 +49,8 @@ class _WakeRow(msgspec.Struct, frozen=True, array_like=True):
     silent_gateway: int | None = None
     reply_time_s: float | None = None
     unchecked_s: float = 0.0
+    reply_gateway: int | None = None
+    resuming_gateway: int | None = None
 
 
 class WakeTiming:
@@ -66,7 +69,9 @@ class WakeTiming:
         if self._row.checked_deadline_s is None:
             self._update_row(checked_deadline_s=version.deadline_s)
         if self._row.silent_gateway is not None:  # The power was cut before the failover.
-            self._update_row(suspected_gateway=self._row.silent_gateway, silent_gateway=None)
+            self._update_row(
+                suspected_gateway=self._row.silent_gateway, silent_gateway=None, resuming_gateway=None
+            )
         self._update_row(skipped_sleep_s=self._row.skipped_sleep_s + clock.skipped_sleep_s)
         self.next_wake_s = self._host.duration_clock.get_time_s()
 
@@ -101,6 +106,11 @@ class WakeTiming:
         return self._row.suspected_gateway
 
     @property
+    def resuming_gateway(self) -> int | None:
+        """The gateway that fetches try first. Its reply is no cross-check."""
+        return self._row.resuming_gateway
+
+    @property
     def has_primary_failed(self) -> bool:
         return self._row.failback_s is not None
 
@@ -133,7 +143,10 @@ class WakeTiming:
         if row.suspected_gateway is None and row.reply_time_s is not None:
             unchecked_s = row.unchecked_s + min(abs(now_s - row.reply_time_s), max_sleep_s)
         is_check_due = unchecked_s + sleep_s >= CROSS_CHECK_SLEEP_COUNT * max_sleep_s
+        is_check_due |= row.suspected_gateway == gateway_index == row.resuming_gateway
         self._update_row(
+            reply_gateway=gateway_index,
+            resuming_gateway=None,
             reply_time_s=now_s,
             unchecked_s=unchecked_s,
             round_period_s=period_s,
@@ -178,13 +191,17 @@ class WakeTiming:
         self._update_row(failback_s=None)
 
     def start_cross_check(self, gateway_index: int) -> None:
-        """Suspect the gateway in use once per CROSS_CHECK_INTERVAL_S, measured or planned."""
-        now_s = self._clock.get_time_s()
+        """Suspect the last reply's gateway, or else this one, once per CROSS_CHECK_INTERVAL_S.
+
+        The interval is measured or planned. The gateway in use would not do: a liar can refuse a vote.
+        """
+        now_s, reply_gateway = self._clock.get_time_s(), self._row.reply_gateway
         if abs(now_s - self._row.cross_check_time_s) + self._row.skipped_sleep_s >= CROSS_CHECK_INTERVAL_S:
             self._update_row(
                 cross_check_time_s=now_s,
                 skipped_sleep_s=0.0,
-                suspected_gateway=gateway_index,
+                suspected_gateway=gateway_index if reply_gateway is None else reply_gateway,
+                resuming_gateway=None,
                 unfinished_bytes=0,
             )
 
@@ -194,7 +211,10 @@ class WakeTiming:
             self._host.call_after_sync(lambda: None)
 
     def suspect_gateway(self, gateway_index: int) -> None:
-        self._update_row(suspected_gateway=gateway_index)
+        self._update_row(suspected_gateway=gateway_index, resuming_gateway=None)
+
+    def resume_at_gateway(self, gateway_index: int) -> None:
+        self._update_row(resuming_gateway=gateway_index)
 
     def charge_unfinished_fetch(self, size_bytes: int, allowance_bytes: int) -> bool:
         """Return False once the gateway has used its allowance. The other one then gets twice as much."""
