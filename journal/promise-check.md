@@ -22,6 +22,7 @@ All had random kills, pauses, old, empty and damaged disks, 10% attackers, a lyi
 | 906 | As 903, and compaction after 64 entries | 8,728 | None |
 | 901 | All cloud disks lost, and a second liar at the largest district | 8,843 | None |
 | 907 | As 905 | 20,913 | None |
+| 908 | As 903, with 2,000 sensors and 34 gateways, so that requests are relayed | 5,905 | None |
 
 The other three reports were of cases that the checker had never met, and it now allows exactly those. A sensor fetches its labels again after a gateway's replacement, and
 a compacted round's votes are `unknown`; both are documented. A round that waits for sleeping sensors waits again if a command ends it, because sensors that
@@ -29,7 +30,7 @@ have voted in it sleep again. With a command every few seconds, that run had no 
 
 A load test of 200 sensors on a 20 kbit/s backhaul, with five faults, passed `verify`.
 
-Not covered: power loss, partitions, wrong clocks, relayed requests, added gateways, moved sensors, forged labels or acknowledgments, full disks, P7's skew, and the full size.
+Not covered: power loss, partitions, wrong clocks, added gateways, moved sensors, forged labels or acknowledgments, full disks, P7's skew, and the full size.
 
 ## Release 0.2: P1 to P11
 

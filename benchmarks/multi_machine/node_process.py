@@ -29,6 +29,7 @@ LOGGED_KINDS = frozenset(
         "entry_accepted",
         "leader_ready",
         "release_held",
+        "report_requested",
         "round_delayed",
         "round_proposed",
         "serving",

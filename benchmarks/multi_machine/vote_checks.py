@@ -246,13 +246,26 @@ def check_honest_gateways_pass_audits(record):
     ]
 
 
+def has_spare_gateway_reported(record, gateway, round_number):
+    """A gateway without a district reports only that it has the version."""
+    expected = {"kind": "version_held", "version_number": round_number - 1}
+    if gateway in record.district_gateways:
+        expected = {"kind": "report_requested", "round_number": round_number}
+    return any(expected.items() <= event.items() for event in record.events.get(f"gateway-{gateway}", ()))
+
+
 def check_report_quorum(record):
     violations = []
     for state, entry in list_rounds(record):
         number = entry.version_number
         reporters, voting = entry.round.reporters, set(record.sensor_districts[list_counted_sensors(entry)])
         signers = {gateway for district, gateway in reporters.items() if district in voting}
-        signers |= {*entry.round.empty_reporters.values(), *entry.round.spare_reporters}
+        signers |= set(entry.round.empty_reporters.values())
+        signers |= {
+            index
+            for index in entry.round.spare_reporters
+            if has_spare_gateway_reported(record, index, number)
+        }
         vote_count, invited_count = len(list_counted_sensors(entry)), entry.round.invited_count
         answer_count = vote_count + entry.round.abstention_count
         if entry.format > 1 and not 0 < vote_count <= invited_count <= 3 * answer_count:

@@ -516,6 +516,15 @@ def test_only_a_new_plan_may_wait_and_only_for_the_longest_sleep(action, stall_s
     assert bool(checks.check_progress(record)) == ((action, stall_s) != ("retrain", 450))
 
 
+@pytest.mark.parametrize("reported_round", [1, 2])
+def test_standby_only_gateway_counts_toward_the_quorum_only_with_its_own_report(reported_round):
+    record = create_record()
+    record.district_gateways[4] = 0, 4
+    set_round(1, counted=b"\x03", spare_reporters=(4,))(record)
+    record.events["gateway-4"].append(create_event("report_requested", 9, round_number=reported_round))
+    assert bool(vote_checks.check_report_quorum(record)) == (reported_round != 1)
+
+
 def test_gateway_fault_restarts_an_alarms_count_of_wakes():
     record = create_record()
     combine_mutations(ADD_LATE_WAKES, set_event("alarms_logged", time_s=400))(record)

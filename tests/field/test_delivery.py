@@ -36,6 +36,14 @@ class FieldCluster:
         self.operator.submit_command(command)
         self.wait_until(lambda: not self.operator.pending)
 
+    def replace_gateway(self, index):
+        gateway, record = self.cluster.gateways[index], self.cluster.log.topology.gateways[index]
+        self.run_command(commands.EnrollNode(gateway.name, 1, record.address, record.client_address))
+        gateway.kill()
+        gateway.generation = 1
+        gateway.boot()
+        self.cluster.reconfigure_sensors()
+
     def import_labels(self, *rows):
         """Each row is (sensor, first night, last night, value)."""
         sensors, firsts, lasts, values = map(list, zip(*rows, strict=True))
@@ -344,14 +352,9 @@ def test_an_alarm_that_is_repeated_before_the_clips_are_scored_does_not_make_its
 
 def test_labels_that_a_gateway_forged_under_the_right_cursor_end_with_its_replacement():
     field = FieldCluster()
-    cluster, gateway = field.cluster, field.cluster.gateways[0]
+    gateway = field.cluster.gateways[0]
     forged = LabelDelivery(0, True, int(START_TIME_S), [(0, field_messages.MAX_TIME_S, 1)])
     gateway.node.intake.field._select_labels = lambda *_: forged
     field.wait_until(lambda: field.get_labels(0) == [1] * 8)
-    record = cluster.log.topology.gateways[0]
-    field.run_command(commands.EnrollNode(gateway.name, 1, record.address, record.client_address))
-    gateway.kill()
-    gateway.generation = 1
-    gateway.boot()
-    cluster.reconfigure_sensors()
+    field.replace_gateway(0)
     field.wait_until(lambda: field.get_labels(0) == [0] * 8)

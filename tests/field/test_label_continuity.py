@@ -34,12 +34,7 @@ def test_wake_that_finds_a_replaced_gateway_fetches_the_labels_again():
     cluster, gateway = field.cluster, field.cluster.gateways[0]
     field.import_labels((0, 0, 7, 2))
     field.wait_until(lambda: field.get_labels(0) == [2] * 8)
-    record = cluster.log.topology.gateways[0]
-    field.run_command(commands.EnrollNode(gateway.name, 1, record.address, record.client_address))
-    gateway.kill()
-    gateway.generation = 1
-    gateway.boot()
-    cluster.reconfigure_sensors()
+    field.replace_gateway(0)
     field.wait_until(lambda: gateway.node.intake.is_serving and gateway.node.intake.field._labels)
     cluster.gateways[cluster.log.topology.districts[0].standby].kill()
     agent = field.sensors[0].node

@@ -76,9 +76,10 @@ def check_round(
     fleet: Fleet,
     cohort: Cohort,
     asked_gateways: Collection[int],
+    version_holders: Collection[int],
 ) -> Iterator[Violation]:
     """P4: 60% of the gateways reported, each for its own district, and a third of the invited sensors
-    with an enrolled gateway answered."""
+    with an enrolled gateway answered. The `version_holders` have had the version before the round."""
     districts, counted = fleet.get_active_districts(), decode_bitmap(record.counted)
     voting_districts = set(np.unique(districts[counted[counted < len(districts)]]).tolist())
     if counted.max(initial=0) >= len(districts) or not voting_districts <= record.reporters.keys():
@@ -96,13 +97,14 @@ def check_round(
         for district, gateway in reports
         if 0 <= district < len(topology.districts) and gateway in topology.districts[district].get_gateways()
     }
-    # A gateway that is only a standby must have reported for one of its districts, if it has any.
+    # A gateway that is only a standby must have reported for one of its districts, or have none.
     for gateway in enrolled.intersection(record.spare_reporters):
         own = {
             index: entry for index, entry in enumerate(topology.districts) if gateway in entry.get_gateways()
         }
         is_primary = any(entry.primary == gateway for entry in own.values())
-        if not is_primary and (not own or any(district in own for district, _ in reports)):
+        has_reported = gateway in asked_gateways and any(district in own for district, _ in reports)
+        if not is_primary and (has_reported if own else gateway in version_holders):
             signers.add(gateway)
     if 10 * len(signers) < 6 * len(enrolled):
         yield Violation(

@@ -184,6 +184,7 @@ TAMPERINGS = {
     "sensor 7 waited 14.0 h": lambda history: set_rollout_wakes(
         history, [(1, UNREACHABLE), (2, WAITING), (15, DELIVERED)]
     ),
+    "sensor 7 waited 28.0 h": lambda history: withhold_release(history, [(1, UNREACHABLE)]),
     "P10: sensor 7 ended its wait without": lambda history: withhold_release(history, [(1, DELIVERED)]),
     "P10: sensor 7 did not wake": lambda history: withhold_release(history, []),
     "P1: the log forked": lambda history: alter_entry(

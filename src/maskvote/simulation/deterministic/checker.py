@@ -62,6 +62,7 @@ class Checker:
         self._stored_votes: dict[tuple[str, int, VoteKey], bytes] = {}
         self._sent_votes: dict[VoteKey, set[bytes]] = {}
         self._tally_voters: dict[tuple[str, int, int], list[bytes]] = defaultdict(list)
+        self._reporters: dict[int, set[str]] = defaultdict(set)  # by round
         self.refused_command_ids: set[str] = set()
         self.unknown_votes: set[VoteKey] = set()
         # The holders of each vote that was saved before the end of a pause in its round, at that time.
@@ -140,12 +141,10 @@ class Checker:
                 for vote in message.votes
                 if vote.outcome is Outcome.UNKNOWN
             )
-        elif (
-            isinstance(message, SummaryReport | TallyReport)
-            and message.voters
-            and self._has_all_votes(message)
-        ):
-            self._tally_voters[name, message.key.round_number, message.district].append(message.voters)
+        elif isinstance(message, SummaryReport | TallyReport) and message.voters is not None:
+            self._reporters[message.key.round_number].add(name)
+            if message.voters and self._has_all_votes(message):
+                self._tally_voters[name, message.key.round_number, message.district].append(message.voters)
 
     def _record_paused_votes(self, entry: Entry) -> None:
         """No leader collects a paused round, so it must count each vote that precedes this proposal."""
@@ -274,9 +273,20 @@ class Checker:
     def _check_round(self, number: int, record: RoundRecord, counted: list[int]) -> None:
         topology = self.log.topology
         cohort = decode_registry(self.log.get_part).cohort
+        spares = {index: get_gateway_name(index) for index in record.spare_reporters}
+        asked = [index for index, name in spares.items() if name in self._reporters[number]]
+        holders = [
+            index for index, name in spares.items() if self.highest_versions.get(name, -1) >= number - 1
+        ]
         raise_violation(
             invariants.check_round(
-                number, record, topology, self.log.fleet, cohort, record.reporters.values()
+                number,
+                record,
+                topology,
+                self.log.fleet,
+                cohort,
+                [*record.reporters.values(), *asked],
+                holders,
             )
         )
         self._check_paused_votes(number, record, counted)

@@ -74,11 +74,12 @@ def check_history(directory: Path, clock_skew_s: float = 0.0) -> Verdict:
     }
     other_arithmetics = sorted(arithmetics - {compute_arithmetic_fingerprint()})
     uncompared_rounds, round_violations = recompute_rounds(history, rounds, not other_arithmetics)
+    period_s = max((committed.registry.parameters.round_period_s for committed in rounds), default=0.0)
     violations = [
         *_check_files(history),
         *check_log(history, clock_skew_s),
         *check_versions(history, clock_skew_s),
-        *check_releases(history, clock_skew_s),
+        *check_releases(history, clock_skew_s, period_s),
         *check_durability(history, clock_skew_s),
         *vote_violations,
         *round_violations,

@@ -12,7 +12,7 @@ from maskvote.simulation.history.log_checks import check_accepted_models, find_c
 MAX_RELEASE_DELAY_S = 12 * 3600.0
 
 
-def check_releases(history: History, clock_skew_s: float) -> Iterator[Violation]:
+def check_releases(history: History, clock_skew_s: float, round_period_s: float) -> Iterator[Violation]:
     commit_times_s, release_times_s, hashes = (
         find_commit_times(history),
         dict[int, float](),
@@ -27,19 +27,25 @@ def check_releases(history: History, clock_skew_s: float) -> Iterator[Violation]
             yield Violation("P2", f"{source.name} had a release {held.release_number} that was not committed")
     yield from check_accepted_models(history.tables["releases"], hashes, "release")
     for _, rollout in history.iterate_records(records.RolloutEnded):
-        yield from _check_rollout(history, rollout)
+        yield from _check_rollout(history, rollout, round_period_s)
 
 
-def _check_rollout(history: History, rollout: records.RolloutEnded) -> Iterator[Violation]:
-    """A sensor's wait does not include the time from a wake at which it was unreachable to its next one."""
+def _check_rollout(
+    history: History, rollout: records.RolloutEnded, round_period_s: float
+) -> Iterator[Violation]:
+    """A sensor's wait does not include the time from a wake at which it was unreachable to its next one.
+
+    That next wake is due within the longest sleep, or one period after a wake that the simulator skipped.
+    """
     if not rollout.release_number:
         return
     wakes, hours = history.tables["rollout_wakes"], f"{MAX_RELEASE_DELAY_S / 3600:g} h"
     wakes = wakes[np.argsort(wakes["sensor"], kind="stable")]
     sensors, rows = np.unique(wakes["sensor"], return_inverse=True)
     next_times_s = np.where(np.diff(rows, append=-1) == 0, np.roll(wakes["time_s"], -1), rollout.end_s)
-    is_excused = wakes["result"] != records.RolloutResult.WAITING
-    excused_s = np.bincount(rows, (next_times_s - wakes["time_s"]) * is_excused, len(sensors))
+    limits_s = np.array([max(MAX_RELEASE_DELAY_S, round_period_s), 0, np.inf])  # by RolloutResult
+    gaps_s = np.minimum(next_times_s - wakes["time_s"], limits_s.take(wakes["result"], mode="clip"))
+    excused_s = np.bincount(rows, gaps_s, len(sensors))
     waits_s = rollout.end_s - rollout.start_s - excused_s
     if waits_s.max(initial=0) > MAX_RELEASE_DELAY_S:
         late_count = np.count_nonzero(waits_s > MAX_RELEASE_DELAY_S)

@@ -1,0 +1,23 @@
+"""The checker does not take an entry's word for a gateway that is no district's primary."""
+
+import pytest
+
+from maskvote.cloud import commands
+from maskvote.cloud.collection import Collection
+from maskvote.simulation.deterministic.checker import ViolationError
+from tests.cloud.cluster_harness import Cluster
+
+
+@pytest.mark.parametrize("has_district", [True, False])
+def test_dead_spare_gateway_that_completes_a_quorum_is_caught(monkeypatch, has_district):
+    cluster = Cluster(5, 5)
+    for district, gateways in {0: (1, 0 if has_district else 2), 4: (4, 3)}.items():
+        cluster.run_command(
+            commands.AssignDistrict(commands.DistrictAssignment(f"district-{district}", *gateways))
+        )
+    cluster.gateways[0].kill()
+    cluster.stop_sensors([3, 4])
+    cluster.run_command(commands.RollBack(1))
+    monkeypatch.setattr(Collection, "_add_known_signers", lambda _, step, __: step.add_spare_signer(0, None))
+    with pytest.raises(ViolationError, match=r"P4: .* 2 of 5 gateways"):
+        cluster.scheduler.run_for(20)
