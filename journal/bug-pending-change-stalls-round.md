@@ -12,7 +12,10 @@ and only if it was delayed already.
 
 ## Fix
 
-The leader ends a delayed round whenever a change of sensors or plan is pending, with a version whose source is `pending_change`. It
+The leader ends a delayed round for a pending change, with a version whose source is `pending_change`: at once if the round would be
+sufficient without the sensors that the change affects, and else after a second deadline at which every district reported. The first
+fix ended any delayed round, and an independent test lost 27 saved votes to one unrelated revocation and a short outage.
+ It
 does so only after an attempt that 60% of the gateways answered. During an outage of gateways the entry could not commit anyway, and
 would discard the votes at their return.
 

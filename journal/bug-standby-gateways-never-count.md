@@ -12,8 +12,9 @@ primary answers. `init` refuses such a layout; `nodes add` and `districts assign
 
 ## Fix
 
-A gateway that is no district's primary is asked after the primary, and counts if it reports votes or is excused. One without any
-district counts once it has confirmed the version. The round's record lists both kinds.
+A gateway that is no district's primary is asked after the primary, and counts if it reports votes or is excused. The round's record lists it.
+One without any district is left out of the 60%. The first fix counted it as a reporter, and an independent test showed that three
+of them let 2 of 5 districts publish a round.
 
 Counting every standby's report would be simpler, but in a ring two districts of five would then make a quorum. Asking it together
 with the primary would let a lying standby win by answering first.

@@ -32,7 +32,10 @@ that witness is wiped and admitted by another leader and a cloud disk is also ro
 
 Availability, only while a cloud node is down: the log waits if fewer than 60% of the gateways are both up and admitted. Examples
 are three of five wiped at once, one wiped while two are down, or a second gateway added to a cluster of one. Wipes one after
-another cost nothing, and the third cloud node ends the wait even with an empty disk. An admission takes one leadership check and
+another cost nothing, and the third cloud node ends the wait even with an empty disk. 
+An independent test replaced a gateway's key in that state, after which the lost cloud node could not be replaced. `nodes replace` and
+`nodes add` now refuse that. If wipes cause the wait and the third cloud node's key is lost too, only a returning gateway or an
+override can end it, and with over half of the gateways wiped nothing does; this remains open. An admission takes one leadership check and
 one sync. Four wipes among four witnesses exceeded the memory after 34 million states without a violation, so `spec/check` has three
 witnesses for that case.
 

@@ -247,10 +247,7 @@ def check_honest_gateways_pass_audits(record):
 
 
 def has_spare_gateway_reported(record, gateway, round_number):
-    """A gateway without a district reports only that it has the version."""
-    expected = {"kind": "version_held", "version_number": round_number - 1}
-    if gateway in record.district_gateways:
-        expected = {"kind": "report_requested", "round_number": round_number}
+    expected = {"kind": "report_requested", "round_number": round_number}
     return any(expected.items() <= event.items() for event in record.events.get(f"gateway-{gateway}", ()))
 
 
@@ -270,10 +267,9 @@ def check_report_quorum(record):
         answer_count = vote_count + entry.round.abstention_count
         if entry.format > 1 and not 0 < vote_count <= invited_count <= 3 * answer_count:
             violations.append(f"round {number} has {vote_count} votes for {invited_count} invitations")
-        if 10 * len(signers) < 6 * len(state.gateways):
-            violations.append(
-                f"round {number} has votes from {len(signers)} of {len(state.gateways)} gateways"
-            )
+        gateway_count = len(state.gateways.intersection(record.district_gateways.ravel().tolist()))
+        if 10 * len(signers) < 6 * gateway_count:
+            violations.append(f"round {number} has votes from {len(signers)} of {gateway_count} gateways")
         if not signers <= state.gateways:
             violations.append(
                 f"round {number} uses a report of the revoked gateways {signers - state.gateways}"

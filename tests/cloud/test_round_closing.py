@@ -278,4 +278,8 @@ def test_added_gateways_without_a_district_do_not_stall_the_rounds():
         cluster.add_gateway().boot()
         cluster.run_command(commands.EnrollNode(name, 0, f"{name}:1", f"{name}:2", None))
     commit_rounds(cluster, 2)
-    assert cluster.list_rounds()[-1].list_reporting_gateways() == list(range(6))
+    assert cluster.list_rounds()[-1].list_reporting_gateways() == [0, 1, 2]
+    cluster.stop_sensors([1, 2])  # Nor do they make up for the gateways without votes.
+    cluster.run_command(commands.RollBack(1))
+    cluster.scheduler.run_for(8)
+    assert "1 of 3 gateways reported" in cluster.leader.get_status().wait_reason

@@ -4,8 +4,10 @@ import pytest
 
 from maskvote.cloud import commands, releaser
 from maskvote.cloud.api.status import build_status
+from maskvote.cloud.api.writes import require_witness_quorum
 from maskvote.cloud.invitations import get_invited_sensors
 from maskvote.cloud.stalls import STALL_TABLE
+from maskvote.errors import InputError
 from maskvote.runtime.store import find_damaged_rows
 from maskvote.simulation.deterministic.deployment import get_sensor_name
 from tests.cloud.cluster_harness import Cluster
@@ -121,3 +123,46 @@ def test_votes_of_an_extended_cohort_count_after_a_restart_of_all_nodes():
     cluster.run_command(commands.Resume())
     commit_rounds(cluster, 1)
     assert saved <= cluster.log.counted
+
+
+def test_pending_change_keeps_the_votes_of_a_round_that_lacks_one_large_district():
+    cluster = Cluster(5, 10, round_period_s=20.0, round_count=1)
+    moved = [get_sensor_name(index) for index in range(5, 10)]
+    cluster.run_command(commands.MoveSensors(moved, "district-0"), is_immediate=True)
+    cluster.reconfigure_sensors()
+    commit_rounds(cluster, 1)
+    cluster.stop_sensors([1])
+    commit_rounds(cluster, 1)
+    cluster.run_command(commands.Configure(rounds=500))
+    cluster.scheduler.run_for(15)
+    for gateway in cluster.gateways[:2]:
+        gateway.kill()
+    cluster.scheduler.run_for(70)
+    assert "3 of 10 invited" in cluster.leader.get_status().wait_reason
+    cluster.boot_machines()
+    commit_rounds(cluster, 1)
+    assert not cluster.events["round_abandoned"]
+
+
+def test_unrelated_pending_change_ends_a_round_only_after_its_second_deadline():
+    cluster = start_delayed_cluster()
+    cluster.run_command(commands.RollBack(1))
+    cluster.run_command(commands.Configure(rounds=500))
+    cluster.scheduler.run_for(30)
+    assert cluster.leader.get_status().is_delayed and not cluster.events["round_abandoned"]
+    cluster.scheduler.run_for(15)
+    assert cluster.state.parameters.settings.round_count == 500
+
+
+def test_new_gateway_key_is_refused_if_nobody_could_admit_the_gateway():
+    cluster = Cluster()
+    cluster.gateways[2].kill()
+    cluster.scheduler.run_for(1)
+    require_witness_quorum(cluster.leader, "gateway-1")
+    cluster.clouds[2].kill()
+    cluster.scheduler.run_for(1)
+    for name in ("gateway-2", "cloud-2"):
+        require_witness_quorum(cluster.leader, name)
+    for name in ("gateway-1", "gateway-3"):
+        with pytest.raises(InputError, match="start or replace that cloud node first"):
+            require_witness_quorum(cluster.leader, name)

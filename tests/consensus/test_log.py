@@ -190,6 +190,16 @@ def test_new_witnesses_replace_the_old_ones_from_the_next_slot():
     assert cluster.wait_for_agreement() == [b"start", b"change", b"after"]
 
 
+@pytest.mark.xfail(strict=True, reason="a quorum of blank witnesses needs the third cloud node")
+def test_blank_witnesses_replace_the_old_ones_while_a_cloud_node_is_down():
+    cluster = LogCluster(6, enrolled={0, 1, 2})
+    cluster.clouds[2].kill()
+    cluster.commit(b"change", topology=encode_topology({3, 4, 5}, 6))
+    for gateway in cluster.gateways[:3]:
+        gateway.kill()
+    assert cluster.commit(b"after") == 2
+
+
 def test_leader_whose_key_is_rotated_out_resigns_and_its_replacement_can_lead():
     cluster = LogCluster()
     cluster.commit(b"rotate", topology=encode_topology(range(5), 5, cloud_generations=(1, 0, 0)))

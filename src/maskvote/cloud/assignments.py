@@ -51,6 +51,13 @@ def get_spare_gateways(state: ClusterState) -> frozenset[int]:
     return state.compute_cached("spare_gateways", ["topology"], find_gateways)
 
 
+def count_reporting_gateways(state: ClusterState) -> int:
+    """Count the enrolled gateways that have a district. The others are only witnesses."""
+    return sum(
+        bool(list_gateway_districts(state, index)) for index in state.topology.list_enrolled_gateways()
+    )
+
+
 def count_affordable_gateways(state: ClusterState, nodes: Sequence[tuple[int, int]]) -> int:
     """Return how many of `nodes`, each (gateway, generation), can get their assignments in one step."""
     cache, sensor_count = _get_cached_assignments(state), 0

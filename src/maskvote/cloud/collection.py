@@ -14,7 +14,7 @@ from maskvote.aggregation.revealed_tallies import compute_revealed_tallies
 from maskvote.aggregation.rounds import complete_round, get_rule
 from maskvote.aggregation.rule import FirstPass
 from maskvote.aggregation.weights import concatenate_voters
-from maskvote.cloud.assignments import get_district_gateways, get_spare_gateways, list_gateway_districts
+from maskvote.cloud.assignments import count_reporting_gateways, get_district_gateways, get_spare_gateways
 from maskvote.cloud.handover import Handover, compute_probes_hash
 from maskvote.cloud.invitations import get_invited_sensors
 from maskvote.cloud.operators import OPERATIONS_PART
@@ -72,7 +72,7 @@ class Collection:
         self._attempt, self._on_stall, self._on_finish = attempt, on_stall, on_finish
         self._key, self._id = state.round_key, int.from_bytes(host.get_random_bytes(COLLECTION_ID_SIZE_BYTES))
         self._early_deadline_s, self.is_early = early_deadline_s, early_deadline_s is not None
-        self._gateway_count = len(state.topology.list_enrolled_gateways())
+        self._gateway_count = count_reporting_gateways(state)
         self._invited = get_invited_sensors(state, attempt)
         self._invited_counts: list[int] = self._invited.district_counts.tolist()
         self.is_complete = False
@@ -116,6 +116,27 @@ class Collection:
             len(self._invited.indexes),
             sum(report.voter_count for report in reports.values()),
             sum(report.abstention_count for report in reports.values()),
+        )
+
+    def has_omitted_district(self) -> bool:
+        reports = self.current_pass.reports
+        return any(count and index not in reports for index, count in enumerate(self._invited_counts))
+
+    def is_blocked_by_pending_sensors(self) -> bool:
+        """Return whether the pass lacks only sensors that a pending change revokes, moves or rotates."""
+        fleet, next_fleet, invited = self._state.fleet, self._state.next_fleet, self._invited.indexes
+        districts = fleet.get_active_districts()[invited]
+        is_kept = (districts == next_fleet.get_active_districts()[invited]) & (
+            fleet.get_key_generations()[invited] == next_fleet.get_key_generations()[invited]
+        )
+        turnout, emptied_count = self.measure_turnout(), len(np.setdiff1d(districts, districts[is_kept]))
+        return (
+            not turnout.is_sufficient()
+            and replace(
+                turnout,
+                invited_count=int(is_kept.sum()),
+                reporting_count=turnout.reporting_count + emptied_count,
+            ).is_sufficient()
         )
 
     def handle_report(self, gateway: int, message: SummaryReport | TallyReport) -> None:
@@ -212,14 +233,9 @@ class Collection:
         return report_pass
 
     def _add_known_signers(self, report_pass: ReportPass[bytes], asked_districts: Container[int]) -> None:
-        """A gateway without a district reports only its version. A summary stands if no tally is due."""
-        state, publisher = self._state, self._publisher
-        for gateway in get_spare_gateways(state):
-            is_idle = not list_gateway_districts(state, gateway)
-            if is_idle and publisher.is_available(gateway) and publisher.is_responsive(gateway):
-                report_pass.add_spare_signer(gateway, None)
+        """A spare gateway's summary stands if no tally is due for its district."""
         for gateway, district in self.current_pass.spare_signers.items() if self._first_pass else ():
-            if district is not None and district not in asked_districts:
+            if district not in asked_districts:
                 report_pass.add_spare_signer(gateway, district)
 
     def _send_request(self, district: int, gateway: int) -> None:

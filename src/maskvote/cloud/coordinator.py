@@ -29,6 +29,8 @@ REDIAL_GRACE_S = 1.5
 # On a fast backhaul the first pass runs this long before the deadline, or this share of the period.
 EARLY_PASS_LEAD_S, EARLY_PASS_LEAD_PERIODS = 3.0, 0.15
 MIN_EARLY_PASS_LEAD_S = 0.25
+# From this attempt on, any pending change ends a delayed round in which every district has reported.
+MAX_PENDING_CHANGE_ATTEMPT = 2
 
 
 def get_early_pass_lead_s(round_period_s: float) -> float:
@@ -62,7 +64,7 @@ class Coordinator:
         self._round_hashes: tuple[bytes, ...] | None = None
         self._round_number: int | None = None
         self._is_proposed = self._has_awaited_redial = False
-        self._has_failed_with_quorum = False  # The last attempt failed although enough gateways were there.
+        self._needs_pending_change = False
         self._redial_start_s = 0.0
         self._deadline_timer: Timer | None = None
         self._retry_timer: Timer | None = None
@@ -117,7 +119,7 @@ class Coordinator:
         if self.collection is not None and self.collection.is_complete:
             if change := self.collection.build_change(was_delayed=self.delay_reason is not None):
                 self._host.record_event("round_proposed", round_number=self._round_number)
-        elif self._has_failed_with_quorum and self._has_pending_change():
+        elif self._needs_pending_change and self._has_pending_change():
             # The change waits for the next version, and the round may wait for sensors that it removes.
             now_s = self._host.schedule_clock.get_time_s()
             change = build_version_change(self._state, self._state.learning, now_s)
@@ -340,12 +342,17 @@ class Coordinator:
             self._host.counters["round_delays"] += 1
             self._record_delay(self.delay_reason)
         self._stalls.record_delay(self.attempt, self.delay_reason)
-        answered = self._publisher.sessions.keys() - self.collection.current_pass.list_awaited_gateways()
-        self._has_failed_with_quorum = (
-            sum(map(self._publisher.is_available, answered)) >= self._state.quorum_size
-        )
-        if self._has_pending_change():
+        self._needs_pending_change = self._has_pending_change() and self._should_end_round(self.collection)
+        if self._needs_pending_change:
             self._host.clock.call_later(0, self._on_result)
+
+    def _should_end_round(self, collection: Collection) -> bool:
+        """Ending a round makes its votes late, so an outage of gateways alone is no reason for it."""
+        answered = self._publisher.sessions.keys() - collection.current_pass.list_awaited_gateways()
+        if sum(map(self._publisher.is_available, answered)) < self._state.quorum_size:
+            return False
+        is_overdue = self.attempt >= MAX_PENDING_CHANGE_ATTEMPT and not collection.has_omitted_district()
+        return is_overdue or collection.is_blocked_by_pending_sensors()
 
     def _record_delay(self, reason: str) -> None:
         self._host.record_event(
@@ -368,7 +375,7 @@ class Coordinator:
         return collection.measure_turnout().describe_shortfall(round_number, unavailable, awaited)
 
     def _stop_attempt(self) -> None:
-        self._has_failed_with_quorum = False
+        self._needs_pending_change = False
         self._heartbeats.stop()
         self._cancel_timers()
         if self.collection is not None:

@@ -92,7 +92,7 @@ class ReportPass(Generic[ContentT]):
         self._signer_counts: Counter[int] = Counter()
         self._spare_gateways, self._is_awaiting_redial = spare_gateways, is_awaiting_redial
         self._redial_timer: Timer | None = None
-        self.spare_signers: dict[int, int | None] = {}  # the district that each has reported
+        self.spare_signers: dict[int, int] = {}  # the district that each has reported
         self._asked: dict[tuple[int, int], float] = {}  # in seconds since the start
         self._outstanding: set[tuple[int, int]] = set()
         self._open_districts = set(candidates)
@@ -143,7 +143,7 @@ class ReportPass(Generic[ContentT]):
         self._is_finished = True
         self._cancel_timers()
 
-    def add_spare_signer(self, gateway: int, district: int | None) -> None:
+    def add_spare_signer(self, gateway: int, district: int) -> None:
         if gateway not in self.spare_signers:
             self.spare_signers[gateway] = district
             self._signer_counts[gateway] += 1

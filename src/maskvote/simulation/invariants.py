@@ -76,10 +76,9 @@ def check_round(
     fleet: Fleet,
     cohort: Cohort,
     asked_gateways: Collection[int],
-    version_holders: Collection[int],
 ) -> Iterator[Violation]:
     """P4: 60% of the gateways reported, each for its own district, and a third of the invited sensors
-    with an enrolled gateway answered. The `version_holders` have had the version before the round."""
+    with an enrolled gateway answered. A gateway without a district is in neither count."""
     districts, counted = fleet.get_active_districts(), decode_bitmap(record.counted)
     voting_districts = set(np.unique(districts[counted[counted < len(districts)]]).tolist())
     if counted.max(initial=0) >= len(districts) or not voting_districts <= record.reporters.keys():
@@ -91,20 +90,21 @@ def check_round(
     ]
     if len(invited_districts & record.empty_reporters.keys()) <= record.abstention_count:
         reports += record.empty_reporters.items()
-    enrolled = set(topology.list_enrolled_gateways())
+    assigned = {gateway for entry in topology.districts for gateway in entry.get_gateways()}
+    enrolled = assigned.intersection(topology.list_enrolled_gateways())
     signers = enrolled & {
         gateway
         for district, gateway in reports
         if 0 <= district < len(topology.districts) and gateway in topology.districts[district].get_gateways()
     }
-    # A gateway that is only a standby must have reported for one of its districts, or have none.
+    # A gateway that is only a standby must have reported for one of its districts.
     for gateway in enrolled.intersection(record.spare_reporters):
         own = {
             index: entry for index, entry in enumerate(topology.districts) if gateway in entry.get_gateways()
         }
         is_primary = any(entry.primary == gateway for entry in own.values())
         has_reported = gateway in asked_gateways and any(district in own for district, _ in reports)
-        if not is_primary and (has_reported if own else gateway in version_holders):
+        if not is_primary and has_reported:
             signers.add(gateway)
     if 10 * len(signers) < 6 * len(enrolled):
         yield Violation(

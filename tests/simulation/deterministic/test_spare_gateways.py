@@ -18,6 +18,6 @@ def test_dead_spare_gateway_that_completes_a_quorum_is_caught(monkeypatch, has_d
     cluster.gateways[0].kill()
     cluster.stop_sensors([3, 4])
     cluster.run_command(commands.RollBack(1))
-    monkeypatch.setattr(Collection, "_add_known_signers", lambda _, step, __: step.add_spare_signer(0, None))
-    with pytest.raises(ViolationError, match=r"P4: .* 2 of 5 gateways"):
+    monkeypatch.setattr(Collection, "_add_known_signers", lambda _, step, __: step.add_spare_signer(0, 0))
+    with pytest.raises(ViolationError, match=rf"P4: .* 2 of {4 + has_district} gateways"):
         cluster.scheduler.run_for(20)

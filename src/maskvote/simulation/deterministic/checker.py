@@ -275,9 +275,6 @@ class Checker:
         cohort = decode_registry(self.log.get_part).cohort
         spares = {index: get_gateway_name(index) for index in record.spare_reporters}
         asked = [index for index, name in spares.items() if name in self._reporters[number]]
-        holders = [
-            index for index, name in spares.items() if self.highest_versions.get(name, -1) >= number - 1
-        ]
         raise_violation(
             invariants.check_round(
                 number,
@@ -286,7 +283,6 @@ class Checker:
                 self.log.fleet,
                 cohort,
                 [*record.reporters.values(), *asked],
-                holders,
             )
         )
         self._check_paused_votes(number, record, counted)

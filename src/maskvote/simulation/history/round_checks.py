@@ -108,9 +108,6 @@ def check_quorums(history: History, committed_rounds: list[CommittedRound]) -> I
     asked_gateways = defaultdict(set)
     for source, request in history.iterate_records(records.ReportRequested):
         asked_gateways[request.round_number, request.pass_number].add(source.name)
-    holders = defaultdict(set)
-    for source, held in history.iterate_records(records.VersionHeld):
-        holders[held.version_number].add(source.name)
     for committed in committed_rounds:
         number, record, registry = committed.version.number, committed.record, committed.registry
         # A round whose first pass revealed every vote needs no second pass.
@@ -121,6 +118,5 @@ def check_quorums(history: History, committed_rounds: list[CommittedRound]) -> I
         asked = {index for index in record.reporters.values() if get_gateway_name(index) in names}
         spares = {get_gateway_name(index): index for index in record.spare_reporters}
         asked |= {spares[name] for name in spares.keys() & (asked_gateways[number, 1] | names)}
-        spare_holders = {spares[name] for name in spares.keys() & holders[number - 1]}
         inputs = registry.topology, registry.fleet, registry.cohort
-        yield from check_round(number, record, *inputs, asked, spare_holders)
+        yield from check_round(number, record, *inputs, asked)
