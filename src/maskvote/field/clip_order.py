@@ -2,7 +2,8 @@
 
 Its dates can step in either direction, with the sensor's clock or alone. A clip that does not continue the
 series is late or early. That can be one wrong name or a copy of an old clip, so a new epoch starts only once
-such clips have replaced the series on two nights. An alarm needs three, so that delays none.
+such clips have replaced the series on two nights. An alarm needs three, so that delays none. Clips with
+current dates replace a shifted series even while it continues, since that series may consist of old clips.
 """
 
 from collections.abc import Collection, Mapping
@@ -58,7 +59,16 @@ def add_positions(
         else:
             order = Order.EARLY
         added[key] = replace(template, night=night, order=order)
-    return added | _start_epoch(current | added, now_s, cloud_time_s)
+    current |= added
+    if template.shift_nights:
+        unshifted = {
+            key: replace(position, order=Order.EARLY)
+            for key, position in current.items()
+            if _has_current_date(position, cloud_time_s - now_s)
+        }
+        if not unshifted.keys().isdisjoint(added) and (epoch := _start_epoch(unshifted, now_s, cloud_time_s)):
+            return added | epoch
+    return added | _start_epoch(current, now_s, cloud_time_s)
 
 
 def select_counted_clips(positions: Mapping[int, ClipPosition]) -> tuple[set[int], ClockEpoch]:
@@ -109,14 +119,19 @@ def _start_epoch(current: dict[int, ClipPosition], now_s: int, cloud_time_s: int
     )
     if not (has_lasted or has_clock_stepped):
         return {}
-    is_current = any(
-        abs(time_s // NIGHT_LENGTH_S - newest.night) <= MAX_GAP_NIGHTS for time_s in (now_s, cloud_time_s)
-    )
-    shift_nights = 0 if is_current else today - newest.night
+    shift_nights = 0 if _has_current_date(newest, cloud_time_s - now_s) else today - newest.night
     return {
         key: replace(position, epoch=position.epoch + 1, shift_nights=shift_nights, order=Order.IN_SERIES)
         for key, position in run.items()
     }
+
+
+def _has_current_date(position: ClipPosition, cloud_offset_s: int) -> bool:
+    """Whether `night` is near the time of the first scan, on the sensor's clock or on the cloud's."""
+    return any(
+        abs((position.scanned_s + offset_s) // NIGHT_LENGTH_S - position.night) <= MAX_GAP_NIGHTS
+        for offset_s in (0, cloud_offset_s)
+    )
 
 
 def _select_latest_epoch(positions: Mapping[int, ClipPosition]) -> dict[int, ClipPosition]:
