@@ -32,3 +32,26 @@ def test_a_resumed_recorder_replaces_a_series_of_old_clips(sensor, lag_days, mis
         if day == leak_days[-1]:
             assert list_states(sensor) == ["LEAK"]
     assert list_states(sensor) == ["LEAK", "CLEAR"]
+
+
+@pytest.mark.parametrize(
+    ("sounds", "expected"),
+    [([QUIET] * 5 + [LEAK] * 4, ["LEAK"]), ([LEAK] * 5 + [QUIET] * 4, ["LEAK", "CLEAR"])],
+    ids=["open leak", "repaired leak"],
+)
+def test_copies_of_scanned_clips_change_no_alarm_after_the_recorder_stops(sensor, sounds, expected):
+    for day, sound in enumerate(sounds):
+        run_day(sensor, day, sound)
+    for copied_day in range(5):
+        run_day(sensor, len(sounds) + copied_day, None, copied_day, sounds[copied_day])
+    assert list_states(sensor) == expected
+    assert sensor.process._agent.field._alarms.nights[-1].index == FIRST_DAY_S // DAY_S + len(sounds) - 1
+
+
+@pytest.mark.xfail(strict=True, reason="Unknown old clips, added daily, equal a recorder whose date stepped.")
+def test_unknown_old_clips_change_no_alarm_after_the_recorder_stops(sensor):
+    for day in range(4):
+        run_day(sensor, day, LEAK)
+    for day in range(4, 8):
+        run_day(sensor, day, None, day - 40)
+    assert list_states(sensor) == ["LEAK"]

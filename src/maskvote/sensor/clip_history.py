@@ -113,6 +113,7 @@ class ClipHistory:
             if key not in listed
             for identity in _list_identities(record.file)
         }
+        originals = {(item.file.time_s, item.file.clip.features): item for item in self._records.values()}
         records = {}
         for key, file in added.items():
             record = _ClipRecord(file, ClipPosition(file.time_s // NIGHT_LENGTH_S), cloud_time.sample_count)
@@ -124,6 +125,9 @@ class ClipHistory:
                     self._save_record(earlier_key, None)
                     if (earlier.file.time_s, earlier.file.clip.features) == (file.time_s, file.clip.features):
                         self._save_record(key, replace(earlier, file=file))
+            # A copy of a known clip is no evidence of a step of the recorder's date.
+            if key not in self._records and (original := originals.get((file.time_s, file.clip.features))):
+                self._save_record(key, replace(record, position=original.position))
         nights = {key: record.position.night for key, record in records.items() if key not in self._records}
         positions = add_positions(self._get_positions(), nights, now_s, cloud_time.latest_time_s)
         for key, position in positions.items():
