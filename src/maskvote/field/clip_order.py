@@ -28,7 +28,8 @@ class Order(IntEnum):
 class ClipPosition(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A clip of the night with the index `night` was new in scan `scan_number`, at `scanned_s`.
 
-    Adding `shift_nights` puts the nights of its `epoch` on the sensor's clock.
+    Adding `shift_nights` puts the nights of its `epoch` on the sensor's clock. `cloud_time_s` is the latest
+    sample of the cloud's clock before that scan, or 0.
     """
 
     night: int
@@ -37,6 +38,7 @@ class ClipPosition(msgspec.Struct, frozen=True, array_like=True, gc=False):
     epoch: int = 0
     shift_nights: int = 0
     order: Order = Order.IN_SERIES
+    cloud_time_s: int = 0
 
 
 def add_positions(
@@ -46,7 +48,10 @@ def add_positions(
     current = _select_latest_epoch(known)
     scan_number = 1 + max((position.scan_number for position in known.values()), default=0)
     template = replace(
-        next(iter(current.values()), ClipPosition(0)), scan_number=scan_number, scanned_s=now_s
+        next(iter(current.values()), ClipPosition(0)),
+        scan_number=scan_number,
+        scanned_s=now_s,
+        cloud_time_s=cloud_time_s,
     )
     last_night = previous_night = _find_last_night(current.values())
     tomorrow, added = max(now_s, cloud_time_s) // NIGHT_LENGTH_S + 1, {}
@@ -108,22 +113,33 @@ def _start_epoch(current: dict[int, ClipPosition], now_s: int, cloud_time_s: int
     run = {key: item for key, item in others.items() if 0 <= newest.night - item.night < STATUS_NIGHT_COUNT}
     later = [position for position in run.values() if position.scan_number > last_scan]
     today, last_night = now_s // NIGHT_LENGTH_S, _find_last_night(series)
-    has_lasted = any(
-        position.night < newest.night and abs(newest.scanned_s - position.scanned_s) >= MIN_STEP_DURATION_S
-        for position in later
-    )
     has_clock_stepped = (
         last_night is not None
         and today - 1 <= newest.night <= today < last_night + newest.shift_nights - 1
         and len({position.night for position in later}) > 1
     )
-    if not (has_lasted or has_clock_stepped):
+    if not (_has_lasted(later, newest) or has_clock_stepped):
         return {}
     shift_nights = 0 if _has_current_date(newest, cloud_time_s - now_s) else today - newest.night
     return {
         key: replace(position, epoch=position.epoch + 1, shift_nights=shift_nights, order=Order.IN_SERIES)
         for key, position in run.items()
     }
+
+
+def _has_lasted(positions: Collection[ClipPosition], newest: ClipPosition) -> bool:
+    """Whether an earlier night was scanned at least MIN_STEP_DURATION_S before `newest`.
+
+    The sensor's clock may stop, so the cloud's counts too. Its sample at the first scan can be of any age,
+    so only later samples measure the duration.
+    """
+    earlier = [position for position in positions if position.night < newest.night]
+    first_sample_s = min((position.cloud_time_s for position in earlier), default=0)
+    return any(
+        abs(newest.scanned_s - position.scanned_s) >= MIN_STEP_DURATION_S
+        or first_sample_s < position.cloud_time_s <= newest.cloud_time_s - MIN_STEP_DURATION_S
+        for position in earlier
+    )
 
 
 def _has_current_date(position: ClipPosition, cloud_offset_s: int) -> bool:
