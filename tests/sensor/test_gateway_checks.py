@@ -197,3 +197,14 @@ def test_a_lying_primary_cannot_cancel_the_daily_cross_check(trick):
     assert agent.release != network.release
     network.run_operation(agent.fetch)
     assert agent.release == network.release
+
+
+def test_a_cross_check_keeps_the_standbys_attempts_if_the_primary_is_down():
+    network = RadioNetwork(1)
+    network.commit_round()
+    network.run_operation((agent := network.boot_sensor()).fetch)
+    agent.timing.suspect_gateway(0)
+    network.kill_gateway(0)
+    lost_delays = iter([[], []])
+    network.get_delays = lambda _: next(lost_delays, [0.01])
+    assert network.run_operation(agent.fetch) is WakeResult.VOTE_NEEDED

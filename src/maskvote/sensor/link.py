@@ -32,7 +32,7 @@ class Operation:
 
     `spare_bytes` of the budget must remain after each exchange. An optional operation gets fewer attempts,
     and a cross-check gets all of them even at a primary that has failed. With `is_vote_due`, the first
-    gateway gets fewer, so that the second is tried before the deadline.
+    gateway gets fewer, so that the second is tried before the deadline, and is tried again last.
     """
 
     clients: list[GatewayClient]
@@ -98,6 +98,8 @@ class RadioLink:
 
     def run_operation(self, operation: Operation) -> None:
         self.cancel_operation()
+        if operation.is_vote_due and len(operation.clients) > 1 and not self._timing.is_in_outage:
+            operation.clients = [*operation.clients, operation.clients[0]]
         self._operation = operation
         self._start_next_gateway(operation)
 
@@ -174,7 +176,7 @@ class RadioLink:
         if has_failed and has_alternative and not operation.is_cross_check:
             return 1
         limit = self._config.attempts_per_gateway
-        is_optional = operation.is_optional or (operation.is_vote_due and has_alternative)
+        is_optional = operation.is_optional or operation.clients[0] in operation.clients[1:]
         return min(limit, MAX_OPTIONAL_ATTEMPTS) if is_optional else limit
 
     def _fail_over(self, operation: Operation) -> None:
