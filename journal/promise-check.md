@@ -23,6 +23,7 @@ All had random kills, pauses, old, empty and damaged disks, 10% attackers, a lyi
 | 901 | All cloud disks lost, and a second liar at the largest district | 8,843 | None |
 | 907 | As 905 | 20,913 | None |
 | 908 | As 903, with 2,000 sensors and 34 gateways, so that requests are relayed | 5,905 | None |
+| 909 | All cloud disks lost | 8,803 | None |
 
 The other three reports were of cases that the checker had never met, and it now allows exactly those. A sensor fetches its labels again after a gateway's replacement, and
 a compacted round's votes are `unknown`; both are documented. A round that waits for sleeping sensors waits again if a command ends it, because sensors that

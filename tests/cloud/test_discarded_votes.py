@@ -2,7 +2,6 @@
 
 import pytest
 
-from maskvote.protocol.backhaul_messages import UncountedVotes
 from maskvote.protocol.votes import Outcome, UncountedVote
 from tests.cloud.cluster_harness import Cluster
 from tests.simulation.deterministic.scenarios import commit_rounds
@@ -15,9 +14,8 @@ def test_vote_that_a_discarded_round_counted_is_unknown(outcome):
     commit_rounds(cluster, 2)
     vote = round_number, sensor = max(cluster.log.counted)
     cluster.restore_after_disk_loss(backup)
-    gateway = cluster.state.topology.districts[sensor].primary
-    cluster.leader.handle_message(
-        f"gateway-{gateway}", UncountedVotes([UncountedVote(round_number, sensor, outcome)])
-    )
+    # The leader keeps one batch per gateway, so the vote must queue behind the gateway's own.
+    gateway = cluster.gateways[cluster.state.topology.districts[sensor].primary]
+    gateway.node.intake.outcomes._record_votes([UncountedVote(round_number, sensor, outcome)])
     cluster.scheduler.run_for(3)
     assert vote in cluster.checker.unknown_votes and vote not in cluster.log.uncounted
