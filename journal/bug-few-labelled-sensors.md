@@ -34,7 +34,7 @@ labelled. Nearly parallel votes now share one vote's weight. On 12 such runs, th
 maximum reputation and other limits for the share gained under 0.3. Allowing some harm recovered up to 8 points for an uncovered material, but let label flippers cost up to 7.
 
 **Still open.** With few trusted clips, the attack-free run gains up to 10 points from the very sensors that the attackers own. An oracle that drops exactly their votes lost over 3 points in 9
-of the 21 hardest runs, and up to 7.3, so no filter can keep the promise there. In others the rule trails the oracle by several points, since 60 clips tell honest votes from harmful ones only roughly.
+of the 21 hardest runs, and up to 7.3, so no filter can keep the promise there. The case that was first reported still lost 4.1 and 3.4 on two of six unused seeds, where that oracle is 1.5 and 0.4 points better. In others the rule trails the oracle by several points, since 60 clips tell honest votes from harmful ones only roughly.
 
 **Cost.** With a tenth of the sensors labelled, the attack-free accuracy is about half a point lower. If the trusted clips then also lack a material, honest votes on it
 resemble flipped labels. Their benefit scores overlap, and so does the share of a vote within the trusted clips' basis. We found no setting that serves both:

@@ -28,3 +28,10 @@ probe cost 9 points in one fleet with an uncovered material, so a part of its cl
 **Cost.** Preparing a round takes 0.2 s in place of 0.08 s, before its deadline.
 
 **Tests.** `test_beneficial_vote_that_opposes_the_drift_loses_weight_and_the_others_keep_theirs`, `tests/benchmarks/test_attack_grid.py`.
+
+**Recall by kind of leak**, without attackers, on `field` with 1,000 sensors; mean of two tuning seeds:
+
+| Rule | Broadband | Cavitating | Resonant | Surging | Whistling | Whistling, without a trusted whistle |
+|---|---|---|---|---|---|---|
+| 0.2.0 | 96 | 96 | 94 | 85 | 87 | 37 |
+| Now | 96 | 97 | 94 | 86 | 87 | 30 |
