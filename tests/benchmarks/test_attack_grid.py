@@ -1,5 +1,7 @@
 """P5 and P7 on whole training runs. Each scores the last version, since a release takes much longer."""
 
+import itertools
+
 import pytest
 from threadpoolctl import threadpool_limits
 
@@ -59,8 +61,10 @@ def test_model_is_as_accurate_on_the_material_of_rarely_online_districts_as_if_t
 
 @pytest.mark.xfail(strict=True, reason="honest votes on a material without trusted clips resemble an attack")
 def test_defenses_cost_at_most_3_points_if_the_trusted_clips_lack_a_material():
-    robust, mean = (measure_thin_coverage("", rule, 3)["accuracy"] for rule in ("robust", "mean"))
-    assert robust >= mean - grid.MAX_LOSS
+    """A single run can pass by chance, so the limit must hold in each of four."""
+    for seed, suffix in itertools.product((3, 1), ("+skew2", "")):
+        robust, mean = (measure_thin_coverage(suffix, rule, seed)["accuracy"] for rule in ("robust", "mean"))
+        assert robust >= mean - grid.MAX_LOSS
 
 
 @pytest.mark.xfail(
