@@ -1,12 +1,21 @@
 """P5 and P7 on whole training runs. Each scores the last version, since a release takes much longer."""
 
+import dataclasses
 import itertools
 
 import pytest
+from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
 from benchmarks.attacks import grid, measure
 from benchmarks.attacks.cases import build_scenario
+from benchmarks.learning.accuracy import remove_trusted_kind
+from experiments.challenges.run import train_case
+from maskvote.model.clips import subsample_clips
+from maskvote.model.model_file import Model, predict_clips
+from maskvote.simulation.fleet_data import describe_test_clips
+from maskvote.simulation.in_process import run_in_process
+from maskvote.simulation.training_setup import create_scenario_settings, load_fleet_data
 
 
 @pytest.fixture(autouse=True)
@@ -75,3 +84,31 @@ def test_few_labelled_sensors_teach_a_material_that_the_trusted_clips_lack():
         measure_thin_coverage("+unlabelled80", rule, 1)["accuracy"] for rule in ("robust", "mean")
     )
     assert robust >= mean - grid.MAX_LOSS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="honest votes on that kind resemble an attack")
+def test_defenses_cost_at_most_5_points_of_recall_on_a_kind_of_leak_that_the_trusted_clips_lack():
+    for seed in (3, 4):
+        scenario, recalls = build_scenario("none+n200+d6+equal+field", seed), []
+        fleet = load_fleet_data(scenario, 1)
+        whistles = fleet.test.features[describe_test_clips(fleet.source).leak_kinds == "whistling"]
+        fleet = remove_trusted_kind(fleet, "whistling")
+        settings = create_scenario_settings(scenario, fleet.trusted)
+        for rule in ("robust", "mean"):
+            run = run_in_process(scenario, fleet, replace(settings, rule=rule))
+            recalls.append(100 * predict_clips(Model(settings, run.state.publication, 0), whistles)[1].mean())
+        assert recalls[0] >= recalls[1] - 5
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no honest sensor is left that has heard a leak"
+)
+def test_attackers_who_own_every_leak_holder_cost_at_most_3_points():
+    """With 400 trusted clips the loss exceeds the limit only rarely, so this fleet has 40."""
+    for seed in (1, 2, 3):
+        scenario, accuracies = build_scenario("hide_leaks+n300+d6+leak_free90", seed), []
+        fleet = load_fleet_data(scenario, 1)
+        fleet = dataclasses.replace(fleet, trusted=subsample_clips(fleet.trusted, 40))
+        for entry, options in ((replace(scenario, attacks=()), {}), (scenario, {"leak_holders": 1})):
+            accuracies.append(measure.score_mask(train_case(entry, fleet, options), fleet, False)["accuracy"])
+        assert accuracies[1] >= accuracies[0] - grid.MAX_LOSS, accuracies

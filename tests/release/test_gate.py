@@ -195,3 +195,11 @@ def test_training_score_of_a_reference_withholds_only_a_broken_release(name):
     assert explain_separation(1.25, Evidence())
     assert not explain_separation(1.25, Evidence(memorized_share=0.6))
     assert explain_separation(0.6, Evidence(memorized_share=0.6))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 0's true accuracy is then unknown")
+def test_loss_of_five_points_is_withheld_although_version_0_has_memorized_the_secret_clips():
+    """Version 0 has 89% on other clips, and the candidate 84%."""
+    (candidate, _), (memorized, _) = next(draw_margin_pairs(1.0)), next(draw_margin_pairs(1.75))
+    arguments = LABELS, candidate, {INITIAL_NAME: memorized}, Evidence(memorized_share=0.8)
+    assert apply_gate(ReleaseState(), Publication(b"", 0, 0.0), *arguments)[0]
