@@ -121,13 +121,13 @@ def list_replacements(record):
 def check_labels_reach_sensors(record):
     """A sensor holds only labels that it had in the log, gets no delivery twice, and ends with the last.
 
-    A delivery may be repeated once for each replacement of the sensor's gateways, and in place of a later one
-    that a restore has discarded.
+    A delivery may be repeated once for each later replacement of the sensor's gateways, and in place of a
+    later one that a restore has discarded.
     """
     tables = [next(group).labels for _, group in groupby(record.states, lambda state: id(state.labels))]
     violations, replacements = [], list_replacements(record)
     for sensor, events in group_sensor_events(record, "labels_received").items():
-        cursors, discarded = [], record.discarded_indexes
+        cursors, first_times_s, discarded = [], {}, record.discarded_indexes
         gateways = record.district_gateways[record.sensor_districts[sensor]]
         replaced_s = [time_s for time_s, gateway in replacements if gateway in gateways]
         for event in events:
@@ -135,9 +135,12 @@ def check_labels_reach_sensors(record):
             if not any(table.get(sensor, NO_LABELS) == event["labels"] for table in tables):
                 violations.append(f"sensor {sensor} held the labels {event['labels']}, never imported")
             is_repeated = cursor in cursors and not cursor < discarded.start <= cursors[-1] < discarded.stop
+            if is_repeated:
+                replaced_s = [time_s for time_s in replaced_s if time_s > first_times_s[cursor]]
             if is_repeated and (not replaced_s or replaced_s.pop(0) > event["time_s"]):
                 violations.append(f"sensor {sensor} got the labels of cursor {cursor} twice")
             cursors.append(cursor)
+            first_times_s.setdefault(cursor, event["time_s"])
     for _, event in record.list_events("sensors", "rollout_finished"):
         for sensor, labels in enumerate(event["labels"], event["first"]):
             if labels != (expected := tables[-1].get(sensor, NO_LABELS)):

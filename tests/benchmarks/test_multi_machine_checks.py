@@ -568,3 +568,10 @@ def test_peak_fault_option_is_parsed():
     options = "nodes --deployment d --records r --state s --host h --peak-fault cloud-*:kill:deadline:4,7"
     (fault,) = create_parser().parse_args(options.split()).peak_fault
     assert (fault.pattern, fault.action, fault.kind, fault.rounds) == ("cloud-*", "kill", "deadline", {4, 7})
+
+
+def test_replacement_before_the_first_delivery_excuses_no_repetition():
+    record = create_record()
+    record.events["supervisor"].append(create_event("fault", 0, node="gateway-1", action="replace_key"))
+    record.events["sensors-0"].append(create_label_delivery(25, 3))
+    assert "check_labels_reach_sensors" in list_failed_checks(record)

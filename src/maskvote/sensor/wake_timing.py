@@ -191,11 +191,12 @@ class WakeTiming:
         self._update_row(failback_s=None)
 
     def start_cross_check(self, gateway_index: int) -> None:
-        """Suspect the last reply's gateway, or else this one, once per CROSS_CHECK_INTERVAL_S.
+        """Suspect the gateway in use once per CROSS_CHECK_INTERVAL_S, measured or planned.
 
-        The interval is measured or planned. The gateway in use would not do: a liar can refuse a vote.
+        After a failure of the primary, that is the last reply's gateway, since a liar can refuse a vote.
         """
-        now_s, reply_gateway = self._clock.get_time_s(), self._row.reply_gateway
+        now_s = self._clock.get_time_s()
+        reply_gateway = self._row.reply_gateway if self.has_primary_failed else None
         if abs(now_s - self._row.cross_check_time_s) + self._row.skipped_sleep_s >= CROSS_CHECK_INTERVAL_S:
             self._update_row(
                 cross_check_time_s=now_s,
