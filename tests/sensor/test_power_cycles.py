@@ -98,3 +98,16 @@ def test_a_ledger_of_format_1_keeps_its_charges(later_fields):
     assert (budget.get_used_bytes(), budget.reservation_count) == (500, 3)
     budget.apply_clock_reading(ClockReading(b"boot", 9000), 0)
     assert budget.get_used_bytes() == (400 if later_fields else 500)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a gateway's clock shows the time that passed"
+)
+def test_a_sensor_whose_clocks_stand_still_between_frequent_restarts_stays_within_its_budget():
+    network, results = RadioNetwork(), set()
+    for boot_index in range(300):
+        agent = network.boot_sensor(clock_offset_s=boot_index - network.clock.time_s)
+        agent.clock.can_power_off = False
+        results.add(network.run_wake(agent))
+        network.run_rounds(1, changed_share=0.001)
+    assert WakeResult.OVER_BUDGET not in results
