@@ -229,7 +229,7 @@ class CloudNode:
             case SignedRevocations():
                 self.recoverer.handle_revocations(index, message)
             case messages.ReleaseOffer():
-                self._adopter.handle_offer(message.release)
+                self._adopter.handle_offer(index, message.release)
             case messages.RadioReport():
                 if (session := self._publisher.sessions[index]).state is not None:
                     session.state = msgspec.structs.replace(session.state, radio_use=message.radio_use)

@@ -12,6 +12,7 @@ from maskvote.cloud.releaser import StaleResultError
 from maskvote.cloud.state import Change, ClusterState
 from maskvote.protocol.backhaul_messages import ReleaseRequest
 from maskvote.protocol.keys import TrustAnchor
+from maskvote.protocol.registry import get_quorum_size
 from maskvote.protocol.releases import CertifiedRelease, Release, is_release_certificate_valid
 from maskvote.runtime.host import Host
 
@@ -36,6 +37,7 @@ def _build_adoption(release: Release, state: ClusterState) -> Change:
 class ReleaseAdopter:
     def __init__(self, host: Host, anchor: TrustAnchor, state: ClusterState, proposer: Proposer) -> None:
         self._host, self._anchor, self._state, self._proposer = host, anchor, state, proposer
+        self._offers: dict[int, Release] = {}  # by gateway
 
     def request_releases(self, sessions: Iterable[GatewaySession]) -> None:
         state = self._state
@@ -43,12 +45,24 @@ class ReleaseAdopter:
             if (key := session.state and session.state.release_key) and _is_release_lost(state, key[0]):
                 self._host.send(session.name, ReleaseRequest())
 
-    def handle_offer(self, offered: CertifiedRelease) -> None:
+    def handle_offer(self, gateway: int, offered: CertifiedRelease) -> None:
         state = self._state
         if not (state.log.is_leader and _is_release_lost(state, offered.release.number)):
             return
-        is_key_set_current = offered.key_set.generation >= state.topology.key_set.generation
-        if is_key_set_current and is_release_certificate_valid(self._anchor, offered):
+        self._offers[gateway] = offered.release
+        if is_release_certificate_valid(self._anchor, offered) and self._was_committed(offered):
             self._proposer.submit_change(partial(_build_adoption, offered.release), lambda _: None)
         else:
             self._host.counters["rejected_release_offer"] += 1
+
+    def _was_committed(self, offered: CertifiedRelease) -> bool:
+        """A replaced key may be stolen, so its signature needs an enrolled key's, or a quorum of gateways."""
+        topology, key_set = self._state.topology, offered.key_set
+        enrolled = topology.list_enrolled_gateways()
+        return (
+            key_set.generation >= topology.key_set.generation
+            or any(
+                key_set.public_keys[i] in topology.key_set.public_keys for i in offered.certificate.signers
+            )
+            or sum(self._offers.get(i) == offered.release for i in enrolled) >= get_quorum_size(len(enrolled))
+        )

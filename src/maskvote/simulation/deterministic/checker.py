@@ -245,13 +245,27 @@ class Checker:
         if record.round is not None:
             self.recomputed_round_count += 1
             require(
-                compare_round(log, entry, record, self._sent_votes),
+                compare_round(log, entry, record, self._sent_votes, self._find_replaced_votes(record)),
                 lambda: f"P3: the votes counted in entry {index}, each taken once, give another state",
             )
         log.append_entry(entry, record)
         both = log.counted & log.uncounted
         require(not both, lambda: f"P3: entry {index} leaves the votes {sorted(both)} counted and uncounted")
         self.on_commit()
+
+    def _find_replaced_votes(self, record: EntryRecord) -> set[int]:
+        """Return the districts whose reporter stored two votes of one sensor, on two of its disks."""
+        assert record.round is not None
+        districts, reporters = self.log.fleet.get_districts(), record.round.reporters
+        payloads: dict[int, set[bytes]] = defaultdict(set)
+        for (name, _, (round_number, sensor)), payload in self._stored_votes.items():
+            if (
+                round_number == record.version_number
+                and (gateway := reporters.get(districts[sensor])) is not None
+                and name == get_gateway_name(gateway)
+            ):
+                payloads[sensor].add(payload)
+        return {int(districts[sensor]) for sensor, stored in payloads.items() if len(stored) > 1}
 
     def _check_record(self, entry: Entry, record: EntryRecord) -> None:
         history = {index: self.log.records[index] for index in self.log.list_chain(entry.parent_index)}

@@ -1,6 +1,6 @@
 """Recomputes a round from the votes that the sensors sent, with the history checker's reference."""
 
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from itertools import product
 
 import msgspec
@@ -16,11 +16,16 @@ from maskvote.simulation.history.round_checks import CommittedRound, decode_regi
 
 
 def compare_round(
-    log: CommittedLog, entry: Entry, record: EntryRecord, sent_payloads: Mapping[VoteKey, set[bytes]]
+    log: CommittedLog,
+    entry: Entry,
+    record: EntryRecord,
+    sent_payloads: Mapping[VoteKey, set[bytes]],
+    replaced_vote_districts: Container[int],
 ) -> bool:
     """Return whether the votes in `record`, each taken once, give the state in `entry`, which follows `log`.
 
-    If a sensor sent two different votes for the round, either may have been used.
+    If a sensor sent two different votes for the round, either may have been used. The reporters of the
+    `replaced_vote_districts` stored both, one before and one after the loss of their disk.
     """
     assert record.round is not None and record.version is not None
     senders = np.union1d(decode_bitmap(record.round.counted), decode_bitmap(record.round.summarized or b""))
@@ -43,5 +48,6 @@ def compare_round(
     )
     expected = actual.optimizer, record.version.publication
     is_equal = any((state.optimizer, state.publication) == expected for state in states)
-    # The audit corrects a wrong tally, but no gateway of a schedule sends one.
-    return is_equal and not record.round.diagnostics.failed_audit_districts
+    # The audit corrects a wrong tally, but a gateway of a schedule sends one only in those districts.
+    failed_districts = record.round.diagnostics.failed_audit_districts
+    return is_equal and all(district in replaced_vote_districts for district in failed_districts)
