@@ -73,6 +73,8 @@ def test_times_zones_and_single_instants(tmp_path):
             "line 2: .* that whole day or its start",
         ),
         ([("27-01-05", "27-01-06")], "the year may be first or last"),
+        ([("27.01.05", "27.01.06")], "the year may be first or last"),
+        ([("27-Jan-05 14:30", "27-Jan-06")], "the year may be first or last"),
         ([("27/01/05", "27/01/06"), ("14/03/2031",) * 2], "the year may be first or last"),
         ([("20.02.2031", "3/2/2031 2:30 PM")], "day and month are ambiguous"),
         ([("2031-02-30", "2031-03-14")], "day is out of range"),
@@ -161,3 +163,25 @@ def test_month_first_option_does_not_swap_dotted_dates_of_a_mixed_file(tmp_path)
     assert read_ranges(tmp_path, dotted, order=order)[0].startswith("2031-02-03")
     with pytest.raises(InputError, match="may not apply to dates with dots"):
         read_ranges(tmp_path, dotted, ("3/2/2031",) * 2, order=order)
+
+
+@pytest.mark.parametrize(
+    ("cell", "order", "expected"),
+    [
+        ("27.01.05", DateOrder.DAY_FIRST, "2005-01-27"),
+        ("25.01.27", None, "2027-01-25"),
+        ("25-Jan-27", None, "2027-01-25"),
+        ("Jan 27, 05", None, "2005-01-27"),
+    ],
+)
+def test_a_short_year_is_last_if_that_is_plausible_or_stated(tmp_path, cell, order, expected):
+    assert read_ranges(tmp_path, (cell, cell), order=order)[0].startswith(expected)
+
+
+@pytest.mark.parametrize(
+    "row", ["S1 Total;;;1", "Grand Total;2031-03-02;2031-03-14;2", "Total;2;2;2", ";;;2"]
+)
+def test_a_subtotal_row_is_refused_with_its_line(tmp_path, row):
+    (tmp_path / "labels.csv").write_text(f"sensor_id;start;end;label\nS1;2031-03-02;2031-03-14;leak\n{row}\n")
+    with pytest.raises(InputError, match="line 3"):
+        read_label_file(tmp_path / "labels.csv", 5)

@@ -1,7 +1,8 @@
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta, timezone
 
 import pytest
 
+from maskvote.sensor import clip_files
 from maskvote.sensor.clip_files import get_clip_time_s
 
 LOCAL_TIME = datetime(2031, 3, 2, 2, 15)
@@ -31,7 +32,36 @@ UTC_TIME = LOCAL_TIME.replace(tzinfo=UTC)
         ("20310302T0315+01.wav", UTC_TIME),
         ("2031-03-02T07:45:00.123456+05:30.flac", UTC_TIME),
         ("20310301T211500-0500.wav", UTC_TIME),
+        ("20310301T2115-05:00.wav", UTC_TIME),
+        ("2031-03-01T21:15-05:00.wav", UTC_TIME),
+        ("20310302_031500_+0100.wav", UTC_TIME),
+        ("2031-03-01 21:15:00 -0500.wav", UTC_TIME),
+        ("20310302_031500_UTC+1.wav", UTC_TIME),
+        ("20310302_074500 (GMT+5:30).wav", UTC_TIME),
+        ("20310301_2115utc-5.wav", UTC_TIME),
+        ("20310301_161500_UTC-10.wav", UTC_TIME),
+        ("20310302_021500_UTC-001.wav", UTC_TIME),
+        ("20310302T021500Z-01.wav", UTC_TIME),
+        ("20310302_021500_-12dB.wav", LOCAL_TIME),
+        ("2031-03-02 02:15-05:00.wav", LOCAL_TIME),
+        ("2031-03-02 02-15-00 PM.wav", LOCAL_TIME.replace(hour=14)),
+        ("2031-03-02 at 2.15.00\u202fAM.wav", LOCAL_TIME),
+        ("20310302_1215am.wav", LOCAL_TIME.replace(hour=0)),
+        ("20310302_1415_PM.wav", LOCAL_TIME.replace(hour=14)),
+        ("20310302_021500_PMP4.wav", LOCAL_TIME),
+        ("20310301_091500PM-0500.wav", UTC_TIME),
     ],
 )
 def test_recorders_names_give_the_start_time(name, expected):
     assert get_clip_time_s(name, int(UTC_TIME.timestamp()) + 86400) == expected.timestamp()
+
+
+@pytest.mark.parametrize("name", ["20310302T021500-11.wav", "20310302T0215-1100.wav"])
+def test_an_offset_that_can_be_a_counter_is_confirmed_by_the_modification_time_or_reported(name, caplog):
+    clip_files._report_ambiguous_suffix.cache_clear()
+    local_s = int(LOCAL_TIME.timestamp())
+    zoned_s = int(LOCAL_TIME.replace(tzinfo=timezone(timedelta(hours=-11))).timestamp())
+    assert [get_clip_time_s(name, time_s + 30) for time_s in (local_s, zoned_s)] == [local_s, zoned_s]
+    assert not caplog.records
+    assert get_clip_time_s(name, local_s + 9 * 86400) == local_s
+    assert "write UTC-11" in caplog.text

@@ -33,9 +33,11 @@ _TIME = re.compile(
 )
 _UNIX_TIME = re.compile(r"(\d{10})(?:\d{3})?(?:\.\d+)?", re.ASCII)  # in seconds or milliseconds
 SERIAL_DAY = re.compile(r"[3-7]\d{4}(?:[.,]\d+)?", re.ASCII)  # a spreadsheet's date without its format
+_YEAR_POSITION_MESSAGE = "the year may be first or last; write it with four digits, or pass --date-order"
 _SERIAL_ORIGIN = datetime(1899, 12, 30)
 MIN_YEAR, MAX_YEAR = 1970, 2105  # Times are 32-bit Unix seconds.
 MAX_DATE_LENGTH = 64
+MIN_SHORT_YEAR = 20  # An earlier year of two digits predates all recordings, so it is more likely a day.
 
 
 def parse_dates(table: Table, columns: Sequence[str], order: DateOrder | None) -> list[list[date]]:
@@ -46,10 +48,10 @@ def parse_dates(table: Table, columns: Sequence[str], order: DateOrder | None) -
     """
     prefixes = dict.fromkeys(cell.partition(":")[0] for column in columns for cell in table.columns[column])
     orders = _infer_orders(map(_normalize_cell, prefixes), order)
-    return [_parse_column(table, column, orders) for column in columns]
+    return [_parse_column(table, column, orders, order is not None) for column in columns]
 
 
-def _parse_column(table: Table, column: str, orders: _Orders) -> list[date]:
+def _parse_column(table: Table, column: str, orders: _Orders, is_year_last: bool) -> list[date]:
     """Cells that differ only in their minutes and seconds share one call of the slow parser."""
     values: list[date] = []
     whole_hours: dict[str, date] = {}
@@ -57,7 +59,7 @@ def _parse_column(table: Table, column: str, orders: _Orders) -> list[date]:
         key, elapsed = _split_minutes(cell)
         if key not in whole_hours:
             try:
-                value = _parse_date(_normalize_cell(cell), orders)
+                value = _parse_date(_normalize_cell(cell), orders, is_year_last)
                 if not MIN_YEAR <= value.year <= MAX_YEAR or len(cell) > MAX_DATE_LENGTH:
                     raise ValueError(f"expected a date in the years {MIN_YEAR} to {MAX_YEAR}")
             except ValueError as error:
@@ -116,12 +118,12 @@ def _infer_orders(texts: Iterable[str], order: DateOrder | None) -> _Orders:
     return orders
 
 
-def _parse_date(text: str, orders: _Orders) -> date:
+def _parse_date(text: str, orders: _Orders, is_year_last: bool) -> date:
     if match := _UNIX_TIME.fullmatch(text):
         return datetime.fromtimestamp(int(match[1]), UTC)
     if SERIAL_DAY.fullmatch(text):
         return _SERIAL_ORIGIN + timedelta(seconds=round(86400 * float(text.replace(",", "."))))
-    day, rest = _parse_day(text, orders)
+    day, rest = _parse_day(text, orders, is_year_last)
     if not rest:
         return day
     if not (match := _TIME.fullmatch(rest)):
@@ -134,7 +136,7 @@ def _parse_date(text: str, orders: _Orders) -> date:
     return datetime(day.year, day.month, day.day, hours, int(minute), int(second or 0), tzinfo=zone)
 
 
-def _parse_day(text: str, orders: _Orders) -> tuple[date, str]:
+def _parse_day(text: str, orders: _Orders, is_year_last: bool) -> tuple[date, str]:
     """Return the date that `text` starts with, and the rest."""
     if match := _YEAR_FIRST.match(text):
         year, _, month, day = match.groups()[:4] if match[1] else match.groups()[4:]
@@ -143,7 +145,7 @@ def _parse_day(text: str, orders: _Orders) -> tuple[date, str]:
         if order is None and separator[0] == "." and int(day) != int(month):
             raise ValueError("--date-order month-first may not apply to dates with dots; write YYYY-MM-DD")
         if order is None and _can_start_with_year(match) and len({day, month, year}) > 1:
-            raise ValueError("the year may be first or last; write it with four digits, or pass --date-order")
+            raise ValueError(_YEAR_POSITION_MESSAGE)
         if order is None and int(day) != int(month):
             raise ValueError("day and month are ambiguous; pass --date-order day-first or month-first")
         if order is DateOrder.MONTH_FIRST:
@@ -157,6 +159,8 @@ def _parse_day(text: str, orders: _Orders) -> tuple[date, str]:
         year, month, day = match["year"], _MONTHS[match["month"]], match["day"]
     else:
         raise ValueError("expected a form such as 2031-03-02, 02.03.2031 14:30 or 2 Mar 2031")
+    if not is_year_last and text[:2] == day and len(year) == 2 and 0 < int(year) < MIN_SHORT_YEAR <= int(day):
+        raise ValueError(_YEAR_POSITION_MESSAGE)
     return date(int(year) + 2000 * (len(year) == 2), int(month), int(day)), text[match.end() :]
 
 

@@ -5,24 +5,32 @@ import re
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import suppress
-from datetime import UTC, datetime, tzinfo
+from datetime import UTC, datetime, timedelta, timezone, tzinfo
+from functools import cache
 from pathlib import Path
+
+from maskvote.runtime.logs import logger
 
 CLIP_SUFFIXES = (".wav", ".flac")
 
 # A lookahead, so that a serial number that resembles a date cannot consume the digits of the real one.
 _TIME_IN_NAME = re.compile(
     r"""(?<!\d)(?=(?P<year>20\d\d)(?P<separator>[-_.]?)(?P<month>\d\d)(?P=separator)(?P<day>\d\d)
-    (?:(?:[T_.-]|_?\ |__)?(?P<hour>\d\d)[-_:.h]?(?P<minute>\d\d)
-        (?:[-_:.m]?(?P<second>\d\d)(?:[.,]\d+|(?:\d{3}){1,3})?)?
-        (?:(?P<utc>[_ ]?UTC|Z))?
-        # After a hyphen, other digits are more likely a counter or the end time.
-        (?:(?P<offset>\+(?:0\d|1[0-4])|(?(second)-(?:0[1-9]|1[0-2])(?=:?(?:00|30|45))|(?!)))
-            (?:[-_:]?(?P<offset_minute>00|30|45))?(?![A-Za-z]|[-:]\d\d(?!\d)))?
+    (?:(?:(?P<iso>T)|[_.-]|_?\ |__|\ at\ )?
+        (?P<hour>\d\d|(?<!\d)\d(?=(?:[-_:.]\d\d){1,2}[_ \u202f]?(?i:[AP]M)))[-_:.h]?(?P<minute>\d\d)
+        (?:(?!-\d\d:)[-_:.m]?(?P<second>\d\d)(?:[.,]\d+|(?:\d{3}){1,3})?)?
+        (?:[-_ \u202f]?(?P<half_of_day>(?i:[AP]))(?i:M)(?![A-Za-z\d]))?
+        (?:(?P<utc>[-_ ]?\(?(?i:UTC|GMT))|(?P<zulu>Z))?
+        (?:(?P<offset>(?(utc)[+-](?:1[0-4]|0?\d)|(?:[_ ]?\+|[_ ]-(?=\d\d:?\d\d))(?:0\d|1[0-4]))
+                # After a hyphen, other digits are more likely a counter or the end time.
+                |-(?:0[1-9]|1[0-2])(?=(?(second):?|(?(iso):|(?!)))(?:00|30|45)))
+            (?:[-_:]?(?P<offset_minute>00|30|45))?(?![A-Za-z]|[-:]\d\d(?!\d))
+        |(?(iso)(?P<ambiguous_offset>-(?:0[1-9]|1[0-2])(?:00|30|45)?)(?=\.[A-Za-z])|(?!)))?
     )?(?!\d))""",
     re.ASCII | re.VERBOSE,
 )
 _YEAR_S = 365 * 86400
+MAX_WRITE_DELAY_S = 1800  # from the time in a name to the modification time that confirms it
 
 
 def iterate_clip_files(root: Path, on_error: Callable[[str, OSError], None]) -> Iterator[tuple[str, str]]:
@@ -58,20 +66,43 @@ def get_clip_time_s(name: str, modification_time_s: int) -> int:
     candidates = []
     for match in _TIME_IN_NAME.finditer(name.rpartition("/")[2]):
         with suppress(ValueError):
-            time_s = _convert_time(match)
+            time_s = _convert_time(match, modification_time_s)
             # A serial number has no time of day, or is years off. Of a start and an end, the first counts.
             distance = abs(time_s - modification_time_s) // _YEAR_S
             candidates.append((match["hour"] is None, distance, match.start(), time_s))
     return min(candidates)[-1] if candidates else modification_time_s
 
 
-def _convert_time(match: re.Match[str]) -> int:
-    zone: tzinfo | None = UTC if match["utc"] else None
+def _convert_time(match: re.Match[str], modification_time_s: int) -> int:
+    zone: tzinfo | None = UTC if match["utc"] or match["zulu"] else None
     if offset := match["offset"]:
-        zone = datetime.strptime(offset + (match["offset_minute"] or "00"), "%z").tzinfo
+        zone = _parse_zone(offset.lstrip("_ "), match["offset_minute"])
     year, month, day = map(int, match.group("year", "month", "day"))
     hour, minute, second = int(match["hour"] or 12), int(match["minute"] or 0), int(match["second"] or 0)
-    return int(datetime(year, month, day, hour, minute, second, tzinfo=zone).timestamp())
+    if match["half_of_day"] and 1 <= hour <= 12:
+        hour = hour % 12 + 12 * (match["half_of_day"] in "Pp")
+    value = datetime(year, month, day, hour, minute, second, tzinfo=zone)
+    if zone is None and (suffix := match["ambiguous_offset"]):
+        for candidate in (value, value.replace(tzinfo=_parse_zone(suffix[:3], suffix[3:]))):
+            if -60 <= modification_time_s - candidate.timestamp() < MAX_WRITE_DELAY_S:
+                return int(candidate.timestamp())
+        _report_ambiguous_suffix(suffix)
+    return int(value.timestamp())
+
+
+def _parse_zone(signed_hours: str, minutes: str | None) -> tzinfo:
+    size = timedelta(hours=int(signed_hours[1:]), minutes=int(minutes or 0))
+    return timezone(-size if signed_hours[0] == "-" else size)
+
+
+@cache
+def _report_ambiguous_suffix(suffix: str) -> None:
+    logger.warning(
+        "clip names that end in %s are read as local time, since that can be a counter or an end time; "
+        "write UTC%s for a UTC offset",
+        suffix,
+        suffix,
+    )
 
 
 def _is_directory(entry: os.DirEntry[str]) -> bool:
