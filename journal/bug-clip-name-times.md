@@ -16,6 +16,9 @@ modification time, then the first. Digits after a hyphen count as an offset only
 one, since counters and end times look the same. An independent test of the first version had `-01_001` and `+12dB` read as offsets, so a negative one
 needs its minutes, and no letter or further field may follow.
 
+A later test found `T0215-05:00`, `_+0100`, `UTC+1` and `PM` ignored or misread, and they now count. `T021500-05` is ISO 8601, but also a
+counter. The modification time decides if it lies within half an hour after one reading; otherwise the time is local, with a warning.
+
 ## Test
 
 `tests/sensor/test_clip_names.py`.

@@ -18,6 +18,10 @@ start with a time.
 The order is inferred per separator and length of the year, and dates with dots start with the day. A date that is also valid with
 the year first settles nothing, and is refused unless another of its form, or `--date-order`, does.
 
+A later test found `27.01.05` and `27-Jan-05` still read as 2005. They are now refused if that year precedes 2020 and the first number
+could be a later one. Refusing all such dates would also refuse `25.01.27` and `25-Jan-27`, which are how spreadsheets write a day.
+A subtotal row was suspected too, but is refused for its label.
+
 ## Cost
 
 Some files that were read by a guess are refused, with the spelling that resolves them. Importing a file again corrects a range

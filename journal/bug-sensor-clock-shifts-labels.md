@@ -24,11 +24,8 @@ An independent test of this fix found that a wake with the time of a power cut o
 before and after a reset shared one offset if no sample lay between them. The most frequent offset now wins among those that fit,
 and clips more than 180 days apart are decided apart.
 
-Clips from before a sensor's first sample, such as those recorded under 0.2.0, get its error at that time. If the clock was wrong
-and has been corrected, they are off by the old error. Reusing the offset that 0.2.0 stored was rejected: after one wrong wake it
-is exactly the value that must be forgotten.
-
-Still open: if most cloud clocks share one error during three samples, the clips first scanned then keep it.
+[Clips from before the first sample](bug-upgrade-moves-labels.md) and [wrong cloud clocks](bug-wrong-cloud-clocks-shift-labels.md)
+have entries of their own.
 
 ## Cost
 
@@ -37,5 +34,4 @@ fetches all of its labels once more.
 
 ## Test
 
-`tests/field/test_sensor_labels.py`, with the property test `test_a_sensors_labels_become_those_of_the_log`, and an expected
-failure for the open case.
+`tests/field/test_sensor_labels.py`, with the property test `test_a_sensors_labels_become_those_of_the_log`.

@@ -26,6 +26,11 @@ nights.
 In `benchmarks.field.nights` (seed 911, one run), 25 of 53 leaks were listed before their fourth night's clip, and 42 before the
 fifth. [An earlier run](field.md#measurements) had 43 before the fourth. No label or alarm was lost.
 
+No earlier decision is safe. A night's score is a median, and nothing limits its clips, so until midnight enough further ones can put it on
+either side of the threshold. Judging once a night has its usual number of clips, or after its usual hour, gives the original fault on the first
+night that departs from the habit. It also makes the events depend on when the scans run, which the property test forbids. Nights from noon to noon
+would save 12 hours for clips at 02:00 UTC, but cost as much for clips after noon, and change which clips every existing night has.
+
 ## Test
 
 `test_an_unfinished_night_neither_starts_nor_ends_an_alarm` and `test_a_late_clip_corrects_the_decision_of_its_night` in

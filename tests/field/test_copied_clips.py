@@ -48,10 +48,41 @@ def test_copies_of_scanned_clips_change_no_alarm_after_the_recorder_stops(sensor
     assert sensor.process._agent.field._alarms.nights[-1].index == FIRST_DAY_S // DAY_S + len(sounds) - 1
 
 
-@pytest.mark.xfail(strict=True, reason="Unknown old clips, added daily, equal a recorder whose date stepped.")
 def test_unknown_old_clips_change_no_alarm_after_the_recorder_stops(sensor):
     for day in range(4):
         run_day(sensor, day, LEAK)
     for day in range(4, 8):
         run_day(sensor, day, None, day - 40)
     assert list_states(sensor) == ["LEAK"]
+
+
+def test_a_sensor_with_only_old_clips_is_silent_until_its_recorder_resumes(sensor):
+    def is_silent():
+        sensor.run_wake()
+        sensor.cluster.scheduler.run_for(5)
+        return sensor.field.take_snapshot().is_silent[0]
+
+    for day in range(9):
+        run_day(sensor, day, QUIET if day < 4 else None, None if day < 4 else day - 40)
+    assert is_silent()
+    for day in (9, 10):
+        run_day(sensor, day, QUIET)
+    assert not is_silent()
+
+
+def test_a_repair_that_sets_the_recorders_date_back_ends_the_alarm_after_14_nights(sensor):
+    for day in range(4):
+        run_day(sensor, day, LEAK)
+    for day in range(4, 19):
+        assert list_states(sensor) == ["LEAK"]
+        run_day(sensor, day, None, day - 400)
+    assert list_states(sensor) == ["LEAK", "CLEAR"]
+
+
+@pytest.mark.xfail(strict=True, reason="Unknown old clips, added daily, equal a recorder whose date stepped.")
+def test_unknown_old_leak_clips_start_no_alarm_after_the_recorder_stops(sensor):
+    for day in range(4):
+        run_day(sensor, day, QUIET)
+    for day in range(4, 8):
+        run_day(sensor, day, None, day - 40, LEAK)
+    assert list_states(sensor) == []

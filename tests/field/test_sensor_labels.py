@@ -10,7 +10,10 @@ from maskvote.field.labels import get_label_values
 from maskvote.protocol.field_messages import LabelDelivery, LabelValue, encode_labels
 from maskvote.protocol.sensor_messages import Section
 from maskvote.sensor import field_state, state
+from maskvote.sensor.cloud_time import TIME_SAMPLE_TABLE
 from maskvote.sensor.download import PartialDownload
+from maskvote.sensor.migration import migrate_state
+from maskvote.simulation.deterministic.disk import SimulatedDisk
 from tests.field.recording_sensor import DAY_S, FIRST_DAY_S, HOUR_S, QUIET, RecordingSensor
 
 
@@ -210,7 +213,6 @@ def test_two_equally_wrong_cloud_clocks_move_no_label_of_an_earlier_clip(sensor)
     assert list(sensor.get_labels().values()) == [2, 2, 0, 0]
 
 
-@pytest.mark.xfail(strict=True, reason="the sensor cannot tell the cloud's wrong clocks from its own")
 def test_clips_of_days_on_which_most_cloud_clocks_were_equally_wrong_get_their_labels(sensor):
     for _ in range(4):
         sensor.record_night()
@@ -236,4 +238,56 @@ def test_clips_keep_the_error_of_a_corrected_clock_after_a_gateway_is_replaced(s
     for hour in (16, 17, 18, 19):
         sensor.wake_at(hour)
     assert sensor.process._agent.field.cloud_time.untrusted_count
+    assert sensor.get_labels() == sensor.get_expected_labels()
+
+
+def migrate_label_row(sensor, offset_s):
+    """Give the sensor the state of maskvote 0.2 after a delivery with its clock `offset_s` ahead."""
+    store = SimulatedDisk()
+    store.put(state.LABEL_TABLE, 0, state.encode_row([1, offset_s, b"", [], [(0, 0)]]))
+    migrate_state(store, None, None)
+    for table in (state.LABEL_TABLE, TIME_SAMPLE_TABLE):
+        sensor.machine.disk.put(table, 0, store.get(table, 0))
+
+
+@pytest.mark.parametrize(
+    "errors_s",
+    [(-DAY_S, 0), (-HOUR_S, 0), (-30 * DAY_S, 0), (0, 5 * DAY_S), (30 * DAY_S, 0), (0, -30 * DAY_S)],
+)
+def test_the_upgrade_keeps_the_labels_of_clips_from_before_a_step(sensor, errors_s):
+    for sensor.clock_error_s in np.repeat(errors_s, 3).tolist():
+        sensor.record_night()
+    migrate_label_row(sensor, errors_s[0])
+    sensor.import_labels(*((day, day, 1 + day % 2) for day in range(6)))
+    for hour in (3, 4, 5):
+        sensor.wake_at(hour)
+    assert sensor.get_labels() == sensor.get_expected_labels()
+
+
+@pytest.mark.parametrize("error_s", [-5 * DAY_S, -HOUR_S, HOUR_S, 5 * DAY_S])
+def test_the_upgrade_forgets_the_offset_of_one_wrong_wake(sensor, error_s):
+    for day in (0, 1, 3, 4, 5):
+        sensor.day = day
+        sensor.record_night()
+    migrate_label_row(sensor, error_s)
+    sensor.import_labels(*((day, day, 1 + day % 2) for day in range(6)))
+    for hour in (3, 4, 5):
+        sensor.wake_at(hour)
+    assert sensor.get_labels() == sensor.get_expected_labels()
+
+
+def test_a_forged_correction_of_the_clouds_clock_ends_with_its_gateway(sensor):
+    sensor.clock_error_s = -5 * DAY_S
+    for _ in range(3):
+        sensor.record_night()
+        sensor.wake_at(3)
+    sensor.import_labels((0, 1, LabelValue.LEAK))
+    cloud_clock = sensor.cluster.gateways[0].node.intake.field._cloud_clock
+    cloud_clock.get_time_s = lambda: int(sensor.machine.host.schedule_clock.get_time_s())
+    for hour in (4, 5):  # One wake may go to the standby.
+        sensor.wake_at(hour)
+    assert sensor.get_labels() != sensor.get_expected_labels()
+    sensor.replace_gateway(0)
+    for hour in (6, 7, 8):
+        sensor.wake_at(hour)
     assert sensor.get_labels() == sensor.get_expected_labels()

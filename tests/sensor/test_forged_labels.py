@@ -1,10 +1,11 @@
 """Labels that a gateway forged end with its replacement."""
 
 import numpy as np
+import pytest
 
 from maskvote.gateway.sensor_updates import Update
 from maskvote.protocol import sensor_messages as messages
-from maskvote.protocol.field_messages import MAX_TIME_S, LabelDelivery, LabelValue, encode_labels
+from maskvote.protocol.field_messages import LABEL_ROW, MAX_TIME_S, LabelDelivery, LabelValue, encode_labels
 from maskvote.protocol.sensor_messages import Section
 from maskvote.sensor.agent import WakeResult
 from maskvote.sensor.config import GatewayAddress
@@ -64,3 +65,19 @@ def test_forged_labels_in_a_download_that_the_standby_completes_are_ignored():
     agent = network.boot_sensor(max_burst_length=1)
     assert network.run_operation(agent.fetch) is WakeResult.VOTE_NEEDED
     assert (agent.version, get_label(agent)) == (network.version, LabelValue.UNKNOWN)
+
+
+@pytest.mark.xfail(strict=True, reason="Only the gateway's key authenticates labels and the cloud's time.")
+def test_a_sensor_refuses_labels_that_its_gateway_forges():
+    network = RadioNetwork()
+    cache = network.gateways[0].service._updates
+    build_reply = cache.build_fetch_reply
+
+    def build_forged_reply(*arguments):
+        forged = Update(messages.encode_sections({Section.LABELS: FORGED_LABELS}))
+        return build_reply(*arguments)[0][: messages.FETCH_HEADER.size] + forged.data, forged
+
+    cache.build_fetch_reply = build_forged_reply
+    agent = network.boot_sensor()
+    network.run_operation(agent.fetch)
+    assert not np.frombuffer(agent.field._labels.labels, LABEL_ROW)["value"].any()

@@ -29,15 +29,23 @@ class TimeSample(msgspec.Struct, frozen=True, array_like=True):
     time_s: int
     offset_s: int
 
+    @property
+    def wall_s(self) -> int:
+        return self.time_s + self.offset_s
+
 
 def select_offsets(
-    times_s: NDArray[np.int64], sample_count: int, samples: Sequence[TimeSample]
+    times_s: NDArray[np.int64],
+    sample_count: int,
+    samples: Sequence[TimeSample],
+    earlier_offset_s: int | None = None,
 ) -> NDArray[np.int64]:
     """Return the offset of each clip that was first scanned between samples `sample_count` and the next.
 
     `times_s` ascend. The candidates are the offsets of three samples from that one on. The most frequent one
     that puts a clip between the two samples wins. Otherwise a series of clips gets the offset that puts the
     fewest into the future, then one that makes some recent, and then the most frequent and the smallest one.
+    `earlier_offset_s` was measured once before all samples, and applies only where `times_s` confirm it.
     """
     nearby = [sample for sample in samples if sample.number >= sample_count][:SETTLING_SAMPLE_COUNT]
     counts = Counter(sample.offset_s for sample in nearby)
@@ -45,6 +53,12 @@ def select_offsets(
     if not later:
         return np.full(len(times_s), nearby[0].offset_s if nearby else 0)
     end_s = later[0].time_s
+    if earlier_offset_s is not None:
+        offset_s = max(counts, key=lambda offset_s: (counts[offset_s], -abs(offset_s)))
+        is_later = ~_select_clips_before_step(times_s - offset_s, offset_s - earlier_offset_s, end_s)
+        offsets_s = np.full(len(times_s), earlier_offset_s)
+        offsets_s[is_later] = select_offsets(times_s[is_later], sample_count, samples)
+        return offsets_s
 
     def rank_offset(series_s: NDArray[np.int64], offset_s: int) -> tuple[int, bool, int, int]:
         ages_s = end_s - (series_s - offset_s)
@@ -63,3 +77,19 @@ def select_offsets(
         for offset_s in sorted(counts, key=lambda offset_s: (counts[offset_s], -abs(offset_s))):
             offsets_s[(first_s <= times_s - offset_s) & (times_s - offset_s <= last_s)] = offset_s
     return offsets_s
+
+
+def _select_clips_before_step(times_s: NDArray[np.int64], step_s: int, now_s: int) -> NDArray[np.bool_]:
+    """Return which clips were recorded before their clock stepped by `step_s`; none unless they show it.
+
+    A forward step leaves one gap of about its size in nightly clips, and a backward one clips in the future.
+    """
+    if step_s > CLOCK_TOLERANCE_S:
+        gaps_s = np.diff(times_s)
+        min_gap_s = max(step_s, NIGHT_LENGTH_S) + CLOCK_TOLERANCE_S
+        max_gap_s = step_s + NIGHT_LENGTH_S + min(step_s, NIGHT_LENGTH_S)
+        if len(indexes := np.flatnonzero((min_gap_s < gaps_s) & (gaps_s < max_gap_s))) == 1:
+            return np.asarray(times_s <= times_s[indexes[0]])
+    elif now_s + MAX_CLIP_LEAD_S < times_s[-1] <= now_s - step_s:
+        return np.asarray((times_s <= times_s[-1] + step_s) | (times_s > now_s))
+    return np.zeros(len(times_s), np.bool_)

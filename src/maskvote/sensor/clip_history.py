@@ -92,12 +92,16 @@ class ClipHistory:
             else:
                 offsets_s[row] = record.offset_s
         for sample_count, rows in unsettled.items():
-            offsets_s[rows] = select_offsets(self.clips.times_s[rows], sample_count, cloud_time.samples)
+            is_first_scan = any(self._records[self._keys[row]].position.scan_number == 1 for row in rows)
+            earlier_offset_s = cloud_time.migrated_offset_s if is_first_scan else None
+            offsets_s[rows] = select_offsets(
+                self.clips.times_s[rows], sample_count, cloud_time.samples, earlier_offset_s
+            )
             if sum(sample.number >= sample_count for sample in cloud_time.samples) >= SETTLING_SAMPLE_COUNT:
                 for row in rows:
                     key = self._keys[row]
                     self._save_record(key, replace(self._records[key], offset_s=int(offsets_s[row])))
-        return offsets_s
+        return cloud_time.correct_offsets(offsets_s)
 
     def repair_row(self, key: int) -> None:
         self._save_record(key, self._records.get(key))

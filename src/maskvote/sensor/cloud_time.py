@@ -1,12 +1,15 @@
 """A sensor's samples of the cloud's time, which relate its clips to imported labels."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Set
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from maskvote.field.clock_offsets import CLOCK_TOLERANCE_S, TimeSample
 from maskvote.protocol.field_messages import NIGHT_LENGTH_S
-from maskvote.sensor.state import SensorStore
+from maskvote.protocol.sensor_messages import ClockReading
+from maskvote.sensor.state import SensorStore, encode_row
 
 TIME_SAMPLE_TABLE = "time_samples"
 MAX_SAMPLE_COUNT, MAX_OFFSET_COUNT = 8, 256
@@ -16,15 +19,38 @@ SAMPLE_INTERVAL_S, UNCONFIRMED_SAMPLE_INTERVAL_S = NIGHT_LENGTH_S, 600
 GatewayKey = tuple[int, int]  # (index, generation)
 
 
+class _GatewayReading(msgspec.Struct, frozen=True, array_like=True):
+    """A gateway's monotonic clock at the time of `sample`."""
+
+    clock: ClockReading
+    sample: TimeSample
+
+
+class _Correction(msgspec.Struct, frozen=True, array_like=True):
+    """`sources` have reported `offset_s` since the cloud's clock was corrected."""
+
+    offset_s: int
+    sources: frozenset[GatewayKey]
+
+
 class _SampleRow(msgspec.Struct, array_like=True):
     """The samples up to the number `untrusted_count` may be from a gateway that has been replaced.
 
-    `sources` has the gateways that have reported each offset other than 0.
+    `sources` has the gateways that have reported each offset other than 0. `corrections` is by the offsets
+    that were measured against a wrong cloud clock, and `readings` by gateway index. `migrated_offset_s` is
+    the offset at the last delivery of labels to maskvote 0.2.
     """
 
     samples: list[TimeSample] = []
     untrusted_count: int = 0
     sources: dict[int, set[GatewayKey]] = {}
+    corrections: dict[int, _Correction] = {}
+    readings: dict[int, _GatewayReading] = {}
+    migrated_offset_s: int | None = None
+
+
+def encode_migrated_offset(offset_s: int) -> bytes:
+    return encode_row(_SampleRow(migrated_offset_s=offset_s))
 
 
 class CloudTime:
@@ -41,6 +67,10 @@ class CloudTime:
     @property
     def untrusted_count(self) -> int:
         return self._row.untrusted_count
+
+    @property
+    def migrated_offset_s(self) -> int | None:
+        return self._row.migrated_offset_s
 
     @property
     def sample_count(self) -> int:
@@ -68,42 +98,100 @@ class CloudTime:
         return age_s is None or age_s >= interval_s
 
     def needs_second_source(self, gateway: GatewayKey) -> bool:
-        """An offset that two gateways have reported outlasts the replacement of either."""
-        sources = self._row.sources.get(self.offset_s, ())
-        return len(sources) == 1 and gateway not in sources
+        """An offset or correction that two gateways have reported outlasts the replacement of either."""
+        corrections = (item for item in self._row.corrections.values() if item.offset_s == self.offset_s)
+        source_sets = [self._row.sources.get(self.offset_s, set()), *(item.sources for item in corrections)]
+        return any(len(sources) == 1 and gateway not in sources for sources in source_sets)
 
     def is_trusted(self, offset_s: int | None) -> bool:
-        return offset_s == 0 or offset_s in self._row.sources
+        return offset_s is not None and offset_s in (0, self._row.migrated_offset_s, *self._row.sources)
 
-    def add_sample(self, time_s: int, source: GatewayKey) -> None:
-        """`time_s` is the present on the cloud's clock."""
-        wall_s, duration_s = self._read_clocks()
+    def correct_offsets(self, offsets_s: NDArray[np.int64]) -> NDArray[np.int64]:
+        """Replace the `offsets_s` that were measured against a wrong cloud clock."""
+        corrected_s = offsets_s.copy()
+        for offset_s, correction in self._row.corrections.items():
+            corrected_s[offsets_s == offset_s] = correction.offset_s
+        return corrected_s
+
+    def add_sample(self, time_s: int, source: GatewayKey, clock: ClockReading | None = None) -> None:
+        """`time_s` is the present on the cloud's clock, and `clock` on the monotonic one of `source`."""
+        row, (wall_s, duration_s) = self._row, self._read_clocks()
         offset_s = int(wall_s) - time_s
         offset_s = next(
             value for value in (0, self.offset_s, offset_s) if abs(value - offset_s) <= CLOCK_TOLERANCE_S
         )
-        if offset_s and source not in (sources := self._row.sources.get(offset_s, set())):
-            kept = list(self._row.sources.items())[1 - MAX_OFFSET_COUNT :]
-            self._row.sources = dict([*kept, (offset_s, sources | {source})])
-            self.save_row()
+        sample = TimeSample(self.sample_count + 1, time_s, offset_s)
+        previous = row.sources, row.corrections, row.samples
+        row.corrections = self._build_corrections(sample, source, clock)
+        if offset_s and source not in (sources := row.sources.get(offset_s, set())):
+            kept = list(row.sources.items())[1 - MAX_OFFSET_COUNT :]
+            row.sources = dict([*kept, (offset_s, sources | {source})])
         if self.needs_sample or offset_s != self.offset_s:
-            sample = TimeSample(self.sample_count + 1, time_s, offset_s)
-            self._row.samples = [*self.samples, sample][-MAX_SAMPLE_COUNT:]
-            self._sampled_s = wall_s, duration_s
+            row.samples, self._sampled_s = [*self.samples, sample][-MAX_SAMPLE_COUNT:], (wall_s, duration_s)
+            if clock is not None:
+                row.readings[source[0]] = _GatewayReading(clock, sample)
+        if previous != (row.sources, row.corrections, row.samples):
             self.save_row()
 
     def discard_samples(self, gateways: Collection[GatewayKey]) -> None:
-        """Keep trusting an offset that two gateways have reported, or one of the remaining `gateways`."""
-        sources = {
-            offset_s: keys
-            for offset_s, keys in self._row.sources.items()
-            if len(keys) > 1 or not keys.isdisjoint(gateways)
-        }
-        self._row, self._sampled_s = _SampleRow([], self.sample_count, sources), None
+        """Keep trusting what two gateways have reported, or one of the remaining `gateways`."""
+
+        def is_kept(sources: Set[GatewayKey]) -> bool:
+            return len(sources) > 1 or not sources.isdisjoint(gateways)
+
+        row = self._row
+        self._row = _SampleRow(
+            untrusted_count=self.sample_count,
+            sources={offset_s: keys for offset_s, keys in row.sources.items() if is_kept(keys)},
+            corrections={key: item for key, item in row.corrections.items() if is_kept(item.sources)},
+            migrated_offset_s=row.migrated_offset_s,
+        )
+        self._sampled_s = None
         self.save_row()
 
     def save_row(self) -> None:
         self._store.save_row(TIME_SAMPLE_TABLE, self._row)
+
+    def _build_corrections(
+        self, sample: TimeSample, source: GatewayKey, clock: ClockReading | None
+    ) -> dict[int, _Correction]:
+        """A step of the cloud's clock is a correction if it leads to an offset of 0 or an earlier one."""
+        corrections = {
+            offset_s: _Correction(item.offset_s, item.sources | {source})
+            if item.offset_s == sample.offset_s and len(item.sources) == 1
+            else item
+            for offset_s, item in self._row.corrections.items()
+            if abs(offset_s - sample.offset_s) > CLOCK_TOLERANCE_S
+        }
+        is_known = any(abs(value - sample.offset_s) <= CLOCK_TOLERANCE_S for value in (0, *self._row.sources))
+        if is_known and len(corrections) == len(self._row.corrections):
+            for earlier in self._list_samples_before_cloud_step(sample, source, clock):
+                if earlier.offset_s and abs(earlier.offset_s - sample.offset_s) > CLOCK_TOLERANCE_S:
+                    corrections.setdefault(
+                        earlier.offset_s, _Correction(sample.offset_s, frozenset([source]))
+                    )
+        return dict(list(corrections.items())[-MAX_OFFSET_COUNT:])
+
+    def _list_samples_before_cloud_step(
+        self, sample: TimeSample, source: GatewayKey, clock: ClockReading | None
+    ) -> list[TimeSample]:
+        """Return earlier samples, since which only the cloud's clock can have changed the offset.
+
+        The wall clock has kept pace with a monotonic one, or only the cloud's has gone backward. Within
+        CLOCK_TOLERANCE_S, a wall clock that has stopped would seem to keep pace too.
+        """
+        samples = []
+        if self.samples:
+            latest = self.samples[-1]
+            is_reversed = sample.time_s + CLOCK_TOLERANCE_S < latest.time_s and latest.wall_s <= sample.wall_s
+            if is_reversed or (self._get_sample_age_s() or 0) > CLOCK_TOLERANCE_S:
+                samples.append(latest)
+        reading = self._row.readings.get(source[0])
+        if clock is not None and reading is not None and clock.clock_id == reading.clock.clock_id:
+            elapsed_s = clock.time_s - reading.clock.time_s
+            if abs(sample.wall_s - reading.sample.wall_s - elapsed_s) <= CLOCK_TOLERANCE_S < elapsed_s:
+                samples.append(reading.sample)
+        return samples
 
     def _get_sample_age_s(self) -> float | None:
         """Return None unless this boot has a sample, after which the wall clock has not stepped."""

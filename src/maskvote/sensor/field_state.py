@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from maskvote.field.labels import get_label_values, resolve_labels
 from maskvote.field.nights import (
+    BACKSTOP_NIGHT_COUNT,
     DEFAULT_RULE,
     DEFERRING_RULE,
     THRESHOLD_BIN,
@@ -32,7 +33,7 @@ from maskvote.protocol.field_messages import (
     Status,
 )
 from maskvote.protocol.releases import Release
-from maskvote.protocol.sensor_messages import Section
+from maskvote.protocol.sensor_messages import ClockReading, Section, decode_clock_reading
 from maskvote.sensor.cloud_time import CloudTime, GatewayKey
 from maskvote.sensor.state import (
     ALARM_TABLE,
@@ -69,7 +70,8 @@ class _AlarmRow(msgspec.Struct, array_like=True):
 
     An earlier release has scored the `stale_nights`, whose clips are gone. The alarm follows from the nights
     up to the index `judged_night`; if that night has changed it, `superseded` is the event before. After the
-    clips' dates have stepped back, the nights before `first_night` do not count.
+    clips' dates have stepped back, the nights before `first_night` do not count. While the clips' dates are
+    `lag_nights` behind both clocks, as they have been since `lag_start_night`, they may be old clips.
     """
 
     rule: AlarmRule = DEFAULT_RULE
@@ -84,6 +86,8 @@ class _AlarmRow(msgspec.Struct, array_like=True):
     epoch_number: int = 0
     first_night: int = 0
     open_night: int = 0  # the index of the last scan's day
+    lag_nights: int = 0
+    lag_start_night: int = 0
 
 
 def drop_shifted_labels(_: int, value: bytes) -> bytes:
@@ -233,7 +237,7 @@ class FieldState:
         for night in nights:
             if (age := nights[-1].index - night.index) < len(bins):
                 bins[age], uncertain_nights = night.score_bin, uncertain_nights | night.is_uncertain << age
-        night_age = now_s // messages.NIGHT_LENGTH_S - nights[-1].index if nights else 0
+        night_age = now_s // messages.NIGHT_LENGTH_S - nights[-1].index + row.lag_nights if nights else 0
         events = row.pending or [row.latest] * (gateway_index in self.uninformed_gateways)
         status = Status(
             row.rule,
@@ -275,7 +279,9 @@ class FieldState:
         """Raise ValueError for a malformed section. A resumed or slow download has an outdated time."""
         self._is_rescoring_due |= Section.RELEASE in sections
         if Section.LABELS in sections:
-            self._add_labels(messages.decode_labels(sections[Section.LABELS]), is_time_current, source)
+            has_clock = is_time_current and Section.CLOCK in sections
+            clock = decode_clock_reading(sections[Section.CLOCK]) if has_clock else None
+            self._add_labels(messages.decode_labels(sections[Section.LABELS]), is_time_current, source, clock)
         if Section.ALARM_RECEIPT in sections:
             self._handle_receipt(messages.decode_mark(sections[Section.ALARM_RECEIPT]))
         if Section.ALARM_RULE in sections:
@@ -294,10 +300,12 @@ class FieldState:
         self._informed_gateways = gateway_indexes
         self._store.save_row(INFORMED_TABLE, gateway_indexes or None)
 
-    def _add_labels(self, delivery: LabelDelivery, is_time_current: bool, source: GatewayKey) -> None:
+    def _add_labels(
+        self, delivery: LabelDelivery, is_time_current: bool, source: GatewayKey, clock: ClockReading | None
+    ) -> None:
         row = self._labels
         if is_time_current:
-            self.cloud_time.add_sample(delivery.time_s, source)
+            self.cloud_time.add_sample(delivery.time_s, source, clock)
         is_new = delivery.cursor > row.cursor or delivery.is_reset
         if source not in row.sources and (is_new or is_time_current):
             row.sources = tuple(sorted({*row.sources, source}))
@@ -348,7 +356,8 @@ class FieldState:
             row.first_night, row.judged_night = epoch.first_night, epoch.first_night - 1
         elif row.judged_night > epoch.last_night:
             row.nights, row.superseded, row.first_night, row.judged_night = [], None, 0, epoch.last_night - 1
-        row.epoch_number = epoch.number
+        row.epoch_number, row.lag_nights = epoch.number, max(0, epoch.shift_nights)
+        row.lag_start_night = epoch.first_night if row.lag_nights else 0
 
     def _judge_nights(self, is_revised: bool = False) -> None:
         """Apply the rule after each night that has ended, in order, however long ago the last call was.
@@ -373,11 +382,26 @@ class FieldState:
     def _apply_rule(self, basis: _PendingEvent, nights: list[Night]) -> None:
         """Add an event unless the current state follows from `basis` and the latest of `nights`."""
         state, start_s, score_bin = basis.mark.state, basis.start_s, basis.score_bin
-        if (change := find_alarm_change(state, nights, self._alarms.rule)) or state is AlarmState.CLEAR:
+        change = find_alarm_change(state, nights, self._alarms.rule)
+        if change and change[0] is AlarmState.CLEAR and self._can_be_old_clips(nights):
+            change = None
+        if change or state is AlarmState.CLEAR:
             state, run = change or (state, nights[-1:])
             start_s, score_bin = run[-1].time_s, min(night.score_bin for night in run)
         if state is not self.alarm_state:
             self._add_event(state, start_s, score_bin)
+
+    def _can_be_old_clips(self, nights: list[Night]) -> bool:
+        """Clips with lagging dates end an alarm only once they have had its sound, or BACKSTOP_NIGHT_COUNT
+        nights have passed."""
+        row = self._alarms
+        lagging = [night for night in nights if row.lag_nights and night.index >= row.lag_start_night]
+        threshold_bin = min(row.rule.threshold_bin, THRESHOLD_BIN)
+        return (
+            bool(lagging)
+            and lagging[-1].index - row.lag_start_night + 1 < BACKSTOP_NIGHT_COUNT
+            and not any(night.score_bin > threshold_bin or night.is_uncertain for night in lagging)
+        )
 
     def _add_event(self, state: AlarmState, start_s: int, score_bin: int) -> None:
         row = self._alarms

@@ -1,0 +1,33 @@
+# The upgrade moved right labels if the sensor's clock had stepped before it
+
+## Found
+
+An independent test of labels ran a sensor a day slow under 0.2.0, which compensated for that, corrected the clock and upgraded.
+Recall in `evaluate` fell from 100% to 0%.
+
+## Cause
+
+All clips of the first scan got the clock's error at the first samples. The migration discarded the error that 0.2.0 had stored,
+because after [one wrong wake](bug-sensor-clock-shifts-labels.md) that value is the fault.
+
+## Fix
+
+The migration keeps that value, and the clips decide. A forward step leaves exactly one gap of about its size in nightly clips,
+and a recent backward one leaves clips in the future. The clips before such a step get the stored error. A single wrong wake
+leaves neither trace, so its value is still ignored.
+
+No fix can cover a step without a trace. A clock that was a day fast and was set back overwrites one night's names, and then the
+directory and the stored row equal those after one wake that was a day fast. The first case needs the stored error and the second
+must not have it. Likewise, without any stored error, three clips from a clock a day slow and three right ones equal six right
+clips with a missed night. Both readings are legal, and the sensor takes the one without a clock error. 0.2.0 stored only its last
+error, so a delivery after the step also loses the earlier one.
+
+## Cost
+
+If one wrong wake under 0.2.0 and the only gap in a sensor's clips happen to have about the same size, the clips before that gap
+keep their shifted labels.
+
+## Test
+
+`test_the_upgrade_keeps_the_labels_of_clips_from_before_a_step` and `test_the_upgrade_forgets_the_offset_of_one_wrong_wake` in
+`tests/field/test_sensor_labels.py`. The case without a stored error is an expected failure there.
