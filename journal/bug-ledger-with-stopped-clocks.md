@@ -1,21 +1,28 @@
-# Open: a sensor that restarts often, with stopped clocks, skips wakes
+# A sensor that restarted often, with stopped clocks, skipped wakes
 
-## Found
+**Found by** an older reproduction, which kills a running sensor every 2 minutes under clocks that restart at nearly the same reading.
 
-An older reproduction kills a running sensor every 2 minutes, under clocks that restart at nearly the same reading. It passes on
-0.2.0. Now the sensor is over budget in many boots after the first two hours, although it has used little airtime.
+**Symptom.** After two hours the sensor was over budget in many boots, although it had used little airtime.
 
-## Cause
+**Cause.** Since [the fix for forged clocks](bug-forged-clock-exceeds-budget.md), time between two runs counted only as far as the sensor's own
+clock confirmed a gateway's. Without `--once` there is no printed sleep to fall back on. The ledger also lost real running time: the process's
+start-up, and up to a minute before the kill.
 
-Since the fix for forged clock readings, time between two runs counts only as far as the sensor's own clock confirms the
-gateway's. A running sensor has no planned sleep to fall back on, so with such clocks only the time up to its last save counts.
+**Fix.**
 
-## Fix
+- The start-up counts, except for any part in which the previous run still saved the ledger. A ledger that is a quarter full at the start is saved
+  every 2 s, and later at 1/30 of the uptime. These two pass the reproduction, whose district has one gateway.
+- A sensor without `--once` keeps one more copy of its charges per gateway, aged by that gateway's clock alone, once per run. The higher copy is
+  an upper bound as long as one gateway is honest. When the copies differ by a quarter of the budget, the first wake of a run goes to the gateway
+  that lags.
+- The ledger keeps a sample of two clocks, so a `--once` sensor no longer loses an interval at each cross-check.
 
-None yet. Trusting the gateway again would let a liar break the radio budget, which is worse. Untried: count the process's own
-start-up time, and accept the smaller of both gateways' readings.
+**Rejected.** Trusting one gateway again, or the planned sleep: with either, a liar and a crash loop exceed the budget. Correcting the sensor's own
+clock by both gateways: the correction may be for time before the latest charges, which a liar could then age. Using the copies only after a visible
+reset: a clock that restarts at its last reading looks like a quick restart. The system's uptime: it has no fixed origin in a container.
 
-## Test
+**Cost.** If *both* gateways lie, they can refill the budget of a sensor without `--once` once per restart. With one gateway, or one that is down,
+time without power still needs the sensor's own clock.
 
-`test_a_sensor_whose_clocks_stand_still_between_frequent_restarts_stays_within_its_budget` in `tests/sensor/test_power_cycles.py`
-is expected to fail.
+**Tests.** In `tests/sensor/test_power_cycles.py`: `clocks_stand_still` (also with one forged clock), `two_forged_clocks`, `start_up_counts_once`
+and `loses_no_time_by_changing_its_gateway`.

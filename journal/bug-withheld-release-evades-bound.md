@@ -14,6 +14,6 @@ longest sleep to at most four of them.
 discarded downloads that take several hours, and sent a sensor to its standby after every outage, so only time between replies counts. Asking both
 gateways at every poll would remove the delay, but doubles an idle sensor's airtime, beyond the tested 840 bytes a day.
 
-**Cost.** One more handshake for a running sensor. A gateway's clock reading is lost at each change, so the ledger of a `--once` sensor drains a little later.
+**Cost.** One more handshake for a running sensor.
 
 **Tests.** `test_a_gateway_that_withholds_only_releases_delays_them_by_four_longest_sleeps`. The remaining delay is the expected failure after it.

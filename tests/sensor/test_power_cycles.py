@@ -1,13 +1,18 @@
 """A sensor whose power is off between wakes keeps voting, and keeps its budget whatever its wall clock
 does."""
 
+import random
+
 import pytest
 
 from maskvote.protocol.sensor_messages import ClockReading
 from maskvote.sensor.agent import WakeResult
+from maskvote.sensor.budget import AirtimeBudget, Ledger
+from maskvote.sensor.config import GatewayAddress, SensorConfig
 from maskvote.sensor.migration import migrate_state
-from maskvote.sensor.state import LEDGER_TABLE, encode_row
-from tests.sensor.radio_harness import MemoryStore, RadioNetwork
+from maskvote.sensor.state import LEDGER_TABLE, SensorStore, encode_row
+from tests.sensor.radio_harness import MemoryStore, RadioNetwork, get_secret
+from tests.sensor.test_reconnection import create_header, encode_clock, replace_replies
 
 
 def run_powered_wake(network, clock_offset_s=0.0):
@@ -100,9 +105,6 @@ def test_a_ledger_of_format_1_keeps_its_charges(later_fields):
     assert budget.get_used_bytes() == (400 if later_fields else 500)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only a gateway's clock shows the time that passed"
-)
 def test_a_sensor_whose_clocks_stand_still_between_frequent_restarts_stays_within_its_budget():
     network, results = RadioNetwork(), set()
     for boot_index in range(300):
@@ -111,3 +113,78 @@ def test_a_sensor_whose_clocks_stand_still_between_frequent_restarts_stays_withi
         results.add(network.run_wake(agent))
         network.run_rounds(1, changed_share=0.001)
     assert WakeResult.OVER_BUDGET not in results
+
+
+def boot_without_clock(network, boot_index, **overrides):
+    """Both of its clocks advance by one second per boot, and it does not tell the device when to boot."""
+    agent = network.boot_sensor(clock_offset_s=boot_index - network.clock.time_s, **overrides)
+    agent.clock.can_power_off = False
+    return agent
+
+
+def forge_clock(network, gateway_index):
+    times_s = iter(range(0, 2**32, 7400))
+    replace_replies(network, gateway_index, lambda: (create_header(), encode_clock(next(times_s), 900)))
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_one_forged_clock_does_not_refill_the_budget_of_a_sensor_whose_clocks_stand_still(seed):
+    network, rng = RadioNetwork(1, seed=seed), random.Random(seed)
+    network.commit_round(is_training=False)
+    forge_clock(network, seed % 2)
+    if seed % 3 == 0:
+        network.kill_gateway(1 - seed % 2)
+    options = {"seconds_per_hour": 6, "max_duplicates": 0}
+    if seed == 10:
+        options["gateways"] = (GatewayAddress(0, ""),)
+    for boot_index in range(250):
+        agent = boot_without_clock(network, boot_index, **options)
+        for _ in range(rng.randrange(1, 3)):
+            if rng.random() < 0.3:
+                agent.timing.suspect_gateway(rng.randrange(2))
+            network.run_operation(agent.fetch)
+        agent.host.clock.is_alive = False
+        network.clock.advance_time(rng.choice([1, 1, 20, 400]))
+    assert 2 < network.get_worst_hour_s() <= 6
+
+
+def test_two_forged_clocks_do_not_refill_the_budget_within_one_run():
+    network = RadioNetwork(1)
+    network.commit_round(is_training=False)
+    forge_clock(network, 0)
+    forge_clock(network, 1)
+    agent = boot_without_clock(network, 0, max_duplicates=0)
+    for wake_index in range(200):
+        agent.timing.suspect_gateway(wake_index % 2)
+        network.run_operation(agent.fetch)
+    assert 25 < network.get_worst_hour_s() <= 30
+
+
+def test_a_sensor_that_powers_off_loses_no_time_by_changing_its_gateway():
+    network = RadioNetwork(1)
+    for wake_index in range(60):
+        agent = network.boot_sensor(seconds_per_hour=12)
+        agent.timing.suspect_gateway(wake_index % 2)
+        assert network.run_wake(agent) is WakeResult.VOTE_SAVED
+        agent.host.clock.is_alive = False
+        network.run_rounds(1, changed_share=0.001)
+
+
+@pytest.mark.parametrize(
+    ("clock_step_s", "start_ages_s", "expected_s"),
+    [(0, [40], 40), (-9000, [40], 40), (0, [40, 40], 40), (0, [500], 100), (9000, [40], 40)],
+)
+def test_the_start_up_counts_once_and_not_while_the_previous_run_lasted(
+    clock_step_s, start_ages_s, expected_s
+):
+    network = RadioNetwork(1)
+    agent = network.boot_sensor()
+    agent.stop()
+    agent.host.flush()
+    network.clock.advance_time(100)
+    agent = network.boot_sensor(clock_offset_s=clock_step_s)
+    config = SensorConfig(sensor_index=0, secret=get_secret(0).hex(), gateways=(GatewayAddress(0, ""),))
+    store, now_s = SensorStore(agent.host, 0), agent.host.duration_clock.get_time_s()
+    for age_s in start_ages_s:
+        AirtimeBudget(store, config, agent.clock, now_s - age_s).save_ledger()
+    assert store.load_row(LEDGER_TABLE, Ledger).time_s == pytest.approx(expected_s)

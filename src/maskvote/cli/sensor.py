@@ -5,6 +5,8 @@ from typing import Annotated
 
 import typer
 
+from maskvote.sensor.boot_clock import get_boot_time_s
+
 
 def run_sensor_command(
     config: Annotated[Path, typer.Argument(help="The sensor's configuration file.")],
@@ -13,10 +15,11 @@ def run_sensor_command(
     ] = False,
 ) -> None:
     """Run one sensor until SIGTERM or Ctrl-C."""
+    start_s = get_boot_time_s()  # before the slow imports
     from maskvote.protocol.config import load_config
     from maskvote.runtime.logs import configure_logging
     from maskvote.sensor.config import SensorConfig
     from maskvote.sensor.main import run_sensor
 
     configure_logging()
-    run_sensor(load_config(config, SensorConfig), is_single_wake)
+    run_sensor(load_config(config, SensorConfig), is_single_wake, start_s)

@@ -11,7 +11,8 @@ from maskvote.protocol.sensor_messages import FetchReply, FetchRequest, Particip
 from maskvote.protocol.versions import Version, compute_version_hash
 from maskvote.protocol.votes import Outcome, VoteStatus
 from maskvote.runtime.host import Host
-from maskvote.sensor.budget import BUCKET_LENGTH_S, CHARGE_LIFETIME_S, AirtimeBudget
+from maskvote.sensor.budget import CHARGE_LIFETIME_S, AirtimeBudget
+from maskvote.sensor.charges import BUCKET_LENGTH_S
 from maskvote.sensor.client import MAX_SHORT_REPLY_BYTES, GatewayClient
 from maskvote.sensor.cloud_time import MAX_SAMPLE_DELAY_S
 from maskvote.sensor.config import Enrollment, SensorConfig
@@ -123,12 +124,14 @@ class SensorAgent:
         """Send the status, learn what is new and the last vote's outcome, and resend an unsaved vote."""
         self.timing.start_cross_check(self._link.gateway_in_use)
         suspected, uninformed = self.timing.suspected_gateway, self.field.uninformed_gateways
-        clients = self._link.list_clients()
+        clients, confirming = self._link.list_clients(), self.budget.find_confirming_gateway()
+        clients.sort(key=lambda client: client.gateway_index != confirming)
         clients.sort(key=lambda client: client.gateway_index not in uninformed)
         clients.sort(key=lambda client: client.gateway_index == suspected)
         resuming = self.timing.resuming_gateway
         clients.sort(key=lambda client: client.gateway_index != resuming)
-        is_cross_check = (suspected, resuming) != (None, None) or clients[0].gateway_index in uninformed
+        is_cross_check = (suspected, resuming, confirming) != (None, None, None)
+        is_cross_check |= clients[0].gateway_index in uninformed
         self._run_fetch(clients, on_done, is_cross_check=is_cross_check)
 
     def schedule_alarm_report(self) -> None:
@@ -294,9 +297,8 @@ class SensorAgent:
             is_time_current = max_age_s is not None and max_age_s < MAX_SAMPLE_DELAY_S
             self.field.apply_sections(sections, is_time_current, client.gateway_key)
             if Section.CLOCK in sections and max_age_s is not None:
-                self.budget.apply_clock_reading(
-                    messages.decode_clock_reading(sections[Section.CLOCK]), max_age_s
-                )
+                reading = messages.decode_clock_reading(sections[Section.CLOCK])
+                self.budget.apply_clock_reading(reading, max_age_s, client.gateway_index)
             if Section.USAGE in sections and self.budget.needs_usage:
                 self.budget.apply_usage(messages.decode_usage(sections[Section.USAGE]))
         except ValueError:

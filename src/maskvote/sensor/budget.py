@@ -2,11 +2,11 @@
 
 The ledger's clock stops while the power is off. That time counts as far as both a gateway's monotonic clock
 and the sensor's PersistentClock show it: the first may be forged, and the second can leap at every boot
-(journal/airtime-ledger.md).
+(journal/airtime-ledger.md). The PersistentClock of a device that does not take its sleeps from the sensor can
+also stand still between runs, so there the clocks of both gateways together suffice.
 """
 
 import math
-from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -14,6 +14,7 @@ import msgspec
 
 from maskvote.protocol.coap import DATAGRAM_OVERHEAD_BYTES, LISTENING_BYTES, UNANSWERED_LISTENING_BYTES
 from maskvote.protocol.sensor_messages import MAX_BURST_LENGTH, MIN_DATAGRAM_BYTES, ClockReading
+from maskvote.sensor.charges import BUCKET_LENGTH_S, ChargeSet, ClockSample
 from maskvote.sensor.client import MAX_SHORT_REPLY_BYTES
 from maskvote.sensor.config import SensorConfig
 from maskvote.sensor.pacing import Pacer
@@ -24,24 +25,11 @@ from maskvote.sensor.state import LEDGER_TABLE, SensorStore
 CHARGE_LIFETIME_S = 3660
 # A reply that has not come may still come, and then it counts for an hour from that time.
 MAX_REPLY_DELAY_S = 3600
-BUCKET_LENGTH_S = 60
 # A lost request reserves its whole burst for two hours, so small datagrams share the limit of a large one.
 MAX_BURST_BYTES = 1024
 CLOCK_REQUEST_SHARE = 0.25  # of the budget, from which a gateway is asked for its clock
 OUTAGE_SHARE = 0.6  # of the budget, at which the ledger of a sensor that powers off levels out in an outage
 PROBE_PACING_SHARE = 0.5  # of the budget, from which a sensor whose wakes are cut off spaces its probes
-
-
-class ClockSample(msgspec.Struct, frozen=True, array_like=True):
-    """A gateway took `reading` after the ledger's `time_s`, and all of `charges` were made before it came.
-
-    It came at `persistent_time_s` on the PersistentClock, which maskvote 0.2.0 did not have.
-    """
-
-    reading: ClockReading
-    time_s: float
-    charges: dict[int, int]
-    persistent_time_s: float = -math.inf
 
 
 class Ledger(msgspec.Struct, array_like=True):
@@ -50,6 +38,8 @@ class Ledger(msgspec.Struct, array_like=True):
     `reservation_count` never decreases, so that a StartMarker can recognize an old copy.
     `pacer_empty_time_s` is on the PersistentClock. `probe_time_s` is that of the last probe, until a
     gateway answers or the wake has had its required uptime. `probe_boot_count` boots have sent such probes.
+    `gateway_charges` are copies of the charges by gateway index, each aged by that gateway's clock alone.
+    `saved_time_s` is the host's `duration_clock` at `time_s`.
     """
 
     time_s: float = 0.0
@@ -59,6 +49,9 @@ class Ledger(msgspec.Struct, array_like=True):
     pacer_empty_time_s: float = -math.inf
     probe_time_s: float | None = None
     probe_boot_count: int = 0
+    older_sample: ClockSample | None = None
+    gateway_charges: dict[int, ChargeSet] = {}
+    saved_time_s: float = math.inf
 
 
 @dataclass(slots=True)
@@ -77,7 +70,10 @@ def get_burst_length(max_datagram_bytes: int, max_burst_bytes: int = MAX_BURST_B
 class AirtimeBudget:
     """A sensor cannot see what the link duplicates, so it charges each datagram 1 + max_duplicates times."""
 
-    def __init__(self, store: SensorStore, config: SensorConfig, clock: PersistentClock) -> None:
+    def __init__(
+        self, store: SensorStore, config: SensorConfig, clock: PersistentClock, start_s: float | None = None
+    ) -> None:
+        """`start_s` is the time at which the process started, on the host's `duration_clock`."""
         self._store, self._host, self._clock = store, store.host, clock
         self._copy_count = 1 + config.max_duplicates
         self.capacity_bytes = int(config.seconds_per_hour * config.bits_per_second / 8)
@@ -92,15 +88,22 @@ class AirtimeBudget:
         damaged_row_count = self._host.counters["damaged_rows"]
         stored = store.load_row(LEDGER_TABLE, Ledger)
         ledger, self.was_stored = stored or Ledger(), stored is not None
-        self._charges, self.reservation_count = Counter(ledger.charges), ledger.reservation_count
-        self._sample, self._probe_time_s = ledger.sample, ledger.probe_time_s
+        self._charges = ChargeSet(ledger.charges, ledger.sample, ledger.older_sample)
+        self._gateways, self._gateway_charges = config.gateways, ledger.gateway_charges
+        if self._gateway_charges.keys() != {gateway.index for gateway in config.gateways}:
+            self._gateway_charges = {}
+        self._read_gateways: tuple[int, ...] = ()  # whose clock has aged `_gateway_charges` since the boot
+        self.reservation_count, self._probe_time_s = ledger.reservation_count, ledger.probe_time_s
         self._interrupted_count = self._probe_boot_count = ledger.probe_boot_count  # of earlier wakes
         self.needs_usage = False  # Set it if the ledger may be an old copy that no StartMarker exposes.
         # The limit applies only if the clock's row was lost.
         max_empty_time_s = clock.get_time_s() + MAX_REPLY_DELAY_S + CHARGE_LIFETIME_S
         self.pacer.empty_time_s = min(ledger.pacer_empty_time_s, max_empty_time_s) - clock.offset_s
-        # No time passes between the last save and this boot.
-        self._time_offset_s = ledger.time_s - self._host.duration_clock.get_time_s()
+        now_s, startup_s = self._host.duration_clock.get_time_s(), 0.0
+        if start_s is not None:  # The previous run may have saved the ledger after `start_s`.
+            startup_s = now_s - max(start_s, ledger.saved_time_s if ledger.saved_time_s <= now_s else start_s)
+        # No other time passes between the last save and this boot.
+        self._time_offset_s = ledger.time_s + startup_s - now_s
         if self._host.counters["damaged_rows"] > damaged_row_count:
             self.reserve_capacity()
             self.save_ledger()
@@ -133,10 +136,20 @@ class AirtimeBudget:
         return self.capacity_bytes - self.get_used_bytes()
 
     def get_used_bytes(self) -> int:
-        current_bucket = self._get_bucket(0)
-        for bucket in [bucket for bucket in self._charges if bucket < current_bucket]:
-            del self._charges[bucket]
-        return self._charges.total()
+        time_s = self._get_time_s()
+        used_bytes = self._charges.sum_bytes(time_s)
+        if not self._gateway_charges:
+            return used_bytes
+        # One gateway may lie, so the higher sum counts.
+        return min(used_bytes, max(charges.sum_bytes(time_s) for charges in self._gateway_charges.values()))
+
+    def find_confirming_gateway(self) -> int | None:
+        """Return the gateway whose clock can confirm time that only the other one has shown so far."""
+        time_s, min_gain_bytes = self._get_time_s(), CLOCK_REQUEST_SHARE * self.capacity_bytes
+        sums = sorted((charges.sum_bytes(time_s), index) for index, charges in self._gateway_charges.items())
+        if not sums or self._read_gateways or self.get_used_bytes() - sums[0][0] <= min_gain_bytes:
+            return None
+        return sums[-1][1]
 
     def reserve_exchange(
         self,
@@ -181,30 +194,34 @@ class AirtimeBudget:
         missing_bytes = min(size_bytes, self.capacity_bytes) - self.get_used_bytes()
         self.needs_usage = False
         if missing_bytes > 0:
-            self._charges[self._get_bucket(CHARGE_LIFETIME_S)] += missing_bytes
+            self._add_bytes(self._get_bucket(CHARGE_LIFETIME_S), missing_bytes)
             self._store.record_event("ledger_corrected", missing_bytes=missing_bytes)
             self.save_ledger()
 
     def reserve_capacity(self) -> int:
         """Reserve the whole budget for as long as an earlier charge can count, and return that time."""
         duration_s = MAX_REPLY_DELAY_S + CHARGE_LIFETIME_S
-        self._charges[self._get_bucket(duration_s)] += self.capacity_bytes
+        self._add_bytes(self._get_bucket(duration_s), self.capacity_bytes)
         return duration_s
 
-    def apply_clock_reading(self, reading: ClockReading, max_age_s: float) -> None:
-        """Age the charges before the previous reading by the time that the ledger has missed since then."""
-        sample, now_s = self._sample, self._clock.get_time_s()
-        is_comparable = sample is not None and sample.reading.clock_id == reading.clock_id
-        if sample is not None and is_comparable and sample.persistent_time_s <= now_s:
-            elapsed_s = reading.time_s - sample.reading.time_s - 1  # Both are rounded down to seconds.
-            missed_s = min(elapsed_s, now_s - sample.persistent_time_s) - (self._get_time_s() - sample.time_s)
-            bucket_count = int(missed_s // BUCKET_LENGTH_S)
-            aged = Counter(sample.charges) & self._charges
-            if bucket_count < 1 and aged:
-                return
-            self._charges -= aged
-            self._charges.update({bucket - bucket_count: size_bytes for bucket, size_bytes in aged.items()})
-        self._sample = ClockSample(reading, self._get_time_s() - max_age_s, dict(+self._charges), now_s)
+    def apply_clock_reading(
+        self, reading: ClockReading, max_age_s: float, gateway_index: int | None = None
+    ) -> None:
+        """Age the charges by the time between two runs that `reading` shows, and another clock confirms."""
+        time_s = self._get_time_s()
+        self._charges.apply_reading(reading, time_s, max_age_s, self._clock.get_time_s())
+        is_low = self._charges.sum_bytes(time_s) <= CLOCK_REQUEST_SHARE * self.capacity_bytes
+        if is_low or self._clock.can_power_off or len(self._gateways) < 2:
+            self._gateway_charges = {}
+        elif gateway_index is not None and gateway_index not in self._read_gateways:
+            self._read_gateways += (gateway_index,)  # No time is missed within a run.
+            self._gateway_charges = self._gateway_charges or {
+                gateway.index: ChargeSet(dict(self._charges.sizes_bytes)) for gateway in self._gateways
+            }
+            used_bytes = self.get_used_bytes()
+            self._gateway_charges[gateway_index].apply_reading(reading, time_s, max_age_s, None)
+            # The pacer's clock has missed the same time.
+            self.pacer.add_bytes(self.get_used_bytes() - used_bytes, self._host.duration_clock.get_time_s())
         self.save_ledger()
 
     def settle_reply(self, reservation: Reservation, reply_bytes: int, is_complete: bool) -> None:
@@ -212,22 +229,24 @@ class AirtimeBudget:
         released_bytes = reservation.size_bytes if is_complete else reservation.share_bytes
         reservation.size_bytes -= released_bytes
         self._boot_bytes = 0
-        if reservation.bucket in self._charges:
+        if reservation.bucket in self._charges.sizes_bytes:
             self._add_charge(reservation.bucket, -released_bytes)
         self._add_charge(self._get_bucket(CHARGE_LIFETIME_S), self.get_cost_bytes(reply_bytes))
         self.finish_probes()
 
     def save_ledger(self) -> None:
-        charges = {bucket: size_bytes for bucket, size_bytes in self._charges.items() if size_bytes}
         empty_time_s = self.pacer.empty_time_s + self._clock.offset_s
         ledger = Ledger(
             self._get_time_s(),
-            charges,
+            self._charges.sizes_bytes,
             self.reservation_count,
-            self._sample,
+            self._charges.sample,
             empty_time_s,
             self._probe_time_s,
             self._probe_boot_count,
+            self._charges.older_sample,
+            self._gateway_charges,
+            self._host.duration_clock.get_time_s(),
         )
         self._store.save_row(LEDGER_TABLE, ledger)
 
@@ -249,8 +268,12 @@ class AirtimeBudget:
         factor = (used_bytes - PROBE_PACING_SHARE * usable_bytes) / (2 * (usable_bytes - used_bytes))
         return self._get_time_s() - self._probe_time_s >= factor * lifetime_s
 
+    def _add_bytes(self, bucket: int, size_bytes: int) -> None:
+        for charges in (self._charges, *self._gateway_charges.values()):
+            charges.add_bytes(bucket, size_bytes)
+
     def _add_charge(self, bucket: int, size_bytes: int) -> None:
-        self._charges[bucket] += size_bytes
+        self._add_bytes(bucket, size_bytes)
         self.added_bytes += size_bytes
         self.pacer.add_bytes(size_bytes, self._host.duration_clock.get_time_s())
 

@@ -3,7 +3,6 @@
 import time
 from collections.abc import Mapping, Sequence
 from contextlib import closing
-from functools import partial
 from typing import Any
 
 import uvloop
@@ -14,6 +13,7 @@ from maskvote.runtime.host import Clock, Host, Observer
 from maskvote.runtime.logs import log_event
 from maskvote.runtime.shell import LoopClock, install_stop_handlers
 from maskvote.runtime.store import SqliteStore, Store
+from maskvote.sensor.boot_clock import get_boot_time_s
 from maskvote.sensor.config import SensorConfig, load_enrollment
 from maskvote.sensor.process import SensorProcess
 
@@ -37,15 +37,15 @@ def create_sensor_host(store: Store, clock: Clock, schedule_clock: Clock, observ
 
 
 def create_process_host(store: Store, observer: Observer) -> Host:
-    """Linux's monotonic clock stops during a suspend, so sleeps are measured on its boot time clock."""
-    clock_id = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
     clocks = LoopClock(time.monotonic), LoopClock(time.time)
-    duration_clock = LoopClock(partial(time.clock_gettime, clock_id))
-    return Host(store, _NoBackhaul(), *clocks, observer, duration_clock=duration_clock)
+    return Host(store, _NoBackhaul(), *clocks, observer, duration_clock=LoopClock(get_boot_time_s))
 
 
-def run_sensor(config: SensorConfig, is_single_wake: bool = False) -> None:
-    """Block until SIGTERM or SIGINT. With `is_single_wake`, print the seconds to the next wake and return."""
+def run_sensor(config: SensorConfig, is_single_wake: bool = False, start_s: float | None = None) -> None:
+    """Block until SIGTERM or SIGINT. With `is_single_wake`, print the seconds to the next wake and return.
+
+    `start_s` is `get_boot_time_s()` at the start of the process.
+    """
     enrollment = load_enrollment(config.enrollment_file)
     compute_specification_hash(enrollment.parameters.settings)
 
@@ -58,7 +58,7 @@ def run_sensor(config: SensorConfig, is_single_wake: bool = False) -> None:
                 stopped.set_result(None)
 
         host = create_process_host(store, _log_sensor_event)
-        process = SensorProcess(host, config, enrollment, handle_idle if is_single_wake else None)
+        process = SensorProcess(host, config, enrollment, handle_idle if is_single_wake else None, start_s)
         process.start()
         await stopped
         process.stop()

@@ -40,7 +40,8 @@ from maskvote.training.vote import encode_vote
 SCORES_FILE_NAME = "scores.csv"
 MAX_SCAN_INTERVAL_S = 60.0
 SCAN_SLICE_S = 0.05
-EARLY_SAVE_INTERVAL_S = 2  # of the ledger, until the first periodic scan
+# A reset loses the running time since the ledger was saved, which is at most this share of it.
+MAX_UNSAVED_UPTIME_SHARE, MIN_SAVE_INTERVAL_S = 1 / 30, 2.0
 MAX_FIRST_SCAN_WAIT_S = 10.0  # The first wake waits this long for the labels and scores of new clips.
 SCRUB_INTERVAL_S = 86400.0
 MAX_VOTE_CLIPS_PER_CLASS = 256
@@ -49,7 +50,7 @@ MAX_VOTE_CLIPS_PER_CLASS = 256
 class SensorProcess:
     """`on_idle` gets the time to the next wake whenever neither a wake nor a scan is in progress.
 
-    The device may then power off for that time.
+    The device may then power off for that time. `start_s` is the process's start on the `duration_clock`.
     """
 
     def __init__(
@@ -58,6 +59,7 @@ class SensorProcess:
         config: SensorConfig,
         enrollment: Enrollment,
         on_idle: Callable[[float], None] | None = None,
+        start_s: float | None = None,
     ) -> None:
         self._host, self._config, self._settings = host, config, enrollment.parameters.settings
         self._shared_clips = select_substitute_clips(
@@ -65,7 +67,7 @@ class SensorProcess:
         )
         migrate_state(host.store, config, enrollment)
         self._start_marker = StartMarker(host, config, enrollment.cluster_id)
-        self._start_marker.ensure_ledger()
+        self._start_marker.ensure_ledger(start_s)
         self._agent = agent = SensorAgent(
             host, config, enrollment, self._send_datagram, self._count_addresses
         )
@@ -98,8 +100,7 @@ class SensorProcess:
         self._scan_periodically()
         self._host.clock.call_later(MAX_FIRST_SCAN_WAIT_S, self._start_scheduler)
         if self._agent.budget.needs_clock:  # The power may be cut long before the next periodic save.
-            for delay_s in range(EARLY_SAVE_INTERVAL_S, int(MAX_SCAN_INTERVAL_S), EARLY_SAVE_INTERVAL_S):
-                self._host.clock.call_later(delay_s, self._save_ledger)
+            self._save_ledger_early(0.0)
         start_scrubbing(self._host, self._repair_row, SCRUB_INTERVAL_S)
 
     def stop(self) -> None:
@@ -176,6 +177,12 @@ class SensorProcess:
         """After a reset, only the time up to the last save counts."""
         if self._agent.budget.get_used_bytes() and not self._is_stopped:
             self._host.call_before_sync(self._agent.budget.save_ledger)
+
+    def _save_ledger_early(self, uptime_s: float) -> None:
+        self._save_ledger()
+        interval_s = max(MIN_SAVE_INTERVAL_S, MAX_UNSAVED_UPTIME_SHARE * uptime_s)
+        if interval_s < MAX_SCAN_INTERVAL_S and not self._is_stopped:
+            self._host.clock.call_later(interval_s, partial(self._save_ledger_early, uptime_s + interval_s))
 
     def _scan_periodically(self) -> None:
         self._save_ledger()

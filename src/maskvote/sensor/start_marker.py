@@ -39,9 +39,12 @@ class StartMarker:
         self._path = config.start_marker_directory / str(config.sensor_index)
         self._marks = _Marks(cluster_id=cluster_id)
 
-    def ensure_ledger(self) -> None:
-        """Reserve the whole budget if the ledger may lack charges. Call this before the agent is created."""
-        budget = AirtimeBudget(self._store, self._config, PersistentClock(self._store))
+    def ensure_ledger(self, start_s: float | None = None) -> None:
+        """Reserve the whole budget if the ledger may lack charges. Call this before the agent is created.
+
+        The time since the process's `start_s` counts as running time.
+        """
+        budget = AirtimeBudget(self._store, self._config, PersistentClock(self._store), start_s)
         with self._convert_errors():
             marks = self._read_marks(budget.reservation_count)
             create_synced_directory(self._path.parent)
