@@ -25,8 +25,12 @@ the state of a run without any disk fault in which entry 2 was never proposed, a
 restart as a wipe would be safe, but after a power cut of all nodes no admitted witness would remain, and the log would need all
 three cloud nodes. The tolerance for old or lying gateways therefore stays.
 
-The model delivers a reply in one step. It does not cover a proposer that is paused between a witness's reply and its use, while
-that witness is wiped and admitted by another leader and a cloud disk is also rolled back.
+Two gaps in this fix were closed later: [a promise that a witness loses during phase 1](bug-lost-promise-forks-log.md), and
+[recovery ballots that counted blank witnesses](bug-recovery-counts-blank-witnesses.md).
+
+**Nor can a new cluster be told from a wiped one.** If one cloud node has never had an entry and a second loses its disk, both
+look like a new cluster, whose witnesses are all blank. Requiring all three cloud nodes for the first commit would close that, but
+a cluster could then not start with two. spin shows the fork, and shows none once every cloud node has had a committed entry.
 
 ## Cost
 
@@ -34,8 +38,7 @@ Availability, only while a cloud node is down: the log waits if fewer than 60% o
 are three of five wiped at once, one wiped while two are down, or a second gateway added to a cluster of one. Wipes one after
 another cost nothing, and the third cloud node ends the wait even with an empty disk. 
 An independent test replaced a gateway's key in that state, after which the lost cloud node could not be replaced. `nodes replace` and
-`nodes add` now refuse that. If wipes cause the wait and the third cloud node's key is lost too, only a returning gateway or an
-override can end it, and with over half of the gateways wiped nothing does; this remains open. An admission takes one leadership check and
+`nodes add` then refused that. [A later fix](bug-blank-witnesses-stop-log.md) removed most of this wait and that refusal. An admission takes one leadership check and
 one sync. Four wipes among four witnesses exceeded the memory after 34 million states without a violation, so `spec/check` has three
 witnesses for that case.
 

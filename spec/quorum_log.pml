@@ -4,8 +4,9 @@
  *
  * A step delivers one request and its reply. Steps are optional and interleave freely, which covers lost and
  * delayed messages, pauses and partitions. Two reductions keep the search exhaustive: phase 1 reaches its
- * witnesses in one step, and a proposer's messages do not outlive it. Elections are left out: any node may
- * start any unused ballot at any time. GENESIS stands for any committed entry, so no witness starts blank.
+ * witnesses in one step, except with STEPWISE, and a proposer's messages do not outlive it. Elections are left
+ * out: any node may start any unused ballot at any time. GENESIS stands for any committed entry, except with
+ * NEW_CLUSTER, where every witness starts blank.
  */
 
 #ifndef SLOTS
@@ -32,6 +33,17 @@
 #endif
 #ifndef OVERRIDES
 #define OVERRIDES 0       /* 1: any ballot may be an override, although the omitted gateways are alive */
+#endif
+#ifndef STEPWISE
+#define STEPWISE 0        /* 1: phase 1, and the check that ends it, reach one node in each step */
+#endif
+#ifndef NEW_CLUSTER
+#define NEW_CLUSTER 0     /* 1: disks fail once every cloud node has a committed entry; 2: at any time */
+#endif
+#if (WIPES && !defined(OLD_DISKS)) || NEW_CLUSTER
+#define HAS_BLANKS 1
+#else
+#define HAS_BLANKS 0
 #endif
 
 /* An entry is a node of a binary tree, so its number is its whole hash chain. Entry 3 changes the witnesses. */
@@ -61,10 +73,26 @@
 #else
 #define IS_HALF(mask, members) (2 * COUNT(mask) + (((mask) & (members) & -(members)) > 0) > COUNT(members))
 #endif
-/* A quorum that needs a blank witness also needs the third cloud node. */
-#define IS_INFORMED(mask) (!WIPES || IS_QUORUM(mask, WITNESSES_AFTER(committed[self])))
-#define NEEDS_ALL_CLOUDS(mask, admitted_mask) \
-    (survivors[self] -> !IS_HALF(mask, WITNESSES_AFTER(committed[self])) : !IS_INFORMED(admitted_mask))
+/* A quorum that needs a blank witness also needs the third cloud node, or two current ones outside phase 2. */
+#define IS_FIRST_SLOT (NEW_CLUSTER && committed[self] == GENESIS)
+#define IS_INFORMED(mask) (!HAS_BLANKS || IS_QUORUM(mask, WITNESSES_AFTER(committed[self])))
+#ifdef WITHOUT_ADMITTED_HALF
+#define HALF_MASK(mask, admitted_mask) (mask)
+#else
+#define HALF_MASK(mask, admitted_mask) (HAS_BLANKS -> (admitted_mask) : (mask))
+#endif
+#define NEEDS_ALL_CLOUDS(mask, admitted_mask) (survivors[self] -> \
+    !IS_HALF(HALF_MASK(mask, admitted_mask), WITNESSES_AFTER(committed[self])) : !IS_INFORMED(admitted_mask))
+#ifdef WITHOUT_CURRENT_PEER
+#define ARE_CURRENT(peer) (HAS_BLANKS && !survivors[self] && HAS(current, self))
+#else
+#define ARE_CURRENT(peer) (HAS_BLANKS && !survivors[self] && HAS(current, self) && HAS(current, peer))
+#endif
+#ifdef WITHOUT_ADMITTED_COMMIT
+#define HAS_ALL_HOLDERS (COUNT(holders[self]) == 2 || HAS(current, self))
+#else
+#define HAS_ALL_HOLDERS (COUNT(holders[self]) == 2)
+#endif
 #define COUNTED(members) (survivors[self] -> survivors[self] : (members))
 
 #ifdef WITHOUT_SINGLE_PURPOSE
@@ -98,28 +126,35 @@
 #define MAY_SEND_HEADER (phase[self] == WITNESSING)
 #endif
 
-#define HAS_CLOUD_QUORUM (IS_INFORMED(ADMITTING(promised[self]) & ~blank) -> \
-    ACCEPTS(LEFT) || ACCEPTS(RIGHT) : ACCEPTS(LEFT) && ACCEPTS(RIGHT))
+#define SUFFICES(peer) (ACCEPTS(peer) && \
+    (IS_FIRST_SLOT || IS_INFORMED(ADMITTING(promised[self]) & ~blank) || ARE_CURRENT(peer)))
+#define HAS_CLOUD_QUORUM (SUFFICES(LEFT) || SUFFICES(RIGHT) || (ACCEPTS(LEFT) && ACCEPTS(RIGHT)))
 #ifdef WITHOUT_WITNESSED_READS
 #define IS_CONFIRMED true
 #else
 #define IS_CONFIRMED IS_QUORUM(ADMITTING(promised[self]), COUNTED(WITNESSES_AFTER(committed[self])))
 #endif
 
-mtype = { IDLE, RECOVERING, READY, REPLICATING, WITNESSING };
+mtype = { IDLE, PREPARING, CHECKING, RECOVERING, READY, REPLICATING, WITNESSING };
 
 /* Disks. */
 byte promised[3], accepted[3], committed[3] = GENESIS;
 byte witness_promised[4], witness_header[4];
-byte blank;  /* The witnesses that have lost their disk, and that no leader has admitted since. */
+byte blank = OLD_WITNESSES * (NEW_CLUSTER > 0);  /* The witnesses that have lost their disk, and that no leader has admitted since. */
 byte snapshot_node, snapshot_promised, snapshot_accepted, snapshot_committed;
+
+/* The cloud nodes that have caught up since their boot. A rollback needs a boot, so they have forgotten nothing. */
+byte current = 7 * (NEW_CLUSTER == 0);
 
 /* A proposer's memory. Its ballot is promised[node]. */
 mtype phase[3] = IDLE;
 byte named[3], acknowledged[3], admitted[3];
 /* The gateways that an override keeps, and the peers that hold the entry where all may be needed. */
 byte survivors[3], holders[3];
-bool needs_all_clouds[3];
+bool needs_all_clouds[3], is_new_entry[3];
+/* The peer that has promised, as a mask, and who has answered the check that ends phase 1. */
+byte first_peer[3], confirmed[3];
+#define PEER_BIT 16
 
 /* History, for the bounds and the assertions. */
 byte owner[4], rollback_count, wipe_count, chosen = GENESIS;
@@ -128,7 +163,8 @@ hidden byte highest, entry, w;
 
 inline stop_proposer(node) {
     phase[node] = IDLE; named[node] = 0; acknowledged[node] = 0; admitted[node] = 0;
-    survivors[node] = 0; holders[node] = 0; needs_all_clouds[node] = false
+    survivors[node] = 0; holders[node] = 0; needs_all_clouds[node] = false; first_peer[node] = 0;
+    confirmed[node] = 0; is_new_entry[node] = false
 }
 
 inline promise(node, ballot) {
@@ -155,7 +191,7 @@ inline catch_up(node, source) {
     if
     :: INDEX(committed[source]) > INDEX(committed[node]) ->
         if
-        :: phase[node] != RECOVERING -> stop_proposer(node)
+        :: phase[node] != RECOVERING && phase[node] != PREPARING && phase[node] != CHECKING -> stop_proposer(node)
         :: else
         fi;
         set_committed(node, committed[source])
@@ -176,13 +212,18 @@ inline propose(e) {
     accepted[self] = HEADER(promised[self], e); phase[self] = REPLICATING
 }
 
-/* Phase 1 at the witnesses: they get the committed entry's header and return any later one. */
+/* Phase 1 at the witnesses: they get the committed entry's header and return any later one. Blank witnesses
+ * make it matter that a peer keeps the promise meanwhile. */
 inline prepare() {
     promise(self, ballot);
     owner[ballot] = self + 1;
     phase[self] = RECOVERING;
     survivors[self] = kept;
     needs_all_clouds[self] = NEEDS_ALL_CLOUDS(quorum, quorum & ~blank);
+    if
+    :: HAS_BLANKS -> promise(partner, ballot); first_peer[self] = (needs_all_clouds[self] -> 1 << partner : 0)
+    :: else
+    fi;
     for (w : 0 .. 3) {
         if
         :: HAS(quorum, w) ->
@@ -192,6 +233,21 @@ inline prepare() {
         fi
     }
     named[self] = (INDEX(ENTRY(named[self])) > INDEX(committed[self]) -> named[self] : 0)
+}
+
+inline prepare_witness(gateway) {
+    named[self] = MAX(named[self], witness_header[gateway]);
+    named[self] = (INDEX(ENTRY(named[self])) > INDEX(committed[self]) -> named[self] : 0);
+    store_header(gateway, promised[self], committed[self]);
+    acknowledged[self] = acknowledged[self] | 1 << gateway;
+    admitted[self] = admitted[self] & ~(1 << gateway) | 1 << gateway & ~blank
+}
+
+inline finish_preparation() {
+    phase[self] = RECOVERING;
+    needs_all_clouds[self] = NEEDS_ALL_CLOUDS(confirmed[self], confirmed[self] & admitted[self]);
+    acknowledged[self] = 0; admitted[self] = 0; confirmed[self] = 0;
+    first_peer[self] = (needs_all_clouds[self] -> first_peer[self] : 0)
 }
 
 /* Phase 1 at `peer` and `other`, which are usually the same node, then the choice of what to propose. */
@@ -207,7 +263,9 @@ inline recover(peer, other) {
     :: phase[self] != RECOVERING
     :: else ->
         if
-        :: INDEX(entry) <= INDEX(committed[self]) -> phase[self] = READY; named[self] = 0
+        :: INDEX(entry) <= INDEX(committed[self]) ->
+            phase[self] = READY; named[self] = 0; first_peer[self] = 0;
+            current = (survivors[self] -> current : current | 1 << self)
         :: else ->
             if
             :: entry == ENTRY(accepted[self]) || entry == ENTRY(accepted[peer]) || entry == ENTRY(accepted[other]) ->
@@ -226,14 +284,33 @@ inline replicate(peer) {
     promise(peer, promised[self]);
     catch_up(peer, self);
     accepted[peer] = accepted[self];
-    holders[self] = (survivors[self] || blank -> holders[self] | 1 << peer : holders[self]);
+    holders[self] = (survivors[self] || HAS_BLANKS -> holders[self] | 1 << peer : holders[self]);
     phase[self] = WITNESSING
 }
 
 inline request_witness(gateway) {
     store_header(gateway, promised[self], ENTRY(accepted[self]));
     acknowledged[self] = acknowledged[self] | 1 << gateway;
-    admitted[self] = (WIPES -> admitted[self] | 1 << gateway & ~blank : 0)
+    blank = (IS_FIRST_SLOT -> blank & ~(1 << gateway) : blank);
+    admitted[self] = (HAS_BLANKS -> admitted[self] | 1 << gateway & ~blank : 0)
+}
+
+inline admit_witness(gateway) {
+    blank = blank & ~(1 << gateway);
+    if
+    :: phase[self] == WITNESSING -> request_witness(gateway)
+    :: else -> store_header(gateway, promised[self], committed[self])
+    fi
+}
+
+/* The read that follows a boot. A copy of the entry in flight that the peer has lost no longer counts. */
+inline confirm_peer(peer) {
+    promise(peer, promised[self]);
+    catch_up(peer, self);
+#ifndef WITHOUT_HOLDER_CHECK
+    holders[self] = (accepted[peer] == accepted[self] -> holders[self] : holders[self] & ~(1 << peer));
+#endif
+    current = current | 1 << peer
 }
 
 inline commit() {
@@ -241,7 +318,7 @@ inline commit() {
     assert(IS_PREFIX(entry, chosen) || IS_PREFIX(chosen, entry));  /* Agreement: the log never forks. */
     chosen = MAX(chosen, entry);
     phase[self] = RECOVERING;
-    acknowledged[self] = 0; admitted[self] = 0; holders[self] = 0;
+    acknowledged[self] = 0; admitted[self] = 0; holders[self] = 0; is_new_entry[self] = false;
     named[self] = (INDEX(ENTRY(named[self])) > INDEX(entry) -> named[self] : 0);
     set_committed(self, entry)
 }
@@ -249,9 +326,13 @@ inline commit() {
 inline restore_disk(old_promised, old_accepted, old_committed) {
     rollback_count++;
     stop_proposer(self);
+    current = (HAS_BLANKS -> current & ~(1 << self) : current);
+    for (w : 0 .. 2) { first_peer[w] = (phase[w] == CHECKING && confirmed[w] & PEER_BIT -> first_peer[w] : first_peer[w] & ~(1 << self)) }
     promised[self] = old_promised; accepted[self] = old_accepted; committed[self] = old_committed
 }
 
+#define MAY_FAIL (NEW_CLUSTER != 1 || rollback_count || \
+    (committed[0] != GENESIS && committed[1] != GENESIS && committed[2] != GENESIS))
 #define CAN_START(b) (b <= BALLOTS && b > promised[self] && IS_AVAILABLE(b) && \
     (OVERRIDES || IS_QUORUM(ADMITTING(b), WITNESSES_AFTER(committed[self]))))
 #define CAN_ASK(mask) (((mask) & eligible) == (mask) && IS_QUORUM(mask, counted))
@@ -270,24 +351,42 @@ inline restore_disk(old_promised, old_accepted, old_committed) {
 #define ACCEPTS(peer) (promised[peer] <= promised[self])
 #define LEFT ((self + 1) % 3)
 #define RIGHT ((self + 2) % 3)
+#define LACKS_COPY(peer) (phase[self] == WITNESSING && (survivors[self] || HAS_BLANKS) && !HAS(holders[self], peer))
+#define ARE_NEW(peer) (IS_FIRST_SLOT && committed[peer] == GENESIS)
+#define IS_FIRST_PEER(peer) (first_peer[self] == 1 << peer)
 #define PEER_STEPS(peer) \
-    :: d_step { phase[self] == RECOVERING && !needs_all_clouds[self] && ACCEPTS(peer) -> recover(peer, peer) } \
-    :: d_step { (phase[self] == REPLICATING || (holders[self] && !HAS(holders[self], peer))) && ACCEPTS(peer) && \
+    :: d_step { phase[self] == PREPARING && !first_peer[self] && ACCEPTS(peer) -> \
+                promise(peer, promised[self]); first_peer[self] = 1 << peer } \
+    :: d_step { phase[self] == CHECKING && IS_FIRST_PEER(peer) && ACCEPTS(peer) -> \
+                confirmed[self] = confirmed[self] | PEER_BIT } \
+    :: d_step { phase[self] == RECOVERING && ACCEPTS(peer) && \
+                (!needs_all_clouds[self] || (IS_FIRST_PEER(peer) && (ARE_CURRENT(peer) || ARE_NEW(peer)))) -> \
+                recover(peer, peer) } \
+    :: d_step { HAS_BLANKS && !HAS(current, peer) && ACCEPTS(peer) && MAY_CONFIRM -> confirm_peer(peer) } \
+    :: d_step { (phase[self] == REPLICATING || LACKS_COPY(peer)) && ACCEPTS(peer) && \
                 INDEX(committed[peer]) <= INDEX(committed[self]) -> replicate(peer) } \
     :: d_step { phase[self] == IDLE && INDEX(committed[peer]) > INDEX(committed[self]) -> catch_up(self, peer) }
 #ifdef WITHOUT_ADMISSION_CHECK
 #define MAY_ADMIT (phase[self] != IDLE)
 #else
-#define MAY_ADMIT (IS_SERVING && HAS_CLOUD_QUORUM && IS_CONFIRMED)
+#define MAY_ADMIT ((IS_SERVING || (phase[self] == WITNESSING && !survivors[self])) && HAS_CLOUD_QUORUM && IS_CONFIRMED)
+#endif
+#define MAY_CONFIRM (MAY_ADMIT && (phase[self] == READY || is_new_entry[self]))
+#ifdef WITHOUT_PEER_CHECK
+#define HAS_PEER_CONFIRMED true
+#else
+#define HAS_PEER_CONFIRMED (confirmed[self] & PEER_BIT)
 #endif
 #define WITNESS_STEP(g) \
+    :: d_step { phase[self] == PREPARING && HAS(SLOT_WITNESSES, g) && ADMITS(g, promised[self]) -> prepare_witness(g) } \
+    :: d_step { phase[self] == CHECKING && HAS(acknowledged[self], g) && ADMITS(g, promised[self]) -> \
+                confirmed[self] = confirmed[self] | 1 << g } \
     :: d_step { MAY_SEND_HEADER && HAS(SLOT_WITNESSES & ~acknowledged[self], g) && ADMITS(g, promised[self]) -> \
                 request_witness(g) } \
-    :: d_step { HAS(blank, g) && ADMITS(g, promised[self]) && MAY_ADMIT -> \
-                store_header(g, promised[self], committed[self]); blank = blank & ~(1 << g) }
+    :: d_step { HAS(blank, g) && ADMITS(g, promised[self]) && MAY_ADMIT && !IS_FIRST_SLOT -> admit_witness(g) }
 
 active [3] proctype cloud_node() {
-    byte self = _pid, ballot, quorum, kept, eligible, counted;
+    byte self = _pid, ballot, quorum, kept, eligible, counted, partner;
     do
     /* The nodes are interchangeable until one of them has started a ballot. */
     :: atomic {
@@ -303,29 +402,41 @@ active [3] proctype cloud_node() {
         eligible = ADMITTING(ballot) & WITNESSES_AFTER(committed[self]);
         counted = (kept -> kept : WITNESSES_AFTER(committed[self]));
         if
-        :: if
+        :: STEPWISE -> d_step { promise(self, ballot); owner[ballot] = self + 1; phase[self] = PREPARING }
+        :: !STEPWISE ->
+           if
            :: ASK(0) :: ASK(1) :: ASK(2) :: ASK(3) :: ASK(4) :: ASK(5) :: ASK(6) :: ASK(7)
            :: ASK(8) :: ASK(9) :: ASK(10) :: ASK(11) :: ASK(12) :: ASK(13) :: ASK(14) :: ASK(15)
+           :: else -> ballot = 0
            fi;
-           d_step { prepare() }
-        :: else
+           if
+           :: HAS_BLANKS && promised[LEFT] < ballot -> partner = LEFT
+           :: HAS_BLANKS && promised[RIGHT] < ballot -> partner = RIGHT
+           :: else -> ballot = (HAS_BLANKS -> 0 : ballot)
+           fi;
+           d_step { if :: ballot -> prepare() :: else fi }
         fi;
-        ballot = 0; quorum = 0; kept = 0; eligible = 0; counted = 0
+        ballot = 0; quorum = 0; kept = 0; eligible = 0; counted = 0; partner = 0
     }
     :: d_step {
         phase[self] == RECOVERING && needs_all_clouds[self] && ACCEPTS(LEFT) && ACCEPTS(RIGHT) -> recover(LEFT, RIGHT)
     }
+    :: d_step { phase[self] == PREPARING && IS_QUORUM(acknowledged[self], SLOT_WITNESSES) -> phase[self] = CHECKING }
+    :: d_step {
+        phase[self] == CHECKING && IS_QUORUM(confirmed[self], SLOT_WITNESSES) && HAS_PEER_CONFIRMED -> finish_preparation()
+    }
     PEER_STEPS(LEFT)
     PEER_STEPS(RIGHT)
-    :: d_step { CAN_PROPOSE(0) -> propose(2 * committed[self]) }
-    :: d_step { CAN_PROPOSE(1) -> propose(2 * committed[self] + 1) }
+    :: d_step { CAN_PROPOSE(0) -> propose(2 * committed[self]); is_new_entry[self] = HAS_BLANKS }
+    :: d_step { CAN_PROPOSE(1) -> propose(2 * committed[self] + 1); is_new_entry[self] = HAS_BLANKS }
     WITNESS_STEP(0)
     WITNESS_STEP(1)
     WITNESS_STEP(2)
     WITNESS_STEP(3)
     :: d_step {
         phase[self] == WITNESSING && IS_QUORUM(acknowledged[self], COUNTED(SLOT_WITNESSES)) &&
-        (!NEEDS_ALL_CLOUDS(acknowledged[self], admitted[self]) || COUNT(holders[self]) == 2) -> commit()
+        (!HAS_BLANKS || holders[self]) && (!NEEDS_ALL_CLOUDS(acknowledged[self], admitted[self]) || HAS_ALL_HOLDERS) ->
+        commit()
     }
     :: d_step {
         IS_SERVING && HAS_CLOUD_QUORUM && IS_CONFIRMED ->
@@ -340,7 +451,7 @@ active [3] proctype cloud_node() {
         snapshot_node = self + 1; snapshot_promised = promised[self];
         snapshot_accepted = accepted[self]; snapshot_committed = committed[self]
     }
-    :: d_step { rollback_count < ROLLBACKS && promised[self] > 0 -> restore_disk(0, 0, GENESIS) }
+    :: d_step { MAY_FAIL && rollback_count < ROLLBACKS && promised[self] > 0 -> restore_disk(0, 0, GENESIS) }
     :: d_step {
         rollback_count < ROLLBACKS && snapshot_node == self + 1 ->
         restore_disk(snapshot_promised, snapshot_accepted, snapshot_committed)
@@ -359,8 +470,16 @@ active [3] proctype cloud_node() {
 #else
 #define KNOWS_OF_LOSS 1
 #endif
-#define WIPE_STEP(g) :: d_step { wipe_count < WIPES && witness_promised[g] > 0 -> \
-    wipe_count++; witness_promised[g] = 0; witness_header[g] = 0; blank = blank | KNOWS_OF_LOSS << g }
+/* The check that ends phase 1 counts a witness only on the session that carried its promise. */
+#ifdef WITHOUT_SAME_SESSION
+#define END_SESSION(node, g) skip
+#else
+#define END_SESSION(node, g) acknowledged[node] = \
+    (phase[node] == PREPARING || phase[node] == CHECKING -> acknowledged[node] & ~(1 << g) : acknowledged[node])
+#endif
+#define WIPE_STEP(g) :: d_step { MAY_FAIL && wipe_count < WIPES && witness_promised[g] > 0 -> \
+    wipe_count++; witness_promised[g] = 0; witness_header[g] = 0; blank = blank | KNOWS_OF_LOSS << g; \
+    END_SESSION(0, g); END_SESSION(1, g); END_SESSION(2, g) }
 
 active proctype gateway_faults() {
     do

@@ -238,3 +238,17 @@ def test_sensor_revocation_that_only_lost_gateways_stored_survives():
         gateway.kill()
     cluster.restore_after_disk_loss(backup, lost_gateways=(0, 1))
     assert cluster.state.fleet.get_revoked()[0]
+
+
+def test_restore_says_that_wiped_gateways_may_have_held_the_last_list():
+    cluster = Cluster()
+    cluster.run_command(commands.EnrollOperator("second", "administrator", 0))
+    backup = cluster.take_backup()
+    cluster.gateways[0].kill()
+    cluster.run_command(commands.RevokeOperator("second"))
+    wait_for_receipts(cluster)
+    for gateway in cluster.gateways[1:]:
+        gateway.restore_disk({})
+    index = cluster.restore_after_disk_loss(backup)
+    assert cluster.state.get_record(index).command.arguments["is_quorum_partial"]
+    assert not get_operations(cluster.state).is_authorized(SECOND_OPERATOR)

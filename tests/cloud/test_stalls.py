@@ -4,10 +4,8 @@ import pytest
 
 from maskvote.cloud import commands, releaser
 from maskvote.cloud.api.status import build_status
-from maskvote.cloud.api.writes import require_witness_quorum
 from maskvote.cloud.invitations import get_invited_sensors
 from maskvote.cloud.stalls import STALL_TABLE
-from maskvote.errors import InputError
 from maskvote.runtime.store import find_damaged_rows
 from maskvote.simulation.deterministic.deployment import get_sensor_name
 from tests.cloud.cluster_harness import Cluster
@@ -152,17 +150,3 @@ def test_unrelated_pending_change_ends_a_round_only_after_its_second_deadline():
     assert cluster.leader.get_status().is_delayed and not cluster.events["round_abandoned"]
     cluster.scheduler.run_for(15)
     assert cluster.state.parameters.settings.round_count == 500
-
-
-def test_new_gateway_key_is_refused_if_nobody_could_admit_the_gateway():
-    cluster = Cluster()
-    cluster.gateways[2].kill()
-    cluster.scheduler.run_for(1)
-    require_witness_quorum(cluster.leader, "gateway-1")
-    cluster.clouds[2].kill()
-    cluster.scheduler.run_for(1)
-    for name in ("gateway-2", "cloud-2"):
-        require_witness_quorum(cluster.leader, name)
-    for name in ("gateway-1", "gateway-3"):
-        with pytest.raises(InputError, match="start or replace that cloud node first"):
-            require_witness_quorum(cluster.leader, name)

@@ -164,7 +164,7 @@ class LogCluster:
     def create_backup(self):
         return b"".join(self.wait_for_leader().node.export_snapshot())
 
-    def start_recovery(self, cloud, record, lost=(), backup=None, timeout_s=5.0):
+    def start_recovery(self, cloud, record, lost=(), backup=None, timeout_s=5.0, lost_cloud=None):
         """Return a list that receives the result. The entry revokes the `lost` gateways."""
         log, results = cloud.node, []
 
@@ -178,9 +178,8 @@ class LogCluster:
             return record, {"value": record, "base": log.get_part("value"), "topology": part}
 
         names = frozenset(map(get_gateway_name, lost))
-        log.start_recovery(
-            Recovery(build_entry, names, backup and decode_snapshot(backup)), timeout_s, results.append
-        )
+        recovery = Recovery(build_entry, names, backup and decode_snapshot(backup), lost_cloud=lost_cloud)
+        log.start_recovery(recovery, timeout_s, results.append)
         return results
 
     def run_recovery(self, *arguments, **options):

@@ -2,7 +2,10 @@
 
 import pytest
 
+from maskvote.consensus.proposer import Proposer
+from maskvote.consensus.recovery import UNWITNESSED_ENTRY_COUNT
 from maskvote.consensus.witness import Witness
+from maskvote.errors import InputError, StalledError
 from tests.consensus.log_harness import LogCluster
 
 
@@ -115,3 +118,195 @@ def test_admitted_gateway_gets_the_last_entry_from_a_leader_that_had_to_copy_it(
         False,
         2,
     )
+
+
+def start_cluster(gateway_count=5):
+    cluster = LogCluster(gateway_count)
+    cluster.commit(b"first")
+    cluster.wait_for_agreement()
+    cluster.run_for(1)
+    return cluster
+
+
+@pytest.mark.parametrize("has_unfinished_entry", [False, True])
+@pytest.mark.parametrize("lost_index", range(3))
+def test_two_running_cloud_nodes_admit_gateways_that_were_all_wiped(lost_index, has_unfinished_entry):
+    cluster = start_cluster()
+    for gateway in cluster.gateways:
+        gateway.restore_disk({})
+    if has_unfinished_entry:
+        cluster.clouds[0].node.propose(b"unfinished", {"value": b"unfinished"})
+        cluster.run_for(0.1)
+    cluster.clouds[lost_index].kill()
+    wipe_gateways(cluster, cluster.gateways)
+    assert cluster.commit(b"second") == 2 + has_unfinished_entry
+    for cloud in cluster.clouds[:lost_index] + cluster.clouds[lost_index + 1 :]:
+        cloud.kill()
+        cloud.boot()
+    assert cluster.commit(b"third") == 3 + has_unfinished_entry
+
+
+def test_running_cloud_node_does_not_trust_a_restarted_peer_with_blank_witnesses():
+    cluster = start_cluster()
+    snapshot = cluster.clouds[1].disk.take_snapshot()
+    heal = cluster.partition(cluster.clouds[2:], cluster.clouds[:2])
+    cluster.commit(b"second")
+    cluster.clouds[0].kill()
+    cluster.clouds[1].restore_disk(snapshot)
+    wipe_gateways(cluster, cluster.gateways)
+    cluster.clouds[1].boot()
+    heal()
+    cluster.run_for(15)
+    assert cluster.clouds[2].node.is_caught_up and cluster.find_leader() is None
+    cluster.clouds[0].boot()
+    assert cluster.wait_for_agreement() == [b"first", b"second"]
+
+
+def test_lost_copy_of_the_entry_in_flight_stops_counting():
+    cluster = start_cluster()
+    cluster.clouds[2].kill()
+    cluster.run_only_gateways({0, 1})
+    leader = cluster.clouds[0].node
+    leader.propose(b"second", {"value": b"second"})
+    cluster.run_for(0.1)
+    cluster.clouds[1].restore_disk({})
+    cluster.clouds[1].boot()
+    cluster.clouds[1].node._acceptor._accept_offer = lambda: False  # as on a slow link
+    cluster.clouds[0].node._election.should_resign = lambda: False
+    cluster.run_for(1)
+    cluster.run_only_gateways(range(5))
+    assert leader.commit_index == 1 and "no second cloud node has stored entry 2" in leader.get_wait_reason()
+
+
+def block_log(cluster):
+    """Lose cloud-2, wipe every gateway, and restart the other cloud nodes."""
+    for cloud in cluster.clouds:
+        cloud.kill()
+    wipe_gateways(cluster, cluster.gateways)
+    for cloud in cluster.clouds[:2]:
+        cloud.boot()
+    cluster.run_for(5)
+
+
+@pytest.mark.parametrize("lost_gateways", [set(), {2, 3, 4}])
+@pytest.mark.parametrize("node_index", range(2))
+def test_override_of_a_lost_cloud_node_ends_the_wait(node_index, lost_gateways):
+    cluster = start_cluster()
+    cluster.run_only_gateways({0, 1})
+    cluster.clouds[0].node.propose(b"unfinished", {"value": b"unfinished"})
+    cluster.run_for(0.1)
+    block_log(cluster)
+    assert "all three cloud nodes" in cluster.clouds[node_index].node.get_wait_reason()
+    cluster.run_only_gateways(set(range(5)) - lost_gateways)
+    assert cluster.run_recovery(cluster.clouds[node_index], b"override", lost_gateways, lost_cloud=2) == 3
+    cluster.commit(b"after")
+    cluster.clouds[2].boot()
+    assert cluster.wait_for_agreement() == [b"first", b"unfinished", b"override", b"after"]
+
+
+def test_override_of_a_cloud_node_is_refused_unless_the_log_waits_for_it():
+    cluster = start_cluster()
+    for node_index, is_stopped, message in [
+        (0, False, "is connected"),
+        (2, False, "is connected"),
+        (0, True, "commits without"),
+    ]:
+        if is_stopped:
+            cluster.clouds[2].kill()
+            cluster.run_for(1)
+        result = cluster.run_recovery(cluster.clouds[node_index], b"override", lost_cloud=2)
+        assert isinstance(result, InputError) and message in str(result)
+    assert cluster.count_ballots() == 1
+
+
+def test_override_of_a_cloud_node_discards_no_entry_that_a_witness_names():
+    cluster = LogCluster()
+    lose_entry_2(cluster, commit_on_a_bare_quorum(cluster))
+    cluster.run_only_gateways({0, 2, 3})
+    result = cluster.run_recovery(cluster.clouds[1], b"override", lost_cloud=0)
+    assert isinstance(result, StalledError) and "witnesses name entry 2" in str(result)
+
+
+def test_override_by_two_cloud_nodes_does_not_count_a_blank_witness_toward_its_half():
+    cluster = LogCluster(4)
+    lose_entry_2(cluster, commit_on_a_bare_quorum(cluster))
+    cluster.gateways[0].restore_disk({})
+    cluster.run_only_gateways({0, 3})
+    result = cluster.run_recovery(cluster.clouds[1], b"override", lost={1, 2})
+    assert isinstance(result, StalledError) and "requires all three cloud nodes" in str(result)
+
+
+def test_restore_reuses_no_index_that_only_wiped_and_stopped_gateways_saw():
+    cluster = start_cluster()
+    backup = cluster.create_backup()
+    cluster.run_only_gateways({0, 1, 2})
+    cluster.commit(b"second")
+    cluster.commit(b"third")
+    for machine in (*cluster.clouds, cluster.gateways[2]):
+        machine.restore_disk({})
+    cluster.run_only_gateways({2, 3, 4})
+    cluster.wipe_clouds()
+    assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) > UNWITNESSED_ENTRY_COUNT
+
+
+def test_override_of_a_lost_cloud_node_completes_a_restore():
+    cluster = start_cluster()
+    backup = cluster.create_backup()
+    cluster.commit(b"second")
+    cluster.wipe_clouds()
+    cluster.clouds[2].kill()
+    assert isinstance(cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup), StalledError)
+    assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup, lost_cloud=2) == 3
+    cluster.commit(b"after")
+    assert cluster.wait_for_agreement() == [b"first", None, b"restored", b"after"]
+
+
+def run_slow_candidate():
+    """cloud-1 keeps the promise of gateway-0, which is then wiped and witnesses entry 2 of a lower ballot."""
+    cluster = start_cluster(3)
+    (leader, candidate, peer), gateways = cluster.clouds, cluster.gateways
+    snapshot = peer.disk.take_snapshot()
+    heal_quorum = cluster.partition([candidate], [leader, peer, gateways[1]])
+    cluster.partition([candidate], gateways[2:])
+    candidate.node._election.should_resign = lambda: False  # A paused node counts no ticks.
+    candidate.node._start_ballot(Proposer)
+    candidate.node._advance()
+    cluster.run_for(0.1)
+    heal_wiped = cluster.partition([candidate], gateways[:1])
+    wipe_gateways(cluster, gateways[:1])
+    cluster.partition([leader], gateways[1:2])
+    assert cluster.commit(b"second") == 2
+    cluster.run_for(0.1)
+    leader.kill()
+    peer.restore_disk(snapshot)
+    peer.boot()
+    peer.node._can_campaign = lambda: False
+    heal_quorum()
+    cluster.run_for(3)
+    if candidate.node.can_propose:
+        candidate.node.propose(b"other", {})
+        cluster.run_for(0.1)
+    heal_wiped()
+    cluster.run_for(3)
+    assert "witnesses name entry 2" in candidate.node.get_wait_reason()
+
+
+def test_promise_that_a_witness_has_lost_since_does_not_count(monkeypatch):
+    run_slow_candidate()
+
+    def accept_first_answers(proposer, acceptors):
+        answers = proposer._acceptors, proposer._admitted_acceptors
+        return answers[1] if proposer._is_quorum(1 + len(acceptors), *answers) else None
+
+    monkeypatch.setattr(Proposer, "_check_promises", accept_first_answers)
+    with pytest.raises(AssertionError, match="fork at entry 2"):
+        run_slow_candidate()
+
+
+def test_phase_1_ends_although_a_witness_fails_silently_between_its_two_answers():
+    cluster = start_cluster()
+    cluster.clouds[0].kill()
+    log = cluster.clouds[1].node
+    cluster.wait_until(lambda: log._proposer is not None and log._proposer.confirm_sequence > 0)
+    next(gateway for gateway in cluster.gateways if gateway.name in log._proposer._promisers).cut_power()
+    assert cluster.wait_until(cluster.find_leader) < 0.5

@@ -177,9 +177,7 @@ def test_wiped_witness_gets_the_last_header_when_it_reconnects():
 
 
 def test_new_witnesses_replace_the_old_ones_from_the_next_slot():
-    cluster = LogCluster(6)  # All are admitted first, or the new ones would need the third cloud node.
-    cluster.commit(b"start", topology=encode_topology({0, 1, 2}, 6))
-    cluster.wait_for_agreement()
+    cluster = LogCluster(6, enrolled={0, 1, 2})
     cluster.clouds[2].kill()
     cluster.commit(b"change", topology=encode_topology({3, 4, 5}, 6))
     for gateway in cluster.gateways[:3]:
@@ -187,10 +185,9 @@ def test_new_witnesses_replace_the_old_ones_from_the_next_slot():
     cluster.commit(b"after")
     cluster.clouds[0].kill()
     cluster.clouds[2].boot()
-    assert cluster.wait_for_agreement() == [b"start", b"change", b"after"]
+    assert cluster.wait_for_agreement() == [b"change", b"after"]
 
 
-@pytest.mark.xfail(strict=True, reason="a quorum of blank witnesses needs the third cloud node")
 def test_blank_witnesses_replace_the_old_ones_while_a_cloud_node_is_down():
     cluster = LogCluster(6, enrolled={0, 1, 2})
     cluster.clouds[2].kill()

@@ -118,8 +118,8 @@ def _restore_log(session: ChangeSession, data: bytes, authority: Path | None) ->
     except StalledError as error:
         advice = (
             "A restore requires all three cloud nodes to be running and connected, and 60% of the gateways. "
-            "If more gateways are permanently lost, `maskvote nodes override-quorum` within an hour also "
-            "restores this backup."
+            "If more gateways or a cloud node are permanently lost, `maskvote nodes override-quorum` within "
+            "an hour also restores this backup."
         )
         raise StalledError(f"{error}\n{advice}") from error
 
@@ -146,7 +146,7 @@ def commit_recovery(
     advice = "No gateway has a revocation list, so repeat all commands given since then."
     if result.has_revocations:
         advice = "Revocations and replaced keys are kept; repeat the other commands given since then."
-    elif backup is None:
+    elif result.is_quorum_partial:
         advice = (
             "The surviving gateways may have missed revocations and key changes: check the lists of sensors "
             "and nodes, and repeat the commands given since then. Issue every other operator again."

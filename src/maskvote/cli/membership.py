@@ -70,30 +70,39 @@ def run_revoke_command(session: ChangeSession, gateways: GatewaysArgument) -> No
     """Refuse these gateways, and count quorums without them. Their districts' other gateways take over."""
     from maskvote.cloud.commands import RevokeGateways
 
-    indexes = _parse_gateways(gateways)
+    clouds, indexes = _parse_nodes(gateways)
+    if clouds:
+        raise InputError("a cloud node cannot be removed; `maskvote nodes replace` revokes its key")
     session.commit_command(RevokeGateways(indexes), f"Gateways revoked: {len(indexes)}.")
     _report_health(session)
 
 
 def run_override_command(
     session: ChangeSession,
-    gateways: GatewaysArgument,
-    confirm: Annotated[bool, typer.Option("--confirm", help="The gateways are permanently lost.")] = False,
+    nodes: Annotated[list[str], typer.Argument(help="Names such as gateway-7, and at most one cloud node.")],
+    confirm: Annotated[bool, typer.Option("--confirm", help="The nodes are permanently lost.")] = False,
     authority: AuthorityOption = None,
 ) -> None:
-    """Revoke lost gateways when too few remain for a quorum."""
+    """Revoke lost gateways when too few remain for a quorum, or stop waiting for a lost cloud node."""
     from maskvote.cloud.api.recovery_client import OverrideRequest
 
-    indexes = _parse_gateways(gateways)
+    clouds, gateways = _parse_nodes(nodes)
+    if len(clouds) > 1:
+        raise InputError(f"the override names {len(clouds)} cloud nodes; the log needs two of the three")
     if not confirm:
-        raise InputError(
-            "an override revokes these gateways without their quorum; while it runs, the log survives only "
-            "one old or empty cloud disk. If they are permanently lost, add --confirm"
+        risk = (
+            f"counts cloud-{clouds[0]} as an empty disk; if another cloud node has an old or empty disk too, "
+            "committed entries can be lost"
+            if clouds
+            else "revokes these gateways without their quorum; while it runs, the log survives only one old "
+            "or empty cloud disk"
         )
+        raise InputError(f"an override {risk}. If the nodes are permanently lost, add --confirm")
     select_recovery_credential(session, authority)
-    commit_recovery(
-        session, OverrideRequest(gateways=indexes), f"Gateways revoked: {len(indexes)}.", authority
-    )
+    sentences = [f"Gateways revoked: {len(gateways)}."] if gateways else []
+    sentences += [f"Now run `maskvote nodes replace cloud-{index}`." for index in clouds]
+    request = OverrideRequest(gateways=gateways, cloud=clouds[0] if clouds else None)
+    commit_recovery(session, request, " ".join(sentences), authority)
     _report_health(session)
 
 
@@ -108,16 +117,18 @@ def _report_health(session: Session) -> None:
         print(f"The cluster is now {status.health}: {format_cell(status.reason)}", file=sys.stderr)
 
 
-def _parse_gateways(names: list[str]) -> tuple[int, ...]:
-    from maskvote.protocol.keys import parse_node_name
+def _parse_nodes(names: list[str]) -> tuple[tuple[int, ...], tuple[int, ...]]:
+    """Return the indexes of the cloud nodes, and those of the gateways."""
+    from maskvote.protocol.keys import CLOUD_NODE_COUNT, parse_node_name
 
     try:
-        nodes = {parse_node_name(name) for name in names}
+        nodes = sorted({parse_node_name(name) for name in names})
     except ValueError as error:
         raise InputError(str(error)) from error
-    if any(role == "cloud" for role, _ in nodes):
-        raise InputError("a cloud node cannot be removed; `maskvote nodes replace` revokes its key")
-    return tuple(sorted(index for _, index in nodes))
+    clouds = tuple(index for role, index in nodes if role == "cloud")
+    if clouds and clouds[-1] >= CLOUD_NODE_COUNT:
+        raise InputError(f"cloud-{clouds[-1]} does not exist; the last is cloud-{CLOUD_NODE_COUNT - 1}")
+    return clouds, tuple(index for role, index in nodes if role == "gateway")
 
 
 def _enroll_node(

@@ -172,6 +172,12 @@ class RevokeGateways(BaseCommand, frozen=True, tag="revoke_gateways"):
     is_override: bool = False
 
 
+class OverrideCloudNode(RevokeGateways, frozen=True, tag="override_cloud_node", kw_only=True):
+    """An override that also left out `cloud`, whose key stays enrolled. `gateways` may be empty."""
+
+    cloud: int
+
+
 class EnrollOperator(BaseCommand, frozen=True, tag="enroll_operator"):
     name: OperatorName
     role: OperatorRole

@@ -37,6 +37,7 @@ from maskvote.runtime.host import Callback, Host, Timer
 BACKUP_RETENTION_S = 3600.0
 POLL_INTERVAL_S = 0.02
 RESTORED_VERSION_ARGUMENT, REVOCATION_INDEX_ARGUMENT = "restored_version", "revocation_index"
+PARTIAL_QUORUM_ARGUMENT = "is_quorum_partial"
 
 
 def _has_command_id(command_id: str, record: bytes) -> bool:
@@ -100,6 +101,7 @@ class Recoverer:
             backup or (None if self._log.is_caught_up else self._unused_backup),
             None if clouds is None else clouds.key_set,
             partial(_has_command_id, request.command_id),
+            command.cloud if isinstance(command, commands.OverrideCloudNode) else None,
         )
         if recovery.backup is not None:
             self._revocations = {}
@@ -157,7 +159,8 @@ class Recoverer:
         lost = command.gateways if isinstance(command, commands.RevokeGateways) else ()
         gateway_count = len(self._revocations.keys() | self.cohort_positions.keys())
         revocations = select_revocations(key_set, self._revocations.values(), gateway_count)
-        adopted = adopt_revocations(state, revocations, operator, self._peers, lost)
+        is_partial = bool(lost) or not self._log.has_full_recovery_quorum
+        adopted = adopt_revocations(state, revocations, operator, self._peers, lost, is_partial)
         state = amend_state(state, adopted)
         if lost:  # The backup lacks those that were added after it, and the list may have revoked others.
             enrolled = tuple(index for index in state.topology.list_enrolled_gateways() if index in lost)
@@ -166,7 +169,7 @@ class Recoverer:
         arguments = {
             RESTORED_VERSION_ARGUMENT: state.version.number,
             REVOCATION_INDEX_ARGUMENT: revocations.index if revocations else 0,
-        }
+        } | ({PARTIAL_QUORUM_ARGUMENT: True} if is_partial else {})
         record = msgspec.structs.replace(record, arguments=record.arguments | arguments)
         prepared = PreparedCommand(record, partial(build_command_parts, anchor=self._anchor, command=command))
         change = build_command_change(state, self._anchor, operator, request, now_s, is_restore, prepared)

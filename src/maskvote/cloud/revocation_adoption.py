@@ -71,6 +71,7 @@ def adopt_revocations(
     caller: Operator,
     peers: Mapping[str, Identity],
     lost_gateways: Collection[int],
+    is_quorum_partial: bool,
 ) -> Parts:
     """Return the parts of the backup's `state` with every later revocation and replacement of a key.
 
@@ -96,7 +97,7 @@ def adopt_revocations(
             parts["next_fleet"] = _merge_fleet(state.next_fleet, state.sensor_names, later)
             parts[INHERITED_PART] = later
             parts |= restore_trusted_clips(amend_state(state, parts), state.log.get_part("trusted"), b"")
-    if lost_gateways:  # The survivors may have missed the last lists, so any operator may be a revoked one.
+    if is_quorum_partial:  # The gateways may all lack the last lists, so any operator may be a revoked one.
         operators = {
             name: record if name == caller.name else msgspec.structs.replace(record, is_enrolled=False)
             for name, record in operators.items()

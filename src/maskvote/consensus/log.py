@@ -6,7 +6,7 @@ from functools import partial
 from maskvote.consensus.backup import encode_snapshot
 from maskvote.consensus.read_barrier import BarrierCallback
 from maskvote.consensus.reader import PartChanges
-from maskvote.consensus.recovery import EntryContent, Recovery
+from maskvote.consensus.recovery import EntryContent, Recovery, RecoveryProposer
 from maskvote.consensus.recovery_attempt import RecoveryAttempt, RecoveryCallback
 from maskvote.consensus.replica import Replica
 from maskvote.consensus.snapshot import Snapshot
@@ -35,6 +35,11 @@ class QuorumLog(Replica):
     def is_restoring(self) -> bool:
         """This node runs a restore, which must hear every gateway that the root key has certified."""
         return self._attempt is not None and self._attempt.recovery.backup is not None
+
+    @property
+    def has_full_recovery_quorum(self) -> bool:
+        """60% of the gateways have answered this node's recovery ballot, and have kept their disks."""
+        return isinstance(self._proposer, RecoveryProposer) and self._proposer.has_full_quorum
 
     @property
     def promised_ballot(self) -> Ballot:

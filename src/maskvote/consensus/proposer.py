@@ -1,8 +1,7 @@
 """One ballot: phase 1, recovery of the unfinished slot, phase 2 and leadership checks."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
-from functools import partial
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
@@ -31,6 +30,9 @@ from maskvote.runtime.host import Callback, Host
 # Each leadership check asks every witness. When a large fleet boots, the checks are spaced so that each
 # serves many gateways; their total cost would otherwise grow with the square of the fleet.
 PACED_WITNESS_COUNT, CONFIRMATION_INTERVAL_PER_WITNESS_S = 32, 0.00025
+
+# If a member of the first quorum fails, the check that ends phase 1 is repeated with all that have promised.
+RECHECK_TICK_COUNT = 2
 
 # Of all parts in one Accept. The peers fetch the others in chunks, which survive the end of a session.
 MAX_INLINE_PART_SIZE_BYTES = 2 * 2**20
@@ -61,13 +63,16 @@ class ProposerContext:
     fetcher: Fetcher
     send_header: HeaderSender
     advance_log: Callback
+    is_caught_up: Callable[[], bool]
 
 
 class Proposer:
     """A ballot has one witness set. It has no timeout: a request is repeated whenever a session opens.
 
     A quorum that needs a blank witness also needs all three cloud nodes, except before the first commit. The
-    leader admits such a witness after a leadership check (journal/bug-wiped-witness-forks-log.md).
+    leader admits such a witness after a leadership check (journal/bug-wiped-witness-forks-log.md). For that
+    check and for phase 1, two nodes suffice if both have caught up since their boot, because neither can then
+    have an old disk (journal/bug-blank-witnesses-stop-log.md).
     """
 
     def __init__(self, context: ProposerContext, ballot: Ballot) -> None:
@@ -87,8 +92,12 @@ class Proposer:
         self._confirming_callbacks: list[Callback] = []
         self._confirmers: set[str] = set()
         self._admitted_confirmers: set[str] = set()
-        self._admission_tokens: dict[str, object] = {}  # by blank witness, of its session's leadership check
-        self._peer_count = self._third_node_ticks = 0
+        self._waiting_admissions: set[str] = set()
+        self._confirming_admissions: set[str] = set()
+        # Those that had promised when the check that ends phase 1 began: witnesses, and boot IDs of peers.
+        self._promisers: set[str | bytes] = set()
+        self._recheck_tick = 0
+        self._cloud_count = self._third_node_ticks = 0
         self._holders: set[int] = set()
         self._new_entry_hash = b""
         self._request_witnesses(self._storage.committed)
@@ -104,7 +113,7 @@ class Proposer:
 
     @property
     def is_confirming(self) -> bool:
-        return bool(self._confirming_callbacks)
+        return bool(self._confirming_callbacks or self._confirming_admissions)
 
     def is_witness(self, name: str) -> bool:
         return name in self.members
@@ -132,9 +141,10 @@ class Proposer:
         self._acceptors: set[str] = set()
         self._admitted_acceptors: set[str] = set()
         self._waiting_ticks = 0
-        self._context.send_header(
-            tuple(filter(self.is_witness, self._witnesses.sessions)), self._get_request()
-        )
+        self._context.send_header(self._list_connected_witnesses(), self._get_request())
+
+    def _list_connected_witnesses(self) -> tuple[str, ...]:
+        return tuple(filter(self.is_witness, self._witnesses.sessions))
 
     def _get_request(self) -> WitnessAccept:
         """Every witness of a new cluster is blank, so the header of the first proposal admits them."""
@@ -148,22 +158,26 @@ class Proposer:
 
     def handle_witness_connect(self, name: str) -> None:
         """Repeat the open requests. The answer also shows whether the witness has lost its disk."""
-        self._admission_tokens.pop(name, None)
+        self._cancel_admission(name)
+        self._promisers.discard(name)
+        if not self.is_ready:
+            self._acceptors.discard(name)
+            self._admitted_acceptors.discard(name)
         self._host.send(name, self._get_request())
-        if self._confirming_callbacks:
+        if self.is_confirming:
             self._host.send(name, WitnessConfirm(self.ballot, self.confirm_sequence))
 
     def handle_witness_reply(self, name: str, reply: WitnessAccepted | WitnessConfirmed) -> bool:
         """Return True if the reply may let the ballot advance."""
         if reply.ballot != self.ballot or not self.is_witness(name):
             return False
-        is_admitted, quorum_size = not reply.is_blank, self._witnesses.quorum_size
+        is_admitted = not reply.is_blank
         if isinstance(reply, WitnessConfirmed):
             if reply.sequence == self.confirm_sequence:
                 self._confirmers.add(name)
                 if is_admitted:
                     self._admitted_confirmers.add(name)
-            return reply.is_blank or quorum_size in (len(self._confirmers), len(self._admitted_confirmers))
+            return reply.is_blank or self._is_reply_decisive(self._confirmers, self._admitted_confirmers)
         if reply.index != self._request.signed.header.index:
             return False
         if reply.later is not None and not self._is_prepared and not self._record_header(reply.later):
@@ -172,28 +186,37 @@ class Proposer:
         self._acceptors.add(name)
         if is_admitted:
             self._admitted_acceptors.add(name)
-            self._admission_tokens.pop(name, None)
+            self._cancel_admission(name)
             if name in self._confirmers and name not in self._admitted_confirmers:
                 self._admitted_confirmers.add(name)
                 return True
-        elif self.is_ready:
-            self._request_admission(name)
-        return reply.is_blank or self._is_reply_decisive()
+        elif name not in self._confirming_admissions:
+            self._waiting_admissions.add(name)
+        return reply.is_blank or self._is_reply_decisive(self._acceptors, self._admitted_acceptors)
 
-    def _is_reply_decisive(self) -> bool:
-        return self._witnesses.quorum_size in (len(self._acceptors), len(self._admitted_acceptors))
+    def _is_reply_decisive(self, answered: set[str], admitted: set[str]) -> bool:
+        return self._witnesses.quorum_size in (len(answered), len(admitted))
 
-    def _request_admission(self, name: str) -> None:
-        if name not in self._admission_tokens and self._storage.committed.index > 0:
-            token = self._admission_tokens[name] = object()
-            self.request_confirmation(partial(self._admit_witness, name, token))
+    def _cancel_admission(self, name: str) -> None:
+        self._waiting_admissions.discard(name)
+        self._confirming_admissions.discard(name)
 
-    def _admit_witness(self, name: str, token: object) -> None:
-        """The check began after the witness lost its disk, so this ballot and its header are the latest."""
-        if self._admission_tokens.get(name) is token:
+    def _is_witnessing(self) -> bool:
+        return self.in_flight is not None and self._request.signed.header.index == self.in_flight.entry.index
+
+    def _can_admit(self) -> bool:
+        """Before the ballot is ready, only the header of the entry that it recovers is the latest."""
+        return (self.is_ready or self._is_witnessing()) and not self._is_new_cluster()
+
+    def _is_new_cluster(self) -> bool:
+        return self._storage.committed.index == 0
+
+    def _admit_witnesses(self, names: Collection[str]) -> None:
+        """The check began after they lost their disks, so this ballot and its header are the latest."""
+        if names:
             if self._request.signed.header.index < self._storage.committed.index:  # Phase 1 copied entries.
                 self._request_witnesses(self._storage.committed)
-            self._host.send(name, replace(self._request, is_admission=True))
+            self._host.broadcast(sorted(names), replace(self._request, is_admission=True))
 
     def _record_header(self, signed: SignedHeader) -> bool:
         """Keep the highest header. Only a new maximum costs a signature check."""
@@ -213,7 +236,7 @@ class Proposer:
         self._waiting_ticks += 1
         self.age_ticks += 1
         is_accepting = not self.is_ready or self.in_flight is not None
-        is_blocked = self._peer_count == 1 and (
+        is_blocked = self._cloud_count == 2 and (
             (is_accepting and self._needs_all_clouds(self._acceptors, self._admitted_acceptors))
             or (self.is_confirming and self._needs_all_clouds(self._confirmers, self._admitted_confirmers))
         )
@@ -229,29 +252,62 @@ class Proposer:
     def advance(self, live: Mapping[int, Status]) -> bool:
         """Take the next step that the replies allow. Return True if one was taken."""
         acceptors = {peer: status for peer, status in live.items() if status.promised == self.ballot}
-        self._peer_count = len(acceptors)
+        self._cloud_count = self._count_clouds(acceptors.values())
         if self.in_flight is not None:
+            # A peer that has lost its copy must not catch up while that copy still counts.
+            header = self._storage.accepted_header
+            self._holders -= {peer for peer, status in live.items() if status.accepted != header}
             has_advanced = self._advance_slot(self.in_flight.entry, acceptors)
         else:
             has_advanced = not self.is_ready and self._advance_phase_1(acceptors)
         return has_advanced or self._advance_confirmation(acceptors)
 
-    def _has_quorum(self, cloud_count: int) -> bool:
-        """`cloud_count` nodes, this one included, and the witnesses in `_acceptors` have answered."""
-        return self._is_quorum(cloud_count, self._acceptors, self._admitted_acceptors)
+    def _count_clouds(self, peers: Collection[Status]) -> int:
+        """Two nodes that have caught up since their boot know all that the third could add."""
+        is_complete = self._context.is_caught_up() and any(status.is_caught_up for status in peers)
+        return CLOUD_NODE_COUNT if is_complete else 1 + len(peers)
+
+    def _is_slot_decided(self, copy_count: int) -> bool:
+        return self._is_quorum(copy_count, self._acceptors, self._admitted_acceptors)
 
     def _is_quorum(self, cloud_count: int, answered: set[str], admitted: set[str]) -> bool:
+        """`cloud_count` nodes, this one included, and the witnesses in `answered` have answered."""
         required_count = CLOUD_NODE_COUNT if self._needs_all_clouds(answered, admitted) else 2
         return cloud_count >= required_count and len(answered) >= self._witnesses.quorum_size
 
     def _needs_all_clouds(self, answered: set[str], admitted: set[str]) -> bool:
-        is_new_cluster = self._storage.committed.index == 0
-        return len(admitted) < self._witnesses.quorum_size <= len(answered) and not is_new_cluster
+        return len(admitted) < self._witnesses.quorum_size <= len(answered) and not self._is_new_cluster()
+
+    def _check_promises(self, acceptors: Mapping[int, Status]) -> set[str] | None:
+        """Return the admitted witnesses of a quorum that has held the promise at one instant, or None.
+
+        One round does not show that: a lower ballot may admit a witness that has promised and lost its disk
+        since. So the quorum answers again, from the same sessions and boots.
+        """
+        peers = [status for status in self._list_echoes(acceptors) if status.boot_id in self._promisers]
+        answered = self._confirmers & self._promisers
+        if self._is_quorum(self._count_clouds(peers), answered, answered & self._admitted_confirmers):
+            return answered & self._admitted_confirmers
+        promisers: set[str | bytes] = {*self._acceptors, *(status.boot_id for status in acceptors.values())}
+        if (
+            self.age_ticks >= self._recheck_tick
+            and not promisers <= self._promisers
+            and self._is_quorum(self._cloud_count, self._acceptors, self._admitted_acceptors)
+        ):
+            self._promisers, self._recheck_tick = promisers, self.age_ticks + RECHECK_TICK_COUNT
+            self._start_confirmation(sorted(self._acceptors))
+        return None
+
+    def _list_echoes(self, acceptors: Mapping[int, Status]) -> list[Status]:
+        return [status for status in acceptors.values() if status.confirm_sequence == self.confirm_sequence]
 
     def _finish_phase_1(self, acceptors: Mapping[int, Status]) -> bool:
-        """A result that rests on blank witnesses is not kept, since each decision then needs every peer."""
-        self._is_prepared |= bool(acceptors) and len(self._admitted_acceptors) >= self._witnesses.quorum_size
-        return self._is_prepared or self._has_quorum(1 + len(acceptors))
+        """A result that rests on blank witnesses is not kept, since each decision then needs these peers."""
+        if self._is_prepared:
+            return True
+        admitted = self._check_promises(acceptors)
+        self._is_prepared = admitted is not None and len(admitted) >= self._witnesses.quorum_size
+        return admitted is not None
 
     def _advance_phase_1(self, acceptors: Mapping[int, Status]) -> bool:
         """Finish phase 1: propose the highest entry that the quorum names, or else become ready."""
@@ -292,8 +348,6 @@ class Proposer:
     def _become_ready(self) -> bool:
         self.is_ready = True
         self._base = self._storage.committed
-        for name in sorted(self._acceptors - self._admitted_acceptors):
-            self._request_admission(name)
         return True
 
     def propose(self, record: bytes, parts: Mapping[str, bytes | None]) -> int:
@@ -321,11 +375,11 @@ class Proposer:
 
     def _advance_slot(self, entry: Entry, acceptors: Mapping[int, Status]) -> bool:
         if self._storage.committed.hash != entry.hash:
-            if self._request.signed.header.index != entry.index:
+            if not self._is_witnessing():
                 if self._count_copies(acceptors) >= 2:
                     self._request_witnesses(entry)
                 return False
-            if not self._has_quorum(self._count_copies(acceptors)):
+            if not self._is_slot_decided(self._count_copies(acceptors)):
                 return False
             self._storage.commit(entry)
             if self._get_key_set() != self._request.signed.key_set:  # A restore asks the witnesses for it.
@@ -345,31 +399,35 @@ class Proposer:
         self._waiting_callbacks.append(callback)
 
     def _advance_confirmation(self, acceptors: Mapping[int, Status]) -> bool:
-        if self._confirming_callbacks:
-            echo_count = sum(
-                status.confirm_sequence == self.confirm_sequence for status in acceptors.values()
-            )
-            if not self._is_quorum(1 + echo_count, self._confirmers, self._admitted_confirmers):
+        if self.is_confirming:
+            echoes = self._list_echoes(acceptors)
+            if not self._is_quorum(self._count_clouds(echoes), self._confirmers, self._admitted_confirmers):
                 return False
+            names, self._confirming_admissions = self._confirming_admissions, set()
+            self._admit_witnesses(names)
             callbacks, self._confirming_callbacks = self._confirming_callbacks, []
             for callback in callbacks:
                 callback()
             return True
-        if not self._waiting_callbacks or not self.is_ready:
-            return False
-        if self._is_confirmation_paced:
+        has_callbacks = self.is_ready and bool(self._waiting_callbacks)
+        has_admissions = bool(self._waiting_admissions) and self._can_admit()
+        if self._is_confirmation_paced or not (has_callbacks or has_admissions):
             return False
         if len(self.members) > PACED_WITNESS_COUNT:
             self._is_confirmation_paced = True
             interval_s = CONFIRMATION_INTERVAL_PER_WITNESS_S * len(self.members)
             self._host.clock.call_later(interval_s, self._end_confirmation_interval)
-        self._confirming_callbacks, self._waiting_callbacks = self._waiting_callbacks, []
+        if has_callbacks:
+            self._confirming_callbacks, self._waiting_callbacks = self._waiting_callbacks, []
+        if has_admissions:
+            self._confirming_admissions, self._waiting_admissions = self._waiting_admissions, set()
+        self._start_confirmation(self._list_connected_witnesses())
+        return False
+
+    def _start_confirmation(self, names: Sequence[str]) -> None:
         self.confirm_sequence += 1
         self._confirmers, self._admitted_confirmers = set(), set()
-        self._host.broadcast(
-            tuple(self._witnesses.connected), WitnessConfirm(self.ballot, self.confirm_sequence)
-        )
-        return False
+        self._host.broadcast(names, WitnessConfirm(self.ballot, self.confirm_sequence))
 
     def _end_confirmation_interval(self) -> None:
         self._is_confirmation_paced = False
@@ -379,7 +437,7 @@ class Proposer:
         if self.needs_third_node:
             return (
                 f"fewer than {self._witnesses.quorum_size} of the gateways that answer have kept their "
-                "disks, so all three cloud nodes are required"
+                "disks, and a cloud node has restarted, so all three cloud nodes are required"
             )
         if self._missing is not None and self._missing.is_restore:
             return (
@@ -394,7 +452,7 @@ class Proposer:
             )
         if self.is_ready and (self.in_flight is None or self._waiting_ticks <= timeout_ticks):
             return None
-        if self.in_flight is not None and self._request.signed.header.index != self.in_flight.entry.index:
+        if self.in_flight is not None and not self._holders:
             return f"no second cloud node has stored entry {self.in_flight.entry.index}"
         if len(self._acceptors) < self._witnesses.quorum_size:
             return self._witnesses.describe_shortfall(len(self._acceptors))

@@ -17,7 +17,7 @@ from maskvote.consensus.reader import PartChanges
 from maskvote.consensus.snapshot import MANIFEST_PART, Manifest, Snapshot
 from maskvote.consensus.witness_set import decode_members, encode_members, read_membership
 from maskvote.errors import InputError
-from maskvote.protocol.keys import CLOUD_NODE_COUNT, KeySet, is_key_set_valid, parse_node_name
+from maskvote.protocol.keys import CLOUD_NODE_COUNT, KeySet, get_cloud_name, is_key_set_valid, parse_node_name
 from maskvote.protocol.log_messages import (
     NULL_BALLOT,
     Ballot,
@@ -33,7 +33,7 @@ from maskvote.protocol.registry import get_quorum_size
 REDIAL_TICK_COUNT = 10
 # About 4 MiB of full-size rounds, after which the event loop runs again.
 STORED_ENTRIES_PER_STEP = 128
-# The survivors of an override may all have missed the last entries, and no clock bounds their number. This
+# Wiped gateways and an override's survivors may all lack the last entries, whose number no clock bounds. This
 # many take 12 days at the shortest round period, and 32-bit version numbers allow 4,000 such restores.
 UNWITNESSED_ENTRY_COUNT = 2**20
 
@@ -46,6 +46,8 @@ ContentBuilder = Callable[[Snapshot, int, KeySet, bool], EntryContent]
 class Recovery:
     """An override has `lost_gateways`, and a restore has `backup`. With both, the backup is used if needed.
 
+    An override may also name a `lost_cloud`, which then counts like a node that answers with an empty disk.
+
     `build_entry(key_set, is_restore)` gets the newest keys, and may raise InputError. While it runs, the
     log's readers show the state that the entry follows. `key_set` is the newest that the operator knows.
     `is_own_record` recognizes an entry that an earlier request for the same command proposed.
@@ -56,6 +58,11 @@ class Recovery:
     backup: VerifiedBackup | None = None
     key_set: KeySet | None = None
     is_own_record: Callable[[bytes], bool] = lambda record: False
+    lost_cloud: int | None = None
+
+    @property
+    def is_override(self) -> bool:
+        return bool(self.lost_gateways) or self.lost_cloud is not None
 
 
 def has_quorum(answered: Collection[str], members: frozenset[str]) -> bool:
@@ -68,7 +75,10 @@ def has_half(answered: Collection[str], members: frozenset[str]) -> bool:
     return surplus > 0 or (surplus == 0 and min(members, key=parse_node_name) in answered)
 
 
-def require_disconnected(lost: frozenset[str], statuses: Collection[Status]) -> None:
+def require_disconnected(recovery: Recovery, statuses: Collection[Status]) -> None:
+    lost, cloud = recovery.lost_gateways, recovery.lost_cloud
+    if cloud is not None and any(cloud in status.heard_peers for status in statuses):
+        raise InputError(f"{get_cloud_name(cloud)} is connected; an override is only for lost nodes")
     if connected := {
         name for status in statuses for name in decode_members(status.connected_witnesses) & lost
     }:
@@ -77,15 +87,21 @@ def require_disconnected(lost: frozenset[str], statuses: Collection[Status]) -> 
         )
 
 
-def validate_override(lost: frozenset[str], members: frozenset[str], statuses: Collection[Status]) -> None:
+def validate_override(recovery: Recovery, members: frozenset[str], statuses: Collection[Status]) -> None:
     """Raise InputError if the sessions of any cloud node show that the override is needless or futile."""
+    lost = recovery.lost_gateways
     survivors, connected_count = members - lost, max(status.witness_count for status in statuses)
     if unknown := lost - members:
         raise InputError(f"{min(unknown, key=parse_node_name)} is not enrolled")
     if not survivors:
         raise InputError(f"lost gateways {_list_indexes(lost)}: at least one enrolled gateway must remain")
-    require_disconnected(lost, statuses)
-    if connected_count >= get_quorum_size(len(members)):
+    require_disconnected(recovery, statuses)
+    if recovery.lost_cloud is not None:
+        if any(status.is_serving and status.wait_reason is None for status in statuses):
+            raise InputError(
+                f"the log commits without {get_cloud_name(recovery.lost_cloud)}; use `maskvote nodes replace`"
+            )
+    elif connected_count >= get_quorum_size(len(members)):
         raise InputError(
             f"{connected_count} of {len(members)} gateways are connected, which is a quorum; "
             "use `maskvote nodes revoke`"
@@ -114,7 +130,7 @@ class RecoveryProposer(Proposer):
         self._lost, self._backup, self._build_content = recovery.lost_gateways, recovery.backup, build_content
         self._context = context
         self._key_set = context.witnesses.key_set
-        self._stored_entry_count = self._cloud_count = 0
+        self._stored_entry_count, self._lost_cloud = 0, recovery.lost_cloud
         self.entry: Entry | None = None
         self._backup_header: Header | None = None
         self._backup_key_generation = 0
@@ -142,7 +158,7 @@ class RecoveryProposer(Proposer):
         """A restore asks every gateway, because the lost entries may have enrolled any of them."""
         return self._backup is not None or super().is_witness(name)
 
-    def _is_reply_decisive(self) -> bool:
+    def _is_reply_decisive(self, answered: set[str], admitted: set[str]) -> bool:
         return True
 
     def _record_header(self, signed: SignedHeader) -> bool:
@@ -180,14 +196,31 @@ class RecoveryProposer(Proposer):
         """
         return [header for header in self._highest_headers.values() if header.get_rank() > last.get_rank()]
 
-    def _has_quorum(self, cloud_count: int) -> bool:
-        self._cloud_count = cloud_count
+    def _count_clouds(self, peers: Collection[Status]) -> int:
+        return CLOUD_NODE_COUNT if peers and self._lost_cloud is not None else 1 + len(peers)
+
+    def _is_quorum(self, cloud_count: int, answered: set[str], admitted: set[str]) -> bool:
         has_all_clouds = cloud_count == CLOUD_NODE_COUNT
-        return (has_all_clouds or self._backup is None) and all(
-            has_quorum(self._acceptors, members - self._lost)
-            and (has_all_clouds or has_half(self._acceptors, members))
+        return (has_all_clouds or (cloud_count == 2 and self._backup is None)) and all(
+            has_quorum(answered, members - self._lost)
+            and (has_all_clouds or has_half(answered if self._is_new_cluster() else admitted, members))
             for members in self._required_sets
         )
+
+    def _can_admit(self) -> bool:
+        return self._lost_cloud is not None and self._is_witnessing()
+
+    def _is_slot_decided(self, copy_count: int) -> bool:
+        """Without the lost cloud node, the next ballot needs a quorum of admitted witnesses."""
+        if self._lost_cloud is None:
+            return super()._is_slot_decided(copy_count)
+        admitted = self._admitted_acceptors
+        return copy_count >= 2 and self._is_quorum(CLOUD_NODE_COUNT, admitted, admitted)
+
+    @property
+    def has_full_quorum(self) -> bool:
+        """The witnesses that have answered with their disks intersect every quorum of the lost log."""
+        return all(has_quorum(self._admitted_acceptors, members) for members in self._required_sets)
 
     def _finish_phase_1(self, acceptors: Mapping[int, Status]) -> bool:
         """The result is not kept: with three cloud nodes in the quorum, each decision needs all their
@@ -199,7 +232,7 @@ class RecoveryProposer(Proposer):
             )
             self._required_sets = tuple(map(decode_members, bitmaps))
         is_listening = self._backup is not None and self.age_ticks < REDIAL_TICK_COUNT
-        return self._has_quorum(1 + len(acceptors)) and not is_listening
+        return not is_listening and self._check_promises(acceptors) is not None
 
     def _get_last_header(self) -> Header:
         """Return the header of the latest entry that the backup, this node or any gateway knows."""
@@ -243,8 +276,7 @@ class RecoveryProposer(Proposer):
                 return False
             base = self._backup.snapshot
         index = max(header.index, base.head.index) + 1
-        has_full_quorum = all(has_quorum(self._acceptors, members) for members in self._required_sets)
-        if not has_full_quorum or self._list_doubtful_headers(self._get_last_header()):
+        if not self.has_full_quorum or self._list_doubtful_headers(self._get_last_header()):
             index += UNWITNESSED_ENTRY_COUNT
         record, parts = self._build_content(base, index, self._key_set, True)
         manifest = Manifest(self.ballot, index, base.manifest.examined_index, base.hashes)
@@ -274,10 +306,10 @@ class RecoveryProposer(Proposer):
             if not has_quorum(self._acceptors, survivors):
                 answer_count, quorum_size = len(survivors & self._acceptors), get_quorum_size(len(survivors))
                 return f"{answer_count} of {len(survivors)} gateways answered; {quorum_size} are required"
-        if self._has_quorum(self._cloud_count):
+        if self._is_quorum(self._cloud_count, self._acceptors, self._admitted_acceptors):
             return super().get_wait_reason(timeout_ticks)
         cause = (
-            "an override of half of the gateways or more"
+            "an override that leaves under half of the gateways with their disks"
             if self._backup is None
             else "a node that is only down may hold rounds that the backup lacks, so a restore"
         )

@@ -63,7 +63,7 @@ class RecoveryAttempt:
                 return proposer.advance(live)
             return self._start_ballot(own, live, leader, start_ballot)
         except InputError as error:
-            if isinstance(error, LogIntactError) and self.recovery.lost_gateways:
+            if isinstance(error, LogIntactError) and self.recovery.is_override:
                 self.recovery = replace(self.recovery, backup=None)
                 self._last_proposer, self._topology_hash = None, b""
             elif self._is_outcome_unknown():
@@ -93,13 +93,13 @@ class RecoveryAttempt:
             return False
         statuses, backup = [own, *live.values()], self.recovery.backup
         if backup is None:
-            validate_override(self.recovery.lost_gateways, self._context.witnesses.members, statuses)
+            validate_override(self.recovery, self._context.witnesses.members, statuses)
         elif backup.entries[0].hash != self._storage.links[0].hash:
             raise InputError("the backup does not start with this cluster's genesis entry")
         elif any(status.is_serving for status in statuses):
             raise LogIntactError(own.commit_index)
         else:
-            require_disconnected(self.recovery.lost_gateways, statuses)
+            require_disconnected(self.recovery, statuses)
         self._topology_hash = self._storage.committed.part_hashes[TOPOLOGY_PART]
         start_ballot(self._create_proposer)
         return True

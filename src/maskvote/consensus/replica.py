@@ -64,7 +64,13 @@ class Replica(LogReader):
         self._fetcher = Fetcher(host, self._storage, self._election.live)
         resources = (tuple(self._peers), self._storage, self._witnesses, self._fetcher)
         self._context = ProposerContext(
-            host, anchor, signing_key, *resources, send_header or host.broadcast, self._advance
+            host,
+            anchor,
+            signing_key,
+            *resources,
+            send_header or host.broadcast,
+            self._advance,
+            lambda: self.is_caught_up,
         )
         self._proposer: Proposer | None = None
         self._acceptor = Acceptor(self._storage, self._fetcher)
@@ -357,4 +363,5 @@ class Replica(LogReader):
             missing_hash=None if proposer is None else proposer.missing_hash,
             needs_third_node=own is not None and own.needs_third_node,
             tick_interval_s=self._tick_interval_s,
+            is_caught_up=self.is_caught_up,
         )

@@ -101,13 +101,14 @@ class Status(msgspec.Struct, frozen=True, array_like=True, tag=1):
     """A cloud node's whole Paxos state, sent on every change and as a heartbeat.
 
     From a proposer it is the prepare and the commit message; from an acceptor, the promise and the receipt.
-    `confirm_sequence` is the proposer's latest leadership check, which its acceptors echo.
+    `confirm_sequence` is the proposer's latest leadership check or end of phase 1, which its acceptors echo.
     `read_sequence` is the sender's latest read that awaits a ReadIndex, or 0.
     A proposer raises `ping_count` to make its peers ping the witnesses.
     `peer_witness_count` is the most witness sessions of any live peer of the sender that can campaign.
     `missing_hash` names the entry that the proposer waits for, since none of its peers holds it. Its
     acceptors echo it. `needs_third_node`: the proposer's quorum has blank witnesses, and it has one peer.
     `tick_interval_s` is the longest time between the sender's statuses.
+    `is_caught_up`: since its boot the sender has led, or passed a read barrier, so it has forgotten nothing.
     """
 
     boot_id: BootId
@@ -130,6 +131,7 @@ class Status(msgspec.Struct, frozen=True, array_like=True, tag=1):
     missing_hash: Digest | None = None
     needs_third_node: bool = False
     tick_interval_s: Annotated[float, msgspec.Meta(ge=0)] = 0.0
+    is_caught_up: bool = False
 
     @property
     def witness_count(self) -> int:

@@ -8,7 +8,8 @@ _ADVICE_BY_PATTERN = {
         "Start a second cloud node, even with an empty disk, or repair the network between the cloud nodes."
     ),
     r"have kept their disks": (
-        "Start the third cloud node, even with an empty disk, or the unavailable gateways."
+        "Start the third cloud node, even with an empty disk, or the unavailable gateways. If that cloud "
+        "node is permanently lost, run `maskvote nodes override-quorum` with its name."
     ),
     r"no reachable cloud node": (
         "Start the missing cloud node. If all three cloud disks are lost, run "

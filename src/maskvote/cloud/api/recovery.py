@@ -20,7 +20,11 @@ from maskvote.cloud.commands_apply import build_command_record
 from maskvote.cloud.commands_nodes import adopt_cloud_registry
 from maskvote.cloud.node import CloudNode
 from maskvote.cloud.operators import Operator
-from maskvote.cloud.recovery import RESTORED_VERSION_ARGUMENT, REVOCATION_INDEX_ARGUMENT
+from maskvote.cloud.recovery import (
+    PARTIAL_QUORUM_ARGUMENT,
+    RESTORED_VERSION_ARGUMENT,
+    REVOCATION_INDEX_ARGUMENT,
+)
 from maskvote.consensus.backup import VerifiedBackup, decode_snapshot
 from maskvote.consensus.recovery import LogIntactError
 from maskvote.errors import InputError
@@ -42,6 +46,8 @@ async def get_backup(node: CloudNode, _: web.Request) -> web.Response:
 async def override_quorum(node: CloudNode, request: web.Request, operator: Operator) -> RecoveryResult:
     body = await decode_body(request, OverrideRequest, MAX_OVERRIDE_SIZE_BYTES)
     command = commands.RevokeGateways(tuple(sorted(set(body.gateways))), is_override=True)
+    if body.cloud is not None:
+        command = commands.OverrideCloudNode(command.gateways, is_override=True, cloud=body.cloud)
     return await _commit_command(node, operator, command, body, None)
 
 
@@ -95,15 +101,16 @@ async def _commit_command(
     arguments = record.command.arguments
     # A retry may carry newer cloud keys, which the client has learned from the restored cluster.
     if record.command.action != expected.action or any(
-        arguments.get(name) != expected.arguments.get(name) for name in ("gateways", "version")
+        arguments.get(name) != expected.arguments.get(name) for name in ("gateways", "cloud", "version")
     ):
         raise InputError(f"command_id {request.command_id!r} belongs to another command, in entry {index}")
     await wait_for_revocations(node, index)
-    restored = arguments.get(RESTORED_VERSION_ARGUMENT)
+    restored, is_partial = arguments.get(RESTORED_VERSION_ARGUMENT), PARTIAL_QUORUM_ARGUMENT in arguments
     return RecoveryResult(
         request.command_id,
         index,
         record.version_number,
         restored if isinstance(restored, int) else None,
-        bool(arguments.get(REVOCATION_INDEX_ARGUMENT)) and "gateways" not in arguments,
+        bool(arguments.get(REVOCATION_INDEX_ARGUMENT)) and not is_partial,
+        is_partial,
     )

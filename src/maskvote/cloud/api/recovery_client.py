@@ -10,6 +10,7 @@ from maskvote.cloud.api.client import RETRY_DELAY_S, ApiClient, Request, Unavail
 from maskvote.cloud.commands import CommandId, CommandResult, GatewayIndex, Reason
 from maskvote.cloud.operators import CloudRegistry
 from maskvote.errors import InputError, StalledError
+from maskvote.protocol.log_messages import CloudIndex
 
 MIN_BALLOT_TIMEOUT_S = 3.0
 # For the node to decode the request before its ballot, and to answer after it.
@@ -25,7 +26,12 @@ class RecoveryOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, k
 
 
 class OverrideRequest(RecoveryOptions, frozen=True):
-    gateways: Annotated[tuple[GatewayIndex, ...], msgspec.Meta(min_length=1)]
+    gateways: tuple[GatewayIndex, ...] = ()
+    cloud: CloudIndex | None = None
+
+    def __post_init__(self) -> None:
+        if not self.gateways and self.cloud is None:
+            raise ValueError("an override must name `gateways` or a `cloud`")
 
 
 class RestoreOptions(RecoveryOptions, frozen=True):
@@ -36,10 +42,12 @@ class RecoveryResult(CommandResult, frozen=True):
     """`restored_version` is the version that the log continues from, if it was restored.
 
     `has_revocations` says that the restore applied a revocation list which a full quorum vouches for.
+    `is_quorum_partial` says that too many gateways were overridden or wiped for that.
     """
 
     restored_version: int | None = None
     has_revocations: bool = False
+    is_quorum_partial: bool = False
 
 
 def run_recovery(client: ApiClient, options: RecoveryOptions, backup: bytes | None = None) -> RecoveryResult:

@@ -9,7 +9,7 @@ from aiohttp import web
 from maskvote.cloud.api.authorization import ROOT_KEY_REFUSAL, ForbiddenError
 from maskvote.cloud.api.preparation import CommandPreparer, decode_json
 from maskvote.cloud.api.reads import ReleasePendingError
-from maskvote.cloud.commands import CommandResult, EnrollNode, EnrollOperator, RecordRecovery, Retrain
+from maskvote.cloud.commands import CommandResult, EnrollOperator, RecordRecovery, Retrain
 from maskvote.cloud.commands_apply import (
     RepeatedCommandError,
     build_command_change,
@@ -23,8 +23,6 @@ from maskvote.cloud.proposer import ChangeBuilder
 from maskvote.cloud.state import Change, ClusterState
 from maskvote.errors import InputError
 from maskvote.protocol.entries import CommandRecord
-from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_gateway_name
-from maskvote.protocol.registry import get_quorum_size
 from maskvote.protocol.sealed_keys import SealedKeys
 
 MAX_COMMAND_SIZE_BYTES = 128 * 2**20
@@ -113,20 +111,6 @@ async def add_pair_keys(node: CloudNode, request: web.Request, operator: Operato
         raise result
 
 
-def require_witness_quorum(node: CloudNode, name: str) -> None:
-    """A new gateway starts blank, and only the others or all three cloud nodes can admit it as a witness."""
-    status = node.get_status()
-    if not name.startswith("gateway-") or len(status.connected_clouds) == CLOUD_NODE_COUNT - 1:
-        return
-    enrolled = {name, *map(get_gateway_name, node.state.topology.list_enrolled_gateways())}
-    others = enrolled.intersection(map(get_gateway_name, status.ready_gateways)) - {name}
-    if len(others) < (quorum_size := get_quorum_size(len(enrolled))):
-        raise InputError(
-            f"a new key for {name} would stop the log: a cloud node is down, and {len(others)} other "
-            f"gateways are up where {quorum_size} are required; start or replace that cloud node first"
-        )
-
-
 async def run_command(
     node: CloudNode, preparer: CommandPreparer, request: web.Request, operator: Operator
 ) -> CommandResult:
@@ -143,8 +127,6 @@ async def run_command(
         is_new = body.command_id not in get_operations(state).command_indexes
         if is_new and isinstance(body.command, Retrain):
             _require_release_verdict(node)
-        if is_new and isinstance(body.command, EnrollNode):
-            require_witness_quorum(node, body.command.node)
         # A delayed round may never close without the change, as when its invited sensors do not exist.
         is_immediate = body.is_immediate or node.get_status().is_delayed
         effective = msgspec.structs.replace(body, is_immediate=is_immediate)
