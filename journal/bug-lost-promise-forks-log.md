@@ -28,3 +28,4 @@ Each election takes one more round trip to 60% of the gateways, without a sync. 
 
 `test_promise_that_a_witness_has_lost_since_does_not_count` in `tests/consensus/test_blank_witnesses.py`, which also shows the
 fork without the second round, and three cases of `spec/check`.
+Those have one wipe; a single run with two wipes found no violation in 35 million states.
