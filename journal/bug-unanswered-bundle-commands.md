@@ -12,4 +12,4 @@
 
 **Failed attempt.** `start` first only skipped the unconfirmed bundle. If that had committed and the quorum needed it, the command could not be repeated.
 
-**Tests.** `tests/cli/test_node_replacement.py`, for all but the last row.
+**Tests.** `tests/cli/test_node_replacement.py`.

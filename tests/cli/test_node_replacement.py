@@ -10,6 +10,7 @@ import pytest
 from maskvote.cli.membership import run_add_command
 from maskvote.cli.operator_options import ChangeSession
 from maskvote.cloud import commands
+from maskvote.cloud.api.client import ApiClient
 from maskvote.errors import InputError, StalledError
 from maskvote.protocol.config import read_toml
 from maskvote.protocol.keys import Identity
@@ -197,3 +198,54 @@ def test_plain_repetition_after_a_timeout_confirms_the_first_bundle(cluster, is_
         load_authority(cluster.directory / "authority"), bundle / "node.crt"
     ).is_provisional
     assert len(cluster.run_json("audit")) == 1
+
+
+def test_unanswered_replacement_names_its_bundle(cluster, tmp_path, monkeypatch):
+    def time_out(*_):
+        raise StalledError("injected timeout")
+
+    monkeypatch.setattr(ApiClient, "run_command", time_out)
+    with pytest.raises(StalledError, match=f"gateway-1 needs the bundle {tmp_path / 'bundle'}"):
+        cluster.run("nodes", "replace", "gateway-1", "-o", tmp_path / "bundle")
+
+
+def test_committed_replacement_succeeds_if_its_addresses_cannot_be_saved(cluster, tmp_path):
+    addresses_file = get_addresses_file(load_authority(cluster.directory / "authority"), "gateway-1")
+    run_command = ApiClient.run_command
+
+    def commit_and_block_file(*arguments):
+        addresses_file.unlink(missing_ok=True)
+        addresses_file.mkdir(parents=True)
+        return run_command(*arguments)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(ApiClient, "run_command", commit_and_block_file)
+        cluster.run("nodes", "replace", "gateway-1", "-o", tmp_path / "bundle")
+    assert addresses_file.is_dir() and get_generation(cluster, "gateway-1") == 1
+
+
+def test_interrupted_rotation_says_that_it_is_committed(cluster, tmp_path, monkeypatch):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr("maskvote.cli.fleet._write_bundles", interrupt)
+    name = cluster.run_json("sensors", "list")[0]["sensor_id"]
+    with pytest.raises(StalledError, match=r"interrupted\nThe command is committed.*sensors bundle"):
+        cluster.run("sensors", "rotate", name, "-o", tmp_path / "bundles")
+
+
+def test_status_waits_for_the_link_between_the_followers(cluster, monkeypatch):
+    cluster.run("status", "--wait")
+    get_node_status, replace = ApiClient.get_node_status, msgspec.structs.replace
+
+    def hide_followers(client, address):
+        status = get_node_status(client, address)
+        clouds = [
+            row if row.node in (status.node, status.leader) else replace(row, state="down")
+            for row in status.clouds
+        ]
+        return replace(status, clouds=clouds)
+
+    monkeypatch.setattr(ApiClient, "get_node_status", hide_followers)
+    with pytest.raises(StalledError, match=r"the link from cloud-. to cloud-."):
+        cluster.run("status", "--wait", timeout_s=0)

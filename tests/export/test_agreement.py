@@ -120,3 +120,19 @@ def test_onnx_marks_a_clip_that_predict_refuses_as_uncertain(reference, value, s
     inputs = {"waveforms": samples[None, :sample_count], "sample_rate_hz": np.array(8000)}
     uncertain, causes = session.run(["uncertain", "causes"], inputs)
     assert uncertain[0] and causes[0] & Cause.INCOMPLETE
+
+
+@pytest.mark.xfail(strict=True, reason="the empty bands of a pure tone hold only float32 rounding errors")
+@pytest.mark.parametrize("export", ["onnx", "c"])
+def test_exports_agree_with_predict_on_a_noiseless_tone(reference, tmp_path, export):
+    rate, frequency_hz = 8000, 1000
+    samples = np.rint(10_000 * np.sin(2 * np.pi * frequency_hz / rate * np.arange(rate))).astype(np.int16)
+    path = write_clip(tmp_path / "tone.wav", samples, rate)
+    expected = assess_files(load_model(reference.directory.parent / "model.maskvote"), [path]).scores
+    if export == "onnx":
+        session = open_onnx_session(reference.directory / "model.onnx")
+        scores = run_onnx(session, samples[None] / np.float32(32768), rate)[0]
+    else:
+        program = compile_sources(reference.directory.glob("c/*.c"), tmp_path / "example")
+        scores = run_example(program, tmp_path, rate, [samples])[0]
+    np.testing.assert_allclose(scores, expected, rtol=0, atol=1e-4)

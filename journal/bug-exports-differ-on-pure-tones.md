@@ -1,0 +1,23 @@
+# The exports differ from `predict` on a pure tone
+
+## Found
+
+By an independent test of the exports. On a generated tone without noise, ONNX and C differed from `predict` by up to 1.5, against
+a stated 0.0001.
+
+## Cause
+
+`predict` and C compute the spectrum in float32, and ONNX in float64. A tone whose period divides the sample rate has no
+quantization noise in most bands, so these hold only rounding errors, and the features are their logarithms.
+
+On five tones of amplitude 10,000 (16 bits), the largest difference was 1.2 without noise, 0.0015 with a noise of 1, 0.0008 with
+10, and under 0.0001 from 30 on. The exports marked all of them uncertain, and agreed on every label.
+
+## Fix
+
+None. Agreement needs a floor relative to the loudest band, or float64 in `predict` and in C. Either changes the scores of
+released models, which must stay, and float64 also doubles the firmware's buffers.
+
+## Test
+
+`test_exports_agree_with_predict_on_a_noiseless_tone` is expected to fail.
