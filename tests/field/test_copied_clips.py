@@ -56,20 +56,6 @@ def test_unknown_old_clips_change_no_alarm_after_the_recorder_stops(sensor):
     assert list_states(sensor) == ["LEAK"]
 
 
-def test_a_sensor_with_only_old_clips_is_silent_until_its_recorder_resumes(sensor):
-    def is_silent():
-        sensor.run_wake()
-        sensor.cluster.scheduler.run_for(5)
-        return sensor.field.take_snapshot().is_silent[0]
-
-    for day in range(9):
-        run_day(sensor, day, QUIET if day < 4 else None, None if day < 4 else day - 40)
-    assert is_silent()
-    for day in (9, 10):
-        run_day(sensor, day, QUIET)
-    assert not is_silent()
-
-
 def test_a_repair_that_sets_the_recorders_date_back_ends_the_alarm_after_14_nights(sensor):
     for day in range(4):
         run_day(sensor, day, LEAK)

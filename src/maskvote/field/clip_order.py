@@ -29,7 +29,7 @@ class ClipPosition(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A clip of the night with the index `night` was new in scan `scan_number`, at `scanned_s`.
 
     Adding `shift_nights` puts the nights of its `epoch` on the sensor's clock. `cloud_time_s` is the latest
-    sample of the cloud's clock before that scan, or 0.
+    sample of the cloud's clock before that scan, or 0, and `clock_offset_s` its offset.
     """
 
     night: int
@@ -39,10 +39,15 @@ class ClipPosition(msgspec.Struct, frozen=True, array_like=True, gc=False):
     shift_nights: int = 0
     order: Order = Order.IN_SERIES
     cloud_time_s: int = 0
+    clock_offset_s: int = 0
 
 
 def add_positions(
-    known: Mapping[int, ClipPosition], nights: Mapping[int, int], now_s: int, cloud_time_s: int
+    known: Mapping[int, ClipPosition],
+    nights: Mapping[int, int],
+    now_s: int,
+    cloud_time_s: int,
+    clock_offset_s: int = 0,
 ) -> dict[int, ClipPosition]:
     """Return the positions of one scan's new clips, whose `nights` are by key, and any that change."""
     current = _select_latest_epoch(known)
@@ -52,6 +57,7 @@ def add_positions(
         scan_number=scan_number,
         scanned_s=now_s,
         cloud_time_s=cloud_time_s,
+        clock_offset_s=clock_offset_s,
     )
     last_night = previous_night = _find_last_night(current.values())
     tomorrow, added = max(now_s, cloud_time_s) // NIGHT_LENGTH_S + 1, {}
@@ -76,12 +82,37 @@ def add_positions(
     return added | _start_epoch(current, now_s, cloud_time_s)
 
 
-def select_counted_clips(positions: Mapping[int, ClipPosition]) -> tuple[set[int], ClockEpoch]:
-    """Return the keys of the clips that make up the nights, and the latest epoch."""
+def assign_nights(
+    known: Collection[tuple[int, ClipPosition]], times_s: Mapping[int, int], now_s: int, offset_s: int
+) -> dict[int, int]:
+    """Return the night of each new clip, by key. `known` has the time and position of each earlier one.
+
+    That is its date, unless the recorder shares a clock that has stopped or is reset at each boot. The same
+    date is then a new night whenever the `offset_s` to the cloud's clock has fallen by most of a day.
+    """
+    nights = {key: time_s // NIGHT_LENGTH_S for key, time_s in times_s.items()}
+    if not known:
+        return nights
+    last_time_s, last = max(known, key=lambda item: (item[1].scan_number, item[1].night))
+    last_date, last_night = last_time_s // NIGHT_LENGTH_S, last.night
+    is_stalled = last_date == now_s // NIGHT_LENGTH_S and any(
+        (position.epoch, position.night) == (last.epoch, last_night)
+        and offset_s + MIN_STEP_DURATION_S <= position.clock_offset_s <= -MIN_STEP_DURATION_S
+        for _, position in known
+    )
+    for key, date in sorted(nights.items(), key=lambda item: item[1]):
+        if date >= last_date:
+            last_night = nights[key] = max(date, last_night + (date > last_date or is_stalled))
+            last_date, is_stalled = date, False
+    return nights
+
+
+def select_counted_clips(positions: Mapping[int, ClipPosition]) -> tuple[dict[int, int], ClockEpoch]:
+    """Return the shifted night of each clip that belongs to one, by key, and the latest epoch."""
     current = _select_latest_epoch(positions)
     series = [position for position in current.values() if position.order is Order.IN_SERIES]
     if not series:
-        return set(positions), ClockEpoch()
+        return {key: position.night for key, position in positions.items()}, ClockEpoch()
     nights, number, shift_nights = (
         {position.night for position in series},
         series[0].epoch,
@@ -93,9 +124,9 @@ def select_counted_clips(positions: Mapping[int, ClipPosition]) -> tuple[set[int
         for key, position in current.items()
         if position.order is not Order.EARLY or (position.night < last_night and position.night not in nights)
     }
-    if not shift_nights:
-        keys |= {key for key, position in positions.items() if position.night < first_night}
-    return keys, ClockEpoch(number, first_night + shift_nights, last_night + shift_nights, shift_nights)
+    epoch = ClockEpoch(number, first_night + shift_nights, last_night + shift_nights, shift_nights)
+    shifted = {key: position.night + position.shift_nights for key, position in positions.items()}
+    return {key: night for key, night in shifted.items() if key in keys or night < epoch.first_night}, epoch
 
 
 def _start_epoch(current: dict[int, ClipPosition], now_s: int, cloud_time_s: int) -> dict[int, ClipPosition]:

@@ -20,6 +20,7 @@ SETTLING_SAMPLE_COUNT = 3  # around a clip's first scan, so that one wrong sampl
 MAX_CLIP_LEAD_S = NIGHT_LENGTH_S
 MAX_LATEST_CLIP_AGE_S = 2 * NIGHT_LENGTH_S  # of a recorder that works
 MAX_SERIES_GAP_S = 180 * NIGHT_LENGTH_S  # A longer one may be a reset of the clock.
+MIN_AMBIGUOUS_STEP_S = 7200  # A smaller step, such as one of daylight saving time, moves few labels.
 
 
 class TimeSample(msgspec.Struct, frozen=True, array_like=True):
@@ -43,8 +44,9 @@ def select_offsets(
     """Return the offset of each clip that was first scanned between samples `sample_count` and the next.
 
     `times_s` ascend. The candidates are the offsets of three samples from that one on. The most frequent one
-    that puts a clip between the two samples wins. Otherwise a series of clips gets the offset that puts the
-    fewest into the future, then one that makes some recent, and then the most frequent and the smallest one.
+    that puts a clip between the two samples wins, or else 0 if that does. Otherwise a series of clips gets
+    the offset that puts the fewest into the future, then one that makes some recent, and then the most
+    frequent and the smallest one.
     `earlier_offset_s` was measured once before all samples, and applies only where `times_s` confirm it.
     """
     nearby = [sample for sample in samples if sample.number >= sample_count][:SETTLING_SAMPLE_COUNT]
@@ -73,10 +75,31 @@ def select_offsets(
         ]
     )
     if nearby[0].number == sample_count:
-        first_s, last_s = nearby[0].time_s - CLOCK_TOLERANCE_S, end_s + CLOCK_TOLERANCE_S
-        for offset_s in sorted(counts, key=lambda offset_s: (counts[offset_s], -abs(offset_s))):
-            offsets_s[(first_s <= times_s - offset_s) & (times_s - offset_s <= last_s)] = offset_s
+        for offset_s in sorted({0, *counts}, key=lambda offset_s: (counts[offset_s], -abs(offset_s))):
+            offsets_s[_is_between_samples(times_s - offset_s, nearby[0], later[0])] = offset_s
     return offsets_s
+
+
+def compute_ambiguous_steps(
+    times_s: NDArray[np.int64], sample_count: int, samples: Sequence[TimeSample]
+) -> NDArray[np.int64]:
+    """Return the clock's step between two samples for each clip that can be from either side of it, or 0.
+
+    A clock that stops during a power cut passes the same times before and after the cut. The arguments are
+    those of select_offsets.
+    """
+    before = [sample for sample in samples if sample_count - 1 <= sample.number <= sample_count]
+    after = [sample for sample in samples if sample_count < sample.number <= sample_count + 2]
+    is_one_step = all(len({sample.offset_s for sample in side}) == 1 for side in (before, after))
+    if not is_one_step or abs(step_s := after[0].offset_s - before[-1].offset_s) < MIN_AMBIGUOUS_STEP_S:
+        return np.zeros_like(times_s)
+    bounds = before[-1], after[0]
+    fits_before, fits_after = (_is_between_samples(times_s - sample.offset_s, *bounds) for sample in bounds)
+    return np.where(fits_before & fits_after, step_s, 0)
+
+
+def _is_between_samples(times_s: NDArray[np.int64], first: TimeSample, last: TimeSample) -> NDArray[np.bool_]:
+    return (first.time_s - CLOCK_TOLERANCE_S <= times_s) & (times_s <= last.time_s + CLOCK_TOLERANCE_S)
 
 
 def _select_clips_before_step(times_s: NDArray[np.int64], step_s: int, now_s: int) -> NDArray[np.bool_]:

@@ -14,8 +14,13 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from maskvote.field.clip_order import ClipPosition, add_positions, select_counted_clips
-from maskvote.field.clock_offsets import CLOCK_TOLERANCE_S, SETTLING_SAMPLE_COUNT, select_offsets
+from maskvote.field.clip_order import ClipPosition, Order, add_positions, assign_nights, select_counted_clips
+from maskvote.field.clock_offsets import (
+    CLOCK_TOLERANCE_S,
+    SETTLING_SAMPLE_COUNT,
+    compute_ambiguous_steps,
+    select_offsets,
+)
 from maskvote.model.sound_history import HISTORY_LENGTH
 from maskvote.protocol.field_messages import NIGHT_LENGTH_S, STATUS_NIGHT_COUNT, LabelValue
 from maskvote.runtime.host import Host
@@ -33,18 +38,23 @@ MAX_SCAN_DELAY_S = 3600
 
 
 class _ClipRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The clip was first scanned after `sample_count` time samples. `offset_s` is None until settled."""
+    """The clip was first scanned after `sample_count` time samples. `offset_s` is None until settled.
+
+    The clip may also be from before its clock stepped by `ambiguous_step_s`.
+    """
 
     file: ClipFile
     position: ClipPosition
     sample_count: int
     offset_s: int | None = None
+    ambiguous_step_s: int = 0
 
 
 class ClipHistory:
     """`clips` has the listed and the kept deleted clips, and the other arrays follow its order.
 
-    `is_counted` is false for a clip with a wrong date, or whose night has been recorded again in `epoch`.
+    `night_times_s` puts each clip in its night. It is negative for a clip with a wrong date, or whose night
+    has been recorded again in `epoch`.
     """
 
     def __init__(self, host: Host, cloud_time: CloudTime, feature_version: int) -> None:
@@ -75,36 +85,63 @@ class ClipHistory:
         self._build_arrays(keys, listed)
 
     def resolve_offsets(self) -> NDArray[np.int64]:
-        """Return how far each clip's time is ahead of the cloud's clock, and store the settled offsets."""
-        cloud_time, offsets_s = self._cloud_time, np.zeros(len(self._keys), np.int64)
-        unsettled = defaultdict[int, list[int]](list)
-        for row, key in enumerate(self._keys):
+        """Return how far each clip's time is ahead of the cloud's clock, and store the settled offsets.
+
+        The result is [2, clip]. Its rows differ where the samples allow two offsets.
+        """
+        cloud_time, unsettled = self._cloud_time, defaultdict[int, list[int]](list)
+        for key in self._keys:
             record = self._records[key]
             is_untrusted = record.sample_count < cloud_time.untrusted_count and not cloud_time.is_trusted(
                 record.offset_s
             )
             # The second condition holds if the samples were lost with a damaged row.
             if is_untrusted or (record.offset_s is None and record.sample_count > cloud_time.sample_count):
-                record = replace(record, sample_count=cloud_time.untrusted_count, offset_s=None)
+                record = _ClipRecord(record.file, record.position, cloud_time.untrusted_count)
                 self._save_record(key, record)
             if record.offset_s is None:
-                unsettled[record.sample_count].append(row)
-            else:
-                offsets_s[row] = record.offset_s
-        for sample_count, rows in unsettled.items():
-            is_first_scan = any(self._records[self._keys[row]].position.scan_number == 1 for row in rows)
-            earlier_offset_s = cloud_time.migrated_offset_s if is_first_scan else None
-            offsets_s[rows] = select_offsets(
-                self.clips.times_s[rows], sample_count, cloud_time.samples, earlier_offset_s
-            )
-            if sum(sample.number >= sample_count for sample in cloud_time.samples) >= SETTLING_SAMPLE_COUNT:
-                for row in rows:
-                    key = self._keys[row]
-                    self._save_record(key, replace(self._records[key], offset_s=int(offsets_s[row])))
-        return cloud_time.correct_offsets(offsets_s)
+                unsettled[record.sample_count].append(key)
+        estimates: dict[int, _ClipRecord] = {}
+        for sample_count, keys in sorted(unsettled.items()):
+            estimates |= self._estimate_offsets(sample_count, keys)
+        records = (estimates.get(key) or self._records[key] for key in self._keys)
+        rows = [(record.offset_s or 0, record.ambiguous_step_s) for record in records]
+        offsets_s, steps_s = np.array(rows, np.int64).reshape(-1, 2).T
+        return cloud_time.correct_offsets(np.stack([offsets_s, offsets_s - steps_s]))
 
     def repair_row(self, key: int) -> None:
         self._save_record(key, self._records.get(key))
+
+    def _estimate_offsets(self, sample_count: int, keys: list[int]) -> dict[int, _ClipRecord]:
+        """Return the records with an offset, by key, or store them if enough samples have settled it."""
+        samples, records = self._cloud_time.samples, [self._records[key] for key in keys]
+        times_s = np.array([_estimate_recording_time_s(record.file) for record in records], np.int64)
+        is_first_scan = any(record.position.scan_number == 1 for record in records)
+        earlier_offset_s = self._cloud_time.migrated_offset_s if is_first_scan else None
+        offsets_s = select_offsets(times_s, sample_count, samples, earlier_offset_s)
+        steps_s = compute_ambiguous_steps(times_s, sample_count, samples)
+        nearby = [sample.offset_s for sample in samples if sample.number >= sample_count]
+        if steps_s.any():
+            offsets_s[steps_s != 0] = nearby[1]
+        estimates = {
+            key: replace(record, offset_s=offset_s, ambiguous_step_s=step_s)
+            for key, record, offset_s, step_s in zip(
+                keys, records, offsets_s.tolist(), steps_s.tolist(), strict=True
+            )
+        }
+        if len(nearby) < SETTLING_SAMPLE_COUNT:
+            return estimates
+        is_in_series = all(record.position.order is Order.IN_SERIES for record in records)
+        if is_in_series and nearby[0] == nearby[1] != 0 and not offsets_s.any():
+            # The recorder has its own, right clock. The first scan had no earlier sample to show that.
+            estimates |= {
+                key: replace(record, offset_s=0)
+                for key, record in self._records.items()
+                if (record.position.scan_number, record.offset_s) == (1, nearby[0])
+            }
+        for key, record in estimates.items():
+            self._save_record(key, record)
+        return {}
 
     def _add_records(self, listed: dict[int, ListedClip]) -> None:
         added = {key: file for key, (file, _) in listed.items() if key not in self._records}
@@ -131,9 +168,22 @@ class ClipHistory:
                         self._save_record(key, replace(earlier, file=file))
             # A copy of a known clip is no evidence of a step of the recorder's date.
             if key not in self._records and (original := originals.get((file.time_s, file.clip.features))):
-                self._save_record(key, replace(record, position=original.position))
-        nights = {key: record.position.night for key, record in records.items() if key not in self._records}
-        positions = add_positions(self._get_positions(), nights, now_s, cloud_time.latest_time_s)
+                # Only a clip with today's time and another name can be a new one that sounds the same.
+                is_copy = abs(now_s - file.time_s) > NIGHT_LENGTH_S or _get_base_name(file) == _get_base_name(
+                    original.file
+                )
+                self._save_record(
+                    key, replace(original if is_copy else record, file=file, position=original.position)
+                )
+        nights = assign_nights(
+            [(record.file.time_s, record.position) for record in self._records.values()],
+            {key: file.time_s for key, file in added.items() if key not in self._records},
+            now_s,
+            cloud_time.offset_s if cloud_time.is_wall_clock_behind else 0,
+        )
+        positions = add_positions(
+            self._get_positions(), nights, now_s, cloud_time.latest_time_s, cloud_time.offset_s
+        )
         for key, position in positions.items():
             self._save_record(key, replace(self._records.get(key) or records[key], position=position))
 
@@ -159,8 +209,9 @@ class ClipHistory:
         clips = [listed.get(key) or (self._records[key].file, LabelValue.UNKNOWN) for key in keys]
         self.clips = build_clip_set(clips, self._feature_version)
         self.is_listed = np.array([key in listed for key in keys], np.bool_)
-        counted_keys, self.epoch = select_counted_clips(self._get_positions())
-        self.is_counted = np.array([key in counted_keys for key in keys], np.bool_)
+        counted_nights, self.epoch = select_counted_clips(self._get_positions())
+        nights = np.array([counted_nights.get(key, -1) for key in keys], np.int64)
+        self.night_times_s = nights * NIGHT_LENGTH_S + self.clips.times_s % NIGHT_LENGTH_S
 
     def _save_record(self, key: int, record: _ClipRecord | None) -> None:
         if record is None:
@@ -171,9 +222,19 @@ class ClipHistory:
             self._host.store.put(HISTORY_TABLE, key, msgspec.msgpack.encode(record))
 
 
+def _get_base_name(file: ClipFile) -> str:
+    return file.name.rpartition("/")[2]
+
+
+def _estimate_recording_time_s(file: ClipFile) -> int:
+    """A name with only a date stands for noon, which can be after the file was written."""
+    written_s = file.clip.modification_time_ns // 10**9
+    return written_s if 0 < file.time_s - written_s <= NIGHT_LENGTH_S // 2 else file.time_s
+
+
 def _list_identities(file: ClipFile) -> list[Hashable]:
     """Two files can be the same recording only if they share one of these."""
-    return [file.name, (file.name.rpartition("/")[2], file.time_s), (file.time_s, file.stamp)]
+    return [file.name, (_get_base_name(file), file.time_s), (file.time_s, file.stamp)]
 
 
 def _is_same_recording(earlier: ClipFile, file: ClipFile) -> bool:

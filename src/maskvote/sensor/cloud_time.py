@@ -86,10 +86,24 @@ class CloudTime:
         return self.samples[-1].offset_s if self.samples else 0
 
     @property
+    def highest_recent_offset_s(self) -> int:
+        """The higher of the last two offsets, with which one wrong sample cannot advance the cloud's time."""
+        return max((sample.offset_s for sample in self.samples[-2:]), default=0)
+
+    @property
+    def is_wall_clock_behind(self) -> bool:
+        """Whether each gateway's latest reading says so, so that one lying gateway cannot."""
+        return all(reading.sample.offset_s < 0 for reading in self._row.readings.values())
+
+    @property
+    def has_current_sample(self) -> bool:
+        return self._get_sample_age_s() is not None
+
+    @property
     def is_confirmed(self) -> bool:
         """Whether the last two samples agree, and the wall clock has not stepped since."""
         offsets_s = [0, *(sample.offset_s for sample in self.samples)]
-        return self._get_sample_age_s() is not None and offsets_s[-1] == offsets_s[-2]
+        return self.has_current_sample and offsets_s[-1] == offsets_s[-2]
 
     @property
     def needs_sample(self) -> bool:

@@ -22,6 +22,7 @@ from maskvote.field.nights import (
     find_alarm_change,
     summarize_nights,
 )
+from maskvote.field.recorder_clock import RecorderClock, update_recorder_clock
 from maskvote.protocol import field_messages as messages
 from maskvote.protocol.field_messages import (
     AlarmEvent,
@@ -70,8 +71,8 @@ class _AlarmRow(msgspec.Struct, array_like=True):
 
     An earlier release has scored the `stale_nights`, whose clips are gone. The alarm follows from the nights
     up to the index `judged_night`; if that night has changed it, `superseded` is the event before. After the
-    clips' dates have stepped back, the nights before `first_night` do not count. While the clips' dates are
-    `lag_nights` behind both clocks, as they have been since `lag_start_night`, they may be old clips.
+    clips' dates have stepped back, the nights before `first_night` do not count. Unless `lag_start_night`
+    is 0, the clips' dates have been behind both clocks since that night, so they may be old clips.
     """
 
     rule: AlarmRule = DEFAULT_RULE
@@ -86,8 +87,8 @@ class _AlarmRow(msgspec.Struct, array_like=True):
     epoch_number: int = 0
     first_night: int = 0
     open_night: int = 0  # the index of the last scan's day
-    lag_nights: int = 0
     lag_start_night: int = 0
+    recorder_clock: RecorderClock = RecorderClock()
 
 
 def drop_shifted_labels(_: int, value: bytes) -> bytes:
@@ -167,11 +168,13 @@ class FieldState:
     ) -> NDArray[np.uint8]:
         """Return the imported LabelValue of the clips that were recorded at `times_s`.
 
-        Their clock was `offsets_s` ahead of the cloud's; by default, as far as at the latest sample.
+        Their clock was `offsets_s` ahead of the cloud's; by default, as far as at the latest sample. If
+        `offsets_s` is [candidate, clip], a clip has a label only if all candidates agree on it.
         """
         rows = np.frombuffer(self._labels.labels, messages.LABEL_ROW)
         cloud_times_s = times_s - (self.cloud_time.offset_s if offsets_s is None else offsets_s)
-        return get_label_values(rows, np.zeros_like(times_s), cloud_times_s)
+        values = np.atleast_2d(get_label_values(rows, np.zeros_like(cloud_times_s), cloud_times_s))
+        return np.asarray(values[0] * (values == values[0]).all(axis=0), np.uint8)
 
     def record_voted_clips(self, times_s: NDArray[np.int64]) -> None:
         """Exclude these clips from the evaluation."""
@@ -189,19 +192,24 @@ class FieldState:
         label_values: NDArray[np.uint8],
         scanned_s: int = messages.MAX_TIME_S,
         epoch: ClockEpoch = FIRST_EPOCH,
+        night_times_s: NDArray[np.int64] | None = None,
+        offsets_s: NDArray[np.int64] | None = None,
     ) -> None:
         """Update the nights, the alarm and the evaluation from the clips, as `release` scores them.
 
         They include all clips up to `scanned_s`, so only earlier days' nights are finished; by default, all
-        are. A stored night stays if it has no clip here.
+        are. A stored night stays if it has no clip here. `night_times_s` replace `times_s` in the nights,
+        and are negative for clips that belong to none. `offsets_s` are as in get_label_values.
         """
         row, bins = self._alarms, compute_score_bins(scores, release.publication.threshold)
         previous, self._is_rescoring_due = msgspec.structs.replace(row), False
         if row.scored_release != release.number:
             row.stale_nights, row.superseded = [night.index for night in row.nights], None
-        row.scored_release, row.open_night = release.number, scanned_s // messages.NIGHT_LENGTH_S
-        row.evaluation = self._count_outcomes(times_s, bins > THRESHOLD_BIN, label_values)
-        times_s = times_s + epoch.shift_nights * messages.NIGHT_LENGTH_S
+        row.scored_release = release.number
+        row.evaluation = self._count_outcomes(times_s, offsets_s, bins > THRESHOLD_BIN, label_values)
+        if night_times_s is not None:
+            rows = night_times_s >= 0
+            times_s, bins, is_uncertain = night_times_s[rows], bins[rows], is_uncertain[rows]
         indexes = times_s // messages.NIGHT_LENGTH_S
         last_night = min(self._find_last_night(indexes), epoch.last_night)
         self._apply_epoch(epoch)
@@ -217,6 +225,10 @@ class FieldState:
         row.nights = [night for _, night in sorted((stored | heard).items())]
         if row.judged_night < 0:
             row.nights = _select_window(row.nights)
+        recorder_clock = self._get_recorder_clock()
+        if self.cloud_time.has_current_sample or not self.cloud_time.samples:
+            row.recorder_clock = recorder_clock
+        row.open_night = (scanned_s + recorder_clock.wall_lead_s) // messages.NIGHT_LENGTH_S
         self._judge_nights(is_revised=stored.get(row.judged_night) != (stored | heard).get(row.judged_night))
         row.nights = _select_window(row.nights)
         row.stale_nights = sorted(
@@ -227,7 +239,8 @@ class FieldState:
 
     def build_status(self, gateway_index: int, session_id: bytes, held_release: int) -> Status | None:
         """Return None if there is nothing to report, or if this session has already carried it."""
-        row, now_s = self._alarms, self._get_time_s()
+        row, recorder_clock = self._alarms, self._get_recorder_clock()
+        now_s = self._get_time_s() + recorder_clock.wall_lead_s
         is_scored = row.scored_release == held_release > 0
         # Stale nights continue an alarm's run, but in a status they would look like drift.
         nights = [night for night in row.nights if is_scored and night.index not in row.stale_nights]
@@ -237,7 +250,10 @@ class FieldState:
         for night in nights:
             if (age := nights[-1].index - night.index) < len(bins):
                 bins[age], uncertain_nights = night.score_bin, uncertain_nights | night.is_uncertain << age
-        night_age = now_s // messages.NIGHT_LENGTH_S - nights[-1].index + row.lag_nights if nights else 0
+        # The sensor's clock may have stepped or stopped since the last clip.
+        cloud_time_s = self._get_time_s() - self.cloud_time.highest_recent_offset_s
+        today = (cloud_time_s + recorder_clock.cloud_lead_s) // messages.NIGHT_LENGTH_S
+        night_age = today - nights[-1].index if nights else 0
         events = row.pending or [row.latest] * (gateway_index in self.uninformed_gateways)
         status = Status(
             row.rule,
@@ -336,17 +352,23 @@ class FieldState:
             row.pending = []
             row.latest = msgspec.structs.replace(latest, mark=AlarmMark(receipt.sequence, latest.mark.state))
             if not latest.mark.sequence:  # Without its history, only quiet nights may end the alarm.
-                row.latest = _PendingEvent(receipt, self._get_time_s(), 0)
+                row.latest = _PendingEvent(receipt, self._get_time_s() + row.recorder_clock.wall_lead_s, 0)
                 self._judge_nights()
             elif receipt.state != latest.mark.state:
                 self._add_event(latest.mark.state, latest.start_s, latest.score_bin)
         self._store.save_row(ALARM_TABLE, row)
 
+    def _get_recorder_clock(self) -> RecorderClock:
+        """Return it as of the latest night. It is stored only with a current sample of the cloud's time."""
+        row = self._alarms
+        night = row.nights[-1].index if row.nights else row.recorder_clock.night
+        return update_recorder_clock(row.recorder_clock, night, self._get_time_s(), self.cloud_time.offset_s)
+
     def _find_last_night(self, indexes: NDArray[np.int64]) -> int:
-        """Return the highest index that counts. A clip in the future has a wrong time, unless all have."""
-        now_s = max(self._get_time_s(), self.cloud_time.latest_time_s)
-        tomorrow = now_s // messages.NIGHT_LENGTH_S + 1
-        return tomorrow if (indexes <= tomorrow).any() else int(indexes.max(initial=tomorrow))
+        """Return the highest index that counts. One night in the future has a wrong date, unless all have."""
+        today = max(self._get_time_s(), self.cloud_time.latest_time_s) // messages.NIGHT_LENGTH_S
+        is_recorder_ahead = len(np.unique(indexes[indexes > today])) > 1 or (indexes > today).all()
+        return int(indexes.max(initial=today + 1)) if is_recorder_ahead else today + 1
 
     def _apply_epoch(self, epoch: ClockEpoch) -> None:
         """Keep `judged_night` from lying after the nights that the recorder writes now."""
@@ -356,8 +378,7 @@ class FieldState:
             row.first_night, row.judged_night = epoch.first_night, epoch.first_night - 1
         elif row.judged_night > epoch.last_night:
             row.nights, row.superseded, row.first_night, row.judged_night = [], None, 0, epoch.last_night - 1
-        row.epoch_number, row.lag_nights = epoch.number, max(0, epoch.shift_nights)
-        row.lag_start_night = epoch.first_night if row.lag_nights else 0
+        row.epoch_number, row.lag_start_night = epoch.number, epoch.first_night * (epoch.shift_nights > 0)
 
     def _judge_nights(self, is_revised: bool = False) -> None:
         """Apply the rule after each night that has ended, in order, however long ago the last call was.
@@ -395,7 +416,7 @@ class FieldState:
         """Clips with lagging dates end an alarm only once they have had its sound, or BACKSTOP_NIGHT_COUNT
         nights have passed."""
         row = self._alarms
-        lagging = [night for night in nights if row.lag_nights and night.index >= row.lag_start_night]
+        lagging = [night for night in nights if 0 < row.lag_start_night <= night.index]
         threshold_bin = min(row.rule.threshold_bin, THRESHOLD_BIN)
         return (
             bool(lagging)
@@ -413,10 +434,15 @@ class FieldState:
         self._store.record_event("alarm_changed", sequence=row.latest.mark.sequence, state=state)
 
     def _count_outcomes(
-        self, times_s: NDArray[np.int64], is_leak: NDArray[np.bool_], label_values: NDArray[np.uint8]
+        self,
+        times_s: NDArray[np.int64],
+        offsets_s: NDArray[np.int64] | None,
+        is_leak: NDArray[np.bool_],
+        label_values: NDArray[np.uint8],
     ) -> tuple[int, ...]:
         is_counted = (label_values != LabelValue.UNKNOWN) & ~np.isin(times_s, self._labels.voted_times_s)
-        is_counted &= times_s >= self._get_time_s() - EVALUATION_WINDOW_S
+        steps_s = 0 if offsets_s is None else self.cloud_time.offset_s - offsets_s[0]
+        is_counted &= times_s + steps_s >= self._get_time_s() - EVALUATION_WINDOW_S
         counts = np.bincount((2 * is_leak + (label_values == LabelValue.LEAK))[is_counted], minlength=4)
         return tuple(np.minimum(counts, MAX_STATUS_COUNT).tolist())
 

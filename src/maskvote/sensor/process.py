@@ -239,16 +239,18 @@ class SensorProcess:
                 raise StorageError(str(error)) from error
             self._scored = release, clips, result
         if self._scored is not None and agent.release:
-            (release, _, result), rows = self._scored, history.is_counted
+            release, _, result = self._scored
             uninformed_gateways = agent.field.uninformed_gateways
             agent.field.record_scores(
                 release,
-                clips.times_s[rows],
-                result.scores[rows],
-                result.is_uncertain[rows],
-                self._get_label_values()[rows],
+                clips.times_s,
+                result.scores,
+                result.is_uncertain,
+                self._get_label_values(),
                 scanned_s,
                 history.epoch,
+                history.night_times_s,
+                history.resolve_offsets(),
             )
             if agent.field.uninformed_gateways != uninformed_gateways:
                 self._scheduler.report_alarm()
