@@ -6,8 +6,10 @@ from maskvote.cloud import commands
 from maskvote.cloud.field import tables
 from maskvote.cloud.field.reads import FieldReader
 from maskvote.field import operating_point
+from maskvote.field.nights import DEFAULT_RULE
 from maskvote.protocol.field_backhaul import StatusReport
-from maskvote.protocol.field_messages import NIGHT_LENGTH_S
+from maskvote.protocol.field_messages import NIGHT_LENGTH_S, AlarmEvent, AlarmMark, AlarmState, Status
+from maskvote.protocol.sensor_messages import FetchRequest
 from tests.field.test_delivery import CLIP_TIMES_S, FieldCluster
 from tests.simulation.deterministic.scenarios import cut_links
 
@@ -91,3 +93,34 @@ def test_the_status_of_a_revoked_sensor_is_not_repeated():
     field.cluster.scheduler.run_for(10)
     assert not [message for message in sent if isinstance(message, StatusReport) and message.statuses]
     assert cloud.node.field.statuses.list_reported_districts().all()
+
+
+@pytest.mark.parametrize(
+    ("is_leader_wrong", "error_days", "is_cut_from_followers"),
+    [(True, -10, False), (True, 10, False), (False, -10, False), (False, 10, False), (True, -10, True)],
+)
+def test_one_wrong_clock_does_not_misdate_an_alarm_at_a_restarted_gateway(
+    is_leader_wrong, error_days, is_cut_from_followers
+):
+    field = FieldCluster()
+    cluster, mark = field.cluster, AlarmMark(1, AlarmState.LEAK)
+    leader, gateway = cluster.find_leader(), cluster.gateways[0]
+    start_s = leader.host.schedule_clock.get_time_s() - 2 * NIGHT_LENGTH_S
+    for machine in [*field.sensors, *cluster.gateways]:
+        machine.kill()
+    (leader if is_leader_wrong else gateway).set_clock_offset(error_days * NIGHT_LENGTH_S)
+    for machine in cluster.gateways:
+        cut_links(
+            cluster,
+            machine,
+            [cloud for cloud in cluster.clouds if is_cut_from_followers and cloud is not leader],
+        )
+        machine.boot()
+    service = gateway.node.intake.field
+    while not service._cloud_clock.reading_count:
+        cluster.scheduler.run_for(0.01)
+    assert service._cloud_clock.reading_count == 1
+    status = Status(DEFAULT_RULE, mark, 0, b"", 0, (0, 0, 0, 0), (AlarmEvent(mark, 2 * NIGHT_LENGTH_S, 150),))
+    service.handle_fetch(0, FetchRequest(0, status=status))
+    field.wait_until(lambda: field.list_alarm_states()[0])
+    assert field.take_snapshot().alarms[0]["start_s"] == pytest.approx(start_s, abs=60)

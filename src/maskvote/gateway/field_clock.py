@@ -1,5 +1,6 @@
 """The Unix time of labels and alarms, which no single node's wrong clock can shift."""
 
+from maskvote.protocol.field_messages import MAX_TIME_S
 from maskvote.runtime.median_clock import MedianClock
 
 MAX_AGREEING_DIFFERENCE_S = 60
@@ -7,6 +8,16 @@ MAX_AGREEING_DIFFERENCE_S = 60
 
 class CloudClock(MedianClock):
     """Its peers are the cloud nodes."""
+
+    @property
+    def has_majority(self) -> bool:
+        """Whether one wrong clock, which may be this node's, is outvoted."""
+        return self.reading_count > 1 or self.is_confirmed()
+
+    def get_time_s(self) -> int:
+        """Without a majority the later clock counts, since a backdated alarm or status misleads more."""
+        wall_s = 0 if self.has_majority else int(self._host.schedule_clock.get_time_s())
+        return min(max(super().get_time_s(), wall_s), MAX_TIME_S)
 
     def is_confirmed(self) -> bool:
         """Return whether there are three cloud nodes' clocks, or two clocks that agree."""

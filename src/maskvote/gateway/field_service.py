@@ -29,6 +29,7 @@ from maskvote.runtime.store import scan_intact_rows
 ALARM_TABLE = "pending_alarms"
 FIELD_TABLES = (ALARM_TABLE, STATUS_TABLE)
 ALARM_BATCH_DELAY_S, ALARM_RETRY_DELAY_S = 0.25, 60.0
+MAX_DATING_DELAY_S = 10.0  # An alarm waits this long for a second cloud node's time.
 MAX_UNCOMPACTED_ROW_COUNT = 64  # per sensor; they fit one datagram
 
 
@@ -56,6 +57,9 @@ class FieldService:
         self._unknown_cursors: dict[int, tuple[int, int]] = {}  # (cursor, update count when first seen)
         self._is_refreshing = self._has_new_alarms = False
         self._alarm_timer: Timer | None = None
+        # The start on the duration clock of each alarm that was dated without a majority of clocks, by sensor
+        self._undated_starts_s: dict[int, dict[AlarmMark, float]] = {}
+        self._dating_deadline_s: float | None = None
 
     def set_leader(self, leader: str | None) -> None:
         if leader != self._leader:
@@ -170,6 +174,11 @@ class FieldService:
         for event in status.events:
             if event.mark.is_after(pending[-1].mark if pending else mark):
                 pending = [*pending, _PendingAlarm(event.mark, event.score_bin, max(0, now_s - event.age_s))]
+                if not self._cloud_clock.has_majority:
+                    start_s = self._host.duration_clock.get_time_s() - event.age_s
+                    starts_s = list(self._undated_starts_s.get(sensor_index, {}).items())
+                    kept = starts_s[1 - messages.MAX_PENDING_ALARM_COUNT :]
+                    self._undated_starts_s[sensor_index] = dict([*kept, (event.mark, start_s)])
         if pending is not held:
             self._store_alarms(sensor_index, pending[-messages.MAX_PENDING_ALARM_COUNT :])
             self._schedule_alarms()
@@ -179,6 +188,7 @@ class FieldService:
             self._pending[sensor_index] = pending
             self._host.store.put(ALARM_TABLE, sensor_index, msgspec.msgpack.encode(pending))
         else:
+            self._undated_starts_s.pop(sensor_index, None)
             self._pending.pop(sensor_index, None)
             self._host.store.delete(ALARM_TABLE, sensor_index, sensor_index + 1)
 
@@ -194,6 +204,9 @@ class FieldService:
         self._has_new_alarms, self._alarm_timer = False, None
         if not self._pending or self._leader is None:
             return
+        if self._undated_starts_s and not self._date_alarms():
+            self._schedule_alarms()
+            return
         rows: list[tuple[int, ...]] = []
         for sensor_index in list(islice(self._pending, MAX_ALARM_BATCH_SIZE)):
             if len(rows) + len(self._pending[sensor_index]) > MAX_ALARM_BATCH_SIZE:
@@ -205,6 +218,25 @@ class FieldService:
             ]
         self._host.send(self._leader, AlarmReport(np.array(rows, ALARM_ROW).tobytes()))
         self._alarm_timer = self._host.clock.call_later(ALARM_RETRY_DELAY_S, self._send_alarms)
+
+    def _date_alarms(self) -> bool:
+        """Date the undated alarms again. Return False while they wait for a majority of clocks."""
+        duration_s = self._host.duration_clock.get_time_s()
+        if self._dating_deadline_s is None:
+            self._dating_deadline_s = duration_s + MAX_DATING_DELAY_S
+        if not self._cloud_clock.has_majority and duration_s < self._dating_deadline_s:
+            return False
+        offset_s = self._cloud_clock.get_time_s() - duration_s
+        for sensor_index, starts_s in self._undated_starts_s.items():
+            pending = [
+                msgspec.structs.replace(alarm, start_s=max(0, round(starts_s[alarm.mark] + offset_s)))
+                if alarm.mark in starts_s
+                else alarm
+                for alarm in self._pending[sensor_index]
+            ]
+            self._store_alarms(sensor_index, pending)
+        self._undated_starts_s = {}
+        return True
 
     def _get_refresh_position(self) -> FieldPosition:
         """The leader answers a position without a rule at once."""
