@@ -18,16 +18,15 @@ clip takes that clip's position in the series, so a copy is no evidence of a ste
 Old clips that the sensor has never scanned, or has forgotten, still start an epoch if they arrive in order on two days without a
 recording. No rule can tell them from a recorder whose date has stepped back: the names, the modification times, the order and the
 times of arrival can all be equal, and a copy sets the modification time or keeps it, as its tool chooses. So the sensor now picks the
-safer error in each direction. A series whose dates lag behind both clocks reports its true age, which lists the sensor as `silent`. It ends
-an earlier alarm only after a loud night of its own, or after 14 nights.
+safer error. A series whose dates lag behind both clocks ends an earlier alarm only after a loud night of its own, or after 14 nights.
 
-Such a series can still start an alarm. Refusing that would hide every leak behind a recorder whose date was reset, which is
-the worse and the more common fault.
+Such a series can still start an alarm, and suppresses `silent` while it lasts. Refusing the first would hide every leak behind a recorder whose
+date was reset, which is the worse and the more common fault. Listing the sensor as `silent` was tried, but an independent test rightly
+reported a working recorder that stayed `silent` for good.
 
 ## Cost
 
-One dictionary of the known clips in each scan that finds a new file. A recorder with a lagging date is `silent` until the date is
-corrected, as with 0.2.0; imported labels miss its clips for as long. If its date is reset at a repair, the alarm ends 12 nights late.
+One dictionary of the known clips in each scan that finds a new file. If a recorder's date is reset at a repair, the alarm ends 12 nights late.
 
 ## Test
 

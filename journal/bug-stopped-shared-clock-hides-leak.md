@@ -1,0 +1,26 @@
+# A clock that stopped or was reset daily put all clips in one night
+
+## Found
+
+An independent test of sensors over many nights gave a sensor and its recorder one clock that advanced four minutes a day, or
+began with the same date at each boot. Six leak nights raised neither `leak` nor `silent`.
+
+## Cause
+
+A night was a date, so it never ended, and its age on that clock was 0.
+
+## Fix
+
+A new clip with the same date begins a new night if the clock has meanwhile lost 18 hours against the cloud's (`assign_nights`).
+The clock must have been that far behind before, so a single step splits no night. The latest reading of each gateway must show it
+behind, because otherwise one lying gateway could split a healthy sensor's nights and so hide a leak. Until then, [the age on the
+cloud's clock](bug-recorder-clock-differs.md) makes the sensor `silent`.
+
+## Cost
+
+The first two or three nights after the clock fails count as one.
+
+## Test
+
+`test_a_shared_clock_that_stops_or_is_reset_daily_hides_no_leak` and `test_a_gateway_that_advances_the_time_splits_no_night` in
+`tests/field/test_separate_clocks.py`.
