@@ -21,7 +21,7 @@ class TwoClockSensor(LabelledSensor):
             true_time_s = FIRST_DAY_S + self.day * DAY_S + hour * HOUR_S
             time_s = true_time_s + (error_s if recorder_error_s is None else recorder_error_s)
             name = name_format.format(day=self.day, hour=hour, time=datetime.fromtimestamp(time_s, UTC))
-            self.add_clip(time_s, (sound[0] + self.day / 1000, *sound[1:]), name)
+            self.add_clip(time_s + self.day / 1000, (sound[0] + self.day / 1000, *sound[1:]), name)
             self.true_times_s[name] = true_time_s
         self.clock_error_s, self.day = error_s, self.day + 1
         if has_wake:
@@ -69,10 +69,13 @@ def test_correcting_the_recorders_date_replays_no_old_night(sensor, lead_days, l
 
 @pytest.mark.parametrize("daily_uptime_s", [0, 240])
 @pytest.mark.parametrize("reset_s", [0, -2000 * DAY_S])
-def test_a_shared_clock_that_stops_or_is_reset_daily_hides_no_leak(sensor, daily_uptime_s, reset_s):
+@pytest.mark.parametrize("name_format", ["{day}-{hour}.wav", "{time:%Y%m%dT%H%M%SZ}.wav"])
+def test_a_shared_clock_that_stops_or_is_reset_daily_hides_no_leak(
+    sensor, daily_uptime_s, reset_s, name_format
+):
     for day, sound in enumerate([QUIET] * 7 + [LEAK] * 4 + [QUIET] * 4):
         error_s = (day >= 3) * (reset_s - (day - 3) * (DAY_S - daily_uptime_s))
-        sensor.run_day([sound] * 2, error_s)
+        sensor.run_day([sound] * 2, error_s, name_format=name_format)
         sensor.machine.boot()  # The next wake is the daily cross-check.
         sensor.machine.node.timing.suspect_gateway(day % 2)
     assert list_states(sensor) == ["LEAK", "CLEAR"]

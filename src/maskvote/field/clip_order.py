@@ -42,6 +42,9 @@ class ClipPosition(msgspec.Struct, frozen=True, array_like=True, gc=False):
     clock_offset_s: int = 0
 
 
+DatedPosition = tuple[int, ClipPosition]  # with the clip's time
+
+
 def add_positions(
     known: Mapping[int, ClipPosition],
     nights: Mapping[int, int],
@@ -82,24 +85,26 @@ def add_positions(
     return added | _start_epoch(current, now_s, cloud_time_s)
 
 
-def assign_nights(
-    known: Collection[tuple[int, ClipPosition]], times_s: Mapping[int, int], now_s: int, offset_s: int
-) -> dict[int, int]:
-    """Return the night of each new clip, by key. `known` has the time and position of each earlier one.
+def is_clock_stalled(known: Collection[DatedPosition], now_s: int, offset_s: int) -> bool:
+    """Whether the latest clip has today's date, although the clock has lost most of a day since its night.
 
-    That is its date, unless the recorder shares a clock that has stopped or is reset at each boot. The same
-    date is then a new night whenever the `offset_s` to the cloud's clock has fallen by most of a day.
+    The recorder then shares a clock that has stopped, or is reset at each boot. `offset_s` is the latest.
     """
-    nights = {key: time_s // NIGHT_LENGTH_S for key, time_s in times_s.items()}
-    if not known:
-        return nights
-    last_time_s, last = max(known, key=lambda item: (item[1].scan_number, item[1].night))
-    last_date, last_night = last_time_s // NIGHT_LENGTH_S, last.night
-    is_stalled = last_date == now_s // NIGHT_LENGTH_S and any(
-        (position.epoch, position.night) == (last.epoch, last_night)
+    last_time_s, last = _get_latest_clip(known)
+    return last_time_s // NIGHT_LENGTH_S == now_s // NIGHT_LENGTH_S and any(
+        (position.epoch, position.night) == (last.epoch, last.night)
         and offset_s + MIN_STEP_DURATION_S <= position.clock_offset_s <= -MIN_STEP_DURATION_S
         for _, position in known
     )
+
+
+def assign_nights(
+    known: Collection[DatedPosition], times_s: Mapping[int, int], is_stalled: bool
+) -> dict[int, int]:
+    """Return the night of each new clip, by key: its date, or a later night if the clock has stalled."""
+    nights = {key: time_s // NIGHT_LENGTH_S for key, time_s in times_s.items()}
+    last_time_s, last = _get_latest_clip(known)
+    last_date, last_night = last_time_s // NIGHT_LENGTH_S, last.night
     for key, date in sorted(nights.items(), key=lambda item: item[1]):
         if date >= last_date:
             last_night = nights[key] = max(date, last_night + (date > last_date or is_stalled))
@@ -179,6 +184,10 @@ def _has_current_date(position: ClipPosition, cloud_offset_s: int) -> bool:
         abs((position.scanned_s + offset_s) // NIGHT_LENGTH_S - position.night) <= MAX_GAP_NIGHTS
         for offset_s in (0, cloud_offset_s)
     )
+
+
+def _get_latest_clip(known: Collection[DatedPosition]) -> DatedPosition:
+    return max(known, key=lambda item: (item[1].scan_number, item[1].night), default=(0, ClipPosition(0)))
 
 
 def _select_latest_epoch(positions: Mapping[int, ClipPosition]) -> dict[int, ClipPosition]:

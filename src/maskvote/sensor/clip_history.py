@@ -14,7 +14,14 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from maskvote.field.clip_order import ClipPosition, Order, add_positions, assign_nights, select_counted_clips
+from maskvote.field.clip_order import (
+    ClipPosition,
+    Order,
+    add_positions,
+    assign_nights,
+    is_clock_stalled,
+    select_counted_clips,
+)
 from maskvote.field.clock_offsets import (
     CLOCK_TOLERANCE_S,
     SETTLING_SAMPLE_COUNT,
@@ -155,7 +162,8 @@ class ClipHistory:
             for identity in _list_identities(record.file)
         }
         originals = {(item.file.time_s, item.file.clip.features): item for item in self._records.values()}
-        records = {}
+        known, records = [(record.file.time_s, record.position) for record in self._records.values()], {}
+        is_stalled = cloud_time.is_wall_clock_behind and is_clock_stalled(known, now_s, cloud_time.offset_s)
         for key, file in added.items():
             record = _ClipRecord(file, ClipPosition(file.time_s // NIGHT_LENGTH_S), cloud_time.sample_count)
             if cloud_time.is_confirmed and -CLOCK_TOLERANCE_S <= now_s - file.time_s <= MAX_SCAN_DELAY_S:
@@ -163,24 +171,17 @@ class ClipHistory:
             records[key] = record
             for earlier_key in {deleted[item] for item in _list_identities(file) if item in deleted}:
                 if (earlier := self._records.get(earlier_key)) and _is_same_recording(earlier.file, file):
-                    self._save_record(earlier_key, None)
                     if (earlier.file.time_s, earlier.file.clip.features) == (file.time_s, file.clip.features):
+                        self._save_record(earlier_key, None)
                         self._save_record(key, replace(earlier, file=file))
+                    elif not is_stalled:  # Otherwise a later night has the same name and time.
+                        self._save_record(earlier_key, None)
             # A copy of a known clip is no evidence of a step of the recorder's date.
-            if key not in self._records and (original := originals.get((file.time_s, file.clip.features))):
-                # Only a clip with today's time and another name can be a new one that sounds the same.
-                is_copy = abs(now_s - file.time_s) > NIGHT_LENGTH_S or _get_base_name(file) == _get_base_name(
-                    original.file
-                )
-                self._save_record(
-                    key, replace(original if is_copy else record, file=file, position=original.position)
-                )
-        nights = assign_nights(
-            [(record.file.time_s, record.position) for record in self._records.values()],
-            {key: file.time_s for key, file in added.items() if key not in self._records},
-            now_s,
-            cloud_time.offset_s if cloud_time.is_wall_clock_behind else 0,
-        )
+            original = originals.get((file.time_s, file.clip.features))
+            if key not in self._records and original and _is_copy(original.file, file, now_s):
+                self._save_record(key, replace(original, file=file))
+        times_s = {key: file.time_s for key, file in added.items() if key not in self._records}
+        nights = assign_nights(known, times_s, is_stalled)
         positions = add_positions(
             self._get_positions(), nights, now_s, cloud_time.latest_time_s, cloud_time.offset_s
         )
@@ -235,6 +236,11 @@ def _estimate_recording_time_s(file: ClipFile) -> int:
 def _list_identities(file: ClipFile) -> list[Hashable]:
     """Two files can be the same recording only if they share one of these."""
     return [file.name, (_get_base_name(file), file.time_s), (file.time_s, file.stamp)]
+
+
+def _is_copy(original: ClipFile, file: ClipFile, now_s: int) -> bool:
+    """Both have one time and sound. Only with today's time and another name can `file` be a new clip."""
+    return abs(now_s - file.time_s) > NIGHT_LENGTH_S or _get_base_name(file) == _get_base_name(original)
 
 
 def _is_same_recording(earlier: ClipFile, file: ClipFile) -> bool:
