@@ -236,7 +236,8 @@ def test_override_by_two_cloud_nodes_does_not_count_a_blank_witness_toward_its_h
     assert isinstance(result, StalledError) and "requires all three cloud nodes" in str(result)
 
 
-def test_restore_reuses_no_index_that_only_wiped_and_stopped_gateways_saw():
+@pytest.mark.parametrize("is_overridden", [False, True])
+def test_restore_reuses_no_index_that_only_wiped_and_stopped_gateways_saw(is_overridden):
     cluster = start_cluster()
     backup = cluster.create_backup()
     cluster.run_only_gateways({0, 1, 2})
@@ -246,7 +247,13 @@ def test_restore_reuses_no_index_that_only_wiped_and_stopped_gateways_saw():
         machine.restore_disk({})
     cluster.run_only_gateways({2, 3, 4})
     cluster.wipe_clouds()
-    assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) > UNWITNESSED_ENTRY_COUNT
+    result = cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup)
+    assert isinstance(result, StalledError) and "gateways [0, 1] may know later entries" in str(result)
+    if is_overridden:
+        assert cluster.run_recovery(cluster.clouds[0], b"restored", {0, 1}, backup) > UNWITNESSED_ENTRY_COUNT
+    else:
+        cluster.run_only_gateways(range(1, 5))
+        assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) == 4
 
 
 def test_override_of_a_lost_cloud_node_completes_a_restore():

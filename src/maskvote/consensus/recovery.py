@@ -203,9 +203,14 @@ class RecoveryProposer(Proposer):
         has_all_clouds = cloud_count == CLOUD_NODE_COUNT
         return (has_all_clouds or (cloud_count == 2 and self._backup is None)) and all(
             has_quorum(answered, members - self._lost)
+            and not self._awaits_disks(members - self._lost, answered, admitted)
             and (has_all_clouds or has_half(answered if self._is_new_cluster() else admitted, members))
             for members in self._required_sets
         )
+
+    def _awaits_disks(self, survivors: frozenset[str], answered: set[str], admitted: set[str]) -> bool:
+        """A restore relies on blank witnesses only once no other gateway could know more."""
+        return self._backup is not None and not (has_quorum(admitted, survivors) or survivors <= answered)
 
     def _can_admit(self) -> bool:
         return self._lost_cloud is not None and self._is_witnessing()
@@ -306,6 +311,12 @@ class RecoveryProposer(Proposer):
             if not has_quorum(self._acceptors, survivors):
                 answer_count, quorum_size = len(survivors & self._acceptors), get_quorum_size(len(survivors))
                 return f"{answer_count} of {len(survivors)} gateways answered; {quorum_size} are required"
+            if self._awaits_disks(survivors, self._acceptors, self._admitted_acceptors):
+                admitted_count = len(survivors & self._admitted_acceptors)
+                return (
+                    f"{admitted_count} of {len(survivors)} gateways answered and have their disks; "
+                    f"gateways {_list_indexes(survivors - self._acceptors)} may know later entries"
+                )
         if self._is_quorum(self._cloud_count, self._acceptors, self._admitted_acceptors):
             return super().get_wait_reason(timeout_ticks)
         cause = (
