@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from functools import partial
 
 from maskvote.consensus.backup import encode_snapshot
+from maskvote.consensus.proposer import Proposer
 from maskvote.consensus.read_barrier import BarrierCallback
 from maskvote.consensus.reader import PartChanges
 from maskvote.consensus.recovery import EntryContent, Recovery, RecoveryProposer
@@ -89,6 +90,15 @@ class QuorumLog(Replica):
         index = self._proposer.propose(record, self._complete_changes(record, parts))
         self._host.call_after_sync(self._advance)
         return index
+
+    def request_leadership(self) -> None:
+        """Start a ballot although a peer leads, if this node could campaign and no recovery is running."""
+        is_recovering = self._attempt is not None or any(
+            status.is_recovering for status in self._election.live.values()
+        )
+        if self._proposer is None and not is_recovering and self._can_campaign():
+            self._start_ballot(Proposer)
+            self._advance()
 
     def check_reachability(self) -> None:
         """Make every cloud node ping the witnesses. This one resigns if only a peer reaches a quorum."""

@@ -25,8 +25,10 @@ from maskvote.cloud.state import Change
 from maskvote.errors import InputError, StalledError
 from maskvote.provisioning.cluster import FIRST_OPERATOR
 from maskvote.recordings.tables import normalize_identifier
+from maskvote.simulation.deterministic.deployment import ANCHOR
 from tests.cloud.cluster_harness import Cluster
 from tests.cloud.test_releases import ScriptedGate
+from tests.cloud.test_stalls import start_delayed_cluster
 from tests.simulation.deterministic.scenarios import wait_until
 
 
@@ -42,7 +44,7 @@ def create_request(get_body):
     async def read_body():
         return get_body()
 
-    return SimpleNamespace(content_length=1, content=SimpleNamespace(read=read_body))
+    return SimpleNamespace(query={}, content_length=1, content=SimpleNamespace(read=read_body))
 
 
 def test_pair_keys_of_an_operator_who_is_revoked_during_the_request_are_refused():
@@ -153,3 +155,28 @@ def test_revocation_is_acknowledged_only_once_the_gateways_have_stored_it(monkey
         send_command()
     cluster.scheduler.run_for(1)
     assert send_command().command_id == body.command_id
+
+
+@pytest.mark.parametrize(
+    ("command", "ends_round"),
+    [
+        (commands.ImportLabels(["sensor-0"], commands.LabelRanges([0], [86400], [2])), False),
+        (commands.RevokeSensors(["sensor-0"]), True),
+    ],
+)
+def test_only_a_change_of_sensors_or_plan_ends_a_delayed_round(command, ends_round, monkeypatch):
+    cluster, changes = start_delayed_cluster(), []
+
+    async def record_change(node, build):
+        changes.append(build(node.state))
+        return NotLeaderError()
+
+    monkeypatch.setattr(writes, "commit_change", record_change)
+    request = create_request(lambda: msgspec.json.encode(commands.CommandRequest("command-1", command)))
+    with pytest.raises(NotLeaderError):
+        asyncio.run(
+            writes.run_command(
+                cluster.leader, CommandPreparer(cluster.state, ANCHOR), request, FIRST_OPERATOR
+            )
+        )
+    assert "next_fleet" in changes[0].parts and ("version" in changes[0].parts) == ends_round

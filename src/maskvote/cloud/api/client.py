@@ -6,7 +6,7 @@ import time
 import uuid
 from collections.abc import Mapping
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar
 from urllib.parse import urlencode
@@ -29,6 +29,8 @@ STATUS_TIMEOUT_S = 3.0
 RETRY_DELAY_S = 0.1
 # One answer could be from a replaced node, which does not report its own replacement.
 MIN_STATUS_ANSWERS = 2
+# After this many passes over the nodes that reach only followers, a change asks one of them to take over.
+TAKEOVER_PASS_COUNT = 2
 
 ViewT = TypeVar("ViewT")
 Query = Mapping[str, str | int | None]
@@ -48,6 +50,10 @@ class UnavailableError(Exception):
     def __init__(self, reason: str, leader_address: str | None = None, is_pending: bool = False) -> None:
         super().__init__(reason)
         self.leader_address, self.is_pending = leader_address, is_pending
+
+
+class UnreachableError(UnavailableError):
+    """No session to the node was established."""
 
 
 @dataclass(frozen=True)
@@ -165,17 +171,21 @@ class ApiClient:
         `elapsed_s` of the timeout have passed already. Every node is still tried once.
         """
         deadline_s, reasons = time.monotonic() + self.timeout_s - elapsed_s, dict[str, str]()
+        follower_pass_count = 0
         while True:
             untried, tried = list(self.addresses), set()
+            errors: list[UnavailableError] = []
+            attempt = _add_takeover(request) if follower_pass_count >= TAKEOVER_PASS_COUNT else request
             while untried:
                 address = untried.pop(0)
                 if address in tried or (address in reasons and time.monotonic() >= deadline_s):
                     continue
                 tried.add(address)
                 try:
-                    reply = self.send_to_node(address, request, max(CONNECT_TIMEOUT_S, self.timeout_s / 2))
+                    reply = self.send_to_node(address, attempt, max(CONNECT_TIMEOUT_S, self.timeout_s / 2))
                 except UnavailableError as error:
                     reasons[address] = str(error)
+                    errors.append(error)
                     untried[:0] = [error.leader_address] if error.leader_address else []
                     if error.is_pending:
                         deadline_s = time.monotonic() + self.timeout_s
@@ -185,6 +195,7 @@ class ApiClient:
             if time.monotonic() >= deadline_s:
                 summary = f"no cloud node could answer within {self.timeout_s:g} s"
                 raise StalledError(_describe_failures(summary, reasons))
+            follower_pass_count = follower_pass_count + 1 if _are_only_followers_reachable(errors) else 0
             time.sleep(RETRY_DELAY_S)
 
     def send_to_node(self, address: str, request: Request, timeout_s: float) -> bytes:
@@ -198,25 +209,27 @@ class ApiClient:
         share_s = max(MIN_CONNECT_TIMEOUT_S, self.timeout_s / len(self.addresses))
         connect_timeout_s = min(CONNECT_TIMEOUT_S, share_s) if self.timeout_s else CONNECT_TIMEOUT_S
         connection = http.client.HTTPConnection(*split_address(address), timeout=connect_timeout_s)
+        error_type: type[UnavailableError] = UnreachableError
         try:
             connection.connect()
             connection.sock = self._context.wrap_socket(connection.sock, server_hostname=CLOUD_SERVER_NAME)
             certificate = connection.sock.getpeercert(binary_form=True) or b""
             identity = read_identity(x509.load_der_x509_certificate(certificate))
             if self.known_clouds.is_replaced(identity):
-                raise UnavailableError(
+                raise UnreachableError(
                     f"its certificate, generation {identity.generation} of {identity.name}, was replaced "
                     f"according to {self.known_clouds.path}"
                 )
+            error_type = UnavailableError
             connection.sock.settimeout(timeout_s)
             connection.request(request.method, f"{request.path}?{query}", request.body)
             response = connection.getresponse()
             body = response.read()
         except ssl.SSLCertVerificationError as error:
             reason = f"not a cloud node of the cluster of {self.config_file}: {error.verify_message}"
-            raise UnavailableError(reason) from error
+            raise UnreachableError(reason) from error
         except (OSError, OverflowError, http.client.HTTPException) as error:
-            raise UnavailableError(f"unreachable: {getattr(error, 'strerror', None) or error}") from error
+            raise error_type(f"unreachable: {getattr(error, 'strerror', None) or error}") from error
         finally:
             connection.close()
         if response.status == http.HTTPStatus.OK:
@@ -231,6 +244,19 @@ class ApiClient:
 
     def _prefer_address(self, address: str) -> None:
         self.addresses = [address, *(other for other in self.addresses if other != address)]
+
+
+def _are_only_followers_reachable(errors: list[UnavailableError]) -> bool:
+    answers = [error for error in errors if not isinstance(error, UnreachableError)]
+    return 0 < len(answers) < len(errors) and all(error.leader_address for error in answers)
+
+
+def _add_takeover(request: Request) -> Request:
+    return (
+        replace(request, query={**(request.query or {}), "take_over": 1})
+        if request.method == "POST"
+        else request
+    )
 
 
 def _is_serving(status: Status) -> bool:

@@ -9,7 +9,7 @@ from aiohttp import web
 from maskvote.cloud.api.authorization import ROOT_KEY_REFUSAL, ForbiddenError
 from maskvote.cloud.api.preparation import CommandPreparer, decode_json
 from maskvote.cloud.api.reads import ReleasePendingError
-from maskvote.cloud.commands import CommandResult, EnrollOperator, RecordRecovery, Retrain
+from maskvote.cloud.commands import CommandResult, EnrollOperator, ImportLabels, RecordRecovery, Retrain
 from maskvote.cloud.commands_apply import (
     RepeatedCommandError,
     build_command_change,
@@ -27,6 +27,7 @@ from maskvote.protocol.sealed_keys import SealedKeys
 
 MAX_COMMAND_SIZE_BYTES = 128 * 2**20
 COMMIT_TIMEOUT_S, RECEIPT_POLL_INTERVAL_S = 8.0, 0.01
+TAKEOVER_TIMEOUT_S = 2.0
 # Around a large fleet's deadline the followers expect frequent heartbeats (cloud/heartbeats.py), which a
 # command's entry and the assignments that follow it would delay.
 DEADLINE_MARGIN_S, DEADLINE_POLL_INTERVAL_S, MAX_DEADLINE_POLL_COUNT = 2.0, 0.1, 30
@@ -45,7 +46,21 @@ async def decode_body(request: web.Request, body_type: type[BodyT], max_size_byt
     return decode_json(await read_body(request, max_size_bytes), body_type)
 
 
+async def _take_over_leadership(node: CloudNode) -> None:
+    """The operator cannot reach the leader's API, and only a leader can commit."""
+    node.log.request_leadership()
+    deadline_s = node.host.clock.get_time_s() + TAKEOVER_TIMEOUT_S
+    while (
+        node.log.leader_index == node.index
+        and not node.log.is_leader
+        and node.host.clock.get_time_s() < deadline_s
+    ):
+        await asyncio.sleep(RECEIPT_POLL_INTERVAL_S)
+
+
 async def require_leadership(node: CloudNode, request: web.Request) -> None:
+    if request.query.get("take_over") == "1":
+        await _take_over_leadership(node)
     if not node.log.is_leader or node.log.get_wait_reason() is not None:
         await request.release()
         raise NotLeaderError("this cloud node is not the leader")
@@ -128,7 +143,8 @@ async def run_command(
         if is_new and isinstance(body.command, Retrain):
             _require_release_verdict(node)
         # A delayed round may never close without the change, as when its invited sensors do not exist.
-        is_immediate = body.is_immediate or node.get_status().is_delayed
+        may_end_delay = node.get_status().is_delayed and not isinstance(body.command, ImportLabels)
+        is_immediate = body.is_immediate or may_end_delay
         effective = msgspec.structs.replace(body, is_immediate=is_immediate)
         now_s = node.host.schedule_clock.get_time_s()
         return build_command_change(state, node.anchor, operator, effective, now_s, prepared=prepared)
