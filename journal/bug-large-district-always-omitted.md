@@ -10,6 +10,6 @@ so the model learned only from the small districts.
 **Fix.** A pass now lasts at least one report's transfer time. The 40% still limits the second wait, for the standby of a silent primary.
 
 **Cost.** Such rounds outlast their period: here they close 30 s after the deadline. A lying gateway can use the whole estimate. A district whose two lines
-are much slower than the other gateways' is still omitted, since a gateway that could claim a slow line could hold up every round.
+are much slower than the other gateways' needed [another fix](bug-slow-district-always-omitted.md).
 
 **Test.** `test_district_whose_report_needs_most_of_the_period_is_counted`.

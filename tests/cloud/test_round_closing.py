@@ -10,7 +10,8 @@ from maskvote.aggregation.config import RuleConfig
 from maskvote.aggregation.robust import RobustRule
 from maskvote.aggregation.rule import DistrictVotes, PartialTally
 from maskvote.aggregation.tally import build_tally
-from maskvote.cloud import commands, handover
+from maskvote.cloud import commands, handover, publisher
+from maskvote.cloud.heartbeats import MIN_DELAY_SAMPLE_COUNT
 from maskvote.model.settings import create_settings
 from maskvote.protocol.backhaul_messages import Heartbeat, SummaryRequest, TallyRequest
 from maskvote.protocol.bitmaps import decode_bitmap
@@ -283,3 +284,36 @@ def test_added_gateways_without_a_district_do_not_stall_the_rounds():
     cluster.run_command(commands.RollBack(1))
     cluster.scheduler.run_for(8)
     assert "1 of 3 gateways reported" in cluster.leader.get_status().wait_reason
+
+
+def test_heartbeats_of_a_leader_before_its_reboot_do_not_delay_the_next_failover():
+    cluster = Cluster()
+    leader = cluster.find_leader()
+    follower = next(cloud.node for cloud in cluster.clouds if cloud is not leader)
+    now_s, suspected = follower.host.clock.get_time_s(), []
+    follower.handle_message(leader.name, Heartbeat(0.1, now_s - 1000))  # A reboot resets the monotonic clock.
+    leader.kill()
+    leader.boot()
+    cluster.scheduler.run_for(0.5)
+    follower._heartbeats._on_timeout = suspected.append
+    for _ in range(MIN_DELAY_SAMPLE_COUNT):
+        follower.handle_message(leader.name, Heartbeat(0.1, follower.host.clock.get_time_s()))
+    cluster.scheduler.run_for(0.11)
+    assert suspected == [leader.name]
+
+
+@pytest.mark.parametrize("duration_s", [1.0, 4.0])
+def test_rounds_commit_although_each_preparation_outlasts_the_election_timeout(duration_s, monkeypatch):
+    cluster, prepare_round = Cluster(round_period_s=20.0, round_count=1), publisher.prepare_round
+
+    def prepare_slowly(*arguments):
+        if (leader := cluster.find_leader()) is not None:
+            cluster.scheduler.call_later(0, leader.pause)
+            cluster.scheduler.call_later(duration_s, leader.resume)
+        return prepare_round(*arguments)
+
+    monkeypatch.setattr(publisher, "prepare_round", prepare_slowly)
+    ballot_count = len(cluster.events["ballot_started"])
+    assert cluster.scheduler.run_for(85, lambda: cluster.log.count_rounds() == 5)
+    assert len(cluster.events["ballot_started"]) > ballot_count
+    assert [record.diagnostics.vote_count for record in cluster.list_rounds()] == [3] * 5

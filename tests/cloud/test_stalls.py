@@ -150,3 +150,48 @@ def test_unrelated_pending_change_ends_a_round_only_after_its_second_deadline():
     assert cluster.leader.get_status().is_delayed and not cluster.events["round_abandoned"]
     cluster.scheduler.run_for(15)
     assert cluster.state.parameters.settings.round_count == 500
+
+
+def run_outage_of_largest_district(command):
+    """Every vote is saved, `command` is pending, and 4 of 14 invited sensors are reported at the deadline."""
+    cluster = Cluster(5, 14, round_period_s=20.0, round_count=1)
+    moved = [get_sensor_name(index) for index in range(5, 14) if index % 5]
+    cluster.run_command(commands.MoveSensors(moved, "district-0"), is_immediate=True)
+    cluster.reconfigure_sensors()
+    commit_rounds(cluster, 2)
+    cluster.scheduler.run_for(15)
+    cluster.run_command(command)
+    for gateway in cluster.gateways[:2]:
+        gateway.kill()
+    wait_until(
+        cluster,
+        lambda: cluster.events["round_abandoned"] or cluster.leader.get_status().is_delayed,
+        "a delay",
+    )
+    cluster.scheduler.run_for(5)
+    return cluster
+
+
+@pytest.mark.parametrize("indexes", [(2, 3, 4), range(5, 14)], ids=["reported", "omitted"])
+def test_pending_change_of_sensors_that_have_voted_keeps_the_votes_during_an_outage(indexes):
+    cluster = run_outage_of_largest_district(commands.RotateSensorKeys(list(map(get_sensor_name, indexes))))
+    cluster.boot_machines()
+    commit_rounds(cluster, 1)
+    assert not cluster.events["round_abandoned"] and cluster.list_rounds()[-1].diagnostics.vote_count == 14
+
+
+def test_pending_revocation_of_a_district_without_gateways_ends_the_round_after_its_second_deadline():
+    cluster = run_outage_of_largest_district(commands.RevokeSensors(list(map(get_sensor_name, range(5, 14)))))
+    assert cluster.scheduler.run_for(25, lambda: cluster.events["round_abandoned"])
+
+
+@pytest.mark.parametrize("has_votes", [True, False])
+def test_imported_labels_end_a_delayed_round_only_if_it_has_no_vote(has_votes):
+    cluster = start_delayed_cluster()
+    if not has_votes:
+        cluster.stop_sensors(range(3))
+        cluster.run_command(commands.RollBack(1))
+    cluster.run_command(commands.ImportLabels([get_sensor_name(0)], commands.LabelRanges([0], [86400], [2])))
+    assert cluster.state.next_fleet != cluster.state.fleet
+    cluster.scheduler.run_for(70)
+    assert bool(cluster.events["round_abandoned"]) != has_votes

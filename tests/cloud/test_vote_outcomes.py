@@ -126,3 +126,31 @@ def test_revoked_sensor_cannot_go_on_adding_votes_to_the_log():
         cluster.gateways[0].node.intake.log_revoked_votes(0, FetchRequest(0, unlogged_round=number))
         cluster.scheduler.run_for(1)
     assert sum((number, 0) in cluster.log.uncounted for number in rounds) == MAX_UNLOGGED_VOTE_COUNT + 1
+
+
+@pytest.mark.parametrize(
+    ("assignments", "ends_round"),
+    [
+        ([(0, 2), (0, 3), (3, 0), (0, None)], False),
+        ([(0, 2), (3, 2)], True),
+        ([(0, 2), (0, 1), (2, 1)], True),
+        ([(2, 3)], True),
+    ],
+)
+def test_assignments_end_the_round_only_once_no_gateway_has_had_the_district_throughout(
+    assignments, ends_round
+):
+    cluster, version_number = start_paused_cluster()
+    for gateways in assignments:
+        assert cluster.state.version.number == version_number
+        assign_district(cluster, *gateways)
+    assert cluster.state.version.number == version_number + ends_round
+
+
+def test_standby_that_joined_in_the_open_round_cannot_replace_the_primary_in_it():
+    cluster, version_number = start_paused_cluster()
+    assign_district(cluster, 0, None)
+    cluster.run_command(commands.RollBack(0))
+    assign_district(cluster, 0, 2)
+    assign_district(cluster, 2, None)
+    assert cluster.state.version.number == version_number + 2

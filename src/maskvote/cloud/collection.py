@@ -122,28 +122,45 @@ class Collection:
         reports = self.current_pass.reports
         return any(count and index not in reports for index, count in enumerate(self._invited_counts))
 
-    def is_blocked_by_pending_sensors(self) -> bool:
-        """Return whether the pass lacks only sensors that a pending change revokes, moves or rotates."""
+    def is_blocked_by_pending_sensors(self, includes_omitted_districts: bool) -> bool:
+        """Return whether the pass lacks only sensors that a pending change revokes, moves or rotates.
+
+        Those of an omitted district may have voted, so they count only with `includes_omitted_districts`.
+        """
         fleet, next_fleet, invited = self._state.fleet, self._state.next_fleet, self._invited.indexes
-        districts = fleet.get_active_districts()[invited]
-        is_kept = (districts == next_fleet.get_active_districts()[invited]) & (
-            fleet.get_key_generations()[invited] == next_fleet.get_key_generations()[invited]
+        districts, reports = fleet.get_active_districts()[invited], self.current_pass.reports
+        is_changed = (districts != next_fleet.get_active_districts()[invited]) | (
+            fleet.get_key_generations()[invited] != next_fleet.get_key_generations()[invited]
         )
-        turnout, emptied_count = self.measure_turnout(), len(np.setdiff1d(districts, districts[is_kept]))
+        is_dropped = is_changed & ~self._find_answered_sensors()[invited]
+        if not includes_omitted_districts:
+            is_dropped &= np.isin(districts, list(reports))
+        emptied = reports.keys() & set(np.setdiff1d(districts, districts[~is_dropped]).tolist())
+        signers = {*self.current_pass.list_signers(), *(reports[index].gateway for index in emptied)}
+        turnout = self.measure_turnout()
+        remaining = replace(turnout, invited_count=int((~is_dropped).sum()), reporting_count=len(signers))
+        return not turnout.is_sufficient() and remaining.is_sufficient()
+
+    def _find_answered_sensors(self) -> NDArray[np.bool_]:
+        """Return bool[N]: whether the pass has a vote or an abstention of each sensor."""
+        is_answered = np.zeros(self._state.fleet.sensor_count, np.bool_)
+        for district, report in self.current_pass.reports.items():
+            bits = int.from_bytes(report.voters, "little") | self._abstainer_bits.get(district, 0)
+            bitmap = bits.to_bytes((bits.bit_length() + 7) // 8, "little")
+            is_answered[self._decode_voters(district, bitmap)] = True
+        return is_answered
+
+    def is_report_current(self, message: SummaryReport | TallyReport) -> bool:
+        is_own = (message.key, message.collection_id) == (self._key, self._id)
         return (
-            not turnout.is_sufficient()
-            and replace(
-                turnout,
-                invited_count=int(is_kept.sum()),
-                reporting_count=turnout.reporting_count + emptied_count,
-            ).is_sufficient()
+            is_own
+            and not self.is_complete
+            and isinstance(message, TallyReport) == (self._first_pass is not None)
         )
 
     def handle_report(self, gateway: int, message: SummaryReport | TallyReport) -> None:
-        is_current = (message.key, message.collection_id) == (self._key, self._id)
-        if not is_current or isinstance(message, TallyReport) != (self._first_pass is not None):
-            self._host.counters["stale_reports"] += 1
-        elif not (self.current_pass.is_awaited(message.district, gateway) or self._is_held_tally(message)):
+        """Requires `is_report_current(message)`."""
+        if not (self.current_pass.is_awaited(message.district, gateway) or self._is_held_tally(message)):
             self._host.counters["rejected_unrequested_report"] += 1
         else:
             # A failure may be due to this report alone, so the other reports may still close the round.

@@ -2,6 +2,8 @@
 
 from typing import Literal
 
+from msgspec.structs import replace
+
 from maskvote.cloud.assignments import get_district_gateways, list_gateway_districts
 from maskvote.cloud.collection import Collection
 from maskvote.cloud.handover import Handover, create_handover
@@ -29,7 +31,7 @@ REDIAL_GRACE_S = 1.5
 # On a fast backhaul the first pass runs this long before the deadline, or this share of the period.
 EARLY_PASS_LEAD_S, EARLY_PASS_LEAD_PERIODS = 3.0, 0.15
 MIN_EARLY_PASS_LEAD_S = 0.25
-# From this attempt on, any pending change ends a delayed round in which every district has reported.
+# From this attempt on, a change of sensors or plan ends a delayed round in which every district reported.
 MAX_PENDING_CHANGE_ATTEMPT = 2
 
 
@@ -156,8 +158,10 @@ class Coordinator:
         self._heartbeats.send_if_due()
         if not self._is_own_district(gateway, report.district):
             self._host.counters["rejected_foreign_district"] += 1
-        elif self.collection is None or self.collection.is_complete:
+        elif self.collection is None or not self.collection.is_report_current(report):
             self._host.counters["stale_reports"] += 1
+            if (session := self._publisher.sessions.get(gateway)) is not None:
+                session.record_late_report(self._host.clock.get_time_s())
         else:
             self.collection.handle_report(gateway, report)
 
@@ -351,8 +355,20 @@ class Coordinator:
         answered = self._publisher.sessions.keys() - collection.current_pass.list_awaited_gateways()
         if sum(map(self._publisher.is_available, answered)) < self._state.quorum_size:
             return False
-        is_overdue = self.attempt >= MAX_PENDING_CHANGE_ATTEMPT and not collection.has_omitted_district()
-        return is_overdue or collection.is_blocked_by_pending_sensors()
+        is_overdue, has_all_reports = (
+            self.attempt >= MAX_PENDING_CHANGE_ATTEMPT,
+            not collection.has_omitted_district(),
+        )
+        if (
+            self._are_only_strata_pending()
+        ):  # They choose who is invited, which only a round without votes needs.
+            return has_all_reports and not collection.measure_turnout().vote_count
+        return (is_overdue and has_all_reports) or collection.is_blocked_by_pending_sensors(is_overdue)
+
+    def _are_only_strata_pending(self) -> bool:
+        state, fleet = self._state, self._state.fleet
+        next_fleet = replace(state.next_fleet, epoch=fleet.epoch, strata=fleet.strata)
+        return next_fleet == fleet and state.next_parameters == state.parameters
 
     def _record_delay(self, reason: str) -> None:
         self._host.record_event(

@@ -15,13 +15,15 @@ FORMER_ASSIGNMENTS_PART = "former_assignments"  # absent until the first reassig
 
 
 class FormerAssignments(msgspec.Struct, frozen=True):
-    """Both are by gateway. `last_rounds` has, by district, the round in which the gateway left it.
+    """All are by gateway. `last_rounds` and `first_rounds` have, by district, the round in which the gateway
+    last left it, and last joined it.
 
     `moved_sensors` is ascending uint32[n]: those that have left one of its current or former districts.
     """
 
     last_rounds: dict[int, dict[int, int]] = {}
     moved_sensors: dict[int, bytes] = {}
+    first_rounds: dict[int, dict[int, int]] = {}
 
 
 def get_former_assignments(state: ClusterState) -> FormerAssignments:
@@ -31,16 +33,17 @@ def get_former_assignments(state: ClusterState) -> FormerAssignments:
 
 
 def record_former_assignments(state: ClusterState, parts: Mapping[str, object]) -> dict[str, object]:
-    """Return the part, if a command's `parts` take a district or a sensor from a gateway."""
+    """Return the part, if a command's `parts` reassign a district or move a sensor."""
     if parts.keys().isdisjoint(("topology", "next_fleet")):
         return {}
     topology, next_fleet = parts.get("topology", state.topology), parts.get("next_fleet", state.next_fleet)
     assert isinstance(topology, Topology) and isinstance(next_fleet, Fleet)
     former = get_former_assignments(state)
-    last_rounds, moved_sensors = dict(former.last_rounds), dict(former.moved_sensors)
-    for district, gateways in _find_removed_gateways(state, topology).items():
-        for gateway in gateways:
-            last_rounds[gateway] = last_rounds.get(gateway, {}) | {district: state.version.number + 1}
+    open_round, moved_sensors = state.version.number + 1, dict(former.moved_sensors)
+    last_rounds = _add_round(former.last_rounds, _find_removed_gateways(state.topology, topology), open_round)
+    first_rounds = _add_round(
+        former.first_rounds, _find_removed_gateways(topology, state.topology), open_round
+    )
     # A move applies with the next version, so a gateway that is assigned until then serves them too.
     groups = _group_moved_sensors(state.fleet, next_fleet)
     served = [(gateway, index) for index in groups for gateway in topology.districts[index].get_gateways()]
@@ -50,7 +53,7 @@ def record_former_assignments(state: ClusterState, parts: Mapping[str, object]) 
     for gateway, district in served:
         sensors = np.union1d(np.frombuffer(moved_sensors.get(gateway, b""), "<u4"), groups[district])
         moved_sensors[gateway] = sensors.astype("<u4").tobytes()
-    updated = FormerAssignments(last_rounds, dict(sorted(moved_sensors.items())))
+    updated = FormerAssignments(last_rounds, dict(sorted(moved_sensors.items())), first_rounds)
     return {} if updated == former else {FORMER_ASSIGNMENTS_PART: updated}
 
 
@@ -59,11 +62,15 @@ def removes_vote_holders(state: ClusterState, topology: object) -> bool:
 
     Only such a gateway is certain to hold each saved vote, and so to refuse another vote of its sensor.
     """
-    last_rounds, open_round = get_former_assignments(state).last_rounds, state.version.number + 1
+    if not isinstance(topology, Topology):
+        return False
+    first_rounds, open_round = get_former_assignments(state).first_rounds, state.version.number + 1
     return any(
-        len(gateways) == len(state.topology.districts[district].get_gateways())
-        or any(rounds.get(district) == open_round for rounds in last_rounds.values())
-        for district, gateways in _find_removed_gateways(state, topology).items()
+        all(
+            gateway in removed or first_rounds.get(gateway, {}).get(district) == open_round
+            for gateway in state.topology.districts[district].get_gateways()
+        )
+        for district, removed in _find_removed_gateways(state.topology, topology).items()
     )
 
 
@@ -88,11 +95,20 @@ def select_own_votes(
     return list(filter(is_own_vote, votes))
 
 
-def _find_removed_gateways(state: ClusterState, topology: object) -> dict[int, set[int]]:
-    """Return, by district, the gateways that `topology` takes from it."""
-    if not isinstance(topology, Topology):
-        return {}
-    pairs = zip(state.topology.districts, topology.districts, strict=False)
+def _add_round(
+    rounds: Mapping[int, dict[int, int]], changes: Mapping[int, set[int]], round_number: int
+) -> dict[int, dict[int, int]]:
+    """Return `rounds`, with `round_number` for each district in `changes` and each of its gateways."""
+    updated = dict(rounds)
+    for district, gateways in changes.items():
+        for gateway in sorted(gateways):
+            updated[gateway] = updated.get(gateway, {}) | {district: round_number}
+    return updated
+
+
+def _find_removed_gateways(before: Topology, after: Topology) -> dict[int, set[int]]:
+    """Return, by district of both, the gateways that it has only in `before`."""
+    pairs = zip(before.districts, after.districts, strict=False)
     return {
         index: removed
         for index, (old, new) in enumerate(pairs)

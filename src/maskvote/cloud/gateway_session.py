@@ -20,7 +20,8 @@ class GatewaySession:
     """`sent_update` and `sent_preparation` are the part hashes of what was sent in this session.
 
     `update_sent_s` is set until the gateway confirms `last_update`. `update_duration_s` is how long that took
-    for `measured_update`.
+    for `measured_update`. `late_report_s` is the longest time from `request_due_s` to a report that came
+    after its pass.
     """
 
     name: str
@@ -37,6 +38,11 @@ class GatewaySession:
     last_update: RoundUpdate | None = None
     measured_update: RoundUpdate | None = None
     update_duration_s: float = math.inf
+    request_due_s: float = math.inf
+    late_report_s: float = 0.0
+
+    def record_late_report(self, now_s: float) -> None:
+        self.late_report_s = max(self.late_report_s, now_s - self.request_due_s)
 
     def confirm_update(self, duration_s: float) -> None:
         """A level diff is too small to show the line's rate, unless even it is slow."""

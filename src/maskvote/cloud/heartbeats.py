@@ -86,16 +86,22 @@ class HeartbeatMonitor:
         self._delays_s: dict[str, list[float]] = {}  # by peer; they include the offset between the clocks
 
     def handle_heartbeat(self, peer: str, heartbeat: Heartbeat) -> None:
+        if heartbeat.timeout_s == 0:
+            self.forget_peer(peer)
+            return
         if peer in self._timers:
             self._timers.pop(peer).cancel()
-        if heartbeat.timeout_s == 0:
-            self._delays_s.pop(peer, None)
-            return
         delays_s = self._delays_s.setdefault(peer, [])
         delays_s.append(self._clock.get_time_s() - heartbeat.sent_s)
         if len(delays_s) >= MIN_DELAY_SAMPLE_COUNT:
             timeout_s = heartbeat.timeout_s + max(delays_s) - delays_s[-1]
             self._count_down(peer, timeout_s / HEARTBEATS_PER_TIMEOUT, HEARTBEATS_PER_TIMEOUT)
+
+    def forget_peer(self, peer: str) -> None:
+        """Also call this when a session starts, since a reboot changes the offset between the clocks."""
+        if peer in self._timers:
+            self._timers.pop(peer).cancel()
+        self._delays_s.pop(peer, None)
 
     def _count_down(self, peer: str, interval_s: float, remaining_count: int) -> None:
         if remaining_count:

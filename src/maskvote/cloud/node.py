@@ -176,6 +176,7 @@ class CloudNode:
         else:
             self._certifier.handle_connect(identity.name)
             self._stalls.handle_connect(identity.name)
+            self._heartbeats.forget_peer(identity.name)
         self.log.handle_connect(identity.name)
         self._apply_log_change()
 

@@ -229,8 +229,12 @@ class Publisher:
 
     def send_request(self, gateway: int, request: SummaryRequest | TallyRequest) -> None:
         """A request that the gateway holds until the deadline is not relayed, since a relay times out."""
-        session, is_held = self.sessions[gateway], isinstance(request, TallyRequest) and request.delay_s > 0
-        if session.sent_preparation == session.sent_update and not is_held:
+        session, delay_s = (
+            self.sessions[gateway],
+            request.delay_s if isinstance(request, TallyRequest) else 0.0,
+        )
+        session.request_due_s = self._host.clock.get_time_s() + delay_s
+        if session.sent_preparation == session.sent_update and delay_s <= 0:
             self._fan_out.send_request(session.name, request)
         else:
             self._send_preparation(gateway, has_deltas=False)

@@ -109,6 +109,9 @@ class ReportPass(Generic[ContentT]):
         """The distinct gateways whose reports are in use and count toward the quorum, and `spare_signers`."""
         return len(self._signer_counts)
 
+    def list_signers(self) -> list[int]:
+        return list(self._signer_counts)
+
     def has_quorum(self) -> bool:
         return self.signer_count >= self._quorum_size and self._missing_answer_count <= 0
 

@@ -1,7 +1,8 @@
 """Bounds the time that a district's exchange with the leader needs on the fleet's typical backhaul.
 
-The sizes come from the registry and the rate from a quorum of gateways, so neither a slow nor a lying gateway
-can extend its own time (journal/slow-backhaul.md).
+The sizes come from the registry and the rate from a quorum of gateways, which no single gateway can
+influence (journal/slow-backhaul.md). A gateway whose report has come too late gets that report's time, up to
+a share of the period (journal/bug-slow-district-always-omitted.md).
 """
 
 from functools import cached_property
@@ -35,7 +36,10 @@ class TransferEstimator:
     def estimate_transfer_s(self, gateway: int) -> float:
         """Count all districts of `gateway` and their preparation, which may all precede a report."""
         if gateway not in self._estimates_s:
-            self._estimates_s[gateway] = self._compute_transfer_s(gateway)
+            observed_s = TRANSFER_MARGIN * self._publisher.sessions[gateway].late_report_s
+            self._estimates_s[gateway] = max(
+                self._compute_transfer_s(gateway), min(observed_s, self.max_pass_duration_s)
+            )
         return self._estimates_s[gateway]
 
     def _compute_transfer_s(self, gateway: int) -> float:

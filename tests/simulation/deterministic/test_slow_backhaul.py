@@ -96,3 +96,23 @@ def test_district_whose_report_needs_most_of_the_period_is_counted(monkeypatch):
     assert cluster.scheduler.run_for(ROUND_PERIOD_S, lambda: cluster.log.count_rounds() == 3)
     rounds = [record.round for record in cluster.log.records.values() if record.round]
     assert [len(record.reporters) for record in rounds[1:]] == [15, 15]  # Round 1 includes the start-up.
+
+
+@pytest.mark.parametrize(
+    ("slow_bit_rate", "other_bit_rate"),
+    [
+        (SLOW_BIT_RATE, FAST_BIT_RATE),
+        (SLOW_BIT_RATE / 5, FAST_BIT_RATE),
+        (SLOW_BIT_RATE / 8, 2 * SLOW_BIT_RATE),
+    ],
+)
+def test_district_with_two_lines_slower_than_all_others_is_omitted_at_most_once(
+    monkeypatch, slow_bit_rate, other_bit_rate
+):
+    cluster = create_throttled_cluster(
+        monkeypatch, (30, 4, 8, 8, 8, 8, 8, 8), [slow_bit_rate] * 2 + [other_bit_rate] * 6
+    )
+    cluster.boot_machines()
+    assert cluster.scheduler.run_for(5 * ROUND_PERIOD_S, lambda: cluster.log.count_rounds() == 4)
+    rounds = [record.round for record in cluster.log.records.values() if record.round]
+    assert sum(0 not in record.reporters for record in rounds) <= 1

@@ -1,0 +1,29 @@
+# A district with two slow lines was omitted from every round
+
+## Found
+
+The design of the slow backhaul left it as a limit. In a simulation with 30 sensors behind two 20 kbit/s lines and a fast backhaul
+elsewhere, the district was missing from three of four rounds, although its report needed seconds of a 600 s period. Its saved
+votes were all late.
+
+## Cause
+
+The leader estimated each report's time from the rate of the fastest 60% of the gateways, so that no gateway could claim a slow
+line.
+
+## Fix
+
+The leader notes how long a report took that came after its pass. For the rest of the session it allows that gateway 1.5 times as
+long, up to 40% of the period. The rate of the gateway's own updates was the other candidate, but it misses a slow uplink, and
+would reward a gateway that never reports.
+
+## Cost
+
+The district still loses one round for each new leader or session, and later rounds wait for it. Two lying gateways of one
+district, or one without a standby, can delay each of the two passes by 40% of the period. One cannot, since its partner's report
+ends the wait.
+
+## Test
+
+`test_district_with_two_lines_slower_than_all_others_is_omitted_at_most_once`, and `tests/cloud/test_transfer_estimator.py` for
+the limit.
