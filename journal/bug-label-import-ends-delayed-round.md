@@ -11,12 +11,12 @@ An import changes the sensors' strata, which are part of the fleet, and any chan
 
 ## Fix
 
-An import is no longer immediate in a delayed round. Strata only choose who is invited, so the leader ends a round for them only
-if every district has reported and no sensor has voted.
+Strata only choose who is invited. So an import ends a delayed round only if every district reported in its last attempt, and none
+had a vote. The leader applies the same rule to strata that were imported before the delay.
 
 ## Cost
 
-A round that waits for its first labels adopts them at its next deadline, not at once.
+The first votes of a round that had none at its last deadline can still become late.
 
 ## Test
 

@@ -66,7 +66,7 @@ class Coordinator:
         self._round_hashes: tuple[bytes, ...] | None = None
         self._round_number: int | None = None
         self._is_proposed = self._has_awaited_redial = False
-        self._needs_pending_change = False
+        self._needs_pending_change = self._has_no_votes = False
         self._redial_start_s = 0.0
         self._deadline_timer: Timer | None = None
         self._retry_timer: Timer | None = None
@@ -82,6 +82,10 @@ class Coordinator:
         if self.delay_reason is not None:
             return "delayed"
         return "collect" if self.collection is None else "report"
+
+    def is_delayed_without_votes(self) -> bool:
+        """Return whether every district reported in the last attempt, and none had a vote."""
+        return self.get_phase() == "delayed" and self._has_no_votes
 
     def get_schedule(self) -> RoundSchedule:
         state, remaining_s = self._state, self.get_remaining_s()
@@ -105,7 +109,7 @@ class Coordinator:
             return
         if self._round_number != state.version.number + 1:
             self._round_number, self.attempt, self.delay_reason = state.version.number + 1, 0, None
-            self._has_awaited_redial = False
+            self._has_awaited_redial = self._has_no_votes = False
             self._adopt_deadline()
             self._adopt_delay()
         else:
@@ -346,6 +350,9 @@ class Coordinator:
             self._host.counters["round_delays"] += 1
             self._record_delay(self.delay_reason)
         self._stalls.record_delay(self.attempt, self.delay_reason)
+        self._has_no_votes = not (
+            self.collection.has_omitted_district() or self.collection.measure_turnout().vote_count
+        )
         self._needs_pending_change = self._has_pending_change() and self._should_end_round(self.collection)
         if self._needs_pending_change:
             self._host.clock.call_later(0, self._on_result)
@@ -362,7 +369,7 @@ class Coordinator:
         if (
             self._are_only_strata_pending()
         ):  # They choose who is invited, which only a round without votes needs.
-            return has_all_reports and not collection.measure_turnout().vote_count
+            return self._has_no_votes
         return (is_overdue and has_all_reports) or collection.is_blocked_by_pending_sensors(is_overdue)
 
     def _are_only_strata_pending(self) -> bool:

@@ -271,6 +271,9 @@ class CloudNode:
         """Prepare the open round now, for a simulator whose clock reaches the deadline before the timer."""
         self._publisher.prepare_round()
 
+    def is_delayed_without_votes(self) -> bool:
+        return self._coordinator.is_delayed_without_votes()
+
     def list_keyless_gateways(self) -> list[int]:
         """Return the gateways that lack sensor keys, also because their own key is newer than a restored
         log."""

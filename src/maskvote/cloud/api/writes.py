@@ -143,7 +143,9 @@ async def run_command(
         if is_new and isinstance(body.command, Retrain):
             _require_release_verdict(node)
         # A delayed round may never close without the change, as when its invited sensors do not exist.
-        may_end_delay = node.get_status().is_delayed and not isinstance(body.command, ImportLabels)
+        # Labels only choose who is invited, so they are no reason to discard votes.
+        is_import = isinstance(body.command, ImportLabels)
+        may_end_delay = node.is_delayed_without_votes() if is_import else node.get_status().is_delayed
         is_immediate = body.is_immediate or may_end_delay
         effective = msgspec.structs.replace(body, is_immediate=is_immediate)
         now_s = node.host.schedule_clock.get_time_s()
