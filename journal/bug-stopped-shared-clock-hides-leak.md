@@ -16,6 +16,9 @@ The clock must have been that far behind before, so a single step splits no nigh
 behind, because otherwise one lying gateway could split a healthy sensor's nights and so hide a leak. Until then, [the age on the
 cloud's clock](bug-recorder-clock-differs.md) makes the sensor `silent`.
 
+The first version still gave only `silent` if each boot repeated the last night's names or times, since the new clips replaced the old ones or
+counted as their copies. While the clock is stalled, a replaced clip now stays in its night.
+
 ## Cost
 
 The first two or three nights after the clock fails count as one.

@@ -21,7 +21,7 @@ class TwoClockSensor(LabelledSensor):
             true_time_s = FIRST_DAY_S + self.day * DAY_S + hour * HOUR_S
             time_s = true_time_s + (error_s if recorder_error_s is None else recorder_error_s)
             name = name_format.format(day=self.day, hour=hour, time=datetime.fromtimestamp(time_s, UTC))
-            self.add_clip(time_s + self.day / 1000, (sound[0] + self.day / 1000, *sound[1:]), name)
+            self.add_clip(time_s, (sound[0] + self.day / 1000, *sound[1:]), name)
             self.true_times_s[name] = true_time_s
         self.clock_error_s, self.day = error_s, self.day + 1
         if has_wake:
@@ -141,6 +141,22 @@ def test_the_sensors_error_is_not_applied_to_a_recorder_with_the_right_time(sens
         sensor.run_day([QUIET], error_days * DAY_S, 0)
     sensor.import_alternating_labels(6)
     assert sensor.get_labels() == sensor.get_expected_labels()
+
+
+@pytest.mark.xfail(strict=True, reason="Both offsets put each clip between the same two samples.")
+def test_a_small_error_of_the_sensor_is_not_applied_to_a_recorder_with_the_right_time(sensor):
+    for _ in range(6):
+        sensor.run_day([QUIET], 9 * HOUR_S, 0)
+    sensor.import_alternating_labels(6)
+    assert sensor.get_labels() == sensor.get_expected_labels()
+
+
+def test_a_clip_that_repeats_the_name_time_and_size_of_another_is_read(sensor):
+    for day, sound in enumerate([(-3.0, 0, 1)] * 4 + [(13.0, 0, 1)] * 4):
+        sensor.add_clip(FIRST_DAY_S + (day - 2 * (day >= 4)) * DAY_S + 2 * HOUR_S, sound)
+        sensor.run_day([])
+    sensor.wake_at(7)
+    assert [night.score_bin for night in sensor.process._agent.field._alarms.nights] == [104] * 2 + [232] * 4
 
 
 def test_names_with_only_a_date_keep_the_error_of_their_clock(sensor):

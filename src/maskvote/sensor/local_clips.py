@@ -49,6 +49,7 @@ class _CachedClip(msgspec.Struct, frozen=True, array_like=True, gc=False):
     features: bytes
     usable_share: float
     saturated_share: float
+    change_time_ns: int = 0  # A recorder whose clock has stepped back can repeat the name, time and size.
 
 
 class ClipFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -171,7 +172,7 @@ class LocalClips:
         if (
             clip is not None
             and stamp is not None
-            and (clip.modification_time_ns, clip.size_bytes) == stamp[:2]
+            and (clip.modification_time_ns, clip.size_bytes, clip.change_time_ns) == stamp
         ):
             return clip
         if self._has_failed(path, stamp):
@@ -185,7 +186,9 @@ class LocalClips:
             return None
         self._failures.pop(path, None)
         shares = float(analysis.usable_shares[0]), float(analysis.saturated_shares[0])
-        clip = self._cache[key] = _CachedClip(*stamp[:2], analysis.features.astype("<f4").tobytes(), *shares)
+        clip = self._cache[key] = _CachedClip(
+            *stamp[:2], analysis.features.astype("<f4").tobytes(), *shares, stamp[2]
+        )
         self._store.put(CLIP_TABLE, key, msgspec.msgpack.encode(clip))
         return clip
 
