@@ -28,5 +28,9 @@ Two districts of 7,000 sensors on one channel need 2.9 h of airtime, so no queue
 | **The same, once the queue is two periods long** | 7.6 h | 9.6 h | 52% |
 
 The third queue fell behind the slots when handshakes pushed a plain rollout over the admission limit, which then ended 6% late. In this scenario
-the fourth costs 1.9 s of radio per sensor in place of 1.7 s. Sizing the poll interval for a failover would double every other rollout, and was rejected.
+the fourth costs 1.9 s of radio per sensor in place of 1.7 s.
+
+No queue can meet that longest sleep: 2.9 h of downloads in 4.3 h are 67% of the channel before any retry or poll, and the limit is 50%. The only
+other way is to lengthen the sleep, to 8.8 h here and by 9 to 34% for five drawn fleets of 200,000. That was rejected, because no sensor would get any release
+sooner, and without a failover every rollback would take that much longer. The queue was [changed again](bug-queue-overloads-channel.md) later.
 `test_the_longest_sleep_has_room_for_a_rollout_after_a_failover` is an expected failure.

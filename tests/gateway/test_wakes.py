@@ -275,3 +275,40 @@ def test_a_rollout_that_handshakes_push_over_the_admission_limit_is_in_time(monk
     district.network.publish_release()
     district.run_for(district.max_sleep_s)
     assert len(district.release_times_s) == 6000 and district.node.host.counters["releases_deferred"] > 1000
+
+
+def start_full_rollout():
+    """The district's slots fill the poll interval."""
+    district = District(6000, round_count=2)
+    district.queue = [(index / 100, index) for index in range(6000)]
+    for is_training in (True, False):
+        district.run_round(is_training=is_training)
+    district.network.publish_release()
+    return district
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_burst_in_a_full_rollout_stays_within_the_admission_limit_and_the_longest_sleep(seed):
+    """The sensors of one period miss their slots, and return during the next."""
+    district, rng = start_full_rollout(), np.random.default_rng(seed)
+    start_s = district.network.clock.time_s + rng.uniform(0.1, 0.8) * district.max_sleep_s
+    district.queue = sorted(
+        (time_s + PERIOD_S * (0 <= time_s - start_s < PERIOD_S), index) for time_s, index in district.queue
+    )
+    district.run_for(district.max_sleep_s)
+    assert len(district.release_times_s) == 6000
+    assert district.get_peak_release_occupancy() < 0.42
+    assert district.node.host.counters["releases_deferred"] < 250
+
+
+def test_a_restarted_gateway_does_not_defer_a_download_to_a_deadline_of_its_own():
+    network = start_full_rollout().network
+    network.clock.advance_time(3000)
+    network.start_gateway(0, network.kill_gateway(0))
+    intake = network.gateways[0].node.intake
+    planner, sleeps_s = WakePlanner(intake), []
+    for index in range(100):
+        if not (plan := planner.plan_wake(index, False, True)).includes_release:
+            sleeps_s.append(plan.sleep_s)
+        intake.record_radio_use(index, round(AIRTIMES.release_s * RADIO.bits_per_second / 8))
+    assert sleeps_s and max(sleeps_s) < 3 * PERIOD_S

@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterable
 
 from maskvote.gateway.districts import ServedDistrict
+from maskvote.training.cohort import CohortPlan
 from maskvote.training.plan_radio import ADMISSION_OCCUPANCY, ROLLOUT_OCCUPANCY, Airtimes, RadioSettings
 
 # Downloads may run this many ahead of an even pace. A period's whole allowance at once would congest the
@@ -12,6 +13,7 @@ MAX_BURST_DOWNLOAD_COUNT = 5
 # One sensor adds at most this many wakes of each kind to the load of a period.
 MAX_SENSOR_WAKE_COUNT = 2
 OVERLOAD_PERIODS = 2  # A longer queue means more requests than one rollout has slots, as after a failover.
+DEADLINE_MARGIN_PERIODS = 0.5  # for the retries of a download
 
 
 class RolloutSlots:
@@ -40,16 +42,19 @@ class RolloutSlots:
 class AdmissionControl:
     """Defers the downloads that a period has no airtime for, as after a failover or an outage.
 
-    A deferred sensor gets one slot in a queue, from which on it is admitted whatever the channel's load.
+    A deferred sensor gets one slot, from which on it is admitted whatever the channel's load. The *late
+    queue* has the slots after all sensors' own ones, up to the release's deadline. Only once that is full
+    does a sensor join the *immediate queue*, which adds its load to theirs.
     """
 
     def __init__(self) -> None:
         self._download_s = self._poll_s = self._seconds_per_byte = self._max_sensor_s = 0.0
-        self._period_end_s = self._queue_end_s = self._deadline_s = -math.inf
+        self._period_end_s = self._queue_end_s = self._late_start_s = self._late_end_s = -math.inf
+        self._release_s = self._polled_s = self._deadline_s = -math.inf
         self._period_s = self._busy_s = 0.0  # The second is this period's.
         self._sensor_busy_s: dict[int, float] = {}
         self._has_admitted = False
-        self._release_number = 0
+        self._release_number: int | None = None
         self._admission_times_s: dict[int, float] = {}  # by sensor, for that release
 
     def set_radio(self, radio: RadioSettings, airtimes: Airtimes) -> None:
@@ -73,11 +78,17 @@ class AdmissionControl:
             self._period_end_s, self._has_admitted = period_end_s, False
             self._busy_s, self._sensor_busy_s = 0.0, {}
 
-    def observe_release(self, release_number: int, deadline_s: float) -> None:
-        """Call at each request. If the release is new, every sensor is to have it at `deadline_s`."""
+    def observe_release(self, release_number: int, now_s: float) -> None:
+        """Call at each update, with 0 before the first release. After a boot, its deadline may be past."""
         if release_number != self._release_number:
-            self._release_number, self._deadline_s = release_number, deadline_s
-            self._queue_end_s, self._admission_times_s = -math.inf, {}
+            self._release_s = -math.inf if self._release_number is None else now_s
+            self._release_number, self._admission_times_s = release_number, {}
+            self._queue_end_s = self._late_start_s = self._late_end_s = -math.inf
+
+    def observe_plan(self, plan: CohortPlan) -> None:
+        """Call at each request."""
+        self._polled_s = self._release_s + plan.poll_interval_s
+        self._deadline_s = self._release_s + plan.max_sleep_s
 
     def admit_download(self, sensor_index: int, now_s: float) -> bool:
         """An admitted sensor stays so, since it asks again if its first blocks are lost."""
@@ -85,8 +96,8 @@ class AdmissionControl:
         burst_s = MAX_BURST_DOWNLOAD_COUNT * download_s - ADMISSION_OCCUPANCY * (self._period_end_s - now_s)
         has_room = self._busy_s + download_s <= ADMISSION_OCCUPANCY * self._period_s + min(0.0, burst_s)
         has_slot = self._admission_times_s.get(sensor_index, math.inf) <= now_s + spacing_s
-        next_slot_s = max(self._queue_end_s, now_s) + spacing_s
-        is_urgent = now_s <= self._deadline_s < next_slot_s and not self._is_overloaded(now_s)
+        is_last_chance = now_s <= self._deadline_s < self._find_immediate_slot_s(now_s)
+        is_urgent = is_last_chance and not self._is_overloaded(now_s)
         is_admitted = has_room or has_slot or is_urgent or not self._has_admitted
         if is_admitted:
             self._has_admitted, self._admission_times_s[sensor_index] = True, now_s
@@ -95,16 +106,28 @@ class AdmissionControl:
     def queue_download(self, sensor_index: int, now_s: float, slots_end_s: float, duration_s: float) -> float:
         """Return the time at which a sensor that was not admitted is to ask again.
 
-        The queue leaves the channel to the rollout's slots until `slots_end_s`, if the deadline then still
-        leaves `duration_s`, the time for all sensors.
+        The late queue starts after the rollout's slots, at `slots_end_s`, if the deadline then still leaves
+        `duration_s`, the time for all sensors. Otherwise it starts once every sensor has polled.
         """
         if sensor_index not in self._admission_times_s:
-            start_s = slots_end_s if slots_end_s + duration_s <= self._deadline_s else now_s
-            # The queue keeps up with the slots. In an overload it leaves room for the polls that it refuses.
-            airtime_s = self._download_s + self._poll_s * self._is_overloaded(now_s)
-            self._queue_end_s = max(self._queue_end_s, now_s, start_s) + airtime_s / ROLLOUT_OCCUPANCY
-            self._admission_times_s[sensor_index] = self._queue_end_s
+            has_time = slots_end_s + duration_s <= self._deadline_s
+            start_s = slots_end_s if has_time else self._polled_s + OVERLOAD_PERIODS * self._period_s
+            start_s = max(start_s, now_s, self._queue_end_s, self._late_end_s)
+            slot_s = start_s + (self._download_s + self._poll_s) / ROLLOUT_OCCUPANCY
+            if slot_s <= self._deadline_s - DEADLINE_MARGIN_PERIODS * self._period_s:
+                if start_s > self._late_end_s:
+                    self._late_start_s = start_s
+                self._late_end_s = slot_s
+            else:
+                slot_s = self._queue_end_s = self._find_immediate_slot_s(now_s)
+            self._admission_times_s[sensor_index] = slot_s
         return self._admission_times_s[sensor_index]
+
+    def _find_immediate_slot_s(self, now_s: float) -> float:
+        """The queue keeps up with the slots. In an overload it leaves room for the polls that it refuses."""
+        spacing_s = (self._download_s + self._poll_s * self._is_overloaded(now_s)) / ROLLOUT_OCCUPANCY
+        start_s = max(self._queue_end_s, now_s)
+        return (max(start_s, self._late_end_s) if start_s >= self._late_start_s else start_s) + spacing_s
 
     def _is_overloaded(self, now_s: float) -> bool:
         return self._queue_end_s > now_s + OVERLOAD_PERIODS * self._period_s

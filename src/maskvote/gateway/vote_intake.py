@@ -61,6 +61,8 @@ class VoteIntake:
         self._revoked_declarations = {
             index: rounds for index, rounds in self._revoked_declarations.items() if self.is_revoked(index)
         }
+        release_number = 0 if self.release is None else self.release.release.number
+        self.admission.observe_release(release_number, self.host.duration_clock.get_time_s())
         self.outcomes.record_counted_votes(update.counted_votes)
         self.apply_schedule(update.schedule)
         self._delete_last_votes()

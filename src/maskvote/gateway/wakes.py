@@ -67,8 +67,7 @@ class WakePlanner:
             )
             retry_periods = min(math.ceil(retry_s / period_s), MAX_RETRY_PERIODS)
         intake.admission.observe_period(now_s, now_s + period_s - -remaining_s % period_s, period_s)
-        if intake.release is not None:
-            intake.admission.observe_release(intake.release.release.number, now_s + plan.max_sleep_s)
+        intake.admission.observe_plan(plan)
         if not lacks_release or intake.admission.admit_download(sensor_index, now_s):
             return WakePlan(participation, sleep_s, retry_periods, lacks_release)
         intake.host.counters["releases_deferred"] += 1
