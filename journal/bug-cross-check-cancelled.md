@@ -13,8 +13,8 @@ fetch.
 
 ## Fix
 
-The gateway of an unfinished download is stored separately, and its reply ends no suspicion. After a failure of the
-primary, the daily check suspects the gateway of the last complete reply.
+The gateway of an unfinished download is stored separately, and its reply ends no suspicion. The daily check suspects the
+gateway of the last complete reply.
 
 ## Test
 

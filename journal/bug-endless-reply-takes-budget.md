@@ -18,3 +18,26 @@ wake would discard each partial download.
 
 A gateway could also send small blocks slowly enough to stay within the budget, for weeks. An operation now leaves a gateway after an hour
 (`test_a_gateway_that_sends_blocks_slowly_is_left_after_an_hour`).
+
+## The bound of 8 rounds
+
+That fix bounded the delay in hours. With every sensor invited to rounds of 600 s, an endless reply kept a sensor from its honest gateway for 16
+rounds. Complete replies of 20 kB were worse, at 26 rounds: they reset the allowance, and pacing then stretched the wakes before each cross-check.
+A forged usage filled the ledger of a `--once` sensor at every start.
+
+**Fix.** The ledger also keeps its charges by gateway. Once one has caused half of the budget and the other has not, a fetch or vote moves to the other,
+even in the middle of a reply. The cross-check counts the delay that pacing adds, and follows a usage that fills a gateway's share. The longest
+gap in 64 combinations of reply size, sleep, liar and mode is now 7 rounds.
+
+**Exceptions.** A budget whose half cannot carry a version and a release keeps the allowance alone. So does a download that has run out of budget for
+half a budget, such as thousands of labels, since only one gateway may hold it; its first hour can be wasted. Pacing after half a budget can last 40
+minutes, which is more than 8 rounds if they are shorter than 5 minutes.
+
+**Rejected.** A limit on a reply's size: honest labels can take 50 kB, and a liar can waste as much with small or missing blocks. Exempting
+cross-checks from pacing: a sensor with a scarce budget would then never be paced.
+
+**Cost.** A sensor that needs over half of its budget also uses its standby. If that one is down, each operation costs two more hellos. Since neither
+gateway then meters all of its traffic, a restored sensor asks both for its usage.
+
+**Tests.** `test_a_gateway_that_wastes_airtime_keeps_a_sensor_from_the_other_for_at_most_8_rounds` and the two after it, and
+`test_a_gateway_that_forges_the_usage_at_every_start_is_checked_at_the_next_contact`.

@@ -9,12 +9,20 @@
 **Fix, in part.** At each start the sensor asks for the bytes that its gateway has metered in the last hour, and charges what its ledger lacks. A sensor
 that spends all it can stays within 30 s after three restores in one hour, where it used nearly 30 s more for each.
 
-**Why no fix is complete.** A device that was merely off must send, so a restored one does too, and enough restores in an hour exceed any budget by
-their first exchanges. Silence for an hour after each boot would avoid that, and end `--once`. For versions, neither the restored sensor nor a lagging
-gateway knows of the later one. Requiring both gateways after a boot would give up failover, and a liar could still block it.
+Each gateway is asked once per start, and their figures add up. A ledger that lacks a quarter of the budget is taken as full.
+
+**Why no fix is complete.** A sensor's first datagram after a boot depends only on its disk, its clocks and random numbers, and a restore changes none of
+what it can check. So it sends that datagram exactly when a device that was merely off would, before any gateway can tell it anything. If a device
+sends within t seconds of its boot, 3600 / t restores per hour cost that many first exchanges, whatever the protocol. One of 0.15 s, the smallest, fits 30 s only with
+t = 18 s, and leaves nothing for votes; with a tenth of the budget for it, every `--once` wake would idle for 3 minutes. A gateway's silence does not help, since the sensor then retries.
+
+For versions, take two histories with the same disk and one gateway down. In one the sensor has seen a later version since the copy, and in the other not.
+The remaining gateway, lagging or lying, behaves the same in both. The sensor must accept its version in the second, or no failover would work, so it
+does in the first. Both need storage that a restore does not reach, which is what `start_marker_directory` is for. An honest gateway can lag
+only until it has had no leader for a period, or up to its round's deadline.
 
 **Rejected.** Refusing such a sensor at the gateway: it does not know the sensor's own `seconds_per_hour`, and its refusals cost airtime too.
 
-**Cost.** A new request flag and section, about 5 bytes per start. Gateways must be upgraded before sensors.
+**Cost.** A new request flag and section, about 5 bytes per start. A gateway of 0.2.0 [refuses that flag](bug-usage-flag-at-old-gateway.md).
 
 **Tests.** `tests/sensor/test_restored_disk.py`, with two expected failures for what remains.

@@ -14,6 +14,12 @@ longest sleep to at most four of them.
 discarded downloads that take several hours, and sent a sensor to its standby after every outage, so only time between replies counts. Asking both
 gateways at every poll would remove the delay, but doubles an idle sensor's airtime, beyond the tested 840 bytes a day.
 
+**Tried for one longest sleep.** A sensor knows of a withheld release only from a second source, so it must hear from both gateways in each
+longest sleep. A prototype that asks the other one in the same wake passes the expected failure. An idle sensor then takes 1,128 bytes a day, six rounds
+take 360 datagrams in place of 260, and ten tests of radio use fail. It also puts a handshake and a poll per sensor on each partner's channel during
+a rollout, which is already near its limit. A proof that the partner computes for the sensor's nonce, relayed over the backhaul, would cost only about 15
+bytes. It was not built: each fetch would wait for the backhaul, and each download would differ, so that none could resume at the other gateway.
+
 **Cost.** One more handshake for a running sensor.
 
 **Tests.** `test_a_gateway_that_withholds_only_releases_delays_them_by_four_longest_sleeps`. The remaining delay is the expected failure after it.

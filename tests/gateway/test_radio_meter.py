@@ -104,3 +104,14 @@ def test_mean_sensor_is_at_most_the_busiest_one_after_revocations():
     commit_rounds(cluster, 2)
     radio = build_status(cluster.leader).radio
     assert 0 < radio.hourly_mean_s <= radio.hourly_max_s
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing reveals the attempts before a failover"
+)
+def test_hourly_figure_includes_requests_that_no_gateway_heard():
+    network = RadioNetwork(1)
+    network.get_delays = lambda item: [0.01] * item.gateway_index
+    network.run_wake(network.boot_sensor())
+    shown_bytes = sum(item.node.intake.radio_meter.get_hourly_bytes(0) for item in network.gateways.values())
+    assert 8 * shown_bytes / 20000 >= 0.99 * network.get_worst_hour_s()

@@ -226,3 +226,14 @@ def test_a_vote_above_the_hourly_budget_continues_in_later_hours(loss_rate):
     network.start_scheduler(network.boot_sensor(seconds_per_hour=0.8))
     network.clock.advance_time(DAY_S)
     assert network.list_voters() == [0] and network.get_worst_hour_s() <= 0.8
+
+
+@pytest.mark.parametrize(
+    ("sensor_index", "secret", "expected"), [(0, "0" * 64, "check secret"), (7, "0" * 64, "does not serve")]
+)
+def test_a_refused_sensor_logs_the_reason(sensor_index, secret, expected):
+    network = RadioNetwork(1)
+    agent = network.boot_sensor(sensor_index, secret=secret)
+    assert network.run_operation(agent.fetch) is WakeResult.UNREACHABLE
+    reasons = network.list_event_values("gateway_incompatible", "reason")
+    assert len(reasons) == 2 and all(expected in reason for reason in reasons)

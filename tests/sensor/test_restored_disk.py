@@ -2,7 +2,8 @@
 
 import pytest
 
-from maskvote.protocol.sensor_messages import Section, encode_sections, encode_usage
+from maskvote.protocol import sensor_messages
+from maskvote.protocol.sensor_messages import Section, decode_fetch_request, encode_sections, encode_usage
 from maskvote.sensor.agent import WakeResult
 from tests.sensor.radio_harness import MemoryStore, RadioNetwork
 from tests.sensor.test_reconnection import create_header, replace_replies
@@ -46,6 +47,35 @@ def test_a_restored_sensor_accepts_no_version_before_one_that_it_has_seen():
     network.run_operation(boot_restored_sensor(network, {}).fetch)
     numbers = network.list_event_values("version_accepted", "version_number")
     assert numbers == sorted(numbers)
+
+
+def test_a_restored_sensor_adds_the_usage_of_both_gateways():
+    network = RadioNetwork(1)
+    agent = boot_restored_sensor(network, {})
+    for suspected_index in (1, 0):
+        network.gateways[1 - suspected_index].node.intake.radio_meter.add_bytes(0, 15_000)
+        agent.timing.suspect_gateway(suspected_index)
+        network.run_operation(agent.fetch)
+    assert 30_000 < agent.budget.get_used_bytes() < 31_000
+
+
+def test_a_gateway_that_forges_the_usage_at_every_start_is_checked_at_the_next_contact():
+    network = RadioNetwork(1)
+    usage = encode_sections({Section.USAGE: encode_usage(2**40)})
+    replace_replies(network, 0, lambda: (create_header(), usage))
+    network.run_operation((agent := boot_restored_sensor(network, {})).fetch)
+    network.clock.advance_time(3720)
+    agent.stop()
+    agent.host.flush()
+    assert network.run_operation(network.boot_sensor().fetch) is WakeResult.VOTE_NEEDED
+
+
+def test_a_gateway_of_0_2_0_that_refuses_the_usage_flag_is_asked_without_it(monkeypatch):
+    monkeypatch.setattr(sensor_messages, "_REQUEST_FLAG_COUNT", 10)
+    monkeypatch.setattr(sensor_messages, "decode_fetch_request", decode_fetch_request.__wrapped__)
+    agent = boot_restored_sensor(network := RadioNetwork(1), {})
+    assert [network.run_wake(agent) for _ in range(2)] == [WakeResult.VOTE_SAVED] * 2
+    assert network.gateways[0].host.counters["rejected_malformed_request"] == 1
 
 
 def test_a_forged_usage_costs_one_hour_and_counts_once_per_boot():

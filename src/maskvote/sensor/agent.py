@@ -4,6 +4,7 @@ from collections.abc import Callable
 from enum import Enum
 from functools import partial
 
+from maskvote.model.mask import TOP_LEVEL
 from maskvote.protocol import coap
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.releases import Release
@@ -29,6 +30,8 @@ MAX_REPEAT_COUNT = 2
 MAX_DOWNLOAD_BYTES_PER_WEIGHT = 4
 
 _INCOMPATIBILITIES = {
+    coap.BAD_REQUEST: "it cannot decrypt or parse the request; check secret, and upgrade the older side",
+    coap.FORBIDDEN: "it does not serve this sensor; check gateways, and whether the sensor is revoked",
     coap.NOT_FOUND: "it uses another format of the sensor protocol; upgrade the older side",
     coap.NOT_ACCEPTABLE: "its specification differs; check enrollment_file, and upgrade the older side",
 }
@@ -73,10 +76,13 @@ class SensorAgent:
         self.field = FieldState(store, tuple(gateway.index for gateway in config.gateways))
         self.budget = AirtimeBudget(store, config, self.clock)
         self._update_pacing()
-        self._link = RadioLink(store, config, self.budget, self.timing, send_datagram, count_addresses)
+        model_bits = self.settings.vote_bit_count * TOP_LEVEL.bit_length() + self.settings.mask_bit_count
+        self._link = RadioLink(
+            store, config, self.budget, self.timing, send_datagram, count_addresses, model_bits // 8
+        )
         self._record = store.load_row(VOTE_TABLE, VoteRecord) or VoteRecord()
         self._last_client: GatewayClient | None = None
-        self._is_stopped = False
+        self._is_stopped = self._is_usage_raised = False
         self._drop_untrusted_labels()
 
     @property
@@ -280,7 +286,7 @@ class SensorAgent:
             is_abstaining=self.is_abstaining,
             needs_clock=self.budget.needs_clock or self.field.needs_time(client.gateway_key),
             needs_version=self.timing.needs_version,
-            needs_usage=self.budget.needs_usage,
+            needs_usage=self.budget.lacks_usage(client.gateway_index) and not client.is_usage_refused,
             specification=messages.get_specification_prefix(self.settings),
             status=self.field.build_status(
                 client.gateway_index, client.id_context, models.verified_release_number
@@ -299,8 +305,9 @@ class SensorAgent:
             if Section.CLOCK in sections and max_age_s is not None:
                 reading = messages.decode_clock_reading(sections[Section.CLOCK])
                 self.budget.apply_clock_reading(reading, max_age_s, client.gateway_index)
-            if Section.USAGE in sections and self.budget.needs_usage:
-                self.budget.apply_usage(messages.decode_usage(sections[Section.USAGE]))
+            if Section.USAGE in sections and self.budget.lacks_usage(client.gateway_index):
+                usage_bytes = messages.decode_usage(sections[Section.USAGE])
+                self._is_usage_raised = self.budget.apply_usage(client.gateway_index, usage_bytes)
         except ValueError:
             return "malformed_update"
         return None
@@ -308,6 +315,9 @@ class SensorAgent:
     def _handle_round_state(self, client: GatewayClient, reply: FetchReply, on_done: DoneCallback) -> None:
         record, self._last_client = self._record, client
         self.timing.handle_reply(reply, self.version, client.gateway_index)
+        if self._is_usage_raised and self.budget.has_used_share(client.gateway_index):
+            self.timing.suspect_gateway(client.gateway_index)  # It may forge the usage at every start.
+        self._is_usage_raised = False
         self._update_pacing()
         self.schedule_alarm_report()
         self._record_outcomes(reply)
@@ -406,6 +416,7 @@ class SensorAgent:
     def _finish_wake(self, on_done: DoneCallback, result: WakeResult) -> None:
         step_s = min(self.timing.round_period_s, CHARGE_LIFETIME_S)
         self.next_wake_s = self.budget.pacer.delay_wake(self.next_wake_s, step_s)
+        self.timing.schedule_cross_check(self.version)
         self.clock.save_row(self.next_wake_s)
         self.host.call_after_sync(partial(self._deliver_result, on_done, result))
 

@@ -57,7 +57,7 @@ class GatewayClient:
     unfinished fetch. `authenticated_id` is the message ID of the last datagram handled, if it was authentic,
     and `is_reply_complete` is whether every reply to that request has then arrived. `sent_status` is
     the fetch's status, if a request carried as much of it as a confirmed session can. `error_code` is that of
-    the operation's last refusal.
+    the operation's last refusal. `is_usage_refused` is set once the gateway has refused that request flag.
     """
 
     __slots__ = (
@@ -88,6 +88,7 @@ class GatewayClient:
         "generation",
         "id_context",
         "is_reply_complete",
+        "is_usage_refused",
         "message_id",
         "sent_status",
         "sequence_number",
@@ -115,7 +116,7 @@ class GatewayClient:
         self._buffer = DownloadBuffer()
         self._context: oscore.SecurityContext | None = None
         self._is_confirmed = self._is_pinned = self._is_upload_burst_allowed = self.is_reply_complete = False
-        self._is_specification_accepted = False
+        self._is_specification_accepted = self.is_usage_refused = False
         self.sent_status: Status | None = None
         self._new_session_status: Status | None = None
         self.error_code = 0
@@ -351,6 +352,9 @@ class GatewayClient:
         is_changed = download is not None and reply.code == coap.CONTENT and etag != download.etag
         if reply.code == coap.PRECONDITION_FAILED or is_changed:
             self._buffer, self.is_reply_complete = DownloadBuffer(), self.is_reply_complete and not is_changed
+            return self._restart_upload()
+        if reply.code == coap.BAD_REQUEST and self._fetch is not None and self._fetch.needs_usage:
+            self._fetch, self.is_usage_refused = replace(self._fetch, needs_usage=False), True  # as by 0.2.0
             return self._restart_upload()
         if reply.code != coap.CONTENT:
             self.error_code = reply.code

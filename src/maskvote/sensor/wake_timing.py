@@ -1,5 +1,7 @@
 """When a sensor wakes next, and which gateway it asks first."""
 
+import math
+
 import msgspec
 
 from maskvote.protocol.cohorts import INVITED_SLEEP_PERIODS
@@ -111,6 +113,11 @@ class WakeTiming:
         return self._row.resuming_gateway
 
     @property
+    def unfinished_bytes(self) -> float:
+        """The cost of over-budget fetches since the last complete reply; infinite beyond one allowance."""
+        return self._row.unfinished_bytes if self._row.allowance_factor == 1 else math.inf
+
+    @property
     def has_primary_failed(self) -> bool:
         return self._row.failback_s is not None
 
@@ -142,8 +149,7 @@ class WakeTiming:
             self._update_row(cross_check_time_s=now_s, skipped_sleep_s=0.0)
         if row.suspected_gateway is None and row.reply_time_s is not None:
             unchecked_s = row.unchecked_s + min(abs(now_s - row.reply_time_s), max_sleep_s)
-        is_check_due = unchecked_s + sleep_s >= CROSS_CHECK_SLEEP_COUNT * max_sleep_s
-        is_check_due |= row.suspected_gateway == gateway_index == row.resuming_gateway
+        is_check_due = row.suspected_gateway == gateway_index == row.resuming_gateway
         self._update_row(
             reply_gateway=gateway_index,
             resuming_gateway=None,
@@ -162,6 +168,14 @@ class WakeTiming:
             allowance_factor=1,
         )
         self.next_wake_s = self._host.duration_clock.get_time_s() + sleep_s
+        self.schedule_cross_check(version)
+
+    def schedule_cross_check(self, version: Version) -> None:
+        """Suspect the last reply's gateway if the next wake ends its turn. Call again after delaying it."""
+        row, sleep_s = self._row, self.next_wake_s - self._host.duration_clock.get_time_s()
+        is_due = row.unchecked_s + sleep_s >= CROSS_CHECK_SLEEP_COUNT * _get_max_sleep_s(version)
+        if is_due and row.suspected_gateway is None and not row.outage_length:
+            self._update_row(suspected_gateway=row.reply_gateway)
 
     def handle_failure(self, wake_s: float, is_unreachable: bool, version: Version) -> None:
         """Schedule the repetition of a fetch that began at `wake_s`, within the longest sleep."""
@@ -191,12 +205,12 @@ class WakeTiming:
         self._update_row(failback_s=None)
 
     def start_cross_check(self, gateway_index: int) -> None:
-        """Suspect the gateway in use once per CROSS_CHECK_INTERVAL_S, measured or planned.
+        """Suspect the last reply's gateway, or else this one, once per CROSS_CHECK_INTERVAL_S.
 
-        After a failure of the primary, that is the last reply's gateway, since a liar can refuse a vote.
+        The interval is measured or planned. The gateway in use would not do: a liar can refuse a vote, and
+        with wakes a day apart the primary is in use although the standby gives every reply.
         """
-        now_s = self._clock.get_time_s()
-        reply_gateway = self._row.reply_gateway if self.has_primary_failed else None
+        now_s, reply_gateway = self._clock.get_time_s(), self._row.reply_gateway
         if abs(now_s - self._row.cross_check_time_s) + self._row.skipped_sleep_s >= CROSS_CHECK_INTERVAL_S:
             self._update_row(
                 cross_check_time_s=now_s,
