@@ -10,3 +10,5 @@ long as the test ran, 8 days.
 **Fix.** The daily check suspects the gateway of the last complete reply, so such wakes alternate.
 
 **Test.** `test_wakes_that_are_a_day_apart_alternate_between_the_gateways`.
+
+A test of the link's cost, whose period is 28 h, had relied on this: its one warm-up wake opened the only session that it needed. It now has two.

@@ -34,7 +34,7 @@ def test_link_cost_is_just_below_the_metered_bytes(changed_share, round_count):
 def test_link_cost_with_loss_is_within_three_percent_of_the_metered_bytes():
     network = RadioNetwork(400, period_s=10**5)
     agents = [network.boot_sensor(index) for index in range(400)]
-    for loss_rate in (0, 0.1):
+    for loss_rate in (0, 0, 0.1):  # Wakes a day apart alternate, so two open the sessions.
         base = network.version.publication.levels
         network.run_rounds(1)
         network.set_impairments(loss_rate)
