@@ -23,14 +23,11 @@ fork with four wipes, since two such sets need not intersect each other. Admissi
 and sends the same messages, as one that was down during entry 2. If cloud-1 has an old disk too, the running nodes are in exactly
 the state of a run without any disk fault in which entry 2 was never proposed, and in that run they must commit. Treating every
 restart as a wipe would be safe, but after a power cut of all nodes no admitted witness would remain, and the log would need all
-three cloud nodes. The tolerance for old or lying gateways therefore stays.
+three cloud nodes. The tolerance for old or lying gateways therefore stays, and such a fork is [reported](bug-fork-goes-unnoticed.md).
 
-Two gaps in this fix were closed later: [a promise that a witness loses during phase 1](bug-lost-promise-forks-log.md), and
+Three gaps in this fix were closed later: [a promise that a witness loses during phase 1](bug-lost-promise-forks-log.md),
+[the exception for a new cluster](bug-old-node-starts-new-cluster.md), and
 [recovery ballots that counted blank witnesses](bug-recovery-counts-blank-witnesses.md).
-
-**Nor can a new cluster be told from a wiped one.** If one cloud node has never had an entry and a second loses its disk, both
-look like a new cluster, whose witnesses are all blank. Requiring all three cloud nodes for the first commit would close that, but
-a cluster could then not start with two. spin shows the fork, and shows none once every cloud node has had a committed entry.
 
 ## Cost
 

@@ -38,7 +38,10 @@
 #define STEPWISE 0        /* 1: phase 1, and the check that ends it, reach one node in each step */
 #endif
 #ifndef NEW_CLUSTER
-#define NEW_CLUSTER 0     /* 1: disks fail once every cloud node has a committed entry; 2: at any time */
+#define NEW_CLUSTER 0     /* 1: all disks start empty */
+#endif
+#ifndef TWO_EMPTY_DISKS
+#define TWO_EMPTY_DISKS 0
 #endif
 #if (WIPES && !defined(OLD_DISKS)) || NEW_CLUSTER
 #define HAS_BLANKS 1
@@ -74,7 +77,12 @@
 #define IS_HALF(mask, members) (2 * COUNT(mask) + (((mask) & (members) & -(members)) > 0) > COUNT(members))
 #endif
 /* A quorum that needs a blank witness also needs the third cloud node, or two current ones outside phase 2. */
-#define IS_FIRST_SLOT (NEW_CLUSTER && committed[self] == GENESIS)
+#ifdef WITHOUT_EMPTY_DISKS
+#define IS_NEW(node) (NEW_CLUSTER && committed[node] == GENESIS)
+#else
+#define IS_NEW(node) (NEW_CLUSTER && committed[node] == GENESIS && HAS(booted_empty, node))
+#endif
+#define ARE_NEW(peer) (IS_NEW(self) && IS_NEW(peer))
 #define IS_INFORMED(mask) (!HAS_BLANKS || IS_QUORUM(mask, WITNESSES_AFTER(committed[self])))
 #ifdef WITHOUT_ADMITTED_HALF
 #define HALF_MASK(mask, admitted_mask) (mask)
@@ -127,7 +135,7 @@
 #endif
 
 #define SUFFICES(peer) (ACCEPTS(peer) && \
-    (IS_FIRST_SLOT || IS_INFORMED(ADMITTING(promised[self]) & ~blank) || ARE_CURRENT(peer)))
+    (IS_INFORMED(ADMITTING(promised[self]) & ~blank) || ARE_CURRENT(peer) || ARE_NEW(peer)))
 #define HAS_CLOUD_QUORUM (SUFFICES(LEFT) || SUFFICES(RIGHT) || (ACCEPTS(LEFT) && ACCEPTS(RIGHT)))
 #ifdef WITHOUT_WITNESSED_READS
 #define IS_CONFIRMED true
@@ -140,11 +148,12 @@ mtype = { IDLE, PREPARING, CHECKING, RECOVERING, READY, REPLICATING, WITNESSING 
 /* Disks. */
 byte promised[3], accepted[3], committed[3] = GENESIS;
 byte witness_promised[4], witness_header[4];
-byte blank = OLD_WITNESSES * (NEW_CLUSTER > 0);  /* The witnesses that have lost their disk, and that no leader has admitted since. */
+byte blank = OLD_WITNESSES * NEW_CLUSTER;  /* The witnesses that have lost their disk, and that no leader has admitted since. */
 byte snapshot_node, snapshot_promised, snapshot_accepted, snapshot_committed;
 
 /* The cloud nodes that have caught up since their boot. A rollback needs a boot, so they have forgotten nothing. */
 byte current = 7 * (NEW_CLUSTER == 0);
+byte booted_empty = 7 * NEW_CLUSTER;
 
 /* A proposer's memory. Its ballot is promised[node]. */
 mtype phase[3] = IDLE;
@@ -291,7 +300,6 @@ inline replicate(peer) {
 inline request_witness(gateway) {
     store_header(gateway, promised[self], ENTRY(accepted[self]));
     acknowledged[self] = acknowledged[self] | 1 << gateway;
-    blank = (IS_FIRST_SLOT -> blank & ~(1 << gateway) : blank);
     admitted[self] = (HAS_BLANKS -> admitted[self] | 1 << gateway & ~blank : 0)
 }
 
@@ -331,8 +339,9 @@ inline restore_disk(old_promised, old_accepted, old_committed) {
     promised[self] = old_promised; accepted[self] = old_accepted; committed[self] = old_committed
 }
 
-#define MAY_FAIL (NEW_CLUSTER != 1 || rollback_count || \
-    (committed[0] != GENESIS && committed[1] != GENESIS && committed[2] != GENESIS))
+/* A node that has not restarted since its disk was empty counts as the one empty disk until it has an entry. */
+#define MAY_FAIL (!NEW_CLUSTER || TWO_EMPTY_DISKS || rollback_count || !(HAS_EMPTY_DISK(LEFT) || HAS_EMPTY_DISK(RIGHT)))
+#define HAS_EMPTY_DISK(node) (committed[node] == GENESIS && HAS(booted_empty, node))
 #define CAN_START(b) (b <= BALLOTS && b > promised[self] && IS_AVAILABLE(b) && \
     (OVERRIDES || IS_QUORUM(ADMITTING(b), WITNESSES_AFTER(committed[self]))))
 #define CAN_ASK(mask) (((mask) & eligible) == (mask) && IS_QUORUM(mask, counted))
@@ -352,7 +361,6 @@ inline restore_disk(old_promised, old_accepted, old_committed) {
 #define LEFT ((self + 1) % 3)
 #define RIGHT ((self + 2) % 3)
 #define LACKS_COPY(peer) (phase[self] == WITNESSING && (survivors[self] || HAS_BLANKS) && !HAS(holders[self], peer))
-#define ARE_NEW(peer) (IS_FIRST_SLOT && committed[peer] == GENESIS)
 #define IS_FIRST_PEER(peer) (first_peer[self] == 1 << peer)
 #define PEER_STEPS(peer) \
     :: d_step { phase[self] == PREPARING && !first_peer[self] && ACCEPTS(peer) -> \
@@ -383,7 +391,7 @@ inline restore_disk(old_promised, old_accepted, old_committed) {
                 confirmed[self] = confirmed[self] | 1 << g } \
     :: d_step { MAY_SEND_HEADER && HAS(SLOT_WITNESSES & ~acknowledged[self], g) && ADMITS(g, promised[self]) -> \
                 request_witness(g) } \
-    :: d_step { HAS(blank, g) && ADMITS(g, promised[self]) && MAY_ADMIT && !IS_FIRST_SLOT -> admit_witness(g) }
+    :: d_step { HAS(blank, g) && ADMITS(g, promised[self]) && MAY_ADMIT -> admit_witness(g) }
 
 active [3] proctype cloud_node() {
     byte self = _pid, ballot, quorum, kept, eligible, counted, partner;
@@ -451,7 +459,13 @@ active [3] proctype cloud_node() {
         snapshot_node = self + 1; snapshot_promised = promised[self];
         snapshot_accepted = accepted[self]; snapshot_committed = committed[self]
     }
-    :: d_step { MAY_FAIL && rollback_count < ROLLBACKS && promised[self] > 0 -> restore_disk(0, 0, GENESIS) }
+    :: d_step { MAY_FAIL && rollback_count < ROLLBACKS && promised[self] > 0 ->
+        restore_disk(0, 0, GENESIS); booted_empty = booted_empty | NEW_CLUSTER << self
+    }
+    :: d_step {
+        HAS(booted_empty, self) && promised[self] > 0 && committed[self] == GENESIS && phase[self] == IDLE ->
+        booted_empty = booted_empty & ~(1 << self); current = current & ~(1 << self)  /* a restart */
+    }
     :: d_step {
         rollback_count < ROLLBACKS && snapshot_node == self + 1 ->
         restore_disk(snapshot_promised, snapshot_accepted, snapshot_committed)
@@ -477,7 +491,7 @@ active [3] proctype cloud_node() {
 #define END_SESSION(node, g) acknowledged[node] = \
     (phase[node] == PREPARING || phase[node] == CHECKING -> acknowledged[node] & ~(1 << g) : acknowledged[node])
 #endif
-#define WIPE_STEP(g) :: d_step { MAY_FAIL && wipe_count < WIPES && witness_promised[g] > 0 -> \
+#define WIPE_STEP(g) :: d_step { wipe_count < WIPES && witness_promised[g] > 0 -> \
     wipe_count++; witness_promised[g] = 0; witness_header[g] = 0; blank = blank | KNOWS_OF_LOSS << g; \
     END_SESSION(0, g); END_SESSION(1, g); END_SESSION(2, g) }
 

@@ -317,3 +317,69 @@ def test_phase_1_ends_although_a_witness_fails_silently_between_its_two_answers(
     cluster.wait_until(lambda: log._proposer is not None and log._proposer.confirm_sequence > 0)
     next(gateway for gateway in cluster.gateways if gateway.name in log._proposer._promisers).cut_power()
     assert cluster.wait_until(cluster.find_leader) < 0.5
+
+
+def test_cloud_node_that_has_missed_the_first_entry_does_not_start_a_new_cluster():
+    cluster = LogCluster()
+    cluster.run_for(1)
+    cluster.clouds[2].kill()
+    cluster.commit(b"first")
+    cluster.run_for(1)
+    cluster.clouds[0].kill()
+    cluster.clouds[1].restore_disk({})
+    wipe_gateways(cluster, cluster.gateways)
+    for cloud in cluster.clouds[1:]:
+        cloud.boot()
+    cluster.run_for(10)
+    assert cluster.find_leader() is None
+    cluster.clouds[0].boot()
+    assert cluster.wait_for_agreement() == [b"first"]
+
+
+def test_two_cloud_nodes_of_a_new_cluster_may_restart_before_the_first_entry():
+    cluster = LogCluster()
+    cluster.clouds[2].kill()
+    cluster.run_for(1)
+    for machine in (*cluster.clouds[:2], *cluster.gateways):
+        machine.cut_power()
+        machine.boot()
+    assert cluster.commit(b"first") == 1
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_one_gateway_with_its_disk_shows_that_the_cluster_is_not_new(is_late):
+    cluster = start_cluster()
+    backup = cluster.create_backup()
+    cluster.commit(b"second")
+    cluster.run_for(1)
+    for machine in cluster.machines[:-1]:
+        machine.restore_disk({})
+    if is_late:
+        cluster.gateways[-1].kill()
+    for machine in cluster.machines[:-1]:
+        machine.boot()
+    cluster.run_for(3)
+    cluster.gateways[-1].boot()
+    cluster.run_for(5)
+    assert all("witnesses name entry 2" in cloud.node.get_wait_reason() for cloud in cluster.clouds)
+    assert cluster.run_recovery(cluster.clouds[1], b"restored", backup=backup) > UNWITNESSED_ENTRY_COUNT
+
+
+@pytest.mark.parametrize("lost_count", [1, 2])
+def test_fork_beyond_the_tolerance_is_reported_and_its_minority_refuses_reads(lost_count):
+    cluster = LogCluster()
+    cluster.commit(b"earlier")
+    cluster.run_for(1)
+    gateway_snapshot = cluster.gateways[2].disk.take_snapshot()
+    snapshot = commit_on_a_bare_quorum(cluster)
+    for _ in range(1, lost_count):
+        cluster.commit(b"lost")
+    cluster.run_for(1)
+    lose_entry_2(cluster, snapshot, gateway_snapshot)
+    cluster.committed.clear()
+    cluster.commit(b"other")
+    assert not cluster.clouds[1].node.list_forked_pairs()
+    cluster.clouds[0].boot()
+    cluster.run_for(5)
+    assert all(cloud.node.list_forked_pairs() == [(0, 1), (0, 2)] for cloud in cluster.clouds)
+    assert "the log has forked" in cluster.clouds[0].node.get_wait_reason()

@@ -66,6 +66,12 @@ class QuorumLog(Replica):
         statuses = sorted({**self._election.live, self._node_index: self._build_status()}.items())
         return {node: status.damaged_indexes for node, status in statuses if status.damaged_indexes}
 
+    def list_forked_pairs(self) -> list[tuple[int, int]]:
+        """Return the pairs of cloud nodes that have committed different entries at one index."""
+        peers = {node: status.forked_peers for node, status in self._election.live.items()}
+        peers[self._node_index] = self._list_forked_peers()
+        return sorted({(min(node, peer), max(node, peer)) for node in peers for peer in peers[node]})
+
     def is_entry_lost(self, index: int) -> bool:
         """Return whether a damaged entry is damaged on every live peer too."""
         return self._repairer.is_lost(index)

@@ -69,10 +69,10 @@ class ProposerContext:
 class Proposer:
     """A ballot has one witness set. It has no timeout: a request is repeated whenever a session opens.
 
-    A quorum that needs a blank witness also needs all three cloud nodes, except before the first commit. The
+    A quorum that needs a blank witness also needs all three cloud nodes. The
     leader admits such a witness after a leadership check (journal/bug-wiped-witness-forks-log.md). For that
     check and for phase 1, two nodes suffice if both have caught up since their boot, because neither can then
-    have an old disk (journal/bug-blank-witnesses-stop-log.md).
+    have an old disk (journal/bug-blank-witnesses-stop-log.md), or if both are new.
     """
 
     def __init__(self, context: ProposerContext, ballot: Ballot) -> None:
@@ -86,7 +86,7 @@ class Proposer:
         self.read_sequences: dict[bytes, int] = {}  # The latest read of each boot ID that has a check.
         self._base = self._storage.committed
         self._is_prepared = self._is_confirmation_paced = False
-        self._named: Header | None = None
+        self._named = self._witnesses.get_lost_header(self._storage.committed)
         self._missing: Header | None = None
         self._waiting_callbacks: list[Callback] = []
         self._confirming_callbacks: list[Callback] = []
@@ -141,15 +141,10 @@ class Proposer:
         self._acceptors: set[str] = set()
         self._admitted_acceptors: set[str] = set()
         self._waiting_ticks = 0
-        self._context.send_header(self._list_connected_witnesses(), self._get_request())
+        self._context.send_header(self._list_connected_witnesses(), self._request)
 
     def _list_connected_witnesses(self) -> tuple[str, ...]:
         return tuple(filter(self.is_witness, self._witnesses.sessions))
-
-    def _get_request(self) -> WitnessAccept:
-        """Every witness of a new cluster is blank, so the header of the first proposal admits them."""
-        is_first = self._storage.committed.index == 0 < self._request.signed.header.index
-        return replace(self._request, is_admission=True) if is_first else self._request
 
     def handle_peer_connect(self, name: str) -> None:
         if self.in_flight is not None:
@@ -163,7 +158,7 @@ class Proposer:
         if not self.is_ready:
             self._acceptors.discard(name)
             self._admitted_acceptors.discard(name)
-        self._host.send(name, self._get_request())
+        self._host.send(name, self._request)
         if self.is_confirming:
             self._host.send(name, WitnessConfirm(self.ballot, self.confirm_sequence))
 
@@ -171,7 +166,8 @@ class Proposer:
         """Return True if the reply may let the ballot advance."""
         if reply.ballot != self.ballot or not self.is_witness(name):
             return False
-        is_admitted = not reply.is_blank
+        if is_admitted := not reply.is_blank:
+            self._cancel_admission(name)
         if isinstance(reply, WitnessConfirmed):
             if reply.sequence == self.confirm_sequence:
                 self._confirmers.add(name)
@@ -180,13 +176,13 @@ class Proposer:
             return reply.is_blank or self._is_reply_decisive(self._confirmers, self._admitted_confirmers)
         if reply.index != self._request.signed.header.index:
             return False
-        if reply.later is not None and not self._is_prepared and not self._record_header(reply.later):
+        is_listening = not self._is_prepared or self._storage.committed.index == 0
+        if reply.later is not None and is_listening and not self._record_header(reply.later):
             self._host.counters["rejected_witness_header"] += 1
             return False
         self._acceptors.add(name)
         if is_admitted:
             self._admitted_acceptors.add(name)
-            self._cancel_admission(name)
             if name in self._confirmers and name not in self._admitted_confirmers:
                 self._admitted_confirmers.add(name)
                 return True
@@ -206,10 +202,7 @@ class Proposer:
 
     def _can_admit(self) -> bool:
         """Before the ballot is ready, only the header of the entry that it recovers is the latest."""
-        return (self.is_ready or self._is_witnessing()) and not self._is_new_cluster()
-
-    def _is_new_cluster(self) -> bool:
-        return self._storage.committed.index == 0
+        return self.is_ready or self._is_witnessing()
 
     def _admit_witnesses(self, names: Collection[str]) -> None:
         """The check began after they lost their disks, so this ballot and its header are the latest."""
@@ -229,7 +222,7 @@ class Proposer:
         is_current = signed.key_set.generation >= self._witnesses.key_set.generation
         if not (is_current and is_header_valid(self._context.anchor, signed)):
             return False
-        self._named = header
+        self._named = self._witnesses.named_header = header
         return True
 
     def handle_tick(self) -> None:
@@ -249,6 +242,14 @@ class Proposer:
             return self.is_ready and committed is not self._base
         return committed is not self._base and committed.hash != self.in_flight.entry.hash
 
+    def is_disproved(self) -> bool:
+        """Return True if the ballot took the cluster for new, and a late witness has named an entry."""
+        return (
+            self.is_ready
+            and self.in_flight is None
+            and self._witnesses.get_lost_header(self._storage.committed) is not None
+        )
+
     def advance(self, live: Mapping[int, Status]) -> bool:
         """Take the next step that the replies allow. Return True if one was taken."""
         acceptors = {peer: status for peer, status in live.items() if status.promised == self.ballot}
@@ -263,8 +264,12 @@ class Proposer:
         return has_advanced or self._advance_confirmation(acceptors)
 
     def _count_clouds(self, peers: Collection[Status]) -> int:
-        """Two nodes that have caught up since their boot know all that the third could add."""
-        is_complete = self._context.is_caught_up() and any(status.is_caught_up for status in peers)
+        """Two nodes that have caught up since their boot know all that the third could add.
+
+        Two that have booted with empty disks, and have no entry yet, start a new cluster.
+        """
+        is_current = self._context.is_caught_up() and any(status.is_caught_up for status in peers)
+        is_complete = is_current or (self._storage.is_new and any(status.is_new for status in peers))
         return CLOUD_NODE_COUNT if is_complete else 1 + len(peers)
 
     def _is_slot_decided(self, copy_count: int) -> bool:
@@ -276,7 +281,7 @@ class Proposer:
         return cloud_count >= required_count and len(answered) >= self._witnesses.quorum_size
 
     def _needs_all_clouds(self, answered: set[str], admitted: set[str]) -> bool:
-        return len(admitted) < self._witnesses.quorum_size <= len(answered) and not self._is_new_cluster()
+        return len(admitted) < self._witnesses.quorum_size <= len(answered)
 
     def _check_promises(self, acceptors: Mapping[int, Status]) -> set[str] | None:
         """Return the admitted witnesses of a quorum that has held the promise at one instant, or None.

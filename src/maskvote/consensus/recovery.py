@@ -25,6 +25,8 @@ from maskvote.protocol.log_messages import (
     Header,
     SignedHeader,
     Status,
+    WitnessAccepted,
+    WitnessConfirmed,
     is_header_valid,
 )
 from maskvote.protocol.registry import get_quorum_size
@@ -158,6 +160,18 @@ class RecoveryProposer(Proposer):
         """A restore asks every gateway, because the lost entries may have enrolled any of them."""
         return self._backup is not None or super().is_witness(name)
 
+    def handle_witness_reply(self, name: str, reply: WitnessAccepted | WitnessConfirmed) -> bool:
+        """Cloud nodes that took the cluster for new may have admitted a wiped witness with the genesis."""
+        has_lost_entries = self._backup_header is not None and self._backup_header.index > 0
+        if (
+            has_lost_entries
+            and isinstance(reply, WitnessAccepted)
+            and reply.index == 0
+            and reply.later is None
+        ):
+            reply = msgspec.structs.replace(reply, is_blank=True)
+        return super().handle_witness_reply(name, reply)
+
     def _is_reply_decisive(self, answered: set[str], admitted: set[str]) -> bool:
         return True
 
@@ -204,7 +218,7 @@ class RecoveryProposer(Proposer):
         return (has_all_clouds or (cloud_count == 2 and self._backup is None)) and all(
             has_quorum(answered, members - self._lost)
             and not self._awaits_disks(members - self._lost, answered, admitted)
-            and (has_all_clouds or has_half(answered if self._is_new_cluster() else admitted, members))
+            and (has_all_clouds or has_half(admitted, members))
             for members in self._required_sets
         )
 

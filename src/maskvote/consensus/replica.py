@@ -109,7 +109,18 @@ class Replica(LogReader):
 
     def get_wait_reason(self) -> str | None:
         """Return why nothing can commit, or None."""
+        if self.leader_index in self._list_forked_peers():
+            return f"the log has forked: this node's entries contradict those of cloud-{self.leader_index}"
         return find_wait_reason(self._election, self._storage.promised, self._witnesses, self._proposer)
+
+    def _list_forked_peers(self) -> tuple[int, ...]:
+        """Only disk faults beyond the log's tolerance cause a fork. The longer log shows it."""
+        statuses = sorted(self._election.live.items())
+        return tuple(
+            peer
+            for peer, status in statuses
+            if self._storage.contradicts_entry(status.commit_index, status.commit_hash)
+        )
 
     def start(self) -> None:
         if (accepted := self._storage.accepted) is not None:  # A crash may have preceded its first event.
@@ -283,7 +294,7 @@ class Replica(LogReader):
                 return False
             self._start_ballot(Proposer)
             return True
-        if election.should_resign() or not self._is_key_enrolled():
+        if election.should_resign() or proposer.is_disproved() or not self._is_key_enrolled():
             self._proposer = None
             return True
         if proposer.members is not self._witnesses.members:
@@ -364,4 +375,6 @@ class Replica(LogReader):
             needs_third_node=own is not None and own.needs_third_node,
             tick_interval_s=self._tick_interval_s,
             is_caught_up=self.is_caught_up,
+            is_new=storage.is_new,
+            forked_peers=self._list_forked_peers(),
         )

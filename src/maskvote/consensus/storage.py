@@ -94,6 +94,12 @@ class LogStorage:
         self._load_committed()
         if self.committed.index == 0:
             self.add_parts(genesis_parts)
+        self._was_empty = self.promised == NULL_BALLOT and self.incomplete_index is None
+
+    @property
+    def is_new(self) -> bool:
+        """The node has booted with an empty disk, and has no entry but the genesis."""
+        return self._was_empty and self.committed.index == 0
 
     def _load_accepted(self) -> None:
         if (row := read_row(self._store, STATE_TABLE, ACCEPTED_KEY, tuple[Header, Entry])) is not None:
@@ -133,6 +139,10 @@ class LogStorage:
         is_known = self._has_same_manifest(entry)
         return (self.snapshot.manifest if is_known else read_manifest(entry, self.parts)).incarnation
 
+    def contradicts_entry(self, index: int, entry_hash: bytes) -> bool:
+        """Return whether this node has committed another entry at `index`."""
+        return (self.snapshot.hashes.get(index) or entry_hash) != entry_hash
+
     def read_entry(self, index: int) -> Entry | None:
         """Return a stored entry, or None if it is absent or damaged."""
         if index in (0, self.committed.index):
@@ -150,7 +160,7 @@ class LogStorage:
         is_consistent, has_repaired = True, False
         for entry in entries:
             index, is_damaged = entry.index, entry.index in self.damaged_indexes
-            if not is_entry_intact(entry) or (self.snapshot.hashes.get(index) or entry.hash) != entry.hash:
+            if not is_entry_intact(entry) or self.contradicts_entry(index, entry.hash):
                 is_consistent = False
                 break
             if self.links.get(index) != get_link(entry):

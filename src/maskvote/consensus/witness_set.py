@@ -6,7 +6,7 @@ from functools import lru_cache
 import msgspec
 
 from maskvote.protocol.keys import KeySet, get_gateway_name, parse_node_name
-from maskvote.protocol.log_messages import Entry
+from maskvote.protocol.log_messages import Entry, Header
 from maskvote.protocol.registry import get_quorum_size
 
 TOPOLOGY_PART = "topology"
@@ -61,6 +61,7 @@ class WitnessSet:
         self.members: frozenset[str] = frozenset()
         self.connected: dict[str, None] = {}
         self.quorum_size = 0
+        self.named_header: Header | None = None  # The last that a witness has named to any ballot.
         self.set_membership(members, key_set)
 
     def set_membership(self, members: frozenset[str], key_set: KeySet) -> None:
@@ -72,6 +73,10 @@ class WitnessSet:
             self.connected = {name: None for name in self.sessions if name in members}
             self._pinged &= members
             self._connected_bitmap = None
+
+    def get_lost_header(self, committed: Entry) -> Header | None:
+        """Return the header that shows that this node's genesis is not the log's last entry."""
+        return self.named_header if committed.index == 0 else None
 
     def get_connected_bitmap(self) -> bytes:
         if self._connected_bitmap is None:

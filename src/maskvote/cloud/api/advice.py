@@ -4,6 +4,10 @@ import re
 
 # The first match applies, so causes precede their effects. Followers get the leader's reason only as text.
 _ADVICE_BY_PATTERN = {
+    r"log has forked": (
+        "Old or empty disks have exceeded the log's tolerance. Stop the cloud node that differs from the "
+        "other two, keep a copy of its state directory, and start it with an empty one. Repeat its commands."
+    ),
     r"cloud nodes answered|second cloud node": (
         "Start a second cloud node, even with an empty disk, or repair the network between the cloud nodes."
     ),

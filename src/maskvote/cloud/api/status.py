@@ -110,7 +110,8 @@ def _describe_absence(topology: Topology, rows: list[NodeRow]) -> str:
 
 
 def _describe_damage(node: CloudNode) -> str:
-    return "".join(
+    pairs = [" and ".join(map(get_cloud_name, pair)) for pair in node.log.list_forked_pairs()]
+    return _format_names("the log has forked between", pairs) + "".join(
         _format_names(f"damaged log entries on {get_cloud_name(index)}", list(map(str, entry_indexes)))
         for index, entry_indexes in node.log.list_damaged_entries().items()
     )
