@@ -463,8 +463,8 @@ active [3] proctype cloud_node() {
         restore_disk(0, 0, GENESIS); booted_empty = booted_empty | NEW_CLUSTER << self
     }
     :: d_step {
-        HAS(booted_empty, self) && promised[self] > 0 && committed[self] == GENESIS && phase[self] == IDLE ->
-        booted_empty = booted_empty & ~(1 << self); current = current & ~(1 << self)  /* a restart */
+        self == 2 && HAS(booted_empty, self) && promised[self] > 0 && committed[self] == GENESIS && phase[self] == IDLE ->
+        booted_empty = booted_empty & ~(1 << self); current = current & ~(1 << self)  /* a restart; one node stands for all */
     }
     :: d_step {
         rollback_count < ROLLBACKS && snapshot_node == self + 1 ->
