@@ -13,16 +13,20 @@ start-up, and up to a minute before the kill.
 - The start-up counts, except for any part in which the previous run still saved the ledger. A ledger that is a quarter full at the start is saved
   every 2 s, and later at 1/30 of the uptime. These two pass the reproduction, whose district has one gateway.
 - A sensor without `--once` keeps one more copy of its charges per gateway, aged by that gateway's clock alone, once per run. The higher copy is
-  an upper bound as long as one gateway is honest. When the copies differ by a quarter of the budget, the first wake of a run goes to the gateway
-  that lags.
+  an upper bound as long as one gateway is honest. The copies start when a gateway's clock gains on the sensor's across a restart, and
+  the first wakes of its runs then alternate between the gateways.
 - The ledger keeps a sample of two clocks, so a `--once` sensor no longer loses an interval at each cross-check.
+- Charges age in steps of at least 4 minutes. Steps are rounded down to minutes, which lost 40% of the time between starts 100 s apart.
 
 **Rejected.** Trusting one gateway again, or the planned sleep: with either, a liar and a crash loop exceed the budget. Correcting the sensor's own
 clock by both gateways: the correction may be for time before the latest charges, which a liar could then age. Using the copies only after a visible
 reset: a clock that restarts at its last reading looks like a quick restart. The system's uptime: it has no fixed origin in a container.
 
+**Failed attempt.** Asking the other gateway only once the copies differed by a quarter of the budget. Each copy needs an hour from its first
+reading, so a sensor with 4% loss filled its ledger first. Adding that gateway's usage to the other's unaged share also filled it.
+
 **Cost.** If *both* gateways lie, they can refill the budget of a sensor without `--once` once per restart. With one gateway, or one that is down,
 time without power still needs the sensor's own clock.
 
-**Tests.** In `tests/sensor/test_power_cycles.py`: `clocks_stand_still` (also with one forged clock), `two_forged_clocks`, `start_up_counts_once`
-and `loses_no_time_by_changing_its_gateway`.
+**Tests.** In `tests/sensor/test_power_cycles.py`: `clocks_stand_still` (also with one forged clock), `two_forged_clocks`, `start_up_counts_once`,
+`does_not_fill_a_current_ledger` and `loses_no_time_by_changing_its_gateway`.

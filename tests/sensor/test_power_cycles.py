@@ -188,3 +188,36 @@ def test_the_start_up_counts_once_and_not_while_the_previous_run_lasted(
     for age_s in start_ages_s:
         AirtimeBudget(store, config, agent.clock, now_s - age_s).save_ledger()
     assert store.load_row(LEDGER_TABLE, Ledger).time_s == pytest.approx(expected_s)
+
+
+@pytest.mark.parametrize("has_own_clock", [False, True])
+@pytest.mark.parametrize("seed", range(4))
+def test_the_usage_of_honest_gateways_does_not_fill_a_current_ledger(seed, has_own_clock):
+    network, results = RadioNetwork(1, seed=seed), set()
+    network.set_impairments(loss_rate=0.02 * seed)
+    for boot_index in range(150):
+        agent = network.boot_sensor() if has_own_clock else boot_without_clock(network, boot_index)
+        agent.budget.needs_usage = True
+        results.add(network.run_wake(agent))
+        agent.host.clock.is_alive = False
+        network.run_rounds(1, changed_share=0.3)
+    assert WakeResult.OVER_BUDGET not in results and not network.events["ledger_corrected"]
+
+
+def test_restarts_with_a_running_clock_do_not_probe_the_standby():
+    network = RadioNetwork(1)
+    network.commit_round(is_training=False)
+    for _ in range(34):
+        (agent := network.boot_sensor()).clock.can_power_off = False
+        assert network.run_operation(agent.fetch) is WakeResult.NOT_INVITED
+        network.clock.advance_time(125)
+    assert agent.budget.needs_clock and {item.gateway_index for item in network.transmissions} == {0}
+
+
+@pytest.mark.parametrize("downtime_s", [100, 118])
+def test_short_times_without_power_are_not_lost_to_rounding(downtime_s):
+    network = RadioNetwork(1)
+    network.commit_round(is_training=False)
+    for _ in range(150):
+        assert network.run_operation(network.boot_sensor().fetch) is WakeResult.NOT_INVITED
+        network.clock.advance_time(downtime_s)

@@ -130,7 +130,7 @@ class SensorAgent:
         """Send the status, learn what is new and the last vote's outcome, and resend an unsaved vote."""
         self.timing.start_cross_check(self._link.gateway_in_use)
         suspected, uninformed = self.timing.suspected_gateway, self.field.uninformed_gateways
-        clients, confirming = self._link.list_clients(), self.budget.find_confirming_gateway()
+        clients, confirming = self._link.list_clients(), self.budget.take_confirming_gateway()
         clients.sort(key=lambda client: client.gateway_index != confirming)
         clients.sort(key=lambda client: client.gateway_index not in uninformed)
         clients.sort(key=lambda client: client.gateway_index == suspected)
@@ -138,7 +138,7 @@ class SensorAgent:
         clients.sort(key=lambda client: client.gateway_index != resuming)
         is_cross_check = (suspected, resuming, confirming) != (None, None, None)
         is_cross_check |= clients[0].gateway_index in uninformed
-        self._run_fetch(clients, on_done, is_cross_check=is_cross_check)
+        self._run_fetch(clients, on_done, 0, is_cross_check, clients[0].gateway_index == confirming)
 
     def schedule_alarm_report(self) -> None:
         """Advance the next wake if a gateway has yet to learn of the current alarm."""
@@ -163,6 +163,7 @@ class SensorAgent:
         on_done: DoneCallback,
         repeat_count: int = 0,
         is_cross_check: bool = False,
+        is_confirmation: bool = False,
     ) -> None:
         budget, clock, request = self.budget, self.host.duration_clock, FetchRequest(0)
         wake_s, is_resumed, first_client = clock.get_time_s(), False, clients[0]
@@ -210,7 +211,8 @@ class SensorAgent:
             vote_cost + 2 * budget.get_cost_bytes(MAX_SHORT_REPLY_BYTES), budget.capacity_bytes // 4
         )
         operation = Operation(clients, start_fetch, handle_reply, handle_failure, spare_bytes)
-        operation.is_cross_check = is_cross_check
+        # Only its own gateway's reply can age that gateway's share.
+        operation.is_cross_check, operation.ignores_shares = is_cross_check, is_confirmation
         is_invited = self.version.invites_everyone and self.version.is_training
         operation.is_vote_due = is_cross_check and is_invited and not self.field.uninformed_gateways
         self._link.run_operation(operation)

@@ -8,6 +8,7 @@ also stand still between runs, so there the clocks of both gateways together suf
 
 import math
 from collections.abc import Sequence
+from copy import deepcopy
 from dataclasses import dataclass
 
 import msgspec
@@ -98,9 +99,8 @@ class AirtimeBudget:
         self._gateways, self._gateway_charges = config.gateways, ledger.gateway_charges
         if self._gateway_charges.keys() != {gateway.index for gateway in config.gateways}:
             self._gateway_charges = {}
-        self._shares = ledger.shares
+        self._shares, self._has_fetched = ledger.shares, False
         self._metered_gateways: tuple[int, ...] = ()  # whose usage the ledger has adopted since the boot
-        self._read_gateways: tuple[int, ...] = ()  # whose clock has aged `_gateway_charges` since the boot
         self.reservation_count, self._probe_time_s = ledger.reservation_count, ledger.probe_time_s
         self._interrupted_count = self._probe_boot_count = ledger.probe_boot_count  # of earlier wakes
         self.needs_usage = False  # Set it if the ledger may be an old copy that no StartMarker exposes.
@@ -111,7 +111,7 @@ class AirtimeBudget:
         if start_s is not None:  # The previous run may have saved the ledger after `start_s`.
             startup_s = now_s - max(start_s, ledger.saved_time_s if ledger.saved_time_s <= now_s else start_s)
         # No other time passes between the last save and this boot.
-        self._time_offset_s = ledger.time_s + startup_s - now_s
+        self._time_offset_s, self._boot_s = ledger.time_s + startup_s - now_s, ledger.time_s
         if self._host.counters["damaged_rows"] > damaged_row_count:
             self.reserve_capacity()
             self.save_ledger()
@@ -163,13 +163,14 @@ class AirtimeBudget:
             return False
         return self.get_used_bytes() > limit_bytes
 
-    def find_confirming_gateway(self) -> int | None:
-        """Return the gateway whose clock can confirm time that only the other one has shown so far."""
-        time_s, min_gain_bytes = self._get_time_s(), CLOCK_REQUEST_SHARE * self.capacity_bytes
-        sums = sorted((charges.sum_bytes(time_s), index) for index, charges in self._gateway_charges.items())
-        if not sums or self._read_gateways or self.get_used_bytes() - sums[0][0] <= min_gain_bytes:
-            return None
-        return sums[-1][1]
+    def take_confirming_gateway(self) -> int | None:
+        """While the PersistentClock misses time, the first fetch of a run asks the gateways in turn."""
+        is_first_fetch, self._has_fetched = not self._has_fetched, True
+        times_s = {
+            index: charges.sample.time_s if charges.sample else -math.inf
+            for index, charges in self._gateway_charges.items()
+        }
+        return min(times_s, key=times_s.__getitem__) if times_s and is_first_fetch else None
 
     def reserve_exchange(
         self,
@@ -216,11 +217,10 @@ class AirtimeBudget:
         """Charge what a gateway has metered in the last hour beyond its share, and return whether it has."""
         self._metered_gateways += (gateway_index,)
         time_s, used_bytes = self._get_time_s(), self.get_used_bytes()
-        # A ledger of 0.2.0 has no shares, so all that the other gateway has not caused may be this one's.
-        other_bytes = sum(
-            item.sum_bytes(time_s) for key, item in self._shares.items() if key != gateway_index
-        )
-        missing_bytes = min(size_bytes + min(other_bytes, used_bytes), self.capacity_bytes) - used_bytes
+        shares = {index: charges.sum_bytes(time_s) for index, charges in self._shares.items()}
+        # A ledger of 0.2.0 has no shares, and their sum can exceed the total, since they age separately.
+        known_bytes = shares.get(gateway_index, 0) + max(0, used_bytes - sum(shares.values()))
+        missing_bytes = min(size_bytes - min(known_bytes, used_bytes), self.capacity_bytes - used_bytes)
         if missing_bytes > OUTDATED_SHARE * self.capacity_bytes:
             missing_bytes = self.capacity_bytes - used_bytes
         if missing_bytes > 0:
@@ -235,25 +235,23 @@ class AirtimeBudget:
         self._add_bytes(self._get_bucket(duration_s), self.capacity_bytes)
         return duration_s
 
-    def apply_clock_reading(
-        self, reading: ClockReading, max_age_s: float, gateway_index: int | None = None
-    ) -> None:
+    def apply_clock_reading(self, reading: ClockReading, max_age_s: float, gateway_index: int = 0) -> None:
         """Age the charges by the time between two runs that `reading` shows, and another clock confirms."""
-        time_s = self._get_time_s()
-        for charges in (self._charges, *self._shares.values()):
-            charges.apply_reading(reading, time_s, max_age_s, self._clock.get_time_s())
+        time_s, persistent_time_s = self._get_time_s(), self._clock.get_time_s()
+        times_s = time_s, max_age_s, persistent_time_s
         is_low = self._charges.sum_bytes(time_s) <= CLOCK_REQUEST_SHARE * self.capacity_bytes
         if is_low or self._clock.can_power_off or len(self._gateways) < 2:
             self._gateway_charges = {}
-        elif gateway_index is not None and gateway_index not in self._read_gateways:
-            self._read_gateways += (gateway_index,)  # No time is missed within a run.
-            self._gateway_charges = self._gateway_charges or {
-                gateway.index: ChargeSet(dict(self._charges.sizes_bytes)) for gateway in self._gateways
-            }
-            used_bytes = self.get_used_bytes()
-            self._gateway_charges[gateway_index].apply_reading(reading, time_s, max_age_s, None)
-            # The pacer's clock has missed the same time.
-            self.pacer.add_bytes(self.get_used_bytes() - used_bytes, self._host.duration_clock.get_time_s())
+        elif not self._gateway_charges and self._charges.is_ahead(reading, persistent_time_s, self._boot_s):
+            self._gateway_charges = {gateway.index: deepcopy(self._charges) for gateway in self._gateways}
+        self._charges.apply_reading(reading, *times_s)
+        for index, charges in self._shares.items():
+            is_trusted = index == gateway_index and index in self._gateway_charges
+            charges.apply_reading(reading, *times_s, self._boot_s if is_trusted else -math.inf)
+        if gateway_index in self._gateway_charges:  # No time is missed within a run.
+            used_bytes, now_s = self.get_used_bytes(), self._host.duration_clock.get_time_s()
+            self._gateway_charges[gateway_index].apply_reading(reading, *times_s, self._boot_s)
+            self.pacer.add_bytes(self.get_used_bytes() - used_bytes, now_s)  # It has missed that time too.
         self.save_ledger()
 
     def settle_reply(self, reservation: Reservation, reply_bytes: int, is_complete: bool) -> None:

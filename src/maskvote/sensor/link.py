@@ -45,6 +45,7 @@ class Operation:
     is_cross_check: bool = False
     is_vote_due: bool = False
     is_reordered: bool = False
+    ignores_shares: bool = False
     attempt_count: int = 0
     has_reply: bool = False  # from the current gateway
     is_retry_refused: bool = False  # by the budget
@@ -218,7 +219,7 @@ class RadioLink:
         """
         budget, clients = self.budget, operation.clients
         is_long_download = self._timing.unfinished_bytes >= GATEWAY_SHARE * budget.capacity_bytes
-        if len(clients) < 2 or not self._has_shares or is_long_download:
+        if len(clients) < 2 or not self._has_shares or operation.ignores_shares or is_long_download:
             return None
         has_used_shares = [budget.has_used_share(client.gateway_index) for client in clients[:2]]
         return clients[1] if has_used_shares == [True, False] else None
