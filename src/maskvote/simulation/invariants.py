@@ -85,11 +85,10 @@ def check_round(
         yield Violation("P3", f"round {number} counted a sensor that is in none of its reports")
     invited = CohortIndex(cohort.plan.key, fleet.get_cells()).list_invited(cohort, record.attempt)
     invited_districts = set(np.unique(districts[invited]).tolist())
-    reports = [
-        item for item in record.reporters.items() if item[0] in voting_districts and item[1] in asked_gateways
-    ]
+    reports = [item for item in record.reporters.items() if item[0] in voting_districts]
     if len(invited_districts & record.empty_reporters.keys()) <= record.abstention_count:
         reports += record.empty_reporters.items()
+    reports = [item for item in reports if item[1] in asked_gateways]
     assigned = {gateway for entry in topology.districts for gateway in entry.get_gateways()}
     enrolled = assigned.intersection(topology.list_enrolled_gateways())
     signers = enrolled & {

@@ -184,7 +184,8 @@ TAMPERINGS = {
     "sensor 7 waited 14.0 h": lambda history: set_rollout_wakes(
         history, [(1, UNREACHABLE), (2, WAITING), (15, DELIVERED)]
     ),
-    "sensor 7 waited 28.0 h": lambda history: withhold_release(history, [(1, UNREACHABLE)]),
+    "sensor 7 waited 40.0 h": lambda history: withhold_release(history, [(1, UNREACHABLE)]),
+    "sensor 7 waited 23.0 h": lambda history: set_rollout_wakes(history, [(1, UNREACHABLE), (23, DELIVERED)]),
     "P10: sensor 7 ended its wait without": lambda history: withhold_release(history, [(1, DELIVERED)]),
     "P10: sensor 7 did not wake": lambda history: withhold_release(history, []),
     "P1: the log forked": lambda history: alter_entry(
@@ -241,6 +242,12 @@ TAMPERINGS = {
     "P4: round 2 was committed with reports from 2 of 5": lambda history: alter_round(
         history, 2, lambda record: {"reporters": {0: 1, 1: 1, 2: 3, 3: 3, 4: 2}}
     ),
+    "P4: round 3 was committed with reports from 0 of 5": lambda history: [
+        alter_round(history, 3, lambda record: {"empty_reporters": record.reporters, "abstention_count": 5}),
+        alter_records(
+            history, records.ReportRequested, lambda record: None if record.round_number == 3 else record
+        ),
+    ],
     "P4: round 1 was committed with reports from 0 of 5": lambda history: alter_records(
         history, records.ReportRequested, lambda record: None
     ),

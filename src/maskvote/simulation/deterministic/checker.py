@@ -62,7 +62,7 @@ class Checker:
         self._stored_votes: dict[tuple[str, int, VoteKey], bytes] = {}
         self._sent_votes: dict[VoteKey, set[bytes]] = {}
         self._tally_voters: dict[tuple[str, int, int], list[bytes]] = defaultdict(list)
-        self._reporters: dict[int, set[str]] = defaultdict(set)  # by round
+        self._reporters: dict[int, set[tuple[str, int]]] = defaultdict(set)  # (name, restore count) by round
         self.refused_command_ids: set[str] = set()
         self.unknown_votes: set[VoteKey] = set()
         # The holders of each vote that was saved before the end of a pause in its round, at that time.
@@ -142,7 +142,7 @@ class Checker:
                 if vote.outcome is Outcome.UNKNOWN
             )
         elif isinstance(message, SummaryReport | TallyReport) and message.voters is not None:
-            self._reporters[message.key.round_number].add(name)
+            self._reporters[message.key.round_number].add((name, self.restore_counts[name]))
             if message.voters and self._has_all_votes(message):
                 self._tally_voters[name, message.key.round_number, message.district].append(message.voters)
 
@@ -254,13 +254,16 @@ class Checker:
         self.on_commit()
 
     def _find_replaced_votes(self, record: EntryRecord) -> set[int]:
-        """Return the districts whose reporter stored two votes of one sensor, on two of its disks."""
+        """Return the districts whose reporter reported from two disks, with two votes of a counted sensor."""
         assert record.round is not None
         districts, reporters = self.log.fleet.get_districts(), record.round.reporters
         payloads: dict[int, set[bytes]] = defaultdict(set)
-        for (name, _, (round_number, sensor)), payload in self._stored_votes.items():
+        counted = set(list_counted_sensors(record))
+        for (name, restore_count, (round_number, sensor)), payload in self._stored_votes.items():
             if (
                 round_number == record.version_number
+                and sensor in counted
+                and (name, restore_count) in self._reporters[round_number]
                 and (gateway := reporters.get(districts[sensor])) is not None
                 and name == get_gateway_name(gateway)
             ):
@@ -287,18 +290,9 @@ class Checker:
     def _check_round(self, number: int, record: RoundRecord, counted: list[int]) -> None:
         topology = self.log.topology
         cohort = decode_registry(self.log.get_part).cohort
-        spares = {index: get_gateway_name(index) for index in record.spare_reporters}
-        asked = [index for index, name in spares.items() if name in self._reporters[number]]
-        raise_violation(
-            invariants.check_round(
-                number,
-                record,
-                topology,
-                self.log.fleet,
-                cohort,
-                [*record.reporters.values(), *asked],
-            )
-        )
+        names = {name for name, _ in self._reporters[number]}
+        asked = [index for index in record.list_reporting_gateways() if get_gateway_name(index) in names]
+        raise_violation(invariants.check_round(number, record, topology, self.log.fleet, cohort, asked))
         self._check_paused_votes(number, record, counted)
         unsent = [index for index in counted if (number, index) not in self._sent_votes]
         require(

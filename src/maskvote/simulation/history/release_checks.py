@@ -35,7 +35,8 @@ def _check_rollout(
 ) -> Iterator[Violation]:
     """A sensor's wait does not include the time from a wake at which it was unreachable to its next one.
 
-    That next wake is due within the longest sleep, or one period after a wake that the simulator skipped.
+    That holds only if the next wake is on time: within the longest sleep, or one period after a wake that
+    the simulator skipped.
     """
     if not rollout.release_number:
         return
@@ -44,8 +45,9 @@ def _check_rollout(
     sensors, rows = np.unique(wakes["sensor"], return_inverse=True)
     next_times_s = np.where(np.diff(rows, append=-1) == 0, np.roll(wakes["time_s"], -1), rollout.end_s)
     limits_s = np.array([max(MAX_RELEASE_DELAY_S, round_period_s), 0, np.inf])  # by RolloutResult
-    gaps_s = np.minimum(next_times_s - wakes["time_s"], limits_s.take(wakes["result"], mode="clip"))
-    excused_s = np.bincount(rows, gaps_s, len(sensors))
+    gaps_s = next_times_s - wakes["time_s"]
+    is_excused = gaps_s <= limits_s.take(wakes["result"], mode="clip")
+    excused_s = np.bincount(rows, gaps_s * is_excused, len(sensors))
     waits_s = rollout.end_s - rollout.start_s - excused_s
     if waits_s.max(initial=0) > MAX_RELEASE_DELAY_S:
         late_count = np.count_nonzero(waits_s > MAX_RELEASE_DELAY_S)

@@ -116,7 +116,8 @@ def check_quorums(history: History, committed_rounds: list[CommittedRound]) -> I
         )
         names = asked_gateways[number, 2] | (asked_gateways[number, 1] if is_revealed else set())
         asked = {index for index in record.reporters.values() if get_gateway_name(index) in names}
-        spares = {get_gateway_name(index): index for index in record.spare_reporters}
-        asked |= {spares[name] for name in spares.keys() & (asked_gateways[number, 1] | names)}
+        names |= asked_gateways[number, 1]  # A report that adds no vote needs no second pass.
+        others = (*record.spare_reporters, *record.empty_reporters.values())
+        asked |= {index for index in others if get_gateway_name(index) in names}
         inputs = registry.topology, registry.fleet, registry.cohort
         yield from check_round(number, record, *inputs, asked)
