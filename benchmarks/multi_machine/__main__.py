@@ -55,6 +55,8 @@ def create_parser():
     add("--host", required=True, help="as given to `provision`")
     add("--downtime-s", type=float, nargs=2, default=(0.0, 6.0), help="range of a kill's or pause's duration")
     add("--fault-gap-s", type=float, help="mean time between kills, pauses, and disk faults")
+    add("--partition-gap-s", type=float, help="mean time between partitions among this host's nodes")
+    add("--wrong-clock-gap-s", type=float, help="mean time between steps of one node's wall clock")
     add("--faults-until", type=float, default=math.inf, help="Unix time")
     add("--wipe-disks", action="store_true", help="start with empty state directories")
     add("--retained-entries", type=int, default=RETAINED_ENTRY_COUNT, help="fewer cause compaction")
@@ -97,6 +99,11 @@ def create_parser():
     add("--command-gap-s", type=float, help="mean time between commands; without it, only the status is read")
     add(
         "--maintenance-gap-s", type=float, help="on one machine: time between key changes, restores and plans"
+    )
+    add(
+        "--topology-gap-s",
+        type=float,
+        help="on one machine: time between added gateways, reassigned districts and moved sensors",
     )
     add("--recovery-gap-s", type=float, help="time between attempts at an override and a restore")
 

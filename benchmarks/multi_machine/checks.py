@@ -11,10 +11,16 @@ import numpy as np
 
 from benchmarks.multi_machine import command_checks, delivery_checks, vote_checks
 from benchmarks.multi_machine.deployment import generate_training_fleet, load_deployment
-from benchmarks.multi_machine.run_record import LEDGER_KINDS, compute_specified_hash, load_run_record
+from benchmarks.multi_machine.run_record import (
+    LEDGER_KINDS,
+    compute_specified_hash,
+    estimate_clock_offset_s,
+    load_run_record,
+)
 from maskvote.model.model_file import Model, predict_clips
 
 MAX_STALL_PERIODS = 4
+MAX_INVITED_SLEEP_PERIODS = 2
 MAX_SAMPLE_GAP_S = 2.0
 BYTES_PER_SECOND, HEADER_BYTES = 2500, 48
 MIN_SILENCE_S = 7200
@@ -164,21 +170,28 @@ def check_nonces_are_unique(record):
 
 
 def list_planned_waits_s(record):
-    """Return the (start, end) of each round that waits, at most one longest sleep, for sleeping sensors.
+    """Return the (start, end) of each round that waits for sleeping sensors, as docs/operations.md allows.
 
+    They sleep by the previous plan: at most its longest sleep, or two periods while it invites every sensor.
     If a command ends such a round, the next one waits again.
     """
-    waits_s, is_due, is_waiting, plan = [], False, False, (record.period_s, record.cohort_size)
-    max_wait_s = (delivery_checks.MAX_SLEEP_PERIODS + 1) * delivery_checks.get_max_period_s(record)
+    waits_s, wait_s, is_idle = [], 0.0, False
+    period_s, cohort_size, sensor_count = record.period_s, record.cohort_size, len(record.sensor_districts)
     for entry, state, time_s in zip(record.entries, record.states, record.list_commit_times_s(), strict=True):
-        is_due |= entry.command is not None and entry.command.action == "retrain"
-        if entry.version is not None:
-            period_s = state.settings.get("round_period_s", record.period_s)
-            is_due |= period_s < plan[0] or state.cohort_size > plan[1]
-            is_due |= entry.round is None and is_waiting
-            if is_waiting := is_due:
-                waits_s.append((time_s, min(entry.version.deadline_s, time_s + max_wait_s)))
-            is_due, plan = False, (period_s, state.cohort_size)
+        if entry.version is None:
+            continue
+        next_period_s = state.settings.get("round_period_s", record.period_s)
+        is_faster = next_period_s < period_s or min(state.cohort_size, sensor_count) > cohort_size
+        starts_schedule = is_idle or (entry.command is not None and entry.command.action == "retrain")
+        wait_s *= entry.round is None
+        if starts_schedule or (is_faster and cohort_size < sensor_count):
+            wait_s = max(wait_s, delivery_checks.MAX_SLEEP_PERIODS * period_s)
+        elif is_faster:
+            wait_s = max(wait_s, MAX_INVITED_SLEEP_PERIODS * period_s)
+        if wait_s:
+            deadline_s = entry.version.deadline_s - estimate_clock_offset_s(entry, time_s)
+            waits_s.append((time_s, min(deadline_s, time_s + wait_s + next_period_s)))
+        period_s, cohort_size, is_idle = next_period_s, state.cohort_size, not entry.version.is_training
     return waits_s
 
 
@@ -197,20 +210,17 @@ def list_stalls(record):
         for event in record.events.get("operator", ())
         if event["kind"] == "command_sent" and event["command"]["action"] in ("pause", "resume")
     ]
-    finished = [
-        number for number, entry in record.get_version_entries().items() if not entry.version.is_training
-    ]
-    finished_s = first_held_s.get(min(finished, default=None), np.inf)
-    entry_times_s = record.list_commit_times_s()
+    entry_times_s, versions = record.list_commit_times_s(), record.get_version_entries()
     stalls, waits_s = {}, list_planned_waits_s(record)
     for name in sorted(name for name in record.events if name.startswith("cloud")):
         start_s, previous = None, (-np.inf, 0)
         for _, sample in record.list_events(name, "connectivity"):
             time_s = sample["time_s"]
             commit_count = np.searchsorted(commit_times_s, time_s)
-            gateway_count = len(record.states[np.searchsorted(entry_times_s, time_s) - 1].gateways)
-            has_quorum = sample["clouds"] and 10 * sample["gateway_count"] >= 6 * gateway_count
-            is_idle = np.searchsorted(pause_edges_s, time_s) % 2 or commit_count == 0 or time_s > finished_s
+            state = record.states[np.searchsorted(entry_times_s, time_s) - 1]
+            has_quorum = sample["clouds"] and 10 * sample["gateway_count"] >= 6 * len(state.gateways)
+            is_finished = not versions[state.version_number].version.is_training
+            is_idle = np.searchsorted(pause_edges_s, time_s) % 2 or commit_count == 0 or is_finished
             if not has_quorum or is_idle or any(start <= time_s < end for start, end in waits_s):
                 start_s = None
             elif start_s is None or time_s - previous[0] > MAX_SAMPLE_GAP_S or commit_count != previous[1]:

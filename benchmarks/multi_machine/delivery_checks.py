@@ -1,7 +1,7 @@
 """Checks of P10 and of the field: releases and labels reach the sensors, and alarms reach the log."""
 
 from collections import Counter, defaultdict
-from itertools import groupby, pairwise
+from itertools import pairwise
 
 import numpy as np
 
@@ -60,7 +60,7 @@ def get_max_period_s(record):
 def list_delivery_delays_s(record):
     """Return float[sensors]: for how long a sensor's gateways may serve an outdated state."""
     liars = [int(name.partition("-")[2]) for name, _ in record.list_events("gateway", "lying_started")]
-    has_liar = np.isin(record.district_gateways, liars).any(axis=1)[record.sensor_districts]
+    has_liar = np.isin(record.sensor_gateways, liars).any(axis=(0, 2))
     return LINK_TIMEOUT_S + (MAX_STALE_PERIODS + MAX_WITHHOLDING_PERIODS * has_liar) * get_max_period_s(
         record
     )
@@ -119,31 +119,33 @@ def list_replacements(record):
 
 
 def check_labels_reach_sensors(record):
-    """A sensor holds only labels that it had in the log, gets no delivery twice, and ends with the last.
+    """A sensor gets the labels that it had in the log at each cursor, in order, and ends with the last.
 
-    A delivery may be repeated once for each later replacement of the sensor's gateways, and in place of a
-    later one that a restore has discarded.
+    It may start again once for each of its gateways that is replaced after its first delivery, once after
+    a new bundle, and in place of a delivery that a restore has discarded.
     """
-    tables = [next(group).labels for _, group in groupby(record.states, lambda state: id(state.labels))]
-    violations, replacements = [], list_replacements(record)
+    violations, replacements, discarded = [], list_replacements(record), record.discarded_indexes
+    installations = group_sensor_events(record, "bundle_installed")
     for sensor, events in group_sensor_events(record, "labels_received").items():
-        cursors, first_times_s, discarded = [], {}, record.discarded_indexes
-        gateways = record.district_gateways[record.sensor_districts[sensor]]
-        replaced_s = [time_s for time_s, gateway in replacements if gateway in gateways]
+        resets = [pair for pair in replacements if pair[1] in record.sensor_gateways[:, sensor]]
+        resets += [(event["time_s"], None) for event in installations[sensor]]
+        resets = [pair for pair in resets if pair[0] > events[0]["time_s"]]
         for event in events:
+            states = record.states[event["cursor"] :][:1]
+            if [state.labels.get(sensor, NO_LABELS) for state in states] != [event["labels"]]:
+                violations.append(f"sensor {sensor} held the labels {event['labels']}, unlike its cursor's")
+        for previous, event in pairwise(events):
             cursor = event["cursor"]
-            if not any(table.get(sensor, NO_LABELS) == event["labels"] for table in tables):
-                violations.append(f"sensor {sensor} held the labels {event['labels']}, never imported")
-            is_repeated = cursor in cursors and not cursor < discarded.start <= cursors[-1] < discarded.stop
-            if is_repeated:
-                replaced_s = [time_s for time_s in replaced_s if time_s > first_times_s[cursor]]
-            if is_repeated and (not replaced_s or replaced_s.pop(0) > event["time_s"]):
-                violations.append(f"sensor {sensor} got the labels of cursor {cursor} twice")
-            cursors.append(cursor)
-            first_times_s.setdefault(cursor, event["time_s"])
+            if cursor > previous["cursor"] or (cursor < discarded.start and previous["cursor"] in discarded):
+                continue
+            if earlier := [pair for pair in resets if pair[0] <= event["time_s"]]:
+                resets = [pair for pair in resets if pair not in earlier or pair[1] != earlier[0][1]]
+            else:
+                violations.append(f"sensor {sensor} got cursor {cursor} after {previous['cursor']}")
+    final_labels = record.states[-1].labels
     for _, event in record.list_events("sensors", "rollout_finished"):
         for sensor, labels in enumerate(event["labels"], event["first"]):
-            if labels != (expected := tables[-1].get(sensor, NO_LABELS)):
+            if labels != (expected := final_labels.get(sensor, NO_LABELS)):
                 violations.append(f"sensor {sensor} ended with the labels {labels}, expected {expected}")
     return violations
 
@@ -201,12 +203,13 @@ def check_alarms_arrive_in_two_wakes(record):
             logged_s[sensor].append((event["time_s"], sequence))
     fault_times_s = defaultdict(list)
     for _, fault in record.list_events("supervisor", "fault"):
-        fault_times_s[fault["node"]].append(fault["time_s"])
+        if "clock_offsets_s" not in fault:
+            fault_times_s[fault["node"]].append(fault["time_s"])
     commit_times_s, discarded = record.list_commit_times_s(), record.discarded_indexes
     lost_s, restored_s = commit_times_s[[discarded.start, discarded.stop]] if discarded else (np.inf, np.inf)
     delays_s = list_delivery_delays_s(record)
     for sensor, events in group_sensor_events(record, "alarm_changed").items():
-        gateways = record.district_gateways[record.sensor_districts[sensor]]
+        gateways = np.unique(record.sensor_gateways[:, sensor])
         faults_s = [time_s for gateway in gateways for time_s in fault_times_s[f"gateway-{gateway}"]]
         wakes_s = list_wake_times_s(record, sensor)
         for event in events:

@@ -14,7 +14,8 @@ from maskvote.cloud.operators import RadioBudget
 from maskvote.model.clips import encode_clips
 from maskvote.protocol.registry import ClusterParameters, Topology
 from maskvote.provisioning.cluster import ClusterPlan, NodeAddresses, create_ring_districts, provision_cluster
-from maskvote.sensor.config import Enrollment, create_enrollment
+from maskvote.provisioning.sensor_bundles import ENROLLMENT_FILE_NAME
+from maskvote.sensor.config import Enrollment, create_enrollment, write_enrollment
 from maskvote.simulation.attacks.placement import create_adversary
 from maskvote.simulation.clip_cache import ClipCache
 from maskvote.simulation.fleet_data import FleetSource, OnDemandClips, generate_fleet_data
@@ -91,6 +92,16 @@ def list_bundles(directory: Path, node_name):
     return bundles
 
 
+def count_gateways(directory: Path):
+    """Include those that the operator has added."""
+    return sum(path.suffix == "" for path in (directory / "nodes").glob("gateway-*"))
+
+
+def get_sensor_bundle_directory(directory: Path, change_index):
+    """Return where the operator puts the bundles of a move or a reassignment, for the sensors to install."""
+    return directory / f"sensor-bundles.{change_index}"
+
+
 def allocate_addresses(hosts, node_count, first_port):
     """Place the nodes round-robin, so that a district's primary and standby are on different hosts."""
     addresses = []
@@ -152,6 +163,7 @@ def provision_run(arguments):
     enrollment = create_enrollment(
         cluster.anchor, cluster.topology.key_set, plan.parameters, cluster.genesis_version, data.trusted
     )
+    write_enrollment(arguments.deployment / "authority" / ENROLLMENT_FILE_NAME, enrollment)
     count = TEMPLATE_DISTRICT_COUNT * TEMPLATES_PER_DISTRICT
     templates = tuple(encode_clips(data.train[index * len(data.train) // count]) for index in range(count))
     attackers = frozenset(np.flatnonzero(create_adversary(scenario, None).is_attacker).tolist())

@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass, field, replace
 
+import numpy as np
+
 # Labels cover whole days of this range, so one digit per day describes a sensor's labels.
 DAY_S, FIRST_LABEL_DAY, LABEL_DAY_COUNT = 86400, 20000, 12
 NO_LABELS = "0" * LABEL_DAY_COUNT
@@ -16,13 +18,17 @@ SETTING_NAMES = (
 
 @dataclass(frozen=True)
 class ModelState:
-    """`revoked` and `cohort_size` apply to the open round; `next_revoked` and `settings` follow all commands.
+    """`revoked`, `sensor_districts` and `cohort_size` apply to the open round; others follow all commands.
 
     `rollback_number` is the version that the last rollback published, and `labels` is by sensor.
+    `district_gateways` is int[districts, 2].
     """
 
     gateways: frozenset
     cohort_size: int
+    district_gateways: np.ndarray
+    sensor_districts: np.ndarray
+    next_sensor_districts: np.ndarray
     version_number: int = 0
     release_number: int = 0
     rollback_number: int = 0
@@ -35,7 +41,7 @@ class ModelState:
     labels: dict = field(default_factory=dict)
 
 
-def get_sensor_index(name):
+def parse_index(name):
     return int(name.partition("-")[2])
 
 
@@ -45,7 +51,7 @@ def apply_label_range(digits, start_s, end_s, value):
 
 
 def apply_command(state, action, arguments):
-    sensors = [get_sensor_index(name) for name in arguments.get("sensors", ())]
+    sensors = [parse_index(name) for name in arguments.get("sensors", ())]
     match action:
         case "pause" | "resume":
             state = replace(state, is_paused=action == "pause")
@@ -55,6 +61,16 @@ def apply_command(state, action, arguments):
             state = replace(state, next_revoked=state.next_revoked.difference(sensors))
         case "revoke_gateways":
             state = replace(state, gateways=state.gateways.difference(map(int, arguments["gateways"])))
+        case "enroll_node" if arguments.get("node", "").startswith("gateway"):
+            state = replace(state, gateways=state.gateways | {parse_index(arguments["node"])})
+        case "assign_district":
+            gateways, district = state.district_gateways.copy(), arguments["district"]
+            gateways[parse_index(district["name"])] = district["primary"], district["standby"]
+            state = replace(state, district_gateways=gateways)
+        case "move_sensors":
+            districts = state.next_sensor_districts.copy()
+            districts[sensors] = parse_index(arguments["district"])
+            state = replace(state, next_sensor_districts=districts)
         case "enroll_operator":
             state = replace(state, operators=state.operators | {arguments["name"]})
         case "revoke_operator":
@@ -77,7 +93,8 @@ def replay_log(record):
     sent = {
         event["command_id"]: event["command"] for _, event in record.list_events("operator", "command_sent")
     }
-    states, state = [], ModelState(frozenset(range(record.gateway_count)), record.cohort_size)
+    topology = record.district_gateways, record.sensor_districts, record.sensor_districts
+    states, state = [], ModelState(frozenset(range(record.gateway_count)), record.cohort_size, *topology)
     for index, entry in enumerate(record.entries):
         if record.discarded_indexes and index == record.discarded_indexes.stop:
             state = states[record.discarded_indexes.start - 1]
@@ -91,6 +108,7 @@ def replay_log(record):
                 state,
                 version_number=entry.version.number,
                 revoked=state.next_revoked,
+                sensor_districts=state.next_sensor_districts,
                 cohort_size=state.settings.get("cohort_size", record.cohort_size),
             )
         if entry.release is not None:

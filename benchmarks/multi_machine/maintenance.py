@@ -6,13 +6,20 @@ import subprocess
 import sys
 import uuid
 from functools import partial
-from itertools import cycle
+from itertools import count, cycle
 
-from benchmarks.multi_machine.deployment import list_bundles
+from benchmarks.multi_machine.deployment import (
+    count_gateways,
+    get_sensor_bundle_directory,
+    get_sensor_name,
+    list_bundles,
+)
 from maskvote.cloud.commands import CommandResult
 from maskvote.errors import InputError, StalledError
+from maskvote.protocol.config import split_address
 
 TIMEOUT_S = 10
+MOVED_SENSOR_COUNT = 20
 
 
 class Maintenance:
@@ -22,6 +29,8 @@ class Maintenance:
         self._directory, self._deployment = directory, deployment
         self._scratch_directory, self._repeat_request = scratch_directory, repeat_request
         self._backup_file = scratch_directory / "backup"
+        self._districts = [district.get_gateways() for district in deployment.topology.districts]
+        self._change_indexes = count()
 
     def run_tasks(self, stopped, gap_s):
         tasks = [
@@ -38,6 +47,63 @@ class Maintenance:
                 return
             task()
 
+    def change_topology(self, stopped, gap_s):
+        for task in cycle([self._move_sensors, self._add_gateway, self._reassign_district]):
+            if stopped.wait(gap_s):
+                return
+            task()
+
+    def _move_sensors(self):
+        sensors = random.sample(range(len(self._deployment.sensor_districts)), MOVED_SENSOR_COUNT)
+        names, district = (
+            list(map(get_sensor_name, sensors)),
+            f"district-{random.randrange(len(self._districts))}",
+        )
+        command = {"action": "move_sensors", "sensors": names, "district": district}
+        options = (
+            "--to",
+            district,
+            "-o",
+            self._scratch_directory / "sensors",
+            *random.choice([(), ("--now",)]),
+        )
+        if self._commit_command(command, "sensors", "move", *names, *options):
+            self._publish_sensor_bundles()
+
+    def _add_gateway(self):
+        """The supervisor starts the gateway once its bundle appears."""
+        index = count_gateways(self._directory)
+        name, (host, port) = f"gateway-{index}", split_address(self._deployment.topology.gateways[0].address)
+        address, client_address = (f"{host}:{port + 2 * index + offset}" for offset in (0, 1))
+        options = f"--address={address}", f"--bind-address={address}"
+        options += f"--client-address={client_address}", f"--client-bind-address={client_address}"
+        bundle = self._scratch_directory / name
+        if self._commit_command(
+            {"action": "enroll_node", "node": name}, "nodes", "add", *options, "-o", bundle
+        ):
+            bundle.rename(self._directory / "nodes" / name)
+
+    def _reassign_district(self):
+        """Give a district the last gateway, in place of one of its own."""
+        added = count_gateways(self._directory) - 1
+        index = random.choice(
+            [index for index, gateways in enumerate(self._districts) if added not in gateways]
+        )
+        name, gateways = f"district-{index}", random.sample([added, random.choice(self._districts[index])], 2)
+        district = {"name": name, "primary": gateways[0], "standby": gateways[1]}
+        arguments = "districts", "assign", name, "--primary", gateways[0], "--standby", gateways[1]
+        if self._commit_command({"action": "assign_district", "district": district}, *arguments):
+            self._districts[index] = gateways
+            arguments = "sensors", "bundle", "--district", name, "-o", self._scratch_directory / "sensors"
+            while (process := self._run_process(*arguments)).returncode == 3:
+                pass
+            process.check_returncode()
+            self._publish_sensor_bundles()
+
+    def _publish_sensor_bundles(self):
+        target = get_sensor_bundle_directory(self._directory, next(self._change_indexes))
+        (self._scratch_directory / "sensors").rename(target)
+
     def _run_process(self, *arguments):
         options = "-c", self._directory, "--timeout-s", TIMEOUT_S, "--json"
         command = [sys.executable, "-m", "maskvote", *map(str, (*arguments, *options))]
@@ -53,7 +119,7 @@ class Maintenance:
             result = json.loads(process.stdout)
             return CommandResult(command_id, result["entry_index"], result["version"])
 
-        return self._repeat_request(command_id, command, send)
+        return self._repeat_request(command_id, command, send, lambda _: False)
 
     def _replace_node(self, role, node_count):
         """The supervisor restarts the node once its next bundle appears."""

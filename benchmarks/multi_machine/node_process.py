@@ -10,6 +10,7 @@ import msgspec
 
 from benchmarks.multi_machine.deployment import list_bundles
 from benchmarks.multi_machine.event_log import EventLog
+from benchmarks.multi_machine.injected_faults import FaultInjector
 from benchmarks.multi_machine.lying_gateway import forge_sensor_updates, invert_tally
 from maskvote.cloud.field.tables import ALARMS
 from maskvote.cloud.main import run_cloud
@@ -30,7 +31,6 @@ LOGGED_KINDS = frozenset(
         "leader_ready",
         "release_held",
         "report_requested",
-        "round_delayed",
         "round_proposed",
         "serving",
         "version_held",
@@ -71,12 +71,13 @@ class NodeProcess:
         self._events = EventLog(arguments.records, name)
         self._faults = [fault for fault in arguments.peak_fault if fnmatch(name, fault.pattern)]
         self._node = self._struck_round = self._leader_since_s = None
-        self._logged_alarms = set()
+        self._logged_alarms, self._injector = set(), FaultInjector(arguments.state, name)
         self._relayed_request_count, self._is_lying = 0, name in arguments.lying_gateway
 
     def run_node(self):
         """Block until SIGTERM. A cloud node then writes every committed record that its disk holds."""
         configure_logging()
+        self._injector.patch_process()
         self._events.append_event("process_started", retained_entry_count=self._arguments.retained_entries)
         path = list_bundles(self._arguments.deployment, self._name)[-1] / "node.toml"
         config = load_config(path, CloudConfig if self._is_cloud else GatewayConfig)
@@ -98,6 +99,7 @@ class NodeProcess:
     def _attach_node(self, node):
         self._node = node
         self._recorder.attach_node(node)
+        self._injector.poll_file(node.host.clock)
         if self._is_lying:
             self._events.append_event("lying_started")
             forge_sensor_updates(node.intake)
@@ -124,8 +126,8 @@ class NodeProcess:
         status = self._node.get_status()
         self._events.append_event(
             "connectivity",
-            clouds=status.connected_clouds,
-            gateway_count=len(status.connected_gateways),
+            clouds=self._injector.select_reachable("cloud", status.connected_clouds),
+            gateway_count=len(self._injector.select_reachable("gateway", status.connected_gateways)),
             phase=status.phase,
             wait_reason=status.wait_reason,
             relayed_request_count=self._relayed_request_count,
@@ -134,7 +136,10 @@ class NodeProcess:
         self._node.host.clock.call_later(CONNECTIVITY_INTERVAL_S, self._record_connectivity)
 
     def _handle_event(self, kind, fields):
-        if kind in LOGGED_KINDS:
+        if kind == "round_delayed":
+            deadline_s = fields["deadline_s"] - self._injector.get_clock_offset_s()
+            self._events.append_event(kind, **fields | {"deadline_s": deadline_s})
+        elif kind in LOGGED_KINDS:
             self._events.append_event(kind, **fields)
         self._recorder.record_event(kind, fields)
         if kind == "entry_committed" and self._node is not None:

@@ -57,8 +57,7 @@ class OperatorClient:
         signal.signal(signal.SIGTERM, lambda *_: self._stopped.set())
         for target in self._list_background_tasks():
             threading.Thread(target=target, daemon=True).start()
-        maintenance = threading.Thread(target=self._run_maintenance)
-        maintenance.start()
+        maintenance_threads = self._start_maintenance()
         actions = []
         while not self._wait_for_next_command():
             actions = actions or self._shuffle_actions()
@@ -66,15 +65,27 @@ class OperatorClient:
                 actions.pop()()
             except StalledError as error:
                 self._events.append_event("read_failed", reason=str(error))
-        maintenance.join()
+        for thread in maintenance_threads:
+            thread.join()
         last_version = self._commit_command(commands.Pause()).version
         result = self._commit_command(commands.RollBack(last_version))
         history.append_record(RunFinished(time.time(), result.version))
 
-    def _run_maintenance(self):
-        if (gap_s := self._arguments.maintenance_gap_s) is not None:
-            inputs = self._arguments.deployment, self._deployment, Path(self._bundle_directory.name)
-            Maintenance(*inputs, self._repeat_request).run_tasks(self._stopped, gap_s)
+    def _start_maintenance(self):
+        inputs = self._arguments.deployment, self._deployment, Path(self._bundle_directory.name)
+        maintenance = Maintenance(*inputs, self._repeat_request)
+        gaps_s = {
+            maintenance.run_tasks: self._arguments.maintenance_gap_s,
+            maintenance.change_topology: self._arguments.topology_gap_s,
+        }
+        threads = [
+            threading.Thread(target=target, args=(self._stopped, gap_s))
+            for target, gap_s in gaps_s.items()
+            if gap_s is not None
+        ]
+        for thread in threads:
+            thread.start()
+        return threads
 
     def _list_background_tasks(self):
         tasks = [self._poll_status]

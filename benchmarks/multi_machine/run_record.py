@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 
 from benchmarks.multi_machine.event_log import read_event_logs
+from benchmarks.multi_machine.injected_faults import CLOCK_UNIT_S
 from benchmarks.multi_machine.log_model import replay_log
 from benchmarks.multi_machine.node_process import FINAL_LOG_SUFFIX
 from maskvote.protocol.entries import EntryRecord, decode_record
@@ -28,7 +29,8 @@ class RunRecord:
     the `entries` that were compacted, or that a restore discarded: the `discarded_indexes`.
 
     `tables` has the sensors' rows, each sensor's in order. Row i of "acknowledgments" was recorded no later
-    than `acknowledgment_times_s[i]`, and likewise for "outcomes". `district_gateways` is int[districts, 2].
+    than `acknowledgment_times_s[i]`, and likewise for "outcomes". `district_gateways` is int[districts, 2];
+    it, `sensor_districts` and `gateway_count` are those of the start.
     """
 
     period_s: float
@@ -48,6 +50,12 @@ class RunRecord:
     @cached_property
     def states(self):
         return replay_log(self)
+
+    @cached_property
+    def sensor_gateways(self):
+        """Return int[topologies, sensors, 2]: each sensor's gateways in each topology of the run."""
+        states = {(id(state.district_gateways), id(state.sensor_districts)): state for state in self.states}
+        return np.stack([state.district_gateways[state.sensor_districts] for state in states.values()])
 
     def list_discarded_rounds(self):
         """Return the rounds from the one that was open in the restored backup to the restore's version."""
@@ -86,6 +94,13 @@ class RunRecord:
 
     def get_version_entries(self):
         return {entry.version.number: entry for entry in self.entries if entry.version is not None}
+
+
+def estimate_clock_offset_s(entry, committed_s):
+    """Return by how many whole hours the clock of the proposer of `entry` was ahead, in seconds."""
+    return (
+        CLOCK_UNIT_S * round((entry.time_s - committed_s) / CLOCK_UNIT_S) if 0 < committed_s < np.inf else 0
+    )
 
 
 def compute_specified_release_hash(release):

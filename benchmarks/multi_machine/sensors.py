@@ -18,6 +18,7 @@ import uvloop
 
 from benchmarks.multi_machine.deployment import (
     generate_template_fleet,
+    get_sensor_bundle_directory,
     get_template_index,
     load_deployment,
     open_own_clips,
@@ -28,7 +29,7 @@ from benchmarks.multi_machine.run_record import LEDGER_KINDS
 from benchmarks.multi_machine.supervisor import copy_state_directory
 from maskvote.model.clips import decode_clips
 from maskvote.model.settings import select_substitute_clips
-from maskvote.protocol.config import split_address
+from maskvote.protocol.config import load_config, split_address
 from maskvote.protocol.keys import derive_sensor_secret
 from maskvote.runtime.launcher import Process
 from maskvote.runtime.shell import LoopClock
@@ -65,13 +66,17 @@ class SharedRadio:
 
     def __init__(self, topology, agents, meter, loss_rate):
         self._agents, self._meter, self._loss_rate = agents, meter, loss_rate
-        addresses = (split_address(gateway.client_address) for gateway in topology.gateways)
-        self._addresses = [(socket.gethostbyname(host), port) for host, port in addresses]
-        self._requests, self._message_id = {}, 0
+        self._addresses, self._requests, self._message_id = {}, {}, 0
+        for index, gateway in enumerate(topology.gateways):
+            self.add_gateway(index, gateway.client_address)
         self._socket = socket.socket(type=socket.SOCK_DGRAM)
         self._socket.setblocking(False)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
         asyncio.get_running_loop().add_reader(self._socket, self._read_replies)
+
+    def add_gateway(self, index, address):
+        host, port = split_address(address)
+        self._addresses[index] = socket.gethostbyname(host), port
 
     def send_request(self, sensor, gateway, data):
         self._meter(sensor, gateway, data)
@@ -154,12 +159,11 @@ class SensorWorker:
         )
         self._round_number, self._pending = 1, defaultdict(set)  # By sensor, the rounds without an outcome.
         self._get_expected_vote = lru_cache(1024)(self._compute_expected_vote)
-        self._schedulers = {}
+        self._schedulers, self._installed_change_count = {}, 0
         for sensor in sensors:
-            agent = self._agents[sensor] = self._create_agent(sensor)
-            self._schedulers[sensor] = WakeScheduler(
-                agent, partial(self._compute_vote, sensor), partial(self._handle_wake_end, sensor)
-            )
+            indexes = deployment.topology.districts[deployment.sensor_districts[sensor]].get_gateways()
+            addresses = (deployment.topology.gateways[index].client_address for index in indexes)
+            self._add_sensor(sensor, tuple(map(GatewayAddress, indexes, addresses)))
         for scheduler in self._schedulers.values():
             clock.call_later(random.uniform(0, deployment.round_period_s), scheduler.start)
         if arguments.alarm_gap_s is not None:
@@ -173,6 +177,7 @@ class SensorWorker:
         while self._undrained is None or time.monotonic() < self._drain_ends_s[bool(self._undrained)]:
             await asyncio.sleep(FLUSH_INTERVAL_S)
             self._recorder.write_batch(self._round_number)
+            self._install_bundles()
             gc.collect(0)
         self._events.append_event(
             "worker_finished",
@@ -188,6 +193,30 @@ class SensorWorker:
                 releases=[agent.models.verified_release_number for agent in self._agents.values()],
                 labels=list(map(format_labels, self._agents.values())),
             )
+
+    def _install_bundles(self):
+        """Restart each sensor that the operator has given other gateways, with its state."""
+        directory = get_sensor_bundle_directory(self._arguments.deployment, self._installed_change_count)
+        if not directory.exists():
+            return
+        if self._arguments.state is None:
+            raise ValueError("`operator --topology-gap-s` restarts sensors, which needs `sensors --state`")
+        self._installed_change_count += 1
+        for path in directory.glob("*.toml"):
+            config = load_config(path, SensorConfig)
+            if (sensor := config.sensor_index) in self._sensors:
+                for gateway in config.gateways:
+                    self._radio.add_gateway(gateway.index, gateway.address)
+                self._schedulers[sensor].stop()
+                self._events.append_event("bundle_installed", sensor_index=sensor)
+                self._add_sensor(sensor, config.gateways)
+                self._schedulers[sensor].start()
+
+    def _add_sensor(self, sensor, gateways):
+        agent = self._agents[sensor] = self._create_agent(sensor, gateways)
+        self._schedulers[sensor] = WakeScheduler(
+            agent, partial(self._compute_vote, sensor), partial(self._handle_wake_end, sensor)
+        )
 
     def _change_alarm(self):
         """Give a random sensor the nights that start its alarm, or that end it."""
@@ -231,16 +260,12 @@ class SensorWorker:
         for agent in self._agents.values():
             agent.miss_rate = 0.0
 
-    def _create_agent(self, sensor):
+    def _create_agent(self, sensor, gateways):
         deployment = self._deployment
-        district = deployment.topology.districts[deployment.sensor_districts[sensor]]
         config = SensorConfig(
             sensor_index=sensor,
             secret=derive_sensor_secret(deployment.fleet_secret, sensor, 0).hex(),
-            gateways=tuple(
-                GatewayAddress(index, deployment.topology.gateways[index].client_address)
-                for index in district.get_gateways()
-            ),
+            gateways=gateways,
             seconds_per_hour=self._arguments.seconds_per_hour,
             max_datagram_bytes=self._arguments.max_datagram_bytes,
         )
@@ -248,7 +273,7 @@ class SensorWorker:
         if self._arguments.state is not None:
             send_datagram = self._attach_start_marker(config, send_datagram)
         agent = UnreliableSensor(self._host, config, deployment.enrollment, send_datagram)
-        if not self._is_attacker(sensor):
+        if not self._is_attacker(sensor) and self._undrained is None:
             agent.miss_rate, agent.late_share = self._arguments.miss_rate, self._arguments.late_share
         return agent
 

@@ -10,7 +10,8 @@ import signal
 import time
 from pathlib import Path
 
-from benchmarks.multi_machine.deployment import list_bundles, load_deployment
+from benchmarks.multi_machine import injected_faults
+from benchmarks.multi_machine.deployment import count_gateways, list_bundles, load_deployment
 from benchmarks.multi_machine.disk_damage import find_damaged_rows, flip_stored_bit
 from benchmarks.multi_machine.event_log import EventLog
 from benchmarks.multi_machine.node_process import NodeProcess
@@ -48,20 +49,28 @@ class Supervisor:
         self._scheduler, self._random = sched.scheduler(), random.Random()
         self._process_ids, self._busy_names, self._disk_faults = {}, set(), {}
         self._bundle_counts, self._is_stopping = {}, False
+        self._gateway_count, self._injected = (
+            len(deployment.topology.gateways),
+            injected_faults.InjectedFaults(),
+        )
 
     def run_nodes(self):
         """Block until SIGTERM, which is passed on to the nodes."""
         signal.signal(signal.SIGTERM, lambda *_: setattr(self, "_is_stopping", True))
         self._events.append_event("supervisor_started", nodes=self._names)
+        self._injected.write_file(self._arguments.state)
         gc.freeze()
         for name in self._names:
             if self._arguments.wipe_disks:
                 self._replace_disk(name, "wipe_disk")
             self._start_node(name)
-        self._schedule_fault()
+        self._schedule_fault(self._arguments.fault_gap_s, self._draw_fault)
+        self._schedule_fault(self._arguments.partition_gap_s, self._start_partition)
+        self._schedule_fault(self._arguments.wrong_clock_gap_s, self._step_clock)
         while not self._is_stopping:
             self._reap_children()
             self._kill_replaced_nodes()
+            self._start_added_gateways()
             self._scheduler.run(blocking=False)
             time.sleep(POLL_INTERVAL_S)
         self._signal_role("gateway", signal.SIGTERM)
@@ -111,16 +120,51 @@ class Supervisor:
                 self._events.append_event("fault", node=name, action="replace_key")
                 self._send_signal(name, signal.SIGKILL)
 
-    def _schedule_fault(self):
-        if self._arguments.fault_gap_s is not None:
-            self._scheduler.enter(
-                self._random.expovariate(1 / self._arguments.fault_gap_s), 0, self._draw_fault
-            )
+    def _start_added_gateways(self):
+        if count_gateways(self._arguments.deployment) > self._gateway_count:
+            self._names.append(f"gateway-{self._gateway_count}")
+            self._gateway_count += 1
+            self._start_node(self._names[-1])
+
+    def _schedule_fault(self, gap_s, start_fault):
+        if gap_s is not None:
+            delay_s = self._random.expovariate(1 / gap_s)
+            if self._events.get_time_s() + delay_s <= self._arguments.faults_until:
+                self._scheduler.enter(delay_s, 0, start_fault)
+
+    def _draw_role_and_node(self):
+        role = self._random.choice(sorted({name.partition("-")[0] for name in self._names}))
+        return self._random.choice([name for name in self._names if name.startswith(role)])
+
+    def _start_partition(self):
+        name = self._draw_role_and_node()
+        links = injected_faults.draw_cut_links(self._random, name, self._names)
+        self._set_injected_fault(name, "partition", "cut_links", links)
+
+        def heal_partition():
+            self._set_injected_fault(name, "heal_partition", "cut_links", frozenset())
+            self._schedule_fault(self._arguments.partition_gap_s, self._start_partition)
+
+        self._scheduler.enter(self._random.uniform(*injected_faults.PARTITION_DURATION_S), 0, heal_partition)
+
+    def _step_clock(self):
+        name = self._draw_role_and_node()
+        offset_s = injected_faults.CLOCK_UNIT_S * self._random.choice(injected_faults.CLOCK_OFFSETS_H)
+        self._set_injected_fault(name, "step_clock", "clock_offsets_s", {name: offset_s})
+
+        def correct_clock():
+            self._set_injected_fault(name, "correct_clock", "clock_offsets_s", {})
+            self._schedule_fault(self._arguments.wrong_clock_gap_s, self._step_clock)
+
+        self._scheduler.enter(self._random.uniform(*injected_faults.WRONG_CLOCK_DURATION_S), 0, correct_clock)
+
+    def _set_injected_fault(self, name, action, field, value):
+        self._events.append_event("fault", node=name, action=action, **{field: value})
+        setattr(self._injected, field, value)
+        self._injected.write_file(self._arguments.state)
 
     def _draw_fault(self):
-        if self._events.get_time_s() > self._arguments.faults_until:
-            return
-        self._schedule_fault()
+        self._schedule_fault(self._arguments.fault_gap_s, self._draw_fault)
         name = self._random.choice(self._names)
         action = self._random.choice(["kill", "pause", "wipe_disk", "restore_old_disk", "damage_disk"])
         if name not in self._process_ids:

@@ -4,6 +4,9 @@ from collections import defaultdict
 
 import numpy as np
 
+from benchmarks.multi_machine.log_model import parse_index
+from benchmarks.multi_machine.run_record import estimate_clock_offset_s
+
 SAVED = 2
 COUNTED, LATE, LOST, UNKNOWN = 1, 2, 3, 4
 # A round invites the cohort, and the sensors that have missed their invitations' earlier rounds.
@@ -50,16 +53,19 @@ def find_disk_losses(record):
     That is the round that was open at the gateway, and the two before it, whose late votes may be unreported.
     A revoked gateway reports nothing more, and an upgrade discards the open round's votes.
     """
-    is_lost = np.zeros((record.gateway_count, max(record.get_version_entries()) + 3), bool)
+    gateway_count = max(max(state.gateways) for state in record.states) + 1
+    is_lost = np.zeros((gateway_count, max(record.get_version_entries()) + 3), bool)
     for _, fault in record.list_events("supervisor", "fault"):
         has_hit_votes = fault["action"].endswith("_disk") and fault.get("table") in (None, *VOTE_TABLES)
         if fault["node"].startswith("gateway") and has_hit_votes:
             events = (event for event in record.events[fault["node"]] if event["kind"] == "version_held")
             held = [event["version_number"] for event in events if event["time_s"] < fault["time_s"]]
             number = max(held, default=0)
-            is_lost[int(fault["node"].partition("-")[2]), max(0, number - 1) : number + 2] = True
+            is_lost[parse_index(fault["node"]), max(0, number - 1) : number + 2] = True
+    enrolled = set()
     for state in record.states:
-        revoked = [gateway for gateway in range(record.gateway_count) if gateway not in state.gateways]
+        enrolled |= state.gateways
+        revoked = sorted(enrolled - state.gateways)
         is_lost[revoked, max(0, state.version_number - 2) : state.version_number + 2] = True
     is_lost[:, record.list_upgraded_rounds()] = True
     return is_lost
@@ -147,9 +153,14 @@ def check_outcomes_were_logged_first(record):
 def check_acknowledged_votes_were_durable(record):
     """A holder must count a vote or report it as late, unless a disk fault destroyed every copy."""
     rows, _ = select_ended_acknowledgments(record)
-    gateways = record.district_gateways[record.sensor_districts[rows["sensor"]]]
-    is_disk_lost = find_disk_losses(record)[gateways, rows["round"][:, None]]
-    is_excused = np.where(rows["status"] == SAVED, is_disk_lost.all(axis=1), is_disk_lost.any(axis=1))
+    disk_losses, is_excused = find_disk_losses(record), np.zeros(len(rows), bool)
+    for state in {
+        (state.version_number, id(state.district_gateways)): state for state in record.states
+    }.values():
+        indexes = np.flatnonzero(rows["round"] == state.version_number + 1)
+        gateways = state.district_gateways[state.sensor_districts[rows["sensor"][indexes]]]
+        is_lost, is_saved = disk_losses[gateways, state.version_number + 1], rows["status"][indexes] == SAVED
+        is_excused[indexes] |= np.where(is_saved, is_lost.all(axis=1), is_lost.any(axis=1))
     held = np.concatenate([list_counted_keys(record), list_uncounted_keys(record, [LATE])])
     keys = get_row_keys(rows)
     return describe_votes(keys[~np.isin(keys, held) & ~is_excused], "disappeared from an intact disk")
@@ -177,19 +188,19 @@ def list_closing_times_s(record):
         if entry.command is not None and entry.command.action == "resume" and committed_s < np.inf:
             resumed_s = committed_s
         if entry.version is not None:
-            deadline_s = entry.version.deadline_s
+            deadline_s = entry.version.deadline_s - estimate_clock_offset_s(entry, committed_s)
     return closing_s
 
 
 def check_timely_saved_votes_count(record):
     """A vote that is saved before its round closes counts, if its district's reporter has kept its disk."""
     closing_s = list_closing_times_s(record)
-    reporters = np.full((len(closing_s), len(record.district_gateways)), -1)
-    for number, entry in record.get_version_entries().items():
-        if entry.round is not None:
-            reporters[number, list(entry.round.reporters)] = list(entry.round.reporters.values())
     rows, times_s = select_ended_acknowledgments(record)
-    reporter = reporters[rows["round"], record.sensor_districts[rows["sensor"]]]
+    reporter = np.full(len(rows), -1)
+    for state, entry in list_rounds(record):
+        reporters = [entry.round.reporters.get(index, -1) for index in range(len(state.district_gateways))]
+        is_in_round = rows["round"] == entry.version_number
+        reporter[is_in_round] = np.take(reporters, state.sensor_districts[rows["sensor"][is_in_round]])
     is_due = (rows["status"] == SAVED) & (times_s < closing_s[rows["round"]] - CLOCK_MARGIN_S)
     keys = get_row_keys(rows)[is_due & (reporter >= 0) & ~find_disk_losses(record)[reporter, rows["round"]]]
     return describe_votes(
@@ -246,39 +257,41 @@ def check_honest_gateways_pass_audits(record):
     ]
 
 
-def has_spare_gateway_reported(record, gateway, round_number):
-    expected = {"kind": "report_requested", "round_number": round_number}
-    return any(expected.items() <= event.items() for event in record.events.get(f"gateway-{gateway}", ()))
+def find_signers(state, entry, asked_gateways):
+    """Return the gateways that count toward the 60%: each was asked, and reported for its own district."""
+    voting = set(state.sensor_districts[list_counted_sensors(entry)])
+    reports = [pair for pair in entry.round.reporters.items() if pair[0] in voting]
+    reports += entry.round.empty_reporters.items()
+    reports += [(district, spare) for district, _ in reports for spare in entry.round.spare_reporters]
+    return asked_gateways & {
+        gateway for district, gateway in reports if gateway in state.district_gateways[district]
+    }
 
 
 def check_report_quorum(record):
-    violations = []
+    violations, asked_gateways = [], defaultdict(set)
+    for name, event in record.list_events("gateway", "report_requested"):
+        asked_gateways[event["round_number"]].add(parse_index(name))
     for state, entry in list_rounds(record):
         number = entry.version_number
-        reporters, voting = entry.round.reporters, set(record.sensor_districts[list_counted_sensors(entry)])
-        signers = {gateway for district, gateway in reporters.items() if district in voting}
-        signers |= set(entry.round.empty_reporters.values())
-        signers |= {
-            index
-            for index in entry.round.spare_reporters
-            if has_spare_gateway_reported(record, index, number)
-        }
+        reporters, voting = entry.round.reporters, set(state.sensor_districts[list_counted_sensors(entry)])
+        signers = find_signers(state, entry, asked_gateways[number])
         vote_count, invited_count = len(list_counted_sensors(entry)), entry.round.invited_count
         answer_count = vote_count + entry.round.abstention_count
         if entry.format > 1 and not 0 < vote_count <= invited_count <= 3 * answer_count:
             violations.append(f"round {number} has {vote_count} votes for {invited_count} invitations")
-        gateway_count = len(state.gateways.intersection(record.district_gateways.ravel().tolist()))
+        gateway_count = len(state.gateways.intersection(state.district_gateways.ravel().tolist()))
         if 10 * len(signers) < 6 * gateway_count:
             violations.append(f"round {number} has votes from {len(signers)} of {gateway_count} gateways")
         if not signers <= state.gateways:
             violations.append(
                 f"round {number} uses a report of the revoked gateways {signers - state.gateways}"
             )
-        if np.isin(entry.round.spare_reporters, record.district_gateways[:, 0]).any():
+        if np.isin(entry.round.spare_reporters, state.district_gateways[:, 0]).any():
             violations.append(f"round {number} counts a district's primary as a spare gateway")
         if not voting <= reporters.keys():
             violations.append(f"round {number} counts votes of a district without a report")
-        if any(gateway not in record.district_gateways[district] for district, gateway in reporters.items()):
+        if any(gateway not in state.district_gateways[district] for district, gateway in reporters.items()):
             violations.append(f"round {number} uses a report from a gateway of another district")
     return violations
 

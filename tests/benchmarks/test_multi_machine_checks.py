@@ -135,6 +135,10 @@ def create_record():
     }
     for gateway in range(5):
         events[f"gateway-{gateway}"] = [create_held_event(number, 10 * number + 0.5) for number in range(3)]
+        events[f"gateway-{gateway}"] += [
+            create_event("report_requested", 10 * number, round_number=number)
+            for number in ((1, 2) if gateway < 4 else (2,))
+        ]
     events["gateway-0"].append(create_event("release_held", 21, release_number=2))
     return RunRecord(
         10.0,
@@ -254,6 +258,11 @@ def acknowledge_vote_in_open_round(record):
 
 def create_label_delivery(time_s, cursor):
     return create_event("labels_received", time_s, sensor_index=0, cursor=cursor, labels=LABELS)
+
+
+def assign_district(index, primary, standby):
+    district = {"name": f"district-{index}", "primary": primary, "standby": standby}
+    return set_command("assign_district", district=district)
 
 
 START_LYING = add_events("gateway-0", create_event("lying_started", 0))
@@ -412,6 +421,18 @@ MUTATIONS = [
         "check_alarms_arrive_in_two_wakes",
         combine_mutations(ADD_LATE_WAKES, commit_restore, set_event("alarms_logged", time_s=26)),
     ),
+    ("check_report_quorum", set_round(1, counted=b"\x03", empty_reporters={4: 4})),
+    ("check_report_quorum", set_round(4, counted=b"\x03", empty_reporters={2: 4})),
+    ("check_report_quorum", lambda record: record.events.update({"gateway-0": [], "gateway-1": []})),
+    ("check_report_quorum", assign_district(0, 2, 3)),
+    (
+        "check_labels_reach_sensors",
+        set_event("labels_received", labels=NO_LABELS),
+    ),
+    (
+        "check_labels_reach_sensors",
+        add_events("sensors-0", create_label_delivery(25, 2) | {"labels": NO_LABELS}),
+    ),
     ("check_progress", add_events("cloud-0", *STALL_EVENTS)),
     (
         "check_no_node_crashed",
@@ -504,25 +525,100 @@ def test_counted_vote_may_be_unknown_once_its_round_is_compacted(retained_count)
     assert bool(list_failed_checks(record)) == (retained_count == 3)
 
 
-@pytest.mark.parametrize(("action", "stall_s"), [("retrain", 450), ("retrain", 550), ("restore", 450)])
-def test_only_a_new_plan_may_wait_and_only_for_the_longest_sleep(action, stall_s):
-    record, command = create_record(), CommandRecord("command-2", "admin", action, {})
-    record.entries.append(
-        create_entry(21, 3, replace(VERSIONS[2], number=3, deadline_s=1000), command=command)
-    )
+def append_command_version(record, action, is_training=True, clock_offset_s=0, **arguments):
+    """The command publishes a version at 21 s, whose deadline is far beyond any documented wait."""
+    index, number = len(record.entries), record.entries[-1].version_number + 1
+    version = replace(VERSIONS[2], number=number, deadline_s=9000 + clock_offset_s, is_training=is_training)
+    command = CommandRecord(f"command-{index}", "admin", action, arguments)
+    record.entries.append(create_entry(21 + clock_offset_s, number, version, command=command))
     for name in ("cloud-0", "cloud-1"):
-        record.events[name].append(create_event("entry_accepted", 21, index=5, hash="ab"))
-    record.events["cloud-0"] += [STALL_EVENTS[0] | {"time_s": time_s} for time_s in range(21, 21 + stall_s)]
-    assert bool(checks.check_progress(record)) == ((action, stall_s) != ("retrain", 450))
+        record.events[name].append(create_event("entry_accepted", 21, index=index, hash="ab"))
 
 
-@pytest.mark.parametrize("reported_round", [1, 2])
-def test_standby_only_gateway_counts_toward_the_quorum_only_with_its_own_report(reported_round):
+@pytest.mark.parametrize(
+    ("commands", "cohort_size", "expected_wait_s"),
+    [
+        ([("retrain", {})], 5, 490),
+        ([("retrain", {"clock_offset_s": -13 * 3600})], 5, 490),
+        ([("retrain", {}), ("rollback", {})], 5, 490),
+        ([("restore", {})], 5, 0),
+        ([("rollback", {"is_training": False}), ("restore", {})], 5, 490),
+        ([("configure", {"round_period_s": 20})], 4, 0),
+        ([("configure", {"round_period_s": 5})], 4, 485),
+        ([("configure", {"cohort_size": 5})], 4, 490),
+        ([("configure", {"round_period_s": 5})], 5, 25),
+        ([("configure", {"cohort_size": 9})], 5, 0),
+        ([("retrain", {}), ("configure", {"round_period_s": 20})], 5, 500),
+    ],
+)
+@pytest.mark.parametrize("is_too_long", [False, True])
+def test_round_may_wait_only_as_documented(commands, cohort_size, expected_wait_s, is_too_long):
     record = create_record()
-    record.district_gateways[4] = 0, 4
+    record.cohort_size = cohort_size
+    for action, arguments in commands:
+        append_command_version(record, action, **arguments)
+    stall_s = expected_wait_s + checks.MAX_STALL_PERIODS * 10 + 4 * is_too_long
+    record.events["cloud-0"] += [STALL_EVENTS[0] | {"time_s": time_s} for time_s in range(21, 21 + stall_s)]
+    assert bool(checks.check_progress(record)) == is_too_long
+
+
+@pytest.mark.parametrize("clock_offset_h", [-13, 26])
+def test_wrong_clock_of_a_leader_moves_no_deadline(clock_offset_h):
+    record, offset_s = create_record(), 3600 * clock_offset_h
+    set_entry(1, time_s=10 + offset_s, version=replace(VERSIONS[1], deadline_s=20 + offset_s))(record)
+    record.list_events("cloud", "collection_started")[1][1].update(time_s=30)
+    assert vote_checks.list_closing_times_s(record)[2] == 20
+
+
+def test_moved_sensor_votes_in_its_new_district_from_the_next_version():
+    record = create_record()
+    set_command("move_sensors", sensors=["sensor-2", "sensor-3", "sensor-4"], district="district-0")(record)
+    assert vote_checks.check_report_quorum(record) == []
+    record = create_record()
+    set_command("move_sensors", sensors=["sensor-2", "sensor-3", "sensor-4"], district="district-0")(record)
+    set_entry(3, version=VERSIONS[1])(record)
+    assert vote_checks.check_report_quorum(record) == ["round 2 has votes from 2 of 5 gateways"]
+
+
+@pytest.mark.parametrize("has_district", [False, True])
+def test_added_gateway_enlarges_the_quorum_once_it_has_a_district(has_district):
+    record = create_record()
+    set_entry(2, command=CommandRecord("add-1", "admin", "enroll_node", {"node": "gateway-5"}))(record)
+    if has_district:
+        assign_district(4, 4, 5)(record)
+    set_round(4, counted=b"\x07", spare_reporters=(5,))(record)
+    record.events["gateway-5"] = [create_event("report_requested", 20, round_number=2)]
+    expected = ["round 2 has votes from 3 of 6 gateways"] * has_district
+    assert vote_checks.check_report_quorum(record) == expected
+
+
+@pytest.mark.parametrize(("nodes", "is_excused"), [((0, 1), True), ((1, 1), False)])
+def test_second_replacement_before_a_repetition_excuses_another_only_for_another_gateway(nodes, is_excused):
+    record = create_record()
+    for time_s, node in enumerate(nodes, 20):
+        record.events["supervisor"].append(
+            create_event("fault", time_s, node=f"gateway-{node}", action="replace_key")
+        )
+    record.events["sensors-0"] += [create_label_delivery(25, 3), create_label_delivery(35, 3)]
+    assert bool(list_failed_checks(record)) != is_excused
+
+
+@pytest.mark.parametrize(("sensor", "repeat_count"), [(0, 1), (0, 2), (1, 1)])
+def test_new_bundle_excuses_one_repeated_delivery_to_its_sensor(sensor, repeat_count):
+    record = create_record()
+    record.events["sensors-0"].append(create_event("bundle_installed", 20, sensor_index=sensor))
+    record.events["sensors-0"] += [create_label_delivery(25, 3)] * repeat_count
+    assert bool(list_failed_checks(record)) == ((sensor, repeat_count) != (0, 1))
+
+
+@pytest.mark.parametrize(("reported_round", "district"), [(1, 0), (2, 0), (1, 4)])
+def test_standby_only_gateway_counts_toward_the_quorum_only_with_its_own_report(reported_round, district):
+    """The round omits district 4."""
+    record = create_record()
+    record.district_gateways[[district, 4]] = 0, 4
     set_round(1, counted=b"\x03", spare_reporters=(4,))(record)
     record.events["gateway-4"].append(create_event("report_requested", 9, round_number=reported_round))
-    assert bool(vote_checks.check_report_quorum(record)) == (reported_round != 1)
+    assert bool(vote_checks.check_report_quorum(record)) == ((reported_round, district) != (1, 0))
 
 
 def test_gateway_fault_restarts_an_alarms_count_of_wakes():
