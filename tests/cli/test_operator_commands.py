@@ -3,6 +3,7 @@
 import csv
 import io
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -292,8 +293,10 @@ def test_status_names_the_cause_of_each_stall(tmp_path):
         assert status.health == "stalled" and "unavailable: cloud-0, cloud-1" in status.reason
         assert cluster.get_metrics("cloud-2")["maskvote_is_stalled"] == 1
         cluster.kill_nodes("cloud-2")
+        start_s = time.monotonic()
         with pytest.raises(StalledError, match="no cloud node answers"):
-            cluster.run("status")
+            cluster.run("status", timeout_s=1)
+        assert time.monotonic() - start_s >= 1
 
 
 def test_configure_trusted_add_and_repeated_rotation(cluster, tmp_path):

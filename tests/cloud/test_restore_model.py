@@ -3,6 +3,7 @@
 MASKVOTE_RESTORE_SEEDS=START:STOP runs other seeds.
 """
 
+import asyncio
 import os
 import random
 import zlib
@@ -14,6 +15,7 @@ import pytest
 from msgspec.structs import replace
 
 from maskvote.cloud import commands, releaser
+from maskvote.cloud.api.queries import list_versions
 from maskvote.cloud.commands_apply import get_operations
 from maskvote.cloud.commands_restore import build_restore_command
 from maskvote.cloud.operators import Operator
@@ -27,7 +29,7 @@ from tests.cloud.cluster_harness import Cluster
 from tests.cloud.test_releases import finish_schedule, wait_for_rollout
 from tests.cloud.test_restored_revocations import enroll_gateway, wait_for_receipts
 from tests.cloud.test_trusted_clips import create_clips, list_identities
-from tests.simulation.deterministic.scenarios import wait_until
+from tests.simulation.deterministic.scenarios import commit_rounds, wait_until
 
 RELEASE_DURATION_S, STEP_COUNT, POOL_SIZE = 1.5, 8, 60
 
@@ -115,6 +117,48 @@ def test_withdrawn_release_is_not_served_while_a_restored_rollback_is_computed(m
     for gateway in cluster.gateways:
         held = gateway.node._held
         assert (held.round.certified.version, held.release.release) == (cluster.state.version, expected)
+
+
+def run_restore(cluster, backup, is_disk_lost):
+    return cluster.restore_after_disk_loss(backup) if is_disk_lost else restore_backup(cluster, backup)
+
+
+@pytest.mark.parametrize("is_disk_lost", [False, True], ids=["running", "disk_loss"])
+def test_pending_plan_that_ends_the_restored_schedule_gets_its_release(is_disk_lost):
+    cluster = Cluster()
+    for command in (commands.Pause(), commands.Configure(rounds=cluster.state.learning.publication.step)):
+        cluster.run_command(command)
+    run_restore(cluster, cluster.take_backup(), is_disk_lost)
+    cluster.run_command(commands.Resume())
+    wait_until(cluster, lambda: cluster.state.release, "the release")
+    assert not cluster.state.version.is_training
+    assert cluster.state.releases.deployed.source == cluster.state.version.publication
+
+
+@pytest.mark.parametrize("is_disk_lost", [False, True], ids=["running", "disk_loss"])
+def test_restored_release_keeps_the_mask_that_it_came_from(is_disk_lost):
+    cluster = Cluster()
+    cluster.run_command(commands.RollBack(1))
+    number, source = cluster.state.version.number, cluster.state.version.publication
+    while cluster.state.version.publication.levels == source.levels:
+        commit_rounds(cluster, 1)
+    cluster.run_command(commands.Pause())
+    run_restore(cluster, cluster.take_backup(), is_disk_lost)
+    restored = cluster.state.version
+    wait_until(cluster, lambda: not cluster.state.release_jobs, "the release")
+    for command in (commands.RollBack(restored.number), commands.Retrain()):
+        cluster.run_command(command)
+    assert cluster.state.version.publication.levels == source.levels
+    rows = {row.version: row for row in asyncio.run(list_versions(cluster.state, 1000))}
+    assert rows[restored.number].release_source_sha256 == rows[number].mask_sha256
+    assert not rows[number].release_source_sha256
+
+
+def test_running_log_refuses_a_backup_of_a_later_version():
+    cluster = Cluster()
+    cluster.run_command(commands.Pause())
+    with pytest.raises(InputError, match="add --after-disk-loss"):
+        cluster.run_command(build_restore_command(cluster.state.version.number + 1, cluster.take_backup()))
 
 
 class RandomOperator:
@@ -251,5 +295,5 @@ def test_secret_clip_of_the_backup_that_was_shared_since_stays_shared(is_disk_lo
     exposed = list_roles(cluster)[0]
     assert exposed and exposed < secret
     wait_for_receipts(cluster)
-    cluster.restore_after_disk_loss(backup) if is_disk_lost else restore_backup(cluster, backup)
+    run_restore(cluster, backup, is_disk_lost)
     assert list_roles(cluster) == (shared | exposed, secret - exposed)

@@ -4,8 +4,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from maskvote.cloud import commands
+from maskvote.cloud import commands, revocations
 from maskvote.cloud.commands_apply import get_operations
+from maskvote.cloud.enrollments import ENROLLMENTS_PART
+from maskvote.cloud.migration import FORMATS_PART, PART_FORMATS, encode_part, upgrade_parts
 from maskvote.cloud.operators import Operator
 from maskvote.cloud.pair_keys import get_missing_keys
 from maskvote.cloud.revocation_adoption import select_revocations
@@ -133,7 +135,9 @@ def enroll_sensors(cluster, names):
     [
         (["ab", "c"], [False, True, False], [0, 0, 1]),
         (["abcd"], [False, True, False, False], [0, 0, 1, 0]),
-        (["ba", "c"], [False, False, False], [1, 1, 1]),
+        (["ba", "c"], [True, False, False], [1, 1, 1]),
+        (["a", "b", "c"], [False, True, False], [1, 1, 1]),
+        (["xca", "B"], [False, False, False, True], [1, 1, 2, 0]),
         (["x", "yz"], [False, False, False], [1, 1, 2]),
     ],
 )
@@ -154,6 +158,71 @@ def test_only_a_repeated_enrollment_gets_the_keys_of_a_lost_one(batches, revoked
         revoked,
         generations,
     )
+
+
+def test_revocation_without_a_name_hash_stays_at_its_index(monkeypatch):
+    monkeypatch.setattr(revocations, "MAX_REVOKED_NAME_COUNT", 1)
+    cluster = Cluster()
+    backup = cluster.take_backup()
+    enroll_sensors(cluster, "abcd")
+    cluster.run_command(commands.RevokeSensors(["b", "c"]))
+    for _ in range(2):
+        wait_for_receipts(cluster)
+        cluster.restore_after_disk_loss(backup)
+    for names in ("a", "b", "dc"):
+        enroll_sensors(cluster, names)
+    assert cluster.state.next_fleet.get_revoked()[3:].tolist() == [False, True, False, True]
+
+
+def test_reinstatement_after_a_repeated_enrollment_survives_the_next_restore():
+    cluster = Cluster()
+    backup = cluster.take_backup()
+    for command in (commands.RevokeSensors(["a"]), commands.ReinstateSensors(["a"])):
+        enroll_sensors(cluster, "a")
+        cluster.run_command(command)
+        wait_for_receipts(cluster)
+        cluster.restore_after_disk_loss(backup)
+    enroll_sensors(cluster, "a")
+    assert not cluster.state.next_fleet.get_revoked().any()
+
+
+def test_backup_with_part_of_a_merged_enrollment_keeps_its_later_revocation():
+    cluster = Cluster()
+    older = cluster.take_backup()
+    enroll_sensors(cluster, "a")
+    newer = cluster.take_backup()
+    wait_for_receipts(cluster)
+    cluster.restore_after_disk_loss(older)
+    enroll_sensors(cluster, "ab")
+    cluster.run_command(commands.RevokeSensors(["a"]))
+    wait_for_receipts(cluster)
+    cluster.restore_after_disk_loss(newer)
+    assert cluster.state.next_fleet.get_revoked()[3:].tolist() == [True]
+
+
+def test_only_a_repeated_enrollment_may_name_a_gateway_that_was_revoked_since():
+    cluster = Cluster()
+    backup, district = cluster.take_backup(), commands.DistrictAssignment("harbor", 0, 2)
+    cluster.run_command(enrollment := commands.EnrollSensors(["a"], ["harbor"], (district,)))
+    cluster.run_command(commands.RevokeGateways((2,)))
+    wait_for_receipts(cluster)
+    expected = cluster.state.topology
+    cluster.restore_after_disk_loss(backup)
+    with pytest.raises(InputError, match="gateway-2 is not enrolled"):
+        cluster.run_command(replace(enrollment, sensors=["b"]))
+    cluster.run_command(enrollment)
+    assert cluster.state.topology == expected
+
+
+def test_upgrade_derives_the_enrollments_from_the_records():
+    cluster = Cluster()
+    for names in ("ab", "c", "def"):
+        enroll_sensors(cluster, names)
+        cluster.run_command(commands.RevokeSensors([names[0]]))
+    parts, records = dict(cluster.leader.log.get_part_view().parts), cluster.take_backup().entries[::-1]
+    expected = parts.pop(ENROLLMENTS_PART)
+    parts[FORMATS_PART] = encode_part({name: PART_FORMATS[name] for name in PART_FORMATS if name in parts})
+    assert upgrade_parts(parts, lambda: (entry.record for entry in records))[ENROLLMENTS_PART] == expected
 
 
 def test_clip_that_was_shared_in_a_lost_entry_never_becomes_secret():

@@ -237,6 +237,12 @@ def _write_bundles(session: Session, authority: "Authority", names: list[str], d
         if (index := indexes.get(name.casefold())) is None:
             raise InputError(f"sensor {name!r} is not in the registry")
         entries.append((table.names[index], index, table.districts[index], table.key_generations[index]))
+    if revoked := [name for name, index, *_ in entries if table.revoked[index]]:
+        print(
+            f"Revoked, and refused until `maskvote sensors reinstate`: {len(revoked):,} of these sensors, "
+            f"such as {format_cell(revoked[0])}.",
+            file=sys.stderr,
+        )
     upload_missing_keys(authority, session.client)
     shared_clips = session.client.send_request(Request("GET", "/v1/shared-clips"))
     write_sensor_bundles(

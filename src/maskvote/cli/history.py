@@ -1,6 +1,6 @@
 """`maskvote rounds`, `suspects`, `votes` and `audit`."""
 
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -8,7 +8,16 @@ from maskvote.cli.operator_options import CsvOption, LimitOption, Session
 from maskvote.cli.output import format_cell, print_json, print_rows, print_structs, print_table
 from maskvote.time_format import format_time
 
+if TYPE_CHECKING:
+    from maskvote.cloud.api.views import VersionRow
+
 MAX_PRINTED_NAMES = 5
+
+
+def _describe_release(row: "VersionRow") -> str | bool:
+    if row.release_source_sha256:
+        return f"yes, from mask {row.release_source_sha256[:8]}"
+    return f"no: {row.note}" if row.note else row.is_released
 
 
 def run_rounds_command(session: Session, limit: LimitOption = 20, is_csv: CsvOption = False) -> None:
@@ -29,7 +38,7 @@ def run_rounds_command(session: Session, limit: LimitOption = 20, is_csv: CsvOpt
             row.reporting_gateways,
             None if row.trusted_accuracy is None else f"{row.trusted_accuracy:.1f}%",
             row.mask_sha256[:8],
-            f"no: {row.note}" if row.note else row.is_released,
+            _describe_release(row),
         )
         for row in versions
     ]

@@ -25,13 +25,24 @@ def run_status_command(
     """Show the open round and what it waits for. The exit status is 3 if the cluster is stalled."""
     if wait:
         wait_for_nodes(session.client)
-    status = session.client.get_status()
+    status = _wait_for_status(session.client)
     if session.is_json:
         print_json(status)
     else:
         print(format_status(status))
     if status.health == "stalled":
         raise typer.Exit(EXIT_STATUSES[StalledError])
+
+
+def _wait_for_status(client: "ApiClient") -> "Status":
+    deadline_s = time.monotonic() + client.timeout_s
+    while True:
+        try:
+            return client.get_status()
+        except StalledError:
+            if time.monotonic() >= deadline_s:
+                raise
+        time.sleep(POLL_INTERVAL_S)
 
 
 def wait_for_nodes(client: "ApiClient") -> None:

@@ -88,8 +88,9 @@ def build_command_change(
         fleet = next_fleet if isinstance(next_fleet, Fleet) else None
         parameters = next_parameters if isinstance(next_parameters, ClusterParameters) else None
         topology = part if isinstance(part := parts.get("topology"), Topology) else None
+        has_release = is_restore or isinstance(request.command, commands.Restore | commands.ApproveRelease)
         version_parts = build_version_change(
-            state, learning, now_s, fleet, parameters=parameters, topology=topology
+            state, learning, now_s, fleet, parameters=parameters, topology=topology, has_release=has_release
         ).parts
         parts = {**version_parts, **parts, "learning": version_parts["learning"]}
     parts[OPERATIONS_PART] = Operations(

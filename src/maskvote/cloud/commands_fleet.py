@@ -10,13 +10,8 @@ from numpy.typing import NDArray
 
 from maskvote.cloud import commands
 from maskvote.cloud.commands_nodes import assign_districts
-from maskvote.cloud.revocation_list import (
-    ENROLLMENTS_PART,
-    MAX_ENROLLMENT_COUNT,
-    build_enrollment,
-    get_enrollments,
-    get_inherited_revocations,
-)
+from maskvote.cloud.enrollments import ENROLLMENTS_PART, MAX_ENROLLMENT_COUNT, build_enrollment
+from maskvote.cloud.revocation_list import INHERITED_PART, get_enrollments, get_inherited_revocations
 from maskvote.cloud.state import ClusterState
 from maskvote.errors import InputError
 from maskvote.protocol.cohorts import create_planner
@@ -64,12 +59,16 @@ def enroll_sensors(state: ClusterState, command: commands.EnrollSensors) -> dict
         if (key := name.casefold()) in known or key in added:
             raise InputError(f"sensor {name!r} is already enrolled")
         added.add(key)
-    topology = assign_districts(state.topology, command.new_districts, may_reassign=False)
-    districts = _find_districts(topology, command.districts).astype("<i4")
-    revoked, generations = get_inherited_revocations(state).build_sensor_keys(
-        fleet.sensor_count, command.sensors
+    inherited = get_inherited_revocations(state)
+    enrollment = build_enrollment(fleet.sensor_count, command.sensors)
+    # A restore applies `nodes revoke` before the enrollments that preceded it are repeated.
+    is_repeated = enrollment in inherited.enrollments
+    topology = assign_districts(
+        state.topology, command.new_districts, may_reassign=False, may_name_revoked=is_repeated
     )
-    enrollments = [*get_enrollments(state), build_enrollment(fleet.sensor_count, command.sensors)]
+    districts = _find_districts(topology, command.districts).astype("<i4")
+    revoked, generations = inherited.build_sensor_keys(fleet.sensor_count, command.sensors)
+    enrollments = [*get_enrollments(state), enrollment]
     next_fleet = Fleet(
         fleet.epoch + 1,
         fleet.districts + districts.tobytes(),
@@ -82,6 +81,8 @@ def enroll_sensors(state: ClusterState, command: commands.EnrollSensors) -> dict
         "sensor_names": state.sensor_names + command.sensors,
         ENROLLMENTS_PART: enrollments[-MAX_ENROLLMENT_COUNT:],
     }
+    if inherited.revoked_name_hashes:
+        parts[INHERITED_PART] = inherited.remove_names(command.sensors)
     return parts if topology == state.topology else parts | {"topology": topology}
 
 

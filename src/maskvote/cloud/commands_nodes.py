@@ -21,7 +21,10 @@ from maskvote.protocol.registry import District, NodeRecord, Topology
 
 
 def assign_districts(
-    topology: Topology, assignments: Sequence[commands.DistrictAssignment], may_reassign: bool
+    topology: Topology,
+    assignments: Sequence[commands.DistrictAssignment],
+    may_reassign: bool,
+    may_name_revoked: bool = False,
 ) -> Topology:
     """Create the districts that do not exist. An existing one changes its gateways only if `may_reassign`."""
     districts = {district.name.casefold(): district for district in topology.districts}
@@ -43,7 +46,8 @@ def assign_districts(
             )
         if district.primary == district.standby:
             raise InputError(f"district {district.name!r}: gateway {district.primary} is primary and standby")
-        require_enrolled_gateways(topology, district.get_gateways())
+        if not may_name_revoked or max(district.get_gateways()) >= len(topology.gateways):
+            require_enrolled_gateways(topology, district.get_gateways())
         districts[district.name.casefold()] = district
     if len(districts) > commands.MAX_DISTRICT_COUNT:
         raise InputError(

@@ -34,6 +34,11 @@ def build_restore_command(version_number: int, backup: VerifiedBackup) -> Restor
 
 def restore_training(state: ClusterState, command: Restore) -> Parts:
     """The registry and the rule's state stay as they are, so a restore undoes no revocation."""
+    if command.version > state.version.number:
+        raise InputError(
+            f"the backup has version {command.version}, and the log only {state.version.number}, so the log "
+            "has lost entries; add --after-disk-loss"
+        )
     learning = _decode_field("learning", command.learning, LearningState)
     saved = _decode_field("releases", command.releases, Releases)
     jobs = _decode_field("release_jobs", command.release_jobs, list[ReleaseJob])

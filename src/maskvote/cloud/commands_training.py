@@ -18,7 +18,7 @@ from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips
 from maskvote.model.mask import Publication
 from maskvote.protocol.cohorts import create_planner, get_schedule
-from maskvote.protocol.entries import decode_record
+from maskvote.protocol.entries import EntryRecord, decode_record
 from maskvote.protocol.releases import Release
 from maskvote.protocol.versions import Version
 from maskvote.training.plan_radio import RadioSettings
@@ -59,15 +59,25 @@ def find_release(state: ClusterState, version_number: int) -> Release | None:
     releases = state.releases
     if releases.unapproved is not None and releases.unapproved.release.number == version_number:
         return releases.unapproved.release
-    return _find_deployed_release(state, version_number)
+    record = _find_deployment(state, version_number)
+    return None if record is None else record.release
 
 
-def _find_deployed_release(state: ClusterState, version_number: int) -> Release | None:
+def _find_release_source(state: ClusterState, version: Version) -> Publication:
+    """Return the mask that the result of `find_release` came from."""
+    unapproved = state.releases.unapproved
+    if unapproved is not None and unapproved.release.number == version.number:
+        return unapproved.source
+    record = _find_deployment(state, version.number)
+    return (record and record.release_source) or version.publication
+
+
+def _find_deployment(state: ClusterState, version_number: int) -> EntryRecord | None:
     index = state.releases.entry_indexes.get(version_number)
     with _refuse_lost_entry(state, version_number):
         record = state.find_version_record(version_number) if index is None else state.get_record(index)
     is_found = record is not None and record.release is not None and record.release.number == version_number
-    return record.release if record and is_found else None
+    return record if is_found else None
 
 
 def release_again(state: ClusterState, release: Release, source: Publication, version_number: int) -> Parts:
@@ -80,13 +90,17 @@ def release_again(state: ClusterState, release: Release, source: Publication, ve
 
 def roll_back(state: ClusterState, version_number: int) -> Parts:
     """A version that had a release gets exactly that mask again. For any other, the worker computes one."""
-    source, release = find_version(state, version_number).publication, find_release(state, version_number)
+    version, release = find_version(state, version_number), find_release(state, version_number)
+    source = version.publication
     # The step never rises, or a version of an earlier schedule would end the current one.
     start = msgspec.structs.replace(source, step=min(source.step, state.learning.publication.step))
     learning = roll_back_state(state.parameters.settings, state.learning, start)
     number = state.version.number + 1
     if release is not None:
-        return {"learning": learning, **release_again(state, release, source, number)}
+        return {
+            "learning": learning,
+            **release_again(state, release, _find_release_source(state, version), number),
+        }
     return {
         "learning": learning,
         "release_jobs": [ReleaseJob(number, source, learning.optimizer, is_forced=True)],

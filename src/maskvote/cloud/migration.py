@@ -9,6 +9,7 @@ from collections.abc import Callable, Mapping
 import msgspec
 
 from maskvote.cloud.cohort_parts import PLAN_PART, PROGRESS_PART, plan_cohort_parts
+from maskvote.cloud.enrollments import ENROLLMENTS_PART, derive_enrollments
 from maskvote.cloud.release_state import Candidate, Releases
 from maskvote.consensus.part_view import RecordReader
 from maskvote.errors import InputError
@@ -22,6 +23,7 @@ FORMATS_PART = "formats"
 PART_FORMATS = {
     PLAN_PART: 1,
     PROGRESS_PART: 1,
+    ENROLLMENTS_PART: 1,
     "control": 1,
     "fleet": 1,
     "learning": 1,
@@ -58,6 +60,11 @@ def _find_releases(parts: Parts, read_records: RecordReader) -> Releases:
     return Releases(None if release is None else Candidate(release, release.publication))
 
 
+def _find_enrollments(parts: Parts, read_records: RecordReader) -> object:
+    names = msgspec.msgpack.decode(parts["sensor_names"], type=list[str])
+    return derive_enrollments(names, map(decode_record, read_records()))
+
+
 def _plan_cohort(parts: Parts, _: RecordReader) -> object:
     parameters = msgspec.msgpack.decode(parts["parameters"], type=ClusterParameters)
     fleet = msgspec.msgpack.decode(parts["fleet"], type=Fleet)
@@ -74,6 +81,7 @@ def _add_wait_time(parts: Parts, _: RecordReader) -> object:
 
 # By part name: returns the part in the current format, as bytes or as a value for MessagePack.
 _UPGRADES: dict[str, Callable[[Parts, RecordReader], object]] = {
+    ENROLLMENTS_PART: _find_enrollments,
     PLAN_PART: _plan_cohort,
     PROGRESS_PART: lambda *_: CohortProgress(),
     "pair_keys": lambda *_: {},  # The leader fills it: pair_keys.start_key_migration.

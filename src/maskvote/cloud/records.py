@@ -1,11 +1,21 @@
 """Encodes a change as the content of a log entry."""
 
 from maskvote.cloud.invitations import build_cohort_parts
-from maskvote.cloud.release_state import Releases
+from maskvote.cloud.release_state import Candidate, Releases
 from maskvote.cloud.state import Change, ClusterState, encode_parts
+from maskvote.model.mask import Publication
 from maskvote.protocol.entries import EntryRecord, encode_record
 from maskvote.protocol.versions import Version
 from maskvote.protocol.votes import UncountedVote
+
+
+def _find_foreign_source(
+    state: ClusterState, deployed: Candidate, version: Version | None
+) -> Publication | None:
+    """A restore or a late approval gives a release the number of a version that has another mask."""
+    if version is None or version.number != deployed.release.number:
+        version = state.find_retained_version(deployed.release.number)
+    return None if version is not None and version.publication == deployed.source else deployed.source
 
 
 def encode_change(
@@ -14,7 +24,9 @@ def encode_change(
     """Return the entry's record and its changed parts."""
     part, releases = change.parts.get("version"), change.parts.get("releases")
     version = part if isinstance(part, Version) else None
-    release = releases.deployed.release if isinstance(releases, Releases) and releases.deployed else None
+    deployed = releases.deployed if isinstance(releases, Releases) else None
+    if deployed is not None and deployed.release == state.release:
+        deployed = None
     record = EntryRecord(
         now_s,
         (version or state.version).number,
@@ -22,8 +34,9 @@ def encode_change(
         change.round,
         change.command,
         uncounted,
-        release=None if release == state.release else release,
+        release=deployed.release if deployed else None,
         gate=change.gate,
         is_release_due=bool(change.parts.get("release_jobs")),
+        release_source=_find_foreign_source(state, deployed, version) if deployed else None,
     )
     return encode_record(record), encode_parts({**change.parts, **build_cohort_parts(state, change)})

@@ -173,7 +173,7 @@ class Recoverer:
         record = msgspec.structs.replace(record, arguments=record.arguments | arguments)
         prepared = PreparedCommand(record, partial(build_command_parts, anchor=self._anchor, command=command))
         change = build_command_change(state, self._anchor, operator, request, now_s, is_restore, prepared)
-        version_parts = build_version_change(state, state.learning, now_s).parts
+        version_parts = build_version_change(state, state.learning, now_s, has_release=True).parts
         topology, version = change.parts["topology"], version_parts["version"]
         assert isinstance(topology, Topology) and isinstance(version, Version)
         parts = {

@@ -30,7 +30,7 @@ def _build_adoption(release: Release, state: ClusterState) -> Change:
     releases, indexes = state.releases, state.releases.entry_indexes | {release.number: state.log.next_index}
     if releases.unapproved is not None and releases.unapproved.release.number == release.number:
         releases = msgspec.structs.replace(releases, unapproved=None, note="")
-    deployed = Candidate(release, state.version.publication)
+    deployed = Candidate(release, (state.find_retained_version(release.number) or state.version).publication)
     return Change({"releases": msgspec.structs.replace(releases, deployed=deployed, entry_indexes=indexes)})
 
 

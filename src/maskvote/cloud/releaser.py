@@ -41,7 +41,7 @@ def build_verdict_change(state: ClusterState, result: ReleaseResult, now_s: floa
         )
     else:
         if not releases.is_number_available(number):
-            version_parts = build_version_change(state, state.learning, now_s).parts
+            version_parts = build_version_change(state, state.learning, now_s, has_release=True).parts
             candidate = candidate.replace_number(state.version.number + 1)
         releases = releases.deploy_candidate(candidate, state.log.next_index)
     return Change(

@@ -7,11 +7,11 @@ from typing import Any, cast
 import msgspec
 import numpy as np
 
+from maskvote.cloud.enrollments import build_enrollment
 from maskvote.cloud.operators import OPERATIONS_PART, Operations, Operator
 from maskvote.cloud.revocation_list import (
     INHERITED_PART,
     RevocationList,
-    build_enrollment,
     decode_revocations,
     raise_generations,
 )
@@ -95,7 +95,7 @@ def adopt_revocations(
                 for name, record in later.operators.items()
             }
             parts["next_fleet"] = _merge_fleet(state.next_fleet, state.sensor_names, later)
-            parts[INHERITED_PART] = later
+            parts[INHERITED_PART] = later.remove_names(state.sensor_names)
             parts |= restore_trusted_clips(amend_state(state, parts), state.log.get_part("trusted"), b"")
     if is_quorum_partial:  # The gateways may all lack the last lists, so any operator may be a revoked one.
         operators = {
@@ -121,6 +121,7 @@ def _merge_fleet(saved: Fleet, names: Sequence[str], later: RevocationList) -> F
             generations[rows] = raise_generations(
                 np.maximum(generations[rows], saved.get_key_generations()[rows])
             )
+    revoked |= later.mark_revoked_names(names)
     fleet = msgspec.structs.replace(saved, revoked=revoked.tobytes(), key_generations=generations.tobytes())
     return saved if fleet == saved else msgspec.structs.replace(fleet, epoch=saved.epoch + 1)
 

@@ -4,15 +4,15 @@ Every gateway stores a signed copy, and a restore after disk loss applies the la
 (journal/bug-revocations-lost-with-disks.md).
 """
 
-import hashlib
 import zlib
 from collections.abc import Sequence
-from typing import Literal, NamedTuple
+from typing import Literal
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from maskvote.cloud.enrollments import ENROLLMENTS_PART, Enrollment, build_enrollment, compute_name_hash
 from maskvote.cloud.operators import Operator
 from maskvote.cloud.state import ClusterState
 from maskvote.model.clip_copies import FINGERPRINT_SIZE, FINGERPRINT_TOLERANCE, Fingerprints, mark_known
@@ -20,23 +20,17 @@ from maskvote.protocol.registry import NodeRecord
 
 # The list that the last restore applied. It also describes sensors and clips that the backup lacked.
 INHERITED_PART = "inherited_revocations"
-ENROLLMENTS_PART, MAX_ENROLLMENT_COUNT = "enrollments", 256
+# Their hashes take 2 s on a backhaul of 20 kbit/s.
+MAX_REVOKED_NAME_COUNT = 1024
 # A clip's summary has some bands of its fingerprint, in steps that add the tolerance once more.
 SUMMARY_SIZE, SUMMARY_STEP = 8, 2 * FINGERPRINT_TOLERANCE
-
-
-class Enrollment(NamedTuple):
-    """The sensors from index `start` to `stop` that one command added, and a hash of their names."""
-
-    start: int
-    stop: int
-    digest: bytes
 
 
 class RevocationList(msgspec.Struct, frozen=True):
     """`revoked_sensors` is a bitmap, and `key_generations` is uint16[N], as in the next fleet.
 
-    `exposed_clips` is int8[n, SUMMARY_SIZE].
+    `exposed_clips` is int8[n, SUMMARY_SIZE]. `revoked_name_hashes` identify the revoked sensors from index
+    `first_hashed_index` on, so that they stay revoked at any other index.
     """
 
     format: Literal[1] = 1
@@ -46,6 +40,8 @@ class RevocationList(msgspec.Struct, frozen=True):
     key_generations: bytes = b""
     enrollments: list[Enrollment] = []
     exposed_clips: bytes = b""
+    revoked_name_hashes: list[bytes] = []
+    first_hashed_index: int = 0
 
     def get_key_generations(self) -> NDArray[np.uint16]:
         return np.frombuffer(self.key_generations, "<u2")
@@ -61,24 +57,38 @@ class RevocationList(msgspec.Struct, frozen=True):
         scale = np.float32(FINGERPRINT_TOLERANCE)  # The tolerance is then one step.
         return mark_known(_scale_fingerprints(fingerprints) * scale, self.get_exposed_clips() * scale)
 
+    def mark_revoked_names(self, names: Sequence[str]) -> NDArray[np.bool_]:
+        if not (hashes := set(self.revoked_name_hashes)):
+            return np.zeros(len(names), np.bool_)
+        return np.array([compute_name_hash(name) in hashes for name in names], np.bool_)
+
+    def remove_names(self, names: Sequence[str]) -> "RevocationList":
+        """Drop the hashes of enrolled sensors, whose state the fleet has from now on."""
+        enrolled = set(map(compute_name_hash, names)) if self.revoked_name_hashes else set()
+        hashes = [value for value in self.revoked_name_hashes if value not in enrolled]
+        return msgspec.structs.replace(self, revoked_name_hashes=hashes)
+
     def build_sensor_keys(
         self, start: int, names: Sequence[str]
     ) -> tuple[NDArray[np.bool_], NDArray[np.uint16]]:
         """Return `revoked` and `key_generations` for new sensors at the indexes from `start` on.
 
         An index that a lost entry used keeps its key and revocation, unless other sensors are known to have
-        had it. It then gets a later key, since their bundles would otherwise work for the new sensors.
+        had it. It then gets a later key, since their bundles would otherwise work for the new sensors. A
+        revocation then follows the name, or stays at its index if the name has no hash.
         """
         stop = start + len(names)
         revoked, generations = np.zeros(len(names), np.bool_), np.zeros(len(names), "<u2")
         earlier = self.get_key_generations()[start:stop]
         revoked[: len(earlier)], generations[: len(earlier)] = self.get_revoked()[start:stop], earlier
+        is_hashed = np.arange(start, stop) >= self.first_hashed_index
         for entry in self.enrollments:
             if entry.stop > start and entry.start < stop:
                 rows = slice(max(0, entry.start - start), entry.stop - start)
                 if entry != build_enrollment(entry.start, names[rows]):
-                    revoked[rows], generations[rows] = False, raise_generations(generations[rows])
-        return revoked, generations
+                    revoked[rows] &= ~is_hashed[rows]
+                    generations[rows] = raise_generations(generations[rows])
+        return revoked | self.mark_revoked_names(names), generations
 
 
 def raise_generations(generations: NDArray[np.uint16]) -> NDArray[np.uint16]:
@@ -101,13 +111,7 @@ def get_inherited_revocations(state: ClusterState) -> RevocationList:
 
 def get_enrollments(state: ClusterState) -> list[Enrollment]:
     """Return the latest MAX_ENROLLMENT_COUNT."""
-    return state.read_part(ENROLLMENTS_PART, list[Enrollment]) if state.log.has_part(ENROLLMENTS_PART) else []
-
-
-def build_enrollment(start: int, names: Sequence[str]) -> Enrollment:
-    return Enrollment(
-        start, start + len(names), hashlib.sha256("\n".join(names).casefold().encode()).digest()[:8]
-    )
+    return state.read_part(ENROLLMENTS_PART, list[Enrollment])
 
 
 def summarize_fingerprints(fingerprints: Fingerprints) -> NDArray[np.int8]:

@@ -5,9 +5,11 @@ from collections.abc import Mapping
 import msgspec
 import numpy as np
 
+from maskvote.cloud.enrollments import compute_name_hash
 from maskvote.cloud.gateway_session import GatewaySession
 from maskvote.cloud.operators import OPERATIONS_PART, Operations
 from maskvote.cloud.revocation_list import (
+    MAX_REVOKED_NAME_COUNT,
     RevocationList,
     encode_revocations,
     get_enrollments,
@@ -24,6 +26,23 @@ from maskvote.runtime.host import Host
 NO_RANK = (0, 0)
 
 
+def _hash_revoked_names(state: ClusterState, inherited: RevocationList) -> tuple[list[bytes], int]:
+    """Return `revoked_name_hashes` and `first_hashed_index`. Every backup has the sensors of `init`."""
+    fleet, enrollments = state.next_fleet, get_enrollments(state)
+    first_index = enrollments[0].start if enrollments else fleet.sensor_count
+    indexes = first_index + np.flatnonzero(fleet.get_revoked()[first_index:])
+    if len(indexes) > MAX_REVOKED_NAME_COUNT:
+        indexes = indexes[-MAX_REVOKED_NAME_COUNT:]
+        first_index = int(indexes[0])
+    if inherited.first_hashed_index > fleet.sensor_count:
+        first_index = inherited.first_hashed_index
+    names = state.sensor_names if len(indexes) else []
+    return [
+        *inherited.revoked_name_hashes,
+        *(compute_name_hash(names[index]) for index in indexes),
+    ], first_index
+
+
 def build_revocations(state: ClusterState) -> RevocationList:
     """It keeps what the last restore inherited, until an enrollment takes those sensors' indexes."""
     fleet, inherited = state.next_fleet, get_inherited_revocations(state)
@@ -33,6 +52,7 @@ def build_revocations(state: ClusterState) -> RevocationList:
         for entry in inherited.enrollments
         if entry.stop > fleet.sensor_count
     ]
+    name_hashes, first_hashed_index = _hash_revoked_names(state, inherited)
     summaries = summarize_fingerprints(list_exposed_fingerprints(state))
     return RevocationList(
         operators=state.read_part(OPERATIONS_PART, Operations).operators,
@@ -41,6 +61,8 @@ def build_revocations(state: ClusterState) -> RevocationList:
         key_generations=fleet.key_generations + inherited.key_generations[len(fleet.key_generations) :],
         enrollments=get_enrollments(state) + lost_enrollments,
         exposed_clips=np.unique(np.concatenate([summaries, inherited.get_exposed_clips()]), axis=0).tobytes(),
+        revoked_name_hashes=name_hashes,
+        first_hashed_index=first_hashed_index,
     )
 
 

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from maskvote.aggregation.rounds import LearningState, initialize_state
 from maskvote.cloud.cohort_parts import PLAN_PART, PROGRESS_PART, StoredPlan, plan_cohort_parts
+from maskvote.cloud.enrollments import ENROLLMENTS_PART
 from maskvote.cloud.migration import FORMATS_PART, PART_FORMATS, encode_part
 from maskvote.cloud.release_state import ReleaseJob, Releases
 from maskvote.cloud.version_lookup import CompactedVersionError, read_version_entry
@@ -222,6 +223,10 @@ class ClusterState:
             return None
         return None if data is None else decode_record(data)
 
+    def find_retained_version(self, version_number: int) -> Version | None:
+        record = self.find_version_record(version_number)
+        return None if record is None else record.version
+
 
 def encode_parts(parts: Mapping[str, object]) -> dict[str, bytes]:
     return {name: encode_part(part) for name, part in parts.items()}
@@ -280,11 +285,13 @@ def build_version_change(
     closes_round: bool = False,
     parameters: ClusterParameters | None = None,
     topology: Topology | None = None,
+    has_release: bool = False,
 ) -> Change:
     """Return the change that ends the open round and publishes `learning`.
 
     `fleet` and `parameters` default to the state's next ones, and `topology` to its current one.
-    With `closes_round`, `learning` is the result of the open round's votes.
+    With `closes_round`, `learning` is the result of the open round's votes. With `has_release`, another
+    mask's release takes this version's number, so a plan that would end the schedule stays pending.
     """
     parts: dict[str, object] = {} if fleet is None else {"next_fleet": fleet}
     fleet = state.next_fleet if fleet is None else fleet
@@ -292,6 +299,9 @@ def build_version_change(
     if parameters is not None:
         parts["next_parameters"] = parameters
     parameters, is_shortened = parameters or state.next_parameters, False
+    is_training = state.version.is_training and not learning.is_finished
+    if has_release and is_training and is_schedule_finished(parameters.settings, learning.optimizer):
+        parameters = state.parameters
     if parameters != state.parameters:
         parts["parameters"] = parameters
         if state.version.is_training:
@@ -350,6 +360,7 @@ def build_genesis_content(
         "fleet": fleet,
         "next_fleet": fleet,
         "sensor_names": list(sensor_names),
+        ENROLLMENTS_PART: [],
         "version": version,
         "learning": learning,
         "open_round": open_round,

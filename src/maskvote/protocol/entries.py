@@ -7,6 +7,7 @@ import msgspec
 
 from maskvote.aggregation.rounds import RoundDiagnostics
 from maskvote.errors import InputError
+from maskvote.model.mask import Publication
 from maskvote.protocol.releases import Release
 from maskvote.protocol.versions import Version
 from maskvote.protocol.votes import UncountedVote
@@ -61,6 +62,7 @@ class EntryRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     """`version_number` is the latest version after this entry; `version` is set if this entry created it.
 
     `release` is set if this entry deployed it. `is_release_due`: a later entry has the verdict on `version`.
+    `release_source` is the mask that `release` came from, if the version with its number has another.
     """
 
     time_s: float
@@ -72,6 +74,7 @@ class EntryRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     release: Release | None = None
     gate: GateRecord | None = None
     is_release_due: bool = False
+    release_source: Publication | None = None
     format: int = 1
 
     def is_permanent(self) -> bool:

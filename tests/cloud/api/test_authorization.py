@@ -147,7 +147,7 @@ def test_node_certificates_and_other_clusters_are_not_operators(cluster, tmp_pat
     other = provision(tmp_path / "other", ["d0"])
     use_identity(other.operator_config_file.parent, "operator")
     with pytest.raises(StalledError, match="no cloud node answers"):
-        cluster.run("status", credentials=bundle)
+        cluster.run("status", credentials=bundle, timeout_s=1)
     with pytest.raises(InputError, match="cluster_id is"):
         cluster.run("nodes", "replace", "cloud-0", "--authority", tmp_path / "other/authority")
     assert cluster.run_json("audit") == []

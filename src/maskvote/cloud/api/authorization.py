@@ -11,7 +11,7 @@ from maskvote.cloud.api.barrier import pass_read_barrier
 from maskvote.cloud.commands_apply import get_operations
 from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.cloud.operators import ROOT_OPERATOR, Operator, parse_operator
-from maskvote.protocol.keys import read_identity, read_public_key
+from maskvote.protocol.keys import get_cloud_name, read_identity, read_public_key
 
 UNLISTED_BARRIER_TIMEOUT_S = 1.0
 # What `operators recover` and `restore --after-disk-loss` need. The only command is EnrollOperator.
@@ -32,13 +32,21 @@ class ForbiddenError(Exception):
     pass
 
 
-def _require_unexpired(certificate: x509.Certificate) -> None:
-    """TLS ignores the validity period, since a clock that is behind must lock out nobody."""
+class ExpiredCredentialError(ForbiddenError):
+    """Another node, whose clock is right, may accept the credential."""
+
+
+def _require_unexpired(node: CloudNode, certificate: x509.Certificate) -> None:
+    """Both this node's clock and the gateways' must have passed the expiry, since either may be wrong.
+
+    TLS ignores the validity period, since a clock that is behind must lock out nobody.
+    """
     expiry, now = certificate.not_valid_after_utc, datetime.now(UTC)
-    if expiry < now:
-        raise ForbiddenError(
-            f"the credential expired on {expiry:%Y-%m-%d}, and this node's date is {now:%Y-%m-%d}; "
-            "run `maskvote renew`, or correct the node's clock"
+    clock = node.field.statuses.clock
+    if expiry < now and (not clock.reading_count or expiry.timestamp() < clock.get_time_s()):
+        raise ExpiredCredentialError(
+            f"the credential expired on {expiry:%Y-%m-%d}, and the date of {get_cloud_name(node.index)} is "
+            f"{now:%Y-%m-%d}; run `maskvote renew`, or correct the node's clock"
         )
 
 
@@ -57,14 +65,14 @@ async def authorize_request(
     if read_public_key(certificate) == node.anchor.root_public_key:
         if request.path not in ROOT_KEY_PATHS:
             raise ForbiddenError(ROOT_KEY_REFUSAL)
-        _require_unexpired(certificate)
+        _require_unexpired(node, certificate)
         return ROOT_OPERATOR
     identity = read_identity(certificate)
     if (operator := parse_operator(identity)) is None:
         if access == "cloud" and identity.name.startswith("cloud-") and node.is_authorized(identity):
             return Operator(identity.name, "read-only")
         raise ForbiddenError(f"the certificate of {identity.name} is not an operator's credential")
-    _require_unexpired(certificate)
+    _require_unexpired(node, certificate)
     operations, subject = get_operations(node.state), f"the credential of operator {operator.name!r}"
     if not (is_current or operations.is_authorized(operator) or operations.is_revoked(operator)):
         is_current = await pass_read_barrier(node, UNLISTED_BARRIER_TIMEOUT_S)

@@ -56,6 +56,10 @@ class UnreachableError(UnavailableError):
     """No session to the node was established."""
 
 
+class ExpiryRefusalError(UnreachableError):
+    """The node takes the credential for expired, and its clock may be wrong."""
+
+
 @dataclass(frozen=True)
 class Request:
     method: str
@@ -71,17 +75,23 @@ class ApiClient:
         config = load_config(config_file, OperatorConfig)
         self.config_file, self.timeout_s = config_file, timeout_s
         self._root_certificate_file = config.root_certificate_file
-        anchor = self.load_credential(config.certificate_file, config.private_key_file)
+        self._credential_files = config.certificate_file, config.private_key_file
+        anchor = self.reload_credential()
         self.known_clouds = KnownClouds(config_file.parent, anchor)
         self.addresses = list(dict.fromkeys([*config.api_addresses, *self.known_clouds.list_addresses()]))
 
+    def reload_credential(self) -> TrustAnchor:
+        """Read the operator's own files again, which `maskvote renew` changes in place."""
+        return self.load_credential(*self._credential_files)
+
     def load_credential(self, certificate_file: Path, private_key_file: Path) -> TrustAnchor:
         """Present this certificate in all later requests. Return the anchor that verifies the nodes."""
-        self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        self._context.minimum_version = ssl.TLSVersion.TLSv1_3
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
         try:
-            self._context.load_verify_locations(self._root_certificate_file)
-            self._context.load_cert_chain(certificate_file, private_key_file)
+            context.load_verify_locations(self._root_certificate_file)
+            context.load_cert_chain(certificate_file, private_key_file)
+            self._context = context
             return read_anchor(decode_root_certificate(self._root_certificate_file.read_bytes()))
         except (OSError, *CREDENTIAL_ERRORS) as error:
             raise InputError(f"{self.config_file}: cannot load the key and certificates: {error}") from error
@@ -116,6 +126,7 @@ class ApiClient:
         """Find the leader, or else the best-informed node. Later requests try that node first."""
         answers: dict[str, tuple[Identity, Status]] = {}
         reasons: dict[str, str] = {}
+        errors: list[UnavailableError] = []
         untried, request = list(self.addresses), Request("GET", "/v1/status", {"confirm": 0})
         while untried:
             address = untried.pop(0)
@@ -123,6 +134,7 @@ class ApiClient:
                 identity, reply = self._exchange_request(address, request, STATUS_TIMEOUT_S)
             except UnavailableError as error:
                 reasons[address] = str(error)
+                errors.append(error)
                 continue
             status = msgspec.json.decode(reply, type=Status)
             if not status.cloud_registry.is_valid(self.known_clouds.anchor):
@@ -142,6 +154,7 @@ class ApiClient:
                 key={row.client_address for row in status.clouds if row.state == "down"}.__contains__
             )
         if not answers:
+            _require_unexpired(errors)
             raise StalledError(_describe_failures("no cloud node answers", reasons))
         self.addresses = list(dict.fromkeys([*answers, *self.addresses, *self.known_clouds.list_addresses()]))
         best_address = max(answers, key=lambda address: _rank_status(answers[address]))
@@ -192,6 +205,7 @@ class ApiClient:
                 else:
                     self._prefer_address(address)
                     return reply
+            _require_unexpired(errors)
             if time.monotonic() >= deadline_s:
                 summary = f"no cloud node could answer within {self.timeout_s:g} s"
                 raise StalledError(_describe_failures(summary, reasons))
@@ -240,10 +254,17 @@ class ApiClient:
             reply = ErrorReply(f"HTTP {response.status} {response.reason}")
         if response.status >= http.HTTPStatus.INTERNAL_SERVER_ERROR:
             raise UnavailableError(reply.error, reply.leader_address, reply.is_pending)
-        raise InputError(reply.error)
+        raise ExpiryRefusalError(reply.error) if reply.is_expired else InputError(reply.error)
 
     def _prefer_address(self, address: str) -> None:
         self.addresses = [address, *(other for other in self.addresses if other != address)]
+
+
+def _require_unexpired(errors: list[UnavailableError]) -> None:
+    """Raise InputError if every node that answered takes the credential for expired."""
+    refusals = [error for error in errors if isinstance(error, ExpiryRefusalError)]
+    if refusals and all(isinstance(error, UnreachableError) for error in errors):
+        raise InputError(str(refusals[0]))
 
 
 def _are_only_followers_reachable(errors: list[UnavailableError]) -> bool:

@@ -22,7 +22,6 @@ from maskvote.model.model_file import Model, predict_clips
 from maskvote.protocol.bitmaps import decode_bitmap, is_bit_set
 from maskvote.protocol.entries import EntryRecord, GateRecord
 from maskvote.protocol.keys import get_gateway_name
-from maskvote.protocol.releases import Release
 from maskvote.protocol.versions import Version
 from maskvote.release.gate import split_trusted_clips
 
@@ -65,16 +64,16 @@ async def scan_versions(state: ClusterState, limit: int) -> AsyncIterator[tuple[
 async def list_versions(state: ClusterState, limit: int) -> list[views.VersionRow]:
     """Return the latest `limit` versions, oldest first."""
     rows: list[views.VersionRow] = []
-    releases: dict[int, Release] = {}
+    deployments: dict[int, EntryRecord] = {}
     verdicts: dict[int, GateRecord] = {}
     async for record in scan_records(state):  # A release is recorded with or after its version.
         if record.release is not None:
-            releases[record.release.number] = record.release
+            deployments[record.release.number] = record
         if record.gate is not None:
             verdicts[record.gate.version_number] = record.gate
         if (version := record.version) is not None:
-            release, verdict = releases.pop(version.number, None), verdicts.pop(version.number, None)
-            rows.append(_describe_version(record, version, release, verdict))
+            deployment, verdict = deployments.pop(version.number, None), verdicts.pop(version.number, None)
+            rows.append(_describe_version(record, version, deployment, verdict))
             if len(rows) == limit:
                 break
     oldest_number = rows[-1].version if len(rows) == limit else 0
@@ -92,8 +91,9 @@ async def list_versions(state: ClusterState, limit: int) -> list[views.VersionRo
 
 
 def _describe_version(
-    record: EntryRecord, version: Version, release: Release | None, verdict: GateRecord | None
+    record: EntryRecord, version: Version, deployment: EntryRecord | None, verdict: GateRecord | None
 ) -> views.VersionRow:
+    release, release_source = (deployment.release, deployment.release_source) if deployment else (None, None)
     source = "round" if record.round else "recovery" if record.gate else "pending_change"
     fields = (
         version.number,
@@ -103,13 +103,19 @@ def _describe_version(
         compute_mask_hash(version.publication),
     )
     release_hash = compute_mask_hash(release.publication) if release else ""
+    is_foreign = release_source is not None and release_source.levels != version.publication.levels
+    source_hash = compute_mask_hash(release_source) if release_source and is_foreign else ""
     note = verdict.note if verdict and not release else ""
     if record.round is None:
         command = record.command
         target = command.arguments.get("version") if command and command.action == "rollback" else None
         source_version = target if isinstance(target, int) else None
         return views.VersionRow(
-            *fields, note=note, release_sha256=release_hash, source_version=source_version
+            *fields,
+            note=note,
+            release_sha256=release_hash,
+            source_version=source_version,
+            release_source_sha256=source_hash,
         )
     reporters = record.round.reporters
     audited = {reporters[district] for district in record.round.diagnostics.failed_audit_districts}

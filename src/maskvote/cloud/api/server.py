@@ -10,7 +10,7 @@ import msgspec
 from aiohttp import web
 
 from maskvote.cloud.api import recovery, writes
-from maskvote.cloud.api.authorization import Access, ForbiddenError, authorize_request
+from maskvote.cloud.api.authorization import Access, ExpiredCredentialError, ForbiddenError, authorize_request
 from maskvote.cloud.api.barrier import require_read_barrier
 from maskvote.cloud.api.preparation import CommandPreparer
 from maskvote.cloud.api.reads import Reader, ReleasePendingError
@@ -94,7 +94,8 @@ async def handle_request(node: CloudNode, reader: Reader, route: Route, request:
     except ForbiddenError as error:
         node.host.counters["rejected_api_forbidden"] += 1
         node.host.record_event("request_forbidden", path=route.path, reason=str(error))
-        return _create_error_response(ErrorReply(str(error)), HTTPStatus.FORBIDDEN)
+        reply = ErrorReply(str(error), is_expired=isinstance(error, ExpiredCredentialError))
+        return _create_error_response(reply, HTTPStatus.FORBIDDEN)
     except InputError as error:
         node.host.counters["rejected_api_invalid"] += 1
         return _create_error_response(ErrorReply(str(error)), HTTPStatus.BAD_REQUEST)

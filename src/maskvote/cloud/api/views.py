@@ -12,11 +12,15 @@ NodeState = Literal["leader", "up", "catching_up", "down", "revoked"]
 
 
 class ErrorReply(msgspec.Struct, frozen=True):
-    """`is_pending`: the leader is computing the result, so a client's timeout should restart."""
+    """`is_pending`: the leader is computing the result, so a client's timeout should restart.
+
+    `is_expired`: the credential has expired by this node's clock, so a client should try the others.
+    """
 
     error: str
     leader_address: str | None = None
     is_pending: bool = False
+    is_expired: bool = False
 
 
 class NodeRow(msgspec.Struct, frozen=True):
@@ -114,7 +118,8 @@ class VersionRow(msgspec.Struct, frozen=True):
     Only the rounds whose entries compaction has kept have the counts.
     `note` says why the version is not released. `failed_audit_gateways` names, separated by spaces, the
     gateways whose tally contradicted their own first pass. `release_sha256` is the hash of the version's
-    release, if it has one. `source_version` is the target of a rollback.
+    release, if it has one. `source_version` is the target of a rollback. `release_source_sha256` is the
+    `mask_sha256` of the version that the release came from, if that is another, as after a restore.
     """
 
     version: int
@@ -132,6 +137,7 @@ class VersionRow(msgspec.Struct, frozen=True):
     invited_sensors: int | None = None
     release_sha256: str = ""
     source_version: int | None = None
+    release_source_sha256: str = ""
 
 
 class DistrictRow(msgspec.Struct, frozen=True):

@@ -30,12 +30,14 @@ class DashboardRelay(ThreadingHTTPServer):
 
     def fetch_page(self) -> bytes:
         try:
+            self._page_client.reload_credential()
             self._page_client.select_node()
             return self._page_client.send_request(Request("GET", "/dashboard"))
         except (InputError, StalledError) as error:
             return render_dashboard(None, str(error), isinstance(error, InputError)).encode()
 
     def fetch_download(self, name: str) -> bytes:
+        self._download_client.reload_credential()
         self._download_client.select_node()
         return self._download_client.send_request(Request("GET", "/dashboard", {"download": name}))
 
