@@ -17,3 +17,16 @@ def test_labels_wait_until_the_leaders_wrong_clock_is_outvoted():
         field.statuses.handle_receipt(name, StatusReceipt(boot_id=1, time_s=now_s))
     delivery = decode_labels(field.handle_fetch(0, FetchRequest(0))[Section.LABELS])
     assert delivery.time_s == int(now_s)
+
+
+def test_receipt_that_took_minutes_does_not_withhold_labels():
+    network = RadioNetwork()
+    field, clock = network.gateways[0].node.intake.field, network.gateways[0].host.schedule_clock
+    labels, start = np.array([(1, 0, 100, 200, 2)], LABEL_ROW).tobytes(), FieldPosition()
+    end, sent_s = FieldPosition(label_key=1 << 32), clock.get_time_s()
+    field.handle_update(CLOUD, FieldUpdate(start, start, end, True, sent_s, labels, b""))
+    field.statuses.handle_connect(follower := max({"cloud-0", "cloud-1", "cloud-2"} - {CLOUD}))
+    network.clock.advance_time(600)
+    field.statuses.handle_receipt(follower, StatusReceipt(boot_id=1, time_s=sent_s + 1))
+    delivery = decode_labels(field.handle_fetch(0, FetchRequest(0))[Section.LABELS])
+    assert abs(delivery.time_s - clock.get_time_s()) <= 1

@@ -40,6 +40,7 @@ class _CloudLink:
     unsent: dict[int, None] = field(default_factory=dict)
     in_flight: list[int] | None = None
     sent_s: float = 0.0
+    sent_duration_s: float = 0.0  # on the clock that the readings refer to
     round_trip_s: float = SLOW_ROUND_TRIP_S
     timer: Timer | None = None
     idle_timer: Timer | None = None
@@ -103,10 +104,16 @@ class StatusForwarder:
             link.is_connected, link.in_flight = False, None
 
     def handle_receipt(self, name: str, receipt: StatusReceipt) -> None:
-        previous_s = self._cloud_clock.get_time_s()
-        self._cloud_clock.add_reading(name, receipt.time_s)
+        previous_s, link = self._cloud_clock.get_time_s(), self._links.get(name)
+        now_s = self._host.duration_clock.get_time_s()
+        # A reading is as old as its round trip at most, and a late one would look like a wrong clock.
+        if (
+            link is None
+            or link.in_flight is None
+            or now_s - link.sent_duration_s <= MAX_AGREEING_DIFFERENCE_S
+        ):
+            self._cloud_clock.add_reading(name, receipt.time_s)
         has_stepped = abs(self._cloud_clock.get_time_s() - previous_s) > MAX_AGREEING_DIFFERENCE_S
-        link = self._links.get(name)
         if link is None or link.in_flight is None:
             return
         if not receipt.boot_id:
@@ -141,6 +148,7 @@ class StatusForwarder:
         batch_size = MAX_STATUS_BATCH_SIZE if link.round_trip_s < SLOW_ROUND_TRIP_S else SLOW_BATCH_SIZE
         link.in_flight = list(islice(link.unsent, batch_size if link.boot_id else 0))
         link.sent_s = self._host.clock.get_time_s()
+        link.sent_duration_s = self._host.duration_clock.get_time_s()
         for sensor_index in link.in_flight:
             del link.unsent[sensor_index]
         rows = b"".join(self._rows.get(sensor_index, b"") for sensor_index in link.in_flight)
