@@ -291,3 +291,16 @@ def test_a_forged_correction_of_the_clouds_clock_ends_with_its_gateway(sensor):
     for hour in (6, 7, 8):
         sensor.wake_at(hour)
     assert sensor.get_labels() == sensor.get_expected_labels()
+
+
+@pytest.mark.parametrize("error_s", [-DAY_S + 420, 5 * DAY_S + 420, 30 * DAY_S])
+@pytest.mark.parametrize("wrong_days", [(7,), (6, 7)])
+def test_the_upgrade_applies_a_short_error_to_no_earlier_clip(sensor, error_s, wrong_days):
+    for day in range(10):
+        sensor.clock_error_s = error_s * (day in wrong_days)
+        sensor.record_night()
+    migrate_label_row(sensor, error_s)
+    sensor.import_labels(*((day, day, 1 + day % 2) for day in range(5)))
+    for hour in (3, 4, 5):
+        sensor.wake_at(hour)
+    assert sensor.get_labels() == sensor.get_expected_labels()

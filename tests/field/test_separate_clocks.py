@@ -7,6 +7,7 @@ from datetime import UTC, datetime
 import pytest
 
 from maskvote.protocol.field_messages import LabelValue
+from maskvote.sensor.cloud_time import TIME_SAMPLE_TABLE
 from tests.field.recording_sensor import DAY_S, FIRST_DAY_S, HOUR_S, LEAK, QUIET
 from tests.field.test_sensor_labels import LabelledSensor
 from tests.field.test_sensor_nights import list_states
@@ -79,6 +80,61 @@ def test_a_shared_clock_that_stops_or_is_reset_daily_hides_no_leak(
         sensor.machine.boot()  # The next wake is the daily cross-check.
         sensor.machine.node.timing.suspect_gateway(day % 2)
     assert list_states(sensor) == ["LEAK", "CLEAR"]
+
+
+@pytest.mark.parametrize(("period_days", "lost_hours"), [(1, 6), (1, 12), (1, 16), (2, 48), (3, 72), (4, 96)])
+@pytest.mark.parametrize("name_format", ["{day}-{hour}.wav", "{time:%Y%m%dT%H%M%SZ}.wav"])
+def test_a_shared_clock_that_loses_time_repeatedly_merges_no_nights(
+    sensor, period_days, lost_hours, name_format
+):
+    for day, sound in enumerate([QUIET] * 8 + [LEAK] * 3 + [QUIET] * 3):
+        sensor.run_day([sound], -(day // period_days * lost_hours + 240) * HOUR_S, name_format=name_format)
+    assert list_states(sensor) == ["LEAK", "CLEAR"]
+
+
+@pytest.mark.parametrize(("error_days", "last_day", "is_silent"), [(30, 1, True), (-5, 5, False)])
+def test_a_scan_before_the_first_sample_does_not_settle_the_recorders_clock(
+    sensor, error_days, last_day, is_silent
+):
+    sensor.run_wake()
+    sensor.machine.disk.delete(TIME_SAMPLE_TABLE, 0, 1)  # An upgraded sensor has a release, but no sample.
+    for day in range(6):
+        sensor.run_day([QUIET] * (day <= last_day), error_days * DAY_S, has_wake=day == 5)
+    for hour in (7, 8):
+        sensor.wake_at(hour)
+    assert sensor.is_silent() == is_silent
+
+
+@pytest.mark.parametrize("error_days", [-7300, -10, 10])
+def test_correcting_the_sensors_clock_neither_ends_a_night_nor_backdates_its_alarm(sensor, error_days):
+    for day, sound in enumerate([QUIET] * 3 + [LEAK] * 3):
+        sensor.run_day([sound], error_days * DAY_S * (day >= 2), 0)
+    sensor.clock_error_s = 0
+    sensor.wake_at(10)
+    assert list_states(sensor) == []
+    sensor.wake_at(25)
+    sensor.field.wait_until(sensor.list_logged_events)
+    assert sensor.list_logged_events()[0][1] == pytest.approx(sensor.true_times_s["3-2.wav"], abs=60)
+
+
+@pytest.mark.parametrize(("error_days", "correction_day"), [(-1, 6), (1, 5)])
+def test_a_later_clip_with_the_right_time_moves_no_label_of_the_first_scan(
+    sensor, error_days, correction_day
+):
+    for day in range(9):
+        sensor.run_day([QUIET], error_days * DAY_S, 0 if day >= correction_day else None, has_wake=day >= 4)
+    sensor.import_alternating_labels(9)
+    assert sensor.get_labels() == sensor.get_expected_labels()
+
+
+def test_power_cuts_before_consecutive_nights_give_no_wrong_label(sensor):
+    for day in range(8):
+        sensor.run_day([QUIET], -17 * HOUR_S * min(max(day - 1, 0), 3))
+    sensor.import_labels(*((day, 9, 1 + day % 2) for day in range(8)))
+    sensor.wake_at(7)
+    expected = sensor.get_expected_labels()
+    assert all(value in (expected[name], LabelValue.UNKNOWN) for name, value in sensor.get_labels().items())
+    assert sum(map(bool, sensor.get_labels().values())) == 5
 
 
 def test_a_gateway_that_advances_the_time_splits_no_night(sensor):

@@ -43,6 +43,8 @@ UTC_TIME = LOCAL_TIME.replace(tzinfo=UTC)
         ("20310302_021500_UTC-001.wav", UTC_TIME),
         ("20310302T021500Z-01.wav", UTC_TIME),
         ("20310302_021500_-12dB.wav", LOCAL_TIME),
+        ("20310302_021500_+12.5C.wav", LOCAL_TIME),
+        ("20310302_021500_+10.123_+008.512.wav", LOCAL_TIME),
         ("2031-03-02 02:15-05:00.wav", LOCAL_TIME),
         ("2031-03-02 02-15-00 PM.wav", LOCAL_TIME.replace(hour=14)),
         ("2031-03-02 at 2.15.00\u202fAM.wav", LOCAL_TIME),
@@ -65,3 +67,12 @@ def test_an_offset_that_can_be_a_counter_is_confirmed_by_the_modification_time_o
     assert not caplog.records
     assert get_clip_time_s(name, local_s + 9 * 86400) == local_s
     assert "write UTC-11" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("suffix", "expected"),
+    [("_UTC-03", UTC_TIME), ("_-1200", LOCAL_TIME), ("_+12", LOCAL_TIME), ("_PM-04", LOCAL_TIME)],
+)
+def test_a_suffix_is_no_zone_if_the_modification_time_confirms_the_plain_time(suffix, expected):
+    time_s = int(expected.timestamp())
+    assert get_clip_time_s(f"20310302_021500{suffix}.wav", time_s + 30) == time_s

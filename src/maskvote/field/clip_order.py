@@ -17,6 +17,7 @@ from maskvote.protocol.field_messages import NIGHT_LENGTH_S, STATUS_NIGHT_COUNT
 
 MAX_GAP_NIGHTS = 2  # from one clip to the next of a series, whatever the sensor's clock says
 MIN_STEP_DURATION_S = NIGHT_LENGTH_S * 3 // 4  # between two scans; copying old clips takes less
+MIN_LOST_TIME_S = 7200  # of a clock that stops; drift and daylight saving time lose less
 
 
 class Order(IntEnum):
@@ -86,28 +87,38 @@ def add_positions(
 
 
 def is_clock_stalled(known: Collection[DatedPosition], now_s: int, offset_s: int) -> bool:
-    """Whether the latest clip has today's date, although the clock has lost most of a day since its night.
+    """Whether a new night has begun, even if the clock that the recorder shares has no later date.
 
-    The recorder then shares a clock that has stopped, or is reset at each boot. `offset_s` is the latest.
+    That clock has lost time before, and has now been reset again, or has stopped for a part of the day.
+    `offset_s` is that of the latest sample.
     """
     last_time_s, last = _get_latest_clip(known)
-    return last_time_s // NIGHT_LENGTH_S == now_s // NIGHT_LENGTH_S and any(
+    if abs(last.scanned_s - last_time_s) > NIGHT_LENGTH_S or offset_s > -MIN_LOST_TIME_S:
+        return False
+    before_loss = [
+        item for _, item in known if item.cloud_time_s and item.clock_offset_s >= offset_s + MIN_LOST_TIME_S
+    ]
+    if now_s < last.scanned_s - MIN_LOST_TIME_S:
+        return bool(before_loss)
+    return any(
         (position.epoch, position.night) == (last.epoch, last.night)
-        and offset_s + MIN_STEP_DURATION_S <= position.clock_offset_s <= -MIN_STEP_DURATION_S
-        for _, position in known
+        and position.clock_offset_s <= -MIN_LOST_TIME_S
+        and (now_s - offset_s) - (position.scanned_s - position.clock_offset_s) >= MIN_STEP_DURATION_S
+        for position in before_loss
     )
 
 
 def assign_nights(
-    known: Collection[DatedPosition], times_s: Mapping[int, int], is_stalled: bool
+    known: Collection[DatedPosition], times_s: Mapping[int, int], now_s: int, is_stalled: bool
 ) -> dict[int, int]:
-    """Return the night of each new clip, by key: its date, or a later night if the clock has stalled."""
+    """Return the night of each new clip, by key: its date, or a later night once the clock has stalled."""
     nights = {key: time_s // NIGHT_LENGTH_S for key, time_s in times_s.items()}
     last_time_s, last = _get_latest_clip(known)
     last_date, last_night = last_time_s // NIGHT_LENGTH_S, last.night
     for key, date in sorted(nights.items(), key=lambda item: item[1]):
-        if date >= last_date:
-            last_night = nights[key] = max(date, last_night + (date > last_date or is_stalled))
+        is_repeated = is_stalled and abs(now_s - times_s[key]) < NIGHT_LENGTH_S
+        if date >= last_date or is_repeated:
+            last_night = nights[key] = max(date, last_night + (date > last_date or is_repeated))
             last_date, is_stalled = date, False
     return nights
 

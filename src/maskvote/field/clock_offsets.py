@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from maskvote.field.clip_order import MIN_STEP_DURATION_S
 from maskvote.protocol.field_messages import NIGHT_LENGTH_S
 
 # A smaller difference from the cloud's clock is within the error of measuring it over the radio.
@@ -90,8 +91,14 @@ def compute_ambiguous_steps(
     """
     before = [sample for sample in samples if sample_count - 1 <= sample.number <= sample_count]
     after = [sample for sample in samples if sample_count < sample.number <= sample_count + 2]
-    is_one_step = all(len({sample.offset_s for sample in side}) == 1 for side in (before, after))
-    if not is_one_step or abs(step_s := after[0].offset_s - before[-1].offset_s) < MIN_AMBIGUOUS_STEP_S:
+    if (
+        not before
+        or not after
+        or abs(step_s := after[0].offset_s - before[-1].offset_s) < MIN_AMBIGUOUS_STEP_S
+    ):
+        return np.zeros_like(times_s)
+    # A single wrong sample is outvoted by those on both sides of it.
+    if before[0].offset_s == after[0].offset_s or before[-1].offset_s == after[-1].offset_s:
         return np.zeros_like(times_s)
     bounds = before[-1], after[0]
     fits_before, fits_after = (_is_between_samples(times_s - sample.offset_s, *bounds) for sample in bounds)
@@ -106,13 +113,24 @@ def _select_clips_before_step(times_s: NDArray[np.int64], step_s: int, now_s: in
     """Return which clips were recorded before their clock stepped by `step_s`; none unless they show it.
 
     A forward step leaves one gap of about its size in nightly clips, and a backward one clips in the future.
+    If the opposite step has left a trace too, the clock was right before that.
     """
     if step_s > CLOCK_TOLERANCE_S:
         gaps_s = np.diff(times_s)
         min_gap_s = max(step_s, NIGHT_LENGTH_S) + CLOCK_TOLERANCE_S
         max_gap_s = step_s + NIGHT_LENGTH_S + min(step_s, NIGHT_LENGTH_S)
         if len(indexes := np.flatnonzero((min_gap_s < gaps_s) & (gaps_s < max_gap_s))) == 1:
-            return np.asarray(times_s <= times_s[indexes[0]])
+            days = times_s // NIGHT_LENGTH_S
+            unique_days, counts = np.unique(days, return_counts=True)
+            is_repeated = (counts >= 2 * np.median(counts)) & (unique_days <= days[indexes[0]])
+            return np.asarray(
+                (days > unique_days[is_repeated].max(initial=-1)) & (times_s <= times_s[indexes[0]])
+            )
     elif now_s + MAX_CLIP_LEAD_S < times_s[-1] <= now_s - step_s:
-        return np.asarray((times_s <= times_s[-1] + step_s) | (times_s > now_s))
+        end_s = times_s[-1] + step_s
+        earlier_s = times_s[times_s <= end_s]
+        is_before_gap = np.diff(earlier_s, append=end_s) > -step_s
+        is_before_gap[-1:] = end_s - earlier_s[-1:] >= MIN_STEP_DURATION_S
+        start_s = earlier_s[is_before_gap].max(initial=-1)
+        return np.asarray(((start_s < times_s) & (times_s <= end_s)) | (times_s > now_s))
     return np.zeros(len(times_s), np.bool_)

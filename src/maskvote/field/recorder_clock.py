@@ -20,6 +20,16 @@ class RecorderClock(msgspec.Struct, frozen=True, array_like=True):
     wall_lead_s: int = 0
     cloud_lead_s: int = 0
 
+    def convert_time(self, wall_s: int) -> int:
+        """Return the recorder's time at `wall_s`, the earliest that does not precede its latest night.
+
+        The sensor's clock may have been corrected since that night, and then `wall_lead_s` is obsolete.
+        """
+        times_s = (wall_s + self.wall_lead_s, wall_s)
+        return min(
+            (time_s for time_s in times_s if time_s >= self.night * NIGHT_LENGTH_S), default=times_s[0]
+        )
+
 
 def update_recorder_clock(clock: RecorderClock, night: int, wall_s: int, offset_s: int) -> RecorderClock:
     """Return `clock` after a scan at `wall_s`, which is `offset_s` ahead of the cloud's time.

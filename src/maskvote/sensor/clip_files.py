@@ -24,7 +24,7 @@ _TIME_IN_NAME = re.compile(
         (?:(?P<offset>(?(utc)[+-](?:1[0-4]|0?\d)|(?:[_ ]?\+|[_ ]-(?=\d\d:?\d\d))(?:0\d|1[0-4]))
                 # After a hyphen, other digits are more likely a counter or the end time.
                 |-(?:0[1-9]|1[0-2])(?=(?(second):?|(?(iso):|(?!)))(?:00|30|45)))
-            (?:[-_:]?(?P<offset_minute>00|30|45))?(?![A-Za-z]|[-:]\d\d(?!\d))
+            (?:[-_:]?(?P<offset_minute>00|30|45)|(?![.,]\d))(?![A-Za-z]|[-:]\d\d(?!\d))
         |(?(iso)(?P<ambiguous_offset>-(?:0[1-9]|1[0-2])(?:00|30|45)?)(?=\.[A-Za-z])|(?!)))?
     )?(?!\d))""",
     re.ASCII | re.VERBOSE,
@@ -74,18 +74,23 @@ def get_clip_time_s(name: str, modification_time_s: int) -> int:
 
 
 def _convert_time(match: re.Match[str], modification_time_s: int) -> int:
-    zone: tzinfo | None = UTC if match["utc"] or match["zulu"] else None
-    if offset := match["offset"]:
-        zone = _parse_zone(offset.lstrip("_ "), match["offset_minute"])
+    """A suffix that may mean something else is ignored if the modification time confirms that."""
     year, month, day = map(int, match.group("year", "month", "day"))
     hour, minute, second = int(match["hour"] or 12), int(match["minute"] or 0), int(match["second"] or 0)
+    zone = UTC if match["utc"] or match["zulu"] else None
+    value = plain = datetime(year, month, day, hour, minute, second, tzinfo=zone)
+    if offset := match["offset"]:
+        value = value.replace(tzinfo=_parse_zone(offset.lstrip("_ "), match["offset_minute"]))
+        plain = plain if match["utc"] or offset[0] in "_ " else value
     if match["half_of_day"] and 1 <= hour <= 12:
-        hour = hour % 12 + 12 * (match["half_of_day"] in "Pp")
-    value = datetime(year, month, day, hour, minute, second, tzinfo=zone)
-    if zone is None and (suffix := match["ambiguous_offset"]):
-        for candidate in (value, value.replace(tzinfo=_parse_zone(suffix[:3], suffix[3:]))):
-            if -60 <= modification_time_s - candidate.timestamp() < MAX_WRITE_DELAY_S:
-                return int(candidate.timestamp())
+        value = value.replace(hour=hour % 12 + 12 * (match["half_of_day"] in "Pp"))
+    candidates = [value, plain]
+    if suffix := zone is None and match["ambiguous_offset"]:
+        candidates.append(value.replace(tzinfo=_parse_zone(suffix[:3], suffix[3:])))
+    for candidate in candidates:
+        if -60 <= modification_time_s - candidate.timestamp() < MAX_WRITE_DELAY_S:
+            return int(candidate.timestamp())
+    if suffix:
         _report_ambiguous_suffix(suffix)
     return int(value.timestamp())
 

@@ -138,17 +138,30 @@ class ClipHistory:
         }
         if len(nearby) < SETTLING_SAMPLE_COUNT:
             return estimates
-        is_in_series = all(record.position.order is Order.IN_SERIES for record in records)
-        if is_in_series and nearby[0] == nearby[1] != 0 and not offsets_s.any():
-            # The recorder has its own, right clock. The first scan had no earlier sample to show that.
-            estimates |= {
-                key: replace(record, offset_s=0)
-                for key, record in self._records.items()
-                if (record.position.scan_number, record.offset_s) == (1, nearby[0])
-            }
+        if nearby[0] == nearby[1] != 0 and not offsets_s.any():
+            estimates |= self._revise_first_scan(records[0].position, nearby[0])
         for key, record in estimates.items():
             self._save_record(key, record)
         return {}
+
+    def _revise_first_scan(self, position: ClipPosition, offset_s: int) -> dict[int, _ClipRecord]:
+        """The clip at `position` has the right time, although the sensor's clock is `offset_s` ahead.
+
+        If it continues the first scan, which had no earlier sample to show that, return that scan's records
+        with an offset of 0, unless they would then have been scanned before they were recorded.
+        """
+        first = {
+            key: item
+            for key, item in self._records.items()
+            if (item.position.scan_number, item.offset_s) == (1, offset_s)
+        }
+        is_future = any(
+            _estimate_recording_time_s(item.file) > item.position.scanned_s - offset_s + CLOCK_TOLERANCE_S
+            for item in first.values()
+        )
+        if is_future or (position.scan_number, position.order) != (2, Order.IN_SERIES):
+            return {}
+        return {key: replace(item, offset_s=0) for key, item in first.items()}
 
     def _add_records(self, listed: dict[int, ListedClip]) -> None:
         added = {key: file for key, (file, _) in listed.items() if key not in self._records}
@@ -181,7 +194,7 @@ class ClipHistory:
             if key not in self._records and original and _is_copy(original.file, file, now_s):
                 self._save_record(key, replace(original, file=file))
         times_s = {key: file.time_s for key, file in added.items() if key not in self._records}
-        nights = assign_nights(known, times_s, is_stalled)
+        nights = assign_nights(known, times_s, now_s, is_stalled)
         positions = add_positions(
             self._get_positions(), nights, now_s, cloud_time.latest_time_s, cloud_time.offset_s
         )

@@ -226,9 +226,9 @@ class FieldState:
         if row.judged_night < 0:
             row.nights = _select_window(row.nights)
         recorder_clock = self._get_recorder_clock()
-        if self.cloud_time.has_current_sample or not self.cloud_time.samples:
+        if self.cloud_time.has_current_sample:
             row.recorder_clock = recorder_clock
-        row.open_night = (scanned_s + recorder_clock.wall_lead_s) // messages.NIGHT_LENGTH_S
+        row.open_night = recorder_clock.convert_time(scanned_s) // messages.NIGHT_LENGTH_S
         self._judge_nights(is_revised=stored.get(row.judged_night) != (stored | heard).get(row.judged_night))
         row.nights = _select_window(row.nights)
         row.stale_nights = sorted(
@@ -240,7 +240,7 @@ class FieldState:
     def build_status(self, gateway_index: int, session_id: bytes, held_release: int) -> Status | None:
         """Return None if there is nothing to report, or if this session has already carried it."""
         row, recorder_clock = self._alarms, self._get_recorder_clock()
-        now_s = self._get_time_s() + recorder_clock.wall_lead_s
+        now_s = recorder_clock.convert_time(self._get_time_s())
         is_scored = row.scored_release == held_release > 0
         # Stale nights continue an alarm's run, but in a status they would look like drift.
         nights = [night for night in row.nights if is_scored and night.index not in row.stale_nights]
@@ -352,7 +352,7 @@ class FieldState:
             row.pending = []
             row.latest = msgspec.structs.replace(latest, mark=AlarmMark(receipt.sequence, latest.mark.state))
             if not latest.mark.sequence:  # Without its history, only quiet nights may end the alarm.
-                row.latest = _PendingEvent(receipt, self._get_time_s() + row.recorder_clock.wall_lead_s, 0)
+                row.latest = _PendingEvent(receipt, row.recorder_clock.convert_time(self._get_time_s()), 0)
                 self._judge_nights()
             elif receipt.state != latest.mark.state:
                 self._add_event(latest.mark.state, latest.start_s, latest.score_bin)
