@@ -19,6 +19,9 @@ needs its minutes, and no letter or further field may follow.
 A later test found `T0215-05:00`, `_+0100`, `UTC+1` and `PM` ignored or misread, and they now count. `T021500-05` is ISO 8601, but also a
 counter. The modification time decides if it lies within half an hour after one reading; otherwise the time is local, with a warning.
 
+That made `_+12.5C` and the counter in `_UTC-03` zones, as the next test showed. An offset no longer precedes a decimal point, and the modification
+time can overrule each of these forms.
+
 ## Test
 
 `tests/sensor/test_clip_names.py`.

@@ -20,6 +20,10 @@ modification time, since noon would otherwise fit 0 for a clock that is a day be
 The power cut cannot be decided: a cut after one night's clips and a cut before the next night's give the same times and samples.
 Such a clip keeps both offsets, and has a label only where they agree.
 
+An independent test of this fix found that any later scan could revise the first, also after only the recorder was corrected. Only the second scan
+does now, and not if the first one's clips would then lie in the future. It also found wrong labels after power cuts on consecutive days, so a clip is
+now undecided after every step that is not a single wrong sample. A clock that stops daily thus has labels only where a range covers both times.
+
 ## Cost
 
 A night beside a power cut of over two hours is unlabelled if a range ends between its two possible times. If the sensor's error

@@ -19,6 +19,10 @@ end of a night and an alarm's start follow the sensor's clock plus that lead, so
 sensor. The age follows the cloud's clock, by the more cautious of the last two samples. Two nights in the future now count; a
 single one is still taken for a wrong name.
 
+An independent test of this fix found two regressions. An upgraded sensor stored its estimate before its first sample, and so missed `silent` by
+its clock's error; only a current sample now settles it. And the lead outlived a correction of the sensor's clock, which ended a night early and
+backdated its alarm by 20 years. The present is now the earlier of the times with and without the lead, unless that precedes the latest night.
+
 ## Cost
 
 Four integers in the stored alarm state. With `--once`, the first status after a step of the sensor's clock precedes the next

@@ -19,9 +19,12 @@ cloud's clock](bug-recorder-clock-differs.md) makes the sensor `silent`.
 The first version still gave only `silent` if each boot repeated the last night's names or times, since the new clips replaced the old ones or
 counted as their copies. While the clock is stalled, a replaced clip now stays in its night.
 
+An independent test then merged nights with a clock that ran 12 hours a day, or was reset every three days. The condition is now that 18 true hours
+have passed, of which the clock has lost at least two, or that it has stepped back after an earlier loss.
+
 ## Cost
 
-The first two or three nights after the clock fails count as one.
+The first two or three nights after the clock fails count as one. If a night has several scans, its first clip can count as a night of its own.
 
 ## Test
 

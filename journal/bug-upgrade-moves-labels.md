@@ -22,6 +22,9 @@ must not have it. Likewise, without any stored error, three clips from a clock a
 clips with a missed night. Both readings are legal, and the sensor takes the one without a clock error. 0.2.0 stored only its last
 error, so a delivery after the step also loses the earlier one.
 
+An independent test of this fix found that an error of one or two days was applied to all earlier clips. The error now begins after the trace
+of its own start: a day with twice the usual clips, or a gap. If that start overwrote a night exactly, the earlier clips keep the shift that 0.2.0 gave them.
+
 ## Cost
 
 If one wrong wake under 0.2.0 and the only gap in a sensor's clips happen to have about the same size, the clips before that gap

@@ -137,6 +137,14 @@ def test_power_cuts_before_consecutive_nights_give_no_wrong_label(sensor):
     assert sum(map(bool, sensor.get_labels().values())) == 5
 
 
+@pytest.mark.xfail(strict=True, reason="Each clip can be from before or after that day's power cut.")
+def test_a_clock_that_stops_daily_loses_no_label(sensor):
+    for day in range(6):
+        sensor.run_day([QUIET], -17 * HOUR_S * day)
+    sensor.import_alternating_labels(6)
+    assert sensor.get_labels() == sensor.get_expected_labels()
+
+
 def test_a_gateway_that_advances_the_time_splits_no_night(sensor):
     sensor.run_day([QUIET])
     sensor.machine.boot()
