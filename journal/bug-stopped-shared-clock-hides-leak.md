@@ -22,6 +22,8 @@ counted as their copies. While the clock is stalled, a replaced clip now stays i
 An independent test then merged nights with a clock that ran 12 hours a day, or was reset every three days. The condition is now that 18 true hours
 have passed, of which the clock has lost at least two, or that it has stepped back after an earlier loss.
 
+Still open: a recorder with its own clock that repeats one date. Its clips equal late ones of a single night, so the sensor is `silent`, and raises no `leak`.
+
 ## Cost
 
 The first two or three nights after the clock fails count as one. If a night has several scans, its first clip can count as a night of its own.

@@ -145,6 +145,13 @@ def test_a_clock_that_stops_daily_loses_no_label(sensor):
     assert sensor.get_labels() == sensor.get_expected_labels()
 
 
+@pytest.mark.xfail(strict=True, reason="The clips equal late ones of a single night; the sensor is silent.")
+def test_a_recorder_that_repeats_one_date_hides_no_leak(sensor):
+    for day, sound in enumerate([QUIET] * 4 + [LEAK] * 5):
+        sensor.run_day([sound], 0, -(30 + day) * DAY_S)
+    assert list_states(sensor) == ["LEAK"]
+
+
 def test_a_gateway_that_advances_the_time_splits_no_night(sensor):
     sensor.run_day([QUIET])
     sensor.machine.boot()

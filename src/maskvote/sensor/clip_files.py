@@ -17,11 +17,11 @@ CLIP_SUFFIXES = (".wav", ".flac")
 _TIME_IN_NAME = re.compile(
     r"""(?<!\d)(?=(?P<year>20\d\d)(?P<separator>[-_.]?)(?P<month>\d\d)(?P=separator)(?P<day>\d\d)
     (?:(?:(?P<iso>T)|[_.-]|_?\ |__|\ at\ )?
-        (?P<hour>\d\d|(?<!\d)\d(?=(?:[-_:.]\d\d){1,2}[_ \u202f]?(?i:[AP]M)))[-_:.h]?(?P<minute>\d\d)
+        (?P<hour>\d\d|(?<!\d)\d(?=(?:[-_:.]\d\d){1,2}[_ \u202f]?(?i:[AP]\.?M)))[-_:.h]?(?P<minute>\d\d)
         (?:(?!-\d\d:)[-_:.m]?(?P<second>\d\d)(?:[.,]\d+|(?:\d{3}){1,3})?)?
-        (?:[-_ \u202f]?(?P<half_of_day>(?i:[AP]))(?i:M)(?![A-Za-z\d]))?
+        (?:[-_ \u202f]?(?P<half_of_day>(?i:[AP]))\.?(?i:M)(?![A-Za-z\d]))?
         (?:(?P<utc>[-_ ]?\(?(?i:UTC|GMT))|(?P<zulu>Z))?
-        (?:(?P<offset>(?(utc)[+-](?:1[0-4]|0?\d)|(?:[_ ]?\+|[_ ]-(?=\d\d:?\d\d))(?:0\d|1[0-4]))
+        (?:(?P<offset>(?(utc)[_ ]?[+-](?:1[0-4]|0?\d)|(?:[_ ]?\+|[_ ]-(?=\d\d:?\d\d))(?:0\d|1[0-4]))
                 # After a hyphen, other digits are more likely a counter or the end time.
                 |-(?:0[1-9]|1[0-2])(?=(?(second):?|(?(iso):|(?!)))(?:00|30|45)))
             (?:[-_:]?(?P<offset_minute>00|30|45)|(?![.,]\d))(?![A-Za-z]|[-:]\d\d(?!\d))
