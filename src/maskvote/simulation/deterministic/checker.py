@@ -53,6 +53,8 @@ class Checker:
         self.outcomes: dict[VoteKey, Outcome] = {}
         self.highest_versions: dict[str, int] = {}
         self._highest_releases: dict[str, int] = {}
+        # By sensor: its highest version and release at its last transmission. They outlast its disk.
+        self.start_markers: dict[str, tuple[int, int]] = defaultdict(lambda: (0, 0))
         self.recomputed_round_count = 0
         self.restore_counts: Counter[str] = Counter()
         self._entry_holders: dict[bytes, set[str]] = defaultdict(set)
@@ -68,6 +70,13 @@ class Checker:
         # The holders of each vote that was saved before the end of a pause in its round, at that time.
         self._paused_votes: dict[VoteKey, set[str]] = {}
         self._nonces: set[tuple[int, int, bytes, int]] = set()
+
+    def update_start_marker(self, name: str) -> None:
+        version_number, release_number = self.start_markers[name]
+        self.start_markers[name] = (
+            max(version_number, self.highest_versions.get(name, 0)),
+            max(release_number, self._highest_releases.get(name, 0)),
+        )
 
     def observe_vote_log(self, name: str, vote_log: VoteLog) -> None:
         """Check each later `add_vote`, since a vote that is replaced before a sync never reaches the disk."""
@@ -214,9 +223,10 @@ class Checker:
         elif kind in ("disk_restored", "disk_damaged"):
             self.restore_counts[name] += 1
             self._witnessed_ballots.pop(name, None)
-            if name.startswith("sensor"):  # A sensor has only its disk to remember its version by.
-                self.highest_versions.pop(name, None)
-                self._highest_releases.pop(name, None)
+            if name.startswith("sensor"):  # It may accept those of its marker again, but no older ones.
+                version_number, release_number = self.start_markers[name]
+                self.highest_versions[name] = version_number - 1
+                self._highest_releases[name] = release_number - 1
 
     def list_unaccounted_votes(self, last_round: int) -> list[VoteKey]:
         """Return the acknowledged votes up to `last_round` that are neither counted nor uncounted."""

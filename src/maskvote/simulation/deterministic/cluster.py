@@ -192,9 +192,11 @@ class SimulatedCluster:
         config = self._sensor_configs[machine.name] = self._build_sensor_config(machine.name)
 
         def send_datagram(gateway_index: int, data: bytes) -> None:
+            self.checker.update_start_marker(machine.name)
             self.radio.send_datagram(machine.name, data, get_gateway_name(gateway_index))
 
         agent = SensorAgent(host, config, enrollment, send_datagram)
+        agent.models.set_minimum_numbers(*self.checker.start_markers[machine.name])
         self.radio.attach_receiver(
             machine.name,
             machine.process,
