@@ -107,7 +107,7 @@ def allocate_addresses(hosts, node_count, first_port):
     addresses = []
     for index in range(node_count):
         host, ports = hosts[index % len(hosts)], (first_port + 2 * index, first_port + 2 * index + 1)
-        bind_host = host if host == "127.0.0.1" else "0.0.0.0"
+        bind_host = host if host.startswith("127.") else "0.0.0.0"
         addresses.append(NodeAddresses(*(f"{name}:{port}" for name in (host, bind_host) for port in ports)))
     return addresses
 

@@ -1,4 +1,4 @@
-"""Partitions and wrong wall clocks among one machine's nodes. The supervisor passes them on in a file."""
+"""Partitions, wrong wall clocks and full disks of one machine's nodes, which read them from a file."""
 
 import time
 from collections import defaultdict
@@ -9,10 +9,9 @@ from maskvote.runtime.links import Session
 
 FILE_NAME = "injected-faults.json"
 POLL_INTERVAL_S = 0.05
-PARTITION_DURATION_S = (1.0, 15.0)  # A session times out after 10 s.
 # Whole hours, so that the checker can correct a deadline. Labels that shift by 13 h or more change a day.
 CLOCK_UNIT_S, CLOCK_OFFSETS_H = 3600, (-240, -13, 1, 26)
-WRONG_CLOCK_DURATION_S = (5.0, 40.0)
+UNLIMITED_PAGE_COUNT = 2**31
 
 
 class InjectedFaults(msgspec.Struct):
@@ -20,6 +19,7 @@ class InjectedFaults(msgspec.Struct):
 
     cut_links: frozenset[tuple[str, str]] = frozenset()
     clock_offsets_s: dict[str, int] = {}
+    full_disk_node: str = ""
 
     def write_file(self, directory):
         directory.mkdir(parents=True, exist_ok=True)
@@ -36,6 +36,18 @@ def draw_cut_links(random, name, names):
     return frozenset(random.choice([outgoing, incoming, outgoing | incoming, outgoing | incoming]))
 
 
+def draw_clock_offsets_s(random, name, _):
+    return {name: CLOCK_UNIT_S * random.choice(CLOCK_OFFSETS_H)}
+
+
+# By action: its field of InjectedFaults, the range of its duration, and what draws the field's value.
+KINDS = {
+    "partition": ("cut_links", (1.0, 15.0), draw_cut_links),  # A session times out after 10 s.
+    "wrong_clock": ("clock_offsets_s", (5.0, 40.0), draw_clock_offsets_s),
+    "full_disk": ("full_disk_node", (5.0, 15.0), lambda _, name, __: name),
+}
+
+
 class FaultInjector:
     """Applies the file in `directory` to the process of node `name`.
 
@@ -45,6 +57,7 @@ class FaultInjector:
     def __init__(self, directory, name):
         self._path, self._name, self._withheld_data = directory / FILE_NAME, name, defaultdict(list)
         self._faults, self._receive_data = self._load_faults(), Session.data_received
+        self._is_disk_full = False
 
     def patch_process(self):
         get_true_time_s = time.time
@@ -54,11 +67,14 @@ class FaultInjector:
     def get_clock_offset_s(self):
         return self._faults.clock_offsets_s.get(self._name, 0)
 
-    def poll_file(self, clock):
-        self._faults = self._load_faults()
+    def poll_file(self, host):
+        was_full, self._faults = self._is_disk_full, self._load_faults()
+        self._is_disk_full = self._faults.full_disk_node == self._name
+        if self._is_disk_full != was_full:  # SQLite raises a smaller limit to the file's current size.
+            host.store._execute(f"PRAGMA max_page_count={1 if self._is_disk_full else UNLIMITED_PAGE_COUNT}")
         for session in [session for session in self._withheld_data if not self._is_cut(session)]:
             self._receive_data(session, b"".join(self._withheld_data.pop(session)))
-        clock.call_later(POLL_INTERVAL_S, lambda: self.poll_file(clock))
+        host.clock.call_later(POLL_INTERVAL_S, lambda: self.poll_file(host))
 
     def select_reachable(self, role, indexes):
         pairs = {index: (self._name, f"{role}-{index}") for index in indexes}

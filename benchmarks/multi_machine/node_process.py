@@ -99,7 +99,7 @@ class NodeProcess:
     def _attach_node(self, node):
         self._node = node
         self._recorder.attach_node(node)
-        self._injector.poll_file(node.host.clock)
+        self._injector.poll_file(node.host)
         if self._is_lying:
             self._events.append_event("lying_started")
             forge_sensor_updates(node.intake)

@@ -24,6 +24,7 @@ from benchmarks.multi_machine.deployment import (
     open_own_clips,
 )
 from benchmarks.multi_machine.event_log import EventLog
+from benchmarks.multi_machine.injected_faults import CLOCK_UNIT_S
 from benchmarks.multi_machine.log_model import DAY_S, FIRST_LABEL_DAY, LABEL_DAY_COUNT
 from benchmarks.multi_machine.run_record import LEDGER_KINDS
 from benchmarks.multi_machine.supervisor import copy_state_directory
@@ -125,9 +126,9 @@ class UnreliableSensor(SensorAgent):
         return self.host.clock.call_later(delay_s, submit)
 
 
-def format_labels(agent):
+def format_labels(agent, clock_offset_s):
     """Return the sensor's label at noon of each day, as log_model.py writes them."""
-    times_s = (FIRST_LABEL_DAY + np.arange(LABEL_DAY_COUNT)) * DAY_S + DAY_S // 2
+    times_s = (FIRST_LABEL_DAY + np.arange(LABEL_DAY_COUNT)) * DAY_S + DAY_S // 2 + clock_offset_s
     return "".join(map(str, agent.field.get_label_values(times_s)))
 
 
@@ -151,8 +152,9 @@ class SensorWorker:
         )
         self._recorder = SensorRecorder(arguments.records, name)
         store = DiscardingStore() if arguments.state is None else self._open_store(arguments.state / name)
-        clock = LoopClock(time.monotonic)
+        clock, self._clock_offset_s = LoopClock(time.monotonic), CLOCK_UNIT_S * arguments.clock_offset_h
         self._host = create_sensor_host(store, clock, LoopClock(self._events.get_time_s), self._record_event)
+        self._host.schedule_clock = LoopClock(lambda: self._events.get_time_s() + self._clock_offset_s)
         self._agents, self._results, self._undrained = {}, Counter(), None
         self._radio = SharedRadio(
             deployment.topology, self._agents, self._meter_datagram, arguments.loss_rate
@@ -191,7 +193,7 @@ class SensorWorker:
                 first=self._sensors.start,
                 max_sleep_s=self._max_sleep_s,
                 releases=[agent.models.verified_release_number for agent in self._agents.values()],
-                labels=list(map(format_labels, self._agents.values())),
+                labels=[format_labels(agent, self._clock_offset_s) for agent in self._agents.values()],
             )
 
     def _install_bundles(self):
@@ -230,7 +232,7 @@ class SensorWorker:
             self._schedulers[sensor].report_alarm()
 
     def _score_nights(self, agent, is_leak):
-        times_s = int(self._events.get_time_s()) - DAY_S * (1 + np.arange(ALARM_NIGHT_COUNT))
+        times_s = int(self._host.schedule_clock.get_time_s()) - DAY_S * (1 + np.arange(ALARM_NIGHT_COUNT))
         scores = np.full(len(times_s), ALARM_SCORE if is_leak else -ALARM_SCORE)
         zeros = np.zeros(len(times_s), np.uint8)
         agent.field.record_scores(agent.release, times_s, scores, zeros.astype(bool), zeros)
@@ -270,15 +272,16 @@ class SensorWorker:
             max_datagram_bytes=self._arguments.max_datagram_bytes,
         )
         send_datagram = partial(self._radio.send_request, sensor)
-        if self._arguments.state is not None:
-            send_datagram = self._attach_start_marker(config, send_datagram)
-        agent = UnreliableSensor(self._host, config, deployment.enrollment, send_datagram)
+        if self._arguments.state is None:
+            agent = UnreliableSensor(self._host, config, deployment.enrollment, send_datagram)
+        else:
+            agent = self._create_marked_agent(config, send_datagram)
         if not self._is_attacker(sensor) and self._undrained is None:
             agent.miss_rate, agent.late_share = self._arguments.miss_rate, self._arguments.late_share
         return agent
 
-    def _attach_start_marker(self, config, send_datagram):
-        """Return `send_datagram` preceded by the marker's update, as in `maskvote sensor`."""
+    def _create_marked_agent(self, config, send_datagram):
+        """Return an agent with a start marker, as in `maskvote sensor`."""
         directory = self._arguments.state / START_MARKER_DIRECTORY_NAME
         if config.sensor_index == self._sensors.start:
             migrate_state(self._host.store, config, self._deployment.enrollment)
@@ -287,10 +290,12 @@ class SensorWorker:
         marker.ensure_ledger()
 
         def send_marked_datagram(gateway, data):
-            marker.record_progress(self._agents[config.sensor_index])
+            marker.record_progress(agent)
             send_datagram(gateway, data)
 
-        return send_marked_datagram
+        agent = UnreliableSensor(self._host, config, self._deployment.enrollment, send_marked_datagram)
+        marker.restrict_models(agent)
+        return agent
 
     def _is_attacker(self, sensor):
         return (
@@ -348,7 +353,9 @@ class SensorWorker:
     def _record_event(self, kind, fields):
         if kind == "labels_received":
             self._events.append_event(
-                kind, labels=format_labels(self._agents[fields["sensor_index"]]), **fields
+                kind,
+                labels=format_labels(self._agents[fields["sensor_index"]], self._clock_offset_s),
+                **fields,
             )
         if kind in LEDGER_KINDS + FIELD_KINDS:
             self._events.append_event(kind, **fields)

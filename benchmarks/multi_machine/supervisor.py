@@ -65,8 +65,8 @@ class Supervisor:
                 self._replace_disk(name, "wipe_disk")
             self._start_node(name)
         self._schedule_fault(self._arguments.fault_gap_s, self._draw_fault)
-        self._schedule_fault(self._arguments.partition_gap_s, self._start_partition)
-        self._schedule_fault(self._arguments.wrong_clock_gap_s, self._step_clock)
+        for action in injected_faults.KINDS:
+            self._schedule_injection(action)
         while not self._is_stopping:
             self._reap_children()
             self._kill_replaced_nodes()
@@ -136,32 +136,24 @@ class Supervisor:
         role = self._random.choice(sorted({name.partition("-")[0] for name in self._names}))
         return self._random.choice([name for name in self._names if name.startswith(role)])
 
-    def _start_partition(self):
-        name = self._draw_role_and_node()
-        links = injected_faults.draw_cut_links(self._random, name, self._names)
-        self._set_injected_fault(name, "partition", "cut_links", links)
+    def _schedule_injection(self, action):
+        gap_s = getattr(self._arguments, f"{action}_gap_s")
+        self._schedule_fault(gap_s, lambda: self._start_injection(action))
 
-        def heal_partition():
-            self._set_injected_fault(name, "heal_partition", "cut_links", frozenset())
-            self._schedule_fault(self._arguments.partition_gap_s, self._start_partition)
+    def _start_injection(self, action):
+        name, (field, duration_s, draw_value) = self._draw_role_and_node(), injected_faults.KINDS[action]
 
-        self._scheduler.enter(self._random.uniform(*injected_faults.PARTITION_DURATION_S), 0, heal_partition)
+        def set_value(value, event_action):
+            self._events.append_event("fault", node=name, action=event_action, **{field: value})
+            setattr(self._injected, field, value)
+            self._injected.write_file(self._arguments.state)
 
-    def _step_clock(self):
-        name = self._draw_role_and_node()
-        offset_s = injected_faults.CLOCK_UNIT_S * self._random.choice(injected_faults.CLOCK_OFFSETS_H)
-        self._set_injected_fault(name, "step_clock", "clock_offsets_s", {name: offset_s})
+        def end_injection():
+            set_value(getattr(injected_faults.InjectedFaults(), field), f"{action}_ended")
+            self._schedule_injection(action)
 
-        def correct_clock():
-            self._set_injected_fault(name, "correct_clock", "clock_offsets_s", {})
-            self._schedule_fault(self._arguments.wrong_clock_gap_s, self._step_clock)
-
-        self._scheduler.enter(self._random.uniform(*injected_faults.WRONG_CLOCK_DURATION_S), 0, correct_clock)
-
-    def _set_injected_fault(self, name, action, field, value):
-        self._events.append_event("fault", node=name, action=action, **{field: value})
-        setattr(self._injected, field, value)
-        self._injected.write_file(self._arguments.state)
+        set_value(draw_value(self._random, name, self._names), f"{action}_started")
+        self._scheduler.enter(self._random.uniform(*duration_s), 0, end_injection)
 
     def _draw_fault(self):
         self._schedule_fault(self._arguments.fault_gap_s, self._draw_fault)
