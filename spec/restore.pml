@@ -1,5 +1,5 @@
 /*
- * Restores after the loss of every cloud disk, between changes of witnesses. Gateway disks are intact.
+ * Restores after the loss of every cloud disk, between changes of witnesses.
  *
  * Ballots are sequential here, because a restore needs the promises of all three cloud nodes, and
  * quorum_log.pml covers concurrent ones. Header h is the h-th that was signed, so h is also its ballot. Each
@@ -10,6 +10,10 @@
  * quorum has it. A change of witnesses is such an entry too, and until its acknowledgment nothing is promised.
  * HIDDEN_HEADER: a restore may ignore its highest header as a replaced key's. It then leaves a gap in
  * the indexes, and still needs that header's witnesses.
+ * WIPES: any gateways lose their disks, and are blank until a running log admits them. Without a quorum of
+ * admitted ones, a restore needs every witness, and leaves a gap.
+ * FORKS: empty cloud nodes also take the cluster for new, and admit the blank gateways to another log.
+ * REPEATED_GAPS: a second restore leaves a gap after the same backup, whose age grows by one with each header.
  * FORGED_HEADER: a restore also counts a header that a replaced cloud key signed, with any witnesses.
  */
 
@@ -54,10 +58,26 @@ byte listed[5], acknowledged, learned;
 byte hidden_sets;
 bool has_overridden, is_hidden;
 
+/* `trusted` are the gateways that have answered a restore, and count as having their disks. */
+byte blank, trusted, gap, gap_backup, gap_count;
+bool is_forked, is_seen;
+
 #ifdef WITHOUT_INDEX_GAP
 #define INDEX_GAP 0
 #else
 #define INDEX_GAP HEADERS
+#endif
+
+#ifdef WITHOUT_BACKUP_AGE
+#define BACKUP_AGE 0
+#else
+#define BACKUP_AGE count
+#endif
+
+#ifdef REPEATED_GAPS
+#define MAY_LEAVE_GAP (gap_count == 0 || (gap_count == 1 && gap_backup == backup))
+#else
+#define MAY_LEAVE_GAP (gap_count == 0)
 #endif
 
 inline sign_header(new_incarnation, new_index, slot_sets, next_set) {
@@ -141,6 +161,28 @@ active proctype cloud() {
         }
     }
 #endif
+#ifdef WIPES
+    :: atomic {
+        count < HEADERS ->
+        select(gateway : 0 .. 4);
+        stored[gateway] = 0; blank = blank | 1 << gateway; gateway = 5
+    }
+    :: atomic {
+        count < HEADERS && is_running && blank ->
+        select(gateway : 0 .. 4);
+        if
+        :: HAS(blank & MEMBERS(next_witnesses[last]), gateway) -> stored[gateway] = last; blank = blank ^ 1 << gateway
+        :: else
+        fi;
+        gateway = 5
+    }
+#endif
+#ifdef FORKS
+    :: atomic {
+        count < HEADERS && ARE_QUORUMS(blank, FIRST_SET) ->
+        is_running = false; is_forked = true; blank = blank & ~MEMBERS(FIRST_SET)
+    }
+#endif
     /* Phase 1 of a new leader sends the header of the committed entry. */
     :: atomic {
         count < HEADERS && is_running ->
@@ -157,6 +199,9 @@ active proctype cloud() {
             if
             :: answered = answered | 1 << gateway;
                highest = (RANK(stored[gateway]) > RANK(highest) -> stored[gateway] : highest);
+#ifdef WIPES
+               is_seen = is_seen || (stored[gateway] && RANK(stored[gateway]) >= RANK(backup));
+#endif
                learned = (listed[gateway] > learned -> listed[gateway] : learned)
             :: skip
             fi
@@ -177,16 +222,38 @@ active proctype cloud() {
         highest = HEADERS + 1; entry_index[highest] = entry_index[backup] + 1;
         next_witnesses[highest] = SECOND_SET;
 #endif
+#ifdef WIPES
+#if defined(WITHOUT_BLANK_CHECK)
+        trusted = answered;
+#elif defined(WITHOUT_FORK_CHECK)
+        trusted = (is_seen -> answered & ~blank : 0);
+#else
+        trusted = (is_seen && !is_forked -> answered & ~blank : 0);
+#endif
+        if
+        :: ARE_QUORUMS(trusted, REQUIRED_SETS)
+        :: else ->
+            if
+            :: HAS(committed, backup) && MAY_LEAVE_GAP && (MEMBERS(REQUIRED_SETS) & ~answered) == 0 ->
+                gap = entry_index[backup] + BACKUP_AGE;
+                gap = INDEX_GAP + (gap > entry_index[highest] -> gap - entry_index[highest] : 0);
+                gap_count++; gap_backup = backup
+            :: else -> answered = 0
+            fi
+        fi;
+        trusted = 0; is_seen = false;
+#endif
         if
         :: HAS(committed, backup) && ARE_QUORUMS(answered, REQUIRED_SETS) ->
             assert(learned >= acknowledged);  /* No acknowledged revocation is lost. */
             learned = 0;
-            sign_header(count, entry_index[highest] + 1 + is_hidden * INDEX_GAP, REQUIRED_SETS, next_witnesses[backup]);
+            sign_header(count, entry_index[highest] + 1 + is_hidden * INDEX_GAP + gap, REQUIRED_SETS, next_witnesses[backup]);
 #ifdef WITHOUT_INHERITED_SETS
             witnesses[count] = (witnesses[highest] + (witnesses[highest] == 0) * next_witnesses[highest]);
 #endif
-            backup = 0; highest = 0; is_hidden = false; hidden_sets = 0;
-            run_phase_2()
+            backup = 0; highest = 0; is_hidden = false; hidden_sets = 0; gap = 0;
+            run_phase_2();
+            is_forked = is_forked && !is_running
         :: else -> backup = 0; highest = 0; learned = 0; is_hidden = false; hidden_sets = 0; answered = 0
         fi
     }

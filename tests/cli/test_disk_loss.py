@@ -1,9 +1,13 @@
-"""Keys that were replaced after the backup, on real processes."""
+"""Restores after the loss of disks, on real processes."""
+
+import shutil
 
 import pytest
 
-from tests.cli.test_cloud_replacement import lose_cloud_disks
-from tests.provisioning.running_cluster import RunningCluster, wait_until
+from maskvote.errors import InputError, StalledError
+from maskvote.provisioning import local_cluster
+from tests.cli.test_cloud_replacement import lose_cloud_disks, replace_node
+from tests.provisioning.running_cluster import RunningCluster, run_cli, wait_until
 
 
 @pytest.mark.parametrize("has_authority", [True, False])
@@ -28,3 +32,64 @@ def test_new_keys_work_after_the_restore_and_old_ones_do_not(tmp_path, has_autho
         for bundle in (tmp_path / "rotated/s0-0.toml", bundles / "s1-0.toml"):
             wait_until(lambda bundle=bundle: cluster.is_sensor_served(bundle), "the new keys")
         assert not any(cluster.is_sensor_served(bundles / f"{name}.toml") for name in ("s0-0", "s0-1"))
+
+
+def lose_all_disks(cluster):
+    names = local_cluster.list_node_jobs(cluster.directory)
+    cluster.kill_nodes(*names)
+    for state_directory in cluster.directory.glob("nodes/*/state"):
+        shutil.rmtree(state_directory)
+    for name in names:
+        cluster.start_node(name)
+    cluster.wait_for_nodes()
+
+
+def test_backup_replaces_a_log_that_started_again_from_the_genesis(cluster, tmp_path):
+    backup, bundle, authority = tmp_path / "backup", tmp_path / "second", cluster.directory / "authority"
+    cluster.run("operators", "issue", "second", "--role", "administrator", "-o", bundle)
+    cluster.run("sensors", "revoke", "s0-0")
+    cluster.run("backup", backup)
+    commands, last_version = cluster.run_json("audit"), cluster.wait_for_round()["version"]
+    lose_all_disks(cluster)
+    with pytest.raises(InputError, match="add --after-disk-loss"):
+        cluster.run("restore", backup)
+    result = cluster.run_json("restore", backup, "--after-disk-loss")
+    assert result["version"] > last_version and result["is_quorum_partial"]
+    last_version = cluster.wait_for_round(counted_votes=5)["version"]
+
+    lose_all_disks(cluster)
+    for _ in range(commands[-1]["entry_index"] + 5):  # The fork outgrows the backup.
+        cluster.run("resume")
+    cluster.run("sensors", "revoke", "s1-0")
+    arguments = ("restore", backup, "--after-disk-loss", "--authority", authority)
+    assert cluster.run_json(*arguments, credentials=bundle)["version"] > last_version
+    run_cli("operators", "recover", "third", "-o", tmp_path / "third", "--authority", authority)
+    assert cluster.run_json("audit", credentials=tmp_path / "third")[: len(commands)] == commands
+    revoked = cluster.run_json("sensors", "list", "--revoked", credentials=tmp_path / "third")
+    assert [row["sensor_id"] for row in revoked] == ["s0-0", "s1-0"]
+
+
+@pytest.mark.parametrize("is_operator_informed", [True, False])
+def test_restore_overrides_a_lost_cloud_node_whose_key_is_newer_than_the_backup(
+    cluster, tmp_path, is_operator_informed
+):
+    cluster.run("backup", tmp_path / "backup")
+    uninformed = shutil.copytree(cluster.directory / "operators/admin", tmp_path / "uninformed")
+    for _ in range(2):
+        replace_node(cluster, "cloud-2")
+        cluster.kill_nodes("old-cloud-2")
+    expected = cluster.run_json("nodes", "list")[2] | {"state": "down"}
+    lose_cloud_disks(cluster)
+    cluster.kill_nodes("cloud-2")
+    cluster.wait_for_status(lambda status: "witnesses name entry" in status.reason)
+    with pytest.raises(StalledError, match="requires all three cloud nodes"):
+        cluster.run(
+            "restore",
+            tmp_path / "backup",
+            "--after-disk-loss",
+            timeout_s=8,
+            credentials=None if is_operator_informed else uninformed,
+        )
+    cluster.run("nodes", "override-quorum", "cloud-2", "--confirm")
+    row = cluster.run_json("nodes", "list")[2]
+    assert row["generation"] == 2 and (row == expected or not is_operator_informed)

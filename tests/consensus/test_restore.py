@@ -4,7 +4,14 @@ from maskvote.consensus import recovery, transfer
 from maskvote.consensus.witness import WitnessState
 from maskvote.errors import StalledError
 from maskvote.protocol.log_messages import Ballot, Header, SignedHeader, WitnessAccept, get_header_content
-from tests.consensus.log_harness import ANCHOR, LogCluster, create_key_set, encode_topology, get_cloud_key
+from tests.consensus.log_harness import (
+    ANCHOR,
+    LINK_TIMEOUT_S,
+    LogCluster,
+    create_key_set,
+    encode_topology,
+    get_cloud_key,
+)
 from tests.simulation.deterministic import mutants
 
 
@@ -163,10 +170,104 @@ def forge_header(is_replaced_before_backup, liar, next_witnesses):
     return cluster, backup, last_index
 
 
-@pytest.mark.xfail(strict=True, reason="the header may be true, so the restore waits for its witnesses")
 def test_header_of_a_key_that_was_replaced_after_the_backup_cannot_block_the_restore():
     cluster, backup, _ = forge_header(False, 0, next_witnesses=b"\x80")
     assert isinstance(cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup), int)
+
+
+def test_gateway_that_lies_about_the_keys_cannot_hide_the_witnesses_of_a_true_header():
+    cluster, backup = create_cluster_with_backup(gateway_count=8, enrolled=range(5))
+    signer = cluster.find_leader().node.promised_ballot.node
+    cluster.commit(b"growth", topology=encode_topology(range(8), 8))
+    cluster.run_for(1)
+    ballot, keys = Ballot(0, (signer + 1) % 3, bytes(8)), create_key_set([i == signer for i in range(3)])
+    header = Header(3, ballot, bytes(32), next_witnesses=b"\x1f")
+    signature = get_cloud_key(ballot.node).sign(get_header_content(ANCHOR.cluster_id, header))
+    cluster.run_only_gateways(range(4))
+    witness = cluster.gateways[0].node
+    witness._state = WitnessState(witness._state.promised, SignedHeader(header, keys, signature))
+    cluster.wipe_clouds()
+    result = cluster.run_recovery(cluster.clouds[signer], b"restored", backup=backup)
+    assert "4 of 8 gateways answered" in str(result)
+
+
+def lose_all_disks(cluster, forked_count):
+    """The nodes take the cluster for new, and commit `forked_count` entries."""
+    for machine in cluster.machines:
+        machine.restore_disk({})
+    for machine in cluster.machines:
+        machine.boot()
+    cluster.committed.clear()
+    for _ in range(forked_count):
+        cluster.commit(b"forked")
+    cluster.wait_for_agreement()
+    cluster.run_for(1)
+    cluster.committed.clear()
+
+
+def read_records(cluster):
+    """Return the records on which all cloud nodes agree, once none awaits a repair."""
+    leader, logs = cluster.wait_for_leader().node, [cloud.node for cloud in cluster.clouds]
+    cluster.wait_until(lambda: all(log.commit_index == leader.commit_index for log in logs))
+    cluster.wait_until(lambda: not any(log.list_damaged_entries() for log in logs))
+    records = [list(map(log.get_record, log.list_indexes()[1:])) for log in logs]
+    assert records[0] == records[1] == records[2]
+    return records[0]
+
+
+@pytest.mark.parametrize("forked_count", [0, 1, 3, 5])
+@pytest.mark.parametrize("node_index", range(3))
+def test_restore_replaces_a_log_that_started_again_from_the_genesis(node_index, forked_count):
+    cluster, _ = create_cluster_with_backup()
+    backup = cluster.create_backup()
+    lose_all_disks(cluster, forked_count)
+    forked_disk, cloud = cluster.clouds[1].disk.take_snapshot(), cluster.clouds[node_index]
+    assert cluster.run_recovery(cloud, b"restored", backup=backup) > recovery.UNWITNESSED_ENTRY_COUNT
+    assert read_records(cluster) == [b"first", b"second", b"third", b"restored"]
+    assert cloud.node.get_part("base") == b"third"
+    assert "no restore is needed" in str(cluster.run_recovery(cloud, b"again", backup=backup))
+    cluster.clouds[1].restore_disk(forked_disk)
+    cluster.clouds[1].boot()
+    cluster.commit(b"after")
+    assert read_records(cluster) == [b"first", b"second", b"third", b"restored", b"after"]
+
+
+def test_restore_of_a_fork_waits_for_a_gateway_that_may_have_kept_its_disk():
+    cluster, backup = create_cluster_with_backup()
+    lose_all_disks(cluster, 2)
+    cluster.run_only_gateways(range(4))
+    result = cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup)
+    assert "gateways [4] may know later entries" in str(result)
+    assert cluster.wait_for_agreement() == [b"forked", b"forked"]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_restore_of_a_fork_survives_a_power_cut_at_any_time(seed):
+    cluster, backup = create_cluster_with_backup(seed=seed)
+    lose_all_disks(cluster, 2)
+    cluster.clouds[0].node.propose(b"unfinished", {})
+    cluster.run_for(0.001 * seed)
+    cluster.start_recovery(cluster.clouds[1], b"restored", backup=backup)
+    cluster.wait_until(lambda: (entry := cluster.clouds[1].node._storage.accepted) and entry.index > 3)
+    cluster.run_for(0.002 * seed)
+    for cloud in cluster.clouds:
+        cloud.cut_power()
+        cloud.boot()
+    cluster.run_for(2 * LINK_TIMEOUT_S)
+    cluster.run_recovery(cluster.clouds[2], b"restored", backup=backup)
+    assert read_records(cluster) == [b"first", b"restored"]
+
+
+def test_restore_after_the_loss_of_all_disks_outranks_the_incarnation_of_its_backup():
+    cluster, backup = create_cluster_with_backup()
+    for _ in range(4):
+        cluster.wipe_clouds()
+        cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup)
+    backup = cluster.create_backup()
+    lose_all_disks(cluster, 1)
+    cluster.run_recovery(cluster.clouds[0], b"again", backup=backup)
+    assert read_records(cluster) == [b"first", b"restored", b"again"]
+    assert "no restore is needed" in str(cluster.run_recovery(cluster.clouds[0], b"again", backup=backup))
 
 
 @pytest.mark.parametrize("liar", [0, 4])

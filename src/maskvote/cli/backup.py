@@ -65,7 +65,7 @@ def run_restore_command(
     origin = f"It continues from version {backup.version}, saved at {format_time(backup.time_s)}."
     if after_disk_loss:
         select_recovery_credential(session, authority)
-        _restore_log(session, data, authority)
+        _restore_log(session, data, decode_snapshot(backup.log).snapshot.head.hash, authority)
         return
     status = session.client.get_status()
     if not status.is_caught_up:
@@ -90,10 +90,13 @@ def select_recovery_credential(session: Session, authority: Path | None) -> None
     client = session.client
     try:
         client.send_request(Request("GET", "/v1/status", {"confirm": 0}))
+        if any(map(client.get_node_status, client.addresses)):
+            return
     except StalledError:  # The recovery reports the unreachable nodes.
         return
-    if any(map(client.get_node_status, client.addresses)):
-        return
+    except InputError:  # A log that has started again from the genesis refuses every later credential.
+        if authority is None:
+            raise
     try:
         directory = session.find_authority(authority)
         client.load_credential(directory / "root.crt", directory / "root.key")
@@ -103,18 +106,18 @@ def select_recovery_credential(session: Session, authority: Path | None) -> None
             f"(--authority DIR): {error}"
         ) from error
     print(
-        "No cloud node's log lists this credential, so the root key is used. If the restored log lacks it "
-        "too, run `maskvote operators recover`.",
+        "No cloud node's log lists this credential, so the root key is used. If the restored log refuses "
+        "it too, run `maskvote operators recover`.",
         file=sys.stderr,
     )
 
 
-def _restore_log(session: ChangeSession, data: bytes, authority: Path | None) -> None:
+def _restore_log(session: ChangeSession, data: bytes, head_hash: bytes, authority: Path | None) -> None:
     from maskvote.cloud.api.recovery_client import RestoreOptions
 
-    registry = session.client.known_clouds.registry
+    options = RestoreOptions(clouds=session.client.known_clouds.registry, head_hash=head_hash)
     try:
-        commit_recovery(session, RestoreOptions(clouds=registry), "The log is restored.", authority, data)
+        commit_recovery(session, options, "The log is restored.", authority, data)
     except StalledError as error:
         advice = (
             "A restore requires all three cloud nodes to be running and connected, and 60% of the gateways. "

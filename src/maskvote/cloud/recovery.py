@@ -15,11 +15,18 @@ from maskvote.cloud.commands_apply import (
     build_command_record,
     get_operations,
 )
+from maskvote.cloud.commands_nodes import adopt_cloud_registry
 from maskvote.cloud.commands_restore import build_recovered_releases
-from maskvote.cloud.operators import Operator
+from maskvote.cloud.operators import CloudRegistry, Operator
 from maskvote.cloud.proposer import DoneCallback
 from maskvote.cloud.records import encode_change
-from maskvote.cloud.revocation_adoption import adopt_revocations, amend_state, select_revocations
+from maskvote.cloud.revocation_adoption import (
+    Fork,
+    adopt_forked_revocations,
+    adopt_revocations,
+    amend_state,
+    select_revocations,
+)
 from maskvote.cloud.state import ClusterState, build_version_change
 from maskvote.consensus.backup import VerifiedBackup
 from maskvote.consensus.recovery import EntryContent, Recovery
@@ -60,6 +67,7 @@ class Recoverer:
         self._host, self._config, self._anchor, self._state = host, config, anchor, state
         self._log, self._peers, self._on_finish = state.log, peers, on_finish
         self._unused_backup: VerifiedBackup | None = None
+        self._operator_clouds: CloudRegistry | None = None  # of the last restore, for an override
         self._retention_timer: Timer | None = None
         self._revocations: dict[int, SignedRevocations] = {}  # by gateway
         self.cohort_positions: dict[int, CohortPosition | None] = {}  # by connected gateway
@@ -94,20 +102,40 @@ class Recoverer:
             return
         command = request.command
         lost = command.gateways if isinstance(command, commands.RevokeGateways) else ()
-        clouds = command.clouds if isinstance(command, commands.RecordRecovery) else None
+        if isinstance(command, commands.RecordRecovery):
+            self._operator_clouds = command.clouds
+        restored = backup or self._find_unused_backup()
+        clouds = self._operator_clouds if restored else None
         recovery = Recovery(
-            partial(self._build_entry, operator, request),
+            partial(self._build_entry, operator, request, self._describe_fork(restored)),
             frozenset(map(get_gateway_name, lost)),
-            backup or (None if self._log.is_caught_up else self._unused_backup),
+            restored,
             None if clouds is None else clouds.key_set,
             partial(_has_command_id, request.command_id),
             command.cloud if isinstance(command, commands.OverrideCloudNode) else None,
+            self._get_age_s(restored) if restored else 0.0,
         )
         if recovery.backup is not None:
             self._revocations = {}
             gateways = [name for name in self._peers if name.startswith("gateway-")]
             self._host.broadcast(gateways, RevocationsRequest())
         self._log.start_recovery(recovery, timeout_s, finish_request)
+
+    def _find_unused_backup(self) -> VerifiedBackup | None:
+        backup = self._unused_backup
+        return (
+            backup if backup and (not self._log.is_caught_up or self._log.has_lost_entries(backup)) else None
+        )
+
+    def _get_age_s(self, backup: VerifiedBackup) -> float:
+        return self._host.schedule_clock.get_time_s() - decode_record(backup.snapshot.head.record).time_s
+
+    def _describe_fork(self, backup: VerifiedBackup | None) -> Fork | None:
+        if backup is None or not self._log.contradicts_backup(backup):
+            return None
+        state = self._state
+        indexes = frozenset(get_operations(state).command_indexes.values())
+        return Fork(indexes, state.sensor_names, state.next_fleet, state.topology.gateways)
 
     def handle_connect(self, gateway: str) -> None:
         """A session keeps its order, so each gateway's list arrives before its answer to the ballot."""
@@ -148,7 +176,12 @@ class Recoverer:
             )
 
     def _build_entry(
-        self, operator: Operator, request: commands.CommandRequest, key_set: KeySet, is_restore: bool
+        self,
+        operator: Operator,
+        request: commands.CommandRequest,
+        fork: Fork | None,
+        key_set: KeySet,
+        is_restore: bool,
     ) -> EntryContent:
         state, now_s = ClusterState(self._log), self._host.schedule_clock.get_time_s()
         if not is_restore:
@@ -158,9 +191,16 @@ class Recoverer:
         command = request.command
         lost = command.gateways if isinstance(command, commands.RevokeGateways) else ()
         gateway_count = len(self._revocations.keys() | self.cohort_positions.keys())
-        revocations = select_revocations(key_set, self._revocations.values(), gateway_count)
+        offers = [
+            offer
+            for offer in self._revocations.values()
+            if not (fork and offer.index in fork.command_indexes)
+        ]
+        revocations = select_revocations(key_set, offers, gateway_count)
         is_partial = bool(lost) or not self._log.has_full_recovery_quorum
         adopted = adopt_revocations(state, revocations, operator, self._peers, lost, is_partial)
+        if fork is not None:
+            adopted |= adopt_forked_revocations(amend_state(state, adopted), fork)
         state = amend_state(state, adopted)
         if lost:  # The backup lacks those that were added after it, and the list may have revoked others.
             enrolled = tuple(index for index in state.topology.list_enrolled_gateways() if index in lost)
@@ -176,6 +216,7 @@ class Recoverer:
         version_parts = build_version_change(state, state.learning, now_s, has_release=True).parts
         topology, version = change.parts["topology"], version_parts["version"]
         assert isinstance(topology, Topology) and isinstance(version, Version)
+        topology = adopt_cloud_registry(topology, self._anchor, self._operator_clouds)
         parts = {
             **adopted,
             **change.parts,
@@ -187,18 +228,21 @@ class Recoverer:
         return encode_change(state, replace(change, parts=parts), now_s)
 
     def _adopt_key_set(self, topology: Topology, key_set: KeySet) -> Topology:
-        """Enroll the running cloud nodes whose keys are newer than both the backup and the operator's
-        record."""
+        """Enroll the cloud keys that are newer than both the backup and the operator's record."""
         if key_set.generation <= topology.key_set.generation:
             return topology
         records = list(topology.clouds)
-        for index, record in enumerate(records):
+        peers = [self._peers.get(get_cloud_name(index)) for index in range(len(records))]
+        # An overridden node comes last: the key set's generation is the sum of the nodes'.
+        for index in sorted(range(len(records)), key=lambda index: peers[index] is None):
+            record, peer = records[index], peers[index]
             if key_set.public_keys[index] != topology.key_set.public_keys[index]:
-                generation, address = (
-                    max(self._peers[get_cloud_name(index)].generation, record.generation + 1),
-                    self._config.cloud_addresses[index],
-                )
+                unassigned_count = key_set.generation - sum(other.generation for other in records)
+                generation = record.generation + unassigned_count if peer is None else peer.generation
                 records[index] = msgspec.structs.replace(
-                    record, generation=generation, address=address, public_key=key_set.public_keys[index]
+                    record,
+                    generation=max(generation, record.generation + 1),
+                    address=record.address if peer is None else self._config.cloud_addresses[index],
+                    public_key=key_set.public_keys[index],
                 )
         return msgspec.structs.replace(topology, clouds=tuple(records), key_set=key_set)

@@ -2,10 +2,11 @@
 
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
-from typing import Any, cast
+from typing import Any, NamedTuple, cast
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from maskvote.cloud.enrollments import build_enrollment
 from maskvote.cloud.operators import OPERATIONS_PART, Operations, Operator
@@ -109,6 +110,34 @@ def adopt_revocations(
     return parts | {"topology": msgspec.structs.replace(topology, gateways=gateways)}
 
 
+class Fork(NamedTuple):
+    """What a log had that started again from the genesis. Its revocation lists know nothing of the backup."""
+
+    command_indexes: frozenset[int]
+    sensor_names: Sequence[str]
+    fleet: Fleet
+    gateways: Sequence[NodeRecord]
+
+
+def adopt_forked_revocations(state: ClusterState, fork: Fork) -> Parts:
+    """Return the parts of `state` with the fork's revocations and rotations, and no reinstatement."""
+    saved, topology = state.next_fleet, state.topology
+    rows = np.flatnonzero(
+        [own == other for own, other in zip(state.sensor_names, fork.sensor_names, strict=False)]
+    )
+    revoked, generations = saved.get_revoked().copy(), saved.get_key_generations().copy()
+    revoked[rows] |= fork.fleet.get_revoked()[rows]
+    generations[rows] = np.maximum(generations[rows], fork.fleet.get_key_generations()[rows])
+    gateways = list(topology.gateways)
+    for index, (record, forked) in enumerate(zip(topology.gateways, fork.gateways, strict=False)):
+        if (forked.generation, not forked.is_enrolled) > (record.generation, not record.is_enrolled):
+            gateways[index] = forked
+    return {
+        "next_fleet": _replace_keys(saved, revoked, generations),
+        "topology": msgspec.structs.replace(topology, gateways=tuple(gateways)),
+    }
+
+
 def _merge_fleet(saved: Fleet, names: Sequence[str], later: RevocationList) -> Fleet:
     revoked, generations = saved.get_revoked().copy(), saved.get_key_generations().copy()
     count = min(saved.sensor_count, len(later.get_key_generations()))
@@ -122,6 +151,10 @@ def _merge_fleet(saved: Fleet, names: Sequence[str], later: RevocationList) -> F
                 np.maximum(generations[rows], saved.get_key_generations()[rows])
             )
     revoked |= later.mark_revoked_names(names)
+    return _replace_keys(saved, revoked, generations)
+
+
+def _replace_keys(saved: Fleet, revoked: NDArray[np.bool_], generations: NDArray[np.uint16]) -> Fleet:
     fleet = msgspec.structs.replace(saved, revoked=revoked.tobytes(), key_generations=generations.tobytes())
     return saved if fleet == saved else msgspec.structs.replace(fleet, epoch=saved.epoch + 1)
 

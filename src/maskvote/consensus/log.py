@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from functools import partial
 
-from maskvote.consensus.backup import encode_snapshot
+from maskvote.consensus.backup import VerifiedBackup, encode_snapshot
 from maskvote.consensus.proposer import Proposer
 from maskvote.consensus.read_barrier import BarrierCallback
 from maskvote.consensus.reader import PartChanges
@@ -41,6 +41,15 @@ class QuorumLog(Replica):
     def has_full_recovery_quorum(self) -> bool:
         """60% of the gateways have answered this node's recovery ballot, and have kept their disks."""
         return isinstance(self._proposer, RecoveryProposer) and self._proposer.has_full_quorum
+
+    def has_lost_entries(self, backup: VerifiedBackup) -> bool:
+        return self._storage.snapshot.has_lost_entries(backup.snapshot)
+
+    def contradicts_backup(self, backup: VerifiedBackup) -> bool:
+        return self._storage.snapshot.contradicts_snapshot(backup.snapshot)
+
+    def has_entry(self, entry_hash: bytes) -> bool:
+        return entry_hash in self._storage.snapshot.hashes.values()
 
     @property
     def promised_ballot(self) -> Ballot:

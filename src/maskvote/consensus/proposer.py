@@ -340,11 +340,11 @@ class Proposer:
             entry = self._context.fetcher.fetch_accepted(holders[0], highest.entry_hash)
         if entry is None or entry.parent_hash != storage.committed.hash:
             return False
-        self._recover_slot(entry)
-        return True
+        return self._recover_slot(entry)
 
-    def _recover_slot(self, entry: Entry) -> None:
+    def _recover_slot(self, entry: Entry) -> bool:
         self._start_slot(entry, self._storage.parts)
+        return True
 
     def _handle_missing_entry(self, header: Header) -> bool:
         self._missing = header

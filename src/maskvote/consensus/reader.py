@@ -6,7 +6,13 @@ from contextlib import contextmanager
 import msgspec
 
 from maskvote.consensus.part_view import PartUpgrade, PartView
-from maskvote.consensus.snapshot import MANIFEST_PART, RETAINED_ENTRY_COUNT, Snapshot, compact_manifest
+from maskvote.consensus.snapshot import (
+    MANIFEST_PART,
+    RETAINED_ENTRY_COUNT,
+    UNKNOWN_HASH,
+    Snapshot,
+    compact_manifest,
+)
 from maskvote.consensus.storage import DamagedEntryError, LogStorage
 from maskvote.errors import InputError
 from maskvote.protocol.log_messages import Entry
@@ -75,7 +81,9 @@ class LogReader:
     def get_intact_record(self, index: int) -> bytes | None:
         """Like `get_record`, but a damaged entry also gives None."""
         entry = self._storage.read_entry(index) if index in self._snapshot.hashes else None
-        return None if entry is None else entry.record
+        # While a backup is substituted, the disk may have a fork's entry at its index.
+        is_match = entry is not None and self._snapshot.hashes[index] in (entry.hash, UNKNOWN_HASH)
+        return entry.record if entry and is_match else None
 
     def is_entry_accepted(self, entry: Entry) -> bool:
         """Return whether this node has stored `entry` as the proposal for the next slot."""

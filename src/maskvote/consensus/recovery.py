@@ -38,6 +38,9 @@ STORED_ENTRIES_PER_STEP = 128
 # Wiped gateways and an override's survivors may all lack the last entries, whose number no clock bounds. This
 # many take 12 days at the shortest round period, and 32-bit version numbers allow 4,000 such restores.
 UNWITNESSED_ENTRY_COUNT = 2**20
+# An earlier restore may have left the same gap after this backup. So the gap starts one entry later for each
+# second of the backup's age, up to two years, since the clock may be wrong.
+MAX_BACKUP_AGE_S = 2**26
 
 EntryContent = tuple[bytes, PartChanges]
 # Gets the snapshot that the entry follows, its index, and the arguments of Recovery.build_entry.
@@ -61,6 +64,7 @@ class Recovery:
     key_set: KeySet | None = None
     is_own_record: Callable[[bytes], bool] = lambda record: False
     lost_cloud: int | None = None
+    backup_age_s: float = 0.0
 
     @property
     def is_override(self) -> bool:
@@ -136,6 +140,8 @@ class RecoveryProposer(Proposer):
         self.entry: Entry | None = None
         self._backup_header: Header | None = None
         self._backup_key_generation = 0
+        self._backup_age_s = int(min(max(recovery.backup_age_s, 0), MAX_BACKUP_AGE_S))
+        self._witness_key_sets: dict[str, KeySet] = {}
         self._highest_headers: dict[tuple[KeySet, int], Header] = {}  # by key set and signer
         if self._backup is not None:
             head, incarnation = self._backup.snapshot.head, self._backup.snapshot.manifest.incarnation
@@ -170,7 +176,23 @@ class RecoveryProposer(Proposer):
             and reply.later is None
         ):
             reply = msgspec.structs.replace(reply, is_blank=True)
+        if isinstance(reply, WitnessAccepted) and reply.later is not None:
+            self._witness_key_sets[name] = reply.later.key_set
         return super().handle_witness_reply(name, reply)
+
+    def _has_lost_backup(self) -> bool:
+        return self._backup is not None and self._storage.snapshot.has_lost_entries(self._backup.snapshot)
+
+    def _are_witnesses_wiped(self) -> bool:
+        """They may have been admitted to a fork, or none of them has seen the backup's last entry."""
+        if self._backup is None or not self._has_lost_backup():
+            return False
+        saved = self._backup.snapshot
+        is_seen = self._named is not None and self._named.position >= saved.position
+        return not is_seen or self._storage.snapshot.contradicts_snapshot(saved)
+
+    def _has_disk_quorum(self, admitted: set[str], members: frozenset[str]) -> bool:
+        return has_quorum(admitted, members) and not self._are_witnesses_wiped()
 
     def _is_reply_decisive(self, answered: set[str], admitted: set[str]) -> bool:
         return True
@@ -206,9 +228,23 @@ class RecoveryProposer(Proposer):
     def _list_doubtful_headers(self, last: Header) -> list[Header]:
         """Those above `last` are not credible, but true if a gateway has lied about the keys of `last`.
 
-        The restore needs their witnesses, but does not let them choose its index.
+        The restore does not let them choose its index.
         """
         return [header for header in self._highest_headers.values() if header.get_rank() > last.get_rank()]
+
+    def _list_possible_headers(self, last: Header) -> list[Header]:
+        """Return the doubtful headers, except those of a key that a quorum of `last`'s witnesses refuse."""
+        headers, members = [], decode_members(self._list_witness_sets(last)[-1])
+        for (key_set, signer), header in self._highest_headers.items():
+            refusers = [
+                name
+                for name, held in self._witness_key_sets.items()
+                if held.generation > key_set.generation
+                and key_set.public_keys[signer] not in held.public_keys
+            ]
+            if header.get_rank() > last.get_rank() and not has_quorum(refusers, members):
+                headers.append(header)
+        return headers
 
     def _count_clouds(self, peers: Collection[Status]) -> int:
         return CLOUD_NODE_COUNT if peers and self._lost_cloud is not None else 1 + len(peers)
@@ -224,7 +260,9 @@ class RecoveryProposer(Proposer):
 
     def _awaits_disks(self, survivors: frozenset[str], answered: set[str], admitted: set[str]) -> bool:
         """A restore relies on blank witnesses only once no other gateway could know more."""
-        return self._backup is not None and not (has_quorum(admitted, survivors) or survivors <= answered)
+        return self._backup is not None and not (
+            survivors <= answered or self._has_disk_quorum(admitted, survivors)
+        )
 
     def _can_admit(self) -> bool:
         return self._lost_cloud is not None and self._is_witnessing()
@@ -239,13 +277,15 @@ class RecoveryProposer(Proposer):
     @property
     def has_full_quorum(self) -> bool:
         """The witnesses that have answered with their disks intersect every quorum of the lost log."""
-        return all(has_quorum(self._admitted_acceptors, members) for members in self._required_sets)
+        return all(
+            self._has_disk_quorum(self._admitted_acceptors, members) for members in self._required_sets
+        )
 
     def _finish_phase_1(self, acceptors: Mapping[int, Status]) -> bool:
         """The result is not kept: with three cloud nodes in the quorum, each decision needs all their
         states."""
         if self._backup_header is not None:
-            headers = (last := self._get_last_header(), *self._list_doubtful_headers(last))
+            headers = (last := self._get_last_header(), *self._list_possible_headers(last))
             bitmaps = dict.fromkeys(
                 bitmap for header in headers for bitmap in self._list_witness_sets(header)
             )
@@ -271,16 +311,22 @@ class RecoveryProposer(Proposer):
 
     def _become_ready(self) -> bool:
         committed = self._storage.snapshot
-        if self._backup_header is not None and self._backup_header.position > committed.position:
-            return self._handle_missing_entry(self._backup_header)
+        if self._has_lost_backup():
+            return self._handle_missing_entry(self._get_last_header())
         self._require_override(committed.head.index)
         self.propose(*self._build_content(committed, committed.head.index + 1, self._key_set, False))
         self.entry = self._storage.accepted
         return True
 
-    def _recover_slot(self, entry: Entry) -> None:
+    def _recover_slot(self, entry: Entry) -> bool:
+        if (
+            self._backup is not None
+            and entry.hash != self._backup.snapshot.head.hash
+            and self._has_lost_backup()
+        ):
+            return self._handle_missing_entry(self._build_header(entry))
         self._require_override(entry.index)
-        super()._recover_slot(entry)
+        return super()._recover_slot(entry)
 
     def _require_override(self, held_index: int) -> None:
         if self._backup is not None:
@@ -290,13 +336,13 @@ class RecoveryProposer(Proposer):
         if self._backup is None:
             return super()._handle_missing_entry(header)
         base = self._storage.snapshot
-        if self._backup.snapshot.position > base.position:
+        if self._has_lost_backup():
             if not self._store_backup(self._backup):
                 return False
             base = self._backup.snapshot
-        index = max(header.index, base.head.index) + 1
+        index = max(header.index, base.head.index, self._storage.committed.index) + 1
         if not self.has_full_quorum or self._list_doubtful_headers(self._get_last_header()):
-            index += UNWITNESSED_ENTRY_COUNT
+            index = max(index, base.head.index + 1 + self._backup_age_s) + UNWITNESSED_ENTRY_COUNT
         record, parts = self._build_content(base, index, self._key_set, True)
         manifest = Manifest(self.ballot, index, base.manifest.examined_index, base.hashes)
         changes = {**parts, MANIFEST_PART: msgspec.msgpack.encode(manifest)}
@@ -305,14 +351,25 @@ class RecoveryProposer(Proposer):
         self._send_accept(self.entry, {}, is_restore=True)
         return True
 
+    def _advance_slot(self, entry: Entry, acceptors: Mapping[int, Status]) -> bool:
+        """The backup's entries replace a fork's with the commit. The peers repair theirs from this node."""
+        is_committed, storage = super()._advance_slot(entry, acceptors), self._storage
+        if is_committed and self._backup is not None and storage.damaged_indexes:
+            storage.add_entries(
+                [item for item in self._backup.entries if item.index in storage.damaged_indexes]
+            )
+        return is_committed
+
     def _store_backup(self, backup: VerifiedBackup) -> bool:
         """Return True once all is stored. No reader sees these rows unless the restore entry commits."""
         start, self._stored_entry_count = (
             self._stored_entry_count,
             self._stored_entry_count + STORED_ENTRIES_PER_STEP,
         )
-        if not self._storage.add_entries(backup.entries[start : self._stored_entry_count]):
-            raise InputError("the backup's entries contradict those that the cloud nodes hold")
+        entries, storage = backup.entries[start : self._stored_entry_count], self._storage
+        storage.add_entries(
+            [entry for entry in entries if not storage.contradicts_entry(entry.index, entry.hash)]
+        )
         if self._stored_entry_count < len(backup.entries):
             self._host.call_after_sync(self._context.advance_log)
             return False
@@ -326,7 +383,9 @@ class RecoveryProposer(Proposer):
                 answer_count, quorum_size = len(survivors & self._acceptors), get_quorum_size(len(survivors))
                 return f"{answer_count} of {len(survivors)} gateways answered; {quorum_size} are required"
             if self._awaits_disks(survivors, self._acceptors, self._admitted_acceptors):
-                admitted_count = len(survivors & self._admitted_acceptors)
+                admitted_count = (
+                    0 if self._are_witnesses_wiped() else len(survivors & self._admitted_acceptors)
+                )
                 return (
                     f"{admitted_count} of {len(survivors)} gateways answered and have their disks; "
                     f"gateways {_list_indexes(survivors - self._acceptors)} may know later entries"

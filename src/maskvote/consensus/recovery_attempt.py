@@ -92,14 +92,17 @@ class RecoveryAttempt:
         if not live or is_behind or (leader is not None and leader.is_recovering):
             return False
         statuses, backup = [own, *live.values()], self.recovery.backup
+        is_serving = any(status.is_serving for status in statuses)
         if backup is None:
             validate_override(self.recovery, self._context.witnesses.members, statuses)
         elif backup.entries[0].hash != self._storage.links[0].hash:
             raise InputError("the backup does not start with this cluster's genesis entry")
-        elif any(status.is_serving for status in statuses):
+        elif is_serving and not self._storage.snapshot.has_lost_entries(backup.snapshot):
             raise LogIntactError(own.commit_index)
         else:
             require_disconnected(self.recovery, statuses)
+            # The ballot becomes the incarnation, and wiped nodes count their ballots from 1 again.
+            self._storage.promise(max(self._storage.promised, backup.snapshot.manifest.incarnation))
         self._topology_hash = self._storage.committed.part_hashes[TOPOLOGY_PART]
         start_ballot(self._create_proposer)
         return True

@@ -52,6 +52,23 @@ class Snapshot:
     def position(self) -> tuple[Ballot, int]:
         return self.manifest.incarnation, self.head.index
 
+    def contradicts_snapshot(self, other: "Snapshot") -> bool:
+        """Return whether the last index that both retain has different entries."""
+        shorter, longer = sorted((self, other), key=lambda snapshot: snapshot.head.index)
+        indexes = (
+            index for index in reversed(shorter.hashes) if shorter.hashes[index] and longer.hashes.get(index)
+        )
+        return (index := next(indexes, None)) is not None and shorter.hashes[index] != longer.hashes[index]
+
+    def has_lost_entries(self, saved: "Snapshot") -> bool:
+        """Return whether this log is behind the backup `saved`, or has forked from it without a restore.
+
+        Nodes whose disks are all empty take the cluster for new, and may commit other entries.
+        """
+        return saved.position > self.position or (
+            saved.manifest.incarnation == self.manifest.incarnation and self.contradicts_snapshot(saved)
+        )
+
     def list_missing_indexes(self, links: Mapping[int, Link]) -> list[int]:
         return [index for index, expected in self.hashes.items() if not _is_match(links.get(index), expected)]
 

@@ -79,8 +79,13 @@ class Fetcher:
         """An old entry that is damaged at `peer` does not hold up the copy. It is repaired later."""
         if not self.fetch_parts(peer, head):
             return False
-        missing = self._storage.trace_snapshot(head).list_missing_indexes(self._storage.links)
-        indexes = set(missing) - self.absent_indexes[peer] - {head.index}
+        storage, snapshot = self._storage, self._storage.trace_snapshot(head)
+        indexes = set(snapshot.list_missing_indexes(storage.links)) - self.absent_indexes[peer] - {head.index}
+        if snapshot.manifest.incarnation > storage.snapshot.manifest.incarnation:
+            # A restore replaces a fork's entries. They stay until it commits, and are then repaired.
+            indexes = {
+                index for index in indexes if not storage.contradicts_entry(index, snapshot.hashes[index])
+            }
         if indexes:
             self.target = head
             self.request_entries(peer, indexes)

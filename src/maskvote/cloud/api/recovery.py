@@ -57,7 +57,8 @@ async def restore_log(node: CloudNode, request: web.Request, operator: Operator)
     except (msgspec.DecodeError, ValueError, RecursionError) as error:
         raise InputError(f"invalid options: {error}") from error
     is_repeated = node.recoverer.find_entry_index(options.command_id or "") is not None
-    if not is_repeated and node.log.get_wait_reason() is None:
+    is_held = options.head_hash is None or node.log.has_entry(options.head_hash)
+    if is_held and not is_repeated and node.log.get_wait_reason() is None:
         await request.release()  # Decoding a large backup would delay a working node's heartbeats.
         raise LogIntactError(node.log.commit_index)
     body = await read_body(request, BACKUP_FORMAT.max_size_bytes)

@@ -35,7 +35,10 @@ class OverrideRequest(RecoveryOptions, frozen=True):
 
 
 class RestoreOptions(RecoveryOptions, frozen=True):
+    """Without `head_hash`, that of the backup's last entry, a log that commits refuses the restore unread."""
+
     clouds: CloudRegistry | None = None
+    head_hash: bytes | None = None
 
 
 class RecoveryResult(CommandResult, frozen=True):

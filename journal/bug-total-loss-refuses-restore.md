@@ -1,0 +1,33 @@
+# No restore was possible after the loss of the gateways' disks too
+
+## Found
+
+An independent test of the upgrade wiped the cloud disks and most gateways'. The nodes served the genesis, and `restore --after-disk-loss` said
+that nothing was lost. A plain `restore` reused version numbers, so that no sensor voted. An independent test of the recovery
+then found that an override ignored the retained backup in that state.
+
+## Cause
+
+Nodes with empty disks cannot tell such a cluster from a new one, and a restore was refused whenever any node served.
+
+## Fix
+
+A restore compares the log with the backup, and runs if the log is behind it, or contradicts it within one incarnation. A plain restore
+refuses a backup of a later version.
+
+- A sensor's alarm can make the new log commit at once, so the restore must replace committed entries. They stay until it commits, since a refusal
+  changes nothing. The leader then writes the backup's entries in the same transaction, and the peers repair theirs from it.
+- That log has admitted the wiped gateways, so the restore counts all as blank, waits for every one, and skips 2²⁰ indexes.
+- Its revocation lists know nothing of the backup, and would reinstate sensors. They are ignored, and its own revocations are added.
+- Ballots start again from 1, so the restore takes one above the backup's incarnation.
+- A second such restore of one backup would skip to the same number. The gap therefore grows with the backup's age. The model refuted two
+  attempts: adding the age to the witnessed index, and using it only if no witness has seen the backup.
+
+## Cost
+
+A working node decodes a backup that it has compacted before it refuses it. After two skips without a new backup, a third can still repeat numbers.
+
+## Test
+
+`test_restore_replaces_a_log_that_started_again_from_the_genesis` and the three after it, `test_backup_replaces_a_log_that_started_again_from_the_genesis` on real
+processes, and the `WIPES` cases of `spec/restore.pml`.
