@@ -312,7 +312,10 @@ def test_configure_trusted_add_and_repeated_rotation(cluster, tmp_path):
         cluster.run("configure", "--round-period-s", "nan")
 
     rotate = ("sensors", "rotate", "s0-0", "-o", tmp_path / "bundles", "--command-id", "rotate-once")
+    cluster.run("sensors", "bundle", "s0-0", "-o", tmp_path / "outdated")
     assert cluster.run_json(*rotate) == cluster.run_json(*rotate)
+    with pytest.raises(InputError, match="not empty"):
+        cluster.run(*rotate, "-o", tmp_path / "outdated")
     clip_counts = [
         len(decode_clips(load_enrollment(directory / "enrollment.bin").shared_clips))
         for directory in (cluster.directory / "sensors", tmp_path / "bundles")

@@ -1,10 +1,24 @@
-"""A restore deploys the backup's release, also if an earlier release of maskvote deployed or saved it."""
+"""A restore deploys the backup's release, also if an earlier release of maskvote deployed or saved it.
+
+MASKVOTE_RESTORE_SEEDS=START:STOP runs other random commands.
+"""
+# ruff: noqa: F811
+
+import os
+import random
+from contextlib import suppress
+
+import pytest
 
 from maskvote.api import load_model
+from maskvote.cloud import commands
 from maskvote.cloud.api.backup import BACKUP_FORMAT
 from maskvote.consensus.backup import decode_snapshot
+from maskvote.errors import InputError
+from maskvote.model.clips import decode_clips, encode_clips
 from maskvote.protocol.entries import decode_record
 from maskvote.provisioning import local_cluster
+from maskvote.release.gate import split_trusted_clips
 from tests.cli.test_cloud_replacement import lose_cloud_disks
 from tests.provisioning.running_cluster import wait_until
 from tests.upgrade.test_cluster import cluster  # noqa: F401
@@ -15,7 +29,7 @@ def read_last_release(backup_file):
     return next(filter(None, (decode_record(entry.record).release for entry in reversed(entries))))
 
 
-def test_restore_undoes_a_rollback(cluster, fixture_directory):  # noqa: F811
+def test_restore_undoes_a_rollback(cluster, fixture_directory):
     for name in local_cluster.list_node_jobs(cluster.directory):
         cluster.start_node(name)
     cluster.run("pause")
@@ -29,7 +43,7 @@ def test_restore_undoes_a_rollback(cluster, fixture_directory):  # noqa: F811
         assert load_model(model_file).publication == read_last_release(backup_file).publication
 
 
-def test_backup_of_an_earlier_release_revives_no_key_after_disk_loss(cluster, fixture_directory):  # noqa: F811
+def test_backup_of_an_earlier_release_revives_no_key_after_disk_loss(cluster, fixture_directory):
     for name in local_cluster.list_node_jobs(cluster.directory):
         cluster.start_node(name)
     cluster.run("pause")
@@ -44,3 +58,67 @@ def test_backup_of_an_earlier_release_revives_no_key_after_disk_loss(cluster, fi
     cluster.run("download", fixture_directory / "restored.model")
     release = read_last_release(fixture_directory / "cluster.backup")
     assert load_model(fixture_directory / "restored.model").publication == release.publication
+
+
+def read_roles(backup_file):
+    """Return the identities of (the shared clips, the secret clips)."""
+    roles = split_trusted_clips(decode_clips(BACKUP_FORMAT.load_body(backup_file).trusted))
+    return tuple({hash(row.tobytes()) for row in clips.features} for clips in roles)
+
+
+def run_random_command(cluster, generator, trusted, bundle):
+    sensor = generator.choice(["S0", "S1", "S2"])
+    rows = sorted(generator.sample(range(len(trusted)), len(trusted) // 2))
+    options = [
+        ("rollback", generator.choice(cluster.list_versions())["version"]),
+        ("retrain",),
+        ("configure", generator.choice(["--require-approval", "--no-require-approval"])),
+        ("sensors", generator.choice(["revoke", "reinstate"]), sensor),
+        ("sensors", "rotate", sensor, "-o", bundle),
+        ("operators", "revoke", "viewer"),
+        ("operators", "issue", generator.choice(["viewer", "former"]), "-o", bundle),
+        commands.Retrain(encode_clips(trusted.select_rows(rows)), True),
+        commands.Retrain(encode_clips(split_trusted_clips(trusted)[1]), True),
+    ]
+    command = generator.choice(options)
+    with suppress(InputError):
+        cluster.run(*command) if isinstance(command, tuple) else cluster.client.run_command(command)
+
+
+@pytest.mark.parametrize("is_disk_lost", [False, True], ids=["running", "disk_loss"])
+@pytest.mark.parametrize("seed", range(*map(int, os.environ.get("MASKVOTE_RESTORE_SEEDS", "0:1").split(":"))))
+def test_backup_of_an_earlier_release_returns_after_random_commands(
+    cluster, fixture_directory, seed, is_disk_lost
+):
+    for name in local_cluster.list_node_jobs(cluster.directory):
+        cluster.start_node(name)
+    cluster.run("pause")
+    backup_file, generator = fixture_directory / "cluster.backup", random.Random(2 * seed + is_disk_lost)
+    backup, (shared, secret), exposed = BACKUP_FORMAT.load_body(backup_file), read_roles(backup_file), set()
+    for step in range(10):
+        run_random_command(
+            cluster, generator, decode_clips(backup.trusted), fixture_directory / f"bundle-{step}"
+        )
+        cluster.run("backup", fixture_directory / f"{step}.backup")
+        exposed |= read_roles(fixture_directory / f"{step}.backup")[0]
+    expected = cluster.run_json("sensors", "list"), cluster.run_json("operators", "list")
+    masks = {row["version"]: row["mask_sha256"] for row in cluster.list_versions()}
+
+    if is_disk_lost:
+        lose_cloud_disks(cluster)
+    arguments = ("restore", backup_file, *["--after-disk-loss"] * is_disk_lost)
+    number = wait_until(lambda: cluster.run_json(*arguments), "a restore")["version"]
+    row = cluster.list_versions()[-1]
+    assert number > max(masks) and (row["version"], row["mask_sha256"]) == (number, masks[backup.version])
+    assert (cluster.run_json("sensors", "list"), cluster.run_json("operators", "list")) == expected
+    assert cluster.client.get_status().progress.unapproved_version is None
+    cluster.run("download", fixture_directory / "restored.model")
+    assert (
+        load_model(fixture_directory / "restored.model").publication
+        == read_last_release(backup_file).publication
+    )
+    cluster.run("backup", fixture_directory / "restored.backup")
+    assert read_roles(fixture_directory / "restored.backup") == (
+        shared | (secret & exposed),
+        secret - exposed,
+    )

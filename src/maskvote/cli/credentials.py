@@ -88,6 +88,8 @@ def run_issue_command(
     bundle = add_command_id(bundle, session.command_id)
     command = EnrollOperator(name, role.value, bundle.identity.generation, bundle.identity.public_key)
     message = f"Use the credential with: --credentials {output_directory}"
+    if not bundle.is_new and session.command_id is None:
+        message = f"This finished an earlier attempt, and made no new key. {message}"
     try:
         session.commit_command(command, message, bundle.command_id)
     except InputError:

@@ -1,6 +1,8 @@
 """`maskvote sensors`."""
 
+import filecmp
 import sys
+import tempfile
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -197,7 +199,7 @@ def _commit_with_bundles(
 
     issuer, is_committed = session.load_authority(authority), False
     message = f"{summary}: {len(command.sensors):,}. Install their bundles from {output_directory}."
-    if _is_completed(session, output_directory):
+    if _is_completed(session, issuer, command.sensors, output_directory):
         session.commit_command(command, message)
         return
     try:
@@ -216,13 +218,20 @@ def _commit_with_bundles(
         raise error_type(f"{str(error) or 'interrupted'}\n{advice}") from error
 
 
-def _is_completed(session: FleetSession, output_directory: Path) -> bool:
-    """Whether an earlier run with this command ID has committed, and has written its bundles."""
-    from maskvote.provisioning.sensor_bundles import INDEX_FILE_NAME
+def _is_completed(
+    session: FleetSession, authority: "Authority", names: list[str], output_directory: Path
+) -> bool:
+    """Whether an earlier run with this command ID has committed, and the directory has current bundles."""
+    from maskvote.provisioning.sensor_bundles import ENROLLMENT_FILE_NAME, INDEX_FILE_NAME
 
     if session.command_id is None or not (output_directory / INDEX_FILE_NAME).is_file():
         return False
-    return bool(session.client.get_json("audit", {"command_id": session.command_id}))
+    if not session.client.get_json("audit", {"command_id": session.command_id}):
+        return False
+    with tempfile.TemporaryDirectory() as directory:
+        _write_bundles(session, authority, names, Path(directory))
+        files = [path.name for path in Path(directory).iterdir() if path.name != ENROLLMENT_FILE_NAME]
+        return filecmp.cmpfiles(directory, output_directory, files, shallow=False)[0] == files
 
 
 def _write_bundles(session: Session, authority: "Authority", names: list[str], directory: Path) -> None:

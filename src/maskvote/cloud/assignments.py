@@ -118,6 +118,7 @@ def _derive_assignment(state: ClusterState, gateway: int, generation: int) -> As
         _get_genesis_levels(state),
         sealed_secret=keys.sealed_secret,
         revoked=_select_revoked(state, keys),
+        incarnation_counter=state.log.incarnation_counter,
     )
 
 

@@ -66,6 +66,10 @@ class LogReader:
         """Compaction has dropped no entry from this index on."""
         return self._snapshot.manifest.examined_index
 
+    @property
+    def incarnation_counter(self) -> int:
+        return self._snapshot.manifest.incarnation.counter
+
     def list_indexes(self) -> Sequence[int]:
         """Return the ascending indexes of the committed entries that the log retains."""
         return list(self._snapshot.hashes)

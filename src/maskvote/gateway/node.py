@@ -10,7 +10,7 @@ from maskvote.consensus.witness import WITNESS_TABLE, Witness
 from maskvote.gateway import storage
 from maskvote.gateway.field_service import FIELD_TABLES
 from maskvote.gateway.held_version import HeldVersion
-from maskvote.gateway.pair_keys import decrypt_assignment
+from maskvote.gateway.pair_keys import decrypt_assignment, list_replaced_sensors
 from maskvote.gateway.reporter import Reporter, Request
 from maskvote.gateway.revocations import REVOCATION_TABLE, RevocationStore
 from maskvote.gateway.vote_intake import VoteIntake
@@ -219,6 +219,8 @@ class GatewayNode:
                 update.assignment, self._node_key, self._held.assignment, self.host.get_random_bytes
             )
             update = replace(update, assignment=assignment)
+            if replaced := list_replaced_sensors(self._held.assignment, assignment):
+                self.intake.field.retain_sensors(self._districts.sensor_districts.keys() - replaced)
         self._held.store_update(update)
         if update.assignment_digest != previous_digest:
             self._apply_assignment()

@@ -7,7 +7,14 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from maskvote.protocol.backhaul_messages import Assignment, DistrictAssignment, RevokedSensors
-from maskvote.protocol.sealed_keys import KEY_TYPE, KeyIds, apply_key_stream, compute_key_ids, unseal_secret
+from maskvote.protocol.sealed_keys import (
+    KEY_GENERATION_COUNT,
+    KEY_TYPE,
+    KeyIds,
+    apply_key_stream,
+    compute_key_ids,
+    unseal_secret,
+)
 
 
 def decrypt_assignment(
@@ -40,6 +47,22 @@ def decrypt_assignment(
         districts=districts,
         revoked=replace(assignment.revoked, pair_keys=decrypt_keys(assignment.revoked)),
     )
+
+
+def list_replaced_sensors(held: Assignment | None, assignment: Assignment) -> set[int]:
+    """Return the indexes whose keys have changed across a restore, since other sensors may have them now."""
+    if held is None or held.incarnation_counter == assignment.incarnation_counter:
+        return set()
+    held_ids, new_ids = (
+        {
+            key_id
+            for district in entry.districts
+            if district.key_generations
+            for key_id in _get_key_ids(district).tolist()
+        }
+        for entry in (held, assignment)
+    )
+    return {key_id // KEY_GENERATION_COUNT for key_id in held_ids - new_ids}
 
 
 def _get_key_ids(district: DistrictAssignment | RevokedSensors) -> KeyIds:

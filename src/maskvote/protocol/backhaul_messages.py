@@ -76,7 +76,10 @@ class RevokedSensors(Message, frozen=True):
 
 
 class Assignment(Message, frozen=True):
-    """The part of the registry that one gateway needs. `genesis_levels` are those of version 0."""
+    """The part of the registry that one gateway needs. `genesis_levels` are those of version 0.
+
+    `incarnation_counter` changes with each restore after disk loss.
+    """
 
     parameters: ClusterParameters
     clouds: tuple[NodeRecord, ...]
@@ -84,6 +87,7 @@ class Assignment(Message, frozen=True):
     genesis_levels: bytes = b""
     sealed_secret: bytes = b""
     revoked: RevokedSensors = RevokedSensors()
+    incarnation_counter: int = 0
 
 
 class CloudAddresses(Message, frozen=True, tag=48):

@@ -57,6 +57,8 @@ class Turnout:
                 f"{answer_count} of {self.invited_count} invited sensors answered in round {round_number}; "
                 f"{required_count} are required{absence}"
             )
+        if not self.invited_count:
+            return f"round {round_number} invites no sensor that has a gateway{absence}"
         return (
             f"no sensor voted in round {round_number}; {self.abstention_count} of the {self.invited_count} "
             f"invited have too few labelled clips{absence}"

@@ -8,6 +8,7 @@ too.
 import dataclasses
 import fcntl
 import hashlib
+import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
@@ -46,7 +47,11 @@ def lock_authority(authority: Authority) -> Iterator[None]:
     """Run one issuing command at a time, since two would take each other's bundle for an earlier attempt."""
     with (authority.directory / "authority.toml").open("rb") as file:
         with suppress(OSError):  # NFS refuses an exclusive lock on a read-only descriptor.
-            fcntl.flock(file, fcntl.LOCK_EX)
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                print(f"Waiting for another command that uses {authority.directory}.", file=sys.stderr)
+                fcntl.flock(file, fcntl.LOCK_EX)
         yield
 
 

@@ -19,3 +19,8 @@ def test_each_cause_of_a_delay_has_its_own_advice(turnout, expected):
 
 def test_a_healthy_cluster_gets_no_advice():
     assert find_advice("") == ""
+
+
+def test_round_without_an_invited_sensor_does_not_blame_the_labels():
+    reason = Turnout(2, 2, 0, 0, 0).describe_shortfall(7, unavailable=[], awaited=[])
+    assert "districts assign" in find_advice(f"{reason}; districts without a gateway: north")
