@@ -199,7 +199,7 @@ def list_stalls(record):
     """Return (duration, start, node, last reason) of each time without a new version despite a quorum.
 
     A quorum is a cloud node with sessions to another one and to 60% of the gateways, while nothing is paused.
-    The first round is left out, since the sensors may start later than the nodes.
+    The first round is left out, and so is the time before the first sensor transmits.
     """
     first_held_s = {}
     for _, event in record.list_events("gateway", "version_held"):
@@ -211,7 +211,8 @@ def list_stalls(record):
         if event["kind"] == "command_sent" and event["command"]["action"] in ("pause", "resume")
     ]
     entry_times_s, versions = record.list_commit_times_s(), record.get_version_entries()
-    stalls, waits_s = {}, list_planned_waits_s(record)
+    first_datagram_s = record.tables["datagrams"]["time_s"].min(initial=np.inf)
+    stalls, waits_s = {}, [(-np.inf, first_datagram_s), *list_planned_waits_s(record)]
     for name in sorted(name for name in record.events if name.startswith("cloud")):
         start_s, previous = None, (-np.inf, 0)
         for _, sample in record.list_events(name, "connectivity"):

@@ -5,7 +5,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from benchmarks.multi_machine.log_model import NO_LABELS
+from benchmarks.multi_machine.log_model import NO_LABELS, parse_index
 from benchmarks.multi_machine.run_record import compute_specified_release_hash
 from benchmarks.multi_machine.vote_checks import CLOCK_MARGIN_S
 
@@ -15,6 +15,7 @@ SLEEP_ROUNDING_FACTOR = 1.01
 LINK_TIMEOUT_S, MAX_STALE_PERIODS = 10, 2
 MAX_WITHHOLDING_PERIODS = 8  # by a lying gateway
 MAX_ALARM_WAKE_COUNT = 2
+CLOCK_CONFLICT_MARGIN_S = 1.0  # A wake with a retry lasts about that long.
 
 
 def check_releases_are_committed(record):
@@ -59,7 +60,7 @@ def get_max_period_s(record):
 
 def list_delivery_delays_s(record):
     """Return float[sensors]: for how long a sensor's gateways may serve an outdated state."""
-    liars = [int(name.partition("-")[2]) for name, _ in record.list_events("gateway", "lying_started")]
+    liars = [parse_index(name) for name, _ in record.list_events("gateway", "lying_started")]
     has_liar = np.isin(record.sensor_gateways, liars).any(axis=(0, 2))
     return LINK_TIMEOUT_S + (MAX_STALE_PERIODS + MAX_WITHHOLDING_PERIODS * has_liar) * get_max_period_s(
         record
@@ -112,7 +113,7 @@ def list_replacements(record):
     """Return (time, gateway) for each new key of a gateway."""
     faults = (fault for _, fault in record.list_events("supervisor", "fault"))
     return [
-        (fault["time_s"], int(fault["node"].partition("-")[2]))
+        (fault["time_s"], parse_index(fault["node"]))
         for fault in faults
         if fault["action"] == "replace_key" and fault["node"].startswith("gateway")
     ]
@@ -151,12 +152,23 @@ def check_labels_reach_sensors(record):
 
 
 def check_wakes_deliver_labels(record):
-    """An answered wake ends with every import that is older than a gateway can be stale."""
+    """An answered wake ends with every import that is older than a gateway can be stale.
+
+    Labels may wait while a gateway of the sensor knows a wrong clock, and lacks a cloud node to outvote it.
+    """
+    conflicts_s = defaultdict(list)
+    for name, event in record.list_events("gateway", "clock_conflict"):
+        conflicts_s[parse_index(name)].append(event["time_s"])
     deliveries, delays_s = group_sensor_events(record, "labels_received"), list_delivery_delays_s(record)
     commit_times_s, violations = record.list_commit_times_s(), []
     for sensor in sorted({sensor for state in record.states for sensor in state.labels}):
         last_indexes = {state.labels.get(sensor, NO_LABELS): i for i, state in enumerate(record.states)}
+        excused_s = np.concatenate(
+            [conflicts_s[index] for index in np.unique(record.sensor_gateways[:, sensor])]
+        )
         for wake_s, next_wake_s in pairwise([*list_wake_times_s(record, sensor), np.inf]):
+            if (abs(excused_s - wake_s) <= CLOCK_CONFLICT_MARGIN_S).any():
+                continue
             held = [event["labels"] for event in deliveries[sensor] if event["time_s"] < next_wake_s]
             min_index = np.searchsorted(commit_times_s, wake_s - delays_s[sensor]) - 1
             if last_indexes.get([NO_LABELS, *held][-1], min_index) < min_index:

@@ -82,6 +82,11 @@ class FaultInjector:
             index for index, pair in pairs.items() if self._faults.cut_links.isdisjoint((pair, pair[::-1]))
         ]
 
+    def has_unresolved_wrong_clock(self, connected_clouds):
+        """Return whether this gateway knows a wrong clock, and does not reach all three cloud nodes."""
+        names = [f"cloud-{index}" for index in self.select_reachable("cloud", connected_clouds)]
+        return len(names) < 3 and not self._faults.clock_offsets_s.keys().isdisjoint([self._name, *names])
+
     def _load_faults(self):
         return msgspec.json.decode(self._path.read_bytes(), type=InjectedFaults)
 

@@ -10,7 +10,7 @@ import msgspec
 
 from benchmarks.multi_machine.deployment import list_bundles
 from benchmarks.multi_machine.event_log import EventLog
-from benchmarks.multi_machine.injected_faults import FaultInjector
+from benchmarks.multi_machine.injected_faults import KINDS, POLL_INTERVAL_S, FaultInjector
 from benchmarks.multi_machine.lying_gateway import forge_sensor_updates, invert_tally
 from maskvote.cloud.field.tables import ALARMS
 from maskvote.cloud.main import run_cloud
@@ -72,12 +72,14 @@ class NodeProcess:
         self._faults = [fault for fault in arguments.peak_fault if fnmatch(name, fault.pattern)]
         self._node = self._struck_round = self._leader_since_s = None
         self._logged_alarms, self._injector = set(), FaultInjector(arguments.state, name)
+        self._has_injected_faults = any(getattr(arguments, f"{action}_gap_s") for action in KINDS)
         self._relayed_request_count, self._is_lying = 0, name in arguments.lying_gateway
 
     def run_node(self):
         """Block until SIGTERM. A cloud node then writes every committed record that its disk holds."""
         configure_logging()
-        self._injector.patch_process()
+        if self._has_injected_faults:
+            self._injector.patch_process()
         self._events.append_event("process_started", retained_entry_count=self._arguments.retained_entries)
         path = list_bundles(self._arguments.deployment, self._name)[-1] / "node.toml"
         config = load_config(path, CloudConfig if self._is_cloud else GatewayConfig)
@@ -99,7 +101,8 @@ class NodeProcess:
     def _attach_node(self, node):
         self._node = node
         self._recorder.attach_node(node)
-        self._injector.poll_file(node.host)
+        if self._has_injected_faults:
+            self._injector.poll_file(node.host)
         if self._is_lying:
             self._events.append_event("lying_started")
             forge_sensor_updates(node.intake)
@@ -107,6 +110,14 @@ class NodeProcess:
             node.log.retained_entry_count = self._arguments.retained_entries
             node.handle_message = partial(self._handle_cloud_message, node.handle_message)
             self._record_connectivity()
+        elif self._arguments.wrong_clock_gap_s is not None:
+            self._record_clock_conflict()
+
+    def _record_clock_conflict(self):
+        sessions = self._node.host.transport._sessions
+        if self._injector.has_unresolved_wrong_clock([i for i in range(3) if f"cloud-{i}" in sessions]):
+            self._events.append_event("clock_conflict")
+        self._node.host.clock.call_later(POLL_INTERVAL_S, self._record_clock_conflict)
 
     def _handle_cloud_message(self, handle_message, peer, message, **options):
         handle_message(peer, message, **options)

@@ -95,7 +95,10 @@ def create_record():
     votes = [(sensor, number) for number in (1, 2) for sensor in range(5)]
     prefixes = [int.from_bytes(compute_version_hash(version)[:8], "little") for version in VERSIONS]
     rows = {
-        "datagrams": [(sensor, 3601.0 * number, 1000, sensor) for sensor, number in votes],
+        "datagrams": [
+            *((sensor, 3601.0 * number, 1000, sensor) for sensor, number in votes),
+            (4, 0.5, 10, 4),
+        ],
         "versions": [(sensor, number, prefixes[number]) for sensor, number in votes],
         "releases": [(sensor, 2, int.from_bytes(RELEASE_HASH[:8], "little")) for sensor in range(5)],
         "contacts": [(0, 25.0, 0), (0, 60.0, 2)],
@@ -560,6 +563,22 @@ def test_round_may_wait_only_as_documented(commands, cohort_size, expected_wait_
     stall_s = expected_wait_s + checks.MAX_STALL_PERIODS * 10 + 4 * is_too_long
     record.events["cloud-0"] += [STALL_EVENTS[0] | {"time_s": time_s} for time_s in range(21, 21 + stall_s)]
     assert bool(checks.check_progress(record)) == is_too_long
+
+
+@pytest.mark.parametrize(("first_datagram_s", "is_stall"), [(25, True), (30, False)])
+def test_stall_starts_with_the_first_datagram(first_datagram_s, is_stall):
+    record = create_record()
+    record.tables["datagrams"]["time_s"][-1] = first_datagram_s
+    record.events["cloud-0"] += STALL_EVENTS
+    assert bool(checks.check_progress(record)) == is_stall
+
+
+@pytest.mark.parametrize(("gateway", "time_s"), [(1, 60), (2, 60), (1, 58)])
+def test_labels_may_wait_only_during_a_clock_conflict_of_the_sensors_gateway(gateway, time_s):
+    record = create_record()
+    combine_mutations(ADD_LATE_WAKES, set_event("labels_received", time_s=200.5))(record)
+    record.events[f"gateway-{gateway}"].append(create_event("clock_conflict", time_s))
+    assert bool(list_failed_checks(record)) == ((gateway, time_s) != (1, 60))
 
 
 @pytest.mark.parametrize("clock_offset_h", [-13, 26])
