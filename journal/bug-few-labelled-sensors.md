@@ -33,7 +33,7 @@ labelled. Nearly parallel votes now share one vote's weight. On 12 such runs, th
 **Failed.** A decay toward version 0 lowered the loss mostly by lowering the attack-free accuracy, by up to 3 points. Small first steps, a softer probe, a higher
 maximum reputation and other limits for the share gained under 0.3. Allowing some harm recovered up to 8 points for an uncovered material, but let label flippers cost up to 7.
 
-**Still open.** With few trusted clips, the attack-free run gains up to 10 points from the very sensors that the attackers own. An oracle that drops exactly their votes lost over 3 points in 9
+**Left open by that fix.** With few trusted clips, the attack-free run gains up to 10 points from the very sensors that the attackers own. An oracle that drops exactly their votes lost over 3 points in 9
 of the 21 hardest runs, and up to 7.3, so no filter can keep the promise there. The case that was first reported still lost 4.1 and 3.4 on two of six unused seeds, where that oracle is 1.5 and 0.4 points better. In others the rule trails the oracle by several points, since 60 clips tell honest votes from harmful ones only roughly.
 
 **Cost.** With a tenth of the sensors labelled, the attack-free accuracy is about half a point lower. If the trusted clips then also lack a material, honest votes on it
@@ -48,5 +48,46 @@ resemble flipped labels. Their benefit scores overlap, and so does the share of 
 
 Half strength lost up to 4.4 in four further runs, against 2.8. We kept the changes: the old loss broke P5 with correct and complete trusted clips, and left models below version 0.
 The new one needs incomplete clips, left all six models above version 0 (77.3), and `trusted add` removes its cause.
+
+## The second fix: a prior, and a probe that favors no material
+
+An independent test found that cost at 9 to 10 points, and another at up to 4.7 with 32 trusted clips of all materials. A trace showed the cause. Honest votes on an uncovered
+material score -1 to -2 on the clips' own materials, as label flippers do. With harm counted 8 times and no allowance, nearly every sensor had lost its weight by round 12.
+We scored recorded votes on 45 candidate probes. On synthetic materials alone, those honest votes are near 0 and flippers at -0.7 to -1.4, but no probe separates them fully.
+So the probe now removes only clear harm, and the trusted clips' own vote, as the Beta prior, reverses the rest.
+
+Last versions on tuning seeds 1 to 4 or 5; attacked columns give the attack-free accuracy, then the mean (worst) loss. Compare only within a block.
+
+| Rule | Inverted labels | `label_flip`, outage, 60 trusted clips | Uncovered, 40 honest voters | Uncovered, `builtin` |
+|---|---|---|---|---|
+| First fix | 87.9, 2.1 (2.6) | 84.0, 4.4 (5.6) | 67.2 | 70.3 |
+| Oracle; the plain mean without attackers | 88.7, 1.8 (2.6) | 84.9, 3.4 (6.2) | 86.8 | 84.4 |
+| A prior from all trusted clips, alone | | 84.1, 3.0 (3.7) | | 69.2 |
+| A probe on synthetic materials alone | 87.4, 2.8 (3.9) | 84.4, 4.0 (5.1) | 76.1 | 73.0 |
+| and an allowance for harm | 88.1, 3.2 (4.0) | 84.5, 4.7 (5.6) | 83.2 | 77.3 |
+| and a prior from the shared clips | 87.3, 2.8 (3.3) | 83.5, 3.8 (4.6) | 80.1 | 76.0 |
+| or from all trusted clips | 88.3, 1.9 (2.6) | 85.1, 3.1 (4.8) | 81.6 | 76.0 |
+| *Five seeds:* first fix | 87.5, 1.8 (2.6) | 83.2, 3.7 (5.6) | 67.7 | 70.2 |
+| **Chosen: the shared clips and half of the secret ones** | 87.6, 2.0 (3.0) | 83.8, 2.6 (4.5) | 81.8 | 75.6 |
+| with a temperature of 15 in place of 5 | 87.6, 1.7 (2.5) | 83.5, 2.4 (4.2) | 77.8 | 74.8 |
+
+On 12 seeds, inverted labels cost 1.6 (3.6) before, 1.7 (3.0) now, and 1.3 (2.6) with the oracle. The fleet with 32 trusted clips rose from 87.7 to 89.4 (plain mean: 91.1).
+
+**Failed.** The prior gains only through clips that version 0 has not seen. With all secret clips it blinded the gate: we disabled the filter, and a model with 43% raised the
+secret cross-entropy by only 0.05. With half of them, all three such models rose by 0.1 or more. A prior on synthetic materials, a heavier one, and one that grows with the voters gained nothing.
+Without any drift penalty, uncovered fleets gain 3 points, but a backdoor takes 5 more of recall.
+
+**Cost.**
+
+- With under 80 trusted clips of a label, the gate is less sensitive. With the filter weakened, it passed five versions that were 6 to 10 points below version 0. It withheld no honest one of 33.
+- A backdoor from poisoned clips in a fleet with few labels leaves the last version a triggered recall of 64, where it left 73 (version 0: 67).
+- A round with few voters computes the prior after its deadline.
+
+**Still open.**
+
+- The oracle's bound stands: attackers who own most labelled clips can simply withhold them.
+- A flipper without a leak votes like an honest sensor on an uncovered material. The reported case lost 6.1 on one of its six seeds, where it had lost 4.1, and at most 2.4 on the others.
+- If half of the voters hide the leaks of an uncovered material, it stays unlearned: 63 against 82 without them. The first fix had 62 and 66, and the plain mean has 75 and 87.
+  Such votes equal those of honest sensors with a steady noise at that frequency.
 
 **Tests.** `tests/aggregation/test_few_voters.py`, and `tests/benchmarks/test_attack_grid.py`, which marks the open cases as expected failures.

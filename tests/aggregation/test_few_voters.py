@@ -3,8 +3,11 @@
 import numpy as np
 import pytest
 
-from maskvote.training.cohort import LEAK_STRATUM, UNCONFIRMED_STRATUM
-from tests.aggregation.round_harness import SyntheticFleet
+from maskvote.aggregation.config import RuleConfig
+from maskvote.aggregation.weights import _bound_attacker_share
+from maskvote.training.cohort import LEAK_STRATUM, STRATUM_COUNT, UNCONFIRMED_STRATUM
+from maskvote.training.vote import NOISE_VARIANCE
+from tests.aggregation.round_harness import SyntheticFleet, configure_rule
 from tests.aggregation.test_robust import compute_trusted_direction, run_shifted_rounds
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
@@ -13,14 +16,46 @@ IS_VOTER = np.arange(400) % 10 == 0
 ATTACKERS, HONEST = np.split(np.random.default_rng(0).permutation(np.flatnonzero(IS_VOTER)), [26])
 
 
+def compute_material_direction(fleet):
+    vote = fleet.prepare_round().private.references.varied_vote
+    return vote / vote.std()
+
+
 @pytest.mark.parametrize("stratum", [LEAK_STRATUM, UNCONFIRMED_STRATUM])
-def test_slightly_harmful_majority_of_few_voters_loses_its_weight_at_once(stratum):
-    fleet = SyntheticFleet([50] * 8)
+def test_majority_of_few_voters_that_exceeds_the_harm_allowance_slightly_loses_its_weight_at_once(stratum):
+    fleet, config = SyntheticFleet([50] * 8), RuleConfig()
     fleet.strata[IS_VOTER], fleet.signal = stratum, 0
+    score_unit = config.majority_benefit_scale * (NOISE_VARIANCE / fleet.settings.vote_bit_count) ** 0.5
+    shift = config.majority_harm_allowance * score_unit + 0.02
     trust = run_shifted_rounds(
-        fleet, ATTACKERS, lambda: -0.03 * compute_trusted_direction(fleet), 2, IS_VOTER
+        fleet, ATTACKERS, lambda: -shift * compute_material_direction(fleet), 2, IS_VOTER
     )
     assert trust[ATTACKERS].mean() < 0.25 and trust[HONEST].mean() > 0.6
+
+
+@pytest.mark.parametrize(
+    ("is_online", "expected_weight"), [(IS_VOTER, 8), (np.arange(400) < 3, 3), (None, 0)]
+)
+def test_prior_vote_counts_only_with_few_voters_and_never_outweighs_them(
+    monkeypatch, is_online, expected_weight
+):
+    totals = []
+    for fields in ({}, {"prior_weight": 0}):
+        configure_rule(monkeypatch, **fields)
+        fleet = SyntheticFleet([50] * 8)
+        passes = fleet.run_passes(fleet.encode_round(fleet.draw_expected_votes(), is_online))
+        totals.append(fleet.rule.combine_tallies(*passes).pseudo_counts.total)
+    assert totals[0] - totals[1] == pytest.approx(expected_weight, abs=1e-3)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_attacker_vote_share_is_the_largest_share_that_a_tenth_of_the_fleet_can_hold(seed):
+    rng = np.random.default_rng(seed)
+    cells = rng.choice(STRATUM_COUNT, 500, p=rng.dirichlet(np.ones(STRATUM_COUNT)))
+    sensor_masses = rng.lognormal(0, 1.5, STRATUM_COUNT)[cells]
+    masses = np.bincount(cells, sensor_masses, STRATUM_COUNT)
+    share = _bound_attacker_share(RuleConfig(), cells, np.ones(STRATUM_COUNT), masses)
+    assert share == pytest.approx(np.sort(sensor_masses)[-50:].sum() / sensor_masses.sum())
 
 
 def test_colluding_majority_of_few_voters_does_not_turn_honest_votes_into_outliers():

@@ -94,6 +94,15 @@ def test_few_leak_holders_are_no_outliers_in_their_own_stratum(stratum, is_kept)
     assert trust[members].mean() > 0.8 if is_kept else trust[members].max() == 0
 
 
+def test_colluders_cannot_widen_the_scale_of_a_small_stratum_to_include_them():
+    fleet, holders = SyntheticFleet([50] * 8), np.arange(0, 400, 8)
+    fleet.strata[:], direction, attackers = NO_LEAK_STRATUM, fleet.draw_direction(), holders[:40]
+    fleet.strata[holders] = LEAK_STRATUM
+    shifts = np.resize([0.3, -0.3], len(attackers))[:, None] * direction
+    trust = run_shifted_rounds(fleet, attackers, lambda: shifts, 1)
+    assert trust[attackers].max() == 0 and trust[holders[40:]].mean() > 0.6
+
+
 @pytest.mark.parametrize("strength", [0.05, 1.0])
 def test_unconfirmed_attackers_cannot_outvote_the_labelled_sensors(strength):
     fleet = SyntheticFleet([100] * 6)

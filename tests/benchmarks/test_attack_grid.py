@@ -49,7 +49,23 @@ def test_attacks_on_sounds_that_the_trusted_clips_lack_cost_at_most_3_points():
     strict=True, reason="the attackers hold most of the few labelled clips, which version 0 needs"
 )
 def test_attackers_among_few_labelled_sensors_and_few_trusted_clips_cost_at_most_3_points():
-    assert measure_loss("min_max/builtin/200/60/10/60", 2) <= grid.MAX_LOSS
+    """A single run can pass by chance, so the limit must hold in each of four."""
+    for seed, attack in itertools.product((3, 2), ("min_max", "label_flip")):
+        assert measure_loss(f"{attack}/builtin/200/60/10/60", seed) <= grid.MAX_LOSS
+
+
+def measure_leak_holder_loss(case, seed, trusted_count, holder_share):
+    scenario, accuracies = build_scenario(case, seed), []
+    fleet = load_fleet_data(scenario, 1)
+    fleet = dataclasses.replace(fleet, trusted=subsample_clips(fleet.trusted, trusted_count))
+    for entry, options in ((replace(scenario, attacks=()), {}), (scenario, {"leak_holders": holder_share})):
+        accuracies.append(measure.score_mask(train_case(entry, fleet, options), fleet, False)["accuracy"])
+    return accuracies[0] - accuracies[1]
+
+
+def test_attackers_among_the_leak_holders_of_a_sampled_fleet_cost_at_most_3_points():
+    """The leak holders are a quarter of the fleet and half of each cohort."""
+    assert measure_leak_holder_loss("min_max+leak_free75", 2, 100, 0.39) <= grid.MAX_LOSS
 
 
 def measure_thin_coverage(case_suffix, rule, seed):
@@ -68,6 +84,12 @@ def test_model_is_as_accurate_on_the_material_of_rarely_online_districts_as_if_t
     assert skewed["accuracy"] >= online["accuracy"] - 1
 
 
+@pytest.mark.parametrize(("case_suffix", "min_accuracy"), [("+skew2", 85), ("+unlabelled80", 77)])
+def test_votes_teach_most_of_the_materials_that_the_trusted_clips_lack(case_suffix, min_accuracy):
+    """Version 0 has 66%, and the plain mean 92 and 86%."""
+    assert measure_thin_coverage(case_suffix, "robust", 2)["accuracy"] >= min_accuracy
+
+
 @pytest.mark.xfail(strict=True, reason="honest votes on a material without trusted clips resemble an attack")
 def test_defenses_cost_at_most_3_points_if_the_trusted_clips_lack_a_material():
     """A single run can pass by chance, so the limit must hold in each of four."""
@@ -76,9 +98,7 @@ def test_defenses_cost_at_most_3_points_if_the_trusted_clips_lack_a_material():
         assert robust >= mean - grid.MAX_LOSS
 
 
-@pytest.mark.xfail(
-    strict=True, reason="with few voters, the rule follows only what the trusted clips confirm"
-)
+@pytest.mark.xfail(strict=True, reason="with few voters, parallel and drifting votes lose weight")
 def test_few_labelled_sensors_teach_a_material_that_the_trusted_clips_lack():
     robust, mean = (
         measure_thin_coverage("+unlabelled80", rule, 1)["accuracy"] for rule in ("robust", "mean")
@@ -106,9 +126,4 @@ def test_defenses_cost_at_most_5_points_of_recall_on_a_kind_of_leak_that_the_tru
 def test_attackers_who_own_every_leak_holder_cost_at_most_3_points():
     """With 400 trusted clips the loss exceeds the limit only rarely, so this fleet has 40."""
     for seed in (1, 2, 3):
-        scenario, accuracies = build_scenario("hide_leaks+n300+d6+leak_free90", seed), []
-        fleet = load_fleet_data(scenario, 1)
-        fleet = dataclasses.replace(fleet, trusted=subsample_clips(fleet.trusted, 40))
-        for entry, options in ((replace(scenario, attacks=()), {}), (scenario, {"leak_holders": 1})):
-            accuracies.append(measure.score_mask(train_case(entry, fleet, options), fleet, False)["accuracy"])
-        assert accuracies[1] >= accuracies[0] - grid.MAX_LOSS, accuracies
+        assert measure_leak_holder_loss("hide_leaks+n300+d6+leak_free90", seed, 40, 1) <= grid.MAX_LOSS

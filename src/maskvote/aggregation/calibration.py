@@ -49,27 +49,39 @@ def _compute_gains(config: RuleConfig, sample: Sample, scales: Floats) -> Floats
     return np.asarray(confidence / np.maximum(scales, (NOISE_VARIANCE * bit_count) ** 0.5), np.float32)
 
 
-def _list_stratum_weights(config: RuleConfig, strata: Indexes, weights: Floats) -> list[Floats]:
-    """Return the weights [n] that calibrate each stratum. The other strata count as a few votes.
+def _list_stratum_weights(
+    config: RuleConfig, sample: Sample, attacker_vote_share: float = 0.0
+) -> list[Floats]:
+    """Return the weights [n] that calibrate each stratum. The other strata count as a few votes, or as many
+    as limit the attackers to `max_calibration_share`, since all of them could be in this stratum.
 
     The unconfirmed stratum has the whole fleet's calibration, since all of its voters may be attackers.
     """
-    stratum_weights = []
+    stratum_weights, weights = [], sample.weights
+    required_weight = attacker_vote_share * weights.sum() / config.max_calibration_share
     for stratum in range(STRATUM_COUNT):
-        is_other = (strata != stratum) & (stratum != UNCONFIRMED_STRATUM)
-        factor = config.prior_vote_count / max(config.prior_vote_count, float(weights[is_other].sum()))
+        is_other = (sample.strata != stratum) & (stratum != UNCONFIRMED_STRATUM)
+        added_weight = max(config.prior_vote_count, float(required_weight - weights[~is_other].sum()))
+        factor = added_weight / max(added_weight, float(weights[is_other].sum()))
         stratum_weights.append(np.where(is_other, factor * weights, weights) + np.float32(1e-9))
     return stratum_weights
 
 
-def calibrate_components(config: RuleConfig, sample: Sample, projections: Floats) -> tuple[Floats, Floats]:
-    """Return (centers, gains), both [STRATUM_COUNT, k], for the votes' `projections` [n, k]."""
+def calibrate_components(
+    config: RuleConfig, sample: Sample, projections: Floats, attacker_vote_share: float
+) -> tuple[Floats, Floats]:
+    """Return (centers, gains), both [STRATUM_COUNT, k], for the votes' `projections` [n, k].
+
+    A small stratum has its own center but not its own scale, which colluders could widen to include them.
+    """
     centers, scales = np.empty((2, STRATUM_COUNT, projections.shape[1]), np.float32)
-    for stratum, weights in enumerate(_list_stratum_weights(config, sample.strata, sample.weights)):
+    for stratum, weights in enumerate(_list_stratum_weights(config, sample)):
         # Honest votes nearly cancel outside the basis, so a median far from 0 lies among colluders.
         bounds = compute_weighted_quantiles(np.abs(projections), weights, config.scale_quantile)
         centers[stratum] = np.clip(compute_weighted_quantiles(projections, weights, 0.5), -bounds, bounds)
-        scales[stratum] = _estimate_scales(projections - centers[stratum], weights, config.scale_quantile)
+    deviations = projections - centers[sample.strata]
+    for stratum, weights in enumerate(_list_stratum_weights(config, sample, attacker_vote_share)):
+        scales[stratum] = _estimate_scales(deviations, weights, config.scale_quantile)
     return centers, _compute_gains(config, sample, scales)
 
 
@@ -87,7 +99,7 @@ def add_fixed_probe(
         return probes
     probes.directions[index] = round_directions(direction[None])[0]
     projections = sample.votes @ probes.directions[[index]].T
-    for stratum, weights in enumerate(_list_stratum_weights(config, sample.strata, sample.weights)):
+    for stratum, weights in enumerate(_list_stratum_weights(config, sample)):
         (probes.centers[stratum, index],) = median = compute_weighted_quantiles(projections, weights, 0.5)
         (scales[stratum],) = _estimate_scales(projections - median, weights, 0.5)
     gains = _compute_gains(config, sample, scales)
@@ -106,8 +118,8 @@ def remove_majority_influence(
 ) -> Probes:
     """Move `probes` by `majority_risk` toward a calibration in which a colluding majority gains nothing.
 
-    Scores count from 0, the benefit has a fixed scale, and no harm is tolerated. Colluders can then widen the
-    other scales, but cannot turn honest votes into outliers.
+    Scores count from 0, and the benefit has a fixed scale and a fixed allowance. Colluders can then widen
+    the other scales, but cannot turn honest votes into outliers.
     """
     if not majority_risk:
         return probes
@@ -118,6 +130,7 @@ def remove_majority_influence(
     gains[BENEFIT_PROBE] = (NOISE_VARIANCE * sample.votes.shape[1]) ** -0.5 / config.majority_benefit_scale
     allowances, kept_share = probes.allowances.copy(), 1 - majority_risk
     allowances[:, BENEFIT_PROBE] *= kept_share
+    allowances[:, BENEFIT_PROBE] += majority_risk * config.majority_harm_allowance
     return replace(
         probes,
         centers=kept_share * probes.centers,

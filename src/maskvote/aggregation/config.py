@@ -16,6 +16,7 @@ class RuleConfig(msgspec.Struct, frozen=True):
     original_weight: float = 0.7  # of the unvaried clips in a benefit probe, where the varied ones have 1
     component_count: int = 4
     scale_quantile: float = 0.3  # below the median, so that it lies among honest votes even if most collude
+    max_calibration_share: float = 0.25  # of the votes that calibrate a stratum, which attackers could cast
     max_scale_ratio: float = 1.5  # between strata, since attackers who own one would set its scale
     # Softer errors on the trusted clips expose a vote against clear leaks before it has changed their class.
     benefit_temperature: float = 2.5
@@ -45,19 +46,26 @@ class RuleConfig(msgspec.Struct, frozen=True):
     # an attack. It shows what the trusted clips do not cover, and every vote is allowed a multiple of it.
     common_share: float = 0.25
     allowance_gain: float = 5.0  # up to an allowance of 2 * harm_score
+    # Between these drift allowances, the floor rises to the share of the voters below `low_reputation` that
+    # cannot be attackers. Attacks in covered fleets reach an allowance of about 1.
+    widespread_drift_allowances: tuple[float, float] = (1.0, 1.7)
+    low_reputation: float = -1.0
 
     # Few voters. The majority risk rises from 0 to 1 between these shares of the votes that attackers could
     # cast. The other values apply at a risk of 1.
     risky_vote_shares: tuple[float, float] = (0.3, 0.5)
     majority_benefit_scale: float = 4.0  # in standard deviations of a vote's sampling noise
     majority_harm_weight: float = 8.0
-    majority_drift_weight: float = 0.5  # of following the drift; opposing it is then free
+    majority_harm_allowance: float = 0.45  # honest votes on unfamiliar pipes reach about this harm
+    majority_temperature: float = 5.0  # replaces benefit_temperature
+    majority_drift_weight: float = 0.2  # of following the drift; opposing it is then free
     majority_step_exponent: float = 0.5  # the step shrinks with this power of the weight that was kept
+    prior_weight: float = 8.0  # of the trusted clips' vote, in votes; at most the number of voters
 
     # Parallel votes share one vote's weight. That phases in between these shares of the votes that attackers
     # could cast, and between these cosines of two expected votes.
     redundancy_vote_shares: tuple[float, float] = (0.18, 0.25)
-    redundant_cosines: tuple[float, float] = (0.35, 0.7)
+    redundant_cosines: tuple[float, float] = (0.5, 0.75)  # honest votes on an unknown material reach 0.5
     honest_group_share: float = 0.02  # in a large round, they share the weight of this share of the votes
 
     # The drift.

@@ -18,7 +18,8 @@ from maskvote.training.sounds import disturb_clips
 def draw_benefit_clips(
     scaling: FeatureScaling, clips: LabelledClips, count: int, material_share: float, rng: np.random.Generator
 ) -> LabelledClips:
-    """Return about `count` class-balanced `clips` with interference, `material_share` on random materials."""
+    """Return about `count` class-balanced `clips` with interference. The first `material_share` of them are
+    on random materials."""
     classes = [np.flatnonzero(clips.labels == label) for label in np.unique(clips.labels)]
     rows = rng.permutation(np.concatenate([np.resize(rng.permutation(rows), count // 2) for rows in classes]))
     features, seed = as_views(clips.features)[rows], rng.integers(2**63)

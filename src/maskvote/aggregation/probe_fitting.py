@@ -69,13 +69,23 @@ def _find_components(
     return directions, energies * coefficients / rms
 
 
-def _limit_penalized_share(config: RuleConfig, probes: Probes, sample: Sample, priors: RowPriors) -> Probes:
-    """Return `probes` with the offset at which few more sensors lose trust than could be attackers."""
+def _limit_penalized_share(
+    config: RuleConfig, probes: Probes, sample: Sample, priors: RowPriors, tolerance: Tolerance
+) -> Probes:
+    """Return `probes` with the offset at which few more sensors lose trust than could be attackers.
+
+    Where drift is widespread, the floor also rises to the share of those sensors that must be honest.
+    """
     if (share := config.penalized_factor * probes.attacker_vote_share) >= 1:
         return probes
-    reputations = compute_trust(config, probes, sample.votes, priors).reputations[:, None]
-    quantile = compute_weighted_quantiles(reputations, sample.sensor_counts, share).item()
-    return replace(probes, reputation_offset=max(0.0, -quantile))
+    reputations = compute_trust(config, probes, sample.votes, priors).reputations
+    quantile = compute_weighted_quantiles(reputations[:, None], sample.sensor_counts, share).item()
+    low_share = float(np.average(reputations < config.low_reputation, weights=sample.sensor_counts))
+    honest_share = 1 - probes.attacker_vote_share / max(low_share, 1e-9)
+    strength = np.interp(tolerance.allowances[DRIFT_PROBE], config.widespread_drift_allowances, (0, 1))
+    floor = np.float32(strength * honest_share)
+    floors = np.where(tolerance.is_small_stratum, probes.min_trust, np.maximum(probes.min_trust, floor))
+    return replace(probes, reputation_offset=max(0.0, -quantile), min_trust=floors)
 
 
 def fit_probes(
@@ -127,7 +137,9 @@ def fit_probes(
     )
     probes = replace(probes, max_mean_square=limit)
 
-    centers[:, fitted], gains[:, fitted] = calibrate_components(config, sample, projections[:, fitted])
+    centers[:, fitted], gains[:, fitted] = calibrate_components(
+        config, sample, projections[:, fitted], attacker_vote_share
+    )
     gains *= directions.any(axis=1)
     deviations = compute_trust(config, probes, sample.votes, priors).deviations
     inliers = replace(sample, weights=sample.weights * compute_outlier_trust(config, deviations))
@@ -146,8 +158,8 @@ def fit_probes(
     )
     # Gateways have no reputations, and their offset must not depend on the secret clips.
     gateway_priors = replace(priors, reputations=np.zeros_like(priors.reputations))
-    gateway_probes = _limit_penalized_share(config, gateway_probes, sample, gateway_priors)
-    probes = _limit_penalized_share(config, probes, sample, priors)
+    gateway_probes = _limit_penalized_share(config, gateway_probes, sample, gateway_priors, tolerance)
+    probes = _limit_penalized_share(config, probes, sample, priors, tolerance)
     assessment = compute_trust(config, probes, sample.votes, priors)
     trust = assessment.trust * compute_redundancy_trust(config, sample.votes, attacker_vote_share)
     return ProbeFit(sample, probes, gateway_probes, priors, replace(assessment, trust=trust))

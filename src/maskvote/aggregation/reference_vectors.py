@@ -31,7 +31,7 @@ class ReferenceVectors:
     `shared_vote` on those of the others. Only their directions matter.
 
     `substitute_votes` float32[m, V] are the honest votes on the hardest shared clips. `varied_vote`
-    float32[V] is from the variations of both halves, without the clips themselves.
+    float32[V] is from both halves on synthetic materials alone, so it favors no material of the clips.
     """
 
     basis: Floats
@@ -55,6 +55,12 @@ def _find_basis(votes: Floats, size: int) -> tuple[Floats, Floats]:
     squares, vectors = np.linalg.eigh(votes @ votes.T)
     kept = np.flatnonzero(squares > 1e-4 * squares[-1] + 1e-9)[::-1][:size]
     return np.asarray((vectors[:, kept] / np.sqrt(squares[kept])).T @ votes, np.float32), squares[kept]
+
+
+def _damp_main_directions(vote: Floats, basis: Floats, squares: Floats) -> Floats:
+    """Damp the directions of `vote` [V] in which honest votes vary most, as a linear discriminant does."""
+    damping = squares.sum() / max(1, len(squares))
+    return np.asarray(vote - (vote @ basis.T * squares / (squares + damping)) @ basis, np.float32)
 
 
 def sum_clip_votes(margins: Floats, labels: NDArray[np.bool_], votes: Floats) -> Floats:
@@ -96,10 +102,7 @@ def compute_reference_vectors(
     basis, squares = _find_basis(votes, min(config.basis_size, max_basis_size))
 
     def compute_benefit_directions(is_used: NDArray[np.bool_]) -> Floats:
-        """Return float32[2, V]: the vote of the varied clips with the original ones, and without.
-
-        The directions in which honest votes vary most are damped, as a linear discriminant does.
-        """
+        """Return float32[2, V]: the vote of the varied and the original clips, and that of the materials."""
         # A class with a single clip is in both halves, as for the release gate.
         is_used = is_used | (len(np.unique(clips.labels[is_used])) < 2)
         source, rng = clips.select_rows(is_used), np.random.default_rng(publication.step)
@@ -107,9 +110,16 @@ def compute_reference_vectors(
         varied_margins, varied_votes = compute_votes(varied.features)
         vote = sum_clip_votes(varied_margins, varied.labels, varied_votes)
         original_vote = sum_clip_votes(margins[is_used], source.labels, votes[is_used])
-        pair = np.array([vote + config.original_weight * original_vote, vote])
-        damping = squares.sum() / max(1, len(squares))
-        return np.asarray(pair - (pair @ basis.T * squares / (squares + damping)) @ basis, np.float32)
+        moved = slice(int(config.material_share * len(varied)))
+        material_margins = varied_margins[moved] * (config.benefit_temperature / config.majority_temperature)
+        material_vote = sum_clip_votes(material_margins, varied.labels[moved], varied_votes[moved])
+        material_basis = _find_basis(varied_votes[moved], min(config.basis_size, max_basis_size))
+        return np.array(
+            [
+                _damp_main_directions(vote + config.original_weight * original_vote, basis, squares),
+                _damp_main_directions(material_vote, *material_basis),
+            ]
+        )
 
     rng = np.random.default_rng(publication.step)
     materials = vary_materials(settings.scaling, rng.choice(flatten_views(clips.features), varied_count), rng)

@@ -11,9 +11,10 @@ from maskvote.aggregation import probe_messages, suspects
 from maskvote.aggregation.audit import AuditedVoters, audit_tallies
 from maskvote.aggregation.calibration import Sample
 from maskvote.aggregation.config import RuleConfig
+from maskvote.aggregation.prior_vote import compute_prior_vote
 from maskvote.aggregation.probe_fitting import ProbeFit, fit_probes, update_drift
 from maskvote.aggregation.probes import RowPriors, compute_majority_risk, compute_trust
-from maskvote.aggregation.pseudo_counts import count_votes
+from maskvote.aggregation.pseudo_counts import PseudoCounts, count_votes
 from maskvote.aggregation.reference_vectors import ReferenceVectors, compute_reference_vectors
 from maskvote.aggregation.rule import DistrictVotes, FirstPass, RoundContext, RoundPlan, RoundResult, Voters
 from maskvote.aggregation.rule_state import RuleState, decode_rule_state, encode_rule_state
@@ -178,7 +179,10 @@ class RobustRule:
         district_trust[districts] = masses / weights.masses[districts]
         vote_trust = reports.trust * (masses / np.maximum(reports.masses, 1e-9))[rows]
         majority_risk = compute_majority_risk(config, weights.attacker_vote_share)
-        kept_share = min(1.0, float(masses.sum() / max(weights.masses.sum(), 1e-9)))
+        if prior_weight := majority_risk * min(config.prior_weight, len(indexes)):
+            prior_vote = compute_prior_vote(self.settings, plan.context.publication, plan.context.trusted)
+            pseudo_counts += PseudoCounts(np.float32(prior_weight) * prior_vote, prior_weight)
+        kept_share = min(1.0, pseudo_counts.total / max(float(weights.masses.sum()) + prior_weight, 1e-9))
         return RoundResult(
             pseudo_counts,
             encode_rule_state(RuleState(drift, sensors, records)),

@@ -21,8 +21,8 @@ class VoteWeights:
     district's votes, and `districts` a copy of the district records that includes this round's shortfall.
 
     `participation` is the share of the fleet that the votes represent. The attackers' share of the votes is
-    inversely proportional to it. `attacker_vote_share` bounds their share of the voters, which is also high
-    where most sensors abstain for lack of labels.
+    inversely proportional to it. `attacker_vote_share` bounds their share of the weight. That is also high
+    where most sensors abstain for lack of labels, or where a few with a leak get half of the cohort.
     """
 
     cells: Floats
@@ -42,6 +42,26 @@ def count_invited_votes(context: RoundContext) -> NDArray[np.float64]:
 def concatenate_voters(voters: Voters) -> Indexes:
     """Return the voters of all districts, in ascending order of district."""
     return np.concatenate([np.empty(0, np.int64), *(voters[district] for district in sorted(voters))])
+
+
+def _bound_attacker_share(
+    config: RuleConfig,
+    sensor_cells: Indexes,
+    response_rates: NDArray[np.float64],
+    masses: NDArray[np.float64],
+) -> float:
+    """Return the largest share of `masses` [STRATUM_COUNT] that attackers hold if they always respond.
+
+    They fill the strata in descending order of mass per responding sensor.
+    """
+    if not masses.any():
+        return 1.0
+    sizes = np.bincount(sensor_cells[sensor_cells >= 0] % STRATUM_COUNT, minlength=STRATUM_COUNT)
+    # A delayed round invites more sensors, so its rates can exceed 1.
+    responder_counts = sizes * response_rates / max(1, response_rates.max())
+    order = np.argsort(-masses / np.maximum(responder_counts, 1e-9), kind="stable")
+    counts, totals = (np.append(0, values[order].cumsum()) for values in (responder_counts, masses))
+    return float(np.interp(config.max_attacker_share * sizes.sum(), counts, totals / totals[-1]))
 
 
 def compute_vote_weights(
@@ -67,11 +87,6 @@ def compute_vote_weights(
         coverage = (sizes @ rates) ** 2 / (sizes.sum() * (sizes @ rates**2))  # Kish's effective share
         response_rate = np.average(response_rates, weights=(weights * counts).sum(axis=0))
         participation = float(min(coverage, response_rate))
-    enrolled = context.sensor_cells[context.sensor_cells >= 0]
-    stratum_shares = np.bincount(enrolled % STRATUM_COUNT, minlength=STRATUM_COUNT) / max(1, len(enrolled))
-    # A delayed round invites more sensors, so its rates can exceed 1.
-    voter_share = float(stratum_shares @ response_rates / max(1, response_rates.max()))
-    attacker_vote_share = config.max_attacker_share / max(voter_share, config.max_attacker_share)
     districts = records.copy()
     districts["shortfall"] = 1 - rates
     return VoteWeights(
@@ -79,7 +94,7 @@ def compute_vote_weights(
         (weights * counts).sum(axis=1, dtype=np.float32),
         districts,
         participation,
-        attacker_vote_share,
+        _bound_attacker_share(config, context.sensor_cells, response_rates, (weights * counts).sum(axis=0)),
     )
 
 

@@ -44,6 +44,14 @@ def _vary_views(
     return np.stack(varied, axis=1)
 
 
+def augment_clips(
+    scaling: FeatureScaling, features: Floats, no_leak_views: Floats, step: int, rng: np.random.Generator
+) -> Floats:
+    """Return each clip of `features` mixed with `no_leak_views`, shifted in frequency and disturbed."""
+    varied = _vary_views(scaling, as_views(features), no_leak_views, rng)
+    return disturb_clips(scaling, shift_views(scaling, varied, step, MAX_SHIFT), DISTURBED_SHARE, rng)
+
+
 def _train_shares(settings: TrainingSettings, trusted: LabelledClips, rng: np.random.Generator) -> Floats:
     positions = (0.5 + INITIAL_SPREAD * (rng.random(settings.weight_count) - 0.5)).astype(np.float32)
     momentum, scaling, step_count = (
@@ -56,10 +64,7 @@ def _train_shares(settings: TrainingSettings, trusted: LabelledClips, rng: np.ra
     noises = [shift_views(scaling, trusted.features[~trusted.labels], phase, MAX_SHIFT) for phase in phases]
     for step in range(step_count if classes else 0):
         batch = trusted.select_rows(np.concatenate([rng.choice(rows, BATCH_SIZE // 2) for rows in classes]))
-        features = _vary_views(scaling, as_views(batch.features), noises[step % len(noises)], rng)
-        features = disturb_clips(
-            scaling, shift_views(scaling, features, step, MAX_SHIFT), DISTURBED_SHARE, rng
-        )
+        features = augment_clips(scaling, batch.features, noises[step % len(noises)], step, rng)
         clip_weights = np.ones(len(batch), np.float32)
         momentum *= MOMENTUM
         momentum -= compute_mask_gradient(settings, positions, features, batch.labels, clip_weights)
