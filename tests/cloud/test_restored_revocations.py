@@ -12,7 +12,7 @@ from maskvote.cloud.operators import Operator
 from maskvote.cloud.pair_keys import get_missing_keys
 from maskvote.cloud.revocation_adoption import select_revocations
 from maskvote.cloud.revocation_list import RevocationList
-from maskvote.errors import InputError
+from maskvote.errors import InputError, StalledError
 from maskvote.gateway.revocations import REVOCATION_TABLE
 from maskvote.model.clips import encode_clips
 from maskvote.protocol.revocation_messages import SignedRevocations
@@ -57,6 +57,33 @@ def test_revocations_after_the_backup_survive():
     assert (state.topology, get_operations(state).operators) == expected[1:]
     assert not cluster.leader.get_peer_identity("gateway-1")
     commit_rounds(cluster, 2)
+
+
+@pytest.mark.parametrize("is_replaced_before_backup", [True, False])
+def test_machine_with_a_replaced_key_does_not_count_toward_a_restore(is_replaced_before_backup):
+    cluster = Cluster()
+    backup, gateways = cluster.take_backup(), cluster.gateways
+    enroll_gateway(cluster, 1, 1)
+    wait_for_receipts(cluster)
+    backup = cluster.take_backup() if is_replaced_before_backup else backup
+    gateways[1].kill()
+    old_disk, gateways[1].generation = gateways[1].disk.take_snapshot(), 1
+    gateways[1].boot()
+    commit_rounds(cluster, 1)
+    gateways[2].kill()
+    cluster.run_command(commands.RevokeSensors(["sensor-0"]))
+    wait_for_receipts(cluster)
+    for cloud in cluster.clouds:
+        cloud.restore_disk({})
+    gateways[0].kill()
+    gateways[1].restore_disk(old_disk)
+    gateways[1].generation = 0
+    gateways[0].boot, boot = lambda: None, gateways[0].boot
+    with pytest.raises(StalledError, match="1 of 3 gateways answered"):
+        cluster.restore_after_disk_loss(backup)
+    gateways[0].boot = boot
+    cluster.restore_after_disk_loss(backup)
+    assert cluster.state.fleet.get_revoked()[0]
 
 
 def test_administrator_who_was_revoked_after_the_backup_cannot_restore_it():

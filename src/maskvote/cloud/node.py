@@ -156,7 +156,7 @@ class CloudNode:
 
     def is_authorized(self, identity: Identity) -> bool:
         if self.log.is_restoring and identity.name.startswith("gateway-"):
-            return True
+            return not self.recoverer.is_replaced(identity)
         topology = self.state.topology
         return identity.name != get_cloud_name(self.index) and (
             topology.is_authorized(identity)

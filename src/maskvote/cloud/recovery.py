@@ -1,6 +1,6 @@
 """Commits the two commands that need a recovery ballot: an override, and a restore after disk loss."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from functools import partial
 
@@ -27,15 +27,23 @@ from maskvote.cloud.revocation_adoption import (
     amend_state,
     select_revocations,
 )
+from maskvote.cloud.revocation_list import decode_revocations
 from maskvote.cloud.state import ClusterState, build_version_change
 from maskvote.consensus.backup import VerifiedBackup
 from maskvote.consensus.recovery import EntryContent, Recovery
-from maskvote.errors import StalledError
+from maskvote.errors import InputError, StalledError
 from maskvote.protocol.backhaul_messages import CohortPosition
 from maskvote.protocol.config import CloudConfig
 from maskvote.protocol.entries import decode_record
-from maskvote.protocol.keys import Identity, KeySet, TrustAnchor, get_cloud_name, get_gateway_name
-from maskvote.protocol.registry import Topology
+from maskvote.protocol.keys import (
+    Identity,
+    KeySet,
+    TrustAnchor,
+    get_cloud_name,
+    get_gateway_name,
+    parse_node_name,
+)
+from maskvote.protocol.registry import NodeRecord, Topology
 from maskvote.protocol.revocation_messages import RevocationsRequest, SignedRevocations
 from maskvote.protocol.versions import Version
 from maskvote.runtime.host import Callback, Host, Timer
@@ -52,8 +60,17 @@ def _has_command_id(command_id: str, record: bytes) -> bool:
     return command is not None and command.command_id == command_id
 
 
+def read_topology(backup: VerifiedBackup) -> Topology:
+    try:
+        return msgspec.msgpack.decode(
+            backup.parts[backup.snapshot.head.part_hashes["topology"]], type=Topology
+        )
+    except (KeyError, msgspec.DecodeError) as error:
+        raise InputError(f"the backup has no valid topology: {error}") from error
+
+
 class Recoverer:
-    """`peers` has the identities of this node and of its sessions. `on_finish` follows each ballot."""
+    """`peers` has the identities of this node and its sessions. `check_sessions` ends unauthorized ones."""
 
     def __init__(
         self,
@@ -62,14 +79,16 @@ class Recoverer:
         anchor: TrustAnchor,
         state: ClusterState,
         peers: Mapping[str, Identity],
-        on_finish: Callback,
+        check_sessions: Callback,
     ) -> None:
         self._host, self._config, self._anchor, self._state = host, config, anchor, state
-        self._log, self._peers, self._on_finish = state.log, peers, on_finish
+        self._log, self._peers, self._check_sessions = state.log, peers, check_sessions
         self._unused_backup: VerifiedBackup | None = None
         self._operator_clouds: CloudRegistry | None = None  # of the last restore, for an override
         self._retention_timer: Timer | None = None
         self._revocations: dict[int, SignedRevocations] = {}  # by gateway
+        self._saved_gateways: Sequence[NodeRecord] = ()
+        self._listed_gateways: Sequence[NodeRecord] = ()
         self.cohort_positions: dict[int, CohortPosition | None] = {}  # by connected gateway
 
     def submit_request(
@@ -95,7 +114,7 @@ class Recoverer:
                 if backup is not None and isinstance(result, StalledError):
                     self._retain_backup(backup)
                 on_done(result)
-            self._on_finish()
+            self._check_sessions()
 
         if (index := self.find_entry_index(request.command_id)) is not None:
             finish_request(index)
@@ -116,10 +135,21 @@ class Recoverer:
             self._get_age_s(restored) if restored else 0.0,
         )
         if recovery.backup is not None:
-            self._revocations = {}
+            self._revocations, self._listed_gateways = {}, ()
+            self._saved_gateways = read_topology(recovery.backup).gateways
             gateways = [name for name in self._peers if name.startswith("gateway-")]
             self._host.broadcast(gateways, RevocationsRequest())
         self._log.start_recovery(recovery, timeout_s, finish_request)
+        if self._log.is_restoring:
+            self._check_sessions()
+
+    def is_replaced(self, identity: Identity) -> bool:
+        """Whether the restore knows a later key of this gateway. The old one has missed every entry since."""
+        index = parse_node_name(identity.name)[1]
+        return any(
+            index < len(records) and identity.generation < records[index].generation
+            for records in (self._saved_gateways, self._listed_gateways)
+        )
 
     def _find_unused_backup(self) -> VerifiedBackup | None:
         backup = self._unused_backup
@@ -150,7 +180,15 @@ class Recoverer:
             and offered.is_valid(self._anchor)
             and not (held and held.rank > offered.rank)
         ):
+            is_new = offered not in self._revocations.values()
             self._revocations[gateway] = offered
+            if is_new:
+                offers = self._revocations.values()
+                latest = select_revocations(
+                    max(offers, key=lambda offer: offer.rank).key_set, offers, len(self._peers)
+                )
+                self._listed_gateways = decode_revocations(latest.content).gateways if latest else ()
+                self._check_sessions()
 
     def find_entry_index(self, command_id: str) -> int | None:
         return get_operations(self._state).command_indexes.get(command_id)

@@ -17,6 +17,7 @@ from maskvote.cloud.operators import Operator
 from maskvote.cloud.state import ClusterState
 from maskvote.model.clip_copies import FINGERPRINT_SIZE, FINGERPRINT_TOLERANCE, Fingerprints, mark_known
 from maskvote.protocol.registry import NodeRecord
+from maskvote.protocol.revocation_messages import MAX_CONTENT_SIZE_BYTES
 
 # The list that the last restore applied. It also describes sensors and clips that the backup lacked.
 INHERITED_PART = "inherited_revocations"
@@ -100,8 +101,9 @@ def encode_revocations(revocations: RevocationList) -> bytes:
 
 
 def decode_revocations(content: bytes) -> RevocationList:
-    """`content` must have a valid signature."""
-    return msgspec.msgpack.decode(zlib.decompress(content), type=RevocationList)
+    """`content` must have a valid signature, which may be a replaced key's."""
+    data = zlib.decompressobj().decompress(content, MAX_CONTENT_SIZE_BYTES)
+    return msgspec.msgpack.decode(data, type=RevocationList)
 
 
 def get_inherited_revocations(state: ClusterState) -> RevocationList:

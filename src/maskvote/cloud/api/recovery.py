@@ -24,11 +24,11 @@ from maskvote.cloud.recovery import (
     PARTIAL_QUORUM_ARGUMENT,
     RESTORED_VERSION_ARGUMENT,
     REVOCATION_INDEX_ARGUMENT,
+    read_topology,
 )
 from maskvote.consensus.backup import VerifiedBackup, decode_snapshot
 from maskvote.consensus.recovery import LogIntactError
 from maskvote.errors import InputError
-from maskvote.protocol.registry import Topology
 
 MAX_OVERRIDE_SIZE_BYTES = 2**20
 
@@ -70,19 +70,10 @@ async def restore_log(node: CloudNode, request: web.Request, operator: Operator)
     snapshot = await asyncio.to_thread(decode_snapshot, backup.log)
     if not is_repeated:
         node.learn_cloud_addresses(
-            adopt_cloud_registry(_read_topology(snapshot), node.anchor, options.clouds).clouds
+            adopt_cloud_registry(read_topology(snapshot), node.anchor, options.clouds).clouds
         )
     command = commands.RecordRecovery(backup.version, options.clouds)
     return await _commit_command(node, operator, command, options, snapshot)
-
-
-def _read_topology(backup: VerifiedBackup) -> Topology:
-    try:
-        return msgspec.msgpack.decode(
-            backup.parts[backup.snapshot.head.part_hashes["topology"]], type=Topology
-        )
-    except (KeyError, msgspec.DecodeError) as error:
-        raise InputError(f"the backup has no valid topology: {error}") from error
 
 
 async def _commit_command(
