@@ -348,3 +348,26 @@ def test_restore_says_that_wiped_gateways_may_have_held_the_last_list():
     index = cluster.restore_after_disk_loss(backup)
     assert cluster.state.get_record(index).command.arguments["is_quorum_partial"]
     assert not get_operations(cluster.state).is_authorized(SECOND_OPERATOR)
+
+
+@pytest.mark.xfail(strict=True, reason="each cloud node retains the last backup that it was sent itself")
+def test_override_restores_the_backup_of_the_last_attempt():
+    cluster = Cluster()
+    older = cluster.take_backup()
+    enroll_sensors(cluster, "a")
+    newer, results = cluster.take_backup(), []
+    for machine in (*cluster.clouds, *cluster.gateways[1:]):
+        machine.restore_disk({})
+    for cloud in cluster.clouds:
+        cloud.boot()
+    recovery, override = commands.RecordRecovery(0), commands.RevokeGateways((1, 2), True)
+    for step, (index, command, backup) in enumerate(
+        [(0, recovery, older), (1, recovery, newer), (0, override, None)]
+    ):
+        cluster.scheduler.run_for(2)
+        request = commands.CommandRequest(f"recovery-{step}", command)
+        cluster.clouds[index].node.recoverer.submit_request(
+            FIRST_OPERATOR, request, backup, 5, results.append
+        )
+        cluster.scheduler.run_for(6)
+    assert "a" in cluster.state.sensor_names

@@ -258,6 +258,20 @@ def test_restore_of_a_fork_survives_a_power_cut_at_any_time(seed):
     assert read_records(cluster) == [b"first", b"restored"]
 
 
+@pytest.mark.xfail(strict=True, reason="no disk and no backup knows how many gaps the lost log had")
+def test_restore_after_the_loss_of_all_disks_continues_above_two_earlier_gaps():
+    cluster, backup = create_cluster_with_backup()
+    for _ in range(2):
+        for gateway in cluster.gateways[:3]:
+            gateway.restore_disk({})
+            gateway.boot()
+        cluster.wipe_clouds()
+        last_index = cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup)
+        cluster.run_for(1)
+    lose_all_disks(cluster, 0)
+    assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) > last_index
+
+
 def test_restore_after_the_loss_of_all_disks_outranks_the_incarnation_of_its_backup():
     cluster, backup = create_cluster_with_backup()
     for _ in range(4):

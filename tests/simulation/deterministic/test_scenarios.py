@@ -159,7 +159,7 @@ def test_override_completes_a_restore_that_lacked_gateways(is_relayed):
     index, record = next(item for item in cluster.log.records.items() if item[0] > last_index)
     backup_index = backup.snapshot.head.index
     age_s = record.time_s - cluster.log.records[backup_index].time_s
-    assert last_index < index - UNWITNESSED_ENTRY_COUNT <= backup_index + 1 + age_s
+    assert last_index < backup_index + age_s - 3 < index - UNWITNESSED_ENTRY_COUNT <= backup_index + 1 + age_s
     assert record.command.arguments["restored_version"] == 2
 
 
