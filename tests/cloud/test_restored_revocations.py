@@ -350,7 +350,6 @@ def test_restore_says_that_wiped_gateways_may_have_held_the_last_list():
     assert not get_operations(cluster.state).is_authorized(SECOND_OPERATOR)
 
 
-@pytest.mark.xfail(strict=True, reason="each cloud node retains the last backup that it was sent itself")
 def test_override_restores_the_backup_of_the_last_attempt():
     cluster = Cluster()
     older = cluster.take_backup()
@@ -362,7 +361,7 @@ def test_override_restores_the_backup_of_the_last_attempt():
         cloud.boot()
     recovery, override = commands.RecordRecovery(0), commands.RevokeGateways((1, 2), True)
     for step, (index, command, backup) in enumerate(
-        [(0, recovery, older), (1, recovery, newer), (0, override, None)]
+        [(0, recovery, older), (1, recovery, newer), (0, override, None), (1, override, None)]
     ):
         cluster.scheduler.run_for(2)
         request = commands.CommandRequest(f"recovery-{step}", command)

@@ -216,6 +216,8 @@ class CloudNode:
             case messages.EarlySummaries():
                 self._coordinator.handle_summaries(message)
                 self._publisher.prepare_succession()
+            case messages.RestoreNotice():
+                self.recoverer.handle_notice(message)
             case messages.StallReport():
                 self._stalls.handle_report(message)
             case messages.Heartbeat():

@@ -32,7 +32,7 @@ from maskvote.cloud.state import ClusterState, build_version_change
 from maskvote.consensus.backup import VerifiedBackup
 from maskvote.consensus.recovery import EntryContent, Recovery
 from maskvote.errors import InputError, StalledError
-from maskvote.protocol.backhaul_messages import CohortPosition
+from maskvote.protocol.backhaul_messages import CohortPosition, RestoreNotice
 from maskvote.protocol.config import CloudConfig
 from maskvote.protocol.entries import decode_record
 from maskvote.protocol.keys import (
@@ -123,6 +123,9 @@ class Recoverer:
         lost = command.gateways if isinstance(command, commands.RevokeGateways) else ()
         if isinstance(command, commands.RecordRecovery):
             self._operator_clouds = command.clouds
+        if backup is not None:
+            peers = [get_cloud_name(index) for index in self._log.get_peer_commit_indexes()]
+            self._host.broadcast(peers, RestoreNotice(backup.snapshot.head.hash))
         restored = backup or self._find_unused_backup()
         clouds = self._operator_clouds if restored else None
         recovery = Recovery(
@@ -150,6 +153,10 @@ class Recoverer:
             index < len(records) and identity.generation < records[index].generation
             for records in (self._saved_gateways, self._listed_gateways)
         )
+
+    def handle_notice(self, notice: RestoreNotice) -> None:
+        if self._unused_backup is not None and self._unused_backup.snapshot.head.hash != notice.head_hash:
+            self._retain_backup(None)
 
     def _find_unused_backup(self) -> VerifiedBackup | None:
         backup = self._unused_backup

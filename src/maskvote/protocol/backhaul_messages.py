@@ -295,6 +295,12 @@ class RoundDelay(Message, frozen=True):
     reason: str
 
 
+class RestoreNotice(Message, frozen=True, tag=85):
+    """The sender was given the backup that ends with this entry, so an override must use no earlier one."""
+
+    head_hash: bytes
+
+
 class StallReport(Message, frozen=True, tag=71):
     """The leader's last delay of a round, and its last failure to compute a release from the given parts.
 
@@ -402,6 +408,7 @@ CloudToCloudMessage = (
     | VersionSignature
     | EarlySummaries
     | StallReport
+    | RestoreNotice
     | Heartbeat
     | RelayRequests
     | RelayReplies
