@@ -98,7 +98,7 @@ def test_colluders_cannot_widen_the_scale_of_a_small_stratum_to_include_them():
     fleet, holders = SyntheticFleet([50] * 8), np.arange(0, 400, 8)
     fleet.strata[:], direction, attackers = NO_LEAK_STRATUM, fleet.draw_direction(), holders[:40]
     fleet.strata[holders] = LEAK_STRATUM
-    shifts = np.resize([0.3, -0.3], len(attackers))[:, None] * direction
+    shifts = np.resize([0.45, -0.45], len(attackers))[:, None] * direction
     trust = run_shifted_rounds(fleet, attackers, lambda: shifts, 1)
     assert trust[attackers].max() == 0 and trust[holders[40:]].mean() > 0.6
 
