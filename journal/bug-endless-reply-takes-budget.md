@@ -19,25 +19,26 @@ wake would discard each partial download.
 A gateway could also send small blocks slowly enough to stay within the budget, for weeks. An operation now leaves a gateway after an hour
 (`test_a_gateway_that_sends_blocks_slowly_is_left_after_an_hour`).
 
-## The bound of 8 rounds
+## Open: the bound of 8 rounds
 
-That fix bounded the delay in hours. With every sensor invited to rounds of 600 s, an endless reply kept a sensor from its honest gateway for 16
-rounds. Complete replies of 20 kB were worse, at 26 rounds: they reset the allowance, and pacing then stretched the wakes before each cross-check.
-A forged usage filled the ledger of a `--once` sensor at every start.
+That fix bounds the delay in hours. With every sensor invited to rounds of 600 s, an endless reply keeps a sensor from its honest gateway for 16
+rounds. Complete replies of 20 kB are worse, at 26 rounds: they reset the allowance, and pacing then stretches the wakes before each cross-check.
+A forged usage also filled the ledger of a `--once` sensor at every start. That part is fixed: the next contact is then with the other gateway.
 
-**Fix.** The ledger also keeps its charges by gateway. Once one has caused half of the budget and the other has not, a fetch or vote moves to the other,
-even in the middle of a reply. The cross-check counts the delay that pacing adds, and follows a usage that fills a gateway's share. The longest
-gap in 64 combinations of reply size, sleep, liar and mode is now 7 rounds.
+**Failed attempt.** The ledger kept its charges by gateway, and a fetch or vote moved to the other one once a gateway had caused half of the budget,
+even in the middle of a reply. The longest gap in 64 combinations of reply size, sleep, liar and mode fell to 7 rounds. An independent test then
+showed worse faults, and it was undone:
 
-**Exceptions.** A budget whose half cannot carry a version and a release keeps the allowance alone. So does a download that has run out of budget for
-half a budget, such as thousands of labels, since only one gateway may hold it; its first hour can be wasted. Pacing after half a budget can last 40
-minutes, which is more than 8 rounds if they are shorter than 5 minutes.
+- A liar that answered `received` filled the honest gateway's half with the vote's second copies, and then got every cross-check. No release arrived in 31 h.
+- An honest reply with 4,000 label ranges needs more than half. With two honest gateways each sent half of it, and the sensor was over budget for 70
+  minutes. With one that omitted updates, its short reply discarded the download, without limit.
+- With one gateway down and 20% loss, each fetch and vote went to the dead one first. Six sensors cast 98 of 120 votes, where they had cast 115.
 
-**Rejected.** A limit on a reply's size: honest labels can take 50 kB, and a liar can waste as much with small or missing blocks. Exempting
-cross-checks from pacing: a sensor with a scarce budget would then never be paced.
+Counting pacing's delay toward the cross-check, alone, gave 23 rounds. It also spread a busy sensor's traffic over both gateways, so that one's usage no longer
+kept a restored sensor within its budget.
 
-**Cost.** A sensor that needs over half of its budget also uses its standby. If that one is down, each operation costs two more hellos. Since neither
-gateway then meters all of its traffic, a restored sensor asks both for its usage.
+**What a fix needs.** Honest labels can take 50 kB in one reply, so a sensor cannot tell a long reply from waste. Labels would first have to come in
+pages, each a complete reply, which changes the cursor's meaning for existing firmware. A reply's cost could then have a hard limit.
 
-**Tests.** `test_a_gateway_that_wastes_airtime_keeps_a_sensor_from_the_other_for_at_most_8_rounds` and the two after it, and
-`test_a_gateway_that_forges_the_usage_at_every_start_is_checked_at_the_next_contact`.
+**Tests.** `test_a_gateway_that_wastes_airtime_keeps_a_sensor_from_the_other_for_at_most_8_rounds` is expected to fail, and the two after it pass.
+`test_a_gateway_that_forges_the_usage_at_every_start_is_checked_at_the_next_contact` shows the fixed part.

@@ -23,7 +23,7 @@ clock by both gateways: the correction may be for time before the latest charges
 reset: a clock that restarts at its last reading looks like a quick restart. The system's uptime: it has no fixed origin in a container.
 
 **Failed attempt.** Asking the other gateway only once the copies differed by a quarter of the budget. Each copy needs an hour from its first
-reading, so a sensor with 4% loss filled its ledger first. Adding that gateway's usage to the other's unaged share also filled it.
+reading, so a sensor with 4% loss filled its ledger first.
 
 **Cost.** If *both* gateways lie, they can refill the budget of a sensor without `--once` once per restart. With one gateway, or one that is down,
 time without power still needs the sensor's own clock.

@@ -9,8 +9,6 @@
 **Fix, in part.** At each start the sensor asks for the bytes that its gateway has metered in the last hour, and charges what its ledger lacks. A sensor
 that spends all it can stays within 30 s after three restores in one hour, where it used nearly 30 s more for each.
 
-Each gateway is asked once per start, and their figures add up. A ledger that lacks a quarter of the budget is taken as full.
-
 **Why no fix is complete.** A sensor's first datagram after a boot depends only on its disk, its clocks and random numbers, and a restore changes none of
 what it can check. So it sends that datagram exactly when a device that was merely off would, before any gateway can tell it anything. If a device
 sends within t seconds of its boot, 3600 / t restores per hour cost that many first exchanges, whatever the protocol. One of 0.15 s, the smallest, fits 30 s only with

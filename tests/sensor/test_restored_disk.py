@@ -49,16 +49,6 @@ def test_a_restored_sensor_accepts_no_version_before_one_that_it_has_seen():
     assert numbers == sorted(numbers)
 
 
-def test_a_restored_sensor_adds_the_usage_of_both_gateways():
-    network = RadioNetwork(1)
-    agent = boot_restored_sensor(network, {})
-    for suspected_index in (1, 0):
-        network.gateways[1 - suspected_index].node.intake.radio_meter.add_bytes(0, 15_000)
-        agent.timing.suspect_gateway(suspected_index)
-        network.run_operation(agent.fetch)
-    assert 30_000 < agent.budget.get_used_bytes() < 31_000
-
-
 def test_a_gateway_that_forges_the_usage_at_every_start_is_checked_at_the_next_contact():
     network = RadioNetwork(1)
     usage = encode_sections({Section.USAGE: encode_usage(2**40)})

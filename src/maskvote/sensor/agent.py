@@ -4,7 +4,6 @@ from collections.abc import Callable
 from enum import Enum
 from functools import partial
 
-from maskvote.model.mask import TOP_LEVEL
 from maskvote.protocol import coap
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.releases import Release
@@ -28,6 +27,7 @@ from maskvote.sensor.wake_timing import WakeTiming
 MAX_REPEAT_COUNT = 2
 # Bounds the airtime of a version and a release, also if each small block needs a session of its own.
 MAX_DOWNLOAD_BYTES_PER_WEIGHT = 4
+SUSPECT_USAGE_SHARE = 0.25  # of the budget; a gateway whose usage adds more to the ledger is cross-checked
 
 _INCOMPATIBILITIES = {
     coap.BAD_REQUEST: "it cannot decrypt or parse the request; check secret, and upgrade the older side",
@@ -76,10 +76,7 @@ class SensorAgent:
         self.field = FieldState(store, tuple(gateway.index for gateway in config.gateways))
         self.budget = AirtimeBudget(store, config, self.clock)
         self._update_pacing()
-        model_bits = self.settings.vote_bit_count * TOP_LEVEL.bit_length() + self.settings.mask_bit_count
-        self._link = RadioLink(
-            store, config, self.budget, self.timing, send_datagram, count_addresses, model_bits // 8
-        )
+        self._link = RadioLink(store, config, self.budget, self.timing, send_datagram, count_addresses)
         self._record = store.load_row(VOTE_TABLE, VoteRecord) or VoteRecord()
         self._last_client: GatewayClient | None = None
         self._is_stopped = self._is_usage_raised = False
@@ -138,7 +135,7 @@ class SensorAgent:
         clients.sort(key=lambda client: client.gateway_index != resuming)
         is_cross_check = (suspected, resuming, confirming) != (None, None, None)
         is_cross_check |= clients[0].gateway_index in uninformed
-        self._run_fetch(clients, on_done, 0, is_cross_check, clients[0].gateway_index == confirming)
+        self._run_fetch(clients, on_done, is_cross_check=is_cross_check)
 
     def schedule_alarm_report(self) -> None:
         """Advance the next wake if a gateway has yet to learn of the current alarm."""
@@ -163,7 +160,6 @@ class SensorAgent:
         on_done: DoneCallback,
         repeat_count: int = 0,
         is_cross_check: bool = False,
-        is_confirmation: bool = False,
     ) -> None:
         budget, clock, request = self.budget, self.host.duration_clock, FetchRequest(0)
         wake_s, is_resumed, first_client = clock.get_time_s(), False, clients[0]
@@ -211,8 +207,7 @@ class SensorAgent:
             vote_cost + 2 * budget.get_cost_bytes(MAX_SHORT_REPLY_BYTES), budget.capacity_bytes // 4
         )
         operation = Operation(clients, start_fetch, handle_reply, handle_failure, spare_bytes)
-        # Only its own gateway's reply can age that gateway's share.
-        operation.is_cross_check, operation.ignores_shares = is_cross_check, is_confirmation
+        operation.is_cross_check = is_cross_check
         is_invited = self.version.invites_everyone and self.version.is_training
         operation.is_vote_due = is_cross_check and is_invited and not self.field.uninformed_gateways
         self._link.run_operation(operation)
@@ -288,7 +283,7 @@ class SensorAgent:
             is_abstaining=self.is_abstaining,
             needs_clock=self.budget.needs_clock or self.field.needs_time(client.gateway_key),
             needs_version=self.timing.needs_version,
-            needs_usage=self.budget.lacks_usage(client.gateway_index) and not client.is_usage_refused,
+            needs_usage=self.budget.needs_usage and not client.is_usage_refused,
             specification=messages.get_specification_prefix(self.settings),
             status=self.field.build_status(
                 client.gateway_index, client.id_context, models.verified_release_number
@@ -307,9 +302,9 @@ class SensorAgent:
             if Section.CLOCK in sections and max_age_s is not None:
                 reading = messages.decode_clock_reading(sections[Section.CLOCK])
                 self.budget.apply_clock_reading(reading, max_age_s, client.gateway_index)
-            if Section.USAGE in sections and self.budget.lacks_usage(client.gateway_index):
-                usage_bytes = messages.decode_usage(sections[Section.USAGE])
-                self._is_usage_raised = self.budget.apply_usage(client.gateway_index, usage_bytes)
+            if Section.USAGE in sections and self.budget.needs_usage:
+                missing_bytes = self.budget.apply_usage(messages.decode_usage(sections[Section.USAGE]))
+                self._is_usage_raised = missing_bytes > SUSPECT_USAGE_SHARE * self.budget.capacity_bytes
         except ValueError:
             return "malformed_update"
         return None
@@ -317,7 +312,7 @@ class SensorAgent:
     def _handle_round_state(self, client: GatewayClient, reply: FetchReply, on_done: DoneCallback) -> None:
         record, self._last_client = self._record, client
         self.timing.handle_reply(reply, self.version, client.gateway_index)
-        if self._is_usage_raised and self.budget.has_used_share(client.gateway_index):
+        if self._is_usage_raised:
             self.timing.suspect_gateway(client.gateway_index)  # It may forge the usage at every start.
         self._is_usage_raised = False
         self._update_pacing()
@@ -418,7 +413,6 @@ class SensorAgent:
     def _finish_wake(self, on_done: DoneCallback, result: WakeResult) -> None:
         step_s = min(self.timing.round_period_s, CHARGE_LIFETIME_S)
         self.next_wake_s = self.budget.pacer.delay_wake(self.next_wake_s, step_s)
-        self.timing.schedule_cross_check(self.version)
         self.clock.save_row(self.next_wake_s)
         self.host.call_after_sync(partial(self._deliver_result, on_done, result))
 

@@ -30,9 +30,6 @@ MAX_REPLY_DELAY_S = 3600
 MAX_BURST_BYTES = 1024
 CLOCK_REQUEST_SHARE = 0.25  # of the budget, from which a gateway is asked for its clock
 OUTAGE_SHARE = 0.6  # of the budget, at which the ledger of a sensor that powers off levels out in an outage
-GATEWAY_SHARE = 0.5  # of the budget, after which a gateway must let the other one have a turn
-# A ledger that lacks this share of the budget at one gateway may lack all the rest at the other.
-OUTDATED_SHARE = 0.25
 PROBE_PACING_SHARE = 0.5  # of the budget, from which a sensor whose wakes are cut off spaces its probes
 
 
@@ -43,8 +40,7 @@ class Ledger(msgspec.Struct, array_like=True):
     `pacer_empty_time_s` is on the PersistentClock. `probe_time_s` is that of the last probe, until a
     gateway answers or the wake has had its required uptime. `probe_boot_count` boots have sent such probes.
     `gateway_charges` are copies of the charges by gateway index, each aged by that gateway's clock alone.
-    `saved_time_s` is the host's `duration_clock` at `time_s`. `shares` are the charges by the gateway that
-    has caused them.
+    `saved_time_s` is the host's `duration_clock` at `time_s`.
     """
 
     time_s: float = 0.0
@@ -57,7 +53,6 @@ class Ledger(msgspec.Struct, array_like=True):
     older_sample: ClockSample | None = None
     gateway_charges: dict[int, ChargeSet] = {}
     saved_time_s: float = math.inf
-    shares: dict[int, ChargeSet] = {}
 
 
 @dataclass(slots=True)
@@ -67,7 +62,6 @@ class Reservation:
     bucket: int
     size_bytes: int
     share_bytes: int
-    gateway_index: int
 
 
 def get_burst_length(max_datagram_bytes: int, max_burst_bytes: int = MAX_BURST_BYTES) -> int:
@@ -99,8 +93,7 @@ class AirtimeBudget:
         self._gateways, self._gateway_charges = config.gateways, ledger.gateway_charges
         if self._gateway_charges.keys() != {gateway.index for gateway in config.gateways}:
             self._gateway_charges = {}
-        self._shares, self._has_fetched = ledger.shares, False
-        self._metered_gateways: tuple[int, ...] = ()  # whose usage the ledger has adopted since the boot
+        self._has_fetched = False
         self.reservation_count, self._probe_time_s = ledger.reservation_count, ledger.probe_time_s
         self._interrupted_count = self._probe_boot_count = ledger.probe_boot_count  # of earlier wakes
         self.needs_usage = False  # Set it if the ledger may be an old copy that no StartMarker exposes.
@@ -151,18 +144,6 @@ class AirtimeBudget:
         # One gateway may lie, so the higher sum counts.
         return min(used_bytes, max(charges.sum_bytes(time_s) for charges in self._gateway_charges.values()))
 
-    def can_share_carry(self, size_bytes: int) -> bool:
-        """Return whether one gateway's share pays for a reply of `size_bytes`, with each block sent twice."""
-        block_count = math.ceil(size_bytes / (self.max_datagram_bytes - MAX_SHORT_REPLY_BYTES))
-        block_bytes = self.get_cost_bytes(self.max_datagram_bytes) + self.get_cost_bytes(MIN_DATAGRAM_BYTES)
-        return 2 * block_count * block_bytes <= GATEWAY_SHARE * self.capacity_bytes
-
-    def has_used_share(self, gateway_index: int) -> bool:
-        charges, limit_bytes = self._shares.get(gateway_index), GATEWAY_SHARE * self.capacity_bytes
-        if charges is None or charges.sum_bytes(self._get_time_s()) <= limit_bytes:
-            return False
-        return self.get_used_bytes() > limit_bytes
-
     def take_confirming_gateway(self) -> int | None:
         """While the PersistentClock misses time, the first fetch of a run asks the gateways in turn."""
         is_first_fetch, self._has_fetched = not self._has_fetched, True
@@ -174,7 +155,6 @@ class AirtimeBudget:
 
     def reserve_exchange(
         self,
-        gateway_index: int,
         request_sizes_bytes: Sequence[int],
         reply_limit_bytes: int,
         reply_count: int,
@@ -198,9 +178,9 @@ class AirtimeBudget:
         if is_affordable and (not is_probe or self._is_probe_due(request_cost + reply_cost, spare_bytes)):
             self._record_probe(is_probe)
             bucket = self._get_bucket(MAX_REPLY_DELAY_S + CHARGE_LIFETIME_S)
-            reservation = Reservation(bucket, reply_cost, share_bytes, gateway_index)
-            self._add_charge(gateway_index, self._get_bucket(CHARGE_LIFETIME_S), request_cost)
-            self._add_charge(gateway_index, bucket, reply_cost)
+            reservation = Reservation(bucket, reply_cost, share_bytes)
+            self._add_charge(self._get_bucket(CHARGE_LIFETIME_S), request_cost)
+            self._add_charge(bucket, reply_cost)
             self.reservation_count += 1
         self.save_ledger()
         return reservation
@@ -210,24 +190,15 @@ class AirtimeBudget:
         self._record_probe(False)
         self.save_ledger()
 
-    def lacks_usage(self, gateway_index: int) -> bool:
-        return self.needs_usage and gateway_index not in self._metered_gateways
-
-    def apply_usage(self, gateway_index: int, size_bytes: int) -> bool:
-        """Charge what a gateway has metered in the last hour beyond its share, and return whether it has."""
-        self._metered_gateways += (gateway_index,)
-        time_s, used_bytes = self._get_time_s(), self.get_used_bytes()
-        shares = {index: charges.sum_bytes(time_s) for index, charges in self._shares.items()}
-        # A ledger of 0.2.0 has no shares, and their sum can exceed the total, since they age separately.
-        known_bytes = shares.get(gateway_index, 0) + max(0, used_bytes - sum(shares.values()))
-        missing_bytes = min(size_bytes - min(known_bytes, used_bytes), self.capacity_bytes - used_bytes)
-        if missing_bytes > OUTDATED_SHARE * self.capacity_bytes:
-            missing_bytes = self.capacity_bytes - used_bytes
-        if missing_bytes > 0:
-            self._add_bytes(self._get_bucket(CHARGE_LIFETIME_S), missing_bytes, gateway_index)
+    def apply_usage(self, size_bytes: int) -> int:
+        """Charge what a gateway has metered in the last hour beyond the ledger's total, and return that."""
+        missing_bytes = max(0, min(size_bytes, self.capacity_bytes) - self.get_used_bytes())
+        self.needs_usage = False
+        if missing_bytes:
+            self._add_bytes(self._get_bucket(CHARGE_LIFETIME_S), missing_bytes)
             self._store.record_event("ledger_corrected", missing_bytes=missing_bytes)
             self.save_ledger()
-        return missing_bytes > 0
+        return missing_bytes
 
     def reserve_capacity(self) -> int:
         """Reserve the whole budget for as long as an earlier charge can count, and return that time."""
@@ -245,9 +216,6 @@ class AirtimeBudget:
         elif not self._gateway_charges and self._charges.is_ahead(reading, persistent_time_s, self._boot_s):
             self._gateway_charges = {gateway.index: deepcopy(self._charges) for gateway in self._gateways}
         self._charges.apply_reading(reading, *times_s)
-        for index, charges in self._shares.items():
-            is_trusted = index == gateway_index and index in self._gateway_charges
-            charges.apply_reading(reading, *times_s, self._boot_s if is_trusted else -math.inf)
         if gateway_index in self._gateway_charges:  # No time is missed within a run.
             used_bytes, now_s = self.get_used_bytes(), self._host.duration_clock.get_time_s()
             self._gateway_charges[gateway_index].apply_reading(reading, *times_s, self._boot_s)
@@ -258,10 +226,10 @@ class AirtimeBudget:
         """Charge an authenticated reply, and release its share, or the whole rest if no reply is missing."""
         released_bytes = reservation.size_bytes if is_complete else reservation.share_bytes
         reservation.size_bytes -= released_bytes
-        self._boot_bytes, gateway_index = 0, reservation.gateway_index
+        self._boot_bytes = 0
         if reservation.bucket in self._charges.sizes_bytes:
-            self._add_charge(gateway_index, reservation.bucket, -released_bytes)
-        self._add_charge(gateway_index, self._get_bucket(CHARGE_LIFETIME_S), self.get_cost_bytes(reply_bytes))
+            self._add_charge(reservation.bucket, -released_bytes)
+        self._add_charge(self._get_bucket(CHARGE_LIFETIME_S), self.get_cost_bytes(reply_bytes))
         self.finish_probes()
 
     def save_ledger(self) -> None:
@@ -277,7 +245,6 @@ class AirtimeBudget:
             self._charges.older_sample,
             self._gateway_charges,
             self._host.duration_clock.get_time_s(),
-            self._shares,
         )
         self._store.save_row(LEDGER_TABLE, ledger)
 
@@ -299,14 +266,12 @@ class AirtimeBudget:
         factor = (used_bytes - PROBE_PACING_SHARE * usable_bytes) / (2 * (usable_bytes - used_bytes))
         return self._get_time_s() - self._probe_time_s >= factor * lifetime_s
 
-    def _add_bytes(self, bucket: int, size_bytes: int, gateway_index: int | None = None) -> None:
-        if gateway_index is not None:
-            self._shares.setdefault(gateway_index, ChargeSet({})).add_bytes(bucket, size_bytes)
+    def _add_bytes(self, bucket: int, size_bytes: int) -> None:
         for charges in (self._charges, *self._gateway_charges.values()):
             charges.add_bytes(bucket, size_bytes)
 
-    def _add_charge(self, gateway_index: int, bucket: int, size_bytes: int) -> None:
-        self._add_bytes(bucket, size_bytes, gateway_index)
+    def _add_charge(self, bucket: int, size_bytes: int) -> None:
+        self._add_bytes(bucket, size_bytes)
         self.added_bytes += size_bytes
         self.pacer.add_bytes(size_bytes, self._host.duration_clock.get_time_s())
 

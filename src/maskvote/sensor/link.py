@@ -8,7 +8,7 @@ from functools import partial
 from maskvote.protocol.sensor_messages import MIN_DATAGRAM_BYTES, FetchReply
 from maskvote.protocol.votes import VoteStatus
 from maskvote.runtime.host import Timer
-from maskvote.sensor.budget import GATEWAY_SHARE, AirtimeBudget, Reservation
+from maskvote.sensor.budget import AirtimeBudget, Reservation
 from maskvote.sensor.client import GatewayClient, Progress
 from maskvote.sensor.config import SensorConfig
 from maskvote.sensor.download import PartialDownload
@@ -33,7 +33,6 @@ class Operation:
     `spare_bytes` of the budget must remain after each exchange. An optional operation gets fewer attempts,
     and a cross-check gets all of them even at a primary that has failed. With `is_vote_due`, the first
     gateway gets fewer, so that the second is tried before the deadline, and is tried again last.
-    `is_reordered` is set once a gateway has used its share of the budget, and the other one is tried first.
     """
 
     clients: list[GatewayClient]
@@ -44,8 +43,6 @@ class Operation:
     is_optional: bool = False
     is_cross_check: bool = False
     is_vote_due: bool = False
-    is_reordered: bool = False
-    ignores_shares: bool = False
     attempt_count: int = 0
     has_reply: bool = False  # from the current gateway
     is_retry_refused: bool = False  # by the budget
@@ -54,10 +51,7 @@ class Operation:
 
 
 class RadioLink:
-    """`count_addresses` returns how many addresses of a gateway `send_datagram` tries in turn.
-
-    `model_bytes` bounds the size of a version and a release together.
-    """
+    """`count_addresses` returns how many addresses of a gateway `send_datagram` tries in turn."""
 
     def __init__(
         self,
@@ -67,11 +61,10 @@ class RadioLink:
         timing: WakeTiming,
         send_datagram: Callable[[int, bytes], None],
         count_addresses: Callable[[int], int],
-        model_bytes: int,
     ) -> None:
         self._store, self._host, self._config = store, store.host, config
         self.budget, self._timing, self._send_datagram = budget, timing, send_datagram
-        self._count_addresses, self._has_shares = count_addresses, budget.can_share_carry(model_bytes)
+        self._count_addresses = count_addresses
         self.download = store.load_row(DOWNLOAD_TABLE, PartialDownload)
         self._generations = store.load_row(GENERATION_TABLE, dict[int, int]) or {}
         self._clients = [
@@ -184,7 +177,6 @@ class RadioLink:
             return 1
         limit = self._config.attempts_per_gateway
         is_optional = operation.is_optional or operation.clients[0] in operation.clients[1:]
-        is_optional |= operation.is_reordered and len(operation.clients) > 1 and not operation.has_reply
         return min(limit, MAX_OPTIONAL_ATTEMPTS) if is_optional else limit
 
     def _fail_over(self, operation: Operation) -> None:
@@ -212,33 +204,16 @@ class RadioLink:
         self._timing.record_silence(None)
         operation.on_failure(failure)
 
-    def _find_client_with_share(self, operation: Operation) -> GatewayClient | None:
-        """Return the next client if the current one has used its share of the budget, and that one has not.
-
-        A download that needs more than a share must stay at one gateway, since only that may hold it.
-        """
-        budget, clients = self.budget, operation.clients
-        is_long_download = self._timing.unfinished_bytes >= GATEWAY_SHARE * budget.capacity_bytes
-        if len(clients) < 2 or not self._has_shares or operation.ignores_shares or is_long_download:
-            return None
-        has_used_shares = [budget.has_used_share(client.gateway_index) for client in clients[:2]]
-        return clients[1] if has_used_shares == [True, False] else None
-
     def _send_request(self, operation: Operation) -> None:
         client = operation.clients[0]
-        if (other := self._find_client_with_share(operation)) is not None:
-            operation.clients, operation.is_reordered = [other, client], True
-            self._start_next_gateway(operation)
-            return
         burst = [*client.build_leading_datagrams(), client.build_datagram()]
         sizes_bytes = [len(data) for data in burst]
         reply_limit_bytes, reply_count = client.get_reply_limit_bytes(), client.get_reply_count()
         spare_bytes = operation.spare_bytes
         if not client.has_session:  # A hello is wasted unless the exchange after it is affordable.
             spare_bytes += self.budget.get_cost_bytes(self.budget.max_datagram_bytes + 2 * MIN_DATAGRAM_BYTES)
-        is_probe = not operation.has_reply
         reservation = self.budget.reserve_exchange(
-            client.gateway_index, sizes_bytes, reply_limit_bytes, reply_count, spare_bytes, is_probe
+            sizes_bytes, reply_limit_bytes, reply_count, spare_bytes, is_probe=not operation.has_reply
         )
         operation.is_retry_refused = reservation is None
         if reservation is None:

@@ -1,7 +1,5 @@
 """When a sensor wakes next, and which gateway it asks first."""
 
-import math
-
 import msgspec
 
 from maskvote.protocol.cohorts import INVITED_SLEEP_PERIODS
@@ -113,11 +111,6 @@ class WakeTiming:
         return self._row.resuming_gateway
 
     @property
-    def unfinished_bytes(self) -> float:
-        """The cost of over-budget fetches since the last complete reply; infinite beyond one allowance."""
-        return self._row.unfinished_bytes if self._row.allowance_factor == 1 else math.inf
-
-    @property
     def has_primary_failed(self) -> bool:
         return self._row.failback_s is not None
 
@@ -149,7 +142,8 @@ class WakeTiming:
             self._update_row(cross_check_time_s=now_s, skipped_sleep_s=0.0)
         if row.suspected_gateway is None and row.reply_time_s is not None:
             unchecked_s = row.unchecked_s + min(abs(now_s - row.reply_time_s), max_sleep_s)
-        is_check_due = row.suspected_gateway == gateway_index == row.resuming_gateway
+        is_check_due = unchecked_s + sleep_s >= CROSS_CHECK_SLEEP_COUNT * max_sleep_s
+        is_check_due |= row.suspected_gateway == gateway_index == row.resuming_gateway
         self._update_row(
             reply_gateway=gateway_index,
             resuming_gateway=None,
@@ -168,14 +162,6 @@ class WakeTiming:
             allowance_factor=1,
         )
         self.next_wake_s = self._host.duration_clock.get_time_s() + sleep_s
-        self.schedule_cross_check(version)
-
-    def schedule_cross_check(self, version: Version) -> None:
-        """Suspect the last reply's gateway if the next wake ends its turn. Call again after delaying it."""
-        row, sleep_s = self._row, self.next_wake_s - self._host.duration_clock.get_time_s()
-        is_due = row.unchecked_s + sleep_s >= CROSS_CHECK_SLEEP_COUNT * _get_max_sleep_s(version)
-        if is_due and row.suspected_gateway is None and not row.outage_length:
-            self._update_row(suspected_gateway=row.reply_gateway)
 
     def handle_failure(self, wake_s: float, is_unreachable: bool, version: Version) -> None:
         """Schedule the repetition of a fetch that began at `wake_s`, within the longest sleep."""
