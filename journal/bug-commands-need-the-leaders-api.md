@@ -16,6 +16,8 @@ an ordinary ballot, and runs the command. A leader that accepts the connection i
 would otherwise move the leadership back and forth. Forwarding the command was the other option, but the leader would have to
 trust a second path for the operator's identity, and for 128 MiB of body.
 
+At first a follower that reached fewer gateways than the leader refused, as an independent test showed. It now leads until the usual rule returns the leadership.
+
 ## Cost
 
 One election, which restarts a release that is being computed. If the leader's port drops packets silently, the command first

@@ -14,6 +14,9 @@ An import changes the sensors' strata, which are part of the fleet, and any chan
 Strata only choose who is invited. So an import ends a delayed round only if every district reported in its last attempt, and none
 had a vote. The leader applies the same rule to strata that were imported before the delay.
 
+An independent test then found that one unreachable district kept such a round from ever ending. From the second deadline on, omitted districts
+are ignored if a single vote would close the round.
+
 ## Cost
 
 The first votes of a round that had none at its last deadline can still become late.

@@ -18,6 +18,9 @@ cluster. They admit the witnesses at once by the ordinary leadership check, so t
 header's own admission is gone. A node without entries remembers any header that a witness has named, ends its ballot, and waits
 for that entry or a restore. A restore takes a witness that knows only the genesis for blank.
 
+The first version kept a node new for its whole boot, and an independent test forked the log with a node that was only cut off. A node now stops being new when it passes
+its first read barrier.
+
 Requiring all three cloud nodes for the first commit would be simpler, but a cluster could not start with two.
 
 ## Cost

@@ -318,7 +318,8 @@ inline confirm_peer(peer) {
 #ifndef WITHOUT_HOLDER_CHECK
     holders[self] = (accepted[peer] == accepted[self] -> holders[self] : holders[self] & ~(1 << peer));
 #endif
-    current = current | 1 << peer
+    current = current | 1 << peer;
+    booted_empty = booted_empty & ~(1 << peer)
 }
 
 inline commit() {
@@ -339,7 +340,7 @@ inline restore_disk(old_promised, old_accepted, old_committed) {
     promised[self] = old_promised; accepted[self] = old_accepted; committed[self] = old_committed
 }
 
-/* A node that has not restarted since its disk was empty counts as the one empty disk until it has an entry. */
+/* A node that booted with an empty disk counts as the one empty disk until it catches up or restarts. */
 #define MAY_FAIL (!NEW_CLUSTER || TWO_EMPTY_DISKS || rollback_count || !(HAS_EMPTY_DISK(LEFT) || HAS_EMPTY_DISK(RIGHT)))
 #define HAS_EMPTY_DISK(node) (committed[node] == GENESIS && HAS(booted_empty, node))
 #define CAN_START(b) (b <= BALLOTS && b > promised[self] && IS_AVAILABLE(b) && \
@@ -433,6 +434,7 @@ active [3] proctype cloud_node() {
     :: d_step {
         phase[self] == CHECKING && IS_QUORUM(confirmed[self], SLOT_WITNESSES) && HAS_PEER_CONFIRMED -> finish_preparation()
     }
+    :: d_step { HAS(booted_empty, self) && MAY_CONFIRM -> booted_empty = booted_empty & ~(1 << self) }
     PEER_STEPS(LEFT)
     PEER_STEPS(RIGHT)
     :: d_step { CAN_PROPOSE(0) -> propose(2 * committed[self]); is_new_entry[self] = HAS_BLANKS }

@@ -7,6 +7,7 @@ from maskvote.cloud.api.status import build_status
 from maskvote.cloud.invitations import get_invited_sensors
 from maskvote.cloud.stalls import STALL_TABLE
 from maskvote.runtime.store import find_damaged_rows
+from maskvote.sensor.schedule import WakeScheduler
 from maskvote.simulation.deterministic.deployment import get_sensor_name
 from tests.cloud.cluster_harness import Cluster
 from tests.simulation.deterministic.scenarios import commit_rounds, wait_until
@@ -195,3 +196,22 @@ def test_imported_labels_end_a_delayed_round_only_if_it_has_no_vote(has_votes):
     assert cluster.state.next_fleet != cluster.state.fleet
     cluster.scheduler.run_for(70)
     assert bool(cluster.events["round_abandoned"]) != has_votes
+
+
+def test_imported_labels_end_a_round_without_votes_although_a_district_is_down(monkeypatch):
+    cluster = Cluster(5, 10, round_period_s=20.0, round_count=1)
+    for gateway in cluster.gateways[:2]:
+        gateway.kill()
+    for sensor in cluster.sensors:
+        sensor.kill()
+    initialize = WakeScheduler.__init__
+    monkeypatch.setattr(
+        WakeScheduler, "__init__", lambda wakes, agent, *_: initialize(wakes, agent, lambda _: None)
+    )
+    cluster.run_command(commands.RollBack(1))
+    for sensor in cluster.sensors:
+        sensor.boot()
+    cluster.run_command(commands.ImportLabels([get_sensor_name(2)], commands.LabelRanges([0], [86400], [2])))
+    cluster.scheduler.run_for(30)
+    assert "no sensor voted" in cluster.leader.get_status().wait_reason
+    assert cluster.scheduler.run_for(20, lambda: cluster.events["round_abandoned"])

@@ -319,10 +319,14 @@ def test_phase_1_ends_although_a_witness_fails_silently_between_its_two_answers(
     assert cluster.wait_until(cluster.find_leader) < 0.5
 
 
-def test_cloud_node_that_has_missed_the_first_entry_does_not_start_a_new_cluster():
+@pytest.mark.parametrize("is_restarted", [True, False])
+def test_cloud_node_that_has_missed_the_first_entry_does_not_start_a_new_cluster(is_restarted):
     cluster = LogCluster()
     cluster.run_for(1)
-    cluster.clouds[2].kill()
+    heal = cluster.partition(cluster.clouds[2:], cluster.clouds[:2] + cluster.gateways)
+    cluster.run_for(15)
+    if is_restarted:
+        cluster.clouds[2].kill()
     cluster.commit(b"first")
     cluster.run_for(1)
     cluster.clouds[0].kill()
@@ -330,6 +334,7 @@ def test_cloud_node_that_has_missed_the_first_entry_does_not_start_a_new_cluster
     wipe_gateways(cluster, cluster.gateways)
     for cloud in cluster.clouds[1:]:
         cloud.boot()
+    heal()
     cluster.run_for(10)
     assert cluster.find_leader() is None
     cluster.clouds[0].boot()

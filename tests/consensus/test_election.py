@@ -176,3 +176,13 @@ def test_node_with_a_longer_election_timeout_stays_live_for_its_peers(slow_index
     cluster.commit(b"second")  # It ends the backoff of the timeout.
     leader = cluster.wait_for_leader().node
     assert not cluster.scheduler.run_for(30, lambda: not leader.is_leader)
+
+
+def test_follower_that_lacks_a_gateway_takes_over_on_request_for_some_seconds():
+    cluster = start_cluster()
+    cluster.partition(cluster.clouds[1:], cluster.gateways[:1])
+    cluster.run_for(40)
+    cluster.clouds[1].node.request_leadership()
+    cluster.run_for(3)
+    assert cluster.find_leader() is cluster.clouds[1]
+    cluster.wait_until(lambda: cluster.find_leader() is cluster.clouds[0])

@@ -1,5 +1,6 @@
 """The leader's round schedule: closes a round at its deadline, or delays it and says why."""
 
+import dataclasses
 from typing import Literal
 
 from msgspec.structs import replace
@@ -84,7 +85,7 @@ class Coordinator:
         return "collect" if self.collection is None else "report"
 
     def is_delayed_without_votes(self) -> bool:
-        """Return whether every district reported in the last attempt, and none had a vote."""
+        """Return whether the last attempt found no vote, and awaits none from an omitted district."""
         return self.get_phase() == "delayed" and self._has_no_votes
 
     def get_schedule(self) -> RoundSchedule:
@@ -350,12 +351,19 @@ class Coordinator:
             self._host.counters["round_delays"] += 1
             self._record_delay(self.delay_reason)
         self._stalls.record_delay(self.attempt, self.delay_reason)
-        self._has_no_votes = not (
-            self.collection.has_omitted_district() or self.collection.measure_turnout().vote_count
-        )
+        self._has_no_votes = self._lacks_any_vote(self.collection)
         self._needs_pending_change = self._has_pending_change() and self._should_end_round(self.collection)
         if self._needs_pending_change:
             self._host.clock.call_later(0, self._on_result)
+
+    def _lacks_any_vote(self, collection: Collection) -> bool:
+        """An omitted district may hold votes, so it gets a second deadline."""
+        turnout = collection.measure_turnout()
+        is_overdue = (
+            self.attempt >= MAX_PENDING_CHANGE_ATTEMPT
+            and dataclasses.replace(turnout, vote_count=1).is_sufficient()
+        )
+        return not turnout.vote_count and (is_overdue or not collection.has_omitted_district())
 
     def _should_end_round(self, collection: Collection) -> bool:
         """Ending a round makes its votes late, so an outage of gateways alone is no reason for it."""

@@ -63,6 +63,10 @@ class Election:
         self._ballots_since_commit += 1
         self._leaderless_ticks = self._isolated_ticks = self._blocked_ticks = 0
 
+    def reset_deficit(self) -> None:
+        """Let this node lead for as long as one that has just lost its sessions."""
+        self._deficit_ticks = 0.0
+
     def record_commit(self) -> None:
         self._ballots_since_commit = 0
 

@@ -111,6 +111,7 @@ class QuorumLog(Replica):
         is_recovering = self._attempt is not None or any(
             status.is_recovering for status in self._election.live.values()
         )
+        self._election.reset_deficit()
         if self._proposer is None and not is_recovering and self._can_campaign():
             self._start_ballot(Proposer)
             self._advance()

@@ -64,6 +64,7 @@ class ProposerContext:
     send_header: HeaderSender
     advance_log: Callback
     is_caught_up: Callable[[], bool]
+    is_new: Callable[[], bool]
 
 
 class Proposer:
@@ -266,10 +267,10 @@ class Proposer:
     def _count_clouds(self, peers: Collection[Status]) -> int:
         """Two nodes that have caught up since their boot know all that the third could add.
 
-        Two that have booted with empty disks, and have no entry yet, start a new cluster.
+        Two that have booted with empty disks, and have not seen the cluster run, start a new one.
         """
         is_current = self._context.is_caught_up() and any(status.is_caught_up for status in peers)
-        is_complete = is_current or (self._storage.is_new and any(status.is_new for status in peers))
+        is_complete = is_current or (self._context.is_new() and any(status.is_new for status in peers))
         return CLOUD_NODE_COUNT if is_complete else 1 + len(peers)
 
     def _is_slot_decided(self, copy_count: int) -> bool:

@@ -71,6 +71,7 @@ class Replica(LogReader):
             send_header or host.broadcast,
             self._advance,
             lambda: self.is_caught_up,
+            self._is_new,
         )
         self._proposer: Proposer | None = None
         self._acceptor = Acceptor(self._storage, self._fetcher)
@@ -336,6 +337,10 @@ class Replica(LogReader):
         else:
             self._host.send(get_cloud_name(node), messages.ReadIndex(boot_id, sequence, self.commit_index))
 
+    def _is_new(self) -> bool:
+        """The first leadership check admits the witnesses, so a node that has passed one needs them."""
+        return self._storage.is_new and not self._reads.is_caught_up
+
     def _is_key_enrolled(self) -> bool:
         return self._witnesses.key_set.public_keys[self._node_index] == self._public_key
 
@@ -375,6 +380,6 @@ class Replica(LogReader):
             needs_third_node=own is not None and own.needs_third_node,
             tick_interval_s=self._tick_interval_s,
             is_caught_up=self.is_caught_up,
-            is_new=storage.is_new,
+            is_new=self._is_new(),
             forked_peers=self._list_forked_peers(),
         )

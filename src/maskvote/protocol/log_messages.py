@@ -109,8 +109,8 @@ class Status(msgspec.Struct, frozen=True, array_like=True, tag=1):
     acceptors echo it. `needs_third_node`: the proposer's quorum has blank witnesses, and it has one peer.
     `tick_interval_s` is the longest time between the sender's statuses.
     `is_caught_up`: since its boot the sender has led, or passed a read barrier, so it has forgotten nothing.
-    `is_new`: it has booted with an empty disk, and has no entry. `forked_peers` have a last entry that
-    contradicts the sender's log.
+    `is_new`: it has booted with an empty disk, has no entry, and has passed no read barrier.
+    `forked_peers` have a last entry that contradicts the sender's log.
     """
 
     boot_id: BootId
