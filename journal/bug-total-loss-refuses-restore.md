@@ -26,6 +26,7 @@ refuses a backup of a later version.
 ## Cost
 
 A working node decodes a backup that it has compacted before it refuses it. After two skips without a new backup, a third can still repeat numbers.
+A fork that has compacted every index of the backup, 2,048 entries later, looks like its continuation, and refuses the restore.
 
 ## Test
 

@@ -1,3 +1,5 @@
+import random
+
 import pytest
 
 from maskvote.consensus import recovery, transfer
@@ -256,6 +258,33 @@ def test_restore_of_a_fork_survives_a_power_cut_at_any_time(seed):
     cluster.run_for(2 * LINK_TIMEOUT_S)
     cluster.run_recovery(cluster.clouds[2], b"restored", backup=backup)
     assert read_records(cluster) == [b"first", b"restored"]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_restore_of_a_random_fork_has_exactly_the_entries_of_its_backup(seed):
+    generator = random.Random(seed)
+    cluster = LogCluster(seed=seed, retained_count=generator.choice([4, 2048]))
+    for index in range(generator.randint(1, 12)):
+        cluster.commit(b"permanent %d" % index)
+    backup, expected = cluster.create_backup(), read_records(cluster)
+    lose_all_disks(cluster, generator.randint(0, len(expected) + 3))
+    for _ in range(generator.randint(0, 3)):
+        cluster.start_recovery(generator.choice(cluster.clouds), b"restored", backup=backup)
+        cluster.run_for(generator.choice([generator.uniform(0, 2), generator.uniform(1.35, 1.55)]))
+        victims = generator.sample(cluster.machines, generator.randint(1, 4))
+        for machine in victims:
+            machine.cut_power()
+            machine.boot()
+        cluster.run_for(2 * LINK_TIMEOUT_S)
+    cluster.run_recovery(generator.choice(cluster.clouds), b"restored", backup=backup)
+    assert read_records(cluster) == [*expected, b"restored"]
+
+
+@pytest.mark.xfail(strict=True, reason="the log retains no index at which it could contradict the backup")
+def test_restore_replaces_a_fork_that_has_compacted_every_index_of_the_backup():
+    cluster, backup = create_cluster_with_backup(retained_count=4)
+    lose_all_disks(cluster, 8)
+    assert isinstance(cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup), int)
 
 
 @pytest.mark.xfail(strict=True, reason="no disk and no backup knows how many gaps the lost log had")
