@@ -12,9 +12,10 @@ right. The checker assumed that no gateway of a schedule ever fails the audit.
 
 ## Fix
 
-The checker accepts a failed audit only if that gateway stored two votes of one sensor of that district in that round. The
+The checker accepts a failed audit only if that gateway reported from two disks, which held different votes of one sensor that the round counted
+in that district. The first fix asked for neither the two reports nor the counting; an independent review added them. The
 committed state must still equal the recomputed one, bit for bit.
 
 ## Test
 
-The schedule passes, and `test_random_schedules_catch_a_removed_guard` still catches every planted miscount.
+`test_failed_audit_needs_two_reported_votes_of_a_counted_sensor`. The schedule passes, and `test_random_schedules_catch_a_removed_guard` still catches every planted miscount.

@@ -22,7 +22,7 @@ The earlier false reports, of 1 and 170 votes, came from gateways that answer at
 still closes an attempt, even if the leader's event is later.
 
 An independent review then found that all three checkers took a standby-only gateway toward the 60% on the entry's word. Such a gateway must now have
-reported in that round, or have held its version if it has no district (`tests/simulation/deterministic/test_spare_gateways.py`).
+reported in that round (`tests/simulation/deterministic/test_spare_gateways.py`).
 
 **Cost.** None for the product. A run with a lying gateway and a cohort is held to 8 periods, which is stricter than the documented day.
 

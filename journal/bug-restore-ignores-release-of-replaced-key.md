@@ -17,4 +17,5 @@ thief of replaced keys has neither.
 
 ## Test
 
-`test_release_certified_before_a_cloud_replacement_is_adopted_on_evidence`.
+`test_release_certified_before_a_cloud_replacement_is_adopted_on_evidence`, and
+`test_release_signed_with_two_replaced_keys_is_not_adopted`.
