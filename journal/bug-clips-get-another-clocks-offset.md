@@ -23,6 +23,7 @@ Such a clip keeps both offsets, and has a label only where they agree.
 An independent test of this fix found that any later scan could revise the first, also after only the recorder was corrected. Only the second scan
 does now, and not if the first one's clips would then lie in the future. It also found wrong labels after power cuts on consecutive days, so a clip is
 now undecided after every step that is not a single wrong sample. A clock that stops daily thus has labels only where a range covers both times.
+A drift of seconds then hid a single wrong sample, so a sample now takes any recent offset within two minutes.
 
 ## Cost
 

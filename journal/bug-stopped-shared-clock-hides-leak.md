@@ -20,7 +20,8 @@ The first version still gave only `silent` if each boot repeated the last night'
 counted as their copies. While the clock is stalled, a replaced clip now stays in its night.
 
 An independent test then merged nights with a clock that ran 12 hours a day, or was reset every three days. The condition is now that 18 true hours
-have passed, of which the clock has lost at least two, or that it has stepped back after an earlier loss.
+have passed, of which the clock has lost at least two, or that it has stepped back 18 hours after an earlier loss. The first version of that rule took
+any step back by two hours, so the next test got a false alarm from one step of five hours in a night.
 
 Still open: a recorder with its own clock that repeats one date. Its clips equal late ones of a single night, so the sensor is `silent`, and raises no `leak`.
 

@@ -23,7 +23,8 @@ clips with a missed night. Both readings are legal, and the sensor takes the one
 error, so a delivery after the step also loses the earlier one.
 
 An independent test of this fix found that an error of one or two days was applied to all earlier clips. The error now begins after the trace
-of its own start: a day with twice the usual clips, or a gap. If that start overwrote a night exactly, the earlier clips keep the shift that 0.2.0 gave them.
+of its own start: as many days with twice the usual clips as the step is long, or a gap that fits the clips in the future. A single
+irregular night at first counted too, as the next test showed. If that start overwrote a night exactly, the earlier clips keep the shift that 0.2.0 gave them.
 
 ## Cost
 

@@ -304,3 +304,19 @@ def test_the_upgrade_applies_a_short_error_to_no_earlier_clip(sensor, error_s, w
     for hour in (3, 4, 5):
         sensor.wake_at(hour)
     assert sensor.get_labels() == sensor.get_expected_labels()
+
+
+@pytest.mark.parametrize(
+    ("error_s", "days"), [(5 * DAY_S, [0, 1, 2, *range(4, 11)]), (-5 * DAY_S, [*range(5), *range(4, 11)])]
+)
+def test_one_irregular_night_is_not_the_start_of_the_error_before_an_upgrade(sensor, error_s, days):
+    for index, sensor.day in enumerate(days):
+        sensor.clock_error_s = error_s * (sensor.day < 9)
+        sensor.record_night()
+        if days[index + 1 : index + 2] == [sensor.day - 1]:
+            (sensor.directory / "4.wav").rename(sensor.directory / "extra.wav")
+    migrate_label_row(sensor, error_s)
+    sensor.import_labels(*((day, day, 1 + day % 2) for day in range(3)))
+    for hour in (3, 4, 5):
+        sensor.wake_at(hour)
+    assert [sensor.get_labels()[f"{day}.wav"] for day in range(3)] == [1, 2, 1]

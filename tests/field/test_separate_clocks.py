@@ -152,6 +152,31 @@ def test_a_recorder_that_repeats_one_date_hides_no_leak(sensor):
     assert list_states(sensor) == ["LEAK"]
 
 
+@pytest.mark.parametrize("is_shared", [False, True])
+@pytest.mark.parametrize("step_days", [(3,), (1, 3)])
+def test_a_backward_step_of_some_hours_splits_no_night(sensor, is_shared, step_days):
+    for day, sound in enumerate([QUIET] * 2 + [LEAK] * 2 + [QUIET] * 2):
+        for hour in (12, 13, 14):
+            sensor.clock_error_s -= 5 * HOUR_S * (day in step_days and hour == 13)
+            sensor.add_clip(
+                FIRST_DAY_S + day * DAY_S + hour * HOUR_S + sensor.clock_error_s * is_shared, sound
+            )
+            sensor.day = day + 1
+            sensor.machine.boot()
+            sensor.machine.node.timing.suspect_gateway(hour % 2)
+            sensor.wake_at(hour + 0.1)
+    assert list_states(sensor) == []
+    assert sensor.process._agent.field._alarms.nights[-1].index == FIRST_DAY_S // DAY_S + 5
+
+
+def test_one_wrong_wake_of_a_drifting_clock_drops_no_label(sensor):
+    for day in range(7):
+        error_s = 300 + 3 * day
+        sensor.run_day([QUIET], error_s + 5 * HOUR_S * (day == 3), error_s)
+    sensor.import_alternating_labels(7)
+    assert sensor.get_labels() == sensor.get_expected_labels()
+
+
 def test_a_gateway_that_advances_the_time_splits_no_night(sensor):
     sensor.run_day([QUIET])
     sensor.machine.boot()

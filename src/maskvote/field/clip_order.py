@@ -95,17 +95,18 @@ def is_clock_stalled(known: Collection[DatedPosition], now_s: int, offset_s: int
     last_time_s, last = _get_latest_clip(known)
     if abs(last.scanned_s - last_time_s) > NIGHT_LENGTH_S or offset_s > -MIN_LOST_TIME_S:
         return False
-    before_loss = [
-        item for _, item in known if item.cloud_time_s and item.clock_offset_s >= offset_s + MIN_LOST_TIME_S
-    ]
-    if now_s < last.scanned_s - MIN_LOST_TIME_S:
-        return bool(before_loss)
-    return any(
-        (position.epoch, position.night) == (last.epoch, last.night)
-        and position.clock_offset_s <= -MIN_LOST_TIME_S
-        and (now_s - offset_s) - (position.scanned_s - position.clock_offset_s) >= MIN_STEP_DURATION_S
-        for position in before_loss
+    has_lost_time = any(
+        item.cloud_time_s and item.clock_offset_s >= offset_s + MIN_LOST_TIME_S for _, item in known
     )
+    for _, item in known:
+        if (item.epoch, item.night) != (last.epoch, last.night) or item.clock_offset_s > -MIN_LOST_TIME_S:
+            continue
+        # This is negative after a reset that no sample has measured yet.
+        elapsed_s = (now_s - offset_s) - (item.scanned_s - item.clock_offset_s)
+        has_stopped = elapsed_s >= MIN_STEP_DURATION_S and item.clock_offset_s >= offset_s + MIN_LOST_TIME_S
+        if has_stopped or (has_lost_time and elapsed_s <= -MIN_STEP_DURATION_S):
+            return True
+    return False
 
 
 def assign_nights(

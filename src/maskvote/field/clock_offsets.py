@@ -120,17 +120,24 @@ def _select_clips_before_step(times_s: NDArray[np.int64], step_s: int, now_s: in
         min_gap_s = max(step_s, NIGHT_LENGTH_S) + CLOCK_TOLERANCE_S
         max_gap_s = step_s + NIGHT_LENGTH_S + min(step_s, NIGHT_LENGTH_S)
         if len(indexes := np.flatnonzero((min_gap_s < gaps_s) & (gaps_s < max_gap_s))) == 1:
-            days = times_s // NIGHT_LENGTH_S
-            unique_days, counts = np.unique(days, return_counts=True)
-            is_repeated = (counts >= 2 * np.median(counts)) & (unique_days <= days[indexes[0]])
-            return np.asarray(
-                (days > unique_days[is_repeated].max(initial=-1)) & (times_s <= times_s[indexes[0]])
-            )
+            earlier_s = times_s[: indexes[0] + 1]
+            start_s = _find_overlap_end_s(earlier_s, max(1, step_s // NIGHT_LENGTH_S))
+            return np.asarray((start_s <= times_s) & (times_s <= earlier_s[-1]))
     elif now_s + MAX_CLIP_LEAD_S < times_s[-1] <= now_s - step_s:
         end_s = times_s[-1] + step_s
         earlier_s = times_s[times_s <= end_s]
         is_before_gap = np.diff(earlier_s, append=end_s) > -step_s
         is_before_gap[-1:] = end_s - earlier_s[-1:] >= MIN_STEP_DURATION_S
+        is_before_gap &= earlier_s < times_s[times_s > now_s][0] + step_s  # The error began before that clip.
         start_s = earlier_s[is_before_gap].max(initial=-1)
         return np.asarray(((start_s < times_s) & (times_s <= end_s)) | (times_s > now_s))
     return np.zeros(len(times_s), np.bool_)
+
+
+def _find_overlap_end_s(times_s: NDArray[np.int64], day_count: int) -> int:
+    """Return the end of the last `day_count` consecutive days with twice the usual clips, or 0."""
+    days, counts = np.unique(times_s // NIGHT_LENGTH_S, return_counts=True)
+    doubled = days[counts >= 2 * np.quantile(counts, 0.25, method="lower")]
+    last_days = doubled[day_count - 1 :]
+    is_run = last_days - doubled[: len(last_days)] == day_count - 1
+    return (int(last_days[is_run].max(initial=-1)) + 1) * NIGHT_LENGTH_S

@@ -131,9 +131,8 @@ class CloudTime:
         """`time_s` is the present on the cloud's clock, and `clock` on the monotonic one of `source`."""
         row, (wall_s, duration_s) = self._row, self._read_clocks()
         offset_s = int(wall_s) - time_s
-        offset_s = next(
-            value for value in (0, self.offset_s, offset_s) if abs(value - offset_s) <= CLOCK_TOLERANCE_S
-        )
+        candidates_s = (0, *(sample.offset_s for sample in reversed(self.samples)), offset_s)
+        offset_s = next(value for value in candidates_s if abs(value - offset_s) <= CLOCK_TOLERANCE_S)
         sample = TimeSample(self.sample_count + 1, time_s, offset_s)
         previous = row.sources, row.corrections, row.samples
         row.corrections = self._build_corrections(sample, source, clock)
