@@ -9,7 +9,8 @@
  * REVOCATIONS: the running cluster sends each entry's revocation list to any gateways, and acknowledges it once a
  * quorum has it. A change of witnesses is such an entry too, and until its acknowledgment nothing is promised.
  * HIDDEN_HEADER: a restore may ignore its highest header as a replaced key's. It then leaves a gap in
- * the indexes, and still needs that header's witnesses.
+ * the indexes, and still needs that header's witnesses, unless a quorum says that the key was replaced. The
+ * gateways in LIARS say so falsely.
  * WIPES: any gateways lose their disks, and are blank until a running log admits them. Without a quorum of
  * admitted ones, a restore needs every witness, and leaves a gap.
  * FORKS: empty cloud nodes also take the cluster for new, and admit the blank gateways to another log.
@@ -19,6 +20,10 @@
 
 #ifndef HEADERS
 #define HEADERS 5
+#endif
+
+#ifndef LIARS
+#define LIARS 4
 #endif
 
 /* A witness set is one bit, and a list of sets is a mask. The quorums {0, 1} and {3, 4} are disjoint. */
@@ -211,7 +216,7 @@ active proctype cloud() {
         :: !has_overridden && HAS(committed, backup) && ARE_QUORUMS(answered, REQUIRED_SETS) ->
             has_overridden = true; is_hidden = true;
 #ifndef WITHOUT_HIDDEN_WITNESSES
-            hidden_sets = REQUIRED_SETS;
+            hidden_sets = (ARE_QUORUMS(answered & LIARS, REQUIRED_SETS) -> 0 : REQUIRED_SETS);
 #endif
             select(gateway : 0 .. 4);
             highest = stored[gateway]

@@ -20,8 +20,9 @@ from maskvote.protocol.entries import decode_record
 from maskvote.provisioning import local_cluster
 from maskvote.release.gate import split_trusted_clips
 from tests.cli.test_cloud_replacement import lose_cloud_disks
+from tests.cli.test_disk_loss import lose_all_disks
 from tests.provisioning.running_cluster import wait_until
-from tests.upgrade.test_cluster import cluster  # noqa: F401
+from tests.upgrade.test_cluster import ACTIVE_SENSOR_COUNT, cluster  # noqa: F401
 
 
 def read_last_release(backup_file):
@@ -58,6 +59,20 @@ def test_backup_of_an_earlier_release_revives_no_key_after_disk_loss(cluster, fi
     cluster.run("download", fixture_directory / "restored.model")
     release = read_last_release(fixture_directory / "cluster.backup")
     assert load_model(fixture_directory / "restored.model").publication == release.publication
+
+
+def test_backup_of_an_earlier_release_returns_after_the_loss_of_all_disks(cluster, fixture_directory):
+    for name in local_cluster.list_node_jobs(cluster.directory):
+        cluster.start_node(name)
+    cluster.wait_for_nodes()
+    lose_all_disks(cluster)
+    cluster.run("pause")
+    cluster.run("restore", fixture_directory / "cluster.backup", "--after-disk-loss")
+    assert cluster.run_json("sensors", "list") == cluster.expected["sensors"]
+    expected = [row["command_id"] for row in cluster.expected["audit"]]
+    assert [row["command_id"] for row in cluster.run_json("audit")][:-1] == expected
+    cluster.start_sensors()
+    cluster.wait_for_round(counted_votes=ACTIVE_SENSOR_COUNT)
 
 
 def read_roles(backup_file):
