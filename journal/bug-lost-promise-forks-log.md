@@ -23,6 +23,7 @@ limit of 0.2.
 ## Cost
 
 Each election takes one more round trip to 60% of the gateways, without a sync. Commits under a stable leader are unchanged.
+With 400 gateways on one machine and a killed leader, the p99 is 0.1 s above 0.2.0's ([method](../docs/benchmarks.md#commit-latency)); that includes all other changes.
 
 ## Test
 
