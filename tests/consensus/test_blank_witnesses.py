@@ -7,6 +7,7 @@ from maskvote.consensus.recovery import UNWITNESSED_ENTRY_COUNT
 from maskvote.consensus.witness import Witness
 from maskvote.errors import InputError, StalledError
 from tests.consensus.log_harness import LogCluster
+from tests.consensus.test_override import start_cluster
 
 
 def commit_on_a_bare_quorum(cluster):
@@ -118,14 +119,6 @@ def test_admitted_gateway_gets_the_last_entry_from_a_leader_that_had_to_copy_it(
         False,
         2,
     )
-
-
-def start_cluster(gateway_count=5):
-    cluster = LogCluster(gateway_count)
-    cluster.commit(b"first")
-    cluster.wait_for_agreement()
-    cluster.run_for(1)
-    return cluster
 
 
 @pytest.mark.parametrize("has_unfinished_entry", [False, True])
