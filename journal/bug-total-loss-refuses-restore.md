@@ -20,8 +20,11 @@ refuses a backup of a later version.
 - That log has admitted the wiped gateways, so the restore counts all as blank, waits for every one, and skips 2²⁰ indexes.
 - Its revocation lists know nothing of the backup, and would reinstate sensors. They are ignored, and its own revocations are added.
 - Ballots start again from 1, so the restore takes one above the backup's incarnation.
-- A second such restore of one backup would skip to the same number. The gap therefore grows with the backup's age. The model refuted two
-  attempts: adding the age to the witnessed index, and using it only if no witness has seen the backup.
+- A second such restore would skip to the same number. The gap therefore grows with the ages of the cluster and of the backup. The model refuted two
+  attempts: adding the age to the witnessed index, and using it only if no witness has seen the backup. An independent test of this fix refuted
+  the backup's age alone, with which a newer backup gave a lower number.
+- That test also had a healthy, restored log discarded for a backup with a higher incarnation. Two restores from empty disks have no order, so
+  such a log refuses the restore (`test_restored_log_refuses_the_backup_of_a_lost_branch_with_a_higher_incarnation`).
 
 ## Cost
 

@@ -14,7 +14,7 @@
  * WIPES: any gateways lose their disks, and are blank until a running log admits them. Without a quorum of
  * admitted ones, a restore needs every witness, and leaves a gap.
  * FORKS: empty cloud nodes also take the cluster for new, and admit the blank gateways to another log.
- * REPEATED_GAPS: a second restore leaves a gap after the same backup, whose age grows by one with each header.
+ * REPEATED_GAPS: a second restore leaves a gap, after any backup. Each header takes one second.
  * FORGED_HEADER: a restore also counts a header that a replaced cloud key signed, with any witnesses.
  */
 
@@ -64,7 +64,7 @@ byte hidden_sets;
 bool has_overridden, is_hidden;
 
 /* `trusted` are the gateways that have answered a restore, and count as having their disks. */
-byte blank, trusted, gap, gap_backup, gap_count;
+byte blank, trusted, gap, gap_count;
 bool is_forked, is_seen;
 
 #ifdef WITHOUT_INDEX_GAP
@@ -75,12 +75,14 @@ bool is_forked, is_seen;
 
 #ifdef WITHOUT_BACKUP_AGE
 #define BACKUP_AGE 0
+#define CLUSTER_AGE 0
 #else
-#define BACKUP_AGE count
+#define BACKUP_AGE (count - backup)
+#define CLUSTER_AGE count
 #endif
 
 #ifdef REPEATED_GAPS
-#define MAY_LEAVE_GAP (gap_count == 0 || (gap_count == 1 && gap_backup == backup))
+#define MAY_LEAVE_GAP (gap_count < 2)
 #else
 #define MAY_LEAVE_GAP (gap_count == 0)
 #endif
@@ -241,8 +243,9 @@ active proctype cloud() {
             if
             :: HAS(committed, backup) && MAY_LEAVE_GAP && (MEMBERS(REQUIRED_SETS) & ~answered) == 0 ->
                 gap = entry_index[backup] + BACKUP_AGE;
+                gap = (CLUSTER_AGE > gap -> CLUSTER_AGE : gap);
                 gap = INDEX_GAP + (gap > entry_index[highest] -> gap - entry_index[highest] : 0);
-                gap_count++; gap_backup = backup
+                gap_count++
             :: else -> answered = 0
             fi
         fi;

@@ -370,3 +370,21 @@ def test_override_restores_the_backup_of_the_last_attempt():
         )
         cluster.scheduler.run_for(6)
     assert "a" in cluster.state.sensor_names
+
+
+def test_list_that_descends_from_an_older_backup_undoes_no_revocation_of_a_newer_one():
+    cluster = Cluster()
+    older = cluster.take_backup()
+    cluster.gateways[2].kill()
+    for command in (commands.RevokeSensors(["sensor-0"]), commands.RotateSensorKeys(["sensor-1"])):
+        cluster.run_command(command)
+    newer = cluster.take_backup()
+    for gateway in cluster.gateways[:2]:
+        gateway.restore_disk({})
+    cluster.restore_after_disk_loss(older)
+    cluster.run_command(commands.RevokeSensors(["sensor-2"]))
+    wait_for_receipts(cluster)
+    index = cluster.restore_after_disk_loss(newer)
+    fleet = cluster.state.next_fleet
+    assert fleet.get_revoked().tolist() == [True, False, True] and fleet.get_key_generations()[1] == 1
+    assert cluster.state.get_record(index).command.arguments["is_quorum_partial"]

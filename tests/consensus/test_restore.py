@@ -301,6 +301,31 @@ def test_restore_after_the_loss_of_all_disks_continues_above_two_earlier_gaps():
     assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) > last_index
 
 
+def test_restored_log_refuses_the_backup_of_a_lost_branch_with_a_higher_incarnation():
+    cluster, older = create_cluster_with_backup()
+    for _ in range(4):
+        cluster.wipe_clouds()
+        cluster.run_recovery(cluster.clouds[0], b"restored", backup=older)
+    newer = cluster.create_backup()
+    lose_all_disks(cluster, 0)
+    cluster.run_recovery(cluster.clouds[0], b"again", backup=older)
+    for _ in range(2):  # The second request may precede the next leader.
+        assert "no restore is needed" in str(cluster.run_recovery(cluster.clouds[1], b"newer", backup=newer))
+        cluster.clouds[0].kill()
+        cluster.clouds[0].boot()
+    assert read_records(cluster) == [b"first", b"again"]
+
+
+def test_restore_names_a_fork_between_the_cloud_nodes():
+    cluster, backup = create_cluster_with_backup()
+    disk = cluster.clouds[2].disk.take_snapshot()
+    lose_all_disks(cluster, 1)
+    cluster.clouds[2].restore_disk(disk)
+    cluster.clouds[2].boot()
+    cluster.run_for(5)
+    assert "the log has forked" in str(cluster.run_recovery(cluster.clouds[2], b"restored", backup=backup))
+
+
 def test_restore_after_the_loss_of_all_disks_outranks_the_incarnation_of_its_backup():
     cluster, backup = create_cluster_with_backup()
     for _ in range(4):

@@ -25,6 +25,7 @@ from maskvote.cloud.revocation_adoption import (
     adopt_forked_revocations,
     adopt_revocations,
     amend_state,
+    lacks_backup,
     select_revocations,
 )
 from maskvote.cloud.revocation_list import decode_revocations
@@ -51,6 +52,8 @@ from maskvote.runtime.host import Callback, Host, Timer
 # A restore that lacks gateways leaves its backup in memory for this long, for an override of those gateways.
 BACKUP_RETENTION_S = 3600.0
 POLL_INTERVAL_S = 0.02
+# 2 and 34 years. A wrong clock must not use up the 32-bit version numbers.
+MAX_BACKUP_AGE_S, MAX_CLUSTER_AGE_S = 2**26, 2**30
 RESTORED_VERSION_ARGUMENT, REVOCATION_INDEX_ARGUMENT = "restored_version", "revocation_index"
 PARTIAL_QUORUM_ARGUMENT = "is_quorum_partial"
 
@@ -135,7 +138,7 @@ class Recoverer:
             None if clouds is None else clouds.key_set,
             partial(_has_command_id, request.command_id),
             command.cloud if isinstance(command, commands.OverrideCloudNode) else None,
-            self._get_age_s(restored) if restored else 0.0,
+            self._compute_gap_index(restored) if restored else 0,
         )
         if recovery.backup is not None:
             self._revocations, self._listed_gateways = {}, ()
@@ -164,8 +167,13 @@ class Recoverer:
             backup if backup and (not self._log.is_caught_up or self._log.has_lost_entries(backup)) else None
         )
 
-    def _get_age_s(self, backup: VerifiedBackup) -> float:
-        return self._host.schedule_clock.get_time_s() - decode_record(backup.snapshot.head.record).time_s
+    def _compute_gap_index(self, backup: VerifiedBackup) -> int:
+        """A lost restore may have left a gap too, after any backup, and made one version a second since."""
+        head, now_s = backup.snapshot.head, self._host.schedule_clock.get_time_s()
+        cluster_age_s, age_s = (
+            now_s - decode_record(entry.record).time_s for entry in (backup.entries[0], head)
+        )
+        return int(max(min(cluster_age_s, MAX_CLUSTER_AGE_S), head.index + 1 + min(age_s, MAX_BACKUP_AGE_S)))
 
     def _describe_fork(self, backup: VerifiedBackup | None) -> Fork | None:
         if backup is None or not self._log.contradicts_backup(backup):
@@ -242,7 +250,7 @@ class Recoverer:
             if not (fork and offer.index in fork.command_indexes)
         ]
         revocations = select_revocations(key_set, offers, gateway_count)
-        is_partial = bool(lost) or not self._log.has_full_recovery_quorum
+        is_partial = bool(lost) or not self._log.has_full_recovery_quorum or lacks_backup(state, revocations)
         adopted = adopt_revocations(state, revocations, operator, self._peers, lost, is_partial)
         if fork is not None:
             adopted |= adopt_forked_revocations(amend_state(state, adopted), fork)

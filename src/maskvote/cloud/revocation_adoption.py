@@ -14,6 +14,7 @@ from maskvote.cloud.revocation_list import (
     INHERITED_PART,
     RevocationList,
     decode_revocations,
+    get_inherited_revocations,
     raise_generations,
 )
 from maskvote.cloud.state import ClusterState, encode_parts
@@ -66,6 +67,12 @@ def select_revocations(
     return max(trusted, key=lambda offer: offer.rank, default=None)
 
 
+def lacks_backup(state: ClusterState, signed: SignedRevocations | None) -> bool:
+    """Whether the list descends from the restore of an earlier backup, and may lack this one's content."""
+    bounds = None if signed is None else decode_revocations(signed.content).unknown_indexes
+    return bounds is not None and bounds[0] < state.log.commit_index < bounds[1]
+
+
 def adopt_revocations(
     state: ClusterState,
     signed: SignedRevocations | None,
@@ -98,7 +105,13 @@ def adopt_revocations(
             parts["next_fleet"] = _merge_fleet(state.next_fleet, state.sensor_names, later)
             parts[INHERITED_PART] = later.remove_names(state.sensor_names)
             parts |= restore_trusted_clips(amend_state(state, parts), state.log.get_part("trusted"), b"")
-    if is_quorum_partial:  # The gateways may all lack the last lists, so any operator may be a revoked one.
+    if is_quorum_partial:
+        inherited = get_inherited_revocations(amend_state(state, parts))
+        start = min([state.log.commit_index, *(inherited.unknown_indexes or ())])
+        parts[INHERITED_PART] = msgspec.structs.replace(
+            inherited, unknown_indexes=(start, state.log.next_index)
+        )
+        # The gateways may all lack the last lists, so any operator may be a revoked one.
         operators = {
             name: record if name == caller.name else msgspec.structs.replace(record, is_enrolled=False)
             for name, record in operators.items()
@@ -107,7 +120,13 @@ def adopt_revocations(
     gateways = tuple(
         _adopt_identity(record, peers.get(get_gateway_name(index))) for index, record in enumerate(gateways)
     )
-    return parts | {"topology": msgspec.structs.replace(topology, gateways=gateways)}
+    parts["topology"] = msgspec.structs.replace(topology, gateways=gateways)
+    if lacks_backup(state, signed):
+        if operations.is_revoked(caller):
+            raise InputError(f"the credential of operator {caller.name!r} is revoked in the backup")
+        saved = Fork(frozenset(), state.sensor_names, state.next_fleet, topology.gateways)
+        parts |= adopt_forked_revocations(amend_state(state, parts), saved)
+    return parts
 
 
 class Fork(NamedTuple):

@@ -31,7 +31,8 @@ class RevocationList(msgspec.Struct, frozen=True):
     """`revoked_sensors` is a bitmap, and `key_generations` is uint16[N], as in the next fleet.
 
     `exposed_clips` is int8[n, SUMMARY_SIZE]. `revoked_name_hashes` identify the revoked sensors from index
-    `first_hashed_index` on, so that they stay revoked at any other index.
+    `first_hashed_index` on, so that they stay revoked at any other index. Restores without a full quorum
+    may have lost the revocations of the entries between the two `unknown_indexes`.
     """
 
     format: Literal[1] = 1
@@ -43,6 +44,7 @@ class RevocationList(msgspec.Struct, frozen=True):
     exposed_clips: bytes = b""
     revoked_name_hashes: list[bytes] = []
     first_hashed_index: int = 0
+    unknown_indexes: tuple[int, int] | None = None
 
     def get_key_generations(self) -> NDArray[np.uint16]:
         return np.frombuffer(self.key_generations, "<u2")

@@ -63,6 +63,7 @@ def build_revocations(state: ClusterState) -> RevocationList:
         exposed_clips=np.unique(np.concatenate([summaries, inherited.get_exposed_clips()]), axis=0).tobytes(),
         revoked_name_hashes=name_hashes,
         first_hashed_index=first_hashed_index,
+        unknown_indexes=inherited.unknown_indexes,
     )
 
 

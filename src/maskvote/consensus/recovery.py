@@ -38,9 +38,6 @@ STORED_ENTRIES_PER_STEP = 128
 # Wiped gateways and an override's survivors may all lack the last entries, whose number no clock bounds. This
 # many take 12 days at the shortest round period, and 32-bit version numbers allow 4,000 such restores.
 UNWITNESSED_ENTRY_COUNT = 2**20
-# An earlier restore may have left the same gap after this backup. So the gap starts one entry later for each
-# second of the backup's age, up to two years, since the clock may be wrong.
-MAX_BACKUP_AGE_S = 2**26
 
 EntryContent = tuple[bytes, PartChanges]
 # Gets the snapshot that the entry follows, its index, and the arguments of Recovery.build_entry.
@@ -56,6 +53,7 @@ class Recovery:
     `build_entry(key_set, is_restore)` gets the newest keys, and may raise InputError. While it runs, the
     log's readers show the state that the entry follows. `key_set` is the newest that the operator knows.
     `is_own_record` recognizes an entry that an earlier request for the same command proposed.
+    A gap of UNWITNESSED_ENTRY_COUNT starts no lower than `min_gap_index`.
     """
 
     build_entry: Callable[[KeySet, bool], EntryContent]
@@ -64,7 +62,7 @@ class Recovery:
     key_set: KeySet | None = None
     is_own_record: Callable[[bytes], bool] = lambda record: False
     lost_cloud: int | None = None
-    backup_age_s: float = 0.0
+    min_gap_index: int = 0
 
     @property
     def is_override(self) -> bool:
@@ -140,7 +138,7 @@ class RecoveryProposer(Proposer):
         self.entry: Entry | None = None
         self._backup_header: Header | None = None
         self._backup_key_generation = 0
-        self._backup_age_s = int(min(max(recovery.backup_age_s, 0), MAX_BACKUP_AGE_S))
+        self._min_gap_index = recovery.min_gap_index
         self._witness_key_sets: dict[str, KeySet] = {}
         self._highest_headers: dict[tuple[KeySet, int], Header] = {}  # by key set and signer
         if self._backup is not None:
@@ -183,9 +181,16 @@ class RecoveryProposer(Proposer):
     def _has_lost_backup(self) -> bool:
         return self._backup is not None and self._storage.snapshot.has_lost_entries(self._backup.snapshot)
 
+    def _is_backup_ahead(self) -> bool:
+        """Once the witnesses show that entries are lost, a later incarnation also outranks an old disk."""
+        is_later = (
+            self._backup is not None and self._backup.snapshot.position > self._storage.snapshot.position
+        )
+        return is_later or self._has_lost_backup()
+
     def _are_witnesses_wiped(self) -> bool:
         """They may have been admitted to a fork, or none of them has seen the backup's last entry."""
-        if self._backup is None or not self._has_lost_backup():
+        if self._backup is None or not self._is_backup_ahead():
             return False
         saved = self._backup.snapshot
         is_seen = self._named is not None and self._named.position >= saved.position
@@ -336,13 +341,13 @@ class RecoveryProposer(Proposer):
         if self._backup is None:
             return super()._handle_missing_entry(header)
         base = self._storage.snapshot
-        if self._has_lost_backup():
+        if self._is_backup_ahead():
             if not self._store_backup(self._backup):
                 return False
             base = self._backup.snapshot
         index = max(header.index, base.head.index, self._storage.committed.index) + 1
         if not self.has_full_quorum or self._list_doubtful_headers(self._get_last_header()):
-            index = max(index, base.head.index + 1 + self._backup_age_s) + UNWITNESSED_ENTRY_COUNT
+            index = max(index, self._min_gap_index) + UNWITNESSED_ENTRY_COUNT
         record, parts = self._build_content(base, index, self._key_set, True)
         manifest = Manifest(self.ballot, index, base.manifest.examined_index, base.hashes)
         changes = {**parts, MANIFEST_PART: msgspec.msgpack.encode(manifest)}

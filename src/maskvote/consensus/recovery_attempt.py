@@ -97,6 +97,8 @@ class RecoveryAttempt:
             validate_override(self.recovery, self._context.witnesses.members, statuses)
         elif backup.entries[0].hash != self._storage.links[0].hash:
             raise InputError("the backup does not start with this cluster's genesis entry")
+        elif is_serving and any(status.forked_peers for status in statuses):
+            raise InputError("the log has forked between the cloud nodes; `maskvote status` says what to do")
         elif is_serving and not self._storage.snapshot.has_lost_entries(backup.snapshot):
             raise LogIntactError(own.commit_index)
         else:

@@ -65,9 +65,10 @@ class Snapshot:
 
         Nodes whose disks are all empty take the cluster for new, and may commit other entries.
         """
-        return saved.position > self.position or (
-            saved.manifest.incarnation == self.manifest.incarnation and self.contradicts_snapshot(saved)
-        )
+        if saved.manifest.incarnation != self.manifest.incarnation:
+            # The incarnations of two restores from empty disks have no order.
+            return self.manifest.incarnation == NULL_BALLOT
+        return saved.head.index > self.head.index or self.contradicts_snapshot(saved)
 
     def list_missing_indexes(self, links: Mapping[int, Link]) -> list[int]:
         return [index for index, expected in self.hashes.items() if not _is_match(links.get(index), expected)]

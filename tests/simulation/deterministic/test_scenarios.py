@@ -157,9 +157,8 @@ def test_override_completes_a_restore_that_lacked_gateways(is_relayed):
     operator.submit_command(commands.RevokeGateways((2, 3, 4), is_override=True))
     commit_rounds(cluster, 1)
     index, record = next(item for item in cluster.log.records.items() if item[0] > last_index)
-    backup_index = backup.snapshot.head.index
-    age_s = record.time_s - cluster.log.records[backup_index].time_s
-    assert last_index < backup_index + age_s - 3 < index - UNWITNESSED_ENTRY_COUNT <= backup_index + 1 + age_s
+    age_s = record.time_s - cluster.log.records[0].time_s
+    assert last_index < age_s - 3 < index - UNWITNESSED_ENTRY_COUNT <= age_s + 1
     assert record.command.arguments["restored_version"] == 2
 
 

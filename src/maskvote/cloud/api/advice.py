@@ -5,8 +5,10 @@ import re
 # The first match applies, so causes precede their effects. Followers get the leader's reason only as text.
 _ADVICE_BY_PATTERN = {
     r"log has forked": (
-        "Old or empty disks have exceeded the log's tolerance. Stop the cloud node that differs from the "
-        "other two, keep a copy of its state directory, and start it with an empty one. Repeat its commands."
+        "Old or empty disks have exceeded the log's tolerance. Stop the cloud nodes, and copy their state "
+        "directories. Keep the branch of a node whose disk was never lost, even if it is the only one, and "
+        "start the others with empty directories. If the log then waits, restore a backup. Repeat the "
+        "commands of the other branch."
     ),
     r"cloud nodes answered|second cloud node": (
         "Start a second cloud node, even with an empty disk, or repair the network between the cloud nodes."

@@ -124,7 +124,7 @@ def _find_stall_reason(
     if (log_reason := node.log.get_wait_reason()) is not None:
         return log_reason + absence
     if status.wait_reason is not None:
-        return status.wait_reason + ("" if status.is_delayed else absence)
+        return status.wait_reason + (_describe_damage(node) if status.is_delayed else absence)
     if not _is_caught_up(node):
         return f"{get_cloud_name(node.index)} is catching up with the log{absence}"
     if status.phase == "no_leader":
