@@ -19,6 +19,7 @@ reported is measured again.
 
 The latest offset alone would move all labels in each wrong wake, and lose those from a time when the clock was wrong. Two samples
 were not enough for a sensor's first clips: the property test found 2 ties in 112 seeds, and with three samples none in 200.
+A later seed had three different first samples, so up to three more may now confirm one of them.
 
 An independent test of this fix found that a wake with the time of a power cut outvoted two right samples, and that clips from
 before and after a reset shared one offset if no sample lay between them. The most frequent offset now wins among those that fit,

@@ -36,6 +36,23 @@ class TimeSample(msgspec.Struct, frozen=True, array_like=True):
         return self.time_s + self.offset_s
 
 
+def select_nearby_samples(sample_count: int, samples: Sequence[TimeSample]) -> tuple[list[TimeSample], bool]:
+    """Return the samples that decide the offsets of select_offsets, and whether they are final.
+
+    If the first three all differ and none precedes the clips, up to three more can confirm one of them.
+    """
+    candidates = [sample for sample in samples if sample.number >= sample_count]
+    nearby, further = (
+        candidates[:SETTLING_SAMPLE_COUNT],
+        candidates[SETTLING_SAMPLE_COUNT:][:SETTLING_SAMPLE_COUNT],
+    )
+    offsets_s = {sample.offset_s for sample in nearby}
+    if len(offsets_s) < SETTLING_SAMPLE_COUNT or nearby[0].number == sample_count:
+        return nearby, len(nearby) == SETTLING_SAMPLE_COUNT
+    confirming = [sample for sample in further if sample.offset_s in offsets_s][:1]
+    return nearby + confirming, bool(confirming) or len(further) == SETTLING_SAMPLE_COUNT
+
+
 def select_offsets(
     times_s: NDArray[np.int64],
     sample_count: int,
@@ -50,7 +67,7 @@ def select_offsets(
     frequent and the smallest one.
     `earlier_offset_s` was measured once before all samples, and applies only where `times_s` confirm it.
     """
-    nearby = [sample for sample in samples if sample.number >= sample_count][:SETTLING_SAMPLE_COUNT]
+    nearby = select_nearby_samples(sample_count, samples)[0]
     counts = Counter(sample.offset_s for sample in nearby)
     later = [sample for sample in nearby if sample.number > sample_count]
     if not later:

@@ -24,8 +24,8 @@ from maskvote.field.clip_order import (
 )
 from maskvote.field.clock_offsets import (
     CLOCK_TOLERANCE_S,
-    SETTLING_SAMPLE_COUNT,
     compute_ambiguous_steps,
+    select_nearby_samples,
     select_offsets,
 )
 from maskvote.model.sound_history import HISTORY_LENGTH
@@ -136,7 +136,7 @@ class ClipHistory:
                 keys, records, offsets_s.tolist(), steps_s.tolist(), strict=True
             )
         }
-        if len(nearby) < SETTLING_SAMPLE_COUNT:
+        if not select_nearby_samples(sample_count, samples)[1]:
             return estimates
         if nearby[0] == nearby[1] != 0 and not offsets_s.any():
             estimates |= self._revise_first_scan(records[0].position, nearby[0])
