@@ -25,8 +25,11 @@ reset: a clock that restarts at its last reading looks like a quick restart. The
 **Failed attempt.** Asking the other gateway only once the copies differed by a quarter of the budget. Each copy needs an hour from its first
 reading, so a sensor with 4% loss filled its ledger first.
 
+The copies also began with the ledger's samples. An independent review saw that a liar could plant one under the other gateway's clock ID, so they
+now begin without any (`forged_under_the_other_gateways_clock_id`).
+
 **Cost.** If *both* gateways lie, they can refill the budget of a sensor without `--once` once per restart. With one gateway, or one that is down,
-time without power still needs the sensor's own clock.
+time without power still needs the sensor's own clock; `one_gateway_and_no_clock` is an expected failure.
 
 **Tests.** In `tests/sensor/test_power_cycles.py`: `clocks_stand_still` (also with one forged clock), `two_forged_clocks`, `start_up_counts_once`,
 `does_not_fill_a_current_ledger` and `loses_no_time_by_changing_its_gateway`.

@@ -221,3 +221,32 @@ def test_short_times_without_power_are_not_lost_to_rounding(downtime_s):
     for _ in range(150):
         assert network.run_operation(network.boot_sensor().fetch) is WakeResult.NOT_INVITED
         network.clock.advance_time(downtime_s)
+
+
+def test_a_reading_forged_under_the_other_gateways_clock_id_does_not_age_its_copy():
+    network = RadioNetwork(1)
+    agent = boot_without_clock(network, 0)
+    agent.budget.apply_usage(50_000)
+    agent.budget.apply_clock_reading(ClockReading(b"true", 0), 0, gateway_index=0)
+    for boot_index, gateway_index, reading in [
+        (1, 1, ClockReading(b"true", 90_000)),
+        (2, 0, ClockReading(b"liar", 0)),
+        (3, 0, ClockReading(b"liar", 90_000)),
+    ]:
+        network.clock.advance_time(1)
+        agent.stop()
+        agent.host.flush()
+        agent = boot_without_clock(network, boot_index)
+        agent.budget.apply_clock_reading(reading, 0, gateway_index)
+    assert agent.budget.get_used_bytes() == 50_000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no second clock confirms the gateway's")
+def test_a_sensor_with_one_gateway_and_no_clock_skips_no_wake_after_frequent_power_cuts():
+    network, results = RadioNetwork(1), set()
+    for boot_index in range(60):
+        results.add(
+            network.run_wake(boot_without_clock(network, boot_index, gateways=(GatewayAddress(0, ""),)))
+        )
+        network.run_rounds(1, changed_share=0.001)
+    assert WakeResult.OVER_BUDGET not in results

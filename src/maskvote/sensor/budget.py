@@ -8,7 +8,6 @@ also stand still between runs, so there the clocks of both gateways together suf
 
 import math
 from collections.abc import Sequence
-from copy import deepcopy
 from dataclasses import dataclass
 
 import msgspec
@@ -214,7 +213,9 @@ class AirtimeBudget:
         if is_low or self._clock.can_power_off or len(self._gateways) < 2:
             self._gateway_charges = {}
         elif not self._gateway_charges and self._charges.is_ahead(reading, persistent_time_s, self._boot_s):
-            self._gateway_charges = {gateway.index: deepcopy(self._charges) for gateway in self._gateways}
+            # The samples are not copied, since either gateway may have forged them.
+            sizes_bytes = self._charges.sizes_bytes
+            self._gateway_charges = {item.index: ChargeSet(dict(sizes_bytes)) for item in self._gateways}
         self._charges.apply_reading(reading, *times_s)
         if gateway_index in self._gateway_charges:  # No time is missed within a run.
             used_bytes, now_s = self.get_used_bytes(), self._host.duration_clock.get_time_s()
