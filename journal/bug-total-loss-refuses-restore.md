@@ -23,6 +23,9 @@ refuses a backup of a later version.
 - A second such restore would skip to the same number. The gap therefore grows with the ages of the cluster and of the backup. The model refuted two
   attempts: adding the age to the witnessed index, and using it only if no witness has seen the backup. An independent test of this fix refuted
   the backup's age alone, with which a newer backup gave a lower number.
+- A backup that had compacted entry 1 hid a short fork, whose gateways then counted. A log that is behind the backup, and shares only the genesis with it,
+  now counts as a fork. An old disk from before the first command or release does too, and costs a partial restore
+  (`test_restore_trusts_the_witnesses_only_if_the_log_shares_an_entry_with_its_compacted_backup`).
 - That test also had a healthy, restored log discarded for a backup with a higher incarnation. Two restores from empty disks have no order, so
   such a log refuses the restore (`test_restored_log_refuses_the_backup_of_a_lost_branch_with_a_higher_incarnation`).
 

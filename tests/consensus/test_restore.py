@@ -413,3 +413,30 @@ def test_incarnation_outranks_the_headers_of_interrupted_restores(monkeypatch):
     mutants.remove_incarnation(monkeypatch)
     with pytest.raises(AssertionError, match="a restore proposed entry 5"):
         run_interrupted_restores()
+
+
+@pytest.mark.parametrize("is_forked", [True, False], ids=["fork", "old_disk"])
+def test_restore_trusts_the_witnesses_only_if_the_log_shares_an_entry_with_its_compacted_backup(is_forked):
+    cluster = LogCluster(retained_count=4)
+    for record in (b"round", b"permanent", b"round"):
+        cluster.commit(record)
+    cluster.run_for(1)
+    old_disk = cluster.clouds[0].disk.take_snapshot()
+    last_index = [cluster.commit(b"round") for _ in range(10)][-1]
+    backup = cluster.create_backup()
+    cluster.run_for(1)
+    if is_forked:
+        cluster.run_only_gateways(())
+        for machine in cluster.machines[:6]:
+            machine.restore_disk({})
+        for machine in cluster.machines[:6]:
+            machine.boot()
+        cluster.committed.clear()
+        cluster.commit(b"forked")
+    else:
+        cluster.wipe_clouds()
+        cluster.clouds[0].restore_disk(old_disk)
+        cluster.clouds[0].boot()
+    cluster.run_only_gateways(range(4))
+    result = cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup)
+    assert "gateways [4] may know later entries" in str(result) if is_forked else result == last_index + 1

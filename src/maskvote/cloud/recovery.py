@@ -176,7 +176,7 @@ class Recoverer:
         return int(max(min(cluster_age_s, MAX_CLUSTER_AGE_S), head.index + 1 + min(age_s, MAX_BACKUP_AGE_S)))
 
     def _describe_fork(self, backup: VerifiedBackup | None) -> Fork | None:
-        if backup is None or not self._log.contradicts_backup(backup):
+        if backup is None or not self._log.may_be_fork(backup):
             return None
         state = self._state
         indexes = frozenset(get_operations(state).command_indexes.values())

@@ -45,8 +45,8 @@ class QuorumLog(Replica):
     def has_lost_entries(self, backup: VerifiedBackup) -> bool:
         return self._storage.snapshot.has_lost_entries(backup.snapshot)
 
-    def contradicts_backup(self, backup: VerifiedBackup) -> bool:
-        return self._storage.snapshot.contradicts_snapshot(backup.snapshot)
+    def may_be_fork(self, backup: VerifiedBackup) -> bool:
+        return self._storage.snapshot.may_be_fork(backup.snapshot)
 
     def has_entry(self, entry_hash: bytes) -> bool:
         return entry_hash in self._storage.snapshot.hashes.values()

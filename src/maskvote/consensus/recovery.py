@@ -194,7 +194,7 @@ class RecoveryProposer(Proposer):
             return False
         saved = self._backup.snapshot
         is_seen = self._named is not None and self._named.position >= saved.position
-        return not is_seen or self._storage.snapshot.contradicts_snapshot(saved)
+        return not is_seen or self._storage.snapshot.may_be_fork(saved)
 
     def _has_disk_quorum(self, admitted: set[str], members: frozenset[str]) -> bool:
         return has_quorum(admitted, members) and not self._are_witnesses_wiped()

@@ -52,13 +52,20 @@ class Snapshot:
     def position(self) -> tuple[Ballot, int]:
         return self.manifest.incarnation, self.head.index
 
+    def _find_last_shared_index(self, other: "Snapshot") -> int:
+        shorter, longer = sorted((self, other), key=lambda snapshot: snapshot.head.index)
+        indexes = reversed(shorter.hashes)
+        return next((index for index in indexes if shorter.hashes[index] and longer.hashes.get(index)), 0)
+
     def contradicts_snapshot(self, other: "Snapshot") -> bool:
         """Return whether the last index that both retain has different entries."""
-        shorter, longer = sorted((self, other), key=lambda snapshot: snapshot.head.index)
-        indexes = (
-            index for index in reversed(shorter.hashes) if shorter.hashes[index] and longer.hashes.get(index)
-        )
-        return (index := next(indexes, None)) is not None and shorter.hashes[index] != longer.hashes[index]
+        index = self._find_last_shared_index(other)
+        return self.hashes[index] != other.hashes[index]
+
+    def may_be_fork(self, saved: "Snapshot") -> bool:
+        """The backup `saved` may have compacted each index of a short fork. It retains every command."""
+        is_behind = self.head.index > 0 and saved.position > self.position
+        return self.contradicts_snapshot(saved) or (is_behind and self._find_last_shared_index(saved) == 0)
 
     def has_lost_entries(self, saved: "Snapshot") -> bool:
         """Return whether this log is behind the backup `saved`, or has forked from it without a restore.
