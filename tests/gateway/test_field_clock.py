@@ -1,4 +1,5 @@
 import numpy as np
+import pytest
 
 from maskvote.protocol.field_backhaul import FieldPosition, FieldUpdate, StatusReceipt
 from maskvote.protocol.field_messages import LABEL_ROW, decode_labels
@@ -30,3 +31,21 @@ def test_receipt_that_took_minutes_does_not_withhold_labels():
     field.statuses.handle_receipt(follower, StatusReceipt(boot_id=1, time_s=sent_s + 1))
     delivery = decode_labels(field.handle_fetch(0, FetchRequest(0))[Section.LABELS])
     assert abs(delivery.time_s - clock.get_time_s()) <= 1
+
+
+@pytest.mark.parametrize(
+    ("offsets_h", "is_delivered"),
+    [((-13, -240), False), ((26, 1), False), ((-13, 26), True), ((0, 26), True)],
+)
+def test_labels_wait_while_no_clock_agrees_with_the_median(offsets_h, is_delivered):
+    """The leader's clock and the gateway's are right. A follower's reading may precede its correction."""
+    gateway = RadioNetwork().gateways[0]
+    field, now_s = gateway.node.intake.field, gateway.host.schedule_clock.get_time_s()
+    labels, start = np.array([(1, 0, 100, 200, 2)], LABEL_ROW).tobytes(), FieldPosition()
+    field.handle_update(
+        CLOUD, FieldUpdate(start, start, FieldPosition(label_key=1 << 32), True, now_s, labels, b"")
+    )
+    for name, offset_h in zip(sorted({"cloud-0", "cloud-1", "cloud-2"} - {CLOUD}), offsets_h, strict=True):
+        field.statuses.handle_receipt(name, StatusReceipt(boot_id=1, time_s=now_s + 3600 * offset_h))
+    delivery = field.handle_fetch(0, FetchRequest(0)).get(Section.LABELS)
+    assert (delivery and decode_labels(delivery).time_s) == (int(now_s) if is_delivered else None)

@@ -20,10 +20,11 @@ class CloudClock(MedianClock):
         return min(max(super().get_time_s(), wall_s), MAX_TIME_S)
 
     def is_confirmed(self) -> bool:
-        """Return whether there are three cloud nodes' clocks, or two clocks that agree."""
-        offsets_s = list(self._offsets_s.values())
-        if len(offsets_s) == 1:
+        """Return whether another clock agrees with the median. This node's counts unless it breaks a tie."""
+        offsets_s = sorted(self._offsets_s.values())
+        if not offsets_s:
+            return False
+        median_s = offsets_s.pop(len(offsets_s) // 2)
+        if len(offsets_s) != 1:
             offsets_s.append(self._host.schedule_clock.get_time_s() - self._host.duration_clock.get_time_s())
-        if len(offsets_s) == 2:
-            return abs(offsets_s[0] - offsets_s[1]) <= MAX_AGREEING_DIFFERENCE_S
-        return bool(offsets_s)
+        return any(abs(offset_s - median_s) <= MAX_AGREEING_DIFFERENCE_S for offset_s in offsets_s)
