@@ -6,6 +6,33 @@ The product, its simulator and `maskvote verify` were written together, so they 
 kill processes, which keeps the page cache: they cannot show that a write was synced. This check starts from the documented promises alone:
 `benchmarks/multi_machine/{checks,vote_checks}.py` share nothing with the checks of `verify`.
 
+## Partitions, wrong clocks and a changing topology
+
+The checker's model now follows added gateways, reassigned districts and moved sensors, whose agents restart with their new bundles. A node's process withholds the bytes of a cut link,
+steps its wall clock by hours, or limits its database's size. Each run had 10% attackers, commands, labels and alarms, and took 2 to 5 minutes on a machine with more load than cores.
+All but the last three had partitions, wrong clocks and changes of the topology, and all but the first had kills, pauses and old, empty and damaged disks.
+
+| Seed | Sensors, gateways | Also | Acknowledged votes | Reports |
+|---|---|---|---|---|
+| 912 | 600, 10 | | 6,071 | None |
+| 921, 922 | 600, 10 | A lying gateway | 9,691; 10,227 | None |
+| 923 | 600, 10 | The same | 8,865 | Stalls, and votes in the last, open round |
+| 923 | 600, 10 | The same, with the sensors' disk in memory | 10,817 | None |
+| 924, 925 | 600, 10 | Every sensor invited; replaced keys, `retrain`, restores, new plans | 9,612; 6,084 | None |
+| 926 | 600, 10 | Full disks, compaction, sensors' clocks 26 h ahead | 11,032 | Labels waited for one wake |
+| 926 | 600, 10 | The same | 11,485 | [Shifted labels](bug-median-of-three-different-clocks.md); [a stall](bug-cut-off-candidate-stalls-log.md) |
+| 927 | 1,200, 34 | Full disks, sensors' clocks 13 h behind | 8,133 | None |
+| 931 | 2,000, 10 | All cloud disks lost | 7,085 | None |
+| 933 | 2,000, 10 | The same; the restore discarded a release, and the time of 20 acknowledged alarms | 5,470 | None |
+| 932 | 50,000, 400 | The same; it discarded the time of 14 acknowledged alarms, but no release | 15,952 | None |
+
+In the first run of 923, the one process of all sensors started 20 s late. Near the end it sent a fifth of its usual datagrams and handled its stop signal seconds late, probably
+while it waited for its disk. The time before the first datagram is now no stall. In the first run of 926, a restarted gateway reached only one right and one wrong cloud clock,
+so its labels waited as documented. The checker now excuses a wake within a second of such a conflict.
+
+Not covered: power loss, 200,000 sensors, a backup that is timed to hold a pending rollback, clock errors below an hour, clocks that step on sensors or that TLS reads, forged labels or acknowledgments,
+and P7's skew. A cut link still completes a TLS handshake.
+
 ## On one machine, without the exemptions
 
 After [the exemptions were removed](bug-checker-exemptions.md), clusters of 600 sensors and 10 gateways ran for 3 to 5 minutes each, with periods of 2 or 3 s.
@@ -30,8 +57,6 @@ a compacted round's votes are `unknown`; both are documented. A round that waits
 have voted in it sleep again. With a command every few seconds, that run had no round for over two longest sleeps.
 
 A load test of 200 sensors on a 20 kbit/s backhaul, with five faults, passed `verify`.
-
-Not covered: power loss, partitions, wrong clocks, added gateways, moved sensors, forged labels or acknowledgments, full disks, P7's skew, and the full size.
 
 ## Release 0.2: P1 to P11
 
@@ -68,7 +93,7 @@ They also had two partitions, one of them one-way; a paused cloud machine; packe
 | 5b83ace | 911 | 831,944 | 92.5; 92.5 | Finding 1 |
 | ae5100b | 921 | 828,963 | 93.5; 92.8 | Finding 1 again; a 21 s stall, which was [fixed later](#fixed-later) |
 | f521a15 | 921 | 776,933 | 93.3; 92.9 | None; the same stall took 18 s |
-| 63ba267 | 931 | 870,371 | 93.4; 92.2 | Two checks broken after the loss of all cloud disks, [not yet explained](#open-after-the-fourth-run); the stall took 12 s |
+| 63ba267 | 931 | 870,371 | 93.4; 92.2 | Two checks broken after the loss of all cloud disks, [explained later](#two-violations-in-the-fourth-run); the stall took 12 s |
 
 The attacks were `adaptive`, `label_flip`, `hide_leaks`, `bit_flip` and `alie`, by 10% of the sensors. Their schedules ended after the
 long cloud outage and before the later faults. In the third run, the first three clusters had 270 commands, 3 overrides and 3 restores
@@ -109,9 +134,9 @@ A comparison of each fault test with its form in 0.1 found four that had lost co
 version. One reduction stands: CI runs 125 schedules per core in place of 4,000, to fit its time limit. A gateway that forges sleep
 times could also delay a sensor by two days in place of 8 rounds. That is fixed by a [signed sleep limit](sleep-limit.md).
 
-### Open after the fourth run
+### Two violations in the fourth run
 
-An independent test later reproduced both symptoms, from what gateways kept through a restore, and that is fixed. They were not seen in [the runs on one machine](#on-one-machine-without-the-exemptions).
+An independent test later reproduced both symptoms, and [their cause there is fixed](bug-restore-serves-withdrawn-release.md). They were not seen on one machine, with up to 50,000 sensors.
 
 Eight of its nine clusters kept every check. The full-size one broke two, both after all three cloud disks were wiped and a backup restored:
 
