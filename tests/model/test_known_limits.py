@@ -99,8 +99,10 @@ def test_backdoor_with_a_noise_trigger_hides_no_leaks(fleet):
 
 
 def test_reverse_backdoor_raises_no_false_alarms(fleet):
-    honest_rate, poisoned_rate = fleet.measure_backdoor("weak_ten_bands", False, "false_alarms")
-    assert poisoned_rate <= honest_rate + MAX_LOSS_POINTS
+    """A single trigger can pass by chance, so the limit must hold for each of three."""
+    for trigger in ("ten_bands", "band_noise", "weak_ten_bands"):
+        honest_rate, poisoned_rate = fleet.measure_backdoor(trigger, False, "false_alarms")
+        assert poisoned_rate <= honest_rate + MAX_LOSS_POINTS
 
 
 def test_unfamiliar_band_noise_keeps_the_accuracy(fleet):
