@@ -11,6 +11,12 @@ With `--versions` the last version is scored, which takes a third of the time of
 
 ## The current rule
 
+On seed 931, the 254 cases of `@table @kinds` lose at most 1.0 points to sensors and 0.4 to gateways. Attacks by sensors get at most 0.13% of the honest sensors listed.
+With 200,000 sensors, `relabel_material+target2+part+full_size` loses 0.1 of 94.0. In 40 backdoor runs on seeds 931 and 932, a release's triggered recall is 81.1, against 80.8 for 0.2.0;
+single runs differ by up to 22 points in either direction.
+
+## The rule of 0.2.0
+
 These are from f7f4f26, after the changes in [benefit-probe.md](benefit-probe.md). The later sections precede them.
 
 On seed 911, `@table @kinds` has 230 cases with sensors and 24 with gateways; two more never had a quorum. The last version lost at most 1.2 and 0.4 points, and three

@@ -73,6 +73,8 @@ Last versions on tuning seeds 1 to 4 or 5; attacked columns give the attack-free
 
 On 12 seeds, inverted labels cost 1.6 (3.6) before, 1.7 (3.0) now, and 1.3 (2.6) with the oracle. The fleet with 32 trusted clips rose from 87.7 to 89.4 (plain mean: 91.1).
 
+The step's share now counts the prior as kept weight, since a short schedule otherwise hardly moved the mask. That changed the chosen row's losses to 1.5 (2.3) and 2.6 (4.3).
+
 **Failed.** The prior gains only through clips that version 0 has not seen. With all secret clips it blinded the gate: we disabled the filter, and a model with 43% raised the
 secret cross-entropy by only 0.05. With half of them, all three such models rose by 0.1 or more. A prior on synthetic materials, a heavier one, and one that grows with the voters gained nothing.
 Without any drift penalty, uncovered fleets gain 3 points, but a backdoor takes 5 more of recall.
@@ -81,12 +83,13 @@ Without any drift penalty, uncovered fleets gain 3 points, but a backdoor takes 
 
 - With under 80 trusted clips of a label, the gate is less sensitive. With the filter weakened, it passed five versions that were 6 to 10 points below version 0. It withheld no honest one of 33.
 - A backdoor from poisoned clips in a fleet with few labels leaves the last version a triggered recall of 64, where it left 73 (version 0: 67).
+- With 1,000 sensors, 400 trusted clips and a tenth labelled, the attack-free release is still 0.7 below 0.2.0 (six unused runs).
 - A round with few voters computes the prior after its deadline.
 
 **Still open.**
 
 - The oracle's bound stands: attackers who own most labelled clips can simply withhold them.
-- A flipper without a leak votes like an honest sensor on an uncovered material. The reported case lost 6.1 on one of its six seeds, where it had lost 4.1, and at most 2.4 on the others.
+- A flipper without a leak votes like an honest sensor on an uncovered material. The reported case lost 5.2 on one of its six seeds, where it had lost 4.1 and the oracle loses 2.7, and at most 2.4 on the others.
 - If half of the voters hide the leaks of an uncovered material, it stays unlearned: 63 against 82 without them. The first fix had 62 and 66, and the plain mean has 75 and 87.
   Such votes equal those of honest sensors with a steady noise at that frequency.
 

@@ -12,7 +12,7 @@ This takes 28 CPU minutes. Figures are for releases on `builtin`, in process, on
 seeds 1 to 4, and led to four changes of the rule ([aggregation-rule.md](aggregation-rule.md#gaps-that-independent-attacks-found)). They were
 hardly tuned again afterwards, so the losses are lower bounds. **The gate withheld none of these releases.**
 
-The rule [has changed since](benefit-probe.md), and [attack-results.md](attack-results.md#the-current-rule) has these cases again. So has
+The rule [has changed since](benefit-probe.md), and [attack-results.md](attack-results.md#the-rule-of-020) has these cases again. So has
 [what counts as uncertain](uncertain-clips.md).
 
 ## Accuracy

@@ -3,6 +3,7 @@
 import dataclasses
 import itertools
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
@@ -11,7 +12,7 @@ from benchmarks.attacks import grid, measure
 from benchmarks.attacks.cases import build_scenario
 from benchmarks.learning.accuracy import remove_trusted_kind
 from experiments.challenges.run import train_case
-from maskvote.model.clips import subsample_clips
+from maskvote.model.clips import LabelledClips, subsample_clips
 from maskvote.model.model_file import Model, predict_clips
 from maskvote.simulation.fleet_data import describe_test_clips
 from maskvote.simulation.in_process import run_in_process
@@ -127,3 +128,27 @@ def test_attackers_who_own_every_leak_holder_cost_at_most_3_points():
     """With 400 trusted clips the loss exceeds the limit only rarely, so this fleet has 40."""
     for seed in (1, 2, 3):
         assert measure_leak_holder_loss("hide_leaks+n300+d6+leak_free90", seed, 40, 1) <= grid.MAX_LOSS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="those leaks could be a harmless noise")
+def test_voters_who_hide_the_leaks_of_a_material_that_the_trusted_clips_lack_cost_at_most_3_points():
+    for seed in (2, 1):
+        scenario = build_scenario("none+n200+d8+equal+trusted10+unlabelled80", seed)
+        fleet = load_fleet_data(scenario, 1)
+        train = list(fleet.train)
+        for index in [index for index, clips in enumerate(train) if len(clips)][::2][:20]:
+            train[index] = LabelledClips(train[index].features, np.zeros_like(train[index].labels))
+        honest, attacked = (
+            measure.score_mask(train_case(scenario, entry, {}), fleet, False)["accuracy"]
+            for entry in (fleet, dataclasses.replace(fleet, train=train))
+        )
+        assert attacked >= honest - grid.MAX_LOSS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="half of the secret clips were trained on")
+def test_gate_withholds_poison_that_evades_the_rule_with_few_voters_and_few_trusted_clips():
+    """A large harm allowance stands for an attack that the benefit probe does not detect."""
+    case = grid.parse_case("label_flip/builtin/200/60/10/60")
+    for seed in (3, 1, 2):
+        figures = grid.measure_in_process(case, "robust,majority_harm_allowance=2.2", seed, "release")
+        assert figures["accuracy"] >= figures["initial"] - grid.MAX_LOSS
