@@ -1,4 +1,4 @@
-"""Notices that the gateways do not answer the leader, long before their sessions time out.
+"""Notices that the gateways do not answer the leader or a candidate, long before their sessions time out.
 
 The watchdog only starts a reachability check. The leader resigns if a peer passes that check and it does not
 (journal/quorum-log.md).
@@ -61,15 +61,21 @@ class GatewayWatchdog:
         if (
             self._silent_tick_count > MIN_SILENT_TICK_COUNT
             and not self._has_checked
-            and silence_s >= UPDATE_DURATION_FACTOR * self._publisher.measure_backhaul().update_duration_s
+            and silence_s >= self._get_min_silence_s()
         ):
             self._has_checked = True
             self._state.log.check_reachability()
 
+    def _get_min_silence_s(self) -> float:
+        """A candidate has sent no update, and only small messages, so it waits for one election timeout."""
+        if not self._state.log.is_leader:
+            return TICKS_PER_TIMEOUT * self._tick_interval_s
+        return UPDATE_DURATION_FACTOR * self._publisher.measure_backhaul().update_duration_s
+
     def _is_awaiting_gateways(self) -> bool:
         log, collection = self._state.log, self._coordinator.collection
         if not log.is_leader:
-            return False
+            return log.is_candidate
         if (
             log.is_confirming
             or not log.can_propose

@@ -56,6 +56,11 @@ class QuorumLog(Replica):
         return self._storage.promised
 
     @property
+    def is_candidate(self) -> bool:
+        """This node runs an ordinary ballot whose phase 1 is not complete."""
+        return self._proposer is not None and not self.is_leader and self._attempt is None
+
+    @property
     def is_confirming(self) -> bool:
         """A leadership check waits for its answers."""
         return self._proposer is not None and self._proposer.is_confirming
