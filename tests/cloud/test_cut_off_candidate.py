@@ -7,10 +7,9 @@ from tests.cloud.cluster_harness import Cluster
 from tests.simulation.deterministic.scenarios import cut_links
 
 MAX_FAILOVER_S = 3.0
-UNWATCHED_BALLOT = pytest.mark.xfail(strict=True, reason="only a leader checks that it reaches the gateways")
 
 
-@pytest.mark.parametrize("cut_off_index", [pytest.param(1, marks=UNWATCHED_BALLOT), 2])
+@pytest.mark.parametrize("cut_off_index", [1, 2])
 def test_candidate_that_reaches_no_gateway_gives_way(monkeypatch, cut_off_index):
     monkeypatch.setattr(deployment, "LINK_TIMEOUT_S", 10.0)
     cluster = Cluster(5, 5)
