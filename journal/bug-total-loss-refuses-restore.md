@@ -20,9 +20,9 @@ refuses a backup of a later version.
 - That log has admitted the wiped gateways, so the restore counts all as blank, waits for every one, and skips 2²⁰ indexes.
 - Its revocation lists know nothing of the backup, and would reinstate sensors. They are ignored, and its own revocations are added.
 - Ballots start again from 1, so the restore takes one above the backup's incarnation.
-- A second such restore would skip to the same number. The gap therefore grows with the ages of the cluster and of the backup. The model refuted two
+- A second such restore would skip to the same number. The gap therefore grows with the time since the genesis and since each restore in the backup. The model refuted two
   attempts: adding the age to the witnessed index, and using it only if no witness has seen the backup. An independent test of this fix refuted
-  the backup's age alone, with which a newer backup gave a lower number.
+  the backup's own age, with which a newer backup gave a lower number (`test_older_and_newer_backups_start_their_gap_at_the_same_index`).
 - A backup that had compacted entry 1 hid a short fork, whose gateways then counted. A log that is behind the backup, and shares only the genesis with it,
   now counts as a fork. An old disk from before the first command or release does too, and costs a partial restore
   (`test_restore_trusts_the_witnesses_only_if_the_log_shares_an_entry_with_its_compacted_backup`).

@@ -74,10 +74,8 @@ bool is_forked, is_seen;
 #endif
 
 #ifdef WITHOUT_BACKUP_AGE
-#define BACKUP_AGE 0
 #define CLUSTER_AGE 0
 #else
-#define BACKUP_AGE (count - backup)
 #define CLUSTER_AGE count
 #endif
 
@@ -242,8 +240,7 @@ active proctype cloud() {
         :: else ->
             if
             :: HAS(committed, backup) && MAY_LEAVE_GAP && (MEMBERS(REQUIRED_SETS) & ~answered) == 0 ->
-                gap = entry_index[backup] + BACKUP_AGE;
-                gap = (CLUSTER_AGE > gap -> CLUSTER_AGE : gap);
+                gap = CLUSTER_AGE;
                 gap = INDEX_GAP + (gap > entry_index[highest] -> gap - entry_index[highest] : 0);
                 gap_count++
             :: else -> answered = 0

@@ -388,3 +388,15 @@ def test_list_that_descends_from_an_older_backup_undoes_no_revocation_of_a_newer
     fleet = cluster.state.next_fleet
     assert fleet.get_revoked().tolist() == [True, False, True] and fleet.get_key_generations()[1] == 1
     assert cluster.state.get_record(index).command.arguments["is_quorum_partial"]
+
+
+def test_older_and_newer_backups_start_their_gap_at_the_same_index():
+    cluster = Cluster()
+    backup = cluster.take_backup()
+    for gateway in cluster.gateways[1:]:
+        gateway.restore_disk({})
+    restored_index, older = cluster.restore_after_disk_loss(backup), cluster.take_backup()
+    cluster.scheduler.run_for(30)
+    cluster.run_command(commands.Pause())
+    compute_index = cluster.leader.recoverer._compute_gap_index
+    assert compute_index(cluster.take_backup()) == compute_index(older) >= restored_index + 30

@@ -52,8 +52,8 @@ from maskvote.runtime.host import Callback, Host, Timer
 # A restore that lacks gateways leaves its backup in memory for this long, for an override of those gateways.
 BACKUP_RETENTION_S = 3600.0
 POLL_INTERVAL_S = 0.02
-# 2 and 34 years. A wrong clock must not use up the 32-bit version numbers.
-MAX_BACKUP_AGE_S, MAX_CLUSTER_AGE_S = 2**26, 2**30
+# 34 years of seconds. A wrong clock must not use up the 32-bit version numbers.
+MAX_GAP_INDEX = 2**30
 RESTORED_VERSION_ARGUMENT, REVOCATION_INDEX_ARGUMENT = "restored_version", "revocation_index"
 PARTIAL_QUORUM_ARGUMENT = "is_quorum_partial"
 
@@ -168,12 +168,16 @@ class Recoverer:
         )
 
     def _compute_gap_index(self, backup: VerifiedBackup) -> int:
-        """A lost restore may have left a gap too, after any backup, and made one version a second since."""
-        head, now_s = backup.snapshot.head, self._host.schedule_clock.get_time_s()
-        cluster_age_s, age_s = (
-            now_s - decode_record(entry.record).time_s for entry in (backup.entries[0], head)
+        """A lost restore may have left a gap too, after any backup, and made one version a second since.
+
+        Every backup has the genesis and the earlier restores' entries, so all count the seconds from those.
+        """
+        now_s = self._host.schedule_clock.get_time_s()
+        origins = (
+            entry for entry in backup.entries if not entry.index or entry.index > entry.parent_index + 1
         )
-        return int(max(min(cluster_age_s, MAX_CLUSTER_AGE_S), head.index + 1 + min(age_s, MAX_BACKUP_AGE_S)))
+        index = max(entry.index + now_s - decode_record(entry.record).time_s for entry in origins)
+        return int(min(index, MAX_GAP_INDEX))
 
     def _describe_fork(self, backup: VerifiedBackup | None) -> Fork | None:
         if backup is None or not self._log.may_be_fork(backup):
