@@ -21,6 +21,7 @@ All but the last three had partitions, wrong clocks and changes of the topology,
 | 924, 925 | 600, 10 | Every sensor invited; replaced keys, `retrain`, restores, new plans | 9,612; 6,084 | None |
 | 926 | 600, 10 | Full disks, compaction, sensors' clocks 26 h ahead | 11,032 | Labels waited for one wake |
 | 926 | 600, 10 | The same | 11,485 | [Shifted labels](bug-median-of-three-different-clocks.md); [a stall](bug-cut-off-candidate-stalls-log.md) |
+| 926 | 600, 10 | The same, after the labels' fix. A refused `sensors bundle` ended the changes of the topology early | 10,281 | None |
 | 927 | 1,200, 34 | Full disks, sensors' clocks 13 h behind | 8,133 | None |
 | 931 | 2,000, 10 | All cloud disks lost | 7,085 | None |
 | 933 | 2,000, 10 | The same; the restore discarded a release, and the time of 20 acknowledged alarms | 5,470 | None |

@@ -97,8 +97,10 @@ class Maintenance:
             arguments = "sensors", "bundle", "--district", name, "-o", self._scratch_directory / "sensors"
             while (process := self._run_process(*arguments)).returncode == 3:
                 pass
-            process.check_returncode()
-            self._publish_sensor_bundles()
+            if process.returncode == 0:
+                self._publish_sensor_bundles()
+            elif "has no active sensor" not in process.stderr:
+                raise InputError(process.stderr)
 
     def _publish_sensor_bundles(self):
         target = get_sensor_bundle_directory(self._directory, next(self._change_indexes))

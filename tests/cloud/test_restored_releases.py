@@ -8,9 +8,9 @@ from maskvote.cloud.api.status import build_status
 from maskvote.cloud.commands_restore import build_restore_command
 from maskvote.cloud.state import Change
 from maskvote.consensus.backup import decode_snapshot
-from maskvote.simulation.deterministic.deployment import create_key_set, create_node_record
 from maskvote.simulation.deterministic.operator_client import OperatorClient
 from tests.cloud.cluster_harness import Cluster
+from tests.cloud.test_release_adoption import replace_cloud_keys
 from tests.cloud.test_releases import ScriptedGate, end_training, finish_schedule, wait_for_rollout
 from tests.simulation.deterministic.scenarios import wait_until
 
@@ -120,16 +120,7 @@ def test_release_certified_before_a_cloud_replacement_is_adopted_on_evidence(
     backup = cluster.take_backup()
     wait_for_rollout(cluster, finish_schedule(cluster))
     certified = cluster.gateways[0].node._held.release
-    for index, cloud in enumerate(cluster.clouds[:replaced_count]):
-        record = create_node_record(cloud.name)
-        key_set = create_key_set(tuple(int(other <= index) for other in range(3)))
-        cluster.run_command(
-            commands.EnrollNode(cloud.name, 1, record.address, record.client_address, key_set)
-        )
-        cloud.kill()
-        cloud.generation = 1
-        cloud.boot()
-        cluster.scheduler.run_for(5)
+    replace_cloud_keys(cluster, replaced_count)
     for index, gateway in enumerate(cluster.gateways):
         gateway.node._held.release = certified if index < holder_count else None
     cluster.restore_after_disk_loss(backup)
