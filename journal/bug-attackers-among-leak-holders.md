@@ -23,6 +23,7 @@ centers too removed honest leak holders that share a direction. Pooling only the
 
 **Cost.** Fleets with rare leaks now count parallel votes once. Without attackers that changes the accuracy by about 0.1. If the trusted clips also lack a material, it cost 4.4 points (84.5 to 80.1),
 because honest votes on that material have cosines of up to 0.5. Moving the range of cosines from 0.35-0.7 to 0.5-0.75 recovered 2.8, and no attack gained. Larger groups or 0.6-0.85 helped `min_max` by a point.
+With an outage as well, an independent test measured a fall from 87.2 to 79.3 in one such fleet. That is open.
 
 **Still open.** With 100 trusted clips, `label_flip` by every leak holder costs 8 points before and after; the result is 3 above version 0. No honest sensor is left that has heard a leak.
 

@@ -79,6 +79,10 @@ The step's share now counts the prior as kept weight, since a short schedule oth
 secret cross-entropy by only 0.05. With half of them, all three such models rose by 0.1 or more. A prior on synthetic materials, a heavier one, and one that grows with the voters gained nothing.
 Without any drift penalty, uncovered fleets gain 3 points, but a backdoor takes 5 more of recall.
 
+An independent test then hid leaks with votes at 0.3 of their strength, which stayed within the allowance. The optimizer normalizes the tally, so they cost 6.0 (6.3) points, against
+3.0 (4.9) with the first fix. The allowance now shrinks with a vote's mean square, which gives 3.0 (4.0) and leaves uncovered fleets unchanged (`test_weak_votes_of_few_voters_get_no_harm_allowance`).
+An allowance of 0 gave the same, but lowered the attack-free accuracy by a point. At strength 0.6 that attack still costs 3.6 (4.6), against 2.7 (3.7) from a lower attack-free accuracy.
+
 **Cost.**
 
 - With under 80 trusted clips of a label, the gate is less sensitive. With the filter weakened, it passed five versions that were 6 to 10 points below version 0. It withheld no honest one of 33.

@@ -87,3 +87,13 @@ def test_colluding_majority_of_few_voters_counts_as_one_vote_even_if_it_looks_be
     fleet.run_round(expected, IS_VOTER)
     trust = fleet.get_sensor_trust()
     assert trust[ATTACKERS].sum() < 1.5 < trust[HONEST].sum() / 4
+
+
+def test_weak_votes_of_few_voters_get_no_harm_allowance():
+    fleet, config = SyntheticFleet([50] * 8), RuleConfig()
+    score_unit = config.majority_benefit_scale * (NOISE_VARIANCE / fleet.settings.vote_bit_count) ** 0.5
+    for _ in range(3):
+        expected = fleet.draw_expected_votes()
+        expected[ATTACKERS] = -config.majority_harm_allowance * score_unit * compute_material_direction(fleet)
+        fleet.run_round(expected, IS_VOTER)
+    assert fleet.get_sensor_trust()[ATTACKERS].mean() < 0.25

@@ -113,6 +113,18 @@ def add_fixed_probe(
     return replace(probes, min_trust=probes.min_trust * np.maximum(1 - harms / config.harm_score, 0))
 
 
+def compute_forfeited_allowances(config: RuleConfig, sample: Sample, max_mean_square: float) -> Floats:
+    """Return float32[n]: the part of `majority_harm_allowance` that a vote loses for its low strength, as a
+    projection. The optimizer normalizes the tally, so weak votes would otherwise do full harm within it."""
+    bit_count = sample.votes.shape[1]
+    energies = np.vecdot(sample.votes, sample.votes) / bit_count - NOISE_VARIANCE
+    full_energy = config.full_strength_share * (max_mean_square - NOISE_VARIANCE)
+    allowance = (
+        config.majority_harm_allowance * config.majority_benefit_scale * (NOISE_VARIANCE * bit_count) ** 0.5
+    )
+    return np.asarray(allowance * (1 - np.clip(energies / full_energy, 0, 1)), np.float32)
+
+
 def remove_majority_influence(
     config: RuleConfig, probes: Probes, sample: Sample, self_terms: Floats, majority_risk: float
 ) -> Probes:

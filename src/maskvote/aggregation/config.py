@@ -57,6 +57,7 @@ class RuleConfig(msgspec.Struct, frozen=True):
     majority_benefit_scale: float = 4.0  # in standard deviations of a vote's sampling noise
     majority_harm_weight: float = 8.0
     majority_harm_allowance: float = 0.45  # honest votes on unfamiliar pipes reach about this harm
+    full_strength_share: float = 0.5  # of the largest mean square; a weaker vote gets less of that allowance
     majority_temperature: float = 5.0  # replaces benefit_temperature
     majority_drift_weight: float = 0.2  # of following the drift; opposing it is then free
     majority_step_exponent: float = 0.5  # the step shrinks with this power of the weight that was kept

@@ -13,6 +13,7 @@ from maskvote.aggregation.calibration import (
     Sample,
     add_fixed_probe,
     calibrate_components,
+    compute_forfeited_allowances,
     compute_weighted_quantiles,
     remove_majority_influence,
 )
@@ -155,6 +156,9 @@ def fit_probes(
     gateway_probes, probes = (
         remove_majority_influence(config, entry, sample, self_terms, majority_risk)
         for entry in (gateway_probes, probes)
+    )
+    self_terms[:, BENEFIT_PROBE] = majority_risk * compute_forfeited_allowances(
+        config, sample, references.max_mean_square
     )
     # Gateways have no reputations, and their offset must not depend on the secret clips.
     gateway_priors = replace(priors, reputations=np.zeros_like(priors.reputations))

@@ -53,7 +53,8 @@ class RowPriors:
     """What is known of n rows apart from their values.
 
     `stratum_shares` float32[n, STRATUM_COUNT] is one-hot for a vote. `self_terms` float32[n, P] is the part
-    of each projection that is due to the probes having been fitted on that row. `reputations` is float32[n].
+    of each projection that is due to the probes having been fitted on that row, or that it forfeits.
+    `reputations` is float32[n].
     """
 
     stratum_shares: Floats
