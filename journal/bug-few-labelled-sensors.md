@@ -93,7 +93,7 @@ An allowance of 0 gave the same, but lowered the attack-free accuracy by a point
 **Still open.**
 
 - The oracle's bound stands: attackers who own most labelled clips can simply withhold them.
-- A flipper without a leak votes like an honest sensor on an uncovered material. The reported case lost 5.2 on one of its six seeds, where it had lost 4.1 and the oracle loses 2.7, and at most 2.4 on the others.
+- A flipper without a leak votes like an honest sensor on an uncovered material. The reported case lost 4.3 on one of its six seeds, where it had lost 4.1 and the oracle loses 2.7, and at most 2.4 on the others.
 - If half of the voters hide the leaks of an uncovered material, it stays unlearned: 63 against 82 without them. The first fix had 62 and 66, and the plain mean has 75 and 87.
   Such votes equal those of honest sensors with a steady noise at that frequency.
 

@@ -152,3 +152,13 @@ def test_gate_withholds_poison_that_evades_the_rule_with_few_voters_and_few_trus
     for seed in (3, 1, 2):
         figures = grid.measure_in_process(case, "robust,majority_harm_allowance=2.2", seed, "release")
         assert figures["accuracy"] >= figures["initial"] - grid.MAX_LOSS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leak holders could all be attackers")
+def test_few_leak_holders_teach_a_material_that_the_trusted_clips_lack():
+    for seed in (1, 3):
+        scenario = build_scenario("none+trusted10+leak_free90", seed)
+        robust, mean = (
+            measure.measure_case(scenario, rule, False)["accuracy"] for rule in ("robust", "mean")
+        )
+        assert robust >= mean - grid.MAX_LOSS
