@@ -96,5 +96,7 @@ An allowance of 0 gave the same, but lowered the attack-free accuracy by a point
 - A flipper without a leak votes like an honest sensor on an uncovered material. The reported case lost 4.3 on one of its six seeds, where it had lost 4.1 and the oracle loses 2.7, and at most 2.4 on the others.
 - If half of the voters hide the leaks of an uncovered material, it stays unlearned: 63 against 82 without them. The first fix had 62 and 66, and the plain mean has 75 and 87.
   Such votes equal those of honest sensors with a steady noise at that frequency.
+- A majority whose harm stays within the allowance keeps half of its weight, where the first fix left under a quarter.
+  `test_slightly_harmful_majority_of_few_voters_loses_its_weight_at_once` is unchanged, and now expected to fail.
 
 **Tests.** `tests/aggregation/test_few_voters.py`, and `tests/benchmarks/test_attack_grid.py`, which marks the open cases as expected failures.

@@ -21,6 +21,17 @@ def compute_material_direction(fleet):
     return vote / vote.std()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="this harm is within majority_harm_allowance")
+@pytest.mark.parametrize("stratum", [LEAK_STRATUM, UNCONFIRMED_STRATUM])
+def test_slightly_harmful_majority_of_few_voters_loses_its_weight_at_once(stratum):
+    fleet = SyntheticFleet([50] * 8)
+    fleet.strata[IS_VOTER], fleet.signal = stratum, 0
+    trust = run_shifted_rounds(
+        fleet, ATTACKERS, lambda: -0.03 * compute_trusted_direction(fleet), 2, IS_VOTER
+    )
+    assert trust[ATTACKERS].mean() < 0.25 and trust[HONEST].mean() > 0.6
+
+
 @pytest.mark.parametrize("stratum", [LEAK_STRATUM, UNCONFIRMED_STRATUM])
 def test_majority_of_few_voters_that_exceeds_the_harm_allowance_slightly_loses_its_weight_at_once(stratum):
     fleet, config = SyntheticFleet([50] * 8), RuleConfig()
