@@ -7,8 +7,11 @@
 **Cause.** A gateway trusted the median of any three readings. One was from a cut-off node, before its clock was corrected. Another node's clock had
 gone wrong since, so all three differed, and the median was a wrong one. Two clocks that are wrong by different amounts did the same.
 
-**Fix.** Another cloud node's clock, or the gateway's own, must agree with the median. Alarms are dated as before.
+**Fix.** Another cloud node's clock must agree with the median. If all three differ, the one that the gateway's own clock agrees with counts.
 
-**Cost.** Labels wait while no clock is within 60 s of the median.
+**Failed attempt.** At first only the median could count. In 3 of 25,000 schedules, labels then waited for as long as the clocks stayed wrong.
+In two of them one cloud node and the gateway agreed. In the third, all four clocks differed, and labels still wait there.
 
-**Test.** `test_labels_wait_while_no_clock_agrees_with_the_median`.
+**Cost.** Labels wait while no two of the four clocks are within 60 s.
+
+**Test.** `test_labels_wait_unless_two_clocks_agree_and_then_have_their_time`.

@@ -35,17 +35,24 @@ def test_receipt_that_took_minutes_does_not_withhold_labels():
 
 @pytest.mark.parametrize(
     ("offsets_h", "is_delivered"),
-    [((-13, -240), False), ((26, 1), False), ((-13, 26), True), ((0, 26), True)],
+    [
+        ((0, -13, -240), True),
+        ((0, 26, 1), True),
+        ((0, -13, 26), True),
+        ((0, 0, 26), True),
+        ((2, 26, 1), False),
+    ],
 )
-def test_labels_wait_while_no_clock_agrees_with_the_median(offsets_h, is_delivered):
-    """The leader's clock and the gateway's are right. A follower's reading may precede its correction."""
+def test_labels_wait_unless_two_clocks_agree_and_then_have_their_time(offsets_h, is_delivered):
+    """The gateway's clock is right. A cloud node's reading may precede its correction."""
     gateway = RadioNetwork().gateways[0]
     field, now_s = gateway.node.intake.field, gateway.host.schedule_clock.get_time_s()
     labels, start = np.array([(1, 0, 100, 200, 2)], LABEL_ROW).tobytes(), FieldPosition()
-    field.handle_update(
-        CLOUD, FieldUpdate(start, start, FieldPosition(label_key=1 << 32), True, now_s, labels, b"")
-    )
-    for name, offset_h in zip(sorted({"cloud-0", "cloud-1", "cloud-2"} - {CLOUD}), offsets_h, strict=True):
+    end, leader_s = FieldPosition(label_key=1 << 32), now_s + 3600 * offsets_h[0]
+    field.handle_update(CLOUD, FieldUpdate(start, start, end, True, leader_s, labels, b""))
+    for name, offset_h in zip(
+        sorted({"cloud-0", "cloud-1", "cloud-2"} - {CLOUD}), offsets_h[1:], strict=True
+    ):
         field.statuses.handle_receipt(name, StatusReceipt(boot_id=1, time_s=now_s + 3600 * offset_h))
     delivery = field.handle_fetch(0, FetchRequest(0)).get(Section.LABELS)
     assert (delivery and decode_labels(delivery).time_s) == (int(now_s) if is_delivered else None)

@@ -16,15 +16,27 @@ class CloudClock(MedianClock):
 
     def get_time_s(self) -> int:
         """Without a majority the later clock counts, since a backdated alarm or status misleads more."""
+        if (offset_s := self._find_confirmed_offset_s()) is not None and self.reading_count > 2:
+            return min(max(int(offset_s + self._host.duration_clock.get_time_s()), 0), MAX_TIME_S)
         wall_s = 0 if self.has_majority else int(self._host.schedule_clock.get_time_s())
         return min(max(super().get_time_s(), wall_s), MAX_TIME_S)
 
     def is_confirmed(self) -> bool:
-        """Return whether another clock agrees with the median. This node's counts unless it breaks a tie."""
+        return self._find_confirmed_offset_s() is not None
+
+    def _find_confirmed_offset_s(self) -> float | None:
+        """Return the median if another cloud clock agrees, or else a reading that this node's clock confirms.
+
+        Two readings that disagree wait for the third.
+        """
         offsets_s = sorted(self._offsets_s.values())
         if not offsets_s:
-            return False
+            return None
         median_s = offsets_s.pop(len(offsets_s) // 2)
+        pairs = [(median_s, offset_s) for offset_s in offsets_s]
         if len(offsets_s) != 1:
-            offsets_s.append(self._host.schedule_clock.get_time_s() - self._host.duration_clock.get_time_s())
-        return any(abs(offset_s - median_s) <= MAX_AGREEING_DIFFERENCE_S for offset_s in offsets_s)
+            own_s = self._host.schedule_clock.get_time_s() - self._host.duration_clock.get_time_s()
+            pairs += [(offset_s, own_s) for offset_s in (median_s, *offsets_s)]
+        return next(
+            (first for first, second in pairs if abs(first - second) <= MAX_AGREEING_DIFFERENCE_S), None
+        )
