@@ -9,8 +9,8 @@ gone wrong since, so all three differed, and the median was a wrong one. Two clo
 
 **Fix.** Another cloud node's clock must agree with the median. If all three differ, the one that the gateway's own clock agrees with counts.
 
-**Failed attempt.** At first only the median could count. In 3 of 25,000 schedules, labels then waited for as long as the clocks stayed wrong.
-In two of them one cloud node and the gateway agreed. In the third, all four clocks differed, and labels still wait there.
+**Failed attempt.** At first only the median could count. In 4 of 25,000 schedules, labels then waited for as long as the clocks stayed wrong.
+Three of them pass with this fix. In the fourth, all four clocks differed, and labels still wait there.
 
 **Cost.** Labels wait while no two of the four clocks are within 60 s.
 
