@@ -186,3 +186,62 @@ def test_follower_that_lacks_a_gateway_takes_over_on_request_for_some_seconds():
     cluster.run_for(3)
     assert cluster.find_leader() is cluster.clouds[1]
     cluster.wait_until(lambda: cluster.find_leader() is cluster.clouds[0])
+
+
+def delay_syncs(machine, get_duration_s):
+    """Block `machine` for `get_duration_s()` in each sync that has writes, until its next boot."""
+    host, flush = machine.host, machine.host.flush
+
+    def finish_sync():
+        machine.resume()
+        flush()
+
+    def start_sync():
+        if not machine.disk._unsynced:
+            return flush()
+        while host._writes:
+            host._writes.pop(0)()
+        machine.pause()
+        return machine.scheduler.call_later(get_duration_s(), finish_sync)
+
+    host.flush = start_sync
+
+
+def propose_entries(cluster, duration_s):
+    """Propose one entry after another, and return how many have committed."""
+    end_s, entry_count = cluster.scheduler.now_s + duration_s, len(cluster.committed)
+    while cluster.scheduler.now_s < end_s:
+        if (leader := cluster.find_leader()) is not None:
+            leader.node.propose(b"entry", {"value": b"entry"})
+        cluster.run_for(0.25)
+    return len(cluster.committed) - entry_count
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_cluster_with_slow_disks_settles_and_recovers_its_timeout(seed):
+    cluster, max_duration_s = start_cluster(seed=seed), 2 * ELECTION_TIMEOUT_S
+    for cloud in cluster.clouds:
+        delay_syncs(cloud, lambda: cluster.scheduler.random.uniform(0, max_duration_s))
+    propose_entries(cluster, 60)
+    ballot_count = cluster.count_ballots()
+    assert propose_entries(cluster, 120) > 30
+    assert cluster.count_ballots() == ballot_count
+    max_duration_s = 0.001
+    propose_entries(cluster, 15)
+    cluster.wait_for_leader().pause()
+    assert cluster.wait_until(cluster.find_leader) < 2 * ELECTION_TIMEOUT_S
+
+
+def test_one_long_sync_does_not_delay_a_failover():
+    cluster, durations_s = start_cluster(), [20.0]
+    for cloud in cluster.clouds:
+        delay_syncs(cloud, lambda: durations_s.pop() if durations_s else 0.001)
+    slow_node = cluster.wait_for_leader()
+    propose_entries(cluster, 1)
+    cluster.run_for(30)
+    slow_node.node.request_leadership()
+    cluster.wait_until(lambda: cluster.find_leader() is slow_node)
+    cluster.commit(b"second")
+    cluster.run_for(0.1)
+    slow_node.pause()
+    assert cluster.wait_until(cluster.find_leader) < 2 * ELECTION_TIMEOUT_S

@@ -1,5 +1,7 @@
 """Failure detection among the cloud nodes, and who starts a ballot. Safety depends on neither."""
 
+from collections import deque
+
 from maskvote.protocol.log_messages import Ballot, Status
 
 TICKS_PER_TIMEOUT = 5
@@ -7,6 +9,8 @@ MAX_BACKOFF_EXPONENT = 4
 # A node gives way to one with more witness sessions after this many ticks, divided by the share of the
 # witnesses that it lacks: by default 5.6 s for 2 of 5, and 15 minutes for 1 of 400.
 MAX_DEFICIT_TICKS = 3 * TICKS_PER_TIMEOUT
+# A node sends nothing during a sync, so its peers wait this multiple of the duration of its recent syncs.
+SYNC_TIMEOUT_FACTOR, SYNC_SAMPLE_COUNT = 2.0, 32
 
 
 class Election:
@@ -19,6 +23,8 @@ class Election:
         self._node_index, self._tick_interval_s = node_index, tick_interval_s
         self._silent_ticks: dict[int, int] = {}
         self._timeout_factors: dict[int, float] = {}  # A peer with a longer timeout sends fewer statuses.
+        self._sync_durations_s = deque([0.0, 0.0], SYNC_SAMPLE_COUNT)
+        self._sync_timeout_s = 0.0
         self._ballots_since_commit = 0
         self._has_seen_ballot = False
         self._leaderless_ticks = 0
@@ -31,6 +37,16 @@ class Election:
     def timeout_ticks(self) -> int:
         """Doubles with each further ballot that commits nothing, so that an overloaded cluster settles."""
         return TICKS_PER_TIMEOUT << min(max(self._ballots_since_commit - 1, 0), MAX_BACKOFF_EXPONENT)
+
+    @property
+    def peer_timeout_ticks(self) -> int:
+        """The longest failure timeout of a live peer."""
+        return int(self.timeout_ticks * max((self._timeout_factors[peer] for peer in self.live), default=1))
+
+    @property
+    def status_interval_s(self) -> float:
+        """The `tick_interval_s` of this node's status. Its peers multiply it by their `timeout_ticks`."""
+        return max(self._tick_interval_s, self._sync_timeout_s / self.timeout_ticks)
 
     @property
     def is_outranked(self) -> bool:
@@ -50,6 +66,12 @@ class Election:
             self.live[peer] = status
         else:
             self.live.pop(peer, None)
+
+    def record_sync(self, duration_s: float) -> None:
+        """The longest sample is ignored, since a pause of the process can be its cause."""
+        self._sync_durations_s.append(duration_s)
+        max_timeout_s = self._tick_interval_s * (TICKS_PER_TIMEOUT << MAX_BACKOFF_EXPONENT)
+        self._sync_timeout_s = min(SYNC_TIMEOUT_FACTOR * sorted(self._sync_durations_s)[-2], max_timeout_s)
 
     def record_contact(self, peer: int) -> None:
         if peer in self._silent_ticks:

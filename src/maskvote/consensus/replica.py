@@ -79,6 +79,7 @@ class Replica(LogReader):
         self._repairer = Repairer(self._storage, self._fetcher, self._election.live)
         self._attempt: RecoveryAttempt | None = None
         self._ping_count = 0
+        self._sync_start_s: float | None = None
         self._applied = self._storage.committed
         self._is_advancing = False
         self.is_caught_up = False
@@ -263,8 +264,19 @@ class Replica(LogReader):
     def _publish_status(self) -> None:
         status = self._build_status()
         if status != self._sent_status:
+            if (status.promised, status.accepted) != (self._sent_status.promised, self._sent_status.accepted):
+                self._host.call_before_sync(self._start_sync_timer)
             self._sent_status = status
             self._host.broadcast(self._context.peer_names, status)
+
+    def _start_sync_timer(self) -> None:
+        if self._sync_start_s is None:
+            self._sync_start_s = self._host.clock.get_time_s()
+            self._host.call_after_sync(partial(self._record_sync_duration, self._sync_start_s))
+
+    def _record_sync_duration(self, start_s: float) -> None:
+        self._sync_start_s = None
+        self._election.record_sync(self._host.clock.get_time_s() - start_s)
 
     def _apply_commit(self) -> None:
         if self._applied is not self._storage.committed:
@@ -382,7 +394,7 @@ class Replica(LogReader):
             damaged_indexes=tuple(self._repairer.list_damaged_indexes()[: messages.MAX_REPORTED_INDEX_COUNT]),
             missing_hash=None if proposer is None else proposer.missing_hash,
             needs_third_node=own is not None and own.needs_third_node,
-            tick_interval_s=self._tick_interval_s,
+            tick_interval_s=self._election.status_interval_s,
             is_caught_up=self.is_caught_up,
             is_new=self._is_new(),
             forked_peers=self._list_forked_peers(),

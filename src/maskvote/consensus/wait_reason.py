@@ -21,5 +21,5 @@ def find_wait_reason(
     if witness_count < witnesses.quorum_size and not isinstance(proposer, RecoveryProposer):
         return witnesses.describe_shortfall(witness_count)
     if proposer is not None:
-        return proposer.get_wait_reason(election.timeout_ticks)
+        return proposer.get_wait_reason(election.peer_timeout_ticks)
     return "this cloud node reaches no leader; an election is pending"
