@@ -16,7 +16,7 @@ A node starts from the age of the release's log entry, and continues on its mono
 
 ## Cost
 
-The entry has the time of the leader that committed it. If that clock was behind, the wait for sensors without any status is shorter
+The entry has the time of the leader that committed it. If that clock was behind, a restart [shortens the wait](bug-leader-clock-skips-rollout-wait.md)
 by its error. If it was ahead, a restart repeats the wait until that time has passed.
 
 ## Test

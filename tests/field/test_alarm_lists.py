@@ -175,6 +175,31 @@ def test_a_cloud_restart_does_not_repeat_the_wait_for_first_statuses(monkeypatch
     assert (field.take_snapshot().policy.note == tables.ROLLOUT_NOTE) == is_deferred
 
 
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "none",
+        "failover",
+        pytest.param("restart", marks=pytest.mark.xfail(strict=True, reason="only the entry has the time")),
+    ],
+)
+def test_a_release_by_a_leader_whose_clock_is_behind_waits_for_first_statuses(monkeypatch, fault):
+    monkeypatch.setattr(operating_point, "MIN_EXPECTED_ALARM_COUNT", 0.003)
+    field = FieldCluster()
+    leader = field.cluster.find_leader()
+    leader.set_clock_offset(-4 * NIGHT_LENGTH_S)
+    number = field.sensors[0].node.release.number
+    field.run_command(commands.RollBack(0))
+    field.wait_until(lambda: field.sensors[0].node.release.number > number)
+    for machine in {"none": [], "failover": [leader], "restart": field.cluster.clouds}[fault]:
+        machine.kill()
+        machine.boot()
+    field.cluster.scheduler.run_for(60)
+    report_night(field, 0, 100)
+    field.cluster.scheduler.run_for(20)
+    assert field.take_snapshot().policy.note == tables.ROLLOUT_NOTE
+
+
 @pytest.mark.parametrize("clock_error_s", [300, 10 * NIGHT_LENGTH_S])
 @pytest.mark.parametrize("has_newer_status", [False, True])
 def test_a_corrected_status_replaces_only_its_wrong_copy(monkeypatch, clock_error_s, has_newer_status):

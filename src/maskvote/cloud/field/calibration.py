@@ -91,7 +91,17 @@ class Calibrator:
         self._inputs: tuple[float, int] | None = None  # (setting, release number) of the last derivation
         self._due_s, self._status_count = -math.inf, 0
         self._rollout = 0, 0.0  # a release's number, and its commit on the duration clock
+        self._release_number: int | None = None  # None until this node has caught up
         self._is_running = False
+
+    def handle_log_change(self) -> None:
+        """Time a new release's commit here, since its entry has the leader's time, which may be wrong."""
+        if self._state.log.is_caught_up:
+            number = 0 if self._state.release is None else self._state.release.number
+            if self._release_number not in (None, number):
+                self._rollout = number, self._host.duration_clock.get_time_s()
+            self._release_number = number
+        self.schedule_derivation()
 
     def schedule_derivation(self) -> None:
         """Call after new statuses and commits. A derivation runs if its inputs have changed enough."""

@@ -46,4 +46,4 @@ class FieldCoordinator:
     def handle_log_change(self) -> None:
         self._distributor.handle_log_change()
         self._alarms.schedule_entry()
-        self._calibrator.schedule_derivation()
+        self._calibrator.handle_log_change()
