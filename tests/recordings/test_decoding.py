@@ -3,7 +3,7 @@
 import io
 import re
 import struct
-from itertools import permutations
+from itertools import permutations, product
 
 import numpy as np
 import pytest
@@ -359,7 +359,6 @@ def test_a_trailer_does_not_change_compressed_audio(tmp_path, subtype, trailer):
     np.testing.assert_array_equal(read_complete_samples(tmp_path / "clip", content + trailer), expected)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trailer is decoded as audio")
 @pytest.mark.parametrize(
     ("container", "subtype", "gain"),
     [
@@ -375,6 +374,52 @@ def test_text_trailer_is_never_scored_as_audio(tmp_path, container, subtype, gai
     expected = read_complete_samples(tmp_path / "clip", content)
     actual = read_complete_samples(tmp_path / "clip", content + b"batt=3.61V;temp=12.5C\n" * 50)
     assert actual is None or np.array_equal(actual, expected)
+
+
+def test_text_at_the_level_of_printable_8_bit_audio_is_not_scored(tmp_path):
+    samples = np.random.default_rng(0).integers(-90, -10, 8000) / 128
+    content = encode_samples("WAV", "PCM_U8", samples)
+    assert len(read_complete_samples(tmp_path / "clip", content)) == len(samples)
+    assert read_complete_samples(tmp_path / "clip", content + b"batt=3.61V;temp=12.5C\n" * 50) is None
+
+
+def test_a_line_ending_after_loud_audio_does_not_make_it_incomplete(tmp_path):
+    content = encode_samples(samples=np.clip(SAMPLES * 50, -0.7, 0.7)) + b"\r\n"
+    assert read_complete_samples(tmp_path / "clip", content) is not None
+
+
+@pytest.mark.parametrize(
+    ("container", "subtype"),
+    [
+        *product(["WAV", "W64"], ["IMA_ADPCM", "MS_ADPCM", "GSM610"]),
+        *product(["WAV", "AU"], ["G721_32"]),
+        ("WAV", "NMS_ADPCM_24"),
+        ("AU", "G723_40"),
+    ],
+)
+def test_text_tags_and_padding_are_not_decoded_by_any_codec(tmp_path, container, subtype):
+    content = encode_samples(container, subtype, SAMPLES / 8)
+    expected = read_complete_samples(tmp_path / "clip", content)
+    assert len(expected) >= len(SAMPLES)
+    for trailer in (b"batt=3.61V;temp=12.5C\n" * 50, ID3V1_TAG, bytes(3000), b"\xff" * 70_000):
+        np.testing.assert_array_equal(read_complete_samples(tmp_path / "clip", content + trailer), expected)
+    assert read_complete_samples(tmp_path / "clip", content * 2) is None
+
+
+@pytest.mark.parametrize("subtype", ["PCM_16", "PCM_24", "FLOAT", "IMA_ADPCM", "MS_ADPCM"])
+@pytest.mark.parametrize(
+    "guid", ["6c6973742f91cf11a5d628db04c10000", "bc945f925a52d21186dc00c04f8edb8a"], ids=["list", "summary"]
+)
+def test_a_wave64_metadata_chunk_is_not_audio(tmp_path, subtype, guid):
+    content = encode_samples("W64", subtype, SAMPLES[:-1])
+    expected = read_complete_samples(tmp_path / "clip", content)
+    assert expected is not None
+    body = "Valve chamber 7.".encode("utf-16-le") * 40
+    tagged = (
+        content + bytes(-len(content) % 8) + bytes.fromhex(guid) + struct.pack("<Q", 24 + len(body)) + body
+    )
+    np.testing.assert_array_equal(read_complete_samples(tmp_path / "clip", tagged), expected)
+    assert read_complete_samples(tmp_path / "clip", tagged + content) is None
 
 
 def test_printable_8_bit_audio_after_a_stale_header_is_not_dropped_as_text(tmp_path):

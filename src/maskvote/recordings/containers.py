@@ -16,6 +16,9 @@ MAX_CHUNK_COUNT = 1000  # before the data chunk; a zero-filled file would parse 
 MIN_PLACEHOLDER_SIZE_BYTES = 0x7F000000
 _TRAILER_SIZE_BYTES, _SEARCH_SIZE_BYTES, _HIDDEN_SIZE_BYTES = 1 << 16, 1 << 20, 1 << 30
 _CHUNK_NAME = re.compile(rb"[A-Za-z0-9_ (][A-Za-z0-9_ ][A-Za-z0-9_ )][A-Za-z0-9_ ]")
+_WAVE64_GUID_SUFFIX = bytes.fromhex(
+    "00c04f8edb8a"
+)  # also of the marker and summary chunks, which have no name
 _METADATA_NAME = re.compile(rb"LIST|id3 |ID3 |cue |bext|iXML|guan|wamd")
 # Each is long enough not to occur in audio by chance. In Ogg, it is the first page of a stream.
 _FILE_START = re.compile(
@@ -26,6 +29,8 @@ _FILE_START = re.compile(
 _TEXT = re.compile(r"[^\x00-\x08\x0b-\x0c\x0e-\x1f\ufffd]+\0*")
 _ADPCM_FORMAT_TAGS = (0x02, 0x11)  # Their fmt chunk states the frames per block.
 _MP3_FORMAT_TAG = 0x55
+_COMPRESSED_FORMAT_TAGS = (*_ADPCM_FORMAT_TAGS, _MP3_FORMAT_TAG, 0x31, 0x38, 0x40)  # GSM, NMS ADPCM and G.721
+_COMPRESSED_AU_ENCODINGS = (23, 25, 26)  # G.721 and G.723
 _MAX_PADDING_FRAME_COUNT = 2304  # of the other codecs: two MPEG frames
 _MPEG_HEADER = re.compile(rb"\xff[\xe2-\xe7\xf2-\xf7\xfa-\xff][\x10-\xeb]")
 _MPEG_HEADER_SIZE_BYTES = 4
@@ -57,6 +62,7 @@ class _ChunkFormat:
     data_prefix_size_bytes: int = 0  # of the fields that precede the audio in its chunk
     name_size_bytes: int = 4
     counted_header_size_bytes: int = 0  # that a chunk's size includes
+    is_size_ignored: bool = False  # The decoder may read to the end of the file.
 
 
 _CHUNK_FORMATS = {
@@ -65,10 +71,12 @@ _CHUNK_FORMATS = {
     b"RIFX": _ChunkFormat(">I"),
     b"FORM": _ChunkFormat(">I", data_name=b"SSND", data_prefix_size_bytes=8),
     b"caff": _ChunkFormat(">Q", 8, alignment_bytes=1, data_prefix_size_bytes=4),
-    b"riff": _ChunkFormat("<Q", 40, alignment_bytes=8, name_size_bytes=16, counted_header_size_bytes=24),
+    b"riff": _ChunkFormat(
+        "<Q", 40, alignment_bytes=8, name_size_bytes=16, counted_header_size_bytes=24, is_size_ignored=True
+    ),
     # AU has no chunks, but the audio's offset and size after its signature.
-    b".snd": _ChunkFormat(">I", data_name=b""),
-    b"dns.": _ChunkFormat("<I", data_name=b""),
+    b".snd": _ChunkFormat(">I", data_name=b"", is_size_ignored=True),
+    b"dns.": _ChunkFormat("<I", data_name=b"", is_size_ignored=True),
 }
 
 
@@ -85,6 +93,7 @@ class Layout:
     unpadded_frame_count: int = 0  # of a codec with fixed blocks; 0 if unknown
     max_padding_frame_count: int = 0  # that such a codec adds
     has_text_trailer: bool = False  # Text or a truncated metadata chunk follows the declared audio.
+    has_printable_audio: bool = False  # The declared audio ends like text too.
     has_padding: bool = False  # Only 0x00 bytes or only 0xFF bytes follow the declared audio.
     start_offset: int = 0  # of the bytes that the decoder sees; its offsets count from it
     end_offset: int | None = None  # of those bytes; None for the end of the file
@@ -184,7 +193,8 @@ class _ChunkReader:
     def _is_chunk(self, offset: int) -> bool:
         """Whether a chunk starts at `offset`, and has a size that fits in the file."""
         end = offset + self._header_size_bytes + self._read_chunk_size(offset)
-        return end <= self._size_bytes and bool(_CHUNK_NAME.match(self._content[offset : offset + 4]))
+        name = self._content[offset : offset + self._format.name_size_bytes]
+        return end <= self._size_bytes and bool(_CHUNK_NAME.match(name) or name.endswith(_WAVE64_GUID_SUFFIX))
 
     def _find_audio_end(self, start: int) -> int:
         """Return the offset of the metadata that follows the audio, or the file's size."""
@@ -214,9 +224,9 @@ class _ChunkReader:
             _METADATA_NAME.match(rest.lstrip(b"\0")) or _TEXT.fullmatch(rest.decode(errors="replace"))
         )
 
-    def _is_foreign_trailer(self, offset: int, is_adpcm: bool) -> bool:
-        """Whether no samples follow. ADPCM would decode text or erased flash as loud noise."""
-        if is_adpcm and offset < self._size_bytes:
+    def _is_foreign_trailer(self, offset: int) -> bool:
+        """Whether no samples follow. A codec would decode text or erased flash as loud noise."""
+        if offset < self._size_bytes and self._is_compressed():
             is_padding = self._content.find_pattern(_NON_PADDING, offset) is None
             if is_padding or self._is_text_trailer(offset):
                 return True
@@ -276,6 +286,12 @@ class _ChunkReader:
         offset = self._locate_chunks().get(b"fmt ") if self._format.data_name else None
         return self._read_integer(offset, self._format.size_code[0] + "H") if offset else None
 
+    def _is_compressed(self) -> bool:
+        """AIFF and CAF do not count, since their codecs obey a second length."""
+        if not self._format.data_name:
+            return self._read_integer(12, self._format.size_code) in _COMPRESSED_AU_ENCODINGS
+        return self._read_format_tag() in _COMPRESSED_FORMAT_TAGS
+
     def _locate_audio(self) -> tuple[Layout, int, int]:
         """Return the layout, and the start and end offsets of the data chunk's content."""
         code, counted_size_bytes, fact_offset = (
@@ -283,7 +299,7 @@ class _ChunkReader:
             self._format.counted_header_size_bytes,
             None,
         )
-        max_padding_count, is_adpcm = 0, self._read_format_tag() in _ADPCM_FORMAT_TAGS
+        max_padding_count = 0
         if not self._format.data_name:
             start, size_offset = self._read_integer(4, code), 8
         else:
@@ -297,29 +313,32 @@ class _ChunkReader:
         declared = max(0, self._read_integer(size_offset, code) - counted_size_bytes)
         end = start + declared
         has_padding = set(self._read_trailer(end)) in ({0}, {0xFF})
-        if declared and (self._is_audio_end(end) or self._is_foreign_trailer(end, is_adpcm)):
+        is_foreign = self._is_foreign_trailer(end)
+        if declared and (is_foreign or self._is_audio_end(end)):
             unpadded_count = self._read_integer(fact_offset, code[0] + "I") if fact_offset else 0
             share = declared / (declared + self._count_unknown_bytes(end))
+            hides_trailer = end < self._size_bytes and (
+                has_padding or is_foreign or self._format.is_size_ignored
+            )
+            if hides_trailer and (next_file_offset := self._content.find_pattern(_FILE_START, end)):
+                share = min(share, next_file_offset / self._size_bytes)
             layout = Layout(
                 present_share=share,
                 unpadded_frame_count=unpadded_count,
                 max_padding_frame_count=max_padding_count,
-                end_offset=end if has_padding else None,  # In Wave64, the decoder would read the padding.
+                end_offset=end if hides_trailer else None,
             )
             return layout, start, end
         max_size_bytes = 256 ** struct.calcsize(code) - 1 - counted_size_bytes
         present = min(max(0, self._find_audio_end(start) - start), max_size_bytes)
         patch, prefix = struct.pack(code, present + counted_size_bytes), self._format.data_prefix_size_bytes
         if declared <= present:
-            sizes_bytes, has_text = (
-                (declared - prefix, present - prefix),
-                self._is_text_trailer(end) and not self._is_printable_audio(start, end),
-            )
             layout = Layout(
                 size_offset,
                 patch,
-                audio_sizes_bytes=sizes_bytes,
-                has_text_trailer=has_text,
+                audio_sizes_bytes=(declared - prefix, present - prefix),
+                has_text_trailer=self._is_text_trailer(end),
+                has_printable_audio=self._is_printable_audio(start, end),
                 has_padding=has_padding,
             )
             return layout, start, start + present

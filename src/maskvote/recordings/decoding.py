@@ -28,6 +28,7 @@ CONTAINERS = frozenset({"WAV", "WAVEX", "RF64", "W64", "FLAC", "AIFF", "AU", "CA
 _UNKNOWN_FRAME_COUNT = 2**63 - 1
 # What follows the declared end is audio if its level is within this factor of the level before that end.
 _MAX_LEVEL_STEP, _MIN_LEVEL_FRAME_COUNT, _LEVEL_FRAME_COUNT = 4, 64, 2048
+_MIN_TEXT_FRAME_COUNT = 8  # Fewer frames of audio are often printable by chance.
 _MIN_RANDOM_STEP = 0.4  # of full scale; the median step of random bytes is 0.59
 _UNCOMPRESSED_SUBTYPES = ("PCM", "FLOAT", "DOUBLE", "ULAW", "ALAW")
 
@@ -84,7 +85,7 @@ class Decoder:
         is_known = sound.frames != _UNKNOWN_FRAME_COUNT and not layout.hides_size
         self._known_count: int = sound.frames if is_known else 0
         self._declared_count, self._has_text_trailer = layout.declared_frame_count, False
-        self._has_padding = layout.has_padding
+        self._has_padding, self._has_ambiguous_trailer = layout.has_padding, False
         if not MIN_SAMPLE_RATE_HZ <= self.sample_rate_hz <= MAX_SAMPLE_RATE_HZ:
             raise ClipError(
                 f"has a sample rate of {self.sample_rate_hz} Hz, expected {MIN_SAMPLE_RATE_HZ} to "
@@ -106,8 +107,13 @@ class Decoder:
                 # Their codecs obey a second length, but streamed IMA ADPCM is decoded to its end.
                 self.present_share *= max(0, declared_bytes) / present_bytes
         elif declared_bytes > 0 and 0 < self._known_count <= present_bytes:
-            self._declared_count = declared_bytes // (present_bytes // self._known_count)
-            self._has_text_trailer = layout.has_text_trailer
+            frame_size_bytes = present_bytes // self._known_count
+            self._declared_count = declared_bytes // frame_size_bytes
+            self._has_text_trailer = layout.has_text_trailer and not layout.has_printable_audio
+            # Printable audio with samples of several bytes is too quiet to have the level of text.
+            self._has_ambiguous_trailer = self._has_text_trailer or (
+                layout.has_text_trailer and frame_size_bytes == self.channel_count
+            )
 
     def _check_length(self, frame_count: int) -> None:
         if (sample_count := frame_count * self.channel_count) > MAX_SAMPLE_COUNT:
@@ -136,20 +142,21 @@ class Decoder:
 
     def iterate_chunks(self, chunk_frame_count: int) -> Iterator[Floats]:
         """Yield float32[at most chunk_frame_count, channel_count], with full scale 1."""
-        kept_count, skipped_count, is_ended = 0, 0, False
+        kept_count, skipped_count, is_ended, is_ambiguous = 0, 0, False, False
         for channels in self._iterate_all_frames(chunk_frame_count):
             end = self._declared_count - kept_count
-            if (
-                self._known_count
-                and 0 < end < len(channels)
-                and (self._has_padding or not _is_continuation(channels, end))
-            ):
-                yield channels[:end]
-                kept_count, channels, is_ended = self._declared_count, channels[end:], True
+            if self._known_count and not is_ended and 0 < end < len(channels):
+                is_ended = self._has_padding or not _is_continuation(channels, end)
+                if not is_ended and self._has_ambiguous_trailer:
+                    # Text at the audio's level may be audio, so it counts as missing.
+                    is_ended = is_ambiguous = len(channels) - end >= _MIN_TEXT_FRAME_COUNT
+                if is_ended:
+                    yield channels[:end]
+                    kept_count, channels = self._declared_count, channels[end:]
             if not is_ended:
                 kept_count += len(channels)
                 yield channels
-            elif not (self._has_text_trailer or self._has_padding or _is_filler(channels)):
+            elif is_ambiguous or not (self._has_text_trailer or self._has_padding or _is_filler(channels)):
                 skipped_count += len(channels)
         self.duration_s = kept_count / self.sample_rate_hz
         expected_count = (self._declared_count or self._known_count or kept_count) + skipped_count
