@@ -216,3 +216,16 @@ def test_a_date_that_is_exported_with_an_offset_does_not_label_one_second(tmp_pa
         read_ranges(tmp_path, (cell, cell))
     ranges = read_ranges(tmp_path, (cell, "2031-03-02 00:00:01Z"), ("2031-03-02 02:00Z",) * 2)
     assert [text[-8:] for text in ranges] == ["00:00:01", "02:00:01"]
+
+
+@pytest.mark.parametrize(
+    ("midnight", "other"), [("2031-03-02 00:00:00", "2031-03-02 06:00:00"), ("47909", "47909.25")]
+)
+def test_a_clip_at_midnight_among_per_clip_rows_does_not_label_its_day(tmp_path, midnight, other):
+    with pytest.raises(InputError, match=r"line 2: .*that whole day or one second"):
+        read_ranges(tmp_path, (midnight, midnight), (other, other))
+    assert read_ranges(tmp_path, (midnight, "2031-03-02 00:00:01"), (other, other), ("2031-03-04",) * 2) == [
+        "2031-03-02 00:00:00 to 2031-03-02 00:00:01",
+        "2031-03-02 06:00:00 to 2031-03-02 06:00:01",
+        "2031-03-04 00:00:00 to 2031-03-05 00:00:00",
+    ]

@@ -4,6 +4,7 @@ from datetime import UTC, date, datetime, time, timedelta, tzinfo
 from pathlib import Path
 from typing import NamedTuple
 
+from maskvote.errors import InputError
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.recordings.dates import SERIAL_DAY, DateOrder, parse_dates
 from maskvote.recordings.tables import Table, read_table
@@ -37,8 +38,14 @@ def read_label_file(
         isinstance(value, datetime) and not _is_midnight(value) and value.tzinfo is None
         for value in (*starts, *ends)
     )
+    has_instants = any(
+        start == end and isinstance(end, datetime) and end.time() != time.min
+        for start, end in zip(starts, ends, strict=True)
+    )
     result = LabelFile(sensors, [], [], values)
     for row_index, (start, end) in enumerate(zip(starts, ends, strict=True)):
+        if has_instants and start == end and _is_midnight(end):
+            raise _create_instant_error(table, row_index, end)
         is_date = not isinstance(end, datetime) or (
             _is_midnight(end) and _is_end_date(table, row_index, start, end, has_times)
         )
@@ -48,15 +55,19 @@ def read_label_file(
                 problem = f"is before the start, {table.columns['start'][row_index]!r}"
                 raise table.create_error(row_index, "end", problem)
             if isinstance(end, datetime) and end.time() == time.min:  # Exports give dates an offset too.
-                problem = (
-                    "can mean that whole day or one second; write dates without a time, such as "
-                    f"{end.date()}, or end at 00:00:01"
-                )
-                raise table.create_error(row_index, "end", problem)
+                raise _create_instant_error(table, row_index, end)
             end_s = start_s + 1
         result.starts_s.append(start_s)
         result.ends_s.append(end_s)
     return result
+
+
+def _create_instant_error(table: Table, row_index: int, end: date) -> InputError:
+    problem = (
+        "can mean that whole day or one second; write dates without a time, such as "
+        f"{end:%Y-%m-%d}, or end at 00:00:01"
+    )
+    return table.create_error(row_index, "end", problem)
 
 
 def _is_midnight(value: date) -> bool:
