@@ -356,6 +356,14 @@ def test_stray_quotes_in_an_export_drop_no_id_with_another_prefix(tmp_path, keys
         read_bytes(tmp_path, create_export('{},d1,150,"loud\n{},d1,150,pipe 6",PVC'.format(*keys)))
 
 
+@pytest.mark.parametrize(
+    "keys", [("HBEHXKBC", "XK796ZJG"), ("Main St 10", "Kai 11b"), ("a/78bdadce.wav", "a/e2336448.wav")]
+)
+def test_stray_quotes_in_an_export_drop_no_id_with_another_shape(tmp_path, keys):
+    with pytest.raises(InputError, match=r"line 12: .*whole rows"):
+        read_bytes(tmp_path, create_export('{},d1,150,"loud\n{},d1,150,pipe 6",PVC'.format(*keys)))
+
+
 def test_a_date_in_a_note_is_not_a_hexadecimal_id(tmp_path):
     content = 'sensor_id,district_id,diameter,note\n4670123401,d1,150,"Log:\n2026-05-02,battery"\n'
     assert read_bytes(tmp_path, content).columns["sensor_id"] == ["4670123401"]
@@ -376,3 +384,8 @@ def test_a_note_in_a_small_table_may_resemble_a_row(tmp_path):
 @pytest.mark.xfail(strict=True, raises=InputError, reason="stray quotes in short rows give the same bytes")
 def test_a_note_may_start_a_line_with_another_id(tmp_path):
     assert len(read_bytes(tmp_path, create_export('S0010,d1,150,"Replaces\nS0077, stolen",PVC'))) == 11
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="stray quotes in short rows give the same bytes")
+def test_a_note_may_end_like_a_complete_row(tmp_path):
+    assert len(read_bytes(tmp_path, create_export('S0010,d1,150,"Depths\n1,2,3,4",PVC'))) == 11

@@ -269,13 +269,10 @@ def _is_export_record(text: str, separator: str, cells: list[str], key_index: in
         return False
     key = cells[key_index]
     rows = [line.split(separator) for line in text.rstrip("\n").split("\n")]
-    line_keys = ["".join(row[key_index : key_index + 1]) for row in rows]
-    # A quote that opens in a short row can close in a complete one, whose key may have any prefix.
-    first, last = line_keys[0], line_keys[-1]
-    if len(rows[-1]) == width and (
-        _get_shape(first) == _get_shape(last) or _is_hexadecimal_pair(first, last)
-    ):
+    # A quote that opens in a short row can close in a complete one, whose key may have any form.
+    if len(rows[-1]) == width:
         return False
+    line_keys = ["".join(row[key_index : key_index + 1]) for row in rows]
     return sum(len(other) == len(key) and other.startswith(key[: len(key) // 2]) for other in line_keys) < 2
 
 
