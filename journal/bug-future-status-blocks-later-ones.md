@@ -10,7 +10,7 @@
 **Fix.** A row of the last hour replaces one that is over a minute in the future. An older row, which a restarted standby may send again, does not. A replaced contact keeps its later time,
 because the step may be the error: clocks that were days behind for a moment would otherwise make every sensor that woke `silent`.
 
-**Cost.** A sensor that sends its nights while the clocks are over 3 days behind is `silent` from their correction until its next status. One that fails while its contact is still dated in the future
-is `silent` after 3 nights without clips, not after 2 days.
+**Cost.** A sensor that sends its nights while the clocks are over 3 days behind is `silent` from their correction until its next status. For one that fails while its contact is still dated in the future,
+see [bug-future-contact-delays-silent.md](bug-future-contact-delays-silent.md).
 
 **Tests.** `test_a_status_replaces_one_that_was_dated_while_the_cloud_clocks_were_ahead` and the next in `tests/field/test_cloud_time.py`.

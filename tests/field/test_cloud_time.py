@@ -3,7 +3,7 @@
 import pytest
 
 from maskvote.cloud import commands
-from maskvote.cloud.field import tables
+from maskvote.cloud.field import queries, tables
 from maskvote.cloud.field.reads import FieldReader
 from maskvote.field import operating_point
 from maskvote.field.nights import DEFAULT_RULE
@@ -94,6 +94,24 @@ def test_a_contact_while_the_cloud_clocks_were_behind_does_not_make_the_sensor_s
     assert report_fetch(field, FetchRequest(0, held_release=8))["release"] == 8
     step_cloud_clocks(field, 0)
     assert not field.take_snapshot().is_silent[0]
+
+
+def test_a_contact_while_the_cloud_clocks_were_ahead_does_not_delay_silent(monkeypatch):
+    monkeypatch.setattr(queries, "SILENCE_TIMEOUT_S", 120)
+    field = FieldCluster()
+    for sensor in field.sensors:
+        sensor.kill()
+    step_cloud_clocks(field, 30)
+    report_fetch(field, FetchRequest(0, held_release=7))
+    step_cloud_clocks(field, 0)
+    field.cluster.scheduler.run_for(40)
+    report_fetch(field, FetchRequest(0, held_release=8))
+    field.cluster.scheduler.run_for(100)
+    assert not field.take_snapshot().is_unreachable[0]
+    field.cluster.scheduler.run_for(25)
+    snapshot = field.take_snapshot()
+    assert snapshot.is_unreachable[0]
+    assert snapshot.time_s - snapshot.statuses["contact_s"][0] == pytest.approx(128, abs=3)
 
 
 def test_a_node_that_lags_during_an_enrollment_gets_the_new_sensors_status():

@@ -90,6 +90,8 @@ class FieldSnapshot:
 
 def take_snapshot(state: ClusterState, statuses: StatusTable, now_s: float) -> FieldSnapshot:
     sensor_count, genesis = state.fleet.sensor_count, state.get_record(0)
+    rows = statuses.get_rows().view(np.uint8).copy().view(STATUS_ROW)  # NumPy copies rows field by field.
+    rows["contact_s"] = statuses.compute_contact_times(now_s)
     return FieldSnapshot(
         now_s,
         math.inf if genesis is None else now_s - genesis.time_s,
@@ -98,7 +100,7 @@ def take_snapshot(state: ClusterState, statuses: StatusTable, now_s: float) -> F
         state.rosters,
         state.sensor_districts,
         state.next_fleet.get_strata()[:sensor_count],
-        statuses.get_rows().view(np.uint8).copy().view(STATUS_ROW),  # NumPy copies rows field by field.
+        rows,
         get_latest_alarms(state)[:sensor_count],
         ALARMS.read_rows(state),
         LABELS.read_rows(state),

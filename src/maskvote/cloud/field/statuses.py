@@ -33,13 +33,23 @@ class StatusTable:
         self._rows = self.cache.load_rows()
         self._complete_gateways: set[int] = set()
         self._boot_s = host.duration_clock.get_time_s()
+        # By sensor, on the duration clock: when its contact arrived, or the boot if it is from the cache
+        self._receipt_times_s = np.full(len(self._rows), self._boot_s, np.float64)
         self.has_statuses, self.clock = False, MedianClock(host)
 
     def get_rows(self) -> Rows:
         """Return one row for each sensor of the open round, by index."""
         if (missing_count := self._state.fleet.sensor_count - len(self._rows)) > 0:
             self._rows = np.concatenate([self._rows, np.zeros(missing_count, STATUS_ROW)])
+            self._receipt_times_s = np.append(self._receipt_times_s, np.full(missing_count, self._boot_s))
         return self._rows[: self._state.fleet.sensor_count]
+
+    def compute_contact_times(self, now_s: float) -> NDArray[np.uint32]:
+        """Return `contact_s` by sensor. One that clocks have dated after its arrival gets that time."""
+        contacts_s = self.get_rows()["contact_s"]
+        ages_s = self._host.duration_clock.get_time_s() - self._receipt_times_s[: len(contacts_s)]
+        arrivals_s = np.maximum(now_s - ages_s, 1)
+        return np.where(contacts_s > arrivals_s + MAX_CLOCK_SKEW_S, arrivals_s, contacts_s).astype(np.uint32)
 
     def list_reported_districts(self) -> NDArray[np.bool_]:
         """Return for each district whether a missing row means that nobody hears the sensor.
@@ -90,6 +100,8 @@ class StatusTable:
             is_newer = (rows[name] > 0) & (is_newer | follows_step)
             if name == "status_s":  # One gateway's status without nights must not replace the other's.
                 is_newer &= (rows["night"] > 0) | (held_s == 0)
+            else:
+                self._receipt_times_s[rows["sensor"][is_newer]] = self._host.duration_clock.get_time_s()
             held_bytes[rows["sensor"][is_newer], columns] = row_bytes[is_newer, columns]
         self.cache.schedule_write(rows["sensor"])
         self.has_statuses |= bool(rows["status_s"].any())
