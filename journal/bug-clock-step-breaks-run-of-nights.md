@@ -48,11 +48,11 @@ within a night that no wake measures. With a clock that stalls daily, the alarm 
 
 ## Open
 
-A step that the samples cannot attribute still merges or splits one night: one shorter than the time between two wakes, one of up to two days with a gateway down, or one
+A step that the samples cannot attribute still merges or splits one night: one shorter than the time between two wakes, unless [the recorder's schedule settles it](bug-power-cut-merges-nights.md), one of up to two days with a gateway down, or one
 of a recorder's own clock. An event that starts before the sample of a step is misdated by that step, if it is forward by about a day or the sensor runs without `--once`. Waiting
 for a sample at every start was not built, since it would delay every alarm of a `--once` sensor.
 
 ## Test
 
 `tests/field/test_clock_excursions.py`: `behind_for_two_nights`, `two_scans_a_night`, `does_not_backdate_the_alarm`, `a_measured_step` and `step_within_a_night`.
-The expected failures are `step_back_by_one_day`, `unmeasured_step`, `one_misdated_night` and `just_before_an_alarm`.
+The expected failures are `unmeasured_step`, `one_misdated_night` and `just_before_an_alarm`.

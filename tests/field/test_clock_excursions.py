@@ -92,16 +92,7 @@ def test_a_measured_step_neither_starts_nor_hides_an_alarm(sensor, pattern, erro
     assert list_states(sensor) == ["LEAK", "CLEAR"] * ("LLL" in pattern)
 
 
-@pytest.mark.parametrize(
-    "hours",
-    [
-        (2, 3),
-        pytest.param(
-            (2,),
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="A power cut fits equally."),
-        ),
-    ],
-)
+@pytest.mark.parametrize("hours", [(2, 3), (2,)])
 def test_a_step_back_by_one_day_hides_no_short_leak(sensor, hours):
     record_days(sensor, "QQLLLQQQ", lambda day, _: (420 - DAY_S) * (day >= 3), hours)
     assert list_states(sensor) == ["LEAK", "CLEAR"]
@@ -154,8 +145,17 @@ def test_a_step_of_one_day_just_before_an_alarm_does_not_backdate_it(sensor):
     assert sensor.list_logged_events()[0][1] == pytest.approx(FIRST_DAY_S + DAY_S + 2 * HOUR_S, abs=60)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No two gateways measure the clip's offset.")
-@pytest.mark.parametrize(("step_hours", "dead_count"), [(9, 0), (24, 1)])
+@pytest.mark.parametrize(
+    ("step_hours", "dead_count"),
+    [
+        (9, 0),
+        pytest.param(
+            24,
+            1,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="No two gateways measure it."),
+        ),
+    ],
+)
 def test_an_unmeasured_step_that_repeats_a_date_hides_no_short_leak(sensor, step_hours, dead_count):
     for gateway in sensor.cluster.gateways[:dead_count]:
         gateway.kill()

@@ -20,7 +20,6 @@ MAX_GAP_NIGHTS = 2  # from one clip to the next of a series, whatever the sensor
 MIN_STEP_DURATION_S = NIGHT_LENGTH_S * 3 // 4  # between two scans; copying old clips takes less
 MIN_LOST_TIME_S = 7200  # of a clock that stops; drift and daylight saving time lose less
 MAX_START_JITTER_S = 60  # of the first clip after each reset of a recorder's clock
-MIN_MOVED_NIGHT = STATUS_NIGHT_COUNT  # After a reset to 1970, earlier nights would have negative indexes.
 
 
 class Order(IntEnum):
@@ -312,7 +311,7 @@ def _append_series(
     )
     night_count = min(position.night for position in epoch.values()) - 1 - last.night
     is_shared = all(_has_current_date(item, 0) and not item.shift_nights for item in (last, newest))
-    if not is_shared or night_count >= 0 or last.night + night_count < MIN_MOVED_NIGHT:
+    if not is_shared or night_count >= 0:
         return {}
     if not all(_has_current_date(position, 0) for position in epoch.values()):
         return {}

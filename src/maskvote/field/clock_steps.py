@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from maskvote.field.clip_order import (
     MAX_GAP_NIGHTS,
     MIN_LOST_TIME_S,
-    MIN_MOVED_NIGHT,
     ClipPosition,
     DatedPosition,
     Order,
@@ -22,6 +21,7 @@ from maskvote.field.clock_offsets import CLOCK_TOLERANCE_S, TimeSample
 from maskvote.protocol.field_messages import NIGHT_LENGTH_S
 
 MAX_SCAN_DELAY_S = 3600  # A clip that is at most this old at its first scan has that scan's offset.
+MAX_SCHEDULE_JITTER_S = 300  # of the time of day at which a recorder starts a clip
 
 
 def align_positions(
@@ -32,11 +32,14 @@ def align_positions(
     Both gateways have reported each of `agreed_offsets_s`.
     """
     last_scan = max((item.scan_number for _, item in clips.values() if item.offset_s is not None), default=0)
-    measured = {
+    candidates = {
         key: result
         for key, (time_s, item) in clips.items()
-        if item.scan_number > last_scan and (result := _measure_offset(time_s, item, samples))
+        if item.scan_number > last_scan and (result := _measure_offsets(time_s, item, samples))
     }
+    measured = {key: items[0] for key, items in candidates.items() if len(items) == 1}
+    if len(measured) < len(candidates):
+        measured |= _select_scheduled_positions(clips, candidates)
     if not measured:
         return {}
     positions = {key: item for key, (_, item) in clips.items()} | measured
@@ -53,14 +56,15 @@ def align_positions(
     return {key: item for key, item in positions.items() if item != clips[key][1]}
 
 
-def _measure_offset(
+def _measure_offsets(
     time_s: int, position: ClipPosition, samples: Sequence[TimeSample]
-) -> ClipPosition | None:
-    """Add the offset that puts a clip between the samples around its first scan, if only one does."""
+) -> list[ClipPosition]:
+    """Return `position` with each offset that puts the clip between the samples around its first scan."""
     earlier = [sample for sample in samples if sample.number <= position.sample_count][-1:]
     later = next((sample for sample in samples if sample.number > position.sample_count), None)
-    if later is None:
-        return None
+    # A clip that has stayed ambiguous does not become measurable when its earlier sample is evicted.
+    if later is None or (not earlier and position.cloud_time_s and position.clock_offset_s != later.offset_s):
+        return []
     start_s = earlier[0].time_s if earlier else later.time_s - NIGHT_LENGTH_S
     offsets_s = [
         sample.offset_s
@@ -71,8 +75,48 @@ def _measure_offset(
     has_lost_time = any(sample.offset_s <= -MIN_LOST_TIME_S for sample in earlier)
     is_recent = has_lost_time and -CLOCK_TOLERANCE_S <= later.wall_s - time_s <= MAX_SCAN_DELAY_S
     if offsets_s and (is_recent or abs(offsets_s[0] - offsets_s[-1]) < MIN_LOST_TIME_S):
-        return replace(position, offset_s=offsets_s[0], measured_s=later.time_s)
-    return None
+        del offsets_s[1:]
+    return [replace(position, offset_s=offset_s, measured_s=later.time_s) for offset_s in offsets_s]
+
+
+def _select_scheduled_positions(
+    clips: Mapping[int, DatedPosition], candidates: Mapping[int, list[ClipPosition]]
+) -> dict[int, ClipPosition]:
+    """Return each ambiguous clip's candidate with a usual time of day, or none unless each has exactly one.
+
+    A schedule that follows the stepped clock would always favor the earlier offset, so one of `candidates`
+    must have a time of day that is usual only on the cloud's clock.
+    """
+    known = [(time_s, item.offset_s) for time_s, item in clips.values() if item.offset_s is not None]
+    wall_minutes = _list_minutes_of_day([time_s for time_s, _ in known])
+    cloud_minutes = _list_minutes_of_day([time_s - offset_s for time_s, offset_s in known])
+    scheduled = {
+        key: [
+            item
+            for item in items
+            if _get_minute_of_day(clips[key][0] - (item.offset_s or 0)) in cloud_minutes
+        ]
+        for key, items in candidates.items()
+    }
+    ambiguous = {key: items for key, items in scheduled.items() if len(candidates[key]) > 1}
+    follows_cloud_clock = any(
+        items == candidates[key][:1] and _get_minute_of_day(clips[key][0]) not in wall_minutes
+        for key, items in scheduled.items()
+    )
+    if not follows_cloud_clock or any(len(items) != 1 for items in ambiguous.values()):
+        return {}
+    return {key: items[0] for key, items in ambiguous.items()}
+
+
+def _list_minutes_of_day(times_s: Collection[int]) -> set[int]:
+    """Return those within MAX_SCHEDULE_JITTER_S of one of `times_s`."""
+    jitters_s = range(-MAX_SCHEDULE_JITTER_S, MAX_SCHEDULE_JITTER_S + 1, 60)
+    minutes = {_get_minute_of_day(time_s) for time_s in times_s}
+    return {_get_minute_of_day(60 * minute + jitter_s) for minute in minutes for jitter_s in jitters_s}
+
+
+def _get_minute_of_day(time_s: int) -> int:
+    return time_s % NIGHT_LENGTH_S // 60
 
 
 def _continue_series(
@@ -91,6 +135,8 @@ def _continue_series(
         )
     date_gap = date - last_time_s // NIGHT_LENGTH_S
     gap = (time_s - position.offset_s) // NIGHT_LENGTH_S - (last_time_s - last.offset_s) // NIGHT_LENGTH_S
+    if date_gap == 0:  # A power cut of any length separates two nights.
+        gap = min(gap, MAX_GAP_NIGHTS)
     # One gateway must not be able to merge or split the nights of ascending dates.
     is_agreed = last.offset_s in agreed_offsets_s and position.offset_s in agreed_offsets_s
     is_allowed = date_gap < 0 <= gap or 0 < gap < date_gap or (is_agreed and 0 <= gap <= MAX_GAP_NIGHTS)
@@ -105,6 +151,6 @@ def _continue_series(
         (item.step_count, item.epoch, item.offset_s) == (last.step_count, last.epoch, position.offset_s)
         for _, item in series
     )
-    if not is_allowed or has_cloud_stopped or is_reversal or date - gap < MIN_MOVED_NIGHT:
+    if not is_allowed or has_cloud_stopped or is_reversal:
         return position
     return add_step(continued, step_s, date - gap - last.night)

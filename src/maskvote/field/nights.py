@@ -24,6 +24,8 @@ BACKSTOP_NIGHT_COUNT = 14
 DEFAULT_RULE = AlarmRule(THRESHOLD_BIN, MAX_RULE_NIGHT_COUNT)
 # Defers the start of leak alarms and the end of all alarms, until a rule is derived for a new release.
 DEFERRING_RULE = AlarmRule(254, MAX_RULE_NIGHT_COUNT)
+# Precedes every index. After a reset of the clock to 1970, the earlier nights have negative ones.
+NO_NIGHT = -(2**31)
 
 
 class Night(msgspec.Struct, frozen=True, array_like=True, gc=False):

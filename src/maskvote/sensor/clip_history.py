@@ -34,6 +34,7 @@ from maskvote.field.clock_offsets import (
     select_outvoted_clips,
 )
 from maskvote.field.clock_steps import MAX_SCAN_DELAY_S, align_positions
+from maskvote.field.nights import NO_NIGHT
 from maskvote.model.sound_history import HISTORY_LENGTH
 from maskvote.protocol.field_messages import NIGHT_LENGTH_S, STATUS_NIGHT_COUNT, LabelValue
 from maskvote.runtime.host import Host
@@ -66,7 +67,7 @@ class _ClipRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class ClipHistory:
     """`clips` has the listed and the kept deleted clips, and the other arrays follow its order.
 
-    `night_times_s` puts each clip in its night. It is negative for a clip with a wrong date, or whose night
+    `night_times_s` puts each clip in its night. That is NO_NIGHT if the clip has a wrong date, or its night
     has been recorded again in `epoch`. `time_corrections_s` has each ClipPosition.correction_s by that time.
     """
 
@@ -298,7 +299,7 @@ class ClipHistory:
     def _build_nights(self) -> None:
         keys, positions = self._keys, self._get_positions()
         counted_nights, self.epoch = select_counted_clips(positions)
-        nights = np.array([counted_nights.get(key, -1) for key in keys], np.int64)
+        nights = np.array([counted_nights.get(key, NO_NIGHT) for key in keys], np.int64)
         self.night_times_s = nights * NIGHT_LENGTH_S + self.clips.times_s % NIGHT_LENGTH_S
         self.time_corrections_s = {
             time_s: positions[key].correction_s

@@ -17,6 +17,7 @@ from maskvote.field.nights import (
     BACKSTOP_NIGHT_COUNT,
     DEFAULT_RULE,
     DEFERRING_RULE,
+    NO_NIGHT,
     THRESHOLD_BIN,
     ClockEpoch,
     Night,
@@ -85,10 +86,10 @@ class _AlarmRow(msgspec.Struct, array_like=True):
     scored_release: int = 0
     evaluation: tuple[int, ...] = ()
     stale_nights: list[int] = []
-    judged_night: int = -1
+    judged_night: int = NO_NIGHT
     superseded: _PendingEvent | None = None
     epoch_number: int = 0
-    first_night: int = 0
+    first_night: int = NO_NIGHT
     open_night: int = 0  # the index of the last scan's day
     lag_start_night: int = 0
     recorder_clock: RecorderClock = RecorderClock()
@@ -106,7 +107,7 @@ def convert_alarm_row(_: int, value: bytes) -> bytes:
     *fields, last_stale_night = decode_row(value, list[Any])
     row = decode_row(encode_row(fields), _AlarmRow)
     row.stale_nights = [night.index for night in row.nights if night.index <= last_stale_night]
-    row.judged_night = row.nights[-1].index - 1 if row.nights else -1
+    row.judged_night = row.nights[-1].index - 1 if row.nights else NO_NIGHT
     return encode_row(row)
 
 
@@ -227,23 +228,24 @@ class FieldState:
 
         They include all clips up to `scanned_s`, so only earlier days' nights are finished; by default, all
         are. A stored night stays if it has no clip here. `night_times_s` replace `times_s` in the nights,
-        and are negative for clips that belong to none. `offsets_s` are as in get_label_values.
+        and are in NO_NIGHT for clips that belong to none. `offsets_s` are as in get_label_values.
         """
         row, bins = self._alarms, compute_score_bins(scores, release.publication.threshold)
         previous, self._is_rescoring_due = msgspec.structs.replace(row), False
-        self._apply_steps(epoch)
+        self._apply_steps(epoch, times_s if night_times_s is None else night_times_s)
         if row.scored_release != release.number:
             row.stale_nights, row.superseded = [night.index for night in row.nights], None
         row.scored_release = release.number
         row.evaluation = self._count_outcomes(times_s, offsets_s, bins > THRESHOLD_BIN, label_values)
         if night_times_s is not None:
-            rows = night_times_s >= 0
+            rows = night_times_s // messages.NIGHT_LENGTH_S != NO_NIGHT
             times_s, bins, is_uncertain = night_times_s[rows], bins[rows], is_uncertain[rows]
         indexes = times_s // messages.NIGHT_LENGTH_S
         last_night = min(self._find_last_night(indexes), epoch.last_night)
         self._apply_epoch(epoch)
         rows = (row.first_night <= indexes) & (indexes <= last_night)
-        new_count = len(np.unique(indexes[rows & (indexes > row.judged_night)])) * (row.judged_night >= 0)
+        has_judged = row.judged_night != NO_NIGHT
+        new_count = len(np.unique(indexes[rows & (indexes > row.judged_night)])) * has_judged
         nights = summarize_nights(
             times_s[rows], bins[rows], is_uncertain[rows], messages.STATUS_NIGHT_COUNT + new_count
         )
@@ -252,7 +254,7 @@ class FieldState:
             night.index: night for night in row.nights if night.index <= max(last_night, row.judged_night)
         }
         row.nights = [night for _, night in sorted((stored | heard).items())]
-        if row.judged_night < 0:
+        if not has_judged:
             row.nights = _select_window(row.nights)
         recorder_clock = self._get_recorder_clock()
         if self.cloud_time.has_current_sample:
@@ -407,8 +409,8 @@ class FieldState:
         clock = self._alarms.recorder_clock
         return clock.night >= 0 and abs(self.cloud_time.offset_s - clock.offset_s) >= MIN_LOST_TIME_S
 
-    def _apply_steps(self, epoch: ClockEpoch) -> None:
-        """Move the stored times and indexes as the clips' nights have moved."""
+    def _apply_steps(self, epoch: ClockEpoch, night_times_s: NDArray[np.int64]) -> None:
+        """Move the stored times and indexes as the clips' nights have moved, to `night_times_s`."""
         row, replace = self._alarms, msgspec.structs.replace
         step_s, night_count = epoch.step_s - row.step_s, epoch.step_nights - row.step_nights
         if not (step_s or night_count) or epoch == FIRST_EPOCH:
@@ -421,14 +423,16 @@ class FieldState:
         row.latest, row.pending = move_event(row.latest), [*map(move_event, row.pending)]
         row.superseded = row.superseded and move_event(row.superseded)
         # The other nights are summarized again, since they may include clips from after the step.
+        # If no clip has moved with the judged night, that follows the step and must not be duplicated.
+        has_moved = (night_times_s // messages.NIGHT_LENGTH_S == row.judged_night + night_count).any()
         row.nights = [
             replace(night, time_s=night.time_s + night_count * messages.NIGHT_LENGTH_S)
             for night in row.nights
-            if night.index in (*row.stale_nights, row.judged_night)
+            if night.index in row.stale_nights or (has_moved and night.index == row.judged_night)
         ]
         row.stale_nights = [index + night_count for index in row.stale_nights]
-        row.first_night += night_count * (row.first_night > 0)
-        row.judged_night += night_count * (row.judged_night >= 0)
+        row.first_night += night_count * (row.first_night != NO_NIGHT)
+        row.judged_night += night_count * (row.judged_night != NO_NIGHT)
 
     def _find_last_night(self, indexes: NDArray[np.int64]) -> int:
         """Return the highest index that counts. One night in the future has a wrong date, unless all have."""
@@ -443,7 +447,8 @@ class FieldState:
             row.nights, row.superseded = [], None
             row.first_night, row.judged_night = epoch.first_night, epoch.first_night - 1
         elif row.judged_night > epoch.last_night:
-            row.nights, row.superseded, row.first_night, row.judged_night = [], None, 0, epoch.last_night - 1
+            row.nights, row.superseded = [], None
+            row.first_night, row.judged_night = NO_NIGHT, epoch.last_night - 1
         row.epoch_number, row.lag_start_night = epoch.number, epoch.first_night * (epoch.shift_nights > 0)
 
     def _judge_nights(self) -> None:
