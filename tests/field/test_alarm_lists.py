@@ -94,6 +94,15 @@ def test_an_import_for_another_sensor_keeps_locally_labelled_clips_in_the_evalua
     assert queries.evaluate_release(field.take_snapshot()).fleet.clip_count == 8
 
 
+def test_the_clips_of_a_dead_sensor_leave_the_evaluation():
+    field = FieldCluster()
+    agent, values = field.sensors[0].node, np.uint8([1, 2] * 4)
+    agent.field.record_scores(agent.release, CLIP_TIMES_S, np.zeros(8, np.float32), values < 0, values)
+    field.wait_until(lambda: field.take_snapshot().statuses["night"][0])
+    rows = [queries.evaluate_release(field.take_snapshot(days * NIGHT_LENGTH_S)).fleet for days in (1, 91)]
+    assert [(row.clip_count, row.balanced_accuracy) for row in rows] == [(8, 50), (0, None)]
+
+
 def test_a_sensor_that_has_lost_its_state_gets_the_rule_with_the_release():
     field, rule = FieldCluster(), AlarmRule(140, 3)
     agent, service = field.sensors[0].node, field.cluster.gateways[0].node.intake.field

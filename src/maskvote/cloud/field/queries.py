@@ -164,7 +164,9 @@ def list_alarm_events(snapshot: FieldSnapshot, limit: int) -> Iterator[views.Ala
 def evaluate_release(snapshot: FieldSnapshot) -> views.Evaluation:
     statuses, number, policy = snapshot.statuses, snapshot.release_number, snapshot.policy
     is_reporting = select_current_statuses(statuses, number or -1, snapshot.time_s)
-    evaluations = statuses["evaluation"] * (statuses["status_release"] == (number or -1))[:, None]
+    # Only the sensor can remove clips that have left the evaluation's window, or whose label is withdrawn.
+    is_evaluated = (statuses["status_release"] == (number or -1)) & ~snapshot.is_unreachable
+    evaluations = statuses["evaluation"] * is_evaluated[:, None]
     # Imported labels say which sensors can have clips of a class, so no other sensor can fake a drift alert.
     verified = evaluations.copy()
     for is_leak, can_have_clips in enumerate((snapshot.strata > 0, snapshot.strata == LabelValue.LEAK)):
