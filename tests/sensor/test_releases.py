@@ -11,7 +11,7 @@ from maskvote.sensor import state
 from maskvote.sensor.agent import WakeResult
 from maskvote.sensor.migration import migrate_state
 from maskvote.sensor.schedule import WakeScheduler
-from tests.sensor.radio_harness import MemoryStore, RadioNetwork, certify_release
+from tests.sensor.radio_harness import CLOUD, MemoryStore, RadioNetwork, certify_release
 
 
 def test_a_release_outlasts_later_versions_and_a_reboot_and_is_downloaded_once():
@@ -144,3 +144,35 @@ def test_the_state_of_release_0_1_is_migrated_and_its_undetected_damage_repaired
     network.run_rounds(is_damaged)
     assert network.run_wake(agent) is WakeResult.VOTE_SAVED
     assert (agent.version, agent.release) == (network.version, network.release)
+
+
+def disconnect_cloud(network, gateway_indexes):
+    for index in gateway_indexes:
+        network.gateways[index].node.handle_disconnect(CLOUD)
+    network.clock.advance_time(2 * network.parameters.round_period_s)
+
+
+@pytest.mark.parametrize("max_datagram_bytes", [64, 1024])
+def test_gateways_without_a_leader_deliver_their_release_and_nothing_else(max_datagram_bytes):
+    network = RadioNetwork(max_datagram_bytes=max_datagram_bytes)
+    network.run_rounds(1)
+    network.publish_release()
+    disconnect_cloud(network, [0, 1])
+    agent = network.boot_sensor()
+    assert network.run_wake(agent) is WakeResult.NOT_INVITED
+    assert (agent.release, agent.version.number) == (network.release, 0)
+    assert network.run_wake(agent) is WakeResult.UNREACHABLE
+
+
+def test_the_release_of_a_gateway_without_a_leader_is_soon_replaced_by_its_partners():
+    network = RadioNetwork()
+    network.run_rounds(1, is_training=False)
+    network.publish_release()
+    disconnect_cloud(network, [0])
+    isolated = network.gateways.pop(0)
+    network.commit_round()
+    network.publish_release()
+    network.gateways[0] = isolated
+    network.start_scheduler(network.boot_sensor())
+    network.clock.advance_time(network.parameters.round_period_s / 4)
+    assert network.list_event_values("release_accepted", "release_number") == [1, 2]

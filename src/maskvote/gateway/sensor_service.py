@@ -239,7 +239,7 @@ class SensorService:
                 reply = self._build_rejection("unknown_option", coap.BAD_OPTION)
             elif options and options.get(coap.URI_PATH):
                 reply = self._build_rejection("unknown_resource", coap.NOT_FOUND)
-            elif self._intake.is_stale:
+            elif self._intake.is_stale and code not in _FETCH_CODES:
                 reply = self._build_rejection("stale_gateway", coap.SERVICE_UNAVAILABLE)
             elif code == coap.PUT:
                 reply = self._assemble_vote(exchange.session, request)
@@ -280,7 +280,12 @@ class SensorService:
             session.needs_label_certificate |= fetch.needs_label_certificate
             if session.needs_label_certificate:
                 fetch = msgspec.structs.replace(fetch, needs_label_certificate=True)
-            payload, session.download = self._updates.build_fetch_reply(exchange.sensor_index, fetch)
+            if not self._intake.is_stale:
+                payload, session.download = self._updates.build_fetch_reply(exchange.sensor_index, fetch)
+            elif reply := self._updates.build_release_reply(exchange.sensor_index, fetch):
+                payload, session.download = reply
+            else:
+                return self._build_rejection("stale_gateway", coap.SERVICE_UNAVAILABLE)
             if len(payload) <= available_bytes and len(payload) <= limit_bytes:
                 return Message(coap.CONTENT, {}, payload)
             self._updates.pin_update(session.download)

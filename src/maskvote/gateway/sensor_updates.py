@@ -8,7 +8,7 @@ from functools import cached_property
 from msgspec.structs import replace
 
 from maskvote.gateway.vote_intake import VoteIntake
-from maskvote.gateway.wakes import WakePlanner
+from maskvote.gateway.wakes import MIN_OVERDUE_SLEEP, WakePlanner
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol import updates
 from maskvote.protocol.sensor_messages import FetchReply, FetchRequest, Participation, Section
@@ -81,13 +81,30 @@ class UpdateCache:
             min(plan.sleep_s, version.max_sleep_s or plan.sleep_s),
             plan.retry_periods,
         )
-        if request.acknowledged_round:
-            reply = replace(reply, outcome=intake.resolve_outcome(sensor_index, request.acknowledged_round))
-        if request.unlogged_round:
-            outcome = intake.resolve_uncounted_vote(sensor_index, request.unlogged_round)
-            reply = replace(reply, unlogged_outcome=outcome)
-        update = Update(messages.encode_sections(sections)) if sections else NO_UPDATE
-        return messages.encode_fetch_reply(reply) + update.data, update
+        return self._encode_reply(sensor_index, request, reply, sections)
+
+    def build_release_reply(self, sensor_index: int, request: FetchRequest) -> tuple[bytes, Update] | None:
+        """Answer at a stale gateway. Return None unless the sensor lacks the release, and is admitted.
+
+        The sleep is short, because the partner may hold a later release, or an invitation.
+        """
+        intake, period_s = self._intake, self._intake.parameters.round_period_s
+        if request.is_query or not (sections := self.build_model_sections(request, False, True)):
+            return None
+        plan = self._planner.plan_wake(sensor_index, False, True)
+        if not plan.includes_release:
+            return None
+        district = intake.districts.sensor_districts[sensor_index]
+        field_sections = intake.field.handle_fetch(
+            sensor_index, request, district.index, intake.certified.key_set.generation
+        )
+        if Section.ALARM_RULE in field_sections:  # The held rule does not fit the new release's scores.
+            sections[Section.ALARM_RULE] = field_sections[Section.ALARM_RULE]
+        sleep_s = MIN_OVERDUE_SLEEP * period_s
+        reply = FetchReply(
+            Outcome.UNKNOWN, Participation.NOT_INVITED, period_s, 0, sleep_s, plan.retry_periods
+        )
+        return self._encode_reply(sensor_index, request, reply, sections)
 
     def build_model_sections(
         self, request: FetchRequest, includes_version: bool, includes_release: bool
@@ -129,6 +146,19 @@ class UpdateCache:
         return self._pinned.get(etag) or next(
             (item for item in candidates if item.data and item.etag == etag), None
         )
+
+    def _encode_reply(
+        self, sensor_index: int, request: FetchRequest, reply: FetchReply, sections: dict[Section, bytes]
+    ) -> tuple[bytes, Update]:
+        """Add the outcomes that `request` asks for."""
+        intake = self._intake
+        if request.acknowledged_round:
+            reply = replace(reply, outcome=intake.resolve_outcome(sensor_index, request.acknowledged_round))
+        if request.unlogged_round:
+            outcome = intake.resolve_uncounted_vote(sensor_index, request.unlogged_round)
+            reply = replace(reply, unlogged_outcome=outcome)
+        update = Update(messages.encode_sections(sections)) if sections else NO_UPDATE
+        return messages.encode_fetch_reply(reply) + update.data, update
 
     def _build_query_reply(self, request: FetchRequest) -> tuple[bytes, Update]:
         sections = self.build_model_sections(request, request.needs_version, request.needs_version)
