@@ -12,4 +12,8 @@ The script then counted 516 votes in 4 of 4 runs, against 0 of 15 before.
 
 **Cost.** An outage has one more wake, and reaches the wakes of one datagram per address a period earlier.
 
+**Pacing cancelled it.** An independent test of the sensors found that a running sensor still skipped the round once a cross-check had opened its second session, from about round 7.
+The reservations for eight lost replies exceed the pacer's burst, so the extra wake moved by a period. It is now exempt, like a vote's retry; the budget still binds it.
+Of 10 sensors in memory, all then vote in that round, against none. Pacing makes 5 of them skip the next one.
+
 **Test.** `test_a_sensor_whose_fetch_is_lost_at_both_gateways_still_votes_in_that_round`.

@@ -69,17 +69,19 @@ def test_a_reopened_round_collects_the_sensors_that_were_cut_off():
     assert count_votes_by_round(network) == {1: 5}
 
 
-def test_a_sensor_whose_fetch_is_lost_at_both_gateways_still_votes_in_that_round():
+@pytest.mark.parametrize("round_count", [1, 10])
+def test_a_sensor_whose_fetch_is_lost_at_both_gateways_still_votes_in_that_round(round_count):
+    """After a cross-check it has two sessions, and reserves more for the lost replies than pacing allows."""
     network = RadioNetwork(1)
     start_sensors(network)
-    network.run_rounds(1)
+    network.run_rounds(round_count)
     network.set_impairments(loss_rate=1)
     network.transmissions.clear()
     while not network.transmissions or network.agents[0].is_busy:
         network.clock.advance_time(1)
     network.set_impairments()
-    network.clock.advance_time(1200 - network.clock.get_time_s())
-    assert count_votes_by_round(network) == {1: 1, 2: 1}
+    network.clock.advance_time(600 * (round_count + 1) - network.clock.get_time_s())
+    assert count_votes_by_round(network) == dict.fromkeys(range(1, round_count + 2), 1)
 
 
 def test_unreachable_sensors_back_off_and_return():

@@ -348,11 +348,11 @@ class SensorAgent:
                     "gateway_incompatible", gateway_index=client.gateway_index, reason=reason
                 )
         timing, clock = self.timing, self.host.duration_clock
-        timing.handle_failure(wake_s, failure is Failure.UNREACHABLE, self.version)
+        is_extra_wake = timing.handle_failure(wake_s, failure is Failure.UNREACHABLE, self.version)
         if failure is Failure.OVER_BUDGET:  # A forged retry interval causes no busy loop, and no idle budget.
             min_delay_s = min(BUCKET_LENGTH_S, timing.longest_period_s)
             self.next_wake_s = wake_s + min(max(self.next_wake_s - wake_s, min_delay_s), CHARGE_LIFETIME_S)
-        finish_wake = partial(self._finish_failed_wake, on_done, failure)
+        finish_wake = partial(self._finish_failed_wake, on_done, failure, not is_extra_wake)
         uptime_s = min(wake_s + self.budget.take_required_uptime_s(), self.next_wake_s) - clock.get_time_s()
         if uptime_s > 0:  # The device may power off once the wake has ended.
             clock.call_later(uptime_s, finish_wake)
@@ -362,13 +362,13 @@ class SensorAgent:
     def _update_pacing(self) -> None:
         self.budget.set_schedule_length(self.settings.round_count * self.timing.longest_period_s)
 
-    def _finish_failed_wake(self, on_done: DoneCallback, failure: Failure) -> None:
+    def _finish_failed_wake(self, on_done: DoneCallback, failure: Failure, is_paced: bool) -> None:
         if self._is_stopped:
             return
         if failure is Failure.UNREACHABLE:
             self.budget.finish_probes()
         self.budget.save_ledger()
-        self._finish_wake(on_done, WakeResult[failure.name])
+        self._finish_wake(on_done, WakeResult[failure.name], is_paced)
 
     def _drop_untrusted_labels(self) -> None:
         if self.field.retain_label_sources([client.gateway_key for client in self._link.list_clients()]):
@@ -532,9 +532,10 @@ class SensorAgent:
     def _save_record(self) -> None:
         self._store.save_row(VOTE_TABLE, self._record)
 
-    def _finish_wake(self, on_done: DoneCallback, result: WakeResult) -> None:
-        step_s = min(self.timing.round_period_s, CHARGE_LIFETIME_S)
-        self.next_wake_s = self.budget.pacer.delay_wake(self.next_wake_s, step_s)
+    def _finish_wake(self, on_done: DoneCallback, result: WakeResult, is_paced: bool = True) -> None:
+        if is_paced:
+            step_s = min(self.timing.round_period_s, CHARGE_LIFETIME_S)
+            self.next_wake_s = self.budget.pacer.delay_wake(self.next_wake_s, step_s)
         for client in () if self.timing.is_in_outage else self._link.list_clients():
             # A check that was due in this wake has found no budget, and waits for the next one.
             if (deadline_s := self._checks.get_deadline_s(client.gateway_index)) > self._wake_start_s:

@@ -163,8 +163,11 @@ class WakeTiming:
         )
         self.next_wake_s = self._host.duration_clock.get_time_s() + sleep_s
 
-    def handle_failure(self, wake_s: float, is_unreachable: bool, version: Version) -> None:
-        """Schedule the repetition of a fetch that began at `wake_s`, within the longest sleep."""
+    def handle_failure(self, wake_s: float, is_unreachable: bool, version: Version) -> bool:
+        """Schedule the repetition of a fetch that began at `wake_s`, within the longest sleep.
+
+        Return whether it is the extra wake before that round's deadline.
+        """
         max_factor = MAX_BACKOFF_FACTOR * self.longest_period_s / self.round_period_s
         factor = min(max(1.0, OUTAGE_BACKOFF_SHARE * self._row.outage_length), max_factor)
         self._update_row(outage_length=self._row.outage_length + factor * is_unreachable)
@@ -174,7 +177,8 @@ class WakeTiming:
         now_s = self._host.duration_clock.get_time_s()
         self.next_wake_s = (wake_s if wake_s + delay_s > now_s else now_s) + delay_s
         if is_unreachable and not self.is_in_outage and version.is_training and self._row.retry_periods == 1:
-            self._schedule_fetch_retry(wake_s)
+            return self._schedule_fetch_retry(wake_s)
+        return False
 
     def advance_wake(self, delay_s: float) -> None:
         self.next_wake_s = min(self.next_wake_s, self._host.duration_clock.get_time_s() + delay_s)
@@ -232,13 +236,14 @@ class WakeTiming:
     def save_rows(self) -> None:
         self._store.save_row(WAKE_TABLE, self._row)
 
-    def _schedule_fetch_retry(self, wake_s: float) -> None:
+    def _schedule_fetch_retry(self, wake_s: float) -> bool:
         """Wake halfway to the deadline of the round of `wake_s`, if the last reply was of an earlier one."""
         if self._row.deadline_s is None or self.deadline_s > wake_s:
-            return
+            return False
         deadline_s = wake_s + (self.deadline_s - wake_s) % self.round_period_s
         if (remaining_s := deadline_s - self._host.duration_clock.get_time_s()) > 0:
             self.advance_wake(remaining_s / 2)
+        return remaining_s > 0
 
     def _get_retry_interval_s(self) -> float:
         return min(self._row.retry_periods * self._row.round_period_s, MAX_SLEEP_S)
