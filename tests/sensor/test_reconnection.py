@@ -5,7 +5,7 @@ import random
 import pytest
 
 from maskvote.gateway.sensor_updates import Update
-from maskvote.protocol import field_messages
+from maskvote.protocol import coap, field_messages
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.field_messages import AlarmMark, AlarmRule, AlarmState
 from maskvote.protocol.sensor_messages import ClockReading, FetchReply, Participation, Section
@@ -237,3 +237,47 @@ def test_a_refused_sensor_logs_the_reason(sensor_index, secret, expected):
     assert network.run_operation(agent.fetch) is WakeResult.UNREACHABLE
     reasons = network.list_event_values("gateway_incompatible", "reason")
     assert len(reasons) == 2 and all(expected in reason for reason in reasons)
+
+
+@pytest.mark.parametrize("burst_length", [1, 2])
+@pytest.mark.parametrize("latency_s", [2, 4])
+def test_a_download_finishes_if_each_request_is_repeated_before_its_reply_arrives(latency_s, burst_length):
+    """Each attempt at the first block gets another usage section, and so another ETag."""
+    network = RadioNetwork(1, max_datagram_bytes=128)
+    network.commit_round()
+    network.publish_release()
+    set_latency(network, latency_s)
+    agent = network.boot_sensor(max_burst_length=burst_length)
+    agent.budget.needs_usage = True
+    assert network.run_operation(agent.fetch) is WakeResult.VOTE_NEEDED
+    assert agent.release == network.release
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+@pytest.mark.parametrize("is_parsable", [False, True])
+def test_a_corrupt_first_block_under_the_true_etag_does_not_fail_the_standby(is_parsable, is_silent):
+    network = RadioNetwork(1)
+    network.commit_round(is_training=False)
+    network.publish_release()
+    service = network.gateways[0].service
+
+    def handle_request(exchange, plaintext):
+        request = coap.decode_message(plaintext[0], plaintext, 1)
+        if coap.BLOCK2 not in request.options:
+            fetch = messages.decode_fetch_request(request.payload)
+            update = Update(
+                messages.encode_sections(service._updates.build_model_sections(fetch, True, True))
+            )
+            data = (
+                messages.encode_fetch_reply(create_header()) + update.data[: 8 * is_parsable] + b"\xff" * 24
+            )
+            block = coap.encode_block(coap.Block(0, coap.BYTE_RANGE, True))
+            reply = coap.Message(coap.CONTENT, {coap.ETAG: update.etag, coap.BLOCK2: block}, data)
+            service._send_protected(exchange, reply)
+        elif not is_silent:
+            service._send_protected(exchange, coap.Message(coap.SERVICE_UNAVAILABLE))
+
+    service._handle_request = handle_request
+    agent = network.boot_sensor()
+    assert network.run_operation(agent.fetch) is WakeResult.NOT_INVITED
+    assert agent.release == network.release

@@ -368,7 +368,8 @@ class GatewayClient:
         self.is_reply_complete &= block.offset == request.received_end
         request.received_end += len(reply.payload)
         request.received_ivs += (reply_iv,)
-        self._is_pinned = True
+        # A later attempt at the first block has replaced the session's download, and its ETag may differ.
+        self._is_pinned = request.offset > 0 or request is self._pending[-1]
         if (data := self._buffer.add_block(etag, block, reply.payload, self.gateway_key)) is not None:
             fetched = messages.decode_fetch_reply(data)
             if self._buffer.source is None:  # Another gateway's labels would pass as this one's.

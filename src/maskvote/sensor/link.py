@@ -49,6 +49,7 @@ class Operation:
     is_query: bool = False
     attempt_count: int = 0
     has_reply: bool = False  # from the current gateway
+    has_foreign_blocks: bool = False  # The current gateway resumes another one's download.
     is_retry_refused: bool = False  # by the budget
     start_s: float = 0.0  # at the current gateway
     reservations: dict[int, Reservation] = field(default_factory=dict)
@@ -147,7 +148,10 @@ class RadioLink:
             if operation.on_reply(client, result):
                 return
             self._operation = operation
-        self._fail_over(operation)
+        if operation.has_foreign_blocks and self.download is None and result is not Progress.CONTINUE:
+            self._start_next_gateway(operation)  # The other gateway's blocks may have caused the refusal.
+        else:
+            self._fail_over(operation)
 
     def expire_timeout(self) -> None:
         operation = self._operation
@@ -209,7 +213,9 @@ class RadioLink:
             return
         operation.attempt_count, operation.has_reply, operation.reservations = 0, False, {}
         operation.is_retry_refused, operation.start_s = False, self._host.clock.get_time_s()
-        operation.start(operation.clients[0])
+        operation.start(client := operation.clients[0])
+        download = client.download
+        operation.has_foreign_blocks = download is not None and download.source != client.gateway_key
         self._send_request(operation)
 
     def _fail_operation(self, operation: Operation, failure: Failure) -> None:
