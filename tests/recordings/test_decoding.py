@@ -439,3 +439,12 @@ def test_audio_after_a_chunk_and_long_padding_is_incomplete(tmp_path):
     padded = encode_samples() + LIST_CHUNK + bytes(70_000)
     np.testing.assert_array_equal(read_complete_samples(tmp_path / "clip", padded), SAMPLES)
     assert read_complete_samples(tmp_path / "clip", padded + encode_samples()[44:]) is None
+
+
+def test_joined_free_format_mp3_files_are_incomplete(tmp_path):
+    """A longer or denser stream often contains a header with a bit rate by chance."""
+    data = encode_samples("MP3", None, SAMPLES[:2000], bitrate_mode="CONSTANT", compression_level=0.0)
+    header = bytes(data[:3])
+    content = data.replace(header, header[:2] + bytes([header[2] & 0x0F]))
+    assert len(read_complete_samples(tmp_path / "clip", content)) == 2000
+    assert read_complete_samples(tmp_path / "clip", content * 2) is None

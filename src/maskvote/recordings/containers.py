@@ -33,6 +33,8 @@ _COMPRESSED_FORMAT_TAGS = (*_ADPCM_FORMAT_TAGS, _MP3_FORMAT_TAG, 0x31, 0x38, 0x4
 _COMPRESSED_AU_ENCODINGS = (23, 25, 26)  # G.721 and G.723
 _MAX_PADDING_FRAME_COUNT = 2304  # of the other codecs: two MPEG frames
 _MPEG_HEADER = re.compile(rb"\xff[\xe2-\xe7\xf2-\xf7\xfa-\xff][\x10-\xeb]")
+# Also layer III in free format, whose headers state no bit rate
+_ANY_MPEG_HEADER = re.compile(_MPEG_HEADER.pattern + rb"|\xff[\xe2\xe3\xf2\xf3\xfa\xfb][\x00-\x0b]")
 _MPEG_HEADER_SIZE_BYTES = 4
 # Of layer III, by the header's indexes. MPEG 2 and 2.5 divide the sample rates by 2 and 4.
 _MPEG1_KILOBIT_RATES = (0, 32, 40, 48, 56, 64, 80, 96, 112, 128, 160, 192, 224, 256, 320)
@@ -468,7 +470,7 @@ def compute_decoded_share(content: FileContent, end_offset: int, is_mpeg: bool) 
     """
     if is_mpeg:
         offset = content.find_pattern(
-            _MPEG_HEADER, _skip_tags(content, max(end_offset, _find_declared_mpeg_end(content)))
+            _ANY_MPEG_HEADER, _skip_tags(content, max(end_offset, _find_declared_mpeg_end(content)))
         )
     elif match := _FILE_START.match(content[(start := _skip_tags(content, 0)) : start + 64]):
         is_flac = match[0].startswith(b"fLaC")
