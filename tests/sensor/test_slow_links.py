@@ -1,0 +1,28 @@
+"""A release on a link whose round trip is several times the first timeout."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from maskvote.model.clips import LabelledClips
+from maskvote.model.settings import create_settings
+from maskvote.sensor.agent import WakeResult
+from tests.sensor.device_harness import Device
+from tests.sensor.radio_harness import FEATURES, RadioNetwork
+
+OPEN_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="retries' reservations fill the ledger"
+)
+
+
+@pytest.mark.parametrize("reply_timeout_s", [10.0, pytest.param(None, marks=OPEN_BUG)])
+def test_reserved_replies_of_retries_delay_no_release(reply_timeout_s):
+    clips = LabelledClips(FEATURES, np.arange(16) < 8)
+    settings = replace(create_settings(clips, seed=1, mask_bits_per_weight=3, width=16), round_count=100)
+    network = RadioNetwork(1, settings=settings)
+    network.get_delays = lambda _: [4.0]
+    device, answer_times_s = Device(network, is_restarted=True, reply_timeout_s=reply_timeout_s), []
+    while network.version.number < 30:
+        if device.run_wake() is not WakeResult.OVER_BUDGET:
+            answer_times_s.append(network.clock.time_s)
+    assert np.diff(answer_times_s).max() <= network.version.max_sleep_s + 60
