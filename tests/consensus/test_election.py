@@ -228,6 +228,7 @@ def test_cluster_with_slow_disks_settles_and_recovers_its_timeout(seed):
     assert cluster.count_ballots() == ballot_count
     max_duration_s = 0.001
     propose_entries(cluster, 15)
+    cluster.run_for(50)  # The syncs have also delayed the ticks.
     cluster.wait_for_leader().pause()
     assert cluster.wait_until(cluster.find_leader) < 2 * ELECTION_TIMEOUT_S
 
@@ -244,4 +245,27 @@ def test_one_long_sync_does_not_delay_a_failover():
     cluster.commit(b"second")
     cluster.run_for(0.1)
     slow_node.pause()
+    assert cluster.wait_until(cluster.find_leader) < 2 * ELECTION_TIMEOUT_S
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_cluster_whose_nodes_often_stall_settles_and_recovers_its_timeout(seed):
+    cluster = start_cluster(seed=seed)
+    scheduler, end_s = cluster.scheduler, cluster.scheduler.now_s + 150
+
+    def start_stall(cloud):
+        if scheduler.now_s < end_s:
+            duration_s = scheduler.random.uniform(0, 2 * ELECTION_TIMEOUT_S)
+            cloud.pause()
+            scheduler.call_later(duration_s, cloud.resume)
+            scheduler.call_later(duration_s + scheduler.random.uniform(0.1, 2), lambda: start_stall(cloud))
+
+    for cloud in cluster.clouds:
+        start_stall(cloud)
+    propose_entries(cluster, 50)
+    ballot_count = cluster.count_ballots()
+    assert propose_entries(cluster, 100) > 30
+    assert cluster.count_ballots() == ballot_count
+    cluster.run_for(65)
+    cluster.wait_for_leader().pause()
     assert cluster.wait_until(cluster.find_leader) < 2 * ELECTION_TIMEOUT_S

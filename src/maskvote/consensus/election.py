@@ -1,5 +1,6 @@
 """Failure detection among the cloud nodes, and who starts a ballot. Safety depends on neither."""
 
+import heapq
 from collections import deque
 
 from maskvote.protocol.log_messages import Ballot, Status
@@ -9,8 +10,22 @@ MAX_BACKOFF_EXPONENT = 4
 # A node gives way to one with more witness sessions after this many ticks, divided by the share of the
 # witnesses that it lacks: by default 5.6 s for 2 of 5, and 15 minutes for 1 of 400.
 MAX_DEFICIT_TICKS = 3 * TICKS_PER_TIMEOUT
-# A node sends nothing during a sync, so its peers wait this multiple of the duration of its recent syncs.
-SYNC_TIMEOUT_FACTOR, SYNC_SAMPLE_COUNT = 2.0, 32
+# A node sends nothing while its event loop is blocked, so its peers wait this multiple of its usual stalls.
+STALL_TIMEOUT_FACTOR = 2.0
+SYNC_SAMPLE_COUNT, SYNC_RANK = 32, 2  # Samples count writes, since entries may be hours apart.
+TICK_SAMPLE_COUNT, TICK_RANK = 80 * TICKS_PER_TIMEOUT, 4  # by default one minute
+
+
+class StallEstimator:
+    """`duration_s` is the `rank`-th longest of the last samples, since pauses can cause the longer ones."""
+
+    def __init__(self, sample_count: int, rank: int) -> None:
+        self._durations_s, self._rank = deque([0.0] * rank, sample_count), rank
+        self.duration_s = 0.0
+
+    def add_sample(self, duration_s: float) -> None:
+        self._durations_s.append(duration_s)
+        self.duration_s = heapq.nlargest(self._rank, self._durations_s)[-1]
 
 
 class Election:
@@ -23,8 +38,8 @@ class Election:
         self._node_index, self._tick_interval_s = node_index, tick_interval_s
         self._silent_ticks: dict[int, int] = {}
         self._timeout_factors: dict[int, float] = {}  # A peer with a longer timeout sends fewer statuses.
-        self._sync_durations_s = deque([0.0, 0.0], SYNC_SAMPLE_COUNT)
-        self._sync_timeout_s = 0.0
+        self.syncs = StallEstimator(SYNC_SAMPLE_COUNT, SYNC_RANK)
+        self.tick_delays = StallEstimator(TICK_SAMPLE_COUNT, TICK_RANK)
         self._ballots_since_commit = 0
         self._has_seen_ballot = False
         self._leaderless_ticks = 0
@@ -46,7 +61,10 @@ class Election:
     @property
     def status_interval_s(self) -> float:
         """The `tick_interval_s` of this node's status. Its peers multiply it by their `timeout_ticks`."""
-        return max(self._tick_interval_s, self._sync_timeout_s / self.timeout_ticks)
+        stall_s = max(self.syncs.duration_s, self.tick_delays.duration_s)
+        max_timeout_s = self._tick_interval_s * (TICKS_PER_TIMEOUT << MAX_BACKOFF_EXPONENT)
+        timeout_s = min(STALL_TIMEOUT_FACTOR * stall_s, max_timeout_s)
+        return max(self._tick_interval_s, timeout_s / self.timeout_ticks)
 
     @property
     def is_outranked(self) -> bool:
@@ -66,12 +84,6 @@ class Election:
             self.live[peer] = status
         else:
             self.live.pop(peer, None)
-
-    def record_sync(self, duration_s: float) -> None:
-        """The longest sample is ignored, since a pause of the process can be its cause."""
-        self._sync_durations_s.append(duration_s)
-        max_timeout_s = self._tick_interval_s * (TICKS_PER_TIMEOUT << MAX_BACKOFF_EXPONENT)
-        self._sync_timeout_s = min(SYNC_TIMEOUT_FACTOR * sorted(self._sync_durations_s)[-2], max_timeout_s)
 
     def record_contact(self, peer: int) -> None:
         if peer in self._silent_ticks:

@@ -80,6 +80,7 @@ class Replica(LogReader):
         self._attempt: RecoveryAttempt | None = None
         self._ping_count = 0
         self._sync_start_s: float | None = None
+        self._tick_due_s = 0.0
         self._applied = self._storage.committed
         self._is_advancing = False
         self.is_caught_up = False
@@ -127,7 +128,7 @@ class Replica(LogReader):
     def start(self) -> None:
         if (accepted := self._storage.accepted) is not None:  # A crash may have preceded its first event.
             self._host.record_event("entry_accepted", index=accepted.index, hash=accepted.hash)
-        self._host.clock.call_later(self._tick_interval_s, self._handle_tick)
+        self._schedule_tick()
 
     def handle_connect(self, peer: str) -> None:
         if peer in self._peers:
@@ -223,8 +224,13 @@ class Replica(LogReader):
         self._observe_ballot(message.ballot)
         self._acceptor.handle_accept(message)
 
-    def _handle_tick(self) -> None:
+    def _schedule_tick(self) -> None:
+        self._tick_due_s = self._host.clock.get_time_s() + self._tick_interval_s
         self._host.clock.call_later(self._tick_interval_s, self._handle_tick)
+
+    def _handle_tick(self) -> None:
+        self._election.tick_delays.add_sample(self._host.clock.get_time_s() - self._tick_due_s)
+        self._schedule_tick()
         for peer in self._host.partial_read_peers & self._peers.keys():  # Its status queues behind a message.
             self._host.partial_read_peers.remove(peer)
             self._election.record_contact(self._peers[peer])
@@ -276,7 +282,7 @@ class Replica(LogReader):
 
     def _record_sync_duration(self, start_s: float) -> None:
         self._sync_start_s = None
-        self._election.record_sync(self._host.clock.get_time_s() - start_s)
+        self._election.syncs.add_sample(self._host.clock.get_time_s() - start_s)
 
     def _apply_commit(self) -> None:
         if self._applied is not self._storage.committed:
