@@ -60,12 +60,7 @@ def test_revocations_after_the_backup_survive():
     commit_rounds(cluster, 2)
 
 
-STALE_ACCEPTOR = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a gateway whose key is refused stays among the acceptors"
-)
-
-
-@pytest.mark.parametrize("is_replaced_before_backup", [True, pytest.param(False, marks=STALE_ACCEPTOR)])
+@pytest.mark.parametrize("is_replaced_before_backup", [True, False])
 def test_machine_with_a_replaced_key_does_not_count_toward_a_restore(is_replaced_before_backup):
     cluster = Cluster()
     backup, gateways = cluster.take_backup(), cluster.gateways

@@ -96,6 +96,7 @@ class CloudNode:
             archive_versions,
         )
         self._peers: dict[str, Identity] = {}
+        self._gateway_identities: dict[Identity, None] = {}  # of all sessions since the boot, until refused
         self._attestations = CloudKeyAttestations()
         self._relay = Relay(host, self._peers)
         self._fan_out: FanOut = FanOut(host, config, self.index, self._can_relay, self._get_update_duration_s)
@@ -175,6 +176,7 @@ class CloudNode:
         self._send_cloud_addresses([identity.name])
         role, index = parse_node_name(identity.name)
         if role == "gateway":
+            self._gateway_identities[identity] = None
             self._publisher.sessions[index] = GatewaySession(identity.name, identity.generation)
             self.recoverer.handle_connect(identity.name)
         else:
@@ -431,3 +433,7 @@ class CloudNode:
             if not self.is_authorized(identity):
                 self.host.transport.disconnect(name)
                 self.handle_disconnect(name)
+        for identity in list(self._gateway_identities):  # A reply outlives its session.
+            if not self.is_authorized(identity):
+                del self._gateway_identities[identity]
+                self.log.discard_witness_replies(identity.name)

@@ -132,6 +132,11 @@ class QuorumLog(Replica):
         self._ping_witnesses()
         self._advance()
 
+    def discard_witness_replies(self, gateway: str) -> None:
+        """Call when a key that has had a session is refused, after the end of that session."""
+        if self._proposer is not None:
+            self._proposer.discard_replies(gateway)
+
     def set_witness_timeout(self, timeout_s: float) -> None:
         """An entry that awaits only its witnesses has no wait reason during the first `timeout_s`."""
         self._witnesses.timeout_ticks = timeout_s / self._tick_interval_s

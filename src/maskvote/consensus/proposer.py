@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from maskvote.consensus.chain import create_entry
 from maskvote.consensus.storage import LogStorage
 from maskvote.consensus.transfer import MIN_CHUNK_SIZE_BYTES, Fetcher
-from maskvote.consensus.witness_set import WitnessSet, encode_members, read_membership
+from maskvote.consensus.witness_set import TOPOLOGY_PART, WitnessSet, encode_members, read_membership
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, KeySet, TrustAnchor
 from maskvote.protocol.log_messages import (
     Accept,
@@ -86,6 +86,7 @@ class Proposer:
         self.confirm_sequence = self.age_ticks = 0
         self.read_sequences: dict[bytes, int] = {}  # The latest read of each boot ID that has a check.
         self._base = self._storage.committed
+        self._topology_hash = self._base.part_hashes[TOPOLOGY_PART]
         self._is_prepared = self._is_confirmation_paced = False
         self._named = self._witnesses.get_lost_header(self._storage.committed)
         self._missing: Header | None = None
@@ -115,6 +116,16 @@ class Proposer:
     @property
     def is_confirming(self) -> bool:
         return bool(self._confirming_callbacks or self._confirming_admissions)
+
+    @property
+    def must_restart(self) -> bool:
+        """The witnesses have changed, or phase 1 may have counted a key that a later entry replaced.
+
+        A ballot that was ready before a replacement has proposed it, so the new key has no earlier ballot.
+        """
+        return self.members is not self._witnesses.members or (
+            not self.is_ready and self._topology_hash != self._storage.committed.part_hashes[TOPOLOGY_PART]
+        )
 
     def is_witness(self, name: str) -> bool:
         return name in self.members
@@ -170,6 +181,15 @@ class Proposer:
         self._host.send(name, self._request)
         if self.is_confirming:
             self._host.send(name, WitnessConfirm(self.ballot, self.confirm_sequence))
+
+    def discard_replies(self, name: str) -> None:
+        """A key of gateway `name` is refused. A session that remains has another key, and is asked again."""
+        self._cancel_admission(name)
+        self._promisers.discard(name)
+        for names in (self._acceptors, self._admitted_acceptors, self._confirmers, self._admitted_confirmers):
+            names.discard(name)
+        if name in self._witnesses.sessions and self.is_witness(name):
+            self.handle_witness_connect(name)
 
     def handle_witness_reply(self, name: str, reply: WitnessAccepted | WitnessConfirmed) -> bool:
         """Return True if the reply may let the ballot advance."""

@@ -59,7 +59,7 @@ class Recovery:
     `build_entry(key_set, is_restore)` gets the newest keys, and may raise InputError. While it runs, the
     log's readers show the state that the entry follows. `key_set` is the newest that the operator knows.
     `is_own_record` recognizes an entry that an earlier request for the same command proposed.
-    A gap of UNWITNESSED_ENTRY_COUNT starts no lower than `min_gap_index`.
+    A gap of UNWITNESSED_ENTRY_COUNT starts no lower than `min_gap_index`. `is_gap_required` forces one.
     """
 
     build_entry: Callable[[KeySet, bool], EntryContent]
@@ -69,6 +69,7 @@ class Recovery:
     is_own_record: Callable[[bytes], bool] = lambda record: False
     lost_cloud: int | None = None
     min_gap_index: int = 0
+    is_gap_required: bool = False
 
     @property
     def is_override(self) -> bool:
@@ -144,8 +145,9 @@ class RecoveryProposer(Proposer):
         self.entry: Entry | None = None
         self._backup_header: Header | None = None
         self._backup_key_generation = 0
-        self._has_forked_witness = False
-        self._min_gap_index = recovery.min_gap_index
+        self._has_forked_witness = self.has_refused_promiser = False
+        self._phase_1_witnesses: frozenset[str] = frozenset()  # Set when the restore entry is proposed.
+        self._min_gap_index, self._is_gap_required = recovery.min_gap_index, recovery.is_gap_required
         self._witness_key_sets: dict[str, KeySet] = {}
         self._highest_headers: dict[tuple[KeySet, int], Header] = {}  # by key set and signer
         if self._backup is not None:
@@ -190,6 +192,11 @@ class RecoveryProposer(Proposer):
         if isinstance(reply, WitnessAccepted) and reply.later is not None:
             self._witness_key_sets[name] = reply.later.key_set
         return super().handle_witness_reply(name, reply)
+
+    def discard_replies(self, name: str) -> None:
+        self.has_refused_promiser |= name in self._phase_1_witnesses
+        self._witness_key_sets.pop(name, None)
+        super().discard_replies(name)
 
     @property
     def replaced_key(self) -> tuple[int, int] | None:
@@ -378,6 +385,7 @@ class RecoveryProposer(Proposer):
         index = max(header.index, base.head.index, self._storage.committed.index) + 1
         if (
             not self.has_full_quorum
+            or self._is_gap_required
             or self._has_forked_witness  # Sensors may hold the fork's versions.
             or self._list_doubtful_headers(self._get_last_header())
         ):
@@ -396,6 +404,7 @@ class RecoveryProposer(Proposer):
         changes = {**parts, MANIFEST_PART: msgspec.msgpack.encode(manifest)}
         self.entry, new_parts = create_entry(base.head, index, record, changes)
         self._storage.add_parts(new_parts)
+        self._phase_1_witnesses = frozenset(self._acceptors)
         self._send_accept(self.entry, {}, is_restore=True)
         return True
 

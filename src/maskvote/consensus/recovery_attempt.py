@@ -61,7 +61,10 @@ class RecoveryAttempt:
             is_topology_new = self._topology_hash != self._storage.committed.part_hashes[TOPOLOGY_PART]
             if self._last_proposer is not None and is_topology_new and self.recovery.backup is None:
                 raise InputError("an earlier command has just changed the nodes; see `maskvote nodes list`")
-            if proposer is not None and not is_topology_new:
+            if proposer is not None and proposer.has_refused_promiser:
+                # Its header may have replaced later ones that its phase 1 missed.
+                self.recovery = replace(self.recovery, is_gap_required=True)
+            elif proposer is not None and not is_topology_new:
                 return proposer.advance(live)
             return self._start_ballot(own, live, leader, start_ballot)
         except InputError as error:

@@ -320,7 +320,7 @@ class Replica(LogReader):
         if election.should_resign() or proposer.is_disproved() or not self._is_key_enrolled():
             self._proposer = None
             return True
-        if proposer.members is not self._witnesses.members:
+        if proposer.must_restart:
             self._start_ballot(Proposer)
             return True
         reads = [(peer, status.boot_id, status.read_sequence) for peer, status in election.live.items()]
