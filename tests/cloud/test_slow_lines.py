@@ -4,6 +4,8 @@ import pytest
 
 from maskvote.cloud import commands
 from maskvote.cloud.publisher import Publisher
+from maskvote.cloud.state import Change
+from maskvote.protocol.backhaul_messages import LineProbe
 from tests.cloud.cluster_harness import Cluster
 from tests.simulation.deterministic.scenarios import commit_rounds, cut_links
 
@@ -68,15 +70,7 @@ def test_delayed_round_is_retried_when_a_gateway_without_a_district_confirms_the
     assert cluster.scheduler.run_for(10, lambda: cluster.log.count_rounds() > round_count)
 
 
-@pytest.mark.parametrize(
-    "spike_delay_s",
-    [
-        0.0,
-        pytest.param(
-            1.0, marks=pytest.mark.xfail(strict=True, reason="journal/bug-stale-line-measurement.md")
-        ),
-    ],
-)
+@pytest.mark.parametrize("spike_delay_s", [0.0, 1.0])
 def test_failover_takes_3_s_after_a_latency_spike(spike_delay_s):
     cluster = create_cluster(5, 600.0)
     set_gateway_delays(cluster, cluster.gateways, spike_delay_s)
@@ -88,6 +82,57 @@ def test_failover_takes_3_s_after_a_latency_spike(spike_delay_s):
     cut_links(cluster, leader, cluster.gateways)
     leader.node.log.request_read_barrier(5.0, lambda _: None)
     assert cluster.scheduler.run_for(3, lambda: cluster.find_leader() not in (None, leader))
+
+
+def publish_during_spike(cluster, delay_s, duration_s):
+    set_gateway_delays(cluster, cluster.gateways, delay_s)
+    cluster.run_command(commands.RollBack(0))
+    cluster.scheduler.run_for(duration_s)
+    set_gateway_delays(cluster, [], 0.0)
+
+
+@pytest.mark.parametrize("spike_durations_s", [[4], [100], [4, 4]])
+def test_wait_reason_comes_in_time_16_s_after_a_spike(spike_durations_s):
+    cluster = create_cluster(5, 600.0)
+    for duration_s in spike_durations_s:
+        publish_during_spike(cluster, 1.0, duration_s)
+        cluster.scheduler.run_for(16)
+    for cloud in cluster.clouds:
+        cut_links(cluster, cloud, cluster.gateways[:3])
+    cluster.leader.submit_change(lambda _: Change(), lambda _: None)
+    assert cluster.scheduler.run_for(1.2, lambda: list_wait_reasons(cluster))
+
+
+def test_slow_update_overrides_an_earlier_fast_probe():
+    cluster = create_cluster(5, 600.0)
+    publish_during_spike(cluster, 1.5, 6)
+    cluster.scheduler.run_for(16)
+    set_gateway_delays(cluster, cluster.gateways, 0.55)
+    cluster.run_command(commands.RollBack(0))
+    cluster.scheduler.run_for(5)
+    cluster.leader.submit_change(lambda _: Change(), lambda _: None)
+    assert not cluster.scheduler.run_for(5, lambda: list_wait_reasons(cluster))
+
+
+@pytest.mark.parametrize(("bytes_per_second", "max_probe_bytes"), [(1e7, 0), (2500, 25 * 1024)])
+def test_probes_of_a_steady_line_are_small_and_change_nothing(bytes_per_second, max_probe_bytes):
+    cluster, messages = create_cluster(5, 600.0), []
+    cluster.backhaul.link_rates = {
+        (cloud.name, gateway.name): bytes_per_second
+        for cloud in cluster.clouds
+        for gateway in cluster.gateways
+    }
+    for gateway in cluster.gateways:
+        gateway.restore_disk({})
+        gateway.boot()
+        cluster.scheduler.run_for(10)
+    cluster.backhaul.on_send = lambda _, message: messages.append(message)
+    ballot_count, sessions = len(cluster.events["ballot_started"]), cluster.leader._publisher.sessions
+    cluster.scheduler.run_for(300)
+    probe_bytes = sum(len(message.padding) for message in messages if isinstance(message, LineProbe))
+    assert max_probe_bytes / 2 <= probe_bytes / 5 <= max_probe_bytes
+    assert all(session.line_duration_s == session.update_duration_s for session in sessions.values())
+    assert len(cluster.events["ballot_started"]) == ballot_count
 
 
 @pytest.mark.parametrize(("fast_count", "delay_s"), [(0, 1.0), (1, 1.0), (1, 2.5), (2, 1.6)])

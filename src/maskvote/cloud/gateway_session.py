@@ -10,6 +10,8 @@ from maskvote.protocol.backhaul_messages import GatewayState, RoundUpdate
 
 # Above this median time for an update, a retransmission costs more than the CPU time for a second copy.
 MIN_LATENCY_BOUND_ROUND_TRIP_S = 0.04
+# Up to this time for an update, the watchdog's wait leaves a failover under 3 s.
+MAX_UNPROBED_DURATION_S = 0.2
 
 # The certified release's number and key generation, and whether another release is pending.
 ReleaseView = tuple[tuple[int, int] | None, bool]
@@ -21,7 +23,7 @@ class GatewaySession:
 
     `update_sent_s` is set until the gateway confirms `last_update`. `update_duration_s` is how long that took
     for `measured_update`. `late_report_s` is the longest time from `request_due_s` to a report that came
-    after its pass.
+    after its pass. `probe_duration_s` is the time of a probe of an update's size, since the last slow update.
     """
 
     name: str
@@ -40,6 +42,15 @@ class GatewaySession:
     update_duration_s: float = math.inf
     request_due_s: float = math.inf
     late_report_s: float = 0.0
+    probe_sent_s: float | None = None
+    probe_size_bytes: int = 0
+    probe_due_s: float = -math.inf
+    probe_interval_s: float = 0.0
+    probe_duration_s: float = math.inf
+
+    @property
+    def line_duration_s(self) -> float:
+        return min(self.update_duration_s, self.probe_duration_s)
 
     def record_late_report(self, now_s: float) -> None:
         self.late_report_s = max(self.late_report_s, now_s - self.request_due_s)
@@ -47,6 +58,8 @@ class GatewaySession:
     def confirm_update(self, duration_s: float) -> None:
         """A level diff is too small to show the line's rate, unless even it is slow."""
         self.update_sent_s = None
+        if duration_s > MAX_UNPROBED_DURATION_S:
+            self.probe_duration_s = math.inf
         is_whole = self.last_update is not None and self.last_update.base_number is None
         if (
             not is_whole

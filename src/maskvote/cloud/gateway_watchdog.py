@@ -7,6 +7,7 @@ The watchdog only starts a reachability check. The leader resigns if a peer pass
 import math
 
 from maskvote.cloud.coordinator import Coordinator
+from maskvote.cloud.line_prober import LineProber
 from maskvote.cloud.publisher import Publisher
 from maskvote.cloud.state import ClusterState
 from maskvote.consensus.election import TICKS_PER_TIMEOUT
@@ -33,6 +34,7 @@ class GatewayWatchdog:
     ) -> None:
         self._host, self._state, self._publisher, self._coordinator = host, state, publisher, coordinator
         self._tick_interval_s = election_timeout_s / TICKS_PER_TIMEOUT
+        self.prober = LineProber(host, state, publisher)
         self._silent_tick_count = 0
         self._heard_gateways: set[str] = set()  # during this silence
         self._has_checked = False
@@ -55,9 +57,10 @@ class GatewayWatchdog:
         self._heard_gateways |= senders
         # While the silent gateways could form a quorum, they can also answer a ping at once.
         silent_count = len(self._publisher.sessions) - len(self._heard_gateways)
-        if not self._is_awaiting_gateways() or (
-            self._heard_gateways and silent_count < self._state.quorum_size
-        ):
+        is_awaiting = self._is_awaiting_gateways()
+        if self._state.log.is_leader and not is_awaiting:
+            self.prober.send_probes()
+        if not is_awaiting or (self._heard_gateways and silent_count < self._state.quorum_size):
             self._silent_tick_count, self._has_checked = 0, False
             self._heard_gateways.clear()
             return
@@ -75,7 +78,7 @@ class GatewayWatchdog:
         """A candidate has sent no update, and only small messages, so it waits for one election timeout."""
         if not self._state.log.is_leader:
             return TICKS_PER_TIMEOUT * self._tick_interval_s
-        return UPDATE_DURATION_FACTOR * self._publisher.measure_backhaul().update_duration_s
+        return UPDATE_DURATION_FACTOR * self.prober.measure_quorum_duration_s()
 
     def _is_awaiting_gateways(self) -> bool:
         log, collection = self._state.log, self._coordinator.collection

@@ -239,6 +239,8 @@ class CloudNode:
                 self.recoverer.handle_revocations(index, message)
             case messages.ReleaseOffer():
                 self._adopter.handle_offer(index, message.release)
+            case messages.LineProbeReceipt():
+                self._watchdog.prober.handle_receipt(index)
             case messages.RadioReport():
                 if (session := self._publisher.sessions[index]).state is not None:
                     session.state = msgspec.structs.replace(session.state, radio_use=message.radio_use)

@@ -107,6 +107,9 @@ class GatewayNode:
             case messages.RoundSchedule():
                 self.intake.apply_schedule(message)
                 self._send_state(tuple(name for name in CLOUD_NAMES if name != peer))
+            case messages.LineProbe():
+                self._witness.repair_row()  # The receipt then waits for a sync, as that of an update does.
+                self.host.send(peer, messages.LineProbeReceipt())
             case messages.Resignation():
                 self._forget_leader(peer)
             case messages.ReleaseRequest():

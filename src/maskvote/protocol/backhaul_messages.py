@@ -163,6 +163,16 @@ class ReleaseOffer(Message, frozen=True, tag=81):
     release: CertifiedRelease
 
 
+class LineProbe(Message, frozen=True, tag=72):
+    """Measures the line. The gateway ignores `padding`, and answers after one sync of its store."""
+
+    padding: bytes
+
+
+class LineProbeReceipt(Message, frozen=True, tag=73):
+    """A session has at most one unanswered LineProbe."""
+
+
 class RoundSchedule(Message, frozen=True, tag=51):
     """The deadline is relative, so that a gateway's wall clock does not matter.
 
@@ -418,6 +428,7 @@ CloudToGatewayMessage = (
     | CloudAddresses
     | RoundSchedule
     | Resignation
+    | LineProbe
     | ReleaseRequest
     | SignedRevocations
     | RevocationsRequest
@@ -435,6 +446,7 @@ GatewayToCloudMessage = (
     | GatewayState
     | CloudAddresses
     | RadioReport
+    | LineProbeReceipt
     | ReleaseOffer
     | SignedRevocations
     | RevocationsReceipt
