@@ -13,5 +13,14 @@ and a backup was restored as version 2. The sensors held later numbers and did n
 
 **Test.** `test_full_quorum_reuses_no_version_of_a_longer_fork`.
 
-**Open.** If every gateway of the fork gets its earlier disk back or is down, no node knows the fork, and its numbers are still reused: that case of the test is expected to fail.
-Only a skip in every restore would cover it, which has not been tried.
+**Second fix.** That missed two cases, which an independent test of the restore showed on real processes. If every gateway of the fork got its earlier disk back, no node knew the fork: version 13 was followed by 1.
+A backup that has only the genesis has no lineage, so a gateway's early header of the fork was taken as a bound: version 14 was followed by 6.
+Every restore after disk loss now continues at index 2¹⁹ or above, which a log that started again reaches after 6 days at the shortest round period, or 10 years at 10 minutes.
+
+A skip of 2²⁰ in every restore was rejected. Skips add up, and a restore without the gateways' disks covers only one that its backup lacks, so two ordinary restores would have made it repeat numbers.
+The minimum does not add up, and that restore counts its own skip from it.
+
+**Cost.** After the first restore after disk loss, version numbers have at least six digits.
+
+**Tests.** The case `0` of the test above, `test_backup_of_the_genesis_reuses_no_version_that_a_forked_gateway_has_missed` and
+`test_backup_from_before_a_full_and_a_partial_restore_reuses_none_of_their_versions`.

@@ -544,15 +544,7 @@ def boot_with_disks(machines, disks):
         machine.boot()
 
 
-@pytest.mark.parametrize(
-    "forked_gateway_count",
-    [
-        1,
-        pytest.param(
-            0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node knows the fork")
-        ),
-    ],
-)
+@pytest.mark.parametrize("forked_gateway_count", [1, 0])
 def test_full_quorum_reuses_no_version_of_a_longer_fork(forked_gateway_count):
     cluster = Cluster()
     commit_rounds(cluster, 1)
@@ -567,6 +559,35 @@ def test_full_quorum_reuses_no_version_of_a_longer_fork(forked_gateway_count):
     boot_with_disks(returning, disks)
     cluster.restore_after_disk_loss(backup)
     assert cluster.state.version.number > fork_version
+
+
+def test_backup_of_the_genesis_reuses_no_version_that_a_forked_gateway_has_missed():
+    cluster = Cluster(round_count=0)
+    backup = cluster.take_backup()
+    commit_rounds(cluster, 1)
+    disks = [machine.disk.take_snapshot() for machine in cluster.gateways[1:]]
+    revoke_in_fork(cluster, cluster.gateways, "sensor-1")
+    cluster.gateways[0].kill()
+    for _ in range(20):
+        cluster.run_command(commands.RollBack(0))
+    fork_version = cluster.state.version.number
+    for cloud in cluster.clouds:
+        cloud.kill()
+    boot_with_disks(cluster.gateways[1:], disks)
+    cluster.restore_after_disk_loss(backup)
+    assert backup.snapshot.head.index == 0 and cluster.state.version.number > fork_version
+
+
+def test_backup_from_before_a_full_and_a_partial_restore_reuses_none_of_their_versions():
+    cluster = Cluster()
+    cluster.backhaul.on_send = cluster.checker.observe_event = lambda *_: None  # Wiped nodes reuse ballots.
+    backup, last_version = cluster.take_backup(), cluster.state.version.number
+    for wiped_gateways in ([], [], cluster.gateways[1:], cluster.gateways):
+        for gateway in wiped_gateways:
+            gateway.restore_disk({})
+        assert cluster.restore_after_disk_loss(backup) > last_version
+        cluster.scheduler.run_for(10)
+        last_version = cluster.state.version.number
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a new list displaces that of a fork")

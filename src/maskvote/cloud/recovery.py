@@ -55,6 +55,9 @@ BACKUP_RETENTION_S = 3600.0
 POLL_INTERVAL_S = 0.02
 # 34 years of seconds. A wrong clock must not use up the 32-bit version numbers.
 MAX_GAP_INDEX = 2**30
+# Sensors may hold the versions of a log that started again from the genesis, and that no node knows any more.
+# Such a log reaches this index after 6 days at the shortest round period.
+MIN_RESTORED_INDEX = 2**19
 RESTORED_VERSION_ARGUMENT, REVOCATION_INDEX_ARGUMENT = "restored_version", "revocation_index"
 PARTIAL_QUORUM_ARGUMENT = "is_quorum_partial"
 
@@ -143,6 +146,7 @@ class Recoverer:
             partial(_has_command_id, request.command_id),
             command.cloud if isinstance(command, commands.OverrideCloudNode) else None,
             self._compute_gap_index(restored) if restored else 0,
+            MIN_RESTORED_INDEX,
         )
         if recovery.backup is not None:
             self._revocations, self._listed_gateways, self._replaced_key = {}, (), None
@@ -184,12 +188,16 @@ class Recoverer:
         """A lost restore may have left a gap too, after any backup, and made one version a second since.
 
         Every backup has the genesis and the earlier restores' entries, so all count the seconds from those.
+        The genesis counts as MIN_RESTORED_INDEX, from which a lost restore may have continued.
         """
         now_s = self._host.schedule_clock.get_time_s()
         origins = (
             entry for entry in backup.entries if not entry.index or entry.index > entry.parent_index + 1
         )
-        index = max(entry.index + now_s - decode_record(entry.record).time_s for entry in origins)
+        index = max(
+            max(entry.index, MIN_RESTORED_INDEX) + now_s - decode_record(entry.record).time_s
+            for entry in origins
+        )
         return int(min(index, MAX_GAP_INDEX))
 
     def _describe_fork(self, backup: VerifiedBackup | None) -> Fork | None:

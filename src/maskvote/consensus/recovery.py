@@ -59,7 +59,8 @@ class Recovery:
     `build_entry(key_set, is_restore)` gets the newest keys, and may raise InputError. While it runs, the
     log's readers show the state that the entry follows. `key_set` is the newest that the operator knows.
     `is_own_record` recognizes an entry that an earlier request for the same command proposed.
-    A gap of UNWITNESSED_ENTRY_COUNT starts no lower than `min_gap_index`. `is_gap_required` forces one.
+    A restore's entry has at least `min_index`, and a gap of UNWITNESSED_ENTRY_COUNT starts no lower than
+    `min_gap_index`. `is_gap_required` forces one.
     """
 
     build_entry: Callable[[KeySet, bool], EntryContent]
@@ -69,6 +70,7 @@ class Recovery:
     is_own_record: Callable[[bytes], bool] = lambda record: False
     lost_cloud: int | None = None
     min_gap_index: int = 0
+    min_index: int = 0
     is_gap_required: bool = False
 
     @property
@@ -148,6 +150,7 @@ class RecoveryProposer(Proposer):
         self._has_forked_witness = self.has_refused_promiser = False
         self._phase_1_witnesses: frozenset[str] = frozenset()  # Set when the restore entry is proposed.
         self._min_gap_index, self._is_gap_required = recovery.min_gap_index, recovery.is_gap_required
+        self._min_index = recovery.min_index
         self._witness_key_sets: dict[str, KeySet] = {}
         self._highest_headers: dict[tuple[KeySet, int], Header] = {}  # by key set and signer
         if self._backup is not None:
@@ -382,7 +385,7 @@ class RecoveryProposer(Proposer):
             if not self._store_backup(self._backup):
                 return False
             base = self._backup.snapshot
-        index = max(header.index, base.head.index, self._storage.committed.index) + 1
+        index = max(max(header.index, base.head.index, self._storage.committed.index) + 1, self._min_index)
         if (
             not self.has_full_quorum
             or self._is_gap_required

@@ -3,7 +3,7 @@ import pytest
 from maskvote.cloud import commands
 from maskvote.cloud.api.status import build_status
 from maskvote.cloud.commands_training import find_version
-from maskvote.cloud.recovery import Recoverer
+from maskvote.cloud.recovery import MIN_RESTORED_INDEX, Recoverer
 from maskvote.consensus.backup import decode_snapshot
 from maskvote.consensus.recovery import UNWITNESSED_ENTRY_COUNT
 from maskvote.consensus.storage import ENTRY_TABLE
@@ -167,7 +167,7 @@ def test_override_completes_a_restore_that_lacked_gateways(is_relayed, monkeypat
     commit_rounds(cluster, 1)
     age_s = int(request_times_s[-1] - cluster.log.records[0].time_s)
     index, record = next(item for item in cluster.log.records.items() if item[0] > last_index)
-    assert last_index < age_s and index == age_s + UNWITNESSED_ENTRY_COUNT
+    assert last_index < age_s and index == MIN_RESTORED_INDEX + age_s + UNWITNESSED_ENTRY_COUNT
     assert record.command.arguments["restored_version"] == 2
 
 
