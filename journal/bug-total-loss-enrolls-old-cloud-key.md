@@ -11,11 +11,12 @@ Only the gateways' headers and the operator's bundle had the new key set, and a 
 ## Fix
 
 If the authority is at hand, `restore` signs the key set with each running cloud node's confirmed certificate that is later than the backup's.
+Otherwise no key set with the new key exists, so the cloud node refuses a restore that would enroll an earlier key than that of a running node, and names the remedies.
 
 ## Cost
 
-Without the authority, or if that credential does not know the node's API address, the old key still returns.
+Such a restore needs the authority or a current credential. If both are lost for good, stop that node and override it, which enrolls its old key.
 
 ## Test
 
-`test_restore_enrolls_a_cloud_key_that_only_its_running_node_has`. Its case `without_the_authority` is expected to fail.
+`test_restore_enrolls_a_cloud_key_that_only_its_running_node_has`. Its case `without_the_authority` checks the refusal, and then the remedy.

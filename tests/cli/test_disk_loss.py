@@ -120,14 +120,7 @@ def test_first_override_restores_the_backup_that_only_another_node_was_given(clu
     [
         ("cloud-0", "authority"),
         ("cloud-1", "authority"),
-        pytest.param(
-            "cloud-1",
-            "absent",
-            id="without_the_authority",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="only the root key signs a key set"
-            ),
-        ),
+        pytest.param("cloud-1", "absent", id="without_the_authority"),
     ],
 )
 def test_restore_enrolls_a_cloud_key_that_only_its_running_node_has(cluster, tmp_path, name, authority):
@@ -147,5 +140,9 @@ def test_restore_enrolls_a_cloud_key_that_only_its_running_node_has(cluster, tmp
         cluster.start_node(node)
     arguments = ("--after-disk-loss", "--authority", cluster.directory / authority)
     wait_until(lambda: all(map(cluster.client.get_node_status, cluster.client.addresses)), "the cloud nodes")
+    if authority == "absent":
+        with pytest.raises(InputError, match=r"cloud-1 runs with key generation 1, .* --authority DIR"):
+            cluster.run("restore", tmp_path / "backup", *arguments, credentials=uninformed)
+        arguments = ("--after-disk-loss", "--authority", cluster.directory / "authority")
     cluster.run("restore", tmp_path / "backup", *arguments, credentials=uninformed)
     assert cluster.client.get_status().cloud_registry == expected

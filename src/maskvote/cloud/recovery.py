@@ -324,15 +324,29 @@ class Recoverer:
         topology, version = change.parts["topology"], version_parts["version"]
         assert isinstance(topology, Topology) and isinstance(version, Version)
         topology = adopt_cloud_registry(topology, self._anchor, self._operator_clouds)
+        topology = self._adopt_key_set(topology, key_set)
+        self._require_current_keys(topology)
         parts = {
             **adopted,
             **change.parts,
             **version_parts,
             **build_recovered_releases(state, version.number),
             **build_resumed_cohort_parts(state, self.cohort_positions),
-            "topology": self._adopt_key_set(topology, key_set),
+            "topology": topology,
         }
         return encode_change(state, replace(change, parts=parts), now_s)
+
+    def _require_current_keys(self, topology: Topology) -> None:
+        """Refuse to enroll a cloud key whose successor is running. Only the root key signs a key set."""
+        for index, record in enumerate(topology.clouds):
+            peer = self._peers.get(get_cloud_name(index))
+            if peer is not None and peer.is_enrolled_after(record.generation):
+                raise InputError(
+                    f"{peer.name} runs with key generation {peer.generation}, but the restore would enroll "
+                    f"the replaced generation {record.generation} again. Repeat `maskvote restore` with a "
+                    "credential that has been used since the replacement, or with --authority DIR and that "
+                    "node's address in `api_addresses` of operator.toml"
+                )
 
     def _adopt_key_set(self, topology: Topology, key_set: KeySet) -> Topology:
         """Enroll the cloud keys that are newer than both the backup and the operator's record."""
