@@ -70,6 +70,24 @@ def test_backup_replaces_a_log_that_started_again_from_the_genesis(cluster, tmp_
     assert [row["sensor_id"] for row in revoked] == ["s0-0", "s1-0"]
 
 
+def test_refusal_of_a_backup_of_the_genesis_names_a_remedy_that_skips_the_lost_versions(tmp_path):
+    with RunningCluster(tmp_path / "cluster") as cluster:
+        cluster.run("backup", tmp_path / "genesis")
+        cluster.start_sensors()
+        last_version = cluster.wait_for_round(counted_votes=6)["version"]
+        lose_all_disks(cluster)
+        cluster.run("sensors", "revoke", "s0-0")
+        with pytest.raises(InputError, match="take a new backup, start the cloud nodes with empty state"):
+            cluster.run("restore", tmp_path / "genesis", "--after-disk-loss")
+        cluster.run("backup", tmp_path / "new")
+        lose_cloud_disks(cluster)
+        assert (
+            cluster.run_json("restore", tmp_path / "new", "--after-disk-loss")["version"]
+            > last_version + 1000
+        )
+        cluster.wait_for_round(counted_votes=5)
+
+
 @pytest.mark.parametrize("is_operator_informed", [True, False])
 def test_restore_overrides_a_lost_cloud_node_whose_key_is_newer_than_the_backup(
     cluster, tmp_path, is_operator_informed

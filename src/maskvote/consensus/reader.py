@@ -76,6 +76,10 @@ class LogReader:
     def lineage(self) -> bytes:
         return self._snapshot.manifest.lineage
 
+    @property
+    def genesis_hash(self) -> bytes:
+        return self._storage.links[0].hash
+
     def list_indexes(self) -> Sequence[int]:
         """Return the ascending indexes of the committed entries that the log retains."""
         return list(self._snapshot.hashes)

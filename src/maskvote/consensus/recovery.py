@@ -375,7 +375,7 @@ class RecoveryProposer(Proposer):
 
     def _require_override(self, held_index: int) -> None:
         if self._backup is not None:
-            raise LogIntactError(held_index)
+            raise LogIntactError(held_index, self._backup.snapshot.head.index == 0)
 
     def _handle_missing_entry(self, header: Header) -> bool:
         if self._backup is None:
@@ -461,7 +461,12 @@ class RecoveryProposer(Proposer):
 
 
 class LogIntactError(InputError):
-    def __init__(self, index: int) -> None:
+    def __init__(self, index: int, is_backup_genesis: bool) -> None:
         super().__init__(
-            f"a cloud node holds entry {index}, so the log has lost nothing; no restore is needed"
+            f"a cloud node holds entry {index}, and every log continues this backup, which has only the "
+            "genesis. Unless all disks were lost, no restore is needed. If they were, sensors may hold later "
+            "versions and not vote: take a new backup, start the cloud nodes with empty state directories, "
+            "and restore that backup with --after-disk-loss, which skips those version numbers"
+            if is_backup_genesis
+            else f"a cloud node holds entry {index}, so the log has lost nothing; no restore is needed"
         )

@@ -109,7 +109,7 @@ class RecoveryAttempt:
         elif is_serving and any(status.forked_peers for status in statuses):
             raise InputError(FORK_MESSAGE)
         elif is_serving and not self._storage.snapshot.has_lost_entries(backup.snapshot):
-            raise LogIntactError(own.commit_index)
+            raise LogIntactError(own.commit_index, backup.snapshot.head.index == 0)
         else:
             require_disconnected(self.recovery, statuses)
             # The ballot becomes the incarnation, and wiped nodes count their ballots from 1 again.

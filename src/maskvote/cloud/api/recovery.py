@@ -63,7 +63,7 @@ async def restore_log(node: CloudNode, request: web.Request, operator: Operator)
     is_healthy = node.log.get_wait_reason() is None and not node.log.list_forked_pairs()
     if is_held and is_healthy and not is_repeated:
         await request.release()  # Decoding a large backup would delay a working node's heartbeats.
-        raise LogIntactError(node.log.commit_index)
+        raise LogIntactError(node.log.commit_index, options.head_hash == node.log.genesis_hash)
     body = await read_body(request, BACKUP_FORMAT.max_size_bytes)
     backup = await asyncio.to_thread(BACKUP_FORMAT.decode_body, body, "the request body")
     if backup.cluster_id != node.anchor.cluster_id:
