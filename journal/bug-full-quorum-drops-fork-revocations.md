@@ -14,6 +14,12 @@ Applying such lists in every restore was rejected: if the true log has continued
 
 **Tests.** `test_full_quorum_applies_the_list_of_a_fork_unless_the_log_has_continued` and `test_lists_of_two_forks_both_add_their_revocations`.
 
-**Open.** A later independent test showed that only a new list displaces the fork's at a gateway. If the true log continues without a change of credentials, the next restore still applies the abandoned fork's
-revocations, and the other operators must be issued again, which the command says. `abandoned_fork_is_ignored` is expected to fail. Two fixes were considered and not tried, since each could lose a revocation again.
-Requiring a fork's header misses a gateway that kept its disk and stored only the fork's list. Letting a repeated list displace the fork's would let an old cloud disk do so without a quorum.
+**Second fix.** A later independent test showed that only a new list displaced the fork's at a gateway. If the true log continued without a change of credentials, the next restore still applied the abandoned fork's
+revocations, and the other operators had to be issued again. A gateway now stores the lineage whose entries it has witnessed since its latest list, and tells a restore. That takes two successive headers, the second
+of a proposal other than a restore, so neither a deposed leader, nor an old disk without a quorum, nor an interrupted restore hides a list. One gateway that has not seen the log continue still makes the fork's revocations apply.
+
+Two other fixes could each lose a revocation again. Requiring a fork's header misses a gateway that kept its disk and stored only the fork's list. Letting a repeated list displace the fork's would let an old cloud disk do so without a quorum.
+
+**Cost.** One more backhaul message and gateway row, both only after a fork.
+
+**Tests.** `test_abandoned_fork_is_ignored_without_a_later_list` and `test_only_a_later_proposal_of_the_restored_log_supersedes_the_list_of_a_fork`.

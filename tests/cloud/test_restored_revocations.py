@@ -590,8 +590,8 @@ def test_backup_from_before_a_full_and_a_partial_restore_reuses_none_of_their_ve
         last_version = cluster.state.version.number
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a new list displaces that of a fork")
-def test_abandoned_fork_is_ignored_without_a_later_list():
+@pytest.mark.parametrize("is_gateway_restarted", [False, True])
+def test_abandoned_fork_is_ignored_without_a_later_list(is_gateway_restarted):
     cluster = Cluster()
     commit_rounds(cluster, 1)
     returning = [*cluster.gateways[1:], *cluster.clouds]
@@ -600,8 +600,46 @@ def test_abandoned_fork_is_ignored_without_a_later_list():
     boot_with_disks(returning, disks)
     for _ in range(20):
         cluster.run_command(commands.RollBack(0))
-    cluster.restore_after_disk_loss(cluster.take_backup())
+    backup = cluster.take_backup()
+    if is_gateway_restarted:
+        cluster.gateways[0].kill()
+    cluster.restore_after_disk_loss(backup)
     assert not cluster.state.next_fleet.get_revoked().any()
+
+
+@pytest.mark.parametrize(
+    ("steps", "is_revoked"),
+    [
+        (["proposal", "proposal"], False),
+        (["proposal"], True),
+        (["committed", "committed"], True),
+        (["committed", "restore"], True),
+        (["proposal", "proposal", "fork", "fork"], True),
+    ],
+)
+def test_only_a_later_proposal_of_the_restored_log_supersedes_the_list_of_a_fork(steps, is_revoked):
+    cluster = Cluster()
+    backup = cluster.take_backup()
+    disks = [machine.disk.take_snapshot() for machine in cluster.gateways[1:]]
+    revoke_in_fork(cluster, cluster.gateways[:2], "sensor-1")
+    for cloud in cluster.clouds:
+        cloud.kill()
+    boot_with_disks(cluster.gateways[1:], disks)
+    gateway = cluster.gateways[0].node
+    previous = forked = gateway._witness.last_header
+    proposal = replace(forked, lineage=backup.snapshot.manifest.lineage)
+    headers = {
+        "fork": forked,
+        "proposal": proposal,
+        "committed": replace(proposal, witnesses=()),
+        "restore": replace(proposal, incarnation=proposal.ballot),
+    }
+    for step in steps:
+        header = replace(headers[step], index=previous.index + 1)
+        gateway._revocations.record_header(previous, header)
+        previous = header
+    cluster.restore_after_disk_loss(backup)
+    assert cluster.state.next_fleet.get_revoked().tolist() == [False, is_revoked, False]
 
 
 @pytest.mark.parametrize("are_clouds_wiped_again", [True, False])

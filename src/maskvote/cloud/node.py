@@ -42,7 +42,7 @@ from maskvote.protocol.field_backhaul import AlarmReport, FieldRequest, StatusRe
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Identity, get_cloud_name, parse_node_name
 from maskvote.protocol.log_messages import Accept, WitnessAccepted
 from maskvote.protocol.registry import CloudDirectory, NodeRecord
-from maskvote.protocol.revocation_messages import RevocationsReceipt, SignedRevocations
+from maskvote.protocol.revocation_messages import ContinuedLineage, RevocationsReceipt, SignedRevocations
 from maskvote.runtime.credentials import Credentials
 from maskvote.runtime.host import Host
 from maskvote.runtime.scrubbing import start_scrubbing
@@ -237,6 +237,8 @@ class CloudNode:
                 self.revocations.handle_receipt(index, message)
             case SignedRevocations():
                 self.recoverer.handle_revocations(index, message)
+            case ContinuedLineage():
+                self.recoverer.handle_continued_lineage(index, message.lineage)
             case messages.ReleaseOffer():
                 self._adopter.handle_offer(index, message.release)
             case messages.LineProbeReceipt():

@@ -95,6 +95,7 @@ class Recoverer:
         self._operator_key_set: KeySet | None = None
         self._retention_timer: Timer | None = None
         self._revocations: dict[tuple[int, bytes], SignedRevocations] = {}  # by gateway and lineage
+        self._continued_lineages: dict[int, bytes] = {}  # by gateway
         self._lineage: bytes | None = None  # None if the backup has only the genesis
         self._replaced_key: tuple[int, int] | None = None
         self._saved_gateways: Sequence[NodeRecord] = ()
@@ -150,6 +151,7 @@ class Recoverer:
         )
         if recovery.backup is not None:
             self._revocations, self._listed_gateways, self._replaced_key = {}, (), None
+            self._continued_lineages = {}
             saved = recovery.backup.snapshot
             self._lineage = saved.manifest.lineage if saved.head.index else None
             self._saved_gateways = read_topology(recovery.backup).gateways
@@ -232,6 +234,10 @@ class Recoverer:
                 self._listed_gateways = decode_revocations(latest.content).gateways if latest else ()
                 self._check_sessions()
 
+    def handle_continued_lineage(self, gateway: int, lineage: bytes) -> None:
+        if self._log.is_restoring:
+            self._continued_lineages[gateway] = lineage
+
     def _list_offers(self, is_forked: bool) -> list[SignedRevocations]:
         """Return the lists of other logs than the backup's, or those of that log."""
         offers = self._revocations.values()
@@ -240,7 +246,11 @@ class Recoverer:
     def _list_current_fork_offers(self) -> list[SignedRevocations]:
         """Return the lists of the gateways that were last in another log. Each sends its latest list last."""
         latest = {gateway: offer for (gateway, _), offer in self._revocations.items()}
-        return [offer for offer in latest.values() if self._lineage not in (None, offer.lineage)]
+        return [
+            offer
+            for gateway, offer in latest.items()
+            if self._lineage not in (None, offer.lineage, self._continued_lineages.get(gateway))
+        ]
 
     def find_entry_index(self, command_id: str) -> int | None:
         return get_operations(self._state).command_indexes.get(command_id)

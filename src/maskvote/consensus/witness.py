@@ -6,6 +6,7 @@ from maskvote.consensus.storage import read_row
 from maskvote.protocol.keys import KeySet, TrustAnchor, get_cloud_name, is_key_set_valid
 from maskvote.protocol.log_messages import (
     Ballot,
+    Header,
     SignedHeader,
     WitnessAccepted,
     WitnessConfirm,
@@ -40,6 +41,11 @@ class Witness:
         migrate_table(host.store, WITNESS_TABLE)
         # A damaged row counts as an empty disk, until the leader admits this witness again.
         self._state: WitnessState | None = read_row(host.store, WITNESS_TABLE, 0, WitnessState)
+
+    @property
+    def last_header(self) -> Header | None:
+        """The header that this witness accepted last."""
+        return None if self._state is None else self._state.promised.header
 
     def repair_row(self) -> None:
         """Rewrite the stored state from memory."""

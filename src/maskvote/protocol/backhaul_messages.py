@@ -23,7 +23,12 @@ from maskvote.protocol.log_messages import (
 )
 from maskvote.protocol.registry import ClusterParameters, District, NodeRecord
 from maskvote.protocol.releases import CertifiedRelease
-from maskvote.protocol.revocation_messages import RevocationsReceipt, RevocationsRequest, SignedRevocations
+from maskvote.protocol.revocation_messages import (
+    ContinuedLineage,
+    RevocationsReceipt,
+    RevocationsRequest,
+    SignedRevocations,
+)
 from maskvote.protocol.versions import CertifiedVersion
 from maskvote.protocol.votes import UncountedVote
 from maskvote.training.cohort import RING_SIZE, Cohort
@@ -450,6 +455,7 @@ GatewayToCloudMessage = (
     | ReleaseOffer
     | SignedRevocations
     | RevocationsReceipt
+    | ContinuedLineage
     | SummaryReport
     | TallyReport
     | UncountedVotes

@@ -49,5 +49,11 @@ class RevocationsReceipt(msgspec.Struct, frozen=True, array_like=True, tag=83):
     lineage: Lineage = b""
 
 
+class ContinuedLineage(msgspec.Struct, frozen=True, array_like=True, tag=86):
+    """Follows the gateway's lists if the log of `lineage` has continued since another log's list arrived."""
+
+    lineage: Lineage
+
+
 class RevocationsRequest(msgspec.Struct, frozen=True, array_like=True, tag=84):
     """A restore asks for the gateway's lists, before it asks for the gateway's promise."""
