@@ -70,6 +70,7 @@ def test_candidate_that_recovers_a_replacement_repeats_phase_1(seed):
     assert cluster.state.next_fleet.get_revoked()[0]
 
 
+@pytest.mark.usefixtures("no_min_restored_index")
 @pytest.mark.parametrize("is_old_machine_connected", [True, False])
 @pytest.mark.parametrize("trigger_type", [WitnessAccept, WitnessConfirm, Accept])
 @pytest.mark.parametrize("seed", range(2))

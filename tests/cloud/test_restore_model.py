@@ -101,6 +101,7 @@ def test_backup_with_one_clip_under_both_labels_restores():
     assert cluster.state.trusted.labels.tolist() == clips.labels.tolist()
 
 
+@pytest.mark.usefixtures("no_min_restored_index")
 def test_withdrawn_release_is_not_served_while_a_restored_rollback_is_computed(monkeypatch):
     cluster = Cluster()
     wait_for_rollout(cluster, withdrawn_number := finish_schedule(cluster))
@@ -238,6 +239,7 @@ def describe_releases(state):
 @pytest.mark.parametrize(
     "seed", range(*map(int, os.environ.get("MASKVOTE_RESTORE_SEEDS", "0:12").split(":")))
 )
+@pytest.mark.usefixtures("no_min_restored_index")
 def test_restore_brings_back_the_backup_and_no_revoked_key(seed, is_disk_lost):
     operator = RandomOperator(seed)
     cluster = operator.cluster

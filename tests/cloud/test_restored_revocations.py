@@ -545,7 +545,9 @@ def boot_with_disks(machines, disks):
 
 
 @pytest.mark.parametrize("forked_gateway_count", [1, 0])
-def test_full_quorum_reuses_no_version_of_a_longer_fork(forked_gateway_count):
+def test_full_quorum_reuses_no_version_of_a_longer_fork(forked_gateway_count, request):
+    if forked_gateway_count:
+        request.getfixturevalue("no_min_restored_index")
     cluster = Cluster()
     commit_rounds(cluster, 1)
     backup, returning = cluster.take_backup(), cluster.gateways[forked_gateway_count:]
