@@ -10,6 +10,6 @@
 after which the sensor is refused as before, and asks the partner. Admission control still applies.
 A gateway that restarts during the outage serves nothing until it has a leader.
 
-**Cost.** One more wake. A sensor whose primary alone is cut off can hold that gateway's release for the short sleep, although its standby has a later one.
+**Cost.** One more wake. The first form of this fix [served a withdrawn release](bug-cut-gateway-serves-withdrawn-release.md), so the partner must be connected and not ahead.
 
 **Tests.** `test_gateways_without_a_leader_deliver_their_release_and_nothing_else` and `test_the_release_of_a_gateway_without_a_leader_is_soon_replaced_by_its_partners`.

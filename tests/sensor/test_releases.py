@@ -11,7 +11,7 @@ from maskvote.sensor import state
 from maskvote.sensor.agent import WakeResult
 from maskvote.sensor.migration import migrate_state
 from maskvote.sensor.schedule import WakeScheduler
-from tests.sensor.radio_harness import CLOUD, MemoryStore, RadioNetwork, certify_release
+from tests.sensor.radio_harness import CLOUD, LATENCY_S, MemoryStore, RadioNetwork, certify_release
 
 
 def test_a_release_outlasts_later_versions_and_a_reboot_and_is_downloaded_once():
@@ -176,3 +176,40 @@ def test_the_release_of_a_gateway_without_a_leader_is_soon_replaced_by_its_partn
     network.start_scheduler(network.boot_sensor())
     network.clock.advance_time(network.parameters.round_period_s / 4)
     assert network.list_event_values("release_accepted", "release_number") == [1, 2]
+
+
+@pytest.mark.parametrize("has_partial_download", [False, True])
+@pytest.mark.parametrize("are_partners_connected", [False, True])
+def test_a_gateway_without_a_leader_serves_no_release_that_its_partner_may_have_replaced(
+    are_partners_connected, has_partial_download
+):
+    network = RadioNetwork(max_datagram_bytes=128)
+    network.run_rounds(1, is_training=False)
+    network.publish_release()
+    agent = network.boot_sensor()
+    if has_partial_download:
+        network.get_delays = lambda _: [LATENCY_S] * (len(network.transmissions) < 5)
+        assert network.run_wake(agent) is WakeResult.UNREACHABLE and agent._link.download is not None
+        network.set_impairments()
+    if not are_partners_connected:
+        network.disconnect_partners()
+    disconnect_cloud(network, [0])
+    network.gateways[0].node._handle_update = lambda *_: None
+    network.commit_round()
+    network.publish_release()
+    network.clock.advance_time(4 * network.parameters.round_period_s)
+    assert network.run_wake(agent) is WakeResult.NOT_INVITED
+    assert network.list_event_values("release_accepted", "release_number") == [2]
+
+
+@pytest.mark.xfail(strict=True, reason="a gateway cannot tell a cloud outage from the loss of its backhaul")
+def test_gateways_without_any_backhaul_deliver_their_release():
+    network = RadioNetwork()
+    network.run_rounds(1)
+    network.publish_release()
+    network.disconnect_partners()
+    disconnect_cloud(network, [0, 1])
+    agent = network.boot_sensor()
+    for _ in range(3):
+        network.run_wake(agent)
+    assert agent.release == network.release

@@ -83,6 +83,11 @@ class Replicator:
         return self._has_inventory and not self._missing
 
     @property
+    def can_partner_be_ahead(self) -> bool:
+        """False if there is no partner, or its inventory in this session is not of a later round."""
+        return self._district.partner is not None and not (self.is_connected and self._has_inventory)
+
+    @property
     def is_connected(self) -> bool:
         return self._partner is not None
 

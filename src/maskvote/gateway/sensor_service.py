@@ -239,7 +239,9 @@ class SensorService:
                 reply = self._build_rejection("unknown_option", coap.BAD_OPTION)
             elif options and options.get(coap.URI_PATH):
                 reply = self._build_rejection("unknown_resource", coap.NOT_FOUND)
-            elif self._intake.is_stale and code not in _FETCH_CODES:
+            elif self._intake.is_stale and (
+                code not in _FETCH_CODES or self._intake.can_partner_be_ahead(exchange.sensor_index)
+            ):
                 reply = self._build_rejection("stale_gateway", coap.SERVICE_UNAVAILABLE)
             elif code == coap.PUT:
                 reply = self._assemble_vote(exchange.session, request)

@@ -131,6 +131,11 @@ class VoteIntake:
         """A revoked sensor has one too, but only for `log_revoked_votes`."""
         return self.districts.pair_keys.get(sensor_index)
 
+    def can_partner_be_ahead(self, sensor_index: int) -> bool:
+        """Whether the sensor's other gateway may hold a rollback that withdraws `release`."""
+        district = self.districts.sensor_districts[sensor_index]
+        return self.districts.replicators[district.index].can_partner_be_ahead
+
     def is_revoked(self, sensor_index: int) -> bool:
         return sensor_index not in self.districts.sensor_districts
 
