@@ -389,3 +389,21 @@ def test_a_note_may_start_a_line_with_another_id(tmp_path):
 @pytest.mark.xfail(strict=True, raises=InputError, reason="stray quotes in short rows give the same bytes")
 def test_a_note_may_end_like_a_complete_row(tmp_path):
     assert len(read_bytes(tmp_path, create_export('S0010,d1,150,"Depths\n1,2,3,4",PVC'))) == 11
+
+
+@pytest.mark.parametrize(
+    ("header", "row", "note"),
+    [
+        ("path,note,diameter", '{path},"{note}",150', "Replaced\nCost $1,200"),
+        ("note,path,diameter", '"{note}",{path},150', "59.91,10.75\nunder the lid"),
+    ],
+)
+def test_a_number_with_a_comma_in_a_manifests_note_is_not_a_path(tmp_path, header, row, note):
+    paths = [f"clips/{index}.wav" for index in range(10)]
+    rows = [row.format(path=path, note=note if index == 7 else "ok") for index, path in enumerate(paths)]
+    assert read_bytes(tmp_path, "\n".join([header, *rows]), ["path"]).columns["path"] == paths
+
+
+def test_stray_quotes_drop_no_path_with_another_suffix(tmp_path):
+    with pytest.raises(InputError, match=r"line 12: .*whole rows"):
+        read_bytes(tmp_path, create_export('a/7b.wav,d1,150,"loud\nb/e23.opus,d1,150,pipe 6",PVC'))

@@ -47,6 +47,8 @@ _DATE = re.compile(r"\d{4}([-./])\d\d?\1\d\d?(?!\d)|\d\d?([-./])\d\d?\2\d{4}(?!\
 _MIN_PATTERN_ROW_COUNT = 4
 _MIN_EXPORT_ROW_COUNT = 8
 _HEXADECIMAL_KEY = re.compile(f"(?!{_DATE.pattern})[0-9a-fA-F:-]{{6,}}")
+_AUDIO_PATH = re.compile(r".+\.(wav|flac|aif[fc]?|au|caf|ogg|mp3|w64)", re.IGNORECASE)
+_FILE_SUFFIX = re.compile(r"\.[^\W\d_]")
 _DIGIT_RUN = re.compile(r"([0-9]+)")
 
 T = TypeVar("T")
@@ -269,10 +271,14 @@ def _is_export_record(text: str, separator: str, cells: list[str], key_index: in
         return False
     key = cells[key_index]
     rows = [line.split(separator) for line in text.rstrip("\n").split("\n")]
-    # A quote that opens in a short row can close in a complete one, whose key may have any form.
-    if len(rows[-1]) == width:
-        return False
     line_keys = ["".join(row[key_index : key_index + 1]) for row in rows]
+    # A quote that opens in a short row can close in a complete one, whose key may have any form.
+    # But both rows of a manifest would have a path.
+    lacks_path = _AUDIO_PATH.fullmatch(key.strip()) and not all(
+        map(_FILE_SUFFIX.search, (line_keys[0], line_keys[-1]))
+    )
+    if len(rows[-1]) == width and not lacks_path:
+        return False
     return sum(len(other) == len(key) and other.startswith(key[: len(key) // 2]) for other in line_keys) < 2
 
 
