@@ -448,3 +448,24 @@ def test_joined_free_format_mp3_files_are_incomplete(tmp_path):
     content = data.replace(header, header[:2] + bytes([header[2] & 0x0F]))
     assert len(read_complete_samples(tmp_path / "clip", content)) == 2000
     assert read_complete_samples(tmp_path / "clip", content * 2) is None
+
+
+@pytest.mark.parametrize("declared_count", [96, 4000])
+@pytest.mark.parametrize(("subtype", "deviation"), [("PCM_U8", 0.004), ("PCM_U8", 0.02), ("ULAW", 0.01)])
+def test_8_bit_audio_with_a_dc_offset_and_a_stale_header_is_complete(
+    tmp_path, subtype, deviation, declared_count
+):
+    samples = np.random.default_rng(0).normal(-0.1, deviation, 8000)
+    content, stale = (encode_samples("WAV", subtype, part) for part in (samples, samples[:declared_count]))
+    header_size_bytes = content.index(b"data") + 8
+    expected = read_complete_samples(tmp_path / "clip", content)
+    actual = read_complete_samples(tmp_path / "clip", stale[:header_size_bytes] + content[header_size_bytes:])
+    assert len(expected) == len(samples)
+    np.testing.assert_array_equal(actual, expected)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="audio after a stale header has such bytes")
+def test_digits_after_audio_with_their_values_are_not_scored(tmp_path):
+    content = encode_samples("WAV", "PCM_U8", np.random.default_rng(0).integers(-90, -66, 8000) / 128)
+    actual = read_complete_samples(tmp_path / "clip", content + b"3.61,12.5,1799470000," * 9)
+    assert actual is None or len(actual) == 8000

@@ -47,6 +47,8 @@ _MPEG_LENGTH_FRAME = re.compile(rb"Xing|Info")
 _UNKNOWN_PRESENT_SHARE = 0.5  # of a truncated file that declares no length
 _REVERSED_BITS = bytes(int(f"{byte:08b}"[::-1], 2) for byte in range(256))
 _MAX_UNKNOWN_TRAILER_SIZE_BYTES = 256
+_VALUE_WINDOW_SIZE_BYTES = 2048
+_MAX_NEW_VALUE_COUNT = 32  # of bytes with a new value, per as many bytes as the window before has
 _TAG_SIGNATURES = (b"ID3", b"TAG", b"APETAGEX")
 _FLAC_LENGTH_OFFSET, _FLAC_LENGTH_BITS = 21, 36  # in STREAMINFO (RFC 9639, section 8.2); 0 means unknown
 
@@ -239,6 +241,14 @@ class _ChunkReader:
         last = self._content[max(start, end - _MAX_UNKNOWN_TRAILER_SIZE_BYTES) : end]
         return 10 * sum(0x20 <= byte < 0x80 for byte in last) >= 9 * len(last)
 
+    def _has_same_byte_values(self, start: int, end: int) -> bool:
+        """Whether the bytes before `end` are ASCII, and those after it have their values, as audio would."""
+        values = self._content[max(start, end - _VALUE_WINDOW_SIZE_BYTES) : end]
+        following = self._content[end : end + _VALUE_WINDOW_SIZE_BYTES]
+        new_count = len(following.translate(None, delete=values))
+        # The fewer bytes precede, the more values of the audio they lack.
+        return values.isascii() and new_count * len(values) <= _MAX_NEW_VALUE_COUNT * len(following)
+
     def _read_max_padding(self, format_offset: int) -> int:
         """The fact chunk can be wrong: for stereo IMA ADPCM, libsndfile writes half of the frames."""
         code = self._format.size_code[0] + "H"
@@ -335,12 +345,14 @@ class _ChunkReader:
         present = min(max(0, self._find_audio_end(start) - start), max_size_bytes)
         patch, prefix = struct.pack(code, present + counted_size_bytes), self._format.data_prefix_size_bytes
         if declared <= present:
+            is_printable = self._is_printable_audio(start, end)
+            is_audio = is_printable and self._has_same_byte_values(start, end)
             layout = Layout(
                 size_offset,
                 patch,
                 audio_sizes_bytes=(declared - prefix, present - prefix),
-                has_text_trailer=self._is_text_trailer(end),
-                has_printable_audio=self._is_printable_audio(start, end),
+                has_text_trailer=self._is_text_trailer(end) and not is_audio,
+                has_printable_audio=is_printable,
                 has_padding=has_padding,
             )
             return layout, start, start + present
