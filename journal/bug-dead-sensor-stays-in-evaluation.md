@@ -6,8 +6,8 @@
 
 **Cause.** A sensor applies that window, and withdrawn labels, to its own counts. The cloud used its last counts until the next release.
 
-**Fix.** The counts of a sensor without contact for 2 days are left out until it returns.
+**Fix.** The counts of a sensor without contact for 90 days, or for 2 days with undelivered labels, are left out until it returns.
 
-**Cost.** Its recent clips are left out too, also while its district's gateways are down for that long.
+**Cost.** See [bug-outage-erases-field-accuracy.md](bug-outage-erases-field-accuracy.md).
 
 **Test.** `test_the_clips_of_a_dead_sensor_leave_the_evaluation`.

@@ -103,6 +103,33 @@ def test_the_clips_of_a_dead_sensor_leave_the_evaluation():
     assert [(row.clip_count, row.balanced_accuracy) for row in rows] == [(8, 50), (0, None)]
 
 
+def create_field_with_dead_sensor():
+    """Sensor 0 has reported 8 labelled clips of the last days."""
+    field = FieldCluster()
+    agent, values = field.sensors[0].node, np.uint8([1, 2] * 4)
+    agent.field.record_scores(agent.release, CLIP_TIMES_S, np.zeros(8, np.float32), values < 0, values)
+    field.wait_until(lambda: field.take_snapshot().statuses["night"][0])
+    field.sensors[0].kill()
+    return field
+
+
+def count_evaluated_clips(field, delay_days):
+    return queries.evaluate_release(field.take_snapshot(delay_days * NIGHT_LENGTH_S)).fleet.clip_count
+
+
+def test_the_recent_clips_of_a_sensor_without_contact_count_until_its_labels_change():
+    field = create_field_with_dead_sensor()
+    field.import_labels((1, 0, 1, 2))
+    assert [count_evaluated_clips(field, days) for days in (1, 3, 80)] == [8, 8, 8]
+    field.import_labels((0, 0, 1, 2))
+    assert [count_evaluated_clips(field, days) for days in (1, 3)] == [8, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a status has no dates of its clips")
+def test_each_clip_of_a_dead_sensor_expires_after_90_days():
+    assert count_evaluated_clips(create_field_with_dead_sensor(), 89) < 8
+
+
 def test_a_sensor_that_has_lost_its_state_gets_the_rule_with_the_release():
     field, rule = FieldCluster(), AlarmRule(140, 3)
     agent, service = field.sensors[0].node, field.cluster.gateways[0].node.intake.field

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from maskvote.protocol.varints import PayloadReader, encode_signed_varint, encode_varint, encode_varints
 
 NIGHT_LENGTH_S = 86400
+EVALUATION_WINDOW_S = 90 * NIGHT_LENGTH_S
 STATUS_NIGHT_COUNT = 16
 MAX_RULE_NIGHT_COUNT = 3
 MAX_PENDING_ALARM_COUNT = 8  # per sensor

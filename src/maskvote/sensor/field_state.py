@@ -49,7 +49,6 @@ from maskvote.sensor.state import (
 )
 
 MAX_VOTED_CLIP_COUNT = 4096
-EVALUATION_WINDOW_S = 90 * messages.NIGHT_LENGTH_S
 MAX_STATUS_COUNT = 2**16 - 1
 FIRST_EPOCH = ClockEpoch()
 
@@ -525,7 +524,7 @@ class FieldState:
     ) -> tuple[int, ...]:
         is_counted = (label_values != LabelValue.UNKNOWN) & ~np.isin(times_s, self._labels.voted_times_s)
         steps_s = 0 if offsets_s is None else self.cloud_time.offset_s - offsets_s[0]
-        is_counted &= times_s + steps_s >= self._get_time_s() - EVALUATION_WINDOW_S
+        is_counted &= times_s + steps_s >= self._get_time_s() - messages.EVALUATION_WINDOW_S
         counts = np.bincount((2 * is_leak + (label_values == LabelValue.LEAK))[is_counted], minlength=4)
         return tuple(np.minimum(counts, MAX_STATUS_COUNT).tolist())
 

@@ -23,7 +23,14 @@ from maskvote.field.nights import (
     shift_rule,
 )
 from maskvote.protocol.field_backhaul import STATUS_ROW
-from maskvote.protocol.field_messages import MAX_TIME_S, NIGHT_LENGTH_S, AlarmState, LabelValue, Rows
+from maskvote.protocol.field_messages import (
+    EVALUATION_WINDOW_S,
+    MAX_TIME_S,
+    NIGHT_LENGTH_S,
+    AlarmState,
+    LabelValue,
+    Rows,
+)
 from maskvote.protocol.sensor_messages import MAX_SLEEP_S
 
 SILENCE_TIMEOUT_S = 2 * MAX_SLEEP_S
@@ -161,11 +168,22 @@ def list_alarm_events(snapshot: FieldSnapshot, limit: int) -> Iterator[views.Ala
     )
 
 
+def _select_outdated_evaluations(snapshot: FieldSnapshot) -> Flags:
+    """Return for each sensor whether it is unreachable, and its clips have all expired or it lacks labels.
+
+    Only the sensor can apply the evaluation's window and changed labels to its counts.
+    """
+    statuses, sensors = snapshot.statuses, snapshot.labels["sensor"]
+    is_outdated = statuses["contact_s"] < snapshot.time_s - EVALUATION_WINDOW_S
+    is_undelivered = snapshot.labels["entry"] > statuses["label_cursor"].take(sensors, mode="clip")
+    is_outdated[sensors[is_undelivered & (sensors < len(statuses))]] = True
+    return np.asarray(is_outdated & snapshot.is_unreachable)
+
+
 def evaluate_release(snapshot: FieldSnapshot) -> views.Evaluation:
     statuses, number, policy = snapshot.statuses, snapshot.release_number, snapshot.policy
     is_reporting = select_current_statuses(statuses, number or -1, snapshot.time_s)
-    # Only the sensor can remove clips that have left the evaluation's window, or whose label is withdrawn.
-    is_evaluated = (statuses["status_release"] == (number or -1)) & ~snapshot.is_unreachable
+    is_evaluated = (statuses["status_release"] == (number or -1)) & ~_select_outdated_evaluations(snapshot)
     evaluations = statuses["evaluation"] * is_evaluated[:, None]
     # Imported labels say which sensors can have clips of a class, so no other sensor can fake a drift alert.
     verified = evaluations.copy()
