@@ -10,7 +10,9 @@ That is the leader's own time, and it was subtracted from the median of the cloc
 
 **Fix.** Each node that has caught up times a new release on its monotonic clock. Only a node that has started since then reads the entry.
 
-**Cost.** A node that learns of a release late waits that much longer.
+**Cost.** A node that learns of a release late waits that much longer, at most 3 days, if it then leads and over 20% of the sensors never send a status.
+An independent test showed that in the simulator (`test_a_node_that_learns_of_a_release_late_does_not_repeat_the_wait`, expected to fail).
+The entry alone does not tell a late node from a wrong clock, and no fix was built.
 
 **Open.** If that clock was days behind, and a node that has started after the release leads before the fleet has reported, the wait is
 still shorter by the error. The log has no other time of the release. Ignoring the entry's time repeats the wait at each restart, which hides

@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from maskvote.cloud import commands
-from maskvote.cloud.field import queries, status_cache, tables
+from maskvote.cloud.field import calibration, queries, status_cache, tables
 from maskvote.field import nights, operating_point
 from maskvote.gateway.field_clock import CloudClock
 from maskvote.gateway.rollout import AdmissionControl
@@ -234,6 +234,38 @@ def test_a_release_by_a_leader_whose_clock_is_behind_waits_for_first_statuses(mo
     report_night(field, 0, 100)
     field.cluster.scheduler.run_for(20)
     assert field.take_snapshot().policy.note == tables.ROLLOUT_NOTE
+
+
+@pytest.mark.parametrize(
+    "is_paused",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="the wait starts at its return"))],
+)
+def test_a_node_that_learns_of_a_release_late_does_not_repeat_the_wait(monkeypatch, is_paused):
+    monkeypatch.setattr(operating_point, "MIN_EXPECTED_ALARM_COUNT", 0.003)
+    monkeypatch.setattr(calibration, "NIGHT_LENGTH_S", 100)
+    field = FieldCluster()
+    cluster, number = field.cluster, field.sensors[0].node.release.number
+    follower = next(machine for machine in cluster.clouds if machine is not cluster.find_leader())
+    if is_paused:
+        follower.pause()
+    field.run_command(commands.RollBack(0))
+    field.wait_until(lambda: field.sensors[0].node.release.number > number)
+    cluster.scheduler.run_for(310)
+    if is_paused:
+        follower.resume()
+    cluster.scheduler.run_for(10)
+    for _ in range(6):
+        if (leader := cluster.find_leader()) is not follower:
+            leader.kill()
+            cluster.scheduler.run_for(5)
+            leader.boot()
+            cluster.scheduler.run_for(5)
+    assert cluster.find_leader() is follower
+    for sensor in range(1, 4):
+        cluster.gateways[0].node.intake.field.handle_fetch(sensor, FetchRequest(0, held_release=99))
+    report_night(field, 0, 100)
+    cluster.scheduler.run_for(20)
+    assert field.take_snapshot().policy.note != tables.ROLLOUT_NOTE
 
 
 @pytest.mark.parametrize("clock_error_s", [300, 10 * NIGHT_LENGTH_S])
