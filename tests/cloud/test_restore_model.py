@@ -71,6 +71,7 @@ def test_release_that_was_approved_after_the_backup_waits_again():
     wait_for_rollout(cluster, number + 2)
 
 
+@pytest.mark.usefixtures("optional_min_restored_index")
 def test_backup_whose_release_the_running_log_lacks_deploys_it():
     cluster = Cluster()
     finish_schedule(cluster)
@@ -289,6 +290,7 @@ def read_state(cluster, index):
 
 
 @pytest.mark.parametrize("is_disk_lost", [False, True], ids=["running", "disk_loss"])
+@pytest.mark.usefixtures("optional_min_restored_index")
 def test_secret_clip_of_the_backup_that_was_shared_since_stays_shared(is_disk_lost):
     cluster = Cluster()
     backup, (shared, secret) = cluster.take_backup(), list_roles(cluster)

@@ -36,6 +36,7 @@ def wait_for_receipts(cluster):
     wait_until(cluster, lambda: cluster.leader.revocations.is_list_stored(), "the gateways' receipts")
 
 
+@pytest.mark.usefixtures("optional_min_restored_index")
 def test_revocations_after_the_backup_survive():
     cluster = Cluster(gateway_count=5, sensor_count=10)
     cluster.run_command(commands.EnrollOperator("second", "administrator", 0))
@@ -61,6 +62,7 @@ def test_revocations_after_the_backup_survive():
 
 
 @pytest.mark.parametrize("is_replaced_before_backup", [True, False])
+@pytest.mark.usefixtures("optional_min_restored_index")
 def test_machine_with_a_replaced_key_does_not_count_toward_a_restore(is_replaced_before_backup):
     cluster = Cluster()
     backup, gateways = cluster.take_backup(), cluster.gateways
@@ -87,6 +89,7 @@ def test_machine_with_a_replaced_key_does_not_count_toward_a_restore(is_replaced
     assert cluster.state.fleet.get_revoked()[0]
 
 
+@pytest.mark.usefixtures("optional_min_restored_index")
 def test_administrator_who_was_revoked_after_the_backup_cannot_restore_it():
     cluster = Cluster()
     backup = cluster.take_backup()
@@ -228,6 +231,7 @@ def test_backup_with_part_of_a_merged_enrollment_keeps_its_later_revocation():
     assert cluster.state.next_fleet.get_revoked()[3:].tolist() == [True]
 
 
+@pytest.mark.usefixtures("optional_min_restored_index")
 def test_only_a_repeated_enrollment_may_name_a_gateway_that_was_revoked_since():
     cluster = Cluster()
     backup, district = cluster.take_backup(), commands.DistrictAssignment("harbor", 0, 2)
@@ -256,6 +260,7 @@ def test_upgrade_derives_the_enrollments_from_the_records(monkeypatch, max_count
     assert upgrade_parts(parts, lambda: (entry.record for entry in records))[ENROLLMENTS_PART] == expected
 
 
+@pytest.mark.usefixtures("optional_min_restored_index")
 def test_clip_that_was_shared_in_a_lost_entry_never_becomes_secret():
     cluster = Cluster()
     backup, clips = cluster.take_backup(), create_clips(cluster, 80)
@@ -293,6 +298,7 @@ def test_override_that_restores_accepts_no_other_operator():
     assert operations.is_revoked(SECOND_OPERATOR) and operations.is_authorized(FIRST_OPERATOR)
 
 
+@pytest.mark.usefixtures("optional_min_restored_index")
 def test_added_gateway_stays_enrolled_and_gets_its_wrapping_key():
     cluster = Cluster()
     backup, record = cluster.take_backup(), create_node_record("gateway-3")
@@ -410,6 +416,7 @@ def test_older_and_newer_backups_start_their_gap_at_the_same_index():
 
 
 @pytest.mark.parametrize("is_old_machine_first", [True, False])
+@pytest.mark.usefixtures("optional_min_restored_index")
 def test_header_of_a_replacement_excludes_the_old_machine_although_no_list_names_it(is_old_machine_first):
     cluster = Cluster()
     backup, gateways = cluster.take_backup(), cluster.gateways

@@ -52,6 +52,7 @@ def test_restore_undoes_a_rollback(cluster, fixture_directory):
         assert load_model(model_file).publication == read_last_release(backup_file).publication
 
 
+@pytest.mark.usefixtures("no_min_restored_index")
 def test_backup_of_an_earlier_release_revives_no_key_after_disk_loss(cluster, fixture_directory):
     for name in local_cluster.list_node_jobs(cluster.directory):
         cluster.start_node(name)
@@ -171,6 +172,7 @@ def restore_after_random_commands(cluster, backup_file, seed, is_disk_lost):
 
 @pytest.mark.parametrize("is_disk_lost", [False, True], ids=["running", "disk_loss"])
 @pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.usefixtures("no_min_restored_index")
 def test_backup_of_an_earlier_release_returns_after_random_commands(
     cluster, fixture_directory, seed, is_disk_lost
 ):

@@ -101,6 +101,7 @@ class Recoverer:
         self._saved_gateways: Sequence[NodeRecord] = ()
         self._listed_gateways: Sequence[NodeRecord] = ()
         self.cohort_positions: dict[int, CohortPosition | None] = {}  # by connected gateway
+        self.min_restored_index = MIN_RESTORED_INDEX
 
     def submit_request(
         self,
@@ -147,7 +148,7 @@ class Recoverer:
             partial(_has_command_id, request.command_id),
             command.cloud if isinstance(command, commands.OverrideCloudNode) else None,
             self._compute_gap_index(restored) if restored else 0,
-            MIN_RESTORED_INDEX,
+            self.min_restored_index,
         )
         if recovery.backup is not None:
             self._revocations, self._listed_gateways, self._replaced_key = {}, (), None
@@ -197,7 +198,7 @@ class Recoverer:
             entry for entry in backup.entries if not entry.index or entry.index > entry.parent_index + 1
         )
         index = max(
-            max(entry.index, MIN_RESTORED_INDEX) + now_s - decode_record(entry.record).time_s
+            max(entry.index, self.min_restored_index) + now_s - decode_record(entry.record).time_s
             for entry in origins
         )
         return int(min(index, MAX_GAP_INDEX))

@@ -136,6 +136,18 @@ def remove_header_witnesses(monkeypatch):
     )
 
 
+def remove_witnessed_index(monkeypatch):
+    """A restore's index follows the backup and the node's own disk, whatever the witnesses name."""
+    handle_missing_entry = RecoveryProposer._handle_missing_entry
+    monkeypatch.setattr(
+        RecoveryProposer,
+        "_handle_missing_entry",
+        lambda proposer, header: handle_missing_entry(
+            proposer, header if proposer._backup is None else replace(header, index=0)
+        ),
+    )
+
+
 def remove_incarnation(monkeypatch):
     monkeypatch.setattr(Header, "position", property(lambda header: header.index))
     monkeypatch.setattr(Snapshot, "position", property(lambda snapshot: snapshot.head.index))

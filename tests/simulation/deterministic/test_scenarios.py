@@ -114,6 +114,7 @@ def test_wiped_leader_does_not_reuse_its_ballot(seed, is_relayed):
     run_repeated_ballot_counter(is_relayed, seed)
 
 
+@pytest.mark.usefixtures("optional_min_restored_index")
 def test_backup_restores_a_cluster_that_lost_every_cloud_disk_without_reusing_a_version(is_relayed):
     cluster = start_cluster(is_relayed=is_relayed)
     backup = decode_snapshot(b"".join(cluster.find_leader().node.log.export_snapshot()))
