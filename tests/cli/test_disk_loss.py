@@ -164,3 +164,40 @@ def test_restore_enrolls_a_cloud_key_that_only_its_running_node_has(cluster, tmp
         arguments = ("--after-disk-loss", "--authority", cluster.directory / "authority")
     cluster.run("restore", tmp_path / "backup", *arguments, credentials=uninformed)
     assert cluster.client.get_status().cloud_registry == expected
+
+
+def test_restore_enrolls_no_replaced_cloud_key_that_old_gateway_disks_have(cluster, tmp_path):
+    uninformed = shutil.copytree(cluster.directory / "operators/admin", tmp_path / "uninformed")
+    names = local_cluster.list_node_jobs(cluster.directory)
+    gateways = [name for name in names if name.startswith("gateway-")]
+
+    def replace_cloud_node():
+        cluster.run("nodes", "replace", "cloud-1")
+        cluster.stop_nodes("cloud-1")
+        cluster.start_node("cloud-1")
+        cluster.wait_for_nodes()
+
+    cluster.run("pause")
+    cluster.run("backup", tmp_path / "backup")
+    replace_cloud_node()
+    cluster.run("pause")  # Its header brings the new key set to a quorum of gateways.
+    for name in gateways:
+        cluster.kill_nodes(name)
+        shutil.copytree(cluster.directory / "nodes" / name / "state", tmp_path / name)
+        cluster.start_node(name)
+    cluster.wait_for_nodes()
+    replace_cloud_node()
+    expected = cluster.client.get_status().cloud_registry
+    cluster.kill_nodes(*names)
+    for state_directory in cluster.directory.glob("nodes/*/state"):
+        shutil.rmtree(state_directory)
+    for name in gateways:
+        shutil.copytree(tmp_path / name, cluster.directory / "nodes" / name / "state")
+    for name in names:
+        cluster.start_node(name)
+    wait_until(lambda: all(map(cluster.client.get_node_status, cluster.client.addresses)), "the cloud nodes")
+    arguments = ("restore", tmp_path / "backup", "--after-disk-loss", "--authority")
+    with pytest.raises(InputError, match=r"cloud-1 runs with key generation 2, .* --authority DIR"):
+        cluster.run(*arguments, tmp_path / "absent", credentials=uninformed)
+    cluster.run(*arguments, cluster.directory / "authority", credentials=uninformed)
+    assert cluster.client.get_status().cloud_registry == expected

@@ -349,12 +349,17 @@ class Recoverer:
 
     def _require_current_keys(self, topology: Topology) -> None:
         """Refuse to enroll a cloud key whose successor is running. Only the root key signs a key set."""
+        # _adopt_key_set copies a running node's generation, also if that is later than the key set.
+        is_key_set_stale = sum(record.generation for record in topology.clouds) > topology.key_set.generation
         for index, record in enumerate(topology.clouds):
             peer = self._peers.get(get_cloud_name(index))
-            if peer is not None and peer.is_enrolled_after(record.generation):
+            if peer is not None and (
+                peer.is_enrolled_after(record.generation)
+                or (is_key_set_stale and peer.public_key != topology.key_set.public_keys[index])
+            ):
                 raise InputError(
                     f"{peer.name} runs with key generation {peer.generation}, but the restore would enroll "
-                    f"the replaced generation {record.generation} again. Repeat `maskvote restore` with a "
+                    "a replaced key of that node again. Repeat `maskvote restore` with a "
                     "credential that has been used since the replacement, or with --authority DIR and that "
                     "node's address in `api_addresses` of operator.toml"
                 )
