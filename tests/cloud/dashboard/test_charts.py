@@ -1,7 +1,12 @@
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from maskvote.cloud.dashboard import charts
+from maskvote.cloud.dashboard.page import list_trusted_accuracies
+from maskvote.cloud.recovery import MIN_RESTORED_INDEX
+from tests.cloud.dashboard.large_fleet import create_overview
 
 
 def test_ticks_are_round_numbers_that_span_the_range():
@@ -15,3 +20,12 @@ def test_ticks_are_round_numbers_that_span_the_range():
 def test_points_stay_inside_the_plot(points):
     for x, y in charts.build_chart({"series": points}, 1).series["series"]:
         assert charts.LEFT <= x <= charts.RIGHT and charts.TOP <= y <= charts.BOTTOM
+
+
+@pytest.mark.parametrize(("skipped_count", "point_count"), [(10, 30), (MIN_RESTORED_INDEX, 5)])
+def test_chart_separates_the_versions_after_a_restore(skipped_count, point_count):
+    overview = create_overview()
+    restored = [replace(row, version=row.version + skipped_count) for row in overview.versions[-5:]]
+    points = list_trusted_accuracies(replace(overview, versions=[*overview.versions[:-5], *restored]))
+    chart = charts.build_chart({"accuracy": points}, 1)
+    assert len({x for x, _ in chart.series["accuracy"]}) == len(points) == point_count

@@ -15,6 +15,8 @@ from maskvote.cloud.dashboard.findings import format_count, iterate_findings, su
 from maskvote.time_format import format_time
 
 REFRESH_INTERVAL_S = 5
+# A restore after disk loss skips version numbers. The chart starts after a larger gap, which would fill it.
+MAX_CHART_VERSION_GAP = 1000
 REFRESH_SCRIPT = (files(__package__) / "templates" / "refresh.js").read_text(encoding="utf-8")
 _SCRIPT_HASH = base64.b64encode(hashlib.sha256(REFRESH_SCRIPT.encode()).digest()).decode()
 CONTENT_SECURITY_POLICY = (
@@ -71,7 +73,13 @@ def list_trusted_accuracies(overview: Overview | None) -> list[charts.Point]:
     accuracies = {row.version: row.trusted_accuracy for row in overview.versions}
     if (release := overview.release) is not None and accuracies.get(release.number, 0) is None:
         accuracies[release.number] = release.trusted_accuracy
-    return [(version, accuracy) for version, accuracy in accuracies.items() if accuracy is not None]
+    points: list[charts.Point] = []
+    for version, accuracy in accuracies.items():
+        if accuracy is not None:
+            if points and version - points[-1][0] > MAX_CHART_VERSION_GAP:
+                points.clear()
+            points.append((version, accuracy))
+    return points
 
 
 def render_page(template: str, overview: Overview | None, **values: Any) -> str:
