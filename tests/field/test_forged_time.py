@@ -5,8 +5,9 @@ import pytest
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.sensor.agent import SensorAgent
 from maskvote.sensor.link import Failure
-from tests.field.recording_sensor import DAY_S, FIRST_DAY_S, HOUR_S
+from tests.field.recording_sensor import DAY_S, FIRST_DAY_S, HOUR_S, LEAK, QUIET
 from tests.field.test_sensor_labels import LabelledSensor
+from tests.field.test_sensor_nights import list_states
 
 
 @pytest.fixture
@@ -70,6 +71,28 @@ def test_a_time_forged_while_the_other_gateway_is_down_moves_no_label(sensor):
     sensor.cluster.gateways[1].kill()
     shift_time(sensor, 0, DAY_S)
     assert not any(record_labelled_nights(sensor))
+
+
+@pytest.mark.parametrize(
+    ("pattern", "late_days", "shift_days"),
+    [("QQLLQQ", [2], 2), ("QQLLQQ", [2], 3), ("QQQQQQ", [-29, -28, -27], 33)],
+    ids=str,
+)
+def test_a_time_forged_while_the_other_gateway_is_down_makes_no_night_of_old_clips(
+    sensor, pattern, late_days, shift_days
+):
+    sensor.cluster.gateways[1].kill()
+    for day, letter in enumerate(pattern):
+        sensor.day = day + 1
+        sensor.add_clip(FIRST_DAY_S + day * DAY_S + 2 * HOUR_S, LEAK if letter == "L" else QUIET)
+        sensor.wake_at(6)
+        if day == 3:
+            for late_day in late_days:
+                sensor.add_clip(FIRST_DAY_S + late_day * DAY_S + 3 * HOUR_S, LEAK)
+            shift_time(sensor, 0, shift_days * DAY_S)
+            sensor.wake_at(18)
+            shift_time(sensor, 0, 0)
+    assert list_states(sensor) == []
 
 
 def run_until_comparison(sensor):
@@ -188,3 +211,15 @@ def test_a_time_that_is_disputed_in_several_wakes_costs_no_label(sensor):
         shift_time(sensor, 0, shift_s)
         record_labelled_nights(sensor, 3)
     assert sensor.get_labels() == sensor.get_expected_labels()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It equals a late clip with a forged time.")
+def test_a_backward_step_in_a_longer_outage_while_the_other_gateway_is_down_hides_no_short_leak(sensor):
+    """The 82 hours between two wakes exceed the step of 76, so the wall clock ascends from scan to scan."""
+    sensor.cluster.gateways[1].kill()
+    for day, letter in zip([0, 1, 2, 3, 6, 7, 8, 9, 10], "QQLLLQQQQ", strict=True):
+        sensor.day, sensor.clock_error_s = day + 1, -76 * HOUR_S * (day >= 6)
+        time_s = FIRST_DAY_S + day * DAY_S + 2 * HOUR_S + sensor.clock_error_s
+        sensor.add_clip(time_s, LEAK if letter == "L" else QUIET)
+        sensor.wake_at(16 if day == 6 else 6)
+    assert list_states(sensor) == ["LEAK", "CLEAR"]

@@ -139,7 +139,11 @@ def _continue_series(
         gap = min(gap, MAX_GAP_NIGHTS)
     # One gateway must not be able to merge or split the nights of ascending dates.
     is_agreed = last.offset_s in agreed_offsets_s and position.offset_s in agreed_offsets_s
-    is_allowed = date_gap < 0 <= gap or 0 < gap < date_gap or (is_agreed and 0 <= gap <= MAX_GAP_NIGHTS)
+    # Nor may it make a new night of an old clip, so the wall clock must confirm a descending date.
+    has_stepped_back = date_gap < 0 and (is_agreed or position.scanned_s < max(last.scanned_s, last_time_s))
+    is_allowed = (
+        (has_stepped_back and gap >= 0) or 0 < gap < date_gap or (is_agreed and 0 <= gap <= MAX_GAP_NIGHTS)
+    )
     # A cloud clock that has stopped looks like a forward step at every scan.
     has_cloud_stopped = (
         gap == 0
