@@ -3,6 +3,10 @@
 import pytest
 
 from maskvote.cloud import commands
+from maskvote.sensor.clip_history import HISTORY_TABLE
+from maskvote.sensor.cloud_time import TIME_SAMPLE_TABLE
+from maskvote.sensor.field_state import convert_alarm_row
+from maskvote.sensor.state import ALARM_TABLE, decode_row, encode_row
 from tests.field.recording_sensor import DAY_S, FIRST_DAY_S, HOUR_S, LEAK, QUIET
 from tests.field.test_clock_excursions import record_days
 from tests.field.test_sensor_nights import list_states
@@ -74,6 +78,41 @@ def test_clips_that_fit_the_schedule_on_both_sides_of_a_power_cut_count_once(
 def test_a_night_that_is_judged_before_its_step_is_measured_counts_once(sensor):
     run_power_cut(sensor, "QQLL", (21, 22), 60.9, 24.9)
     assert list_states(sensor) == []
+
+
+@pytest.mark.parametrize("error_days", [-30, -3, -2, 30])
+@pytest.mark.parametrize("pattern", ["QQLLLQQQ", "QLLLQQQ", "QQQLLQQQ", "QQLLQQQ"])
+def test_a_step_after_an_upgrade_keeps_the_nights_whose_clips_were_deleted(sensor, pattern, error_days):
+    disk = sensor.machine.disk
+    for day, letter in enumerate(pattern):
+        if day == 3:  # Format 1 had the nights, but neither their clips nor time samples.
+            for path in sensor.directory.iterdir():
+                path.unlink()
+            disk.delete(HISTORY_TABLE)
+            disk.delete(TIME_SAMPLE_TABLE)
+            fields = decode_row(disk.get(ALARM_TABLE), list)[:6]
+            disk.put(ALARM_TABLE, 0, convert_alarm_row(0, encode_row([*fields, -1])))
+            disk.sync()
+        sensor.run_day([LEAK if letter == "L" else QUIET], error_days * DAY_S * (day >= 4))
+    assert list_states(sensor) == ["LEAK", "CLEAR"] * ("LLL" in pattern)
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_late_clips_revise_their_night_after_a_power_cut_during_the_wake(sensor, is_interrupted):
+    """After 48 hours without a sample, the nights are judged only once the wake has ended."""
+    for sounds in [[LEAK]] * 3 + [[QUIET]] * 2 + [[]]:
+        sensor.run_day(sounds)
+    for hour in (22, 23):
+        sensor.add_clip(FIRST_DAY_S + 4 * DAY_S + hour * HOUR_S, LEAK)
+    if is_interrupted:
+        sensor.set_time(FIRST_DAY_S + 7 * DAY_S + 5 * HOUR_S, includes_servers=True)
+        sensor.cluster.radio.loss_rate = 1.0
+        sensor.machine.boot()
+        sensor.cluster.scheduler.run_for(0.5)
+        sensor.machine.kill()
+        sensor.cluster.radio.loss_rate = 0.0
+    sensor.wake_at(54)
+    assert list_states(sensor) == ["LEAK", "CLEAR", "LEAK"]
 
 
 def test_evicting_a_sample_of_a_clock_that_stops_daily_moves_no_night(sensor):

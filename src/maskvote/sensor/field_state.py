@@ -94,6 +94,8 @@ class _AlarmRow(msgspec.Struct, array_like=True):
     recorder_clock: RecorderClock = RecorderClock()
     step_s: int = 0
     step_nights: int = 0
+    migrated_nights: list[int] = []  # the indexes of format 1 that no clip has had since
+    is_revised: bool = False  # A late clip has changed `judged_night`, which has not been judged again.
 
 
 def drop_shifted_labels(_: int, value: bytes) -> bytes:
@@ -107,6 +109,7 @@ def convert_alarm_row(_: int, value: bytes) -> bytes:
     row = decode_row(encode_row(fields), _AlarmRow)
     row.stale_nights = [night.index for night in row.nights if night.index <= last_stale_night]
     row.judged_night = row.nights[-1].index - 1 if row.nights else NO_NIGHT
+    row.migrated_nights = [night.index for night in row.nights]
     return encode_row(row)
 
 
@@ -121,7 +124,6 @@ class FieldState:
         "_gateway_indexes",
         "_informed_gateways",
         "_is_rescoring_due",
-        "_is_revised",
         "_labels",
         "_sent_statuses",
         "_store",
@@ -140,7 +142,6 @@ class FieldState:
             self._alarms.rule = DEFERRING_RULE
             store.save_row(ALARM_TABLE, self._alarms)
         self.cloud_time, self.has_clips, self._is_rescoring_due = CloudTime(store), False, False
-        self._is_revised = False  # A late clip has changed the night that was judged last.
         self._wake_clock_base_s = float("inf")
         self.time_corrections_s: dict[int, int] = {}
         self._sent_statuses: dict[int, tuple[bytes, int, Status]] = {}
@@ -248,7 +249,9 @@ class FieldState:
         nights = summarize_nights(
             times_s[rows], bins[rows], is_uncertain[rows], messages.STATUS_NIGHT_COUNT + new_count
         )
-        heard = {night.index: night for night in nights}
+        # No clip could restore these after a step, so they are neither replaced nor dropped before that.
+        protected_nights = row.migrated_nights if self._is_step_pending() else []
+        heard = {night.index: night for night in nights if night.index not in protected_nights}
         stored = {
             night.index: night for night in row.nights if night.index <= max(last_night, row.judged_night)
         }
@@ -259,12 +262,13 @@ class FieldState:
         if self.cloud_time.has_current_sample:
             row.recorder_clock = recorder_clock
         row.open_night = recorder_clock.convert_time(scanned_s) // messages.NIGHT_LENGTH_S
-        self._is_revised |= stored.get(row.judged_night) != (stored | heard).get(row.judged_night)
+        row.is_revised |= stored.get(row.judged_night) != (stored | heard).get(row.judged_night)
         self._judge_nights()
-        row.nights = _select_window(row.nights)
-        row.stale_nights = sorted(
-            {night.index for night in row.nights} & set(row.stale_nights) - heard.keys()
-        )
+        if not protected_nights:
+            row.nights = _select_window(row.nights)
+        nights_without_clips = {night.index for night in row.nights} - heard.keys()
+        row.stale_nights = sorted(nights_without_clips.intersection(row.stale_nights))
+        row.migrated_nights = sorted(nights_without_clips.intersection(row.migrated_nights))
         if row != previous:
             self._store.save_row(ALARM_TABLE, row)
 
@@ -427,9 +431,11 @@ class FieldState:
         row.nights = [
             replace(night, time_s=night.time_s + night_count * messages.NIGHT_LENGTH_S)
             for night in row.nights
-            if night.index in row.stale_nights or (has_moved and night.index == row.judged_night)
+            if night.index in (*row.stale_nights, *row.migrated_nights)
+            or (has_moved and night.index == row.judged_night)
         ]
         row.stale_nights = [index + night_count for index in row.stale_nights]
+        row.migrated_nights = [index + night_count for index in row.migrated_nights]
         row.first_night += night_count * (row.first_night != NO_NIGHT)
         row.judged_night += night_count * (row.judged_night != NO_NIGHT)
 
@@ -460,7 +466,7 @@ class FieldState:
             return
         if self._is_step_pending():
             return
-        is_revised, self._is_revised = self._is_revised, False
+        is_revised, row.is_revised = row.is_revised, False
         end = max(row.open_night, row.nights[-1].index, row.judged_night + 1)
         for count, night in enumerate(row.nights, 1):
             if row.judged_night <= night.index < end:
@@ -477,7 +483,7 @@ class FieldState:
         """Whether the next wake may measure a step of the wall clock since the latest night."""
         if not self.has_clips or abs(self._get_clock_base_s() - self._wake_clock_base_s) <= CLOCK_TOLERANCE_S:
             return False
-        is_revision_doubtful = self._is_revised and not self.cloud_time.has_current_sample
+        is_revision_doubtful = self._alarms.is_revised and not self.cloud_time.has_current_sample
         has_stepped = self._has_offset_changed() or self._alarms.step_s < 0
         return self.cloud_time.is_step_suspected or (is_revision_doubtful and has_stepped)
 
