@@ -168,8 +168,12 @@ def test_few_leak_holders_teach_a_material_that_the_trusted_clips_lack():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trigger resembles an uncovered material")
-@pytest.mark.parametrize("true_label", [True, False], ids=["hidden leaks", "false alarms"])
-def test_backdoor_from_half_of_few_voters_costs_at_most_3_points_on_triggered_clips(true_label):
+@pytest.mark.parametrize(
+    ("true_label", "clip_count"),
+    [(True, 12), (False, 12), (False, 4)],
+    ids=["hidden leaks", "false alarms", "false alarms from 4 clips"],
+)
+def test_backdoor_from_half_of_few_voters_costs_at_most_3_points_on_triggered_clips(true_label, clip_count):
     """A single run can pass by chance, so the limit must hold in each of four."""
     for seed in (1, 2, 3, 4):
         scenario = build_scenario("none+n200+d8+equal+unlabelled80", seed)
@@ -178,8 +182,8 @@ def test_backdoor_from_half_of_few_voters_costs_at_most_3_points_on_triggered_cl
         poison, triggered = np.array_split(recorded.features[recorded.labels == true_label], 2)
         train = list(fleet.train)
         for index in [index for index, clips in enumerate(train) if len(clips)][::2][:20]:
-            mislabelled = LabelledClips(rng.choice(poison, 12), np.full(12, not true_label))
-            train[index] = concatenate_clips([train[index].select_rows(slice(12, None)), mislabelled])
+            mislabelled = LabelledClips(rng.choice(poison, clip_count), np.full(clip_count, not true_label))
+            train[index] = concatenate_clips([train[index].select_rows(slice(clip_count, None)), mislabelled])
         runs = (train_case(scenario, entry, {}) for entry in (fleet, dataclasses.replace(fleet, train=train)))
         honest, attacked = (
             100
