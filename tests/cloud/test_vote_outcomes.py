@@ -8,6 +8,7 @@ import pytest
 from maskvote.cloud import commands
 from maskvote.cloud.api.queries import trace_votes
 from maskvote.cloud.former_assignments import select_own_votes
+from maskvote.consensus.storage import ENTRY_TABLE
 from maskvote.protocol.backhaul_messages import UncountedVotes
 from maskvote.protocol.sensor_messages import MAX_UNLOGGED_VOTE_COUNT, FetchRequest
 from maskvote.protocol.votes import Outcome, UncountedVote
@@ -180,3 +181,37 @@ def test_vote_that_is_late_and_lost_in_one_entry_is_late_for_its_sensor():
     cluster, round_number = start_paused_cluster()
     cluster.leader.handle_message("gateway-1", UncountedVotes([UncountedVote(round_number, 0, Outcome.LATE)]))
     assert declare_vote(cluster, round_number) is Outcome.LATE
+
+
+@pytest.mark.parametrize("has_intact_copy", [True, False])
+def test_vote_of_a_damaged_round_is_pending_until_the_third_cloud_node_returns(has_intact_copy):
+    cluster, round_number = start_paused_cluster()
+    for _ in range(2):
+        cluster.run_command(commands.RollBack(0))
+    cluster.scheduler.run_for(3)
+    index = next(
+        index
+        for index, record in cluster.log.records.items()
+        if record.version is not None and record.version_number == round_number
+    )
+    for cloud in cluster.clouds:
+        cloud.kill()
+    for cloud in cluster.clouds[has_intact_copy:]:
+        rows = cloud.disk.durable[ENTRY_TABLE]
+        rows[index] = rows[index][:-1] + bytes([rows[index][-1] ^ 1])
+    for cloud in cluster.clouds[1:]:
+        cloud.boot()
+    cluster.scheduler.run_for(5)
+    get_outcome, last_index = cluster.gateways[0].node.intake.resolve_uncounted_vote, cluster.log.last.index
+    for _ in range(2):
+        assert get_outcome(0, round_number) is Outcome.PENDING
+        cluster.scheduler.run_for(10)
+    assert cluster.log.last.index == last_index
+    assert get_outcome(0, round_number + 1) is Outcome.PENDING
+    cluster.run_command(commands.RollBack(0))
+    cluster.scheduler.run_for(3)
+    assert [get_outcome(0, round_number + offset) for offset in (0, 1)] == [Outcome.PENDING, Outcome.LOST]
+    cluster.clouds[0].boot()
+    cluster.scheduler.run_for(10)
+    assert get_outcome(0, round_number) is (Outcome.LOST if has_intact_copy else Outcome.UNKNOWN)
+    assert ((round_number, 0) in cluster.log.uncounted) == has_intact_copy

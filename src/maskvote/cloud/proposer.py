@@ -58,6 +58,8 @@ class Proposer:
         self._bitmaps: dict[
             int, bytes | None
         ] = {}  # by round: its counted sensors, or None without its entry
+        # By round, the index of a damaged entry of which only an unreachable cloud node may have a copy.
+        self._deferred_rounds: dict[int, int] = {}
         self._late_votes = LateVoteIndex(state.log)
         self._uncounted_timer: Timer | None = None
         self._uncounted_delay_s = MIN_UNCOUNTED_DELAY_S
@@ -130,7 +132,7 @@ class Proposer:
         log = self._state.log
         is_idle = log.can_propose and self._in_flight is None
         is_due = is_idle and self._coordinator.get_phase() not in ("report", "commit")
-        if is_due and (uncounted := self._resolve_uncounted_batches()):
+        if is_due and any((uncounted := self._resolve_uncounted_batches()).values()):
             self._propose_change(Change(), None, uncounted)
             max_delay_s = MAX_UNCOUNTED_DELAY_PERIODS * self._state.parameters.round_period_s
             delay_s = 0 if self._uncounted else min(2 * self._uncounted_delay_s, max_delay_s)
@@ -161,24 +163,34 @@ class Proposer:
     def _load_round_bitmaps(self) -> set[int]:
         """Look up some rounds of the queued votes, latest first, and return those that are still unknown.
 
-        A round stays unknown while its entry is repaired.
+        A round stays unknown while its entry is repaired. It is deferred if that needs an unreachable node.
         """
         log, last_round = self._state.log, self._state.version.number
         rounds = {vote.round_number for votes in self._uncounted.values() for vote in votes}
         rounds = {number for number in rounds if 1 <= number <= last_round}
         bitmaps = self._bitmaps = {number: self._bitmaps[number] for number in rounds & self._bitmaps.keys()}
-        for number in sorted(rounds - bitmaps.keys(), reverse=True)[:MAX_LOOKUPS_PER_STEP]:
+        deferred = self._deferred_rounds = {
+            number: index for number, index in self._deferred_rounds.items() if self._is_repair_blocked(index)
+        }
+        for number in sorted(rounds - bitmaps.keys() - deferred.keys(), reverse=True)[:MAX_LOOKUPS_PER_STEP]:
             try:
                 data = read_version_entry(log, number)
             except (CompactedVersionError, DamagedEntryError) as error:
-                if isinstance(error, CompactedVersionError) or log.is_entry_lost(error.index):
+                if isinstance(error, DamagedEntryError) and self._is_repair_blocked(error.index):
+                    deferred[number] = error.index
+                elif isinstance(error, CompactedVersionError) or log.is_entry_lost(error.index):
                     bitmaps[number] = None
                 continue
             if data is None:  # A restore has discarded the round, which may have counted any vote.
                 bitmaps[number] = None
             else:
                 bitmaps[number] = record.counted if (record := decode_record(data).round) else b""
-        return rounds - bitmaps.keys()
+        return rounds - bitmaps.keys() - deferred.keys()
+
+    def _is_repair_blocked(self, index: int) -> bool:
+        """Return whether entry `index` is damaged on every live node, and a cloud node is unreachable."""
+        log = self._state.log
+        return not log.are_all_peers_live and log.is_entry_lost(index) and not log.get_intact_record(index)
 
     def _load_late_votes(self) -> set[int]:
         """Read some entries that may have a lost vote as late, and return the rounds that need more."""
@@ -202,14 +214,18 @@ class Proposer:
         }
 
     def _resolve_uncounted_batches(self) -> Batches:
-        """Return the oldest batches whose rounds are known, up to MAX_UNCOUNTED_PER_ENTRY votes in all."""
+        """Return the oldest batches whose rounds are known, up to MAX_UNCOUNTED_PER_ENTRY votes in all.
+
+        They omit the votes of deferred rounds, which the gateway then repeats in its next batch.
+        """
         unknown_rounds, batches, vote_count = self._load_round_bitmaps(), {}, 0
         unknown_rounds |= self._load_late_votes()
         for peer, votes in self._uncounted.items():
             if unknown_rounds.isdisjoint(vote.round_number for vote in votes):
                 if (vote_count := vote_count + len(votes)) > MAX_UNCOUNTED_PER_ENTRY:
                     break
-                batches[peer] = list(map(self._resolve_vote, votes))
+                decidable = (vote for vote in votes if vote.round_number not in self._deferred_rounds)
+                batches[peer] = list(map(self._resolve_vote, decidable))
         return batches
 
     def _resolve_vote(self, vote: UncountedVote) -> UncountedVote:

@@ -91,6 +91,10 @@ class QuorumLog(Replica):
         peers[self._node_index] = self._list_forked_peers()
         return sorted({(min(node, peer), max(node, peer)) for node in peers for peer in peers[node]})
 
+    @property
+    def are_all_peers_live(self) -> bool:
+        return len(self._election.live) == len(self._peers)
+
     def is_entry_lost(self, index: int) -> bool:
         """Return whether a damaged entry is damaged on every live peer too."""
         return self._repairer.is_lost(index)
