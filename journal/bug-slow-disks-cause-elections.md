@@ -18,8 +18,8 @@ timeout. No format changes. The slow disks then had 3 ballots. The shared core h
 **Rejected by reasoning.** Keeping the back-off after a commit slows every failover that follows two others. Timing only the ticks forgets
 a slow disk between two rounds.
 
-**Cost.** After two syncs of over 0.375 s, that node's silent failure takes up to 12 s to detect, for the next 16 entries. Four such stalls
-have that effect for a minute. A leader that becomes slow gradually is no longer replaced for that.
+**Cost.** After two syncs of over 0.375 s, that node's silent failure takes up to 2.25 s to detect, for the next 16 entries. Four such stalls
+have that effect for a minute. [Eight of either](bug-transient-stalls-delay-failover.md) raise the limit to 12 s. A leader that becomes slow gradually is no longer replaced for that.
 
 **Tests.** `test_cluster_with_slow_disks_settles_and_recovers_its_timeout`, `test_cluster_whose_nodes_often_stall_settles_and_recovers_its_timeout`,
 and `test_one_long_sync_does_not_delay_a_failover` for the opposite case.

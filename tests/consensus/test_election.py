@@ -269,3 +269,54 @@ def test_cluster_whose_nodes_often_stall_settles_and_recovers_its_timeout(seed):
     cluster.run_for(65)
     cluster.wait_for_leader().pause()
     assert cluster.wait_until(cluster.find_leader) < 2 * ELECTION_TIMEOUT_S
+
+
+@pytest.mark.parametrize("pause_count", [4, 7])
+def test_failover_takes_3_s_after_a_few_long_pauses(pause_count):
+    cluster = start_cluster()
+    for _ in range(pause_count):
+        for cloud in cluster.clouds:
+            cloud.pause()
+        cluster.run_for(4)
+        for cloud in cluster.clouds:
+            cloud.resume()
+        cluster.run_for(1)
+    cluster.wait_for_leader().pause()
+    assert cluster.wait_until(cluster.find_leader) < 4 * ELECTION_TIMEOUT_S
+
+
+def test_failover_takes_3_s_after_one_entry_with_long_syncs():
+    cluster, duration_s = start_cluster(), 4.0
+    for cloud in cluster.clouds:
+        delay_syncs(cloud, lambda: duration_s)
+    propose_entries(cluster, 0.1)
+    cluster.run_for(12)
+    duration_s = 0.001
+    cluster.run_for(120)
+    cluster.commit(b"second")  # It ends the back-off.
+    cluster.run_for(0.1)
+    cluster.wait_for_leader().pause()
+    assert cluster.wait_until(cluster.find_leader) < 4 * ELECTION_TIMEOUT_S
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_cluster_whose_syncs_persistently_take_seconds_settles(seed):
+    cluster = start_cluster(seed=seed)
+    for cloud in cluster.clouds:
+        delay_syncs(cloud, lambda: cluster.scheduler.random.uniform(0, 6 * ELECTION_TIMEOUT_S))
+    propose_entries(cluster, 200)
+    ballot_count = cluster.count_ballots()
+    assert propose_entries(cluster, 300) > 20
+    assert cluster.count_ballots() == ballot_count
+
+
+def test_back_off_of_the_peers_does_not_multiply_the_timeout_of_a_slow_leader():
+    cluster = start_cluster()
+    leader = cluster.wait_for_leader()
+    for _ in range(2):
+        leader.node._election.syncs.add_sample(1.1)
+    for cloud in cluster.clouds:
+        cloud.node._election._ballots_since_commit = 0 if cloud is leader else 2
+    cluster.run_for(1)
+    leader.pause()
+    assert cluster.wait_until(cluster.find_leader) < 4 * ELECTION_TIMEOUT_S

@@ -14,18 +14,25 @@ MAX_DEFICIT_TICKS = 3 * TICKS_PER_TIMEOUT
 STALL_TIMEOUT_FACTOR = 2.0
 SYNC_SAMPLE_COUNT, SYNC_RANK = 32, 2  # Samples count writes, since entries may be hours apart.
 TICK_SAMPLE_COUNT, TICK_RANK = 80 * TICKS_PER_TIMEOUT, 4  # by default one minute
+# One incident can cause a few stalls. Up to this multiple of the timeout, a failover still takes under 3 s,
+# so a longer timeout requires PERSISTENT_RANK stalls.
+MAX_TRANSIENT_TIMEOUT_FACTOR, PERSISTENT_RANK = 3, 8
 
 
 class StallEstimator:
-    """`duration_s` is the `rank`-th longest of the last samples, since pauses can cause the longer ones."""
+    """`duration_s` is the `rank`-th longest of the last samples, since pauses can cause the longer ones.
+
+    `persistent_duration_s` is the PERSISTENT_RANK-th longest.
+    """
 
     def __init__(self, sample_count: int, rank: int) -> None:
-        self._durations_s, self._rank = deque([0.0] * rank, sample_count), rank
-        self.duration_s = 0.0
+        self._durations_s, self._rank = deque([0.0] * sample_count, sample_count), rank
+        self.duration_s = self.persistent_duration_s = 0.0
 
     def add_sample(self, duration_s: float) -> None:
         self._durations_s.append(duration_s)
-        self.duration_s = heapq.nlargest(self._rank, self._durations_s)[-1]
+        longest_s = heapq.nlargest(PERSISTENT_RANK, self._durations_s)
+        self.duration_s, self.persistent_duration_s = longest_s[self._rank - 1], longest_s[-1]
 
 
 class Election:
@@ -56,15 +63,23 @@ class Election:
     @property
     def peer_timeout_ticks(self) -> int:
         """The longest failure timeout of a live peer."""
-        return int(self.timeout_ticks * max((self._timeout_factors[peer] for peer in self.live), default=1))
+        return int(max(map(self._get_timeout_ticks, self.live), default=self.timeout_ticks))
+
+    def _get_timeout_ticks(self, peer: int) -> float:
+        """The back-off does not multiply a peer's longer timeout, which already allows for its stalls."""
+        return max(self.timeout_ticks, TICKS_PER_TIMEOUT * self._timeout_factors[peer])
 
     @property
     def status_interval_s(self) -> float:
-        """The `tick_interval_s` of this node's status. Its peers multiply it by their `timeout_ticks`."""
+        """The `tick_interval_s` of this node's status. Its peers multiply it by TICKS_PER_TIMEOUT."""
         stall_s = max(self.syncs.duration_s, self.tick_delays.duration_s)
-        max_timeout_s = self._tick_interval_s * (TICKS_PER_TIMEOUT << MAX_BACKOFF_EXPONENT)
-        timeout_s = min(STALL_TIMEOUT_FACTOR * stall_s, max_timeout_s)
-        return max(self._tick_interval_s, timeout_s / self.timeout_ticks)
+        persistent_s = max(self.syncs.persistent_duration_s, self.tick_delays.persistent_duration_s)
+        base_timeout_s = self._tick_interval_s * TICKS_PER_TIMEOUT
+        timeout_s = max(
+            min(STALL_TIMEOUT_FACTOR * stall_s, MAX_TRANSIENT_TIMEOUT_FACTOR * base_timeout_s),
+            min(STALL_TIMEOUT_FACTOR * persistent_s, 2**MAX_BACKOFF_EXPONENT * base_timeout_s),
+        )
+        return max(self._tick_interval_s, timeout_s / TICKS_PER_TIMEOUT)
 
     @property
     def is_outranked(self) -> bool:
@@ -107,7 +122,7 @@ class Election:
     def handle_tick(self, own: Status, is_witness_quorum_connected: bool, member_count: int) -> None:
         for peer in list(self._silent_ticks):
             self._silent_ticks[peer] += 1
-            if self._silent_ticks[peer] > self.timeout_ticks * self._timeout_factors[peer]:
+            if self._silent_ticks[peer] > self._get_timeout_ticks(peer):
                 self.remove_peer(peer)
         self._has_seen_ballot |= own.proposer is not None
         is_leaderless = own.proposer is None and own.can_campaign and self._has_leaderless_peer()
