@@ -12,6 +12,7 @@ The gateway syncs its store before it answers, so a slow disk does not pass for 
 
 **Cost.** Two messages in revision 5. A line that stays slow carries 1 kB every 15 s, which is 2.7% of a 20 kbit/s downlink, and its gateway syncs once for each.
 The old duration applies until the next probe: for about as long as the spike lasted, and at most 15 s.
+A silent link failure in that interval still costs over 3 s. This part is open: `test_failover_takes_3_s_before_the_next_probe` is expected to fail.
 
 | Rejected by reasoning | Why |
 |---|---|
@@ -20,4 +21,4 @@ The old duration applies until the next probe: for about as long as the spike la
 | An empty probe | It returns quickly at 20 kbit/s too |
 | Using the result for the rounds' timeouts too | A probe omits the gateway's computation, and a wrong verdict would omit a district |
 
-**Tests.** `test_failover_takes_3_s_after_a_latency_spike`, and the three tests after it in `tests/cloud/test_slow_lines.py`.
+**Tests.** `test_failover_takes_3_s_after_a_latency_spike`, and the four tests after it in `tests/cloud/test_slow_lines.py`.

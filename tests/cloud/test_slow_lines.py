@@ -91,6 +91,25 @@ def publish_during_spike(cluster, delay_s, duration_s):
     set_gateway_delays(cluster, [], 0.0)
 
 
+@pytest.mark.parametrize(
+    "idle_s",
+    [
+        16.0,
+        pytest.param(
+            1.0, marks=pytest.mark.xfail(strict=True, reason="journal/bug-stale-line-measurement.md")
+        ),
+    ],
+)
+def test_failover_takes_3_s_before_the_next_probe(idle_s):
+    cluster = create_cluster(5, 600.0)
+    publish_during_spike(cluster, 1.0, 100)
+    cluster.scheduler.run_for(idle_s)
+    leader = cluster.find_leader()
+    cut_links(cluster, leader, cluster.gateways)
+    leader.node.log.request_read_barrier(5.0, lambda _: None)
+    assert cluster.scheduler.run_for(3, lambda: cluster.find_leader() not in (None, leader))
+
+
 @pytest.mark.parametrize("spike_durations_s", [[4], [100], [4, 4]])
 def test_wait_reason_comes_in_time_16_s_after_a_spike(spike_durations_s):
     cluster = create_cluster(5, 600.0)
