@@ -101,4 +101,25 @@ An allowance of 0 gave the same, but lowered the attack-free accuracy by a point
 
 [A third change](bug-secret-clips-are-trained-on.md) took the secret clips out of the prior, and removed the shorter step.
 
+## A later attempt, which was left out
+
+An independent test of poisoning measured [larger losses](../docs/robustness.md#limits): 8.5 points in a deployed release, and 12.3 where the gate withheld a good one. The losses over 4 all had 60 trusted clips, and the three
+largest a version 0 that was 10 or more points below the attack-free run. Under `min_max`, the rule trails the oracle by 2.0 points. Removing every forged vote from the rule recovers only 0.7 of them,
+so most of the gap comes from its other parts, such as the prior and the weight that honest votes lose.
+
+Change of the last version's accuracy, in paired runs. The attacked column has three `min_max` cases with 1,000 sensors.
+
+| Change | Attacked | Attack-free | False alarms of a reverse backdoor from 12 clips |
+|---|---|---|---|
+| *Seeds 1701 to 1708:* none | | | 59 |
+| A prior of 1.5 votes | +0.2 | | |
+| Longer steps with few votes (exponent 0.2) | +0.4 | | |
+| Trust in proportion to a vote's strength | +0.7 | +0.2 | 76 |
+| The square of the redundancy trust | +0.5 | +0.1 | 19 |
+| *Seeds 1801 to 1808:* none | | | 78 |
+| The square of the redundancy trust | +0.3 | -0.2 | 13 |
+
+Weighing by strength favors a backdoor, and took 84% of the honest weight on `field`. The square seemed to stop the reverse backdoor, but attackers who mislabel 4 clips in place of 12 reach 99% with it and without it.
+Its other gain is about as large as its cost, and single runs still lost 7 points. We did not change the gate: [a looser limit](bug-secret-clips-are-trained-on.md) passes harmful versions.
+
 **Tests.** `tests/aggregation/test_few_voters.py`, and `tests/benchmarks/test_attack_grid.py`, which marks the open cases as expected failures.

@@ -34,5 +34,9 @@ and up to 2 if a material is uncovered, and those that we tried against the reve
 The fix does not help the other open cases that we reran, whose votes are not padded: `label_flip` and `min_max` on `builtin/200/60/10/60` changed by under 0.1, and their tests,
 `test_slightly_harmful_majority...` and `test_attackers_who_own_every_leak_holder...` still fail.
 
+**Checked by** an independent test of poisoning, on seeds 1701 to 1708 with the fix and without it. In 24 pairs of the three worst grid cases, the last version lost 3.15 points with it and 3.20 without.
+In 16 pairs of two weak attacks, the gate withheld one release on each side. On seed 1606 it withholds two good releases only with the fix, but those verdicts are marginal: after a change of
+one position's last bit, it withheld 4 of 8 releases with the fix and 2 of 8 without. On seeds 1801 to 1808, white noise costs the last version 3.1 points (worst 3.9), and basis noise 7.5 (10.2).
+
 **Tests.** `test_white_noise_earns_a_weak_vote_no_harm_allowance`. `test_noise_padded_votes_of_most_voters_cost_at_most_3_points` is an expected failure with both kinds of noise:
 attackers whose votes are removed still withhold most labelled clips.
