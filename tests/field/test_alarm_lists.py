@@ -9,11 +9,19 @@ from maskvote.cloud.field import calibration, queries, status_cache, tables
 from maskvote.field import nights, operating_point
 from maskvote.gateway.field_clock import CloudClock
 from maskvote.gateway.rollout import AdmissionControl
-from maskvote.protocol.field_messages import NIGHT_LENGTH_S, AlarmMark, AlarmRule, AlarmState, Status
+from maskvote.protocol.field_messages import (
+    NIGHT_LENGTH_S,
+    AlarmMark,
+    AlarmRule,
+    AlarmState,
+    LabelValue,
+    Status,
+)
 from maskvote.protocol.sensor_messages import FetchRequest, Section
 from maskvote.runtime.store import find_damaged_rows
 from maskvote.sensor.state import ALARM_TABLE
 from tests.field.test_delivery import CLIP_TIMES_S, FieldCluster
+from tests.field.test_sensor_labels import LabelledSensor
 
 
 def list_silent_sensors(field, delay_s=0):
@@ -128,6 +136,33 @@ def test_the_recent_clips_of_a_sensor_without_contact_count_until_its_labels_cha
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a status has no dates of its clips")
 def test_each_clip_of_a_dead_sensor_expires_after_90_days():
     assert count_evaluated_clips(create_field_with_dead_sensor(), 89) < 8
+
+
+@pytest.mark.parametrize(
+    "max_datagram_bytes",
+    [
+        1024,
+        pytest.param(
+            64,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a status has no label cursor"
+            ),
+        ),
+    ],
+)
+def test_labels_withdrawn_in_the_last_wake_leave_the_evaluation(tmp_path, monkeypatch, max_datagram_bytes):
+    """With 64 bytes, a wake has a second fetch, which confirms the labels before the counts follow them."""
+    sensor = LabelledSensor(tmp_path, monkeypatch, max_datagram_bytes=max_datagram_bytes)
+    for _ in range(5):
+        sensor.record_night()
+    clip_counts = []
+    for value, wake_hours in ((LabelValue.LEAK, (6, 7, 8)), (LabelValue.UNKNOWN, (9,))):
+        sensor.import_labels((0, 2, value))
+        for hour in wake_hours:
+            sensor.wake_at(hour)
+        sensor.cluster.scheduler.run_for(5)
+        clip_counts.append(count_evaluated_clips(sensor.field, 3))
+    assert clip_counts == [3, 0]
 
 
 def test_a_sensor_that_has_lost_its_state_gets_the_rule_with_the_release():

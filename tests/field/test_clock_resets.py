@@ -180,3 +180,35 @@ def test_a_forward_step_in_the_wake_of_a_release_is_not_silent(sensor, has_relea
         sensor.cluster.scheduler.run_for(10)
     sensor.wake_at(18, 4 * DAY_S)
     assert not sensor.is_silent()
+
+
+@pytest.mark.parametrize(
+    "error_days",
+    [
+        0,
+        *(
+            pytest.param(
+                days,
+                marks=pytest.mark.xfail(
+                    strict=True, raises=AssertionError, reason="No clip precedes the step."
+                ),
+            )
+            for days in (-30, 30)
+        ),
+    ],
+)
+def test_a_step_before_the_first_clip_after_an_upgrade_hides_no_short_leak(sensor, error_days):
+    for sound in (QUIET, LEAK, LEAK):
+        sensor.run_day([sound])
+    for path in sensor.directory.iterdir():
+        path.unlink()
+    disk = sensor.machine.disk
+    disk.delete(HISTORY_TABLE)
+    disk.delete(TIME_SAMPLE_TABLE)
+    fields = decode_row(disk.get(ALARM_TABLE), list)[:6]
+    disk.put(ALARM_TABLE, 0, convert_alarm_row(0, encode_row([*fields, -1])))
+    disk.sync()
+    sensor.wake_at(18)
+    for sound in (LEAK, QUIET, QUIET, QUIET, QUIET):
+        sensor.run_day([sound], error_days * DAY_S)
+    assert list_states(sensor) == ["LEAK", "CLEAR"]
