@@ -4,7 +4,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from maskvote.cloud.dashboard import charts
-from maskvote.cloud.dashboard.page import list_trusted_accuracies
+from maskvote.cloud.dashboard.page import list_trusted_accuracies, render_dashboard
 from maskvote.cloud.recovery import MIN_RESTORED_INDEX
 from tests.cloud.dashboard.large_fleet import create_overview
 
@@ -29,3 +29,11 @@ def test_chart_separates_the_versions_after_a_restore(skipped_count, point_count
     points = list_trusted_accuracies(replace(overview, versions=[*overview.versions[:-5], *restored]))
     chart = charts.build_chart({"accuracy": points}, 1)
     assert len({x for x, _ in chart.series["accuracy"]}) == len(points) == point_count
+
+
+def test_version_table_keeps_the_accuracies_before_a_restore():
+    overview = create_overview()
+    earlier = replace(overview.versions[-2], trusted_accuracy=61.7)
+    restored = replace(overview.versions[-1], version=MIN_RESTORED_INDEX)
+    page = render_dashboard(replace(overview, versions=[earlier, restored]))
+    assert "61.7%" in page.partition('id="versions"')[2]
