@@ -127,6 +127,17 @@ def test_a_new_plan_in_mid_schedule_keeps_the_order_and_the_used_votes():
     assert len(votes) > 1900 and sum(votes.values()) - len(votes) < 5
 
 
+@pytest.mark.parametrize("cohort_size", [50, 100])
+def test_a_new_plan_for_the_whole_fleet_also_invites_sensors_with_used_votes(cohort_size):
+    cohort, cells = create_cohort([[200, 0, 0]], cohort_size, 30)
+    index = CohortIndex(cohort.plan.key, cells)
+    for _ in range(10):
+        cohort = cohorts.advance_cohort(cohort, cells, index.list_invited(cohort, 0))
+    assert cohort.progress.used_votes
+    cohort = cohorts.continue_cohort(cohort, create_cohort([[200, 0, 0]], 200, 30)[0].plan)
+    assert len(index.list_invited(cohort, 0)) == 200
+
+
 def test_leak_holders_get_half_of_the_cohort_up_to_their_limit():
     cell_sizes, limits = np.array([[9000, 950, 50]]), np.array([np.inf])
     assert (allocate_shares(cell_sizes, 40, 30, 1.0, limits) * cell_sizes)[0, 2] == pytest.approx(20)

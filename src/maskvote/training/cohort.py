@@ -174,8 +174,12 @@ def build_cohort(
 
 
 def continue_cohort(previous: Cohort, plan: CohortPlan) -> Cohort:
-    """Adopt the rates of `plan` in mid-schedule. The key, the cursors and the used votes carry over."""
-    cohort = Cohort(replace(plan, key=previous.plan.key), previous.progress)
+    """Adopt the rates of `plan` in mid-schedule. The key and the cursors carry over.
+
+    So do the used votes, if `plan` has spare rounds. Otherwise it tracks none, as in `advance_cohort`.
+    """
+    progress = previous.progress if plan.has_spare_rounds() else CohortProgress(previous.progress.round_index)
+    cohort = Cohort(replace(plan, key=previous.plan.key), progress)
     return replace_cursors(cohort, compute_cursors(previous))
 
 
