@@ -88,6 +88,22 @@ def test_refusal_of_a_backup_of_the_genesis_names_a_remedy_that_skips_the_lost_v
         cluster.wait_for_round(counted_votes=5)
 
 
+def test_refusal_of_a_backup_of_the_genesis_names_a_remedy_for_a_lost_log_that_was_restored(tmp_path):
+    with RunningCluster(tmp_path / "cluster") as cluster:
+        cluster.run("backup", tmp_path / "genesis")
+        cluster.run("resume")
+        lose_cloud_disks(cluster)
+        last_version = cluster.run_json("restore", tmp_path / "genesis", "--after-disk-loss")["version"]
+        lose_all_disks(cluster)
+        cluster.run("resume")
+        with pytest.raises(InputError, match="also empty the gateways' state directories"):
+            cluster.run("restore", tmp_path / "genesis", "--after-disk-loss")
+        cluster.run("backup", tmp_path / "new")
+        lose_all_disks(cluster)
+        version = cluster.run_json("restore", tmp_path / "new", "--after-disk-loss")["version"]
+        assert version > last_version + 1000
+
+
 @pytest.mark.parametrize("is_operator_informed", [True, False])
 def test_restore_overrides_a_lost_cloud_node_whose_key_is_newer_than_the_backup(
     cluster, tmp_path, is_operator_informed
