@@ -16,3 +16,6 @@ left a failover of 6.1 s. A cluster on one core with 10 busy loops had 31 ballot
 **Failed attempt.** Requiring 16 stalls left 42 and 49 ballots on that core, spread over two minutes.
 
 **Tests.** `test_failover_takes_3_s_after_a_few_long_pauses`, and the three tests after it in `tests/consensus/test_election.py`.
+
+**Open.** After nine pauses of 4 s in a minute, a failover took 7.8 s on real processes, against 0.9 s with a fixed timeout.
+`test_failover_takes_3_s_after_nine_long_pauses` is expected to fail.

@@ -215,3 +215,47 @@ def test_vote_of_a_damaged_round_is_pending_until_the_third_cloud_node_returns(h
     cluster.scheduler.run_for(10)
     assert get_outcome(0, round_number) is (Outcome.LOST if has_intact_copy else Outcome.UNKNOWN)
     assert ((round_number, 0) in cluster.log.uncounted) == has_intact_copy
+
+
+def start_cluster_with_damaged_round():
+    """Return it and an unvoted round whose entry is damaged on cloud-1 and cloud-2. Cloud-0 is down."""
+    cluster, round_number = start_paused_cluster()
+    for _ in range(2):
+        cluster.run_command(commands.RollBack(0))
+    cluster.scheduler.run_for(3)
+    index = min(
+        index for index, record in cluster.log.records.items() if record.version_number == round_number
+    )
+    for cloud in cluster.clouds:
+        cloud.kill()
+    for cloud in cluster.clouds[1:]:
+        rows = cloud.disk.durable[ENTRY_TABLE]
+        rows[index] = rows[index][:-1] + bytes([rows[index][-1] ^ 1])
+        cloud.boot()
+    cluster.scheduler.run_for(5)
+    return cluster, round_number
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-pending-vote-delays-outcomes.md")
+@pytest.mark.parametrize("is_batch_full", [False, True])
+def test_gateway_logs_outcomes_behind_a_damaged_round(monkeypatch, is_batch_full):
+    cluster, round_number = start_cluster_with_damaged_round()
+    declare_vote(cluster, round_number)
+    if is_batch_full:
+        monkeypatch.setattr("maskvote.gateway.outcomes.MAX_UNCOUNTED_BATCH_SIZE", 1)
+    declare_vote(cluster, round_number + 1)
+    for _ in range(2 * is_batch_full):
+        cluster.run_command(commands.RollBack(0))
+        cluster.scheduler.run_for(3)
+    assert (round_number + 1, 0) in cluster.log.uncounted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-pending-vote-delays-outcomes.md")
+def test_sensor_learns_outcomes_behind_a_damaged_round():
+    cluster, round_number = start_cluster_with_damaged_round()
+    cluster.sensors[0].boot()
+    agent = cluster.sensors[0].node
+    agent._record = VoteRecord(None, None, round_number + 1, [round_number])
+    cluster.run_command(commands.Resume())
+    cluster.scheduler.run_for(60)
+    assert round_number + 1 not in (agent._record.acknowledged_round, *agent._record.unlogged_rounds)

@@ -320,3 +320,19 @@ def test_back_off_of_the_peers_does_not_multiply_the_timeout_of_a_slow_leader():
     cluster.run_for(1)
     leader.pause()
     assert cluster.wait_until(cluster.find_leader) < 4 * ELECTION_TIMEOUT_S
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-transient-stalls-delay-failover.md"
+)
+def test_failover_takes_3_s_after_nine_long_pauses():
+    cluster = start_cluster()
+    for _ in range(9):
+        for cloud in cluster.clouds:
+            cloud.pause()
+        cluster.run_for(4)
+        for cloud in cluster.clouds:
+            cloud.resume()
+        cluster.run_for(1)
+    cluster.wait_for_leader().pause()
+    assert cluster.wait_until(cluster.find_leader) < 4 * ELECTION_TIMEOUT_S
