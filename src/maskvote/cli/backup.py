@@ -35,7 +35,8 @@ def run_backup_command(
     verified = decode_snapshot(backup.log)
     if lost := sorted(verified.snapshot.hashes.keys() - {entry.index for entry in verified.entries}):
         print(
-            f"Warning: the backup lacks the old log entries {lost}, which are damaged on every cloud node.",
+            f"Warning: the backup lacks the old log entries {lost}, which are damaged on every "
+            "reachable cloud node.",
             file=sys.stderr,
         )
     with redirect_messages(output):

@@ -16,7 +16,7 @@ _encode = msgspec.msgpack.encode
 
 
 class EncodedSnapshot(msgspec.Struct, frozen=True):
-    """`lost_indexes` are the retained entries that were damaged on every cloud node."""
+    """`lost_indexes` are the retained entries that were damaged on every reachable cloud node."""
 
     format: Literal["maskvote backup 1", "maskvote backup 2"]
     parts: list[bytes]
