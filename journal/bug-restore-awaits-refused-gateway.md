@@ -1,6 +1,6 @@
 # A restore waits for a gateway whose key it refuses (open)
 
-**Found by** the fault simulation, in seed 11003251. It has not been shown on real processes.
+**Found by** the fault simulation, in seed 11003251; seed 11024417 ends in the same way. It has not been shown on real processes.
 
 **Symptom.** All cloud disks are lost while `nodes replace` of gateway 1 has no answer yet, and gateway 3 is wiped. The restore never commits, and says that
 gateway 1 may know later entries. No safety check fails.
