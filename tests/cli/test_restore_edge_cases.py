@@ -1,0 +1,75 @@
+"""Restores with a damaged log entry, and the order of a remedy's steps, on real processes."""
+
+import shutil
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from maskvote.errors import InputError
+from tests.cli.test_cloud_replacement import lose_cloud_disks
+from tests.cli.test_disk_loss import lose_all_disks
+from tests.provisioning.running_cluster import CLOUDS, RunningCluster
+
+GENESIS_HASH_BUG = pytest.mark.xfail(strict=True, reason="journal/bug-damaged-first-entry-counts-as-fork.md")
+DAMAGED_INDEXES = [pytest.param(1, marks=GENESIS_HASH_BUG), 2]
+
+
+def commit_and_damage_entry(cluster, entry_index):
+    """Commit entries 1 to 4, then overwrite `entry_index` on every cloud node."""
+    for _ in range(4):
+        cluster.run("pause")
+    cluster.wait_for_nodes()
+    cluster.stop_nodes(*CLOUDS)
+    for name in CLOUDS:
+        path = cluster.directory / "nodes" / name / "state" / "node.sqlite3"
+        with closing(sqlite3.connect(path)) as connection, connection:
+            query = "UPDATE log_entries SET value = zeroblob(length(value)) WHERE key = ?"
+            assert connection.execute(query, (entry_index,)).rowcount == 1
+    for name in CLOUDS:
+        cluster.start_node(name)
+    cluster.wait_for_nodes()
+
+
+@pytest.mark.parametrize("entry_index", DAMAGED_INDEXES)
+def test_restore_has_a_full_quorum_despite_a_damaged_early_entry(tmp_path, entry_index):
+    with RunningCluster(tmp_path / "cluster") as cluster:
+        commit_and_damage_entry(cluster, entry_index)
+        cluster.run("backup", tmp_path / "backup")
+        lose_cloud_disks(cluster)
+        assert not cluster.run_json("restore", tmp_path / "backup", "--after-disk-loss")["is_quorum_partial"]
+
+
+@pytest.mark.parametrize("entry_index", DAMAGED_INDEXES)
+def test_working_log_refuses_a_restore_despite_a_damaged_early_entry(tmp_path, entry_index):
+    with RunningCluster(tmp_path / "cluster") as cluster:
+        cluster.run("backup", tmp_path / "genesis")
+        commit_and_damage_entry(cluster, entry_index)
+        with pytest.raises(InputError, match="no restore is needed"):
+            cluster.run("restore", tmp_path / "genesis", "--after-disk-loss")
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-genesis-remedy-depends-on-order.md")
+def test_remedy_reuses_no_version_if_the_gateways_are_emptied_first(tmp_path):
+    """Either the message excludes this order, or the order works."""
+    with RunningCluster(tmp_path / "cluster") as cluster:
+        cluster.run("backup", tmp_path / "genesis")
+        cluster.run("resume")
+        lose_cloud_disks(cluster)
+        last_version = cluster.run_json("restore", tmp_path / "genesis", "--after-disk-loss")["version"]
+        lose_all_disks(cluster)
+        cluster.run("resume")
+        with pytest.raises(InputError, match="also empty the gateways' state directories") as refusal:
+            cluster.run("restore", tmp_path / "genesis", "--after-disk-loss")
+        cluster.run("backup", tmp_path / "new")
+        are_clouds_stopped = "while the cloud nodes are stopped" in str(refusal.value)
+        gateways = [name for name in cluster.processes if name not in CLOUDS]
+        cluster.kill_nodes(*gateways, *CLOUDS * are_clouds_stopped)
+        for name in gateways:
+            shutil.rmtree(cluster.directory / "nodes" / name / "state")
+            cluster.start_node(name)
+        if not are_clouds_stopped:
+            cluster.wait_for_nodes()
+            cluster.run("resume")
+        lose_cloud_disks(cluster)
+        assert cluster.run_json("restore", tmp_path / "new", "--after-disk-loss")["version"] > last_version
