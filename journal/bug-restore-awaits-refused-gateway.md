@@ -1,14 +1,19 @@
-# A restore waits for a gateway whose key it refuses (open)
+# A restore waited for a gateway without saying that it refused its key
 
-**Found by** the fault simulation, in seed 11003251; seed 11024417 ends in the same way. It has not been shown on real processes.
+**Found by** the fault simulation, in seeds 11003251 and 11024417, and then shown on real processes.
 
-**Symptom.** All cloud disks are lost while `nodes replace` of gateway 1 has no answer yet, and gateway 3 is wiped. The restore never commits, and says that
-gateway 1 may know later entries. No safety check fails.
+**Symptom.** All cloud disks are lost while a replaced gateway's old machine still runs, and under 60% of the others have a header of the log. The restore never committed, and said only that
+the running gateway may know later entries. It advised `nodes override-quorum`, which was refused because that gateway was connected. No safety check failed.
 
-**Cause.** Two of the four gateways have a disk and a valid key, so the restore waits for all four. The cloud refuses gateway 1's old key (`rejected_stale_gateway`), and the
-simulated operator installs a bundle only for a committed command. The wait reason does not distinguish a refused gateway from one that is down.
+**Cause.** In both seeds the replacement never committed, but witnesses held its header, so the restore refused the old key. That is right: no node can tell this from a committed replacement
+whose new machine is down and has the only copy of a later revocation. But the wait reason did not distinguish a refused gateway from one that is down. The other two cloud nodes
+know nothing of the replacement and accept the old key, so they report it as connected.
 
-**Fix.** None tried. Counting the old machine would undo [another fix](bug-refused-gateway-stays-acceptor.md), and leaving it out unasked would be an override. The documented remedy for lost gateways,
-`nodes override-quorum`, was not run in this case.
+**Fix.** The restore records the gateways whose keys it refuses. If it waits for one, its reason names it and the remedies: stop the old process, then start the new bundle or override the gateway, and
+repeat a `nodes replace` that gave no result. No quorum changes. The simulated operator starts the new bundle only if a wait reason says so.
 
-**Test.** `test_restore_does_not_await_a_refused_gateway` is an expected failure. Any other violation in that schedule fails it outright.
+**Rejected.** Counting the old machine, even as blank, or not waiting for that gateway, would lose such a revocation. The restore cannot enroll a provisional key either, since the header
+names only its generation, which an abandoned bundle can share.
+
+**Tests.** `test_restore_does_not_await_a_refused_gateway`, `test_restore_reports_a_refused_key_only_for_a_gateway_that_presents_it`, and, on real processes,
+`test_restore_names_a_refused_gateway_and_remedies_that_work`.

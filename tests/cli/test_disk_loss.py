@@ -217,3 +217,33 @@ def test_restore_enrolls_no_replaced_cloud_key_that_old_gateway_disks_have(clust
         cluster.run(*arguments, tmp_path / "absent", credentials=uninformed)
     cluster.run(*arguments, cluster.directory / "authority", credentials=uninformed)
     assert cluster.client.get_status().cloud_registry == expected
+
+
+@pytest.mark.parametrize("is_overridden", [False, True])
+def test_restore_names_a_refused_gateway_and_remedies_that_work(tmp_path, is_overridden):
+    def is_refusal_reported():
+        with pytest.raises(StalledError) as raised:
+            cluster.run(*arguments, timeout_s=3)
+        return "Gateways [1] are refused" in str(raised.value)
+
+    arguments = ("restore", tmp_path / "backup", "--after-disk-loss")
+    with RunningCluster(tmp_path / "cluster") as cluster:
+        cluster.run("backup", tmp_path / "backup")
+        cluster.run("nodes", "replace", "gateway-1")  # Its old process keeps running.
+        cluster.run("sensors", "revoke", "s0-0")
+        cluster.kill_nodes("gateway-2")
+        shutil.rmtree(cluster.directory / "nodes/gateway-2/state")
+        lose_cloud_disks(cluster)
+        cluster.wait_for_status(lambda status: "witnesses name entry" in status.reason)
+        cluster.start_node("gateway-2")
+        wait_until(is_refusal_reported, "a wait reason that names the refused gateway")
+        cluster.stop_nodes("gateway-1")
+        if is_overridden:
+            assert not is_refusal_reported()
+            cluster.run("nodes", "override-quorum", "gateway-1", "--confirm")
+        else:
+            cluster.start_node("gateway-1")
+            cluster.run(*arguments)
+        assert [row["sensor_id"] for row in cluster.run_json("sensors", "list", "--revoked")] == ["s0-0"]
+        cluster.start_sensors()
+        cluster.wait_for_round(counted_votes=5)

@@ -3,7 +3,8 @@
 import pytest
 
 from maskvote.cloud import commands
-from maskvote.consensus.recovery import UNWITNESSED_ENTRY_COUNT
+from maskvote.consensus.recovery import REFUSED_KEY_ADVICE, UNWITNESSED_ENTRY_COUNT
+from maskvote.errors import StalledError
 from maskvote.protocol.log_messages import Accept, WitnessAccept, WitnessConfirm
 from maskvote.provisioning.cluster import FIRST_OPERATOR
 from maskvote.simulation.deterministic.deployment import create_node_record
@@ -109,8 +110,32 @@ def test_key_that_is_refused_during_a_restore_counts_in_no_phase(
     cluster.gateways[1].boot()
     assert not cluster.scheduler.run_for(4, lambda: results)
     if trigger_type is not WitnessConfirm:  # Otherwise gateway 4 has answered the ballot.
-        assert cluster.clouds[0].node.log.get_wait_reason() == "2 of 5 gateways answered; 3 are required"
+        assert cluster.clouds[0].node.log.get_wait_reason() == (
+            f"2 of 5 gateways answered; 3 are required. Gateways [0] {REFUSED_KEY_ADVICE}"
+        )
     cluster.backhaul.unblock_links(list(cluster.backhaul.blocked))
     wait_until(cluster, lambda: results, "the restore's result")
     assert results[0] > last_index and cluster.state.next_fleet.get_revoked()[0]
     assert (results[0] >= UNWITNESSED_ENTRY_COUNT) == (trigger_type is Accept)
+
+
+def test_restore_reports_a_refused_key_only_for_a_gateway_that_presents_it():
+    """Only the new gateway 0 still has the revocation, so its old machine must not end the wait."""
+    cluster = create_cluster(0)
+    backup, old_disk = cluster.take_backup(), cluster.gateways[0].disk.take_snapshot()
+    cluster.run_command(REPLACEMENT)
+    cluster.scheduler.run_for(1)
+    revoke_through_new_machine(cluster)
+    new_disk = cluster.gateways[0].disk.take_snapshot()
+    for gateway in cluster.gateways[1:3]:
+        gateway.restore_disk({})
+    boot_gateway(cluster.gateways[0], 0, old_disk)
+    with pytest.raises(StalledError, match=r"may know later entries\. Gateways \[0\] are refused"):
+        cluster.restore_after_disk_loss(backup)
+    cluster.gateways[0].kill()
+    with pytest.raises(StalledError, match=r"gateways \[0\] may know later entries$"):
+        cluster.run_recovery(backup)
+    boot_gateway(cluster.gateways[0], 1, new_disk)
+    cluster.run_recovery(backup)
+    wait_until(cluster, cluster.find_leader, "a leader")
+    assert cluster.state.next_fleet.get_revoked()[0]

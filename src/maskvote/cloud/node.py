@@ -161,7 +161,7 @@ class CloudNode:
 
     def is_authorized(self, identity: Identity) -> bool:
         if self.log.is_restoring and identity.name.startswith("gateway-"):
-            return not self.recoverer.is_replaced(identity)
+            return self.recoverer.authorize_gateway(identity)
         topology = self.state.topology
         return identity.name != get_cloud_name(self.index) and (
             topology.is_authorized(identity)

@@ -100,6 +100,7 @@ class Recoverer:
         self._replaced_key: tuple[int, int] | None = None
         self._saved_gateways: Sequence[NodeRecord] = ()
         self._listed_gateways: Sequence[NodeRecord] = ()
+        self._refused_gateways: set[str] = set()  # during the latest request
         self.cohort_positions: dict[int, CohortPosition | None] = {}  # by connected gateway
         self.min_restored_index = MIN_RESTORED_INDEX
 
@@ -149,10 +150,11 @@ class Recoverer:
             command.cloud if isinstance(command, commands.OverrideCloudNode) else None,
             self._compute_gap_index(restored) if restored else 0,
             self.min_restored_index,
+            has_refused_key=lambda name: name in self._refused_gateways,
         )
         if recovery.backup is not None:
             self._revocations, self._listed_gateways, self._replaced_key = {}, (), None
-            self._continued_lineages = {}
+            self._continued_lineages, self._refused_gateways = {}, set()
             saved = recovery.backup.snapshot
             self._lineage = saved.manifest.lineage if saved.head.index else None
             self._saved_gateways = read_topology(recovery.backup).gateways
@@ -161,6 +163,12 @@ class Recoverer:
         self._log.start_recovery(recovery, timeout_s, finish_request)
         if self._log.is_restoring:
             self._check_sessions()
+
+    def authorize_gateway(self, identity: Identity) -> bool:
+        """Return whether the running restore accepts this key, and record a refusal for its wait reason."""
+        if is_replaced := self.is_replaced(identity):
+            self._refused_gateways.add(identity.name)
+        return not is_replaced
 
     def is_replaced(self, identity: Identity) -> bool:
         """Whether the restore knows a later key of this gateway. The old one has missed every entry since."""

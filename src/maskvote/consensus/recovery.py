@@ -44,6 +44,12 @@ STORED_ENTRIES_PER_STEP = 128
 # Wiped gateways and an override's survivors may all lack the last entries, whose number no clock bounds. This
 # many take 12 days at the shortest round period, and 32-bit version numbers allow 4,000 such restores.
 UNWITNESSED_ENTRY_COUNT = 2**20
+# The other cloud nodes still accept the old key, so an override is refused while the old process runs.
+REFUSED_KEY_ADVICE = (
+    "are refused, because `maskvote nodes replace` may have enrolled later keys for them. Stop their old "
+    "processes. Then start their new bundles and repeat this command, or name them in `maskvote nodes "
+    "override-quorum`. Finally repeat any `nodes replace` that gave no result, since it may be undone"
+)
 
 EntryContent = tuple[bytes, PartChanges]
 # Gets the snapshot that the entry follows, its index, and the arguments of Recovery.build_entry.
@@ -61,6 +67,8 @@ class Recovery:
     `is_own_record` recognizes an entry that an earlier request for the same command proposed.
     A restore's entry has at least `min_index`, and a gap of UNWITNESSED_ENTRY_COUNT starts no lower than
     `min_gap_index`. `is_gap_required` forces one.
+    `has_refused_key(name)` says whether this request has refused a key of that gateway. Only the wait reason
+    depends on it.
     """
 
     build_entry: Callable[[KeySet, bool], EntryContent]
@@ -72,6 +80,7 @@ class Recovery:
     min_gap_index: int = 0
     min_index: int = 0
     is_gap_required: bool = False
+    has_refused_key: Callable[[str], bool] = lambda name: False
 
     @property
     def is_override(self) -> bool:
@@ -150,7 +159,7 @@ class RecoveryProposer(Proposer):
         self._has_forked_witness = self.has_refused_promiser = False
         self._phase_1_witnesses: frozenset[str] = frozenset()  # Set when the restore entry is proposed.
         self._min_gap_index, self._is_gap_required = recovery.min_gap_index, recovery.is_gap_required
-        self._min_index = recovery.min_index
+        self._min_index, self._has_refused_key = recovery.min_index, recovery.has_refused_key
         self._witness_key_sets: dict[str, KeySet] = {}
         self._highest_headers: dict[tuple[KeySet, int], Header] = {}  # by key set and signer
         if self._backup is not None:
@@ -436,12 +445,21 @@ class RecoveryProposer(Proposer):
         self._storage.add_parts(backup.parts)
         return True
 
+    def _describe_refused_keys(self, survivors: frozenset[str]) -> str:
+        """Return a suffix for the wait reason. A gateway that has a session runs with an accepted key."""
+        absent = survivors - self._acceptors - self._witnesses.sessions.keys()
+        refused = list(filter(self._has_refused_key, absent))
+        return f". Gateways {_list_indexes(refused)} {REFUSED_KEY_ADVICE}" if refused else ""
+
     def get_wait_reason(self, timeout_ticks: int) -> str | None:
         for members in self._required_sets:
             survivors = members - self._lost
             if not has_quorum(self._acceptors, survivors):
                 answer_count, quorum_size = len(survivors & self._acceptors), get_quorum_size(len(survivors))
-                return f"{answer_count} of {len(survivors)} gateways answered; {quorum_size} are required"
+                return (
+                    f"{answer_count} of {len(survivors)} gateways answered; {quorum_size} are required"
+                    + self._describe_refused_keys(survivors)
+                )
             if self._awaits_disks(survivors, self._acceptors, self._admitted_acceptors):
                 admitted_count = (
                     0 if self._are_witnesses_wiped() else len(survivors & self._admitted_acceptors)
@@ -449,6 +467,7 @@ class RecoveryProposer(Proposer):
                 return (
                     f"{admitted_count} of {len(survivors)} gateways answered and have their disks; "
                     f"gateways {_list_indexes(survivors - self._acceptors)} may know later entries"
+                    + self._describe_refused_keys(survivors)
                 )
         if self._is_quorum(self._cloud_count, self._acceptors, self._admitted_acceptors):
             return super().get_wait_reason(timeout_ticks)

@@ -7,7 +7,6 @@ import sys
 import pytest
 
 from maskvote.errors import StorageError
-from maskvote.simulation.deterministic.checker import ViolationError
 from maskvote.simulation.deterministic.disk import SimulatedDisk
 from maskvote.simulation.deterministic.schedule import run_schedule
 from tests.simulation.deterministic.scenarios import parametrize_relay_mode
@@ -26,17 +25,9 @@ def test_labels_arrive_once_four_different_clocks_are_corrected():
     assert run_schedule(9013081)["rounds"] > 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-restore-awaits-refused-gateway.md"
-)
-def test_restore_does_not_await_a_refused_gateway():
-    try:
-        counts = run_schedule(11003251)
-    except ViolationError as error:
-        if "gateways [1] may know later entries" not in str(error):
-            raise
-        pytest.fail("the restore waits for gateway 1, whose key is refused")
-    assert counts["rounds"] > 0
+@pytest.mark.parametrize("seed", [11003251, 11024417])
+def test_restore_does_not_await_a_refused_gateway(seed):
+    assert run_schedule(seed)["rounds"] > 0
 
 
 def test_one_seed_gives_one_trace_in_any_process():

@@ -1,6 +1,7 @@
 """The operator's random commands, and the installation of the bundles that they call for."""
 
 import math
+import re
 from functools import partial
 from typing import Any
 
@@ -13,12 +14,21 @@ from maskvote.simulation.deterministic.deployment import (
     create_node_record,
     get_sensor_name,
 )
+from maskvote.simulation.deterministic.machine import Machine
 from maskvote.simulation.deterministic.operator_client import OperatorClient
 
 EXTRA_SENSOR_COUNT = 2
 MAX_ACTION_COUNT = 4
 # With this many per gateway, the installed sensors are fewer than a third.
 ABSENT_SENSORS_PER_GATEWAY = 4
+REFUSED_GATEWAYS_PATTERN = re.compile(r"Gateways \[([\d, ]+)\] are refused.* start their new bundles")
+
+
+def _install_bundle(machine: Machine[Any], generation: int) -> None:
+    if machine.generation != generation:
+        machine.generation = generation
+        machine.kill()
+        machine.boot()
 
 
 class OperatorActions:
@@ -82,6 +92,18 @@ class OperatorActions:
         """Revoke them with the next version, as the status advises. A restore may call for it again."""
         if self._absent_names:
             self.operator.submit_command(commands.RevokeSensors(self._absent_names))
+
+    def restart_refused_gateways(self) -> None:
+        """Start the latest bundle of each gateway that a restore refuses, as its wait reason advises."""
+        reasons = "\n".join(filter(None, self._cluster.list_wait_reasons()))
+        for indexes in REFUSED_GATEWAYS_PATTERN.findall(reasons):
+            for machine in (self._cluster.gateways[int(index)] for index in indexes.split(",")):
+                generation = max(
+                    command.generation
+                    for command in (pending.request.command for pending in self.operator.history)
+                    if isinstance(command, commands.EnrollNode) and command.node == machine.name
+                )
+                _install_bundle(machine, generation)
 
     def _enroll_absent_sensors(self) -> None:
         if not self._absent_names:
@@ -187,8 +209,5 @@ class OperatorActions:
         """Restart the devices whose keys or gateways a committed command has changed."""
         topology = self._cluster.log.topology
         for machine, record in zip(self._cluster.servers, topology.clouds + topology.gateways, strict=False):
-            if machine.generation != record.generation:
-                machine.generation = record.generation
-                machine.kill()
-                machine.boot()
+            _install_bundle(machine, record.generation)
         self._cluster.reconfigure_sensors()

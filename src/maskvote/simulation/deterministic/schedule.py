@@ -159,7 +159,9 @@ class Schedule:
             )
 
     def _find_pending_command(self) -> str | None:
-        """The operator also repeats a restore that was abandoned."""
+        """The operator also repeats an abandoned restore, and follows the advice of one that waits."""
+        if self._disaster == "restore":
+            self._actions.restart_refused_gateways()
         is_log_missing = self._disaster == "restore" and any(
             "restore" in (reason or "") for reason in self.cluster.list_wait_reasons()
         )
