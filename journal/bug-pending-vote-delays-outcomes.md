@@ -4,12 +4,17 @@
 
 **Symptom.** A round's entry is damaged on two cloud nodes, and the third is down. On real processes, sensors with a vote of that round
 did not learn that a later vote was lost, although the log had it. With 552 such sensors in a district, none learned that its later vote was late.
-Every outcome arrived, and was right, once the third node returned. In a simulation, the gateway also logs no later outcome
-while the log has no new entry, or while its batch holds only such votes.
+Every outcome arrived, and was right, once the third node returned. In a simulation, the gateway also logged no later outcome
+while the log had no new entry, or while its batch held only such votes.
 
-**Cause.** A sensor asks only for the oldest of its pending votes. A gateway sends its oldest 512 pending votes, and sends no further batch before the receipt.
+**Cause.** A sensor asked only for the oldest of its pending votes. A gateway sent its oldest 512 pending votes, and no further batch before the receipt, which came only with an entry.
 
-**Open.** No fix was tried: it changes the order of both queues. Undoing the earlier fix is worse, since those votes then never get an outcome.
-Starting the third node ends the wait. If its disk is empty, the votes of the damaged round become `unknown`.
+**Fix.** The leader answers a batch of only such votes with an empty receipt. The gateway defers each round that a receipt omits: it sends its other votes first, and
+one vote of that round with each batch, or every 5 s. No message format changes.
 
-**Tests.** `test_sensor_learns_outcomes_behind_a_damaged_round` and `test_gateway_logs_outcomes_behind_a_damaged_round` are expected to fail.
+**Rejected.** Rotating the whole queue would repeat 512 votes four times a second on a slow line. Undoing the earlier fix would leave those votes without an outcome.
+
+**Open.** The sensor still asks only for its oldest pending vote. Starting the third node ends the wait. If its disk is empty, the votes of the damaged round become `unknown`.
+
+**Tests.** `test_gateway_logs_outcomes_behind_a_damaged_round` and `test_gateway_retries_one_vote_of_a_damaged_round_until_all_have_outcomes`.
+`test_sensor_learns_outcomes_behind_a_damaged_round` is expected to fail.

@@ -9,7 +9,8 @@ from maskvote.cloud import commands
 from maskvote.cloud.api.queries import trace_votes
 from maskvote.cloud.former_assignments import select_own_votes
 from maskvote.consensus.storage import ENTRY_TABLE
-from maskvote.protocol.backhaul_messages import UncountedVotes
+from maskvote.gateway.outcomes import DEFERRED_RETRY_INTERVAL_S
+from maskvote.protocol.backhaul_messages import MAX_UNCOUNTED_BATCH_SIZE, UncountedVotes
 from maskvote.protocol.sensor_messages import MAX_UNLOGGED_VOTE_COUNT, FetchRequest
 from maskvote.protocol.votes import Outcome, UncountedVote
 from maskvote.sensor.state import VoteRecord
@@ -236,7 +237,6 @@ def start_cluster_with_damaged_round():
     return cluster, round_number
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-pending-vote-delays-outcomes.md")
 @pytest.mark.parametrize("is_batch_full", [False, True])
 def test_gateway_logs_outcomes_behind_a_damaged_round(monkeypatch, is_batch_full):
     cluster, round_number = start_cluster_with_damaged_round()
@@ -248,6 +248,28 @@ def test_gateway_logs_outcomes_behind_a_damaged_round(monkeypatch, is_batch_full
         cluster.run_command(commands.RollBack(0))
         cluster.scheduler.run_for(3)
     assert (round_number + 1, 0) in cluster.log.uncounted
+
+
+def test_gateway_retries_one_vote_of_a_damaged_round_until_all_have_outcomes():
+    def record_batch(sender, message):
+        on_send(sender, message)
+        if isinstance(message, UncountedVotes):
+            batch_sizes.append(len(message.votes))
+
+    cluster, round_number = start_cluster_with_damaged_round()
+    ledger, batch_sizes = cluster.gateways[0].node.intake.outcomes, []
+    sensor_indexes = range(2 * MAX_UNCOUNTED_BATCH_SIZE + 1)
+    ledger.record_late_votes(round_number, sensor_indexes)
+    ledger.record_late_votes(round_number + 1, [0])
+    cluster.scheduler.run_for(3)
+    assert ledger.resolve_uncounted_vote(0, round_number + 1) is Outcome.LATE
+    on_send, cluster.backhaul.on_send = cluster.backhaul.on_send, record_batch
+    cluster.scheduler.run_for(4 * DEFERRED_RETRY_INTERVAL_S)
+    assert set(batch_sizes) == {1} and len(batch_sizes) <= 4
+    cluster.clouds[0].boot()
+    cluster.scheduler.run_for(15)
+    assert {ledger.resolve_uncounted_vote(index, round_number) for index in sensor_indexes} == {Outcome.LATE}
+    assert (round_number, 0) in cluster.log.uncounted
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-pending-vote-delays-outcomes.md")

@@ -132,11 +132,16 @@ class Proposer:
         log = self._state.log
         is_idle = log.can_propose and self._in_flight is None
         is_due = is_idle and self._coordinator.get_phase() not in ("report", "commit")
-        if is_due and any((uncounted := self._resolve_uncounted_batches()).values()):
+        uncounted = self._resolve_uncounted_batches() if is_due else {}
+        if any(uncounted.values()):
             self._propose_change(Change(), None, uncounted)
             max_delay_s = MAX_UNCOUNTED_DELAY_PERIODS * self._state.parameters.round_period_s
             delay_s = 0 if self._uncounted else min(2 * self._uncounted_delay_s, max_delay_s)
             self._uncounted_delay_s = max(MIN_UNCOUNTED_DELAY_S, delay_s)
+        else:
+            for peer in uncounted:  # All its votes are deferred, and its next batch waits for a receipt.
+                del self._uncounted[peer]
+                self._host.send(peer, UncountedVotesReceipt([]))
         self._schedule_uncounted_entry()
 
     def _propose_change(
@@ -216,7 +221,7 @@ class Proposer:
     def _resolve_uncounted_batches(self) -> Batches:
         """Return the oldest batches whose rounds are known, up to MAX_UNCOUNTED_PER_ENTRY votes in all.
 
-        They omit the votes of deferred rounds, which the gateway then repeats in its next batch.
+        They omit the votes of deferred rounds, which the gateway then retries.
         """
         unknown_rounds, batches, vote_count = self._load_round_bitmaps(), {}, 0
         unknown_rounds |= self._load_late_votes()

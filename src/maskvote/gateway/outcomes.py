@@ -11,7 +11,9 @@ from maskvote.gateway.vote_log import get_vote_key
 from maskvote.protocol.backhaul_messages import MAX_UNCOUNTED_BATCH_SIZE, UncountedVotes
 from maskvote.protocol.sensor_messages import MAX_UNLOGGED_VOTE_COUNT
 from maskvote.protocol.votes import Outcome, UncountedVote
-from maskvote.runtime.host import Host
+from maskvote.runtime.host import Host, Timer
+
+DEFERRED_RETRY_INTERVAL_S = 5.0
 
 
 class OutcomeLedger:
@@ -22,7 +24,10 @@ class OutcomeLedger:
         self._pending, has_lost_rows = load_rows(host, PENDING_TABLE, UncountedVote)
         self._counted_rounds: dict[int, int] = {}  # by sensor, the latest that the cloud has listed
         self._leader: str | None = None
-        self._is_awaiting_receipt = False
+        self._sent_rounds: set[int] = set()  # of the batch that awaits its receipt
+        # Those that a receipt omitted, since only an unreachable cloud node may have their entries.
+        self._deferred_rounds: set[int] = set()
+        self._retry_timer: Timer | None = None
         if has_lost_rows:  # Any recent outcome may be one that the log lacks.
             for index, outcomes in self._recent.items():
                 for number, outcome in outcomes.items():
@@ -65,7 +70,7 @@ class OutcomeLedger:
         return Outcome.PENDING
 
     def set_leader(self, leader: str | None) -> None:
-        self._leader, self._is_awaiting_receipt = leader, False
+        self._leader, self._sent_rounds = leader, set()
         self._send_pending()
 
     def handle_receipt(self, votes: list[UncountedVote]) -> None:
@@ -78,7 +83,9 @@ class OutcomeLedger:
                 if is_corrected and vote.outcome is not Outcome.LOST:
                     recent[vote.round_number] = vote.outcome
                     save_row(self._host, RECENT_TABLE, recent, vote.sensor_index)
-        self._is_awaiting_receipt = False
+        self._deferred_rounds |= self._sent_rounds
+        self._deferred_rounds -= {vote.round_number for vote in votes}
+        self._sent_rounds = set()
         self._send_pending()
 
     def _record_votes(self, votes: list[UncountedVote]) -> None:
@@ -99,8 +106,24 @@ class OutcomeLedger:
         self._pending[key] = vote
         save_row(self._host, PENDING_TABLE, vote, key)
 
-    def _send_pending(self) -> None:
-        if self._pending and self._leader is not None and not self._is_awaiting_receipt:
-            self._is_awaiting_receipt = True
-            batch = list(itertools.islice(self._pending.values(), MAX_UNCOUNTED_BATCH_SIZE))
+    def _retry_deferred_rounds(self) -> None:
+        self._retry_timer = None
+        self._send_pending(is_retry=True)
+
+    def _send_pending(self, is_retry: bool = False) -> None:
+        """A batch ends with one vote of each deferred round. Only a retry sends those without other votes."""
+        if not self._pending or self._leader is None or self._sent_rounds:
+            return
+        pending, deferred = self._pending.values(), self._deferred_rounds
+        decidable = (vote for vote in pending if vote.round_number not in deferred)
+        batch = list(itertools.islice(decidable, MAX_UNCOUNTED_BATCH_SIZE))
+        if deferred and (batch or is_retry):
+            probes = {vote.round_number: vote for vote in pending if vote.round_number in deferred}
+            batch += itertools.islice(probes.values(), MAX_UNCOUNTED_BATCH_SIZE - len(batch))
+        if batch:
+            self._sent_rounds = {vote.round_number for vote in batch}
             self._host.send(self._leader, UncountedVotes(batch))
+        elif self._retry_timer is None:
+            self._retry_timer = self._host.clock.call_later(
+                DEFERRED_RETRY_INTERVAL_S, self._retry_deferred_rounds
+            )
