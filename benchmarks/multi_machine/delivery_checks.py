@@ -34,21 +34,31 @@ def check_releases_are_committed(record):
 
 
 def check_releases_follow_commands(record):
-    """Numbers rise, a required approval is awaited, and a rollback to a release deploys the same mask."""
-    releases, states, violations, highest = record.get_release_entries(), record.states, [], -1
+    """Numbers rise, a required approval is awaited, and a rollback to a release deploys the same mask.
+
+    A restored log may adopt a discarded release unchanged, if that is later than its own.
+    """
+    states, violations, highest, discarded = record.states, [], -1, record.discarded_indexes
+    deployed, lost = {}, []
     for index, (entry, state) in enumerate(zip(record.entries, states, strict=True)):
-        if (release := entry.release) is not None:
-            if release.number <= highest:
-                violations.append(f"release {release.number} follows release {highest}")
-            highest, is_ordered = release.number, entry.command or release.number == state.rollback_number
-            if state.settings.get("requires_approval") and not is_ordered:
-                violations.append(f"release {release.number} was deployed without approval")
+        if discarded and index == discarded.stop:
+            backup_number = states[discarded.start - 1].release_number
+            lost = [deployed.pop(number) for number in list(deployed) if number > backup_number]
+        release = entry.release
         if entry.command is not None and entry.command.action == "rollback":
-            target = releases.get(entry.command.arguments["version"])
-            if target in record.entries[:index] and not (
-                release and release.publication == target.release.publication
-            ):
-                violations.append(f"the rollback to release {target.release.number} deployed another mask")
+            target = deployed.get(entry.command.arguments["version"])
+            if target is not None and not (release and release.publication == target.publication):
+                violations.append(f"the rollback to release {target.number} deployed another mask")
+        if release is None:
+            continue
+        deployed[release.number] = release
+        if release in lost and release.number > states[index - 1].release_number:
+            continue
+        if release.number <= highest:
+            violations.append(f"release {release.number} follows release {highest}")
+        highest, is_ordered = release.number, entry.command or release.number == state.rollback_number
+        if state.settings.get("requires_approval") and not is_ordered:
+            violations.append(f"release {release.number} was deployed without approval")
     if states[-1].release_number < states[-1].rollback_number:
         violations.append(f"the rollback that published version {states[-1].rollback_number} has no release")
     return violations

@@ -20,8 +20,8 @@ SETTING_NAMES = (
 class ModelState:
     """`revoked`, `sensor_districts` and `cohort_size` apply to the open round; others follow all commands.
 
-    `rollback_number` is the version that the last rollback published, and `labels` is by sensor.
-    `district_gateways` is int[districts, 2].
+    `rollback_number` is the version that the last rollback published, or the restore that has resumed its
+    pending release. `labels` is by sensor, and `district_gateways` is int[districts, 2].
     """
 
     gateways: frozenset
@@ -88,6 +88,15 @@ def apply_command(state, action, arguments):
     return state
 
 
+def resumes_rollback(entry, previous, states):
+    """Whether `entry` restores a backup in which a rollback's release was pending."""
+    arguments = entry.command.arguments
+    backups = [previous] if "restored_version" in arguments else []
+    if entry.command.action == "restore":
+        backups = [state for state in states if state.version_number == arguments.get("version")]
+    return entry.release is None and any(state.release_number < state.rollback_number for state in backups)
+
+
 def replay_log(record):
     """Return the ModelState after each entry. A restore continues from the last entry of its backup."""
     sent = {
@@ -101,7 +110,7 @@ def replay_log(record):
         if (command := entry.command) is not None:
             state = apply_command(state, command.action, sent.get(command.command_id, command.arguments))
             state = replace(state, command_id=command.command_id)
-            if command.action == "rollback":
+            if command.action == "rollback" or resumes_rollback(entry, state, states):
                 state = replace(state, rollback_number=entry.version_number)
         if entry.version is not None:
             state = replace(

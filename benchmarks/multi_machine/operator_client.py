@@ -29,6 +29,7 @@ from maskvote.simulation.history.records import RunFinished, RunStarted
 STATUS_INTERVAL_S = 1.0
 REQUEST_TIMEOUT_S = 6.0
 MAX_ABANDONING_TIMEOUT_S = 0.3
+RELEASE_TIMEOUT_S = 300.0
 REPETITION_SHARE = 0.2
 REVOKED_SENSOR_COUNT = 20
 LABEL_ROW_COUNT, LABELLED_SENSOR_STRIDE = 200, 20
@@ -70,6 +71,15 @@ class OperatorClient:
         last_version = self._commit_command(commands.Pause()).version
         result = self._commit_command(commands.RollBack(last_version))
         history.append_record(RunFinished(time.time(), result.version))
+        self._wait_for_release(result.version)
+
+    def _wait_for_release(self, number):
+        """The nodes are stopped next. After RELEASE_TIMEOUT_S, `check` reports the missing release."""
+        deadline_s = time.monotonic() + RELEASE_TIMEOUT_S
+        while time.monotonic() < deadline_s and not (
+            self._progress and (self._progress.released_version or 0) >= number
+        ):
+            time.sleep(STATUS_INTERVAL_S)
 
     def _start_maintenance(self):
         inputs = self._arguments.deployment, self._deployment, Path(self._bundle_directory.name)

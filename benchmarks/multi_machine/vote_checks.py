@@ -105,10 +105,11 @@ def mark_unknowable_outcomes(record):
     rows, commit_times_s = record.tables["outcomes"], record.list_commit_times_s()
     starts = record.list_events("cloud", "process_started")
     retained_count = min((event["retained_entry_count"] for _, event in starts), default=len(record.entries))
+    indexes = [index for index, entry in enumerate(record.entries) if entry.format]  # not the skipped ones
     dropped_s = {
-        entry.version_number: time_s
-        for entry, time_s in zip(record.entries, commit_times_s[retained_count:], strict=False)
-        if entry.round is not None
+        record.entries[index].version_number: commit_times_s[later_index]
+        for index, later_index in zip(indexes, indexes[retained_count:], strict=False)
+        if record.entries[index].round is not None
     }
     dropped_s |= dict.fromkeys(record.list_discarded_rounds(), commit_times_s[record.discarded_indexes.stop])
     is_unknown = rows["outcome"] == UNKNOWN
