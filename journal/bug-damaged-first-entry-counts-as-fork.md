@@ -11,6 +11,6 @@ Neither happens if entry 2 is damaged instead.
 
 **Cause.** A snapshot reads each entry's hash from its successor, so the genesis has `UNKNOWN_HASH` without entry 1. `_find_last_shared_index` skips unknown hashes but defaults to index 0, where `contradicts_snapshot` compares them anyway.
 
-**Fix.** Open. `contradicts_snapshot` need not compare index 0, since `RecoveryAttempt` compares the genesis entries.
+**Fix.** `contradicts_snapshot` no longer compares index 0, since `RecoveryAttempt` compares the genesis entries.
 
 **Tests.** `test_restore_has_a_full_quorum_despite_a_damaged_early_entry`, `test_working_log_refuses_a_restore_despite_a_damaged_early_entry`.

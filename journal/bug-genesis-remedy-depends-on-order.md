@@ -2,11 +2,11 @@
 
 **Found by** an independent test of [that remedy](bug-genesis-remedy-reuses-versions.md).
 
-**Symptom.** The message says to empty the gateways' state directories "before that restore". The test emptied and started the gateways, and then the cloud nodes.
+**Symptom.** The message said to empty the gateways' state directories "before that restore". The test emptied and started the gateways, and then the cloud nodes.
 The restore continued at version 524,288, the sensors held 524,291, and no round closed. The opposite order works.
 
 **Cause.** The leader of the new log admits the empty gateways again, so they are a full quorum of witnesses, and the restore skips no further indexes.
 
-**Fix.** Open. The message can say to empty them while the cloud nodes are stopped.
+**Fix.** The message says to empty them while the cloud nodes are stopped.
 
 **Test.** `test_remedy_reuses_no_version_if_the_gateways_are_emptied_first`.

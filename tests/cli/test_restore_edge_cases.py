@@ -11,8 +11,7 @@ from tests.cli.test_cloud_replacement import lose_cloud_disks
 from tests.cli.test_disk_loss import lose_all_disks
 from tests.provisioning.running_cluster import CLOUDS, RunningCluster
 
-GENESIS_HASH_BUG = pytest.mark.xfail(strict=True, reason="journal/bug-damaged-first-entry-counts-as-fork.md")
-DAMAGED_INDEXES = [pytest.param(1, marks=GENESIS_HASH_BUG), 2]
+DAMAGED_INDEXES = [1, 2]
 
 
 def commit_and_damage_entry(cluster, entry_index):
@@ -49,7 +48,6 @@ def test_working_log_refuses_a_restore_despite_a_damaged_early_entry(tmp_path, e
             cluster.run("restore", tmp_path / "genesis", "--after-disk-loss")
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-genesis-remedy-depends-on-order.md")
 def test_remedy_reuses_no_version_if_the_gateways_are_emptied_first(tmp_path):
     """Either the message excludes this order, or the order works."""
     with RunningCluster(tmp_path / "cluster") as cluster:

@@ -67,7 +67,8 @@ class Snapshot:
         if self.head.index and other.head.index and self.manifest.lineage != other.manifest.lineage:
             return True
         index = self._find_last_shared_index(other)
-        return self.hashes[index] != other.hashes[index]
+        # Both have the same genesis, whose hash is UNKNOWN_HASH in a snapshot that lacks entry 1.
+        return index > 0 and self.hashes[index] != other.hashes[index]
 
     def may_be_fork(self, saved: "Snapshot") -> bool:
         """The backup `saved` may have compacted each index of a short fork. It retains every command."""
