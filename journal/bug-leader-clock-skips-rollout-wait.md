@@ -8,14 +8,15 @@ reporting, under the default rule. With a right clock, alarms waited.
 **Cause.** Sensors without a status count toward the 80% for 3 days, [from the time in the release's entry](bug-restart-repeats-first-status-wait.md).
 That is the leader's own time, and it was subtracted from the median of the clocks.
 
-**Fix.** Each node that has caught up times a new release on its monotonic clock. Only a node that has started since then reads the entry.
+**First attempt.** Each node that had caught up timed a new release on its monotonic clock. A restarted node still read the entry. A node that learned
+of the release late waited up to 3 more days if it then led, which an independent test showed in the simulator.
 
-**Cost.** A node that learns of a release late waits that much longer, at most 3 days, if it then leads and over 20% of the sensors never send a status.
-An independent test showed that in the simulator (`test_a_node_that_learns_of_a_release_late_does_not_repeat_the_wait`, expected to fail).
-The entry alone does not tell a late node from a wrong clock, and no fix was built.
+**Fix.** If a release defers alarms, the leader commits its time on the median clock, as `rollout_start_s` of the alarm policy, once a quorum of gateways
+has reported the time. That replaces the entry's time. A node that has also timed the release takes the higher age, since a late alarm is the worse error.
+Dating all entries with the median clock was rejected: it is the leader's own clock until a gateway has reported.
 
-**Open.** If that clock was days behind, and a node that has started after the release leads before the fleet has reported, the wait is
-still shorter by the error. The log has no other time of the release. Ignoring the entry's time repeats the wait at each restart, which hides
-leaks. The median clock is no substitute for entries' times, since it is the leader's own clock until a gateway has reported. Neither was built.
+**Cost.** One more log entry for each such release, and two optional fields in the stored policy. If the leader fails between the two entries, its
+successor commits its own estimate. That is wrong only if it also learned of the release late, or has restarted and the entry's time is wrong.
 
-**Test.** `test_a_release_by_a_leader_whose_clock_is_behind_waits_for_first_statuses`; its case `restart` is expected to fail.
+**Tests.** `test_a_release_by_a_leader_whose_clock_is_behind_waits_for_first_statuses`, `test_a_node_that_learns_of_a_release_late_does_not_repeat_the_wait`,
+`test_the_rollout_start_is_committed_once_on_the_median_clock`.

@@ -16,8 +16,8 @@ A node starts from the age of the release's log entry, and continues on its mono
 
 ## Cost
 
-The entry has the time of the leader that committed it. If that clock was behind, a restart [shortens the wait](bug-leader-clock-skips-rollout-wait.md)
-by its error. If it was ahead, a restart repeats the wait until that time has passed.
+The entry has the time of the leader that committed it. If that clock was wrong, a restart changed the wait
+by its error, until the log got [the time on the median clock](bug-leader-clock-skips-rollout-wait.md).
 
 ## Test
 

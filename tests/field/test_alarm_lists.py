@@ -246,14 +246,7 @@ def test_a_cloud_restart_does_not_repeat_the_wait_for_first_statuses(monkeypatch
     assert (field.take_snapshot().policy.note == tables.ROLLOUT_NOTE) == is_deferred
 
 
-@pytest.mark.parametrize(
-    "fault",
-    [
-        "none",
-        "failover",
-        pytest.param("restart", marks=pytest.mark.xfail(strict=True, reason="only the entry has the time")),
-    ],
-)
+@pytest.mark.parametrize("fault", ["none", "failover", "restart"])
 def test_a_release_by_a_leader_whose_clock_is_behind_waits_for_first_statuses(monkeypatch, fault):
     monkeypatch.setattr(operating_point, "MIN_EXPECTED_ALARM_COUNT", 0.003)
     field = FieldCluster()
@@ -271,10 +264,7 @@ def test_a_release_by_a_leader_whose_clock_is_behind_waits_for_first_statuses(mo
     assert field.take_snapshot().policy.note == tables.ROLLOUT_NOTE
 
 
-@pytest.mark.parametrize(
-    "is_paused",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="the wait starts at its return"))],
-)
+@pytest.mark.parametrize("is_paused", [False, True])
 def test_a_node_that_learns_of_a_release_late_does_not_repeat_the_wait(monkeypatch, is_paused):
     monkeypatch.setattr(operating_point, "MIN_EXPECTED_ALARM_COUNT", 0.003)
     monkeypatch.setattr(calibration, "NIGHT_LENGTH_S", 100)
@@ -301,6 +291,27 @@ def test_a_node_that_learns_of_a_release_late_does_not_repeat_the_wait(monkeypat
     report_night(field, 0, 100)
     cluster.scheduler.run_for(20)
     assert field.take_snapshot().policy.note != tables.ROLLOUT_NOTE
+
+
+@pytest.mark.parametrize("clock_error_days", [-4, 0, 4])
+def test_the_rollout_start_is_committed_once_on_the_median_clock(monkeypatch, clock_error_days):
+    field = FieldCluster()
+    field.run_command(commands.Pause())
+    for sensor in field.sensors:
+        sensor.kill()
+    field.cluster.scheduler.run_for(10)
+    leader, expected_start_s = field.cluster.find_leader(), field.take_snapshot().time_s
+    state = leader.node.state
+    assert tables.get_alarm_policy(state).rollout_release_number is None  # A small fleet defers no alarm.
+    leader.set_clock_offset(clock_error_days * NIGHT_LENGTH_S)
+    field.run_command(commands.RollBack(0))
+    field.cluster.scheduler.run_for(40)
+    monkeypatch.setattr(operating_point, "MIN_EXPECTED_ALARM_COUNT", 0.003)
+    expected_index = state.log.commit_index + 1
+    field.cluster.scheduler.run_for(70)
+    policy = tables.get_alarm_policy(state)
+    assert (policy.rollout_release_number, state.log.commit_index) == (state.release.number, expected_index)
+    assert policy.rollout_start_s == pytest.approx(expected_start_s, abs=10)
 
 
 @pytest.mark.parametrize("clock_error_s", [300, 10 * NIGHT_LENGTH_S])

@@ -15,7 +15,15 @@ from maskvote.cloud.field.statuses import (
     select_current_statuses,
     select_recent_statuses,
 )
-from maskvote.cloud.field.tables import LABELS, POLICY_PART, SMALL_SAMPLE_NOTE, AlarmPolicy, get_alarm_policy
+from maskvote.cloud.field.tables import (
+    LABELS,
+    POLICY_PART,
+    ROLLOUT_NOTE,
+    SMALL_SAMPLE_NOTE,
+    AlarmPolicy,
+    get_alarm_policy,
+    get_served_policy,
+)
 from maskvote.cloud.proposer import Proposer
 from maskvote.cloud.state import Change, ClusterState
 from maskvote.field import operating_point
@@ -92,7 +100,7 @@ class Calibrator:
         self._due_s, self._status_count = -math.inf, 0
         self._rollout = 0, 0.0  # a release's number, and its commit on the duration clock
         self._release_number: int | None = None  # None until this node has caught up
-        self._is_running = False
+        self._is_running = self._is_proposing_start = False
 
     def handle_log_change(self) -> None:
         """Time a new release's commit here, since its entry has the leader's time, which may be wrong."""
@@ -106,9 +114,36 @@ class Calibrator:
     def schedule_derivation(self) -> None:
         """Call after new statuses and commits. A derivation runs if its inputs have changed enough."""
         state = self._state
+        if not self._is_proposing_start and self._can_commit_rollout_start():
+            self._is_proposing_start = True
+            self._proposer.submit_change(self._build_rollout_change, self._handle_rollout_outcome)
         if not self._is_running and state.log.is_leader and state.release and self._statuses.has_statuses:
             self._is_running = True
             self._host.clock.call_later(SETTLING_DELAY_S, self._start_job)
+
+    def _can_commit_rollout_start(self) -> bool:
+        """Whether alarms are deferred, the log lacks `rollout_start_s`, and the median clock has a quorum."""
+        state = self._state
+        return (
+            state.log.is_leader
+            and state.release is not None
+            and get_alarm_policy(state).rollout_release_number != state.release.number
+            and get_served_policy(state).note == ROLLOUT_NOTE
+            and self._statuses.clock.reading_count >= state.quorum_size
+        )
+
+    def _build_rollout_change(self, state: ClusterState) -> Change:
+        """A node that restarts or receives the release's entry late cannot time that commit itself."""
+        if state.release is None or not self._can_commit_rollout_start():
+            raise NoChangeError
+        number, now_s = state.release.number, self._statuses.clock.get_time_s()
+        start_s = round(now_s - self._compute_rollout_age_s(number, now_s))
+        policy = replace(get_alarm_policy(state), rollout_release_number=number, rollout_start_s=start_s)
+        return Change({POLICY_PART: policy})
+
+    def _handle_rollout_outcome(self, _: int | Exception) -> None:
+        """After a failure, the next status report or commit repeats the proposal."""
+        self._is_proposing_start = False
 
     def _start_job(self) -> None:
         state, release, self._is_running = self._state, self._state.release, False
@@ -146,13 +181,21 @@ class Calibrator:
 
     def _count_expected_statuses(self, rows: Rows, release_number: int) -> int:
         """Count the sensors with recent nights, and for MAX_NIGHT_AGE days those without a first status."""
-        now_s, elapsed_s = self._statuses.clock.get_time_s(), self._host.duration_clock.get_time_s()
+        now_s = self._statuses.clock.get_time_s()
         max_age_s, is_expected = MAX_NIGHT_AGE * NIGHT_LENGTH_S, select_recent_statuses(rows, now_s)
-        if self._rollout[0] != release_number:
-            self._rollout = release_number, elapsed_s - self._get_release_age_s(release_number, now_s)
-        if elapsed_s - self._rollout[1] < max_age_s:
+        if self._compute_rollout_age_s(release_number, now_s) < max_age_s:
             is_expected |= (rows["status_s"] == 0) & (rows["contact_s"] > max(0, now_s - max_age_s))
         return int(np.count_nonzero(is_expected & (self._state.sensor_districts >= 0)))
+
+    def _compute_rollout_age_s(self, release_number: int, now_s: int) -> float:
+        """Return the higher of the logged and the locally timed age, since a lower one delays alarms."""
+        policy, elapsed_s = get_alarm_policy(self._state), self._host.duration_clock.get_time_s()
+        is_logged = policy.rollout_release_number == release_number
+        logged_age_s = max(0, now_s - policy.rollout_start_s) if is_logged else 0
+        if self._rollout[0] != release_number:
+            age_s = logged_age_s if is_logged else self._get_release_age_s(release_number, now_s)
+            self._rollout = release_number, elapsed_s - age_s
+        return max(logged_age_s, elapsed_s - self._rollout[1])
 
     def _get_release_age_s(self, release_number: int, now_s: int) -> float:
         """Return 0 if the release's entry is unreadable, or its time is after `now_s`."""

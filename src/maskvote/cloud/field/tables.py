@@ -29,6 +29,8 @@ class AlarmPolicy(msgspec.Struct, frozen=True):
     """The operator's setting, and the rule that the cloud has derived from it for `release_number`.
 
     `offsets` shift the rule, in bins by district index. The stored policy of an earlier format has neither.
+    The latest release that has deferred new alarms is `rollout_release_number`. It was committed at
+    `rollout_start_s` on the median clock.
     """
 
     false_alarms_per_1000: float = DEFAULT_FALSE_ALARMS_PER_1000
@@ -37,6 +39,8 @@ class AlarmPolicy(msgspec.Struct, frozen=True):
     note: str = SMALL_SAMPLE_NOTE
     offsets: dict[int, int] = {}
     release_number: int | None = None
+    rollout_release_number: int | None = None
+    rollout_start_s: int = 0
 
 
 @dataclass(frozen=True)
