@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from maskvote.protocol import coap
 from maskvote.protocol import sensor_messages as messages
-from maskvote.protocol.field_messages import decode_labels, is_time_only
+from maskvote.protocol.field_messages import Status, decode_labels, is_time_only
 from maskvote.protocol.releases import Release
 from maskvote.protocol.sensor_messages import FetchReply, FetchRequest, Participation, Section, Vote
 from maskvote.protocol.versions import Version, compute_version_hash
@@ -63,6 +63,9 @@ class SensorAgent:
     Its owner sets `is_abstaining` while there are too few labelled clips to vote, and passes the scores of
     the clips to `field`. Results are delivered after the store is synced. All that a later wake depends on is
     stored, so a restart between two wakes changes only the sessions.
+
+    The owner's `recount_evaluation` returns Status.evaluation for labels that have arrived since it passed
+    the scores, or None if none have.
     """
 
     def __init__(
@@ -76,6 +79,7 @@ class SensorAgent:
         parameters = enrollment.parameters
         self.host, self.sensor_index, self.settings = host, config.sensor_index, parameters.settings
         self.has_standby, self.is_abstaining = len(config.gateways) > 1, False
+        self.recount_evaluation: Callable[[], tuple[int, ...] | None] | None = None
         self._store = store = SensorStore(host, config.sensor_index)
         self.models = HeldModels(store, config, enrollment)
         self.clock = PersistentClock(store)
@@ -182,9 +186,7 @@ class SensorAgent:
         def start_fetch(client: GatewayClient) -> None:
             nonlocal is_resumed, request
             is_resumed, request = self._link.download is not None, self._build_request(client)
-            status = request.status or self.field.build_status(
-                client.gateway_index, b"", request.held_release
-            )
+            status = request.status or self._build_status(client.gateway_index, b"")
             client.start_fetch(request, self._link.download, status)
 
         def handle_reply(client: GatewayClient, reply: FetchReply | VoteStatus) -> bool:
@@ -391,10 +393,18 @@ class SensorAgent:
             needs_usage=self.budget.needs_usage and not client.is_usage_refused,
             needs_label_certificate=True,
             specification=messages.get_specification_prefix(self.settings),
-            status=self.field.build_status(
-                client.gateway_index, client.id_context, models.verified_release_number
-            ),
+            status=self._build_status(client.gateway_index, client.id_context),
         )
+
+    def _build_status(self, gateway_index: int, session_id: bytes) -> Status | None:
+        """The cloud assumes that the evaluation uses the labels up to the request's `label_cursor`."""
+        build_status = partial(self.field.build_status, gateway_index)
+        release_number = self.models.verified_release_number
+        if self.recount_evaluation and (full_status := build_status(b"", release_number)):
+            evaluation = self.recount_evaluation() if full_status.night_bins else None
+            if evaluation is not None and evaluation != full_status.evaluation:
+                return replace(full_status, evaluation=evaluation)
+        return build_status(session_id, release_number)
 
     def _apply_sections(
         self, client: GatewayClient, sections: dict[Section, bytes], max_age_s: float | None

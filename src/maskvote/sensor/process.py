@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.errors import InputError, StorageError
+from maskvote.field.nights import THRESHOLD_BIN, compute_score_bins
 from maskvote.model.assessment import Assessment
 from maskvote.model.clips import LabelledClips, decode_clips
 from maskvote.model.model_file import Model
@@ -91,6 +92,8 @@ class SensorProcess:
         self._files = LocalClips(config.recordings_directory, feature_version, host.store)
         self._history = ClipHistory(host, agent.field.cloud_time, feature_version)
         self._scored: tuple[Release, ClipSet, Assessment] | None = None
+        self._evaluated_label_cursor = agent.field.label_cursor
+        agent.recount_evaluation = self._recount_evaluation
         self._scan: Iterator[None] | None = None
         self._on_idle = on_idle
         self._is_scheduler_started = self._is_stopped = self._is_over_budget = False
@@ -145,6 +148,18 @@ class SensorProcess:
         offsets_s = history.resolve_offsets()
         imported = self._agent.field.get_label_values(history.compute_label_times(offsets_s), offsets_s)
         return np.where(history.is_listed & (imported != LabelValue.UNKNOWN), imported, clips.label_values)
+
+    def _recount_evaluation(self) -> tuple[int, ...] | None:
+        """Count no clip while a scan is scoring them. Nights are updated only by scans."""
+        field = self._agent.field
+        if field.label_cursor == self._evaluated_label_cursor:
+            return None
+        if self._scored is None or self._scored[1] is not self._history.clips:
+            return 0, 0, 0, 0
+        release, clips, result = self._scored
+        is_leak = compute_score_bins(result.scores, release.publication.threshold) > THRESHOLD_BIN
+        offsets_s = self._history.resolve_offsets()
+        return field._count_outcomes(clips.times_s, offsets_s, is_leak, self._get_label_values())
 
     def _select_vote_clips(self) -> tuple[LabelledClips, NDArray[np.int64]]:
         """Return the latest labelled clips of each class, and their times."""
@@ -256,6 +271,7 @@ class SensorProcess:
                 history.night_times_s,
                 history.resolve_offsets(),
             )
+            self._evaluated_label_cursor = agent.field.label_cursor
             if agent.field.uninformed_gateways != uninformed_gateways:
                 self._scheduler.report_alarm()
         self._start_scheduler()
