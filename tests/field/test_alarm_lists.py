@@ -8,6 +8,7 @@ from maskvote.cloud import commands
 from maskvote.cloud.field import calibration, queries, status_cache, tables
 from maskvote.field import nights, operating_point
 from maskvote.gateway.field_clock import CloudClock
+from maskvote.gateway.field_service import FieldService
 from maskvote.gateway.rollout import AdmissionControl
 from maskvote.protocol.field_messages import (
     NIGHT_LENGTH_S,
@@ -19,6 +20,9 @@ from maskvote.protocol.field_messages import (
 )
 from maskvote.protocol.sensor_messages import FetchRequest, Section
 from maskvote.runtime.store import find_damaged_rows
+from maskvote.sensor.agent import WakeResult
+from maskvote.sensor.process import SensorProcess
+from maskvote.sensor.schedule import WakeScheduler
 from maskvote.sensor.state import ALARM_TABLE
 from tests.field.test_delivery import CLIP_TIMES_S, FieldCluster
 from tests.field.test_sensor_labels import LabelledSensor
@@ -138,20 +142,18 @@ def test_each_clip_of_a_dead_sensor_expires_after_90_days():
     assert count_evaluated_clips(create_field_with_dead_sensor(), 89) < 8
 
 
-@pytest.mark.parametrize(
-    "max_datagram_bytes",
-    [
-        1024,
-        pytest.param(
-            64,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a status has no label cursor"
-            ),
-        ),
-    ],
-)
+def test_the_clips_of_a_dead_sensor_expire_with_its_latest_night():
+    field = FieldCluster()
+    agent, values = field.sensors[0].node, np.uint8([1, 2] * 4)
+    times_s = CLIP_TIMES_S - 60 * NIGHT_LENGTH_S
+    agent.field.record_scores(agent.release, times_s, np.zeros(8, np.float32), values < 0, values)
+    field.wait_until(lambda: field.take_snapshot().statuses["night"][0])
+    assert [count_evaluated_clips(field, days) for days in (1, 22, 31)] == [8, 8, 0]
+
+
+@pytest.mark.parametrize("max_datagram_bytes", [1024, 64])
 def test_labels_withdrawn_in_the_last_wake_leave_the_evaluation(tmp_path, monkeypatch, max_datagram_bytes):
-    """With 64 bytes, a wake has a second fetch, which confirms the labels before the counts follow them."""
+    """With 64 bytes, a wake has a second fetch, which confirms the labels before the next scan."""
     sensor = LabelledSensor(tmp_path, monkeypatch, max_datagram_bytes=max_datagram_bytes)
     for _ in range(5):
         sensor.record_night()
@@ -163,6 +165,45 @@ def test_labels_withdrawn_in_the_last_wake_leave_the_evaluation(tmp_path, monkey
         sensor.cluster.scheduler.run_for(5)
         clip_counts.append(count_evaluated_clips(sensor.field, 3))
     assert clip_counts == [3, 0]
+
+
+@pytest.mark.parametrize("is_single", [False, True])
+@pytest.mark.parametrize(
+    ("label_row", "expected_evaluation"),
+    [
+        ((0, 0, LabelValue.UNKNOWN), (0, 2, 0, 0)),
+        ((2, 4, LabelValue.NO_LEAK), (3, 2, 0, 0)),
+        ((20, 21, LabelValue.LEAK), None),
+    ],
+)
+def test_a_fetch_before_the_next_scan_has_a_status_only_if_new_labels_change_the_counts(
+    tmp_path, monkeypatch, is_single, label_row, expected_evaluation
+):
+    sensor = LabelledSensor(tmp_path, monkeypatch)
+    for _ in range(5):
+        sensor.record_night()
+    sensor.import_labels((0, 2, LabelValue.LEAK))
+    for hour in (6, 7, 8):
+        sensor.wake_at(hour)
+    requests, handle_fetch, handle_result = [], FieldService.handle_fetch, WakeScheduler._handle_result
+
+    def record_request(service, sensor_index, request, *arguments):
+        requests.append(request)
+        return handle_fetch(service, sensor_index, request, *arguments)
+
+    # An invitation makes the sensor abstain, which takes a second fetch.
+    monkeypatch.setattr(SensorProcess, "_compute_vote", lambda *_: None)
+    monkeypatch.setattr(
+        WakeScheduler, "_handle_result", lambda self, _: handle_result(self, WakeResult.VOTE_NEEDED)
+    )
+    monkeypatch.setattr(FieldService, "handle_fetch", record_request)
+    sensor.run_wake(is_single)
+    previous_cursor = requests[-1].label_cursor
+    sensor.import_labels(label_row)
+    sensor.run_wake(is_single)
+    sensor.field.wait_until(lambda: requests[-1].label_cursor > previous_cursor)
+    status = next(request.status for request in requests if request.label_cursor > previous_cursor)
+    assert (status and status.evaluation) == expected_evaluation
 
 
 def test_a_sensor_that_has_lost_its_state_gets_the_rule_with_the_release():

@@ -174,7 +174,8 @@ def _select_outdated_evaluations(snapshot: FieldSnapshot) -> Flags:
     Only the sensor can apply the evaluation's window and changed labels to its counts.
     """
     statuses, sensors = snapshot.statuses, snapshot.labels["sensor"]
-    is_outdated = statuses["contact_s"] < snapshot.time_s - EVALUATION_WINDOW_S
+    latest_clip_times_s = np.minimum(statuses["contact_s"], snapshot.mute_starts_s)
+    is_outdated = latest_clip_times_s < snapshot.time_s - EVALUATION_WINDOW_S
     is_undelivered = snapshot.labels["entry"] > statuses["label_cursor"].take(sensors, mode="clip")
     is_outdated[sensors[is_undelivered & (sensors < len(statuses))]] = True
     return np.asarray(is_outdated & snapshot.is_unreachable)
