@@ -16,9 +16,8 @@ Without both gateways, the wall clock must confirm that step: the clip's scan mu
 
 ## Cost
 
-While a gateway is down, a backward step no longer moves the nights if it is shorter than the time between the two scans. That needs a step to an earlier date,
-usually within a long outage, and can hide a leak of three nights (`longer_outage`, an expected failure). It did in 1 of 200 random histories with backward steps,
-three quarters of them with a gateway down. The sensor sees the same scans and samples there as in the attack.
+While a gateway was down, a backward step no longer moved the nights if it was shorter than the time between the two scans. That hid a leak of three nights
+in 1 of 200 random histories with backward steps. [Other evidence](bug-step-in-outage-merges-nights.md) now confirms many such steps.
 
 ## Test
 

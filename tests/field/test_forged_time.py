@@ -213,7 +213,6 @@ def test_a_time_that_is_disputed_in_several_wakes_costs_no_label(sensor):
     assert sensor.get_labels() == sensor.get_expected_labels()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It equals a late clip with a forged time.")
 def test_a_backward_step_in_a_longer_outage_while_the_other_gateway_is_down_hides_no_short_leak(sensor):
     """The 82 hours between two wakes exceed the step of 76, so the wall clock ascends from scan to scan."""
     sensor.cluster.gateways[1].kill()
@@ -222,4 +221,45 @@ def test_a_backward_step_in_a_longer_outage_while_the_other_gateway_is_down_hide
         time_s = FIRST_DAY_S + day * DAY_S + 2 * HOUR_S + sensor.clock_error_s
         sensor.add_clip(time_s, LEAK if letter == "L" else QUIET)
         sensor.wake_at(16 if day == 6 else 6)
+    assert list_states(sensor) == ["LEAK", "CLEAR"]
+
+
+def test_a_wake_without_a_clip_confirms_a_backward_step_while_the_other_gateway_is_down(sensor):
+    """The recorder's times are irregular. The wall clock descends only from the wake at 22:00."""
+    sensor.cluster.gateways[1].kill()
+    for day, letter in zip([0, 1, 2, 3, 6, 7, 8, 9, 10], "QQLLLQQQQ", strict=True):
+        sensor.day, sensor.clock_error_s = day + 1, -76 * HOUR_S * (day >= 6)
+        time_s = FIRST_DAY_S + day * (DAY_S + 600) + 2 * HOUR_S + sensor.clock_error_s
+        sensor.add_clip(time_s, LEAK if letter == "L" else QUIET)
+        for hour in (16 if day == 6 else 6, 22):
+            sensor.wake_at(hour)
+    assert list_states(sensor) == ["LEAK", "CLEAR"]
+
+
+@pytest.mark.parametrize("is_lie_repeated", [False, True])
+def test_a_forged_time_that_fits_a_late_clip_into_the_schedule_makes_no_night(sensor, is_lie_repeated):
+    sensor.cluster.gateways[1].kill()
+    for day, letter in enumerate("QQLLQQQ"):
+        sensor.day = day + 1
+        sensor.add_clip(FIRST_DAY_S + day * DAY_S + 2 * HOUR_S, LEAK if letter == "L" else QUIET)
+        sensor.wake_at(6)
+        if day == 3:
+            sensor.add_clip(FIRST_DAY_S + 2 * DAY_S + 22 * HOUR_S, LEAK)
+            shift_time(sensor, 0, 76 * HOUR_S)
+            sensor.wake_at(12)
+            shift_time(sensor, 0, 76 * HOUR_S * is_lie_repeated)
+    assert list_states(sensor) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It equals a late clip with a forged time.")
+def test_a_step_by_whole_days_in_an_outage_while_the_other_gateway_is_down_hides_no_short_leak(sensor):
+    """The recorder continues. Its new clips have the times of known ones, as a second channel has."""
+    sensor.cluster.gateways[1].kill()
+    for day, letter in enumerate("QQLLLQQQQQ"):
+        sensor.day, sensor.clock_error_s = day + 1, -3 * DAY_S * (day >= 4)
+        margin, *other_values = LEAK if letter == "L" else QUIET
+        time_s = FIRST_DAY_S + day * DAY_S + 2 * HOUR_S + sensor.clock_error_s
+        sensor.add_clip(time_s, (margin + day / 1000, *other_values), f"{day}.wav")
+        if day not in (4, 5):
+            sensor.wake_at(16 if day == 6 else 6)
     assert list_states(sensor) == ["LEAK", "CLEAR"]

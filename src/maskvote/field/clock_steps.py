@@ -5,6 +5,8 @@ of the step as on the cloud's clock. `clip_order` handles the steps that no samp
 """
 
 from collections.abc import Collection, Mapping, Sequence
+from functools import partial
+from itertools import groupby, pairwise
 
 from msgspec.structs import replace
 
@@ -46,11 +48,22 @@ def align_positions(
     keys = sorted(
         clips, key=lambda key: (positions[key].scan_number, clips[key][0] - (positions[key].offset_s or 0))
     )
+    ordered = [(clips[key][0], positions[key]) for key in keys]
+    confirmed_offsets_s, aligned_keys = {*agreed_offsets_s}, {*measured}
+    for offset_s, start, end in _list_offset_ranges(ordered)[-2:]:
+        is_confirmed_by = partial(_has_schedule_shifted, ordered[:start], confirmed_offsets_s, offset_s)
+        if offset_s not in confirmed_offsets_s and is_confirmed_by(ordered[start:end]):
+            known = [clip for clip in ordered[start:end] if clip[1].scan_number <= last_scan]
+            has_moved = ordered[start - 1][1].step_count != ordered[-1][1].step_count
+            if not (has_moved or is_confirmed_by(known)):  # The known clips have awaited this confirmation.
+                aligned_keys.update(keys[start:])
+            confirmed_offsets_s.add(offset_s)
     series: list[DatedPosition] = []
     for key in keys:
         time_s, position = clips[key][0], positions[key]
-        if key in measured and series:
-            position = positions[key] = _continue_series(series, time_s, position, agreed_offsets_s)
+        if key in aligned_keys and series:
+            position = _continue_series(series, time_s, position, samples, confirmed_offsets_s)
+            positions[key] = position
         if position.order is Order.IN_SERIES:
             series.append((time_s, position))
     return {key: item for key, item in positions.items() if item != clips[key][1]}
@@ -108,9 +121,55 @@ def _select_scheduled_positions(
     return {key: items[0] for key, items in ambiguous.items()}
 
 
-def _list_minutes_of_day(times_s: Collection[int]) -> set[int]:
-    """Return those within MAX_SCHEDULE_JITTER_S of one of `times_s`."""
-    jitters_s = range(-MAX_SCHEDULE_JITTER_S, MAX_SCHEDULE_JITTER_S + 1, 60)
+def _list_offset_ranges(clips: Sequence[DatedPosition]) -> list[tuple[int, int, int]]:
+    """Return (offset, start index, end index) for each run of `clips` with one measured offset."""
+    offsets_s = {index: item.offset_s for index, (_, item) in enumerate(clips) if item.offset_s is not None}
+    runs = [(offset_s, list(indexes)) for offset_s, indexes in groupby(offsets_s, offsets_s.__getitem__)]
+    return [(offset_s, indexes[0], indexes[-1] + 1) for offset_s, indexes in runs]
+
+
+def _has_schedule_shifted(
+    earlier: Sequence[DatedPosition],
+    confirmed_offsets_s: Collection[int],
+    offset_s: int,
+    later: Sequence[DatedPosition],
+) -> bool:
+    """Whether the recorder's schedule confirms the `offset_s` that one gateway gives the `later` clips.
+
+    With it, all have a time of day of the `earlier` ones. Without it, one that cannot be an old clip is
+    MIN_LOST_TIME_S away from all of those, which no gateway can cause.
+    """
+    wall_times_s = [time_s for time_s, _ in earlier]
+    if not earlier or max(wall_times_s) - min(wall_times_s) < NIGHT_LENGTH_S - MAX_SCHEDULE_JITTER_S:
+        return False
+    cloud_minutes = _list_minutes_of_day(
+        [time_s - (item.offset_s or 0) for time_s, item in earlier if item.offset_s in confirmed_offsets_s]
+    )
+    if not all(_get_minute_of_day(time_s - offset_s) in cloud_minutes for time_s, _ in later):
+        return False
+    wall_minutes = _list_minutes_of_day(wall_times_s, MIN_LOST_TIME_S - MAX_SCHEDULE_JITTER_S)
+    last_s = next((time_s for time_s, item in reversed(earlier) if item.order is Order.IN_SERIES), 0)
+    return any(time_s > last_s and _get_minute_of_day(time_s) not in wall_minutes for time_s, _ in later)
+
+
+def _has_wall_clock_reversed(
+    last_time_s: int, last: ClipPosition, position: ClipPosition, samples: Sequence[TimeSample]
+) -> bool:
+    """Whether the wall clock's readings descend between the clip `last` and the scan of `position`.
+
+    A sample's `wall_s` is the sensor's own reading, which a gateway changes by at most CLOCK_TOLERANCE_S.
+    """
+    start_s = max(last.scanned_s, last_time_s)
+    sampled_s = [item.wall_s for item in samples if last.sample_count < item.number <= position.sample_count]
+    return position.scanned_s < start_s or any(
+        later_s < earlier_s - 2 * CLOCK_TOLERANCE_S
+        for earlier_s, later_s in pairwise([last.scanned_s, *sampled_s, position.scanned_s])
+    )
+
+
+def _list_minutes_of_day(times_s: Collection[int], max_jitter_s: int = MAX_SCHEDULE_JITTER_S) -> set[int]:
+    """Return those within `max_jitter_s` of one of `times_s`."""
+    jitters_s = range(-max_jitter_s, max_jitter_s + 1, 60)
     minutes = {_get_minute_of_day(time_s) for time_s in times_s}
     return {_get_minute_of_day(60 * minute + jitter_s) for minute in minutes for jitter_s in jitters_s}
 
@@ -120,7 +179,11 @@ def _get_minute_of_day(time_s: int) -> int:
 
 
 def _continue_series(
-    series: Sequence[DatedPosition], time_s: int, position: ClipPosition, agreed_offsets_s: Collection[int]
+    series: Sequence[DatedPosition],
+    time_s: int,
+    position: ClipPosition,
+    samples: Sequence[TimeSample],
+    agreed_offsets_s: Collection[int],
 ) -> ClipPosition:
     """Return `position` after the last clip of `series`; unchanged unless both offsets relate the two."""
     last_time_s, last = series[-1]
@@ -140,7 +203,9 @@ def _continue_series(
     # One gateway must not be able to merge or split the nights of ascending dates.
     is_agreed = last.offset_s in agreed_offsets_s and position.offset_s in agreed_offsets_s
     # Nor may it make a new night of an old clip, so the wall clock must confirm a descending date.
-    has_stepped_back = date_gap < 0 and (is_agreed or position.scanned_s < max(last.scanned_s, last_time_s))
+    has_stepped_back = date_gap < 0 and (
+        is_agreed or _has_wall_clock_reversed(last_time_s, last, position, samples)
+    )
     is_allowed = (
         (has_stepped_back and gap >= 0) or 0 < gap < date_gap or (is_agreed and 0 <= gap <= MAX_GAP_NIGHTS)
     )
