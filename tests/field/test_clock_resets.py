@@ -18,6 +18,16 @@ def sensor(tmp_path, monkeypatch):
     return TwoClockSensor(tmp_path, monkeypatch)
 
 
+def migrate_nights(sensor):
+    """Give the sensor the state after an upgrade from maskvote 0.2."""
+    disk = sensor.machine.disk
+    disk.delete(HISTORY_TABLE)
+    disk.delete(TIME_SAMPLE_TABLE)
+    fields = decode_row(disk.get(ALARM_TABLE), list)[:6]
+    disk.put(ALARM_TABLE, 0, convert_alarm_row(0, encode_row([*fields, -1])))
+    disk.sync()
+
+
 def run_schedule(sensor, clips, wake_hours, get_error_s):
     """`clips` has L or Q by hour. All hours count from FIRST_DAY_S, on the cloud's clock."""
     sensor.day = 1
@@ -83,16 +93,11 @@ def test_a_night_that_is_judged_before_its_step_is_measured_counts_once(sensor):
 @pytest.mark.parametrize("error_days", [-30, -3, -2, 30])
 @pytest.mark.parametrize("pattern", ["QQLLLQQQ", "QLLLQQQ", "QQQLLQQQ", "QQLLQQQ"])
 def test_a_step_after_an_upgrade_keeps_the_nights_whose_clips_were_deleted(sensor, pattern, error_days):
-    disk = sensor.machine.disk
     for day, letter in enumerate(pattern):
         if day == 3:  # Format 1 had the nights, but neither their clips nor time samples.
             for path in sensor.directory.iterdir():
                 path.unlink()
-            disk.delete(HISTORY_TABLE)
-            disk.delete(TIME_SAMPLE_TABLE)
-            fields = decode_row(disk.get(ALARM_TABLE), list)[:6]
-            disk.put(ALARM_TABLE, 0, convert_alarm_row(0, encode_row([*fields, -1])))
-            disk.sync()
+            migrate_nights(sensor)
         sensor.run_day([LEAK if letter == "L" else QUIET], error_days * DAY_S * (day >= 4))
     assert list_states(sensor) == ["LEAK", "CLEAR"] * ("LLL" in pattern)
 
@@ -138,7 +143,6 @@ def test_a_clock_that_is_wrong_only_between_two_wakes_hides_no_short_leak(sensor
     assert list_states(sensor) == ["LEAK", "CLEAR"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The nights are judged before the sample.")
 def test_a_long_forward_step_without_contact_hides_no_short_leak(sensor):
     for day, sound in enumerate([QUIET] * 2 + [LEAK] * 3 + [QUIET] * 4):
         sensor.cluster.radio.loss_rate = float(4 <= day <= 6)
@@ -162,16 +166,7 @@ def test_a_late_second_channel_of_a_lagging_recorder_counts_no_night_twice(senso
     assert list_states(sensor) == []
 
 
-@pytest.mark.parametrize(
-    "has_release",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="No night has new scores."),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_release", [False, True])
 def test_a_forward_step_in_the_wake_of_a_release_is_not_silent(sensor, has_release):
     for _ in range(4):
         sensor.run_day([QUIET])
@@ -182,33 +177,87 @@ def test_a_forward_step_in_the_wake_of_a_release_is_not_silent(sensor, has_relea
     assert not sensor.is_silent()
 
 
-@pytest.mark.parametrize(
-    "error_days",
-    [
-        0,
-        *(
-            pytest.param(
-                days,
-                marks=pytest.mark.xfail(
-                    strict=True, raises=AssertionError, reason="No clip precedes the step."
-                ),
-            )
-            for days in (-30, 30)
-        ),
-    ],
-)
-def test_a_step_before_the_first_clip_after_an_upgrade_hides_no_short_leak(sensor, error_days):
+def test_a_wake_after_an_outage_delivers_old_nights(sensor):
+    sensor.run_day([QUIET])
+    for sounds in [[QUIET]] + [[]] * 5:
+        sensor.run_day(sounds, has_wake=False)
+    sensor.wake_at(6)
+    assert sensor.is_silent()
+    assert sensor.field.take_snapshot().statuses["night"][0] == FIRST_DAY_S // DAY_S + 1
+
+
+@pytest.mark.parametrize("error_days", [0, -30, -3, 30])
+@pytest.mark.parametrize("has_wake", [False, True])
+def test_a_step_before_the_first_clip_after_an_upgrade_hides_no_short_leak(sensor, error_days, has_wake):
     for sound in (QUIET, LEAK, LEAK):
         sensor.run_day([sound])
     for path in sensor.directory.iterdir():
         path.unlink()
-    disk = sensor.machine.disk
-    disk.delete(HISTORY_TABLE)
-    disk.delete(TIME_SAMPLE_TABLE)
-    fields = decode_row(disk.get(ALARM_TABLE), list)[:6]
-    disk.put(ALARM_TABLE, 0, convert_alarm_row(0, encode_row([*fields, -1])))
-    disk.sync()
-    sensor.wake_at(18)
+    migrate_nights(sensor)
+    if has_wake:
+        sensor.wake_at(18)
     for sound in (LEAK, QUIET, QUIET, QUIET, QUIET):
         sensor.run_day([sound], error_days * DAY_S)
+    assert list_states(sensor) == ["LEAK", "CLEAR"]
+
+
+@pytest.mark.parametrize("error_days", [-30, -1, 1, 30])
+@pytest.mark.parametrize("pattern", ["QLLLQQQ", "QLLQQQ"])
+def test_a_constant_clock_error_moves_no_migrated_night(sensor, pattern, error_days):
+    for day, letter in enumerate(pattern):
+        if day == 3:
+            for path in sensor.directory.iterdir():
+                path.unlink()
+            migrate_nights(sensor)
+        sensor.run_day([LEAK if letter == "L" else QUIET], error_days * DAY_S)
+    assert list_states(sensor) == ["LEAK", "CLEAR"] * ("LLL" in pattern)
+    assert sensor.process._history.epoch.step_s == 0
+
+
+@pytest.mark.parametrize("pattern", ["QQLLQQQQQQQQ", "QQQQLLLQQQQQ", "QLLLQQQQQQQQ"])
+def test_a_forward_step_that_is_measured_late_repeats_and_misdates_no_event(sensor, pattern):
+    for day, letter in enumerate(pattern):
+        sensor.cluster.radio.loss_rate = float(4 <= day <= 9)
+        sensor.run_day([LEAK if letter == "L" else QUIET], 30 * DAY_S * (day >= 4))
+    assert list_states(sensor) == ["LEAK", "CLEAR"] * ("LLL" in pattern)
+    assert sensor.process._agent.field._alarms.latest.start_s < FIRST_DAY_S + (30 + len(pattern)) * DAY_S
+
+
+@pytest.mark.parametrize("pattern", ["QQLLLQQQ", "QQLLQQQQ"])
+def test_a_backward_step_without_contact_between_a_clip_and_its_scan_keeps_the_nights(sensor, pattern):
+    for day, letter in enumerate(pattern):
+        sensor.cluster.radio.loss_rate = float(2 <= day <= 5)
+        sensor.run_day([LEAK if letter == "L" else QUIET], -30 * DAY_S * (day >= 2), -30 * DAY_S * (day >= 3))
+    assert list_states(sensor) == ["LEAK", "CLEAR"] * ("LLL" in pattern)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A night is revised before the sample.")
+def test_a_backward_step_in_an_outage_repeats_no_alarm(sensor):
+    clips = {2 + 24 * day: letter for day, letter in enumerate("QQQQLLLQQQQ")}
+    wake_hours = [hour for hour in range(16, 260, 24) if hour != 208]
+    run_schedule(sensor, clips, wake_hours, lambda hour: -42 * HOUR_S * (hour >= 191))
+    assert list_states(sensor) == ["LEAK", "CLEAR"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An age of 3 nights precedes the sample.")
+def test_a_step_of_three_days_before_a_release_is_not_silent_after_midnight(sensor):
+    for _ in range(4):
+        sensor.run_day([QUIET])
+    sensor.field.run_command(commands.RollBack(1))
+    sensor.cluster.scheduler.run_for(10)
+    sensor.wake_at(18, 3 * DAY_S)
+    sensor.cluster.scheduler.run_for(3)
+    assert not sensor.field.take_snapshot(7 * HOUR_S).is_silent[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The migrated nights wait for only one wake.")
+def test_a_backward_step_without_contact_after_an_upgrade_hides_no_short_leak(sensor):
+    for sound in (QUIET, LEAK, LEAK):
+        sensor.run_day([sound])
+    for path in sensor.directory.iterdir():
+        path.unlink()
+    migrate_nights(sensor)
+    for sound in (LEAK, QUIET, QUIET, QUIET, QUIET):
+        sensor.cluster.radio.loss_rate = float(sound == LEAK)
+        sensor.run_day([sound], -30 * DAY_S)
     assert list_states(sensor) == ["LEAK", "CLEAR"]

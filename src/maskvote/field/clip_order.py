@@ -310,8 +310,11 @@ def _append_series(
         for positions in (series, epoch.values())
     )
     night_count = min(position.night for position in epoch.values()) - 1 - last.night
-    is_shared = all(_has_current_date(item, 0) and not item.shift_nights for item in (last, newest))
-    if not is_shared or night_count >= 0:
+    # The last clips before the step may have been scanned after it.
+    is_shared = any(
+        last.night - item.night <= MAX_GAP_NIGHTS and _has_current_date(item, 0) for item in series
+    )
+    if not is_shared or last.shift_nights or newest.shift_nights or night_count >= 0:
         return {}
     if not all(_has_current_date(position, 0) for position in epoch.values()):
         return {}

@@ -49,6 +49,7 @@ HISTORY_TABLE = "clip_history"
 KEPT_NIGHT_COUNT, KEPT_CLIP_COUNT = STATUS_NIGHT_COUNT + 2, 8 * HISTORY_LENGTH
 MIN_KEPT_NIGHT_COUNT, MAX_DELETED_CLIP_COUNT = 3, 32768
 MAX_WRITE_PAUSE_S = 600  # A file that grows within this time is still the same recording.
+MIGRATED_NIGHT_KEY = -1  # No record has a negative key.
 
 
 class _ClipRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -111,6 +112,13 @@ class ClipHistory:
             for key, record in self._records.items()
             if record.position.sample_count >= cloud_time.cloud_step_number
         }
+        has_first_scan = any(position.scan_number == 1 for _, position in clips.values())
+        if has_first_scan and not cloud_time.cloud_step_number and (night := cloud_time.get_migrated_night()):
+            time_s, offset_s = (
+                night  # maskvote 0.2 kept no history, so its last night precedes the first scan.
+            )
+            position = ClipPosition(time_s // NIGHT_LENGTH_S, scanned_s=time_s, offset_s=offset_s)
+            clips[MIGRATED_NIGHT_KEY] = time_s, position
         positions = align_positions(clips, cloud_time.extend_samples(samples), agreed_offsets_s)
         for key, position in positions.items():
             self._save_record(key, replace(self._records[key], position=position))

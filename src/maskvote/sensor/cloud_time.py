@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.field.clock_offsets import CLOCK_TOLERANCE_S, TimeSample
+from maskvote.field.clock_offsets import CLOCK_TOLERANCE_S, MAX_CLIP_LEAD_S, MAX_LATEST_CLIP_AGE_S, TimeSample
 from maskvote.protocol.field_messages import NIGHT_LENGTH_S
 from maskvote.protocol.sensor_messages import ClockReading
 from maskvote.sensor.state import SensorStore, encode_row
@@ -52,6 +52,8 @@ class _SampleRow(msgspec.Struct, array_like=True):
     `unverified_offsets_s` await one or have failed it. `is_disputed` is set while the gateways disagree.
     The other gateway has confirmed the `agreed_offsets_s`. Sample `cloud_step_number` is the latest that has
     shown a step of the cloud's clock.
+
+    The last night of maskvote 0.2 began at `migrated_night_s`, on a clock with `migrated_night_offset_s`.
     """
 
     samples: list[TimeSample] = []
@@ -65,6 +67,8 @@ class _SampleRow(msgspec.Struct, array_like=True):
     is_disputed: bool = False
     agreed_offsets_s: list[int] = []
     cloud_step_number: int = 0
+    migrated_night_s: int | None = None
+    migrated_night_offset_s: int | None = None
 
 
 def encode_migrated_offset(offset_s: int) -> bytes:
@@ -145,6 +149,16 @@ class CloudTime:
         is_before_first_sample = self._sampled_s is None  # Then a wake follows at once.
         return age_s < -CLOCK_TOLERANCE_S or (is_before_first_sample and age_s > MAX_PLAUSIBLE_SAMPLE_AGE_S)
 
+    def record_migrated_night(self, time_s: int) -> None:
+        """The first sample stores `time_s`, the start of the last night of maskvote 0.2, with its offset."""
+        if not self.sample_count:
+            self._row.migrated_night_s = time_s
+
+    def get_migrated_night(self) -> tuple[int, int] | None:
+        """Return the time and the offset of that night, once both are known."""
+        time_s, offset_s = self._row.migrated_night_s, self._row.migrated_night_offset_s
+        return None if time_s is None or offset_s is None else (time_s, offset_s)
+
     def list_verified_samples(self) -> list[TimeSample]:
         """Return the samples since the cloud's clock stepped that no gateway disputes."""
         samples = [sample for sample in self.samples if sample.number >= self.cloud_step_number]
@@ -193,6 +207,8 @@ class CloudTime:
         offset_s = self._measure_offset_s(time_s, wall_s)
         sample = TimeSample(self.sample_count + 1, time_s, offset_s)
         previous = row.sources, row.corrections, row.samples
+        if sample.number == 1 and row.migrated_night_s is not None:
+            row.migrated_night_offset_s = self._estimate_night_offset_s(row.migrated_night_s, sample)
         row.corrections = self._build_corrections(sample, source, clock)
         # A sample whose comparison was interrupted is forged if its time is still in the future.
         is_unchecked = self.offset_s not in (0, offset_s, row.verified_offset_s, *row.agreed_offsets_s)
@@ -303,6 +319,15 @@ class CloudTime:
         offset_s = int(wall_s) - time_s
         candidates_s = (0, *(sample.offset_s for sample in reversed(self.samples)), offset_s)
         return next(value for value in candidates_s if abs(value - offset_s) <= CLOCK_TOLERANCE_S)
+
+    def _estimate_night_offset_s(self, night_s: int, sample: TimeSample) -> int:
+        """Return the offset of `sample`, unless only that of maskvote 0.2 makes `night_s` past or recent."""
+
+        def rank_offset(offset_s: int) -> tuple[bool, bool]:
+            age_s = sample.time_s - (night_s - offset_s)
+            return age_s >= -MAX_CLIP_LEAD_S, -MAX_CLIP_LEAD_S <= age_s < MAX_LATEST_CLIP_AGE_S
+
+        return max(sample.offset_s, self.migrated_offset_s or 0, key=rank_offset)
 
     def _add_unverified_offset(self, offset_s: int) -> None:
         unverified_s = self._row.unverified_offsets_s

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.field.clip_order import MIN_LOST_TIME_S
+from maskvote.field.clip_order import MAX_GAP_NIGHTS, MIN_LOST_TIME_S
 from maskvote.field.clock_offsets import CLOCK_TOLERANCE_S
 from maskvote.field.labels import get_label_values, resolve_labels
 from maskvote.field.nights import (
@@ -50,6 +50,7 @@ from maskvote.sensor.state import (
 
 MAX_VOTED_CLIP_COUNT = 4096
 MAX_STATUS_COUNT = 2**16 - 1
+MIN_SILENT_NIGHT_AGE = 4  # of a status for which the cloud lists the sensor as silent
 FIRST_EPOCH = ClockEpoch()
 
 
@@ -96,6 +97,7 @@ class _AlarmRow(msgspec.Struct, array_like=True):
     step_nights: int = 0
     migrated_nights: list[int] = []  # the indexes of format 1 that no clip has had since
     is_revised: bool = False  # A late clip has changed `judged_night`, which has not been judged again.
+    night_before_gap: int = NO_NIGHT  # The gap may be a forward step. No sample or event has followed it.
 
 
 def drop_shifted_labels(_: int, value: bytes) -> bytes:
@@ -123,6 +125,7 @@ class FieldState:
         "_alarms",
         "_gateway_indexes",
         "_informed_gateways",
+        "_is_epoch_deferred",
         "_is_rescoring_due",
         "_labels",
         "_sent_statuses",
@@ -142,7 +145,9 @@ class FieldState:
             self._alarms.rule = DEFERRING_RULE
             store.save_row(ALARM_TABLE, self._alarms)
         self.cloud_time, self.has_clips, self._is_rescoring_due = CloudTime(store), False, False
-        self._wake_clock_base_s = float("inf")
+        if (nights := self._alarms.nights) and nights[-1].index in self._alarms.migrated_nights:
+            self.cloud_time.record_migrated_night(nights[-1].time_s)
+        self._wake_clock_base_s, self._is_epoch_deferred = float("inf"), False
         self.time_corrections_s: dict[int, int] = {}
         self._sent_statuses: dict[int, tuple[bytes, int, Status]] = {}
         self._informed_gateways = store.load_row(INFORMED_TABLE, tuple[int, ...]) or ()
@@ -242,18 +247,21 @@ class FieldState:
             times_s, bins, is_uncertain = night_times_s[rows], bins[rows], is_uncertain[rows]
         indexes = times_s // messages.NIGHT_LENGTH_S
         last_night = min(self._find_last_night(indexes), epoch.last_night)
-        self._apply_epoch(epoch)
+        protected_nights = self._list_protected_nights(indexes)
+        self._is_epoch_deferred = bool(protected_nights) and row.judged_night > epoch.last_night
+        if not self._is_epoch_deferred:
+            self._apply_epoch(epoch)
         rows = (row.first_night <= indexes) & (indexes <= last_night)
         has_judged = row.judged_night != NO_NIGHT
         new_count = len(np.unique(indexes[rows & (indexes > row.judged_night)])) * has_judged
         nights = summarize_nights(
             times_s[rows], bins[rows], is_uncertain[rows], messages.STATUS_NIGHT_COUNT + new_count
         )
-        # No clip could restore these after a step, so they are neither replaced nor dropped before that.
-        protected_nights = row.migrated_nights if self._is_step_pending() else []
         heard = {night.index: night for night in nights if night.index not in protected_nights}
         stored = {
-            night.index: night for night in row.nights if night.index <= max(last_night, row.judged_night)
+            night.index: night
+            for night in row.nights
+            if night.index <= max(last_night, row.judged_night, *protected_nights)
         }
         row.nights = [night for _, night in sorted((stored | heard).items())]
         if not has_judged:
@@ -264,8 +272,11 @@ class FieldState:
         row.open_night = recorder_clock.convert_time(scanned_s) // messages.NIGHT_LENGTH_S
         row.is_revised |= stored.get(row.judged_night) != (stored | heard).get(row.judged_night)
         self._judge_nights()
-        if not protected_nights:
-            row.nights = _select_window(row.nights)
+        if is_measured := self.cloud_time.has_current_sample and not self.cloud_time.is_step_suspected:
+            row.night_before_gap = NO_NIGHT
+        if not protected_nights:  # A later sample may move the migrated nights back into the window.
+            window, kept_nights = _select_window(row.nights), [] if is_measured else row.migrated_nights
+            row.nights = [night for night in row.nights if night in window or night.index in kept_nights]
         nights_without_clips = {night.index for night in row.nights} - heard.keys()
         row.stale_nights = sorted(nights_without_clips.intersection(row.stale_nights))
         row.migrated_nights = sorted(nights_without_clips.intersection(row.migrated_nights))
@@ -289,6 +300,10 @@ class FieldState:
         cloud_time_s = self._get_time_s() - self.cloud_time.highest_recent_offset_s
         today = (cloud_time_s + recorder_clock.cloud_lead_s) // messages.NIGHT_LENGTH_S
         night_age = today - nights[-1].index if nights else 0
+        is_age_doubtful = self._is_epoch_deferred or (self.has_clips and self.cloud_time.is_step_suspected)
+        if night_age >= MIN_SILENT_NIGHT_AGE and is_age_doubtful:
+            # If the reply has a release, no status of this wake could correct a wrong `night_age`.
+            night_age, bins, uncertain_nights = 0, bytearray(), 0
         events = row.pending or [row.latest] * (gateway_index in self.uninformed_gateways)
         status = Status(
             row.rule,
@@ -309,9 +324,11 @@ class FieldState:
         )
 
     def is_night_age_too_high(self, status: Status, gateway_index: int, held_release: int) -> bool:
-        """Whether a later sample shows that the wall clock had stepped forward before `status` was built."""
+        """Whether a later sample corrects the age in `status`, or dates the nights that it has omitted."""
         current = self.build_status(gateway_index, b"", held_release)
-        return current is not None and bool(current.night_bins) and current.night_age < status.night_age
+        if current is None or not current.night_bins:
+            return False
+        return not status.night_bins or current.night_age < status.night_age
 
     def record_delivery(
         self, gateway_index: int, session_id: bytes, held_release: int, status: Status
@@ -420,7 +437,9 @@ class FieldState:
             return
 
         def move_event(event: _PendingEvent) -> _PendingEvent:
-            return replace(event, start_s=event.start_s + step_s)
+            start_s = event.start_s + step_s
+            is_after_step = step_s > 0 and start_s // messages.NIGHT_LENGTH_S > epoch.last_night
+            return event if is_after_step else replace(event, start_s=start_s)
 
         row.step_s, row.step_nights, row.recorder_clock = epoch.step_s, epoch.step_nights, RecorderClock()
         row.latest, row.pending = move_event(row.latest), [*map(move_event, row.pending)]
@@ -437,7 +456,10 @@ class FieldState:
         row.stale_nights = [index + night_count for index in row.stale_nights]
         row.migrated_nights = [index + night_count for index in row.migrated_nights]
         row.first_night += night_count * (row.first_night != NO_NIGHT)
+        if night_count > 0 and row.night_before_gap != NO_NIGHT:  # The gap may have interrupted a run.
+            row.judged_night, row.superseded = row.night_before_gap, None
         row.judged_night += night_count * (row.judged_night != NO_NIGHT)
+        row.night_before_gap = NO_NIGHT
 
     def _find_last_night(self, indexes: NDArray[np.int64]) -> int:
         """Return the highest index that counts. One night in the future has a wrong date, unless all have."""
@@ -449,10 +471,10 @@ class FieldState:
         """Keep `judged_night` from lying after the nights that the recorder writes now."""
         row = self._alarms
         if row.epoch_number != epoch.number and row.judged_night >= epoch.first_night:
-            row.nights, row.superseded = [], None
+            row.nights, row.superseded, row.night_before_gap = [], None, NO_NIGHT
             row.first_night, row.judged_night = epoch.first_night, epoch.first_night - 1
         elif row.judged_night > epoch.last_night:
-            row.nights, row.superseded = [], None
+            row.nights, row.superseded, row.night_before_gap = [], None, NO_NIGHT
             row.first_night, row.judged_night = NO_NIGHT, epoch.last_night - 1
         row.epoch_number, row.lag_start_night = epoch.number, epoch.first_night * (epoch.shift_nights > 0)
 
@@ -471,6 +493,8 @@ class FieldState:
         for count, night in enumerate(row.nights, 1):
             if row.judged_night <= night.index < end:
                 is_new, before = night.index > row.judged_night, row.latest
+                if night.index - row.judged_night > MAX_GAP_NIGHTS and row.night_before_gap == NO_NIGHT:
+                    row.night_before_gap = row.judged_night
                 basis = row.superseded if row.superseded and is_revised and not is_new else before
                 self._apply_rule(basis, _select_window(row.nights[:count]))
                 # The nights of a rollout are judged again with the rule that ends it.
@@ -479,9 +503,24 @@ class FieldState:
                 if row.latest is not before:
                     row.superseded = row.superseded or before
 
+    def _list_protected_nights(self, indexes: NDArray[np.int64]) -> list[int]:
+        """Return the migrated nights if the next wake may measure a step before the clips' night `indexes`.
+
+        No clip could restore them after that step, so they are neither replaced nor dropped until then.
+        """
+        migrated_nights = self._alarms.migrated_nights
+        gaps = indexes - max(migrated_nights, default=0)
+        is_continued = not len(gaps) or ((gaps >= 0) & (gaps <= MAX_GAP_NIGHTS)).any()
+        is_unmeasured = not (is_continued or self.cloud_time.has_current_sample) and self._is_wake_pending()
+        return migrated_nights if is_unmeasured or self._is_step_pending() else []
+
+    def _is_wake_pending(self) -> bool:
+        """Whether no wake has ended since the start, or since the wall clock stepped."""
+        return self.has_clips and abs(self._get_clock_base_s() - self._wake_clock_base_s) > CLOCK_TOLERANCE_S
+
     def _is_step_pending(self) -> bool:
         """Whether the next wake may measure a step of the wall clock since the latest night."""
-        if not self.has_clips or abs(self._get_clock_base_s() - self._wake_clock_base_s) <= CLOCK_TOLERANCE_S:
+        if not self._is_wake_pending():
             return False
         is_revision_doubtful = self._alarms.is_revised and not self.cloud_time.has_current_sample
         has_stepped = self._has_offset_changed() or self._alarms.step_s < 0
@@ -518,6 +557,7 @@ class FieldState:
             AlarmMark(row.latest.mark.sequence % messages.SEQUENCE_MODULUS + 1, state), start_s, score_bin
         )
         row.pending = [*row.pending, row.latest][-messages.MAX_PENDING_ALARM_COUNT :]
+        row.night_before_gap = NO_NIGHT  # Judging its nights again would repeat this event.
         self._set_informed_gateways(())
         self._store.record_event("alarm_changed", sequence=row.latest.mark.sequence, state=state)
 
