@@ -8,6 +8,6 @@ with "no recent recordings", and `evaluate` no longer counted it as reporting. A
 **Cause.** `FieldState.build_status` omits a status that equals the last one of the session. A status has the latest night's age, not its index, so it is the same every day
 if the bins are, and no wake falls between midnight and the night's first clip. The gateway keeps the old night.
 
-**Fix.** None yet. The comparison needs the latest night's index.
+**Fix.** The comparison includes the latest night's index. Such a sensor now sends a status per night, like any other.
 
-**Test.** `test_each_new_night_has_a_status_in_the_same_session` is expected to fail for constant scores.
+**Test.** `test_each_new_night_has_a_status_in_the_same_session` fails without it for constant scores.

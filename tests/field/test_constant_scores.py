@@ -7,15 +7,7 @@ from maskvote.protocol.field_messages import NIGHT_LENGTH_S, STATUS_NIGHT_COUNT
 from tests.field.test_delivery import FieldCluster
 
 
-@pytest.mark.parametrize(
-    "score_step",
-    [
-        0.25,
-        pytest.param(
-            0.0, marks=pytest.mark.xfail(strict=True, reason="journal/bug-constant-scores-look-silent.md")
-        ),
-    ],
-)
+@pytest.mark.parametrize("score_step", [0.25, 0.0])
 def test_each_new_night_has_a_status_in_the_same_session(score_step):
     sensor = FieldCluster().sensors[0]
     agent, session_id, ages = sensor.node, b"session", np.arange(STATUS_NIGHT_COUNT)[::-1]

@@ -149,7 +149,7 @@ class FieldState:
             self.cloud_time.record_migrated_night(nights[-1].time_s)
         self._wake_clock_base_s, self._is_epoch_deferred = float("inf"), False
         self.time_corrections_s: dict[int, int] = {}
-        self._sent_statuses: dict[int, tuple[bytes, int, Status]] = {}
+        self._sent_statuses: dict[int, tuple[bytes, int, int, Status]] = {}
         self._informed_gateways = store.load_row(INFORMED_TABLE, tuple[int, ...]) or ()
 
     @property
@@ -317,11 +317,15 @@ class FieldState:
                 for event in events
             ),
         )
-        return (
-            None
-            if not events and (session_id, held_release, status) == self._sent_statuses.get(gateway_index)
-            else status
-        )
+        key = self._get_status_key(session_id, held_release, status)
+        return None if not events and key == self._sent_statuses.get(gateway_index) else status
+
+    def _get_status_key(
+        self, session_id: bytes, held_release: int, status: Status
+    ) -> tuple[bytes, int, int, Status]:
+        """A status has only its latest night's age, so those of different nights can be equal."""
+        nights = self._alarms.nights
+        return session_id, held_release, nights[-1].index if nights else NO_NIGHT, status
 
     def is_night_age_too_high(self, status: Status, gateway_index: int, held_release: int) -> bool:
         """Whether a later sample corrects the age in `status`, or dates the nights that it has omitted."""
@@ -333,7 +337,7 @@ class FieldState:
     def record_delivery(
         self, gateway_index: int, session_id: bytes, held_release: int, status: Status
     ) -> None:
-        self._sent_statuses[gateway_index] = session_id, held_release, status
+        self._sent_statuses[gateway_index] = self._get_status_key(session_id, held_release, status)
         if status.mark == self._alarms.latest.mark:
             self.skip_gateway(gateway_index)
 
