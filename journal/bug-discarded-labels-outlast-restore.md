@@ -6,9 +6,17 @@
 At the next wake, both voted with the discarded labels, although the second should have abstained. The reset arrived at the second wake, whose status made
 `evaluate` count 72 leak clips instead of 36 others, until the third. `labels status` said throughout that all labels had arrived.
 
-**Cause.** `FieldService._is_cursor_invalid` takes a higher cursor for a partner's, and resets it only after an update that follows the sensor's fetch.
-`count_labels` takes any cursor from a row's entry on as its delivery, also a cursor that the log does not have.
+**Cause.** A gateway took a higher cursor for a partner's, and reset it only after an update that followed the sensor's fetch. Only then did it request the certificate
+of a sensor without rows. `count_labels` and `evaluate` accepted any cursor from a row's entry on, also one that the log does not have.
 
-**Fix.** None yet. A cursor below the restore's entry that matches no row of the sensor cannot be from a partner that is ahead.
+**Fix.** A certificate states a sensor's latest entry at a log index. A cursor between the two is not in the log, so a gateway with a leader resets it at once. A lagging gateway's
+certificate has a lower index than the cursor, and proves nothing. In a restored log, a gateway requests the certificates of its unlabelled sensors in advance.
+A cursor that matches no row, compacted ones aside, confirms no label, and `evaluate` omits its sensor. No format changes.
 
-**Tests.** `test_first_fetch_after_a_restore_resets_discarded_labels` and `test_cursor_of_discarded_labels_confirms_no_delivery` are expected to fail.
+**Rejected.** Requesting certificates only for the cursors that a gateway has seen would miss a restarted standby and a wiped gateway.
+
+**Cost.** In a restored cluster, a gateway loads one certificate (80 bytes) per unlabelled sensor after each boot, restore or new cloud key, as it does for labelled ones.
+
+**Limits.** A sensor that wakes before its gateway has loaded the restored log's labels is reset at its next wake. The cloud does not know of discarded labels whose delivery was never confirmed.
+
+**Tests.** `tests/field/test_label_progress.py`, from `test_first_fetch_after_a_restore_resets_discarded_labels` and `test_cursor_of_discarded_labels_confirms_no_delivery` on.

@@ -55,7 +55,10 @@ def run_status_command(session: Session, is_csv: CsvOption = False) -> None:
     if not is_csv:
         fleet = progress.fleet
         unknown = f" For {fleet.unknown_count:,}, no gateway has reported yet." * bool(fleet.unknown_count)
-        print(f"{fleet.delivered_count:,} of {fleet.label_count:,} labels have arrived.{unknown}\n")
+        print(f"{fleet.delivered_count:,} of {fleet.label_count:,} labels have arrived.{unknown}")
+        if fleet.pending_sensor_count:
+            print(f"Sensors that have yet to confirm a change or withdrawal: {fleet.pending_sensor_count:,}.")
+        print()
     print_structs(LabelProgressRow, progress.districts, session.is_json, is_csv)
 
 

@@ -1,6 +1,6 @@
 """Delivers labels and the alarm rule to sensors, and keeps their alarms until the log has them."""
 
-from collections.abc import Container
+from collections.abc import Collection
 from itertools import islice
 
 import msgspec
@@ -33,6 +33,8 @@ FIELD_TABLES = (ALARM_TABLE, STATUS_TABLE)
 ALARM_BATCH_DELAY_S, ALARM_RETRY_DELAY_S = 0.25, 60.0
 MAX_DATING_DELAY_S = 10.0  # An alarm waits this long for a second cloud node's time.
 MAX_UNCOMPACTED_ROW_COUNT = 64  # per sensor; they fit one datagram
+# FieldPosition.roster_digest is a hash, and varints of the key generation and of the log's incarnation.
+ROSTER_HASH_SIZE_BYTES = 8
 
 
 class _PendingAlarm(msgspec.Struct, frozen=True, array_like=True):
@@ -51,6 +53,7 @@ class FieldService:
         decode = msgspec.msgpack.Decoder(list[_PendingAlarm]).decode
         self._pending = {key: decode(value) for key, value in scan_intact_rows(host.store, ALARM_TABLE)[0]}
         self._leader: str | None = None
+        self._sensor_indexes: Collection[int] = ()
         self._position, self._is_complete, self._update_count = FieldPosition(), False, 0
         self._labels: dict[int, bytes] = {}
         self._previous_labels: dict[int, bytes] = {}  # These are served until a reload is complete.
@@ -73,13 +76,16 @@ class FieldService:
             self._send_request(self._get_refresh_position() if self._is_refreshing else self._position)
             self._schedule_alarms()
 
-    def retain_sensors(self, sensor_indexes: Container[int]) -> None:
+    def retain_sensors(self, sensor_indexes: Collection[int]) -> None:
+        self._sensor_indexes = sensor_indexes
         self.statuses.retain_sensors(sensor_indexes)
         self._uncertified_sensors = {
             index: None for index in self._uncertified_sensors if index in sensor_indexes
         }
         for sensor_index in [index for index in self._pending if index not in sensor_indexes]:
             self._store_alarms(sensor_index, [])
+        if self._queue_restored_certificates():
+            self._refresh_position()
 
     def repair_row(self, table: str, sensor_index: int) -> None:
         if table == STATUS_TABLE:
@@ -100,6 +106,10 @@ class FieldService:
         labels, alarms = decode_rows(update.labels, LABEL_ROW), decode_rows(update.alarms, ALARM_ROW)
         for rows in np.split(labels, np.flatnonzero(np.diff(labels["sensor"])) + 1) if len(labels) else ():
             self._add_labels(int(rows["sensor"][0]), rows.tobytes())
+        held_digest, digest = self._position.roster_digest, update.end.roster_digest
+        is_loading = digest != held_digest or not self._is_complete
+        if digest[ROSTER_HASH_SIZE_BYTES:] != held_digest[ROSTER_HASH_SIZE_BYTES:]:
+            self._certificates = {}
         self._certificates |= update.certificates
         for sensor_index in update.certificates:
             self._uncertified_sensors.pop(sensor_index, None)
@@ -113,7 +123,8 @@ class FieldService:
         self._position, self._is_complete, self._is_refreshing = update.end, update.is_complete, False
         self._cloud_clock.add_reading(peer, update.time_s)
         self._update_count += 1
-        if self._uncertified_sensors and update.certificates:
+        has_queued = is_loading and self._queue_restored_certificates()
+        if has_queued or (self._uncertified_sensors and update.certificates):
             self._refresh_position()
         else:
             self._send_request(self._position)
@@ -192,10 +203,22 @@ class FieldService:
         rows = decode_rows(data, LABEL_ROW)
         return len(resolve_labels(rows[rows["entry"] <= cursor])) > messages.MAX_UNSIGNED_LABEL_COUNT
 
+    def _queue_restored_certificates(self) -> bool:
+        """In a restored log, queue each sensor without a certificate, and return whether there is one.
+
+        A sensor without rows may hold discarded labels, which its first fetch must reset.
+        """
+        is_restored = any(self._position.roster_digest[ROSTER_HASH_SIZE_BYTES:][-1:])
+        if not (is_restored and self._is_complete):
+            return False
+        missing = {index: None for index in self._sensor_indexes if index not in self._certificates}
+        self._uncertified_sensors |= missing
+        return bool(missing)
+
     def _find_certificate(
         self, sensor_index: int, cursor: int, key_generation: int
     ) -> LabelCertificate | None:
-        """Request a missing one, as for a sensor whose only labels a restore has discarded."""
+        """Request a missing one."""
         certificate = self._certificates.get(sensor_index)
         if certificate and (certificate.cursor, certificate.key_generation) == (cursor, key_generation):
             return certificate
@@ -212,7 +235,7 @@ class FieldService:
             return None
         rows = decode_rows(data, LABEL_ROW)
         is_reset = cursor > 0 and cursor not in rows["entry"]
-        if cursor > latest_entry and not self._is_cursor_invalid(sensor_index, cursor):
+        if cursor > latest_entry and not self._is_cursor_invalid(sensor_index, cursor, latest_entry):
             return None
         selected = rows if is_reset else rows[rows["entry"] > cursor]
         resolved = resolve_labels(rows) if len(selected) > MAX_UNCOMPACTED_ROW_COUNT else selected
@@ -220,8 +243,14 @@ class FieldService:
             is_reset, selected = True, resolved
         return LabelDelivery(latest_entry, is_reset, now_s, [row[2:] for row in selected.tolist()])
 
-    def _is_cursor_invalid(self, sensor_index: int, cursor: int) -> bool:
-        """A higher cursor may be from a partner that is ahead, so it is invalid only after an update."""
+    def _is_cursor_invalid(self, sensor_index: int, cursor: int, latest_entry: int) -> bool:
+        """A cursor above `latest_entry` may be from a partner that is ahead.
+
+        It is invalid only if `latest_entry` is certified at that index or a later one, or after an update.
+        """
+        certificate = self._certificates.get(sensor_index)
+        if certificate and certificate.cursor == latest_entry and cursor <= certificate.log_index:
+            return self._is_complete  # Without a leader, another restore may have returned those labels.
         if self._unknown_cursors.get(sensor_index, (None,))[0] != cursor:
             self._unknown_cursors[sensor_index] = cursor, self._update_count
             self._certificates.pop(sensor_index, None)  # It may be older than the sensor's.

@@ -61,6 +61,26 @@ class FieldSnapshot:
     policy: AlarmPolicy
 
     @cached_property
+    def latest_label_entries(self) -> NDArray[np.uint32]:
+        """The cursor of a sensor that holds all of its labels."""
+        sensors = self.labels["sensor"]
+        entries = np.zeros(max(len(self.statuses), int(sensors.max(initial=0)) + 1), np.uint32)
+        for start in range(0, len(sensors), RESOLUTION_ROW_COUNT):  # One call could hold the GIL throughout.
+            rows = self.labels[start : start + RESOLUTION_ROW_COUNT]
+            np.maximum.at(entries, rows["sensor"].astype(np.intp), rows["entry"].copy())
+        return entries[: len(self.statuses)]
+
+    @cached_property
+    def has_discarded_labels(self) -> Flags:
+        """Whether the sensor's cursor matches none of its rows, although no compaction has replaced them."""
+        labels, cursors = self.labels, self.statuses["label_cursor"]
+        row_cursors = cursors.take(labels["sensor"], mode="clip")
+        is_compaction = (labels["start_s"] == 0) & (labels["end_s"] == MAX_TIME_S)
+        is_valid = (labels["entry"] == row_cursors) | (is_compaction & (labels["entry"] > row_cursors))
+        valid_counts = np.bincount(labels["sensor"][is_valid], minlength=len(cursors))[: len(cursors)]
+        return np.asarray((cursors > 0) & (valid_counts == 0))
+
+    @cached_property
     def is_unreachable(self) -> Flags:
         contact_s = self.statuses["contact_s"]
         is_never_heard = self.reported_districts[self.districts] & (self.cluster_age_s > SILENCE_TIMEOUT_S)
@@ -171,14 +191,14 @@ def list_alarm_events(snapshot: FieldSnapshot, limit: int) -> Iterator[views.Ala
 def _select_outdated_evaluations(snapshot: FieldSnapshot) -> Flags:
     """Return for each sensor whether it is unreachable, and its clips have all expired or it lacks labels.
 
-    Only the sensor can apply the evaluation's window and changed labels to its counts.
+    Only the sensor can apply the evaluation's window and changed labels to its counts. Counts with labels
+    that a restore has discarded are outdated even if it is reachable.
     """
-    statuses, sensors = snapshot.statuses, snapshot.labels["sensor"]
+    statuses = snapshot.statuses
     latest_clip_times_s = np.minimum(statuses["contact_s"], snapshot.mute_starts_s)
     is_outdated = latest_clip_times_s < snapshot.time_s - EVALUATION_WINDOW_S
-    is_undelivered = snapshot.labels["entry"] > statuses["label_cursor"].take(sensors, mode="clip")
-    is_outdated[sensors[is_undelivered & (sensors < len(statuses))]] = True
-    return np.asarray(is_outdated & snapshot.is_unreachable)
+    is_outdated |= statuses["label_cursor"] < snapshot.latest_label_entries
+    return np.asarray((is_outdated & snapshot.is_unreachable) | snapshot.has_discarded_labels)
 
 
 def evaluate_release(snapshot: FieldSnapshot) -> views.Evaluation:
@@ -240,14 +260,17 @@ def evaluate_release(snapshot: FieldSnapshot) -> views.Evaluation:
 
 
 def count_labels(snapshot: FieldSnapshot) -> views.LabelProgress:
-    labels = snapshot.labels[snapshot.labels["sensor"] < len(snapshot.statuses)]
-    is_delivered = labels["entry"] <= snapshot.statuses["label_cursor"][labels["sensor"]]
-    columns = [
-        np.bincount(sensors, minlength=len(snapshot.statuses))
-        for sensors in (labels["sensor"], labels["sensor"][is_delivered])
-    ]
+    labels, cursors = snapshot.labels, snapshot.statuses["label_cursor"]
+    ranges = labels
+    is_delivered = ranges["entry"] <= cursors.take(ranges["sensor"], mode="clip")
+    range_counts, delivered_counts = (
+        np.bincount(sensors, minlength=len(cursors))[: len(cursors)]
+        for sensors in (ranges["sensor"], ranges["sensor"][is_delivered])
+    )
+    delivered_counts *= ~snapshot.has_discarded_labels
+    unknown_counts, is_pending = range_counts * snapshot.is_unknown, cursors != snapshot.latest_label_entries
     strata = (snapshot.strata == value for value in reversed(LabelValue))
-    counts = np.column_stack([*columns, *strata, columns[0] * snapshot.is_unknown])
+    counts = np.column_stack([range_counts, delivered_counts, *strata, unknown_counts, is_pending])
     rows = [
         views.LabelProgressRow(name, *counts[roster].sum(axis=0).tolist())
         for name, roster in zip(snapshot.district_names, snapshot.rosters, strict=True)

@@ -110,6 +110,8 @@ class LabelProgressRow(msgspec.Struct, frozen=True):
     """`label_count` stored ranges, of which sensors have confirmed `delivered_count`; and the strata.
 
     `unknown_count` ranges belong to sensors of which this node has had no report since it started.
+    `pending_sensor_count` sensors have not confirmed their latest change, which may be a withdrawal or a
+    restore.
     """
 
     district_id: str
@@ -119,6 +121,7 @@ class LabelProgressRow(msgspec.Struct, frozen=True):
     no_leak_sensor_count: int
     unlabelled_sensor_count: int
     unknown_count: int = 0
+    pending_sensor_count: int = 0
 
 
 class LabelProgress(msgspec.Struct, frozen=True):
