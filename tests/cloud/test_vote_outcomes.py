@@ -272,7 +272,6 @@ def test_gateway_retries_one_vote_of_a_damaged_round_until_all_have_outcomes():
     assert (round_number, 0) in cluster.log.uncounted
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-pending-vote-delays-outcomes.md")
 def test_sensor_learns_outcomes_behind_a_damaged_round():
     cluster, round_number = start_cluster_with_damaged_round()
     cluster.sensors[0].boot()
@@ -281,3 +280,29 @@ def test_sensor_learns_outcomes_behind_a_damaged_round():
     cluster.run_command(commands.Resume())
     cluster.scheduler.run_for(60)
     assert round_number + 1 not in (agent._record.acknowledged_round, *agent._record.unlogged_rounds)
+    assert round_number in agent._record.unlogged_rounds
+
+
+def test_revoked_sensor_learns_outcomes_behind_a_damaged_round():
+    cluster, round_number = start_cluster_with_damaged_round()
+    cluster.run_command(commands.RevokeSensors([get_sensor_name(0)]), is_immediate=True)
+    cluster.scheduler.run_for(1)
+    cluster.sensors[0].boot()
+    agent = cluster.sensors[0].node
+    agent._record = VoteRecord(None, None, 0, [round_number, round_number + 1])
+    cluster.scheduler.run_for(120)
+    assert (round_number + 1, 0) in cluster.log.uncounted
+    assert agent._record.unlogged_rounds == [round_number]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-pending-vote-delays-outcomes.md")
+def test_sensor_learns_many_outcomes_behind_a_damaged_round():
+    cluster, round_number = start_cluster_with_damaged_round()
+    for _ in range(2):
+        cluster.run_command(commands.RollBack(0))
+    cluster.sensors[0].boot()
+    agent = cluster.sensors[0].node
+    agent._record = VoteRecord(None, None, 0, list(range(round_number, round_number + 5)))
+    cluster.run_command(commands.Resume())
+    cluster.scheduler.run_for(60)
+    assert round_number + 1 not in agent._record.unlogged_rounds

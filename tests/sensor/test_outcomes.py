@@ -25,8 +25,8 @@ def test_uncounted_votes_reach_the_log_although_both_gateways_lose_their_disks_f
         network.start_gateway(index)
     for _ in range(6):
         network.run_operation(network.boot_sensor().fetch)
-    assert network.logged_votes == [UncountedVote(number, 0, Outcome.LOST) for number in (1, 2, 3)]
-    assert list_outcomes(network) == [(4, Outcome.COUNTED), *((number, Outcome.LOST) for number in (1, 2, 3))]
+    assert network.logged_votes == [UncountedVote(number, 0, Outcome.LOST) for number in (2, 1, 3)]
+    assert list_outcomes(network) == [(4, Outcome.COUNTED), *((number, Outcome.LOST) for number in (2, 1, 3))]
 
 
 def test_consecutive_late_votes_keep_their_outcome_when_the_log_is_slower_than_the_sensor():
@@ -37,6 +37,15 @@ def test_consecutive_late_votes_keep_their_outcome_when_the_log_is_slower_than_t
         network.run_rounds(1, counted=[])
     assert list_outcomes(network) == [(number, Outcome.LATE) for number in range(1, 11)]
     assert {vote.outcome for vote in network.logged_votes} == {Outcome.LATE}
+
+
+def test_late_votes_keep_their_outcome_when_the_log_is_six_rounds_behind():
+    network = RadioNetwork()
+    network.commit_delay_s, agent = 3700, network.boot_sensor()
+    for _ in range(20):
+        network.run_wake(agent)
+        network.run_rounds(1, counted=[])
+    assert list_outcomes(network)[:12] == [(number, Outcome.LATE) for number in range(1, 13)]
 
 
 def test_a_sensor_keeps_a_bounded_number_of_unlogged_votes():

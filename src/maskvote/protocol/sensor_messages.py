@@ -85,7 +85,7 @@ class Challenge(msgspec.Struct, frozen=True):
 class FetchRequest(msgspec.Struct, frozen=True, gc=False):
     """`acknowledged_round` is the last acknowledged vote's round while it may still be counted, else 0.
 
-    `unlogged_round` is the round of the oldest uncounted vote whose outcome the log may lack, else 0.
+    `unlogged_round` is the round of an uncounted vote whose outcome the log may lack, else 0.
     An abstaining sensor has too few labelled clips to vote. `specification` is empty or a prefix of its hash.
     """
 

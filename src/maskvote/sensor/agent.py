@@ -35,6 +35,8 @@ MAX_REPEAT_COUNT = 2
 MAX_DOWNLOAD_BYTES_PER_WEIGHT = 4
 CHECK_DELAY_S = 1.0  # after an update check's deadline, so that the next wake finds it due
 SUSPECT_USAGE_SHARE = 0.25  # of the budget; a gateway whose usage adds more to the ledger is cross-checked
+# With more pending votes, the oldest could be evicted here or at the gateway before it is declared again.
+MAX_ROTATED_VOTE_COUNT = messages.MAX_UNLOGGED_VOTE_COUNT // 2
 
 _INCOMPATIBILITIES = {
     coap.BAD_REQUEST: "it cannot decrypt or parse the request; check secret, and upgrade the older side",
@@ -349,6 +351,8 @@ class SensorAgent:
                 self._store.record_event(
                     "gateway_incompatible", gateway_index=client.gateway_index, reason=reason
                 )
+        if any(client.error_code == coap.FORBIDDEN for client in self._link.list_clients()):
+            self._rotate_unlogged_rounds()  # A revoked sensor gets this code instead of Outcome.PENDING.
         timing, clock = self.timing, self.host.duration_clock
         is_extra_wake = timing.handle_failure(wake_s, failure is Failure.UNREACHABLE, self.version)
         if failure is Failure.OVER_BUDGET:  # A forged retry interval causes no busy loop, and no idle budget.
@@ -384,7 +388,7 @@ class SensorAgent:
             held_version=models.base.number,
             acknowledged_round=record.acknowledged_round,
             key_generation=models.key_set.generation,
-            unlogged_round=min(record.unlogged_rounds, default=0),
+            unlogged_round=next(iter(record.unlogged_rounds), 0),
             held_release=models.verified_release_number,
             label_cursor=self.field.label_cursor,
             is_abstaining=self.is_abstaining,
@@ -473,7 +477,9 @@ class SensorAgent:
         """An uncounted vote is declared until the log has it, since the gateway may lose its disk first."""
         record = self._record
         if record.unlogged_rounds and reply.unlogged_outcome is not Outcome.PENDING:
-            self._settle_unlogged_vote(reply.unlogged_outcome)
+            self._settle_unlogged_vote(record.unlogged_rounds[0], reply.unlogged_outcome)
+        else:
+            self._rotate_unlogged_rounds()
         round_number, is_pending = record.acknowledged_round, reply.outcome is Outcome.PENDING
         if not round_number or (is_pending and round_number > self.version.number):
             return
@@ -481,17 +487,25 @@ class SensorAgent:
             self._store.record_event("vote_outcome", round_number=round_number, outcome=reply.outcome)
         else:
             record.unlogged_rounds.append(round_number)
+            if len(record.unlogged_rounds) > MAX_ROTATED_VOTE_COUNT:
+                record.unlogged_rounds.sort()
             if len(record.unlogged_rounds) > messages.MAX_UNLOGGED_VOTE_COUNT:
-                self._settle_unlogged_vote(Outcome.UNKNOWN)
+                self._settle_unlogged_vote(min(record.unlogged_rounds), Outcome.UNKNOWN)
         if record.vote is not None and record.vote.round_number == round_number:
             record.vote = record.status = None
         record.acknowledged_round = 0
         self._save_record()
 
-    def _settle_unlogged_vote(self, outcome: Outcome) -> None:
-        self._store.record_event(
-            "vote_outcome", round_number=self._record.unlogged_rounds.pop(0), outcome=outcome
-        )
+    def _rotate_unlogged_rounds(self) -> None:
+        """The declared round's entry may be damaged. Call this only while no fetch awaits its reply."""
+        rounds = self._record.unlogged_rounds
+        if 1 < len(rounds) <= MAX_ROTATED_VOTE_COUNT:
+            rounds.append(rounds.pop(0))
+            self._save_record()
+
+    def _settle_unlogged_vote(self, round_number: int, outcome: Outcome) -> None:
+        self._record.unlogged_rounds.remove(round_number)
+        self._store.record_event("vote_outcome", round_number=round_number, outcome=outcome)
         self._save_record()
 
     # Voting

@@ -46,7 +46,8 @@ class VoteRecord(msgspec.Struct, array_like=True):
     """`vote` is kept until its round has ended; `status` is its best acknowledgment so far.
 
     `acknowledged_round` is the round of the last acknowledged vote while it may still be counted, else 0.
-    `unlogged_rounds` are the ascending rounds of uncounted votes whose outcome the log may still lack.
+    `unlogged_rounds` are the rounds of uncounted votes whose outcome the log may still lack, in the order
+    in which they are declared.
     """
 
     vote: Vote | None = None
