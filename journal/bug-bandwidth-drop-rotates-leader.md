@@ -6,9 +6,16 @@
 took 45 to 64 s, and was `stalled` for a part of that. All 40 votes counted in each.
 With a period of 180 s, three rounds had 11 changes, and the fourth none. One slow gateway caused no ballot, nor did 3 that were slow from the start.
 
-**Cause.** From reading: the watchdog's timeout follows the last update, which was fast. The leader's ping queues behind the round's messages and the followers' pings do not,
-so it resigns. Its successors do the same.
+**Cause.** The watchdog's timeout follows the last update, which was fast. The leader's ping queues behind the round's messages and the followers' pings do not,
+so it resigns. In the test's trace, each successor has measured only a small update, at 0.42 s, which does not show the line's rate.
+It collects the overdue round at once, checks after 6 times that duration, and resigns too.
 
-**Fix.** None yet.
+**Fix.** None. The bug costs only time, and each option delays the failover after a silent link failure.
+
+| Rejected by reasoning | Why |
+|---|---|
+| Scaling a small update's duration to the size of a whole one | Latency is then taken for a low rate, so a new leader that loses its gateways after a spike is replaced several times later |
+| No check before a whole update is measured | The same delay for every new leader, also on fast lines |
+| A longer timeout after a check whose answers came late | Each of the three nodes first resigns once, and a short cut lengthens the next failover |
 
 **Test.** `test_bandwidth_drop_replaces_the_leader_at_most_once` is expected to fail.
