@@ -11,7 +11,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.aggregation.rounds import LearningState, initialize_state
-from maskvote.cloud.cohort_parts import PLAN_PART, PROGRESS_PART, StoredPlan, plan_cohort_parts
+from maskvote.cloud.cohort_parts import (
+    PLAN_PART,
+    PROGRESS_PART,
+    StoredPlan,
+    compute_inputs_digest,
+    plan_cohort_parts,
+)
 from maskvote.cloud.enrollments import ENROLLMENTS_PART
 from maskvote.cloud.migration import FORMATS_PART, PART_FORMATS, encode_part
 from maskvote.cloud.release_state import ReleaseJob, Releases
@@ -20,7 +26,7 @@ from maskvote.consensus.log import QuorumLog
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.model.clips import LabelledClips, decode_clips, encode_clips
 from maskvote.protocol.backhaul_messages import RoundKey
-from maskvote.protocol.cohorts import add_sleep_limit, create_planner
+from maskvote.protocol.cohorts import add_sleep_limit, create_planner, get_schedule
 from maskvote.protocol.entries import (
     CommandRecord,
     EntryRecord,
@@ -33,8 +39,9 @@ from maskvote.protocol.registry import ClusterParameters, Fleet, Topology, get_q
 from maskvote.protocol.releases import Release
 from maskvote.protocol.versions import Version, compute_version_hash
 from maskvote.release.computation import RELEASE_INTERVAL, is_release_due
-from maskvote.training.cohort import Cohort, CohortProgress
+from maskvote.training.cohort import Cohort, CohortProgress, estimate_missed_share
 from maskvote.training.optimizer import is_schedule_finished
+from maskvote.training.plan import Planner
 
 T = TypeVar("T")
 # A release costs every sensor a download, so by default a schedule has at most one a day.
@@ -42,6 +49,10 @@ MIN_RELEASE_INTERVAL_S = 86400.0
 # A round that closes within this share of the period after its deadline keeps the next deadline on the grid
 # of periods, by which sleeping sensors were told when to wake.
 MAX_GRID_LAG_PERIODS = 0.15
+# A round waits once changes of the plan give more than this share of the invitations to sleeping sensors.
+MAX_MISSED_SHARE = 0.2
+# Fewer active sensors do not wait for that: one attacker already exceeds the tolerated 10% of them.
+MIN_WAITING_FLEET_SIZE = 10
 
 
 class Control(msgspec.Struct, frozen=True):
@@ -61,10 +72,14 @@ class OpenRound(msgspec.Struct, frozen=True):
 
     `wait_s` is the time by which that, or the fleet's first contact, extends the round. After a schedule,
     it is the longest sleep that any sensor was given.
+
+    `missed_share` sums `estimate_missed_share` over the recent changes of the plan for which no round has
+    waited. It is not stored while it is 0.
     """
 
     is_waking: bool = False
     wait_s: float = 0.0
+    missed_share: float | msgspec.UnsetType = msgspec.UNSET
 
     def get_duration_s(self, period_s: float) -> float:
         return period_s + self.wait_s
@@ -249,8 +264,41 @@ def _is_release_due(state: ClusterState, learning: LearningState) -> bool:
     return learning.is_finished or (is_due and not state.release_jobs)
 
 
+def _estimate_added_missed_share(
+    state: ClusterState,
+    learning: LearningState,
+    parameters: ClusterParameters,
+    fleet: Fleet,
+    topology: Topology,
+    planner: Planner,
+    closes_round: bool,
+) -> float:
+    """Return `estimate_missed_share` for the plan that the next version adopts, or 0 if the plan stays."""
+    stored = state.read_part(PLAN_PART, StoredPlan)
+    if (
+        learning.is_finished
+        or not state.version.is_training
+        or planner.sensor_count < MIN_WAITING_FLEET_SIZE
+        or compute_inputs_digest(parameters, fleet, topology) == stored.inputs_digest
+    ):
+        return 0.0
+    plan = planner.build_cohort(get_schedule(parameters, fleet), stored.plan.key).plan
+    round_count = min(
+        max(1, parameters.settings.round_count - learning.publication.step),
+        math.ceil(stored.plan.max_sleep_s / parameters.round_period_s),
+    )
+    period_ratio = state.parameters.round_period_s / parameters.round_period_s
+    return estimate_missed_share(
+        state.cohort, state.sensor_cells, plan, fleet.get_cells(), round_count, closes_round, period_ratio
+    )
+
+
 def _plan_open_round(
-    state: ClusterState, learning: LearningState, parameters: ClusterParameters, closes_round: bool
+    state: ClusterState,
+    learning: LearningState,
+    parameters: ClusterParameters,
+    closes_round: bool,
+    added_missed_share: float,
 ) -> OpenRound:
     """Attackers never sleep, so a round waits for sensors that were told to wake later than it needs them."""
     previous, current = state.open_round, state.parameters
@@ -267,14 +315,21 @@ def _plan_open_round(
     has_cohort = old_size < sensor_count
     sleep_round_count = state.cohort.plan.max_sleep_s / current.round_period_s if has_cohort else 1
     misses_invitations = (is_faster and has_cohort) or (is_longer and old_round_count <= sleep_round_count)
-    if is_idle or learning.is_finished or misses_invitations:
+    # Earlier changes expire within the longest sleep, by when every sensor has a wake from the new plan.
+    expired_share = closes_round * MAX_MISSED_SHARE / sleep_round_count
+    missed_share = has_cohort * (
+        max(0.0, (previous.missed_share or 0.0) - expired_share) + added_missed_share
+    )
+    if is_idle or learning.is_finished or misses_invitations or missed_share > MAX_MISSED_SHARE:
         wait_s = max(wait_s, state.cohort.plan.max_sleep_s)
     elif is_faster:
         wait_s = max(
             wait_s,
             current.round_period_s + (not closes_round) * previous.get_duration_s(current.round_period_s),
         )
-    return OpenRound(wait_s > 0, wait_s)
+    if wait_s >= state.cohort.plan.max_sleep_s:
+        missed_share = 0.0
+    return OpenRound(wait_s > 0, wait_s, missed_share or msgspec.UNSET)
 
 
 def build_version_change(
@@ -310,15 +365,6 @@ def build_version_change(
     parts["learning"] = learning
     if fleet != state.fleet:
         parts["fleet"] = fleet
-    open_round, period_s = (
-        _plan_open_round(state, learning, parameters, closes_round),
-        parameters.round_period_s,
-    )
-    grid_s = now_s - math.remainder(now_s - state.version.deadline_s, state.parameters.round_period_s)
-    start_s = grid_s if closes_round and abs(now_s - grid_s) <= MAX_GRID_LAG_PERIODS * period_s else now_s
-    deadline_s = round(
-        start_s + (period_s if learning.is_finished else open_round.get_duration_s(period_s)), 3
-    )
     build_planner = partial(
         create_planner, parameters.settings, parameters.radio, fleet, (topology or state.topology).districts
     )
@@ -326,6 +372,18 @@ def build_version_change(
         planner = build_planner()
     else:
         planner = state.compute_cached("planner", ["parameters", "fleet", "topology"], build_planner)
+    missed_share = _estimate_added_missed_share(
+        state, learning, parameters, fleet, topology or state.topology, planner, closes_round
+    )
+    open_round, period_s = (
+        _plan_open_round(state, learning, parameters, closes_round, missed_share),
+        parameters.round_period_s,
+    )
+    grid_s = now_s - math.remainder(now_s - state.version.deadline_s, state.parameters.round_period_s)
+    start_s = grid_s if closes_round and abs(now_s - grid_s) <= MAX_GRID_LAG_PERIODS * period_s else now_s
+    deadline_s = round(
+        start_s + (period_s if learning.is_finished else open_round.get_duration_s(period_s)), 3
+    )
     version = _build_version(number, learning, fleet, deadline_s)
     version = add_sleep_limit(version, parameters, planner, open_round.wait_s)
     if is_shortened or (closes_round and _is_release_due(state, learning)):

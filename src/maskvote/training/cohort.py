@@ -22,6 +22,8 @@ EXPECTED_TURNOUT = 0.6
 MAX_VOTES_PER_INVITATION = 3
 MIN_EXTENSION_SENSOR_COUNT = 16
 MAX_SLEEP_FACTOR = 12 / 11
+# Lower bounds for the denominator of estimate_missed_share, which a few sensors would otherwise dominate.
+MIN_WINDOW_ROUND_COUNT, MIN_WINDOW_VOTES_PER_ROUND = 4, 16
 
 CELL_DTYPE = np.dtype(
     [
@@ -201,6 +203,58 @@ def advance_cohort(cohort: Cohort, sensor_cells: Indexes, voters: Indexes) -> Co
         used = used[sensor_cells[used] >= 0]
         used = np.sort(used[compute_invitations(cohort, used, sensor_cells[used]).remaining_rounds > 1])
     return Cohort(cohort.plan, CohortProgress(cohort.progress.round_index + 1, used.astype("<u4").tobytes()))
+
+
+def estimate_missed_share(
+    previous: Cohort,
+    previous_cells: Indexes,
+    plan: CohortPlan,
+    sensor_cells: Indexes,
+    round_count: int,
+    closes_round: bool,
+    period_ratio: float = 1.0,
+) -> float:
+    """Return the share of the votes that `plan` invites while their sensors still sleep as `previous` told.
+
+    The result is the maximum over windows that start with the next round and have up to `round_count` rounds.
+    `previous` and `previous_cells` describe the open round. `period_ratio` is its period over the next one's.
+    Polls are ignored, and so are newly enrolled sensors, which were given no wake.
+    """
+    indexes = np.flatnonzero(sensor_cells[: len(previous_cells)] >= 0)
+    cells = plan.get_cells()
+    cell_sizes = np.bincount(sensor_cells[indexes], minlength=len(cells))
+    votes_per_round = int((cell_sizes * cells["rate"] * cells["vote_limit"]).sum()) / RING_SIZE
+    votes_per_round = max(votes_per_round, MIN_WINDOW_VOTES_PER_ROUND)
+
+    def compute_next_invitations(voters: Indexes) -> tuple[Cohort, Invitations]:
+        unchanged = advance_cohort(previous, previous_cells, voters) if closes_round else previous
+        return unchanged, compute_invitations(
+            continue_cohort(unchanged, plan), indexes, sensor_cells[indexes]
+        )
+
+    # Only this pass visits the whole fleet.
+    _, new = compute_next_invitations(indexes[:0])
+    indexes = indexes[(new.remaining_rounds > 0) | (new.wait_rounds < round_count)]
+    is_voter = compute_invitations(previous, indexes, previous_cells[indexes]).remaining_votes > 0
+    unchanged, new = compute_next_invitations(indexes[is_voter])
+    old = compute_invitations(unchanged, indexes, previous_cells[indexes])
+    sleep_rounds = np.floor(np.where(old.remaining_votes > 0, 0, old.wait_rounds) * period_ratio)
+    sleep_rounds[previous_cells[indexes] < 0] = round_count  # A reinstated sensor's next retry is unknown.
+    rates, lengths, vote_limits = (
+        cells[name].astype(np.int64)[sensor_cells[indexes]] for name in ("rate", "length", "vote_limit")
+    )
+
+    def compute_share(window_round_count: int) -> float:
+        """An invitation's votes are spread evenly over its rounds."""
+        missed_rounds = np.minimum(sleep_rounds, window_round_count)
+        current_shares = np.minimum(1, missed_rounds / np.maximum(1, new.remaining_rounds))
+        cycle_counts, offsets = np.divmod(np.maximum(0, missed_rounds - new.wait_rounds), RING_SIZE / rates)
+        later_counts = cycle_counts + np.minimum(1, offsets / lengths)
+        missed_votes = float((new.remaining_votes * current_shares + vote_limits * later_counts).sum())
+        return missed_votes / (votes_per_round * max(window_round_count, MIN_WINDOW_ROUND_COUNT))
+
+    window_count = (round_count // MIN_WINDOW_ROUND_COUNT).bit_length() + 1
+    return max(compute_share(min(MIN_WINDOW_ROUND_COUNT << i, round_count)) for i in range(window_count))
 
 
 def split_cohort(cohort: Cohort, sensor_cells: Indexes) -> list[Cohort]:
