@@ -7,12 +7,8 @@ from maskvote.cloud.api.status import build_status
 from tests.cloud.cluster_harness import Cluster
 from tests.simulation.deterministic.scenarios import commit_rounds
 
-COUNTS_PAUSE_AS_OVERDUE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the time in a pause counts as time past the deadline"
-)
 
-
-@pytest.mark.parametrize("pause_periods", [0, pytest.param(3, marks=COUNTS_PAUSE_AS_OVERDUE)])
+@pytest.mark.parametrize("pause_periods", [0, 3])
 def test_resumed_round_is_not_stalled(pause_periods):
     cluster = Cluster()
     commit_rounds(cluster, 2)

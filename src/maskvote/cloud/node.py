@@ -103,6 +103,8 @@ class CloudNode:
         self.state = ClusterState(self.log)
         compute_specification_hash(self.state.parameters.settings)  # It refuses constants that differ.
         self._stalls = StallRegister(host, self.state)
+        self._was_paused = self.state.control.is_paused
+        self.pause_end_s = float("-inf")  # on the `duration_clock`
         self._certifier = Certifier(host, self.state, self.index, self.anchor.cluster_id, signing_key)
         self._publisher: Publisher = Publisher(
             host,
@@ -386,6 +388,9 @@ class CloudNode:
         if self.log.is_leader and not self._was_leader:
             self.host.record_event("leader_ready", index=self.index)
         self._was_leader = self.log.is_leader
+        if self._was_paused and not self.state.control.is_paused:
+            self.pause_end_s = self.host.duration_clock.get_time_s()
+        self._was_paused = self.state.control.is_paused
         if self._topology_hash != self.log.get_part_hash("topology"):
             self._apply_topology()
         self._certifier.sign_version()

@@ -161,7 +161,8 @@ def _assess_health(node: CloudNode, status: RoundStatus, absence: str) -> tuple[
     activity = PHASE_REASONS.get(status.phase, "collects votes" if overdue_s < 0 else "waits for the leader")
     if overdue_s < 0 and state.open_round.is_waking:
         activity += " and waits for sleeping sensors"
-    if overdue_s > min(MAX_OVERDUE_S, max(MIN_OVERDUE_S, state.parameters.round_period_s / 2)):
+    unpaused_s = min(overdue_s, node.host.duration_clock.get_time_s() - node.pause_end_s)
+    if unpaused_s > min(MAX_OVERDUE_S, max(MIN_OVERDUE_S, state.parameters.round_period_s / 2)):
         return "stalled", f"{name} is {overdue_s:.0f} s past its deadline and {activity}{absence}"
     return health, f"{name} {activity}{absence}"
 
