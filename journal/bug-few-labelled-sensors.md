@@ -120,6 +120,6 @@ Change of the last version's accuracy, in paired runs. The attacked column has t
 | The square of the redundancy trust | +0.3 | -0.2 | 13 |
 
 Weighing by strength favors a backdoor, and took 84% of the honest weight on `field`. The square seemed to stop the reverse backdoor, but attackers who mislabel 4 clips in place of 12 reach 99% with it and without it.
-Its other gain is about as large as its cost, and single runs still lost 7 points. We did not change the gate: [a looser limit](bug-secret-clips-are-trained-on.md) passes harmful versions.
+Its other gain is about as large as its cost, and single runs still lost 7 points. We did not change the gate: [a looser limit](bug-secret-clips-are-trained-on.md) passes harmful versions, and [other statistics](bug-gate-misranks-with-few-clips.md) gained nothing on unused seeds.
 
 **Tests.** `tests/aggregation/test_few_voters.py`, and `tests/benchmarks/test_attack_grid.py`, which marks the open cases as expected failures.
