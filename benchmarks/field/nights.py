@@ -75,6 +75,7 @@ class Month:
             NIGHT_LENGTH_S * (today + 1 + np.arange(night_count) - HISTORY_NIGHT_COUNT) + 7200
         )
         self._labels = np.zeros((options.sensors, night_count), np.uint8)
+        self._stored_row_count = 0
         self._repair_nights = np.full(options.sensors, night_count)
         self._alarm_nights: dict[tuple[int, int], int] = {}  # by sensor and first night: when it was listed
         self._uncertain_alarms: dict[tuple[int, int], int] = {}
@@ -177,10 +178,14 @@ class Month:
 
     def _import_labels(self, rows: list[tuple[int, int, int, LabelValue]]) -> None:
         lines, path = ["sensor_id,start,end,label"], self._directory / "orders.csv"
+        previous_labels = self._labels.copy()
         for sensor, first, last, value in rows:
             self._labels[sensor, first : last + 1] = value
             start, end = (format_time(self._clip_times_s[night])[:10] for night in (first, last))
             lines.append(f"{self._names[sensor]},{start},{end},{value.name}")
+        # The log stores one row for each run of changed nights with one value.
+        changes = np.where(self._labels != previous_labels, self._labels.astype(np.int8), -1)
+        self._stored_row_count += int(((np.diff(changes, prepend=-1) != 0) & (changes >= 0)).sum())
         if rows:
             path.write_text("\n".join(lines))
             self._nodes.run_command("labels", "import", path, "--time-zone", "UTC")
@@ -252,7 +257,7 @@ class Month:
             "faults": self._faults,
             "acknowledged_alarms": len(sensors.acknowledged_alarms),
             "lost_alarms": len(sensors.acknowledged_alarms - logged),
-            "stored_labels": progress["label_count"],
+            "stored_labels": self._stored_row_count,
             "confirmed_labels": progress["delivered_count"],
             "received_labels": sensors.counts["labels_received"],
             "sensors_with_wrong_labels": len(

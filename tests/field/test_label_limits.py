@@ -135,7 +135,7 @@ def test_ranges_that_a_sensor_of_0_2_0_drops_never_count_as_delivered_and_return
     ranges = build_separate_ranges(4097)
     assert import_and_fetch(ranges[:-1]) == 4096
     assert import_and_fetch(ranges[-1:]) == 0 and held.tolist() == ranges[1:].tolist()
-    assert import_and_fetch(build_rows((0, 11, 15, 0))) == len(field.take_snapshot().labels)
+    assert import_and_fetch(build_rows((0, 11, 15, 0))) == 4096
     assert held.tolist() == np.delete(ranges, 1).tolist()
 
 

@@ -2,14 +2,15 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
-from maskvote.cloud.field import queries
+from maskvote.cloud.field import label_ranges, queries
 from maskvote.consensus.backup import decode_snapshot
-from maskvote.field.labels import compact_labels
+from maskvote.field.labels import compact_labels, resolve_labels
 from maskvote.gateway import field_service
 from maskvote.protocol.field_backhaul import FieldRequest
-from maskvote.protocol.field_messages import LabelValue
+from maskvote.protocol.field_messages import LABEL_ROW, LabelValue
 from maskvote.protocol.sensor_messages import FetchRequest, Section
 from tests.cloud.test_restored_releases import restore_after_disk_loss
 from tests.field.test_delivery import FieldCluster
@@ -50,7 +51,6 @@ def test_cursor_of_discarded_labels_confirms_no_delivery(monkeypatch):
     assert (progress.label_count, progress.delivered_count) == (1, 0)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-label-status-counts-stored-rows.md")
 @pytest.mark.parametrize(("value", "expected_count"), [(LabelValue.UNKNOWN, 0), (LabelValue.NO_LEAK, 1)])
 def test_label_progress_omits_overridden_rows_after_their_delivery(value, expected_count):
     field = FieldCluster()
@@ -129,3 +129,47 @@ def test_cursor_of_compacted_rows_is_not_discarded():
     assert snapshot.statuses["label_cursor"][0] not in snapshot.labels["entry"]
     assert not snapshot.has_discarded_labels.any()
     assert queries.count_labels(snapshot).fleet.delivered_count == 0
+
+
+def test_label_progress_shows_an_undelivered_withdrawal():
+    def get_counts():
+        progress = queries.count_labels(field.take_snapshot()).fleet
+        return progress.label_count, progress.delivered_count, progress.pending_sensor_count
+
+    field = FieldCluster()
+    deliver_label(field, LabelValue.LEAK)
+    field.sensors[0].kill()
+    field.import_labels((0, 3, 3, int(LabelValue.UNKNOWN)))
+    assert get_counts() == (2, 2, 1)
+    field.import_labels((0, 3, 3, int(LabelValue.LEAK)))
+    assert get_counts() == (1, 0, 1)
+    field.import_labels((0, 0, 7, int(LabelValue.UNKNOWN)))
+    assert get_counts() == (0, 0, 1)
+    field.sensors[0].boot()
+    field.wait_until(lambda: get_counts() == (0, 0, 0))
+
+
+def test_label_progress_resolves_an_unchanged_table_once(monkeypatch):
+    field = FieldCluster()
+    deliver_label(field, LabelValue.LEAK)
+    expected = queries.count_labels(field.take_snapshot())
+    field.cluster.scheduler.run_for(20)
+    with monkeypatch.context() as patch:
+        patch.delattr(label_ranges, "compute_label_ranges")
+        assert queries.count_labels(snapshot := field.take_snapshot()) == expected
+    assert queries.count_labels(replace(snapshot, labels=snapshot.labels[:0])).fleet.label_count == 0
+
+
+def test_counted_ranges_are_the_listed_ones_with_their_latest_overlapping_entry(monkeypatch):
+    monkeypatch.setattr(label_ranges, "BLOCK_ROW_COUNT", 7)
+    generator = np.random.default_rng(0)
+    for row_count in [*range(60)] * 3:
+        rows = np.zeros(row_count, LABEL_ROW)
+        rows["entry"], rows["start_s"] = 1 + np.arange(row_count), generator.integers(20, size=row_count)
+        rows["end_s"] = rows["start_s"] + generator.integers(1, 9, row_count)
+        rows["sensor"], rows["value"] = (generator.integers(limit, size=row_count) for limit in (6, 3))
+        expected = []
+        for _, sensor, start_s, end_s, _ in resolve_labels(rows).tolist():
+            overlaps = (rows["sensor"] == sensor) & (rows["start_s"] < end_s) & (rows["end_s"] > start_s)
+            expected.append((sensor, rows["entry"][overlaps].max()))
+        assert label_ranges.compute_label_ranges(rows).tolist() == expected

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Any
 
@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.cloud.field import views
+from maskvote.cloud.field.label_ranges import LabelRangeCache
 from maskvote.cloud.field.statuses import MAX_NIGHT_AGE, StatusTable, select_current_statuses
 from maskvote.cloud.field.tables import ALARMS, LABELS, AlarmPolicy, get_latest_alarms, get_served_policy
 from maskvote.cloud.state import ClusterState
@@ -59,6 +60,7 @@ class FieldSnapshot:
     reported_districts: Flags
     release_number: int | None
     policy: AlarmPolicy
+    range_cache: LabelRangeCache = field(default_factory=LabelRangeCache)
 
     @cached_property
     def latest_label_entries(self) -> NDArray[np.uint32]:
@@ -134,6 +136,7 @@ def take_snapshot(state: ClusterState, statuses: StatusTable, now_s: float) -> F
         statuses.list_reported_districts(),
         None if state.release is None else state.release.number,
         get_served_policy(state),
+        state.compute_cached("label_ranges", LABELS.list_parts(state), LabelRangeCache),
     )
 
 
@@ -261,7 +264,7 @@ def evaluate_release(snapshot: FieldSnapshot) -> views.Evaluation:
 
 def count_labels(snapshot: FieldSnapshot) -> views.LabelProgress:
     labels, cursors = snapshot.labels, snapshot.statuses["label_cursor"]
-    ranges = labels
+    ranges = snapshot.range_cache.get_ranges(labels)
     is_delivered = ranges["entry"] <= cursors.take(ranges["sensor"], mode="clip")
     range_counts, delivered_counts = (
         np.bincount(sensors, minlength=len(cursors))[: len(cursors)]

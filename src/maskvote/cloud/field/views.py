@@ -107,7 +107,7 @@ class Evaluation(msgspec.Struct, frozen=True):
 
 
 class LabelProgressRow(msgspec.Struct, frozen=True):
-    """`label_count` stored ranges, of which sensors have confirmed `delivered_count`; and the strata.
+    """`label_count` ranges in force, of which sensors have confirmed `delivered_count`; and the strata.
 
     `unknown_count` ranges belong to sensors of which this node has had no report since it started.
     `pending_sensor_count` sensors have not confirmed their latest change, which may be a withdrawal or a

@@ -1,0 +1,53 @@
+"""The label ranges in force, each with the entry that a sensor must confirm to hold it."""
+
+import threading
+
+import numpy as np
+
+from maskvote.field.labels import get_label_values
+from maskvote.protocol.field_messages import Rows
+
+BLOCK_ROW_COUNT = 2**16
+RANGE_ROW = np.dtype([("sensor", "<u4"), ("entry", "<u4")])
+# With 1 + the row's index as `value`, get_label_values returns which row is in force, or 0.
+_NUMBERED_ROW = np.dtype([("sensor", "<u4"), ("start_s", "<u4"), ("end_s", "<u4"), ("value", "<u4")])
+
+
+class LabelRangeCache:
+    """Threads share the result for one table, since a full one takes seconds and the dashboard polls."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._cached: tuple[Rows, Rows] | None = None
+
+    def get_ranges(self, labels: Rows) -> Rows:
+        with self._lock:
+            if self._cached is None or self._cached[0] is not labels:
+                self._cached = labels, compute_label_ranges(labels)
+            return self._cached[1]
+
+
+def compute_label_ranges(labels: Rows) -> Rows:
+    """Return a RANGE_ROW for each row of `resolve_labels(labels)`, with the latest entry that overlaps it."""
+    order, stops = np.argsort(labels["sensor"], kind="stable"), np.bincount(labels["sensor"]).cumsum()
+    blocks, start = [np.zeros(0, RANGE_ROW)], 0
+    while start < len(labels):
+        stop = int(stops[np.searchsorted(stops, min(start + BLOCK_ROW_COUNT, len(labels)))])
+        blocks.append(_resolve_block(labels.take(order[start:stop])))
+        start = stop
+    return np.concatenate(blocks)
+
+
+def _resolve_block(rows: Rows) -> Rows:
+    numbered = rows[["sensor", "start_s", "end_s", "value"]].astype(_NUMBERED_ROW)
+    numbered["value"] = np.arange(1, len(rows) + 1)
+    sensor_keys = rows["sensor"].astype(np.int64) << 32
+    bounds = np.sort(np.concatenate([sensor_keys | rows["start_s"], sensor_keys | rows["end_s"]]))
+    row_numbers = get_label_values(numbered, bounds >> 32, bounds & 0xFFFFFFFF)
+    values, entries = (np.insert(rows[name], 0, 0)[row_numbers] for name in ("value", "entry"))
+    edges = np.flatnonzero(np.diff(values, prepend=0))  # Each sensor's last bound has the value 0.
+    is_labelled = values[edges] > 0
+    ranges = np.zeros(np.count_nonzero(is_labelled), RANGE_ROW)
+    ranges["sensor"] = bounds[edges[is_labelled]] >> 32
+    ranges["entry"] = np.maximum.reduceat(entries, edges)[is_labelled]
+    return ranges
