@@ -1,4 +1,4 @@
-# A restore stalls if the backup and the fork lack adjacent entries (open)
+# A restore stalls if the backup and the fork lack adjacent entries
 
 **Found by** an independent test of restores with damaged entries, on real processes.
 
@@ -7,6 +7,6 @@ It commits once the cloud nodes' state directories are emptied.
 
 **Cause.** Without entry 3, a follower does not know the hash of its entry 2, so `fetch_snapshot` does not take that for a fork's entry. It requests the entry forever, and the proposer sends the fork's.
 
-**Fix.** Open. `fetch_snapshot` can also skip each index at which the node retains another entry.
+**Fix.** `fetch_snapshot` also skips each index at which the node retains another entry.
 
 **Test.** `test_backup_without_an_entry_replaces_a_damaged_fork`.

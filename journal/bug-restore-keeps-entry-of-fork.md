@@ -1,4 +1,4 @@
-# A restore keeps a fork's entry before one that the backup lacks (open)
+# A restore keeps a fork's entry before one that the backup lacks
 
 **Found by** an independent test of restores with damaged entries, on real processes.
 
@@ -7,6 +7,6 @@ and the backup's intact entry is gone. That does not happen if the cloud nodes' 
 
 **Cause.** An entry's hash comes from its successor, so the restore's manifest lists `UNKNOWN_HASH` for that index, which the fork's entry matches.
 
-**Fix.** Open. The manifest can list the hashes of the entries that the backup has. That leaves a backup which lacks two adjacent entries.
+**Fix.** The manifest lists the hashes of the entries that the backup has. A backup which lacks two adjacent entries stays open, and that case of the test is expected to fail.
 
 **Test.** `test_restored_log_has_no_entry_of_the_fork`.

@@ -4,14 +4,10 @@ import pytest
 
 from maskvote.cloud import commands
 from maskvote.consensus.storage import ENTRY_TABLE
-from maskvote.errors import StalledError
 from tests.cloud.cluster_harness import Cluster
 from tests.cloud.test_restored_revocations import start_fork
 from tests.simulation.deterministic.scenarios import wait_until
 
-TRANSFER_BUG = pytest.mark.xfail(
-    strict=True, raises=StalledError, reason="journal/bug-damaged-fork-stalls-restore.md"
-)
 UNKNOWN_HASH_BUG = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-restore-keeps-entry-of-fork.md"
 )
@@ -29,9 +25,7 @@ def commit_and_damage_entry(cluster, entry_index):
     cluster.scheduler.run_for(2)
 
 
-@pytest.mark.parametrize(
-    ("fork_index", "are_clouds_emptied"), [(1, False), (3, True), pytest.param(3, False, marks=TRANSFER_BUG)]
-)
+@pytest.mark.parametrize(("fork_index", "are_clouds_emptied"), [(1, False), (3, True), (3, False)])
 def test_backup_without_an_entry_replaces_a_damaged_fork(fork_index, are_clouds_emptied):
     cluster = Cluster()
     commit_and_damage_entry(cluster, 2)
@@ -48,7 +42,7 @@ def test_backup_without_an_entry_replaces_a_damaged_fork(fork_index, are_clouds_
     [
         ((), False),
         ((3,), True),
-        pytest.param((3,), False, marks=UNKNOWN_HASH_BUG),
+        ((3,), False),
         pytest.param((2, 3), False, marks=UNKNOWN_HASH_BUG),
     ],
 )

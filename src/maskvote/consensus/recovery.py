@@ -410,8 +410,12 @@ class RecoveryProposer(Proposer):
             or base.manifest.replaced_key
         )
         lineage = base.manifest.lineage if base.head.index else header.lineage
+        hashes = base.hashes
+        if base is self._backup.snapshot:  # A fork's entry would match an UNKNOWN_HASH.
+            saved_hashes = {entry.index: entry.hash for entry in self._backup.entries}
+            hashes = {key: digest or saved_hashes.get(key, digest) for key, digest in hashes.items()}
         manifest = Manifest(
-            self.ballot, index, base.manifest.examined_index, base.hashes, lineage, index, replaced_key
+            self.ballot, index, base.manifest.examined_index, hashes, lineage, index, replaced_key
         )
         changes = {**parts, MANIFEST_PART: msgspec.msgpack.encode(manifest)}
         self.entry, new_parts = create_entry(base.head, index, record, changes)
