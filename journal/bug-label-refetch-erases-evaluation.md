@@ -1,4 +1,4 @@
-# A gateway's replacement empties the evaluation for one sleep (open)
+# A gateway's replacement empties the evaluation for one sleep
 
 **Found by** an independent test of [the recounted evaluation](bug-labels-of-last-wake-stay-in-evaluation.md), which introduced it.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The sensor drops its labels and fetches them again in the same wake. That fetch has a status that was recounted without labels.
 
-**Fix.** Open. A sensor need not recount while its labels have no source.
+**Fix.** A sensor does not recount while its labels have no source.
 
 **Test.** `test_refetching_unchanged_labels_keeps_the_evaluation`.

@@ -163,6 +163,10 @@ class FieldState:
         return self._labels.cursor
 
     @property
+    def has_label_sources(self) -> bool:
+        return bool(self._labels.sources)
+
+    @property
     def alarm_state(self) -> AlarmState:
         return self._alarms.latest.mark.state
 

@@ -152,7 +152,8 @@ class SensorProcess:
     def _recount_evaluation(self) -> tuple[int, ...] | None:
         """Count no clip while a scan is scoring them. Nights are updated only by scans."""
         field = self._agent.field
-        if field.label_cursor == self._evaluated_label_cursor:
+        # After a gateway's replacement, this fetch's reply restores the dropped labels.
+        if field.label_cursor == self._evaluated_label_cursor or not field.has_label_sources:
             return None
         if self._scored is None or self._scored[1] is not self._history.clips:
             return 0, 0, 0, 0

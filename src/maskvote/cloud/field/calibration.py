@@ -38,6 +38,7 @@ from maskvote.runtime.host import Host
 # With a poll interval of at most 11 h each way, one night's offsets reach the sensors before the next night.
 CALIBRATION_INTERVAL_S = NIGHT_LENGTH_S / 24
 SETTLING_DELAY_S = 3.0  # for the statuses that other gateways send at the same time
+CLOCK_SAMPLING_DURATION_S = 90.0  # Gateways renew readings that a paused node has received late every 30 s.
 MIN_ROLLOUT_SHARE = 0.8  # of the reporting sensors; the first to get a release are no fair sample
 LIMIT_NOTE = "a stricter rule would hide leaks; retrain, or check the sensors that raise the alarms"
 
@@ -99,6 +100,8 @@ class Calibrator:
         self._inputs: tuple[float, int] | None = None  # (setting, release number) of the last derivation
         self._due_s, self._status_count = -math.inf, 0
         self._rollout = 0, 0.0  # a release's number, and its commit on the duration clock
+        self._logged_start_s = math.inf  # `rollout_start_s` on the duration clock
+        self._sampling: tuple[int | None, float] = None, -math.inf  # its release number, and a deadline
         self._release_number: int | None = None  # None until this node has caught up
         self._is_running = self._is_proposing_start = False
 
@@ -114,12 +117,24 @@ class Calibrator:
     def schedule_derivation(self) -> None:
         """Call after new statuses and commits. A derivation runs if its inputs have changed enough."""
         state = self._state
+        self._sample_logged_start()
         if not self._is_proposing_start and self._can_commit_rollout_start():
             self._is_proposing_start = True
             self._proposer.submit_change(self._build_rollout_change, self._handle_rollout_outcome)
         if not self._is_running and state.log.is_leader and state.release and self._statuses.has_statuses:
             self._is_running = True
             self._host.clock.call_later(SETTLING_DELAY_S, self._start_job)
+
+    def _sample_logged_start(self) -> None:
+        """Convert a new `rollout_start_s` to the duration clock, which later clock steps do not affect."""
+        state, clock = self._state, self._statuses.clock
+        if not state.log.is_caught_up or clock.reading_count < state.quorum_size:
+            return
+        policy, elapsed_s = get_alarm_policy(state), self._host.duration_clock.get_time_s()
+        if self._sampling[0] != policy.rollout_release_number:
+            self._sampling = policy.rollout_release_number, elapsed_s + CLOCK_SAMPLING_DURATION_S
+        if elapsed_s < self._sampling[1]:
+            self._logged_start_s = elapsed_s - (clock.get_time_s() - policy.rollout_start_s)
 
     def _can_commit_rollout_start(self) -> bool:
         """Whether alarms are deferred, the log lacks `rollout_start_s`, and the median clock has a quorum."""
@@ -191,7 +206,9 @@ class Calibrator:
         """Return the higher of the logged and the locally timed age, since a lower one delays alarms."""
         policy, elapsed_s = get_alarm_policy(self._state), self._host.duration_clock.get_time_s()
         is_logged = policy.rollout_release_number == release_number
-        logged_age_s = max(0, now_s - policy.rollout_start_s) if is_logged else 0
+        logged_age_s = max(0.0, now_s - policy.rollout_start_s) if is_logged else 0.0
+        if self._sampling[0] == release_number:
+            logged_age_s = max(0.0, elapsed_s - self._logged_start_s)
         if self._rollout[0] != release_number:
             age_s = logged_age_s if is_logged else self._get_release_age_s(release_number, now_s)
             self._rollout = release_number, elapsed_s - age_s
