@@ -13,16 +13,9 @@ from tests.field.test_alarm_lists import count_evaluated_clips, report_night
 from tests.field.test_delivery import FieldCluster
 from tests.field.test_sensor_labels import LabelledSensor
 
-CLOCK_STEP_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-clock-step-ends-rollout-wait.md"
-)
-REFETCH_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-label-refetch-erases-evaluation.md"
-)
-
 
 @pytest.mark.parametrize("has_failover", [False, True])
-@pytest.mark.parametrize("step_days", [0, pytest.param(4, marks=CLOCK_STEP_BUG)])
+@pytest.mark.parametrize("step_days", [0, 4])
 def test_a_step_of_all_clocks_keeps_the_wait_for_first_statuses(monkeypatch, step_days, has_failover):
     monkeypatch.setattr(operating_point, "MIN_EXPECTED_ALARM_COUNT", 0.003)
     field = FieldCluster()
@@ -43,7 +36,7 @@ def test_a_step_of_all_clocks_keeps_the_wait_for_first_statuses(monkeypatch, ste
     assert field.take_snapshot().policy.note == tables.ROLLOUT_NOTE
 
 
-@pytest.mark.parametrize("is_replaced", [False, pytest.param(True, marks=REFETCH_BUG)])
+@pytest.mark.parametrize("is_replaced", [False, True])
 def test_refetching_unchanged_labels_keeps_the_evaluation(tmp_path, monkeypatch, is_replaced):
     """The sensor keeps its bundle, and has no invitation that would cause a third fetch."""
     sensor, handle_result = LabelledSensor(tmp_path, monkeypatch), WakeScheduler._handle_result
