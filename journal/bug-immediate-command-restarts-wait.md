@@ -1,0 +1,12 @@
+# Each immediate command restarts the wait after a large change (open)
+
+**Found by** an independent test of [that wait](bug-import-invites-sleeping-sensors.md), which introduced it.
+
+**Symptom.** On real processes with a longest sleep of 96 s, 25 of 60 sensors were revoked, and then one more every 60 s, all with `--now`. No round committed in 240 s.
+Without the large revocation, 29 rounds committed in the first 60 s.
+
+**Cause.** If a command ends a waiting round, `_plan_open_round` gives the next one the whole `wait_s` again.
+
+**Fix.** Open. The next round can inherit only the remainder of such a wait.
+
+**Test.** `test_small_revocations_do_not_restart_the_wait`.

@@ -1,0 +1,44 @@
+"""The rollout's wait under a leader that restarted as a follower while the median clock was wrong."""
+
+import pytest
+
+from maskvote.cloud import commands
+from maskvote.cloud.field import tables
+from maskvote.field import operating_point
+from maskvote.protocol.field_messages import NIGHT_LENGTH_S
+from maskvote.protocol.sensor_messages import FetchRequest
+from tests.field.test_alarm_lists import report_night
+from tests.field.test_delivery import FieldCluster
+
+SAMPLE_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-follower-keeps-wrong-rollout-age.md"
+)
+
+
+@pytest.mark.parametrize("error_days", [0, pytest.param(4, marks=SAMPLE_BUG)])
+def test_rollout_age_ignores_a_corrected_clock_error(monkeypatch, error_days):
+    monkeypatch.setattr(operating_point, "MIN_EXPECTED_ALARM_COUNT", 0.003)
+    field = FieldCluster()
+    cluster, number = field.cluster, field.sensors[0].node.release.number
+    field.run_command(commands.Pause())
+    field.run_command(commands.RollBack(0))
+    field.wait_until(lambda: field.sensors[0].node.release.number > number)
+    cluster.scheduler.run_for(100)
+    for machine in cluster.servers:
+        machine.set_clock_offset(error_days * NIGHT_LENGTH_S)
+    leader = cluster.find_leader()
+    for cloud in cluster.clouds:
+        if cloud is not leader:
+            cloud.kill()
+            cloud.boot()
+            cluster.scheduler.run_for(100)
+    for machine in cluster.servers:
+        machine.set_clock_offset(0)
+    cluster.scheduler.run_for(40)
+    leader.kill()
+    cluster.scheduler.run_for(40)
+    for sensor_index in range(1, 4):
+        cluster.gateways[0].node.intake.field.handle_fetch(sensor_index, FetchRequest(0))
+    report_night(field, 0, 100)
+    cluster.scheduler.run_for(20)
+    assert field.take_snapshot().policy.note == tables.ROLLOUT_NOTE
