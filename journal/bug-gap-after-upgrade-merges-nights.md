@@ -8,6 +8,6 @@ and a third leak night follows. No alarm starts. It does without the upgrade, wi
 **Cause.** `_estimate_night_offset_s` prefers the offset that makes the migrated night recent, here 0. `_continue_series` then sees a forward step of two days
 and moves the migrated night onto the first new one, which replaces it.
 
-**Proposed fix.** That offset is an estimate, so `_continue_series` must not merge a migrated night with a later date. The alarm's start can still be off by the clock's error.
+**Fix.** That offset is an estimate, so `_continue_series` does not merge a migrated night with a later date. The alarm's start can still be off by the clock's error.
 
 **Test.** `night_without_clips_at_an_upgrade` in `tests/field/test_clock_errors_with_stored_nights.py`.

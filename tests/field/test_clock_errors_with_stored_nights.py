@@ -17,9 +17,7 @@ def mark_expected_failure(value, reason):
     return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
 
 
-@pytest.mark.parametrize(
-    "error_days", [0, 1, mark_expected_failure(2, "journal/bug-gap-after-upgrade-merges-nights.md")]
-)
+@pytest.mark.parametrize("error_days", [0, 1, 2])
 def test_a_night_without_clips_at_an_upgrade_hides_no_short_leak(sensor, error_days):
     for sound in (QUIET, LEAK, LEAK):
         sensor.run_day([sound], error_days * DAY_S)

@@ -220,6 +220,8 @@ def _continue_series(
         (item.step_count, item.epoch, item.offset_s) == (last.step_count, last.epoch, position.offset_s)
         for _, item in series
     )
-    if not is_allowed or has_cloud_stopped or is_reversal:
+    # The offset of a migrated night (scan_number 0) is an estimate, and a merge would discard its score.
+    replaces_migrated_night = last.scan_number == 0 and gap == 0 < date_gap
+    if not is_allowed or has_cloud_stopped or is_reversal or replaces_migrated_night:
         return position
     return add_step(continued, step_s, date - gap - last.night)
