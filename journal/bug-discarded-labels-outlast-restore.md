@@ -16,6 +16,8 @@ A cursor that matches no row, compacted ones aside, confirms no label, and `eval
 **Rejected.** Requesting certificates only for the cursors that a gateway has seen would miss a restarted standby and a wiped gateway.
 
 **Cost.** In a restored cluster, a gateway loads one certificate (80 bytes) per unlabelled sensor after each boot, restore or new cloud key, as it does for labelled ones.
+With 1,000 sensors per gateway at 20 kbit/s, commands take 1.8 s instead of 0.3 s for 35 s. With 80,000 per gateway, 5 gateways keep the leader busy for about 40 s.
+While it sorted the roster for each request, that lasted over 4 minutes, and commands took 0.44 s instead of 0.07 s.
 
 **Limits.** A sensor that wakes before its gateway has loaded the restored log's labels is reset at its next wake. The cloud does not know of discarded labels whose delivery was never confirmed.
 

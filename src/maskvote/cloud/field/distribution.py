@@ -110,7 +110,7 @@ class Distributor:
         latest_keys = np.intersect1d(
             get_row_keys(decode_rows(page, LABELS.row_type)), self._get_latest_label_keys(gateway)
         )
-        sensors = np.intersect1d(sensors, list_gateway_sensors(self._state, gateway))
+        sensors = sensors[np.isin(sensors, list_gateway_sensors(self._state, gateway), kind="table")]
         sensors = np.union1d(sensors, latest_keys & SENSOR_KEY_MASK)
         rows = LABELS.read_rows(self._state).take(positions[np.isin(keys & SENSOR_KEY_MASK, sensors)])
         return self._signer.sign_labels(sensors, rows)
