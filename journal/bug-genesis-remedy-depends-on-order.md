@@ -7,6 +7,6 @@ The restore continued at version 524,288, the sensors held 524,291, and no round
 
 **Cause.** The leader of the new log admits the empty gateways again, so they are a full quorum of witnesses, and the restore skips no further indexes.
 
-**Fix.** The message says to stop all nodes first, since deleting a running gateway's files has the same effect.
+**Fix.** The message says to stop all nodes after the backup, since deleting a running gateway's files has the same effect.
 
 **Test.** `test_remedy_reuses_no_version_if_the_gateways_are_emptied_first`.

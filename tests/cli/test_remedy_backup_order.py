@@ -10,7 +10,6 @@ from tests.cli.test_disk_loss import lose_all_disks
 from tests.provisioning.running_cluster import CLOUDS, RunningCluster
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the message says to stop all nodes first")
 def test_remedy_reuses_no_version_in_its_stated_order(tmp_path):
     with RunningCluster(tmp_path / "cluster") as cluster:
         cluster.run("backup", tmp_path / "genesis")

@@ -57,7 +57,7 @@ def test_remedy_reuses_no_version_if_the_gateways_are_emptied_first(tmp_path):
         last_version = cluster.run_json("restore", tmp_path / "genesis", "--after-disk-loss")["version"]
         lose_all_disks(cluster)
         cluster.run("resume")
-        with pytest.raises(InputError, match="stop all nodes first, and also empty the gateways'") as refusal:
+        with pytest.raises(InputError, match=r"stop all nodes after .* empty the gateways'") as refusal:
             cluster.run("restore", tmp_path / "genesis", "--after-disk-loss")
         cluster.run("backup", tmp_path / "new")
         are_clouds_stopped = "while the cloud nodes are stopped" in str(refusal.value)

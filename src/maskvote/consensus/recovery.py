@@ -490,8 +490,8 @@ class LogIntactError(InputError):
             "genesis. Unless all disks were lost, no restore is needed. If they were, sensors may hold later "
             "versions and not vote: take a new backup, start the cloud nodes with empty state directories, "
             "and restore that backup with --after-disk-loss, which skips those version numbers. If the lost "
-            "log had itself been restored, stop all nodes first, and also empty the gateways' state "
-            "directories while the cloud nodes are stopped"
+            "log had itself been restored, stop all nodes after that backup, and also empty the gateways' "
+            "state directories while the cloud nodes are stopped"
             if is_backup_genesis
             else f"a cloud node holds entry {index}, so the log has lost nothing; no restore is needed"
         )
