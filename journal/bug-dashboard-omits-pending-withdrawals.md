@@ -5,8 +5,8 @@
 **Symptom.** Two sensors confirmed one label each, and one label was withdrawn while its sensor slept. The dashboard showed "1 of 1" labels confirmed,
 both before and after that sensor's wake. Before that fix, it showed "2 of 3" until the wake. `labels status` is right.
 
-**Cause.** A withdrawal no longer counts as a label, and the page does not show `pending_sensor_count`.
+**Cause.** A withdrawal no longer counts as a label, and the page did not show `pending_sensor_count`.
 
-**Fix.** Open. The page should show that count.
+**Fix.** The page shows that count.
 
-**Test.** `test_dashboard_shows_an_undelivered_withdrawal` is expected to fail.
+**Test.** `test_dashboard_shows_an_undelivered_withdrawal` fails without it.

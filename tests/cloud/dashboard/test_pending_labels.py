@@ -1,6 +1,5 @@
 """The dashboard's label figures (journal/bug-dashboard-omits-pending-withdrawals.md)."""
 
-import pytest
 from msgspec.structs import replace
 
 from maskvote.cloud.dashboard.page import render_dashboard
@@ -17,7 +16,6 @@ def render_label_section(field):
     return page.split('<section id="labels">')[1].partition("</section>")[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the page omits pending_sensor_count")
 def test_dashboard_shows_an_undelivered_withdrawal():
     field = FieldCluster()
     deliver_label(field, LabelValue.LEAK)
