@@ -1,4 +1,4 @@
-# Each immediate command restarts the wait after a large change (open)
+# Each immediate command restarts the wait after a large change
 
 **Found by** an independent test of [that wait](bug-import-invites-sleeping-sensors.md), which introduced it.
 
@@ -7,6 +7,6 @@ Without the large revocation, 29 rounds committed in the first 60 s.
 
 **Cause.** If a command ends a waiting round, `_plan_open_round` gives the next one the whole `wait_s` again.
 
-**Fix.** Open. The next round can inherit only the remainder of such a wait.
+**Fix.** The optional field `OpenRound.keeps_deadline` marks such a wait, and the next round inherits only its remainder. A leader whose wall clock is ahead then shortens it.
 
 **Test.** `test_small_revocations_do_not_restart_the_wait`.

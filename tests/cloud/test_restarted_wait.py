@@ -5,12 +5,8 @@ import pytest
 from maskvote.cloud import commands
 from tests.cloud.test_raised_invitation_rates import SENSOR_NAMES, create_cluster_with_cohort
 
-RESTART_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-immediate-command-restarts-wait.md"
-)
 
-
-@pytest.mark.parametrize("is_immediate", [False, pytest.param(True, marks=RESTART_BUG)])
+@pytest.mark.parametrize("is_immediate", [False, True])
 def test_small_revocations_do_not_restart_the_wait(is_immediate):
     cluster = create_cluster_with_cohort()
     cluster.run_command(commands.RevokeSensors(SENSOR_NAMES[:45]), is_immediate=True)

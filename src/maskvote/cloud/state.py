@@ -75,11 +75,15 @@ class OpenRound(msgspec.Struct, frozen=True):
 
     `missed_share` sums `estimate_missed_share` over the recent changes of the plan for which no round has
     waited. It is not stored while it is 0.
+
+    `keeps_deadline` marks a wait that only `missed_share` has caused. If a command ends the round, the next
+    one inherits the remainder of that wait.
     """
 
     is_waking: bool = False
     wait_s: float = 0.0
     missed_share: float | msgspec.UnsetType = msgspec.UNSET
+    keeps_deadline: bool | msgspec.UnsetType = msgspec.UNSET
 
     def get_duration_s(self, period_s: float) -> float:
         return period_s + self.wait_s
@@ -299,11 +303,16 @@ def _plan_open_round(
     parameters: ClusterParameters,
     closes_round: bool,
     added_missed_share: float,
+    now_s: float,
 ) -> OpenRound:
     """Attackers never sleep, so a round waits for sensors that were told to wake later than it needs them."""
     previous, current = state.open_round, state.parameters
     is_idle = not state.version.is_training
     wait_s = previous.wait_s if is_idle or (previous.is_waking and not closes_round) else 0.0
+    share_wait_s = 0.0
+    if previous.keeps_deadline:
+        remaining_s = state.version.deadline_s - now_s - current.round_period_s
+        wait_s, share_wait_s = 0.0, min(wait_s, max(0.0, remaining_s))
     sensor_count = state.fleet.sensor_count
     old_size, new_size = (
         min(entry.cohort_size or sensor_count, sensor_count) for entry in (current, parameters)
@@ -320,16 +329,19 @@ def _plan_open_round(
     missed_share = has_cohort * (
         max(0.0, (previous.missed_share or 0.0) - expired_share) + added_missed_share
     )
-    if is_idle or learning.is_finished or misses_invitations or missed_share > MAX_MISSED_SHARE:
+    if is_idle or learning.is_finished or misses_invitations:
         wait_s = max(wait_s, state.cohort.plan.max_sleep_s)
     elif is_faster:
         wait_s = max(
             wait_s,
             current.round_period_s + (not closes_round) * previous.get_duration_s(current.round_period_s),
         )
+    if missed_share > MAX_MISSED_SHARE:
+        share_wait_s = state.cohort.plan.max_sleep_s
+    keeps_deadline, wait_s = wait_s == 0 and share_wait_s > 0, max(wait_s, share_wait_s)
     if wait_s >= state.cohort.plan.max_sleep_s:
         missed_share = 0.0
-    return OpenRound(wait_s > 0, wait_s, missed_share or msgspec.UNSET)
+    return OpenRound(wait_s > 0, wait_s, missed_share or msgspec.UNSET, keeps_deadline or msgspec.UNSET)
 
 
 def build_version_change(
@@ -376,7 +388,7 @@ def build_version_change(
         state, learning, parameters, fleet, topology or state.topology, planner, closes_round
     )
     open_round, period_s = (
-        _plan_open_round(state, learning, parameters, closes_round, missed_share),
+        _plan_open_round(state, learning, parameters, closes_round, missed_share, now_s),
         parameters.round_period_s,
     )
     grid_s = now_s - math.remainder(now_s - state.version.deadline_s, state.parameters.round_period_s)
