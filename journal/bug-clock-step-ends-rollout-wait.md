@@ -6,6 +6,6 @@
 
 **Cause.** `_compute_rollout_age_s` subtracted `rollout_start_s` from the median clock at each call and took the higher age, so the step overrode the monotonic clock.
 
-**Fix.** A node converts `rollout_start_s` to its monotonic clock in the 90 s after it learns it. A step within those, or before the node's restart, still ends the wait early.
+**Fix.** A node converts `rollout_start_s` to its monotonic clock in the 90 s after it learns it. A step within those, or before a restarted node first leads, still ends the wait early.
 
 **Test.** `test_a_step_of_all_clocks_keeps_the_wait_for_first_statuses`.

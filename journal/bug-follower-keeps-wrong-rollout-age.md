@@ -1,4 +1,4 @@
-# A restarted follower keeps a rollout's age from a wrong clock (open)
+# A restarted follower keeps a rollout's age from a wrong clock
 
 **Found by** an independent test of [the sampled start of a rollout](bug-clock-step-ends-rollout-wait.md), which introduced it.
 
@@ -7,6 +7,6 @@ If the clocks had been ahead, new alarms no longer waited, although 1 of 6 senso
 
 **Cause.** `_logged_start_s` keeps the median clock's error from the 90 s after the restart.
 
-**Fix.** Open. A node that has not timed the release's commit can convert `rollout_start_s` again when it first needs the age.
+**Fix.** A node that has not timed the release's commit converts `rollout_start_s` again when it first needs the age.
 
 **Test.** `test_rollout_age_ignores_a_corrected_clock_error`.

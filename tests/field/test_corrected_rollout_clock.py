@@ -10,12 +10,8 @@ from maskvote.protocol.sensor_messages import FetchRequest
 from tests.field.test_alarm_lists import report_night
 from tests.field.test_delivery import FieldCluster
 
-SAMPLE_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-follower-keeps-wrong-rollout-age.md"
-)
 
-
-@pytest.mark.parametrize("error_days", [0, pytest.param(4, marks=SAMPLE_BUG)])
+@pytest.mark.parametrize("error_days", [0, 4])
 def test_rollout_age_ignores_a_corrected_clock_error(monkeypatch, error_days):
     monkeypatch.setattr(operating_point, "MIN_EXPECTED_ALARM_COUNT", 0.003)
     field = FieldCluster()

@@ -207,11 +207,13 @@ class Calibrator:
         policy, elapsed_s = get_alarm_policy(self._state), self._host.duration_clock.get_time_s()
         is_logged = policy.rollout_release_number == release_number
         logged_age_s = max(0.0, now_s - policy.rollout_start_s) if is_logged else 0.0
-        if self._sampling[0] == release_number:
-            logged_age_s = max(0.0, elapsed_s - self._logged_start_s)
         if self._rollout[0] != release_number:
             age_s = logged_age_s if is_logged else self._get_release_age_s(release_number, now_s)
             self._rollout = release_number, elapsed_s - age_s
+            # A sample from this node's restart may precede a correction of the median clock.
+            self._logged_start_s = self._rollout[1]
+        if self._sampling[0] == release_number:
+            logged_age_s = max(0.0, elapsed_s - self._logged_start_s)
         return max(logged_age_s, elapsed_s - self._rollout[1])
 
     def _get_release_age_s(self, release_number: int, now_s: int) -> float:
