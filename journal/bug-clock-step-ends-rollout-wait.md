@@ -9,3 +9,4 @@
 **Fix.** A node converts `rollout_start_s` to its monotonic clock in the 90 s after it learns it. A step within those, or before a restarted node first leads, still ends the wait early.
 
 **Test.** `test_a_step_of_all_clocks_keeps_the_wait_for_first_statuses`.
+`test_a_step_before_a_restarted_node_leads_keeps_the_rollout_wait` shows the restarted node, and is expected to fail.

@@ -11,3 +11,4 @@ and moves the migrated night onto the first new one, which replaces it.
 **Fix.** That offset is an estimate, so `_continue_series` does not merge a migrated night with a later date. The alarm's start can still be off by the clock's error.
 
 **Test.** `night_without_clips_at_an_upgrade` in `tests/field/test_clock_errors_with_stored_nights.py`.
+`test_an_alarm_starts_at_the_cloud_time_of_a_migrated_night` is expected to fail: with a clock that is one day ahead, the start is one day late. 6b3b753 has the right date.

@@ -12,3 +12,4 @@ showed it, and neither of 2 that resumed before the deadline. On loopback it las
 That moment is not stored: a node that restarts before the round commits reports the stall.
 
 **Test.** `test_resumed_round_is_not_stalled` fails without it.
+`test_restart_after_resume_reports_no_overdue_round` shows the restarted node, and is expected to fail.
