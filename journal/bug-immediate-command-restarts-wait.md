@@ -9,4 +9,7 @@ Without the large revocation, 29 rounds committed in the first 60 s.
 
 **Fix.** The optional field `OpenRound.keeps_deadline` marks such a wait, and the next round inherits only its remainder. A leader whose wall clock is ahead then shortens it.
 
+**Cost.** After six immediate commands in one wait, the next four rounds counted 47 of 64 and 29 of 48 invitations in two runs, against 51 of 51 with the restarted wait,
+and 31 of 56 without any wait. Waiting one more period was worse in the simulator.
+
 **Test.** `test_small_revocations_do_not_restart_the_wait`.
