@@ -239,8 +239,7 @@ def test_restore_names_a_refused_gateway_and_remedies_that_work(tmp_path, is_ove
         wait_until(is_refusal_reported, "a wait reason that names the refused gateway")
         cluster.stop_nodes("gateway-1")
         if is_overridden:
-            # A cloud node can still have a session or handshake of the process that has just exited.
-            wait_until(lambda: not is_refusal_reported(), "a wait reason without the stopped gateway's key")
+            assert not is_refusal_reported()
             cluster.run("nodes", "override-quorum", "gateway-1", "--confirm")
         else:
             cluster.start_node("gateway-1")

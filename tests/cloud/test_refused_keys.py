@@ -132,7 +132,9 @@ def test_restore_reports_a_refused_key_only_for_a_gateway_that_presents_it():
     boot_gateway(cluster.gateways[0], 0, old_disk)
     with pytest.raises(StalledError, match=r"may know later entries\. Gateways \[0\] are refused"):
         cluster.restore_after_disk_loss(backup)
+    cluster.scheduler.run_for(3)  # The old process reconnects between the requests.
     cluster.gateways[0].kill()
+    cluster.scheduler.run_for(30)
     with pytest.raises(StalledError, match=r"gateways \[0\] may know later entries$"):
         cluster.run_recovery(backup)
     boot_gateway(cluster.gateways[0], 1, new_disk)

@@ -180,6 +180,7 @@ class CloudNode:
         if role == "gateway":
             self._gateway_identities[identity] = None
             self._publisher.sessions[index] = GatewaySession(identity.name, identity.generation)
+            self.recoverer.request_peers.add(identity.name)
             self.recoverer.handle_connect(identity.name)
         else:
             self._certifier.handle_connect(identity.name)
@@ -443,6 +444,8 @@ class CloudNode:
                 self.host.transport.disconnect(name)
                 self.handle_disconnect(name)
         for identity in list(self._gateway_identities):  # A reply outlives its session.
-            if not self.is_authorized(identity):
+            # Record no refusal for a gateway whose last session closed before this request.
+            is_stale = self.log.is_restoring and identity.name not in self.recoverer.request_peers
+            if self.recoverer.is_replaced(identity) if is_stale else not self.is_authorized(identity):
                 del self._gateway_identities[identity]
                 self.log.discard_witness_replies(identity.name)

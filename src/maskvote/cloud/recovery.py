@@ -101,6 +101,7 @@ class Recoverer:
         self._saved_gateways: Sequence[NodeRecord] = ()
         self._listed_gateways: Sequence[NodeRecord] = ()
         self._refused_gateways: set[str] = set()  # during the latest request
+        self.request_peers: set[str] = set()  # with a session since the latest request started
         self.cohort_positions: dict[int, CohortPosition | None] = {}  # by connected gateway
         self.min_restored_index = MIN_RESTORED_INDEX
 
@@ -155,6 +156,7 @@ class Recoverer:
         if recovery.backup is not None:
             self._revocations, self._listed_gateways, self._replaced_key = {}, (), None
             self._continued_lineages, self._refused_gateways = {}, set()
+            self.request_peers = set(self._peers)
             saved = recovery.backup.snapshot
             self._lineage = saved.manifest.lineage if saved.head.index else None
             self._saved_gateways = read_topology(recovery.backup).gateways
