@@ -31,7 +31,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from maskvote.cloud.fan_out import BATCH_SIZE
+from maskvote.cloud.gateways.fan_out import BATCH_SIZE
 from maskvote.protocol.config import split_address
 from maskvote.protocol.registry import get_quorum_size
 from maskvote.runtime.framing import FrameReader

@@ -27,8 +27,8 @@ from benchmarks.field.scale import ALARM_STRIDE, count_elections, store_statuses
 from benchmarks.loop_stalls import Stall, read_stalls, start_recording
 from maskvote.cloud.api.client import ApiClient, Request
 from maskvote.cloud.api.server import list_routes
-from maskvote.cloud.commands import MAX_IMPORTED_LABEL_COUNT
 from maskvote.cloud.field.views import Alarms
+from maskvote.cloud.state.commands import MAX_IMPORTED_LABEL_COUNT
 from maskvote.provisioning import local_cluster
 from maskvote.runtime.shell import ShellHooks
 from maskvote.simulation.fleet_data import draw_district_sizes

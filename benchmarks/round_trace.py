@@ -35,10 +35,10 @@ STEPS = {
     "maskvote.runtime.store:SqliteStore.sync": ("sync", None),
     "maskvote.aggregation.robust:RobustRule.fit_probes": ("fit_probes", None),
     "maskvote.aggregation.robust:RobustRule.combine_tallies": ("combine_tallies", None),
-    "maskvote.cloud.proposer:encode_change": ("encode_change", None),
-    "maskvote.cloud.collection:Collection.build_change": ("build_change", None),
+    "maskvote.cloud.rounds.proposer:encode_change": ("encode_change", None),
+    "maskvote.cloud.rounds.collection:Collection.build_change": ("build_change", None),
     "maskvote.consensus.log:QuorumLog.propose": ("propose", None),
-    "maskvote.cloud.publisher:Publisher.publish_state": ("publish_state", None),
+    "maskvote.cloud.gateways.publisher:Publisher.publish_state": ("publish_state", None),
 }
 MIN_WALL_MS = 0.5
 MILESTONES = ("send SummaryRequest", "fit_probes", "build_change", "send WitnessAccept", "send RoundUpdate")

@@ -13,7 +13,8 @@ import multiprocessing
 import msgspec
 import numpy as np
 
-from maskvote.cloud import coordinator, gateway_session, publisher
+from maskvote.cloud.gateways import gateway_session, publisher
+from maskvote.cloud.rounds import coordinator
 from maskvote.protocol.config import CloudConfig, GatewayConfig
 from maskvote.simulation.deterministic import cluster as cluster_module
 from maskvote.simulation.deterministic import deployment

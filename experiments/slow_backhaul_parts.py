@@ -8,7 +8,7 @@ import argparse
 import pytest
 
 from benchmarks.slow_backhaul import measure_rounds
-from maskvote.cloud import transfer_estimator
+from maskvote.cloud.gateways import transfer_estimator
 from maskvote.gateway import copy_queue
 from maskvote.gateway.replication import Replicator
 from maskvote.sensor.agent import SensorAgent

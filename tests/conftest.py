@@ -10,7 +10,7 @@ os.environ["OPENBLAS_NUM_THREADS"] = "1"
 @pytest.fixture
 def no_min_restored_index(monkeypatch):
     """MIN_RESTORED_INDEX would hide a restore that ignores the witnessed index. Forked nodes inherit this."""
-    monkeypatch.setattr("maskvote.cloud.recovery.MIN_RESTORED_INDEX", 0)
+    monkeypatch.setattr("maskvote.cloud.restore.recovery.MIN_RESTORED_INDEX", 0)
 
 
 @pytest.fixture(params=["min_index", "no_min_index"])

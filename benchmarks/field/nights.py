@@ -26,7 +26,7 @@ from benchmarks.field.soundscape import (
     generate_test_clips,
 )
 from maskvote.cloud.field.views import Alarms, Evaluation
-from maskvote.cloud.operators import RadioBudget
+from maskvote.cloud.state.operators import RadioBudget
 from maskvote.errors import StalledError
 from maskvote.model.model_file import Model
 from maskvote.protocol.field_messages import NIGHT_LENGTH_S, LabelValue

@@ -18,7 +18,7 @@ from types import SimpleNamespace
 import numpy as np
 
 from maskvote.cloud.api.client import ApiClient
-from maskvote.cloud.dashboard.relay import DashboardRelay
+from maskvote.cloud.api.dashboard.relay import DashboardRelay
 from maskvote.cloud.field.views import Alarms, Evaluation
 from maskvote.field.nights import DEFAULT_RULE
 from maskvote.gateway.field_service import FieldService

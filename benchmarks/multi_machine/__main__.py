@@ -15,7 +15,7 @@ from benchmarks.multi_machine.operator_client import OperatorClient
 from benchmarks.multi_machine.sensors import run_sensors
 from benchmarks.multi_machine.supervisor import Supervisor
 from benchmarks.multi_machine.transfer import receive_records, send_records
-from maskvote.cloud.recovery import MIN_RESTORED_INDEX
+from maskvote.cloud.restore.recovery import MIN_RESTORED_INDEX
 from maskvote.consensus.snapshot import RETAINED_ENTRY_COUNT
 from maskvote.simulation.attacks.kinds import KINDS
 

@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from maskvote.cloud.operators import RadioBudget
+from maskvote.cloud.state.operators import RadioBudget
 from maskvote.model.clips import encode_clips
 from maskvote.protocol.registry import ClusterParameters, Topology
 from maskvote.provisioning.cluster import ClusterPlan, NodeAddresses, create_ring_districts, provision_cluster

@@ -14,7 +14,7 @@ from benchmarks.multi_machine.deployment import (
     get_sensor_name,
     list_bundles,
 )
-from maskvote.cloud.commands import CommandResult
+from maskvote.cloud.state.commands import CommandResult
 from maskvote.errors import InputError, StalledError
 from maskvote.protocol.config import split_address
 

@@ -16,10 +16,10 @@ from benchmarks.multi_machine.event_log import EventLog
 from benchmarks.multi_machine.log_model import DAY_S, FIRST_LABEL_DAY, LABEL_DAY_COUNT
 from benchmarks.multi_machine.maintenance import Maintenance
 from benchmarks.multi_machine.node_reader import NodeReader
-from maskvote.cloud import commands
 from maskvote.cloud.api.client import ApiClient, Request, UnavailableError
 from maskvote.cloud.api.recovery_client import OverrideRequest, RestoreOptions, run_recovery
-from maskvote.cloud.operators import Operator
+from maskvote.cloud.state import commands
+from maskvote.cloud.state.operators import Operator
 from maskvote.errors import InputError, StalledError
 from maskvote.provisioning.authority import load_authority
 from maskvote.provisioning.bundles import write_operator_bundle

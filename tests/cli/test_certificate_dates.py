@@ -5,7 +5,7 @@ import pytest
 
 from maskvote.cloud.api import authorization
 from maskvote.cloud.api.client import ApiClient
-from maskvote.cloud.dashboard.relay import DashboardRelay
+from maskvote.cloud.api.dashboard.relay import DashboardRelay
 from maskvote.errors import InputError
 from maskvote.provisioning import authority, local_cluster
 from tests.provisioning.running_cluster import RunningCluster, run_cli, wait_until

@@ -9,8 +9,8 @@ import pytest
 
 from maskvote.cli.membership import run_add_command
 from maskvote.cli.operator_options import ChangeSession
-from maskvote.cloud import commands
 from maskvote.cloud.api.client import ApiClient
+from maskvote.cloud.state import commands
 from maskvote.errors import InputError, StalledError
 from maskvote.protocol.config import read_toml
 from maskvote.protocol.keys import Identity

@@ -9,8 +9,8 @@ from functools import partial
 
 import pytest
 
-from maskvote.cloud import commands
 from maskvote.cloud.api.client import ApiClient, Request
+from maskvote.cloud.state import commands
 from maskvote.errors import InputError, StalledError
 from maskvote.model.clips import decode_clips
 from maskvote.model.model_file import load_model

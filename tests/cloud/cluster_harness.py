@@ -3,9 +3,9 @@
 from collections import defaultdict
 from functools import partial
 
-from maskvote.cloud import commands
-from maskvote.cloud.commands import CommandRequest, RecordRecovery, RevokeGateways
-from maskvote.cloud.commands_apply import build_command_change
+from maskvote.cloud.commands.apply import build_command_change
+from maskvote.cloud.state import commands
+from maskvote.cloud.state.commands import CommandRequest, RecordRecovery, RevokeGateways
 from maskvote.consensus.backup import decode_snapshot
 from maskvote.provisioning.cluster import FIRST_OPERATOR
 from maskvote.simulation.deterministic.cluster import SimulatedCluster

@@ -5,7 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from maskvote.cloud import commands
+from maskvote.cloud.state import commands
 from maskvote.gateway.reporter import Reporter
 from maskvote.gateway.sensor_updates import UpdateCache
 from maskvote.protocol.bitmaps import decode_bitmap

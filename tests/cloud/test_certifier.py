@@ -1,6 +1,6 @@
 from msgspec.structs import replace
 
-from maskvote.cloud.certifier import Certifier
+from maskvote.cloud.gateways.certifier import Certifier
 from maskvote.consensus.chain import create_entry
 from maskvote.protocol.backhaul_messages import VersionSignature
 from maskvote.protocol.entries import EntryRecord, encode_record

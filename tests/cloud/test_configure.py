@@ -5,8 +5,8 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
-from maskvote.cloud import commands
-from maskvote.cloud.state import Change
+from maskvote.cloud.state import commands
+from maskvote.cloud.state.cluster_state import Change
 from maskvote.errors import InputError
 from maskvote.training.plan_radio import RadioSettings
 from tests.cloud.cluster_harness import Cluster

@@ -2,7 +2,7 @@
 
 import pytest
 
-from maskvote.cloud import commands
+from maskvote.cloud.state import commands
 from maskvote.consensus.storage import ENTRY_TABLE
 from tests.cloud.cluster_harness import Cluster
 from tests.cloud.test_restored_revocations import start_fork

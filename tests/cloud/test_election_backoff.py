@@ -2,7 +2,7 @@
 
 import pytest
 
-from maskvote.cloud import commands
+from maskvote.cloud.state import commands
 from tests.cloud.cluster_harness import Cluster
 
 MAX_FAILOVER_S, QUIET_DURATION_S = 1.2, 65.0

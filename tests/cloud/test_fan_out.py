@@ -2,7 +2,8 @@
 
 import pytest
 
-from maskvote.cloud import collection, coordinator, relay
+from maskvote.cloud.gateways import relay
+from maskvote.cloud.rounds import collection, coordinator
 from maskvote.protocol.backhaul_messages import (
     RelayReplies,
     RelayRequests,

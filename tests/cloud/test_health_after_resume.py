@@ -2,8 +2,8 @@
 
 import pytest
 
-from maskvote.cloud import commands
 from maskvote.cloud.api.status import build_status
+from maskvote.cloud.state import commands
 from tests.cloud.cluster_harness import Cluster
 from tests.simulation.deterministic.scenarios import commit_rounds
 

@@ -1,6 +1,6 @@
 """Messages of a deposed leader that arrive after those of its successor."""
 
-from maskvote.cloud import commands
+from maskvote.cloud.state import commands
 from tests.cloud.cluster_harness import Cluster
 from tests.cloud.test_releases import finish_schedule
 from tests.simulation.deterministic.scenarios import cut_links, parametrize_relay_mode, wait_until

@@ -2,14 +2,15 @@
 
 import pytest
 
-from maskvote.cloud import commands, commands_fleet
+from maskvote.cloud.commands import fleet as fleet_commands
+from maskvote.cloud.state import commands
 from tests.cloud.cluster_harness import Cluster
 from tests.cloud.test_restored_revocations import enroll_sensors, wait_for_receipts
 
 
 def repeat_enrollments(monkeypatch, revoked_name, batches):
     """Return (is_revoked, key generation) of each sensor in `batches`. The list omits "b" and "c"."""
-    monkeypatch.setattr(commands_fleet, "MAX_ENROLLMENT_COUNT", 1)
+    monkeypatch.setattr(fleet_commands, "MAX_ENROLLMENT_COUNT", 1)
     cluster = Cluster()
     backup = cluster.take_backup()
     for name in "abcd":

@@ -7,7 +7,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from maskvote.aggregation.round_state import RoundDiagnostics
-from maskvote.cloud.migration import FORMATS_PART, PART_FORMATS, upgrade_parts
+from maskvote.cloud.state.migration import FORMATS_PART, PART_FORMATS, upgrade_parts
 from maskvote.errors import InputError
 from maskvote.protocol.bitmaps import encode_bitmap
 from maskvote.protocol.entries import RECORD_FORMAT, EntryRecord, RoundRecord, decode_record, encode_record

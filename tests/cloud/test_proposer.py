@@ -2,8 +2,9 @@ from collections import Counter
 
 import pytest
 
-from maskvote.cloud import commands, proposer
-from maskvote.cloud.state import Change
+from maskvote.cloud.rounds import proposer
+from maskvote.cloud.state import commands
+from maskvote.cloud.state.cluster_state import Change
 from maskvote.consensus import reader
 from maskvote.errors import InputError
 from maskvote.protocol.backhaul_messages import UncountedVotes

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from maskvote.cloud import commands
+from maskvote.cloud.state import commands
 from maskvote.protocol.backhaul_messages import CloudAddresses
 from maskvote.protocol.registry import NodeRecord
 from maskvote.simulation.deterministic import backhaul

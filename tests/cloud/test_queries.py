@@ -2,8 +2,9 @@
 
 import asyncio
 
-from maskvote.cloud import commands, releaser
 from maskvote.cloud.api import queries
+from maskvote.cloud.rounds import releaser
+from maskvote.cloud.state import commands
 from maskvote.consensus.storage import ENTRY_TABLE
 from tests.cloud.cluster_harness import Cluster
 from tests.cloud.test_releases import ScriptedGate

@@ -2,8 +2,8 @@
 
 import pytest
 
-from maskvote.cloud import commands
-from maskvote.cloud.invitations import get_invited_sensors
+from maskvote.cloud.state import commands
+from maskvote.cloud.state.invitations import get_invited_sensors
 from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.simulation.deterministic.deployment import get_sensor_name
 from tests.cloud.cluster_harness import Cluster

@@ -2,7 +2,7 @@
 
 import pytest
 
-from maskvote.cloud import commands
+from maskvote.cloud.state import commands
 from maskvote.consensus.recovery import REFUSED_KEY_ADVICE, UNWITNESSED_ENTRY_COUNT
 from maskvote.errors import StalledError
 from maskvote.protocol.log_messages import Accept, WitnessAccept, WitnessConfirm

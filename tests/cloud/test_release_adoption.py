@@ -3,7 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from maskvote.cloud import commands, releaser
+from maskvote.cloud.rounds import releaser
+from maskvote.cloud.state import commands
 from maskvote.protocol.releases import CertifiedRelease, get_signed_release_content
 from maskvote.protocol.versions import Certificate
 from maskvote.simulation.deterministic import deployment

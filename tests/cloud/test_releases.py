@@ -6,9 +6,10 @@ from functools import partial
 import msgspec
 import pytest
 
-from maskvote.cloud import commands, releaser
 from maskvote.cloud.api.status import build_status
-from maskvote.cloud.commands_restore import build_restore_command
+from maskvote.cloud.commands.restore import build_restore_command
+from maskvote.cloud.rounds import releaser
+from maskvote.cloud.state import commands
 from maskvote.errors import InputError
 from maskvote.release import computation
 from maskvote.release.computation import compute_release

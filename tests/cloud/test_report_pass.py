@@ -1,6 +1,6 @@
 from types import SimpleNamespace
 
-from maskvote.cloud.report_pass import DistrictReport, ReportPass
+from maskvote.cloud.rounds.report_pass import DistrictReport, ReportPass
 from tests.runtime.fakes import ManualClock
 
 CONFIG = SimpleNamespace(hedge_delay_s=0.25, report_timeout_s=1.5, link_timeout_s=10.0)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from maskvote.cloud import commands
+from maskvote.cloud.state import commands
 from tests.cloud.test_raised_invitation_rates import SENSOR_NAMES, create_cluster_with_cohort
 
 

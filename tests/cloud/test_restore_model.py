@@ -14,12 +14,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from maskvote.cloud import commands, releaser
 from maskvote.cloud.api.queries import list_versions
-from maskvote.cloud.commands_apply import get_operations
-from maskvote.cloud.commands_restore import build_restore_command
-from maskvote.cloud.operators import Operator
-from maskvote.cloud.state import ClusterState
+from maskvote.cloud.commands.apply import get_operations
+from maskvote.cloud.commands.restore import build_restore_command
+from maskvote.cloud.rounds import releaser
+from maskvote.cloud.state import commands
+from maskvote.cloud.state.cluster_state import ClusterState
+from maskvote.cloud.state.operators import Operator
 from maskvote.errors import InputError
 from maskvote.model.clips import encode_clips, list_training_rows
 from maskvote.model.mask import Publication

@@ -4,8 +4,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from maskvote.cloud import commands
-from maskvote.cloud.commands_apply import build_command_change
+from maskvote.cloud.commands.apply import build_command_change
+from maskvote.cloud.state import commands
 from maskvote.errors import InputError
 from maskvote.provisioning.cluster import FIRST_OPERATOR
 from maskvote.simulation.deterministic.cluster import SimulatedCluster

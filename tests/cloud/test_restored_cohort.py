@@ -4,9 +4,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from maskvote.cloud import commands, recovery
-from maskvote.cloud.cohort_parts import PLAN_PART, PROGRESS_PART
-from maskvote.cloud.cohort_recovery import build_resumed_cohort_parts
+from maskvote.cloud.restore import recovery
+from maskvote.cloud.restore.cohort_recovery import build_resumed_cohort_parts
+from maskvote.cloud.state import commands
+from maskvote.cloud.state.cohort_parts import PLAN_PART, PROGRESS_PART
 from maskvote.consensus.backup import decode_snapshot
 from maskvote.training.cohort import MAX_VOTES_PER_INVITATION, STRATUM_COUNT
 from tests.cloud.cluster_harness import Cluster

@@ -2,9 +2,9 @@
 
 import pytest
 
-from maskvote.cloud import commands
-from maskvote.cloud.commands_apply import OPERATIONS_PART, build_command_change
-from maskvote.cloud.operators import Operator
+from maskvote.cloud.commands.apply import OPERATIONS_PART, build_command_change
+from maskvote.cloud.state import commands
+from maskvote.cloud.state.operators import Operator
 from maskvote.errors import InputError
 from tests.cloud.cluster_harness import Cluster
 

@@ -3,10 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
-from maskvote.cloud import commands, releaser
 from maskvote.cloud.api.status import build_status
-from maskvote.cloud.commands_restore import build_restore_command
-from maskvote.cloud.state import Change
+from maskvote.cloud.commands.restore import build_restore_command
+from maskvote.cloud.rounds import releaser
+from maskvote.cloud.state import commands
+from maskvote.cloud.state.cluster_state import Change
 from maskvote.consensus.backup import decode_snapshot
 from maskvote.simulation.deterministic.operator_client import OperatorClient
 from tests.cloud.cluster_harness import Cluster

@@ -4,14 +4,16 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from maskvote.cloud import commands, commands_fleet, enrollments, revocations
-from maskvote.cloud.commands_apply import get_operations
-from maskvote.cloud.enrollments import ENROLLMENTS_PART
-from maskvote.cloud.migration import FORMATS_PART, PART_FORMATS, encode_part, upgrade_parts
-from maskvote.cloud.operators import Operator
-from maskvote.cloud.pair_keys import get_missing_keys
-from maskvote.cloud.revocation_adoption import select_revocations
-from maskvote.cloud.revocation_list import RevocationList
+from maskvote.cloud.commands import fleet as fleet_commands
+from maskvote.cloud.commands.apply import get_operations
+from maskvote.cloud.gateways import revocations
+from maskvote.cloud.restore.revocation_adoption import select_revocations
+from maskvote.cloud.state import commands, enrollments
+from maskvote.cloud.state.enrollments import ENROLLMENTS_PART
+from maskvote.cloud.state.migration import FORMATS_PART, PART_FORMATS, encode_part, upgrade_parts
+from maskvote.cloud.state.operators import Operator
+from maskvote.cloud.state.pair_keys import get_missing_keys
+from maskvote.cloud.state.revocation_list import RevocationList
 from maskvote.consensus.recovery import RecoveryProposer
 from maskvote.errors import InputError, StalledError
 from maskvote.gateway.revocations import REVOCATION_TABLE
@@ -248,7 +250,7 @@ def test_only_a_repeated_enrollment_may_name_a_gateway_that_was_revoked_since():
 
 @pytest.mark.parametrize("max_count", [1, 2, 3, enrollments.MAX_ENROLLMENT_COUNT])
 def test_upgrade_derives_the_enrollments_from_the_records(monkeypatch, max_count):
-    for module in (enrollments, commands_fleet):
+    for module in (enrollments, fleet_commands):
         monkeypatch.setattr(module, "MAX_ENROLLMENT_COUNT", max_count)
     cluster = Cluster()
     for names in ("ab", "c", "def"):

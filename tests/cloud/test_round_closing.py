@@ -10,8 +10,10 @@ from maskvote.aggregation.config import RuleConfig
 from maskvote.aggregation.robust import RobustRule
 from maskvote.aggregation.rule import DistrictVotes, PartialTally
 from maskvote.aggregation.tally import build_tally
-from maskvote.cloud import commands, handover, publisher
-from maskvote.cloud.heartbeats import MIN_DELAY_SAMPLE_COUNT
+from maskvote.cloud.gateways import publisher
+from maskvote.cloud.rounds import handover
+from maskvote.cloud.rounds.heartbeats import MIN_DELAY_SAMPLE_COUNT
+from maskvote.cloud.state import commands
 from maskvote.model.settings import create_settings
 from maskvote.protocol.backhaul_messages import Heartbeat, SummaryRequest, TallyRequest
 from maskvote.protocol.bitmaps import decode_bitmap

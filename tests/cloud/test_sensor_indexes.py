@@ -1,7 +1,7 @@
 import asyncio
 from types import SimpleNamespace
 
-from maskvote.cloud.commands_fleet import NAMES_PER_STEP, find_sensors, prepare_sensor_indexes
+from maskvote.cloud.commands.fleet import NAMES_PER_STEP, find_sensors, prepare_sensor_indexes
 
 
 def test_lookup_between_steps_finds_names_that_are_not_indexed_yet():

@@ -2,9 +2,9 @@
 
 import pytest
 
-from maskvote.cloud import commands
-from maskvote.cloud.publisher import Publisher
-from maskvote.cloud.state import Change
+from maskvote.cloud.gateways.publisher import Publisher
+from maskvote.cloud.state import commands
+from maskvote.cloud.state.cluster_state import Change
 from maskvote.protocol.backhaul_messages import LineProbe
 from tests.cloud.cluster_harness import Cluster
 from tests.simulation.deterministic.scenarios import commit_rounds, cut_links

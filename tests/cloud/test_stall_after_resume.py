@@ -1,8 +1,8 @@
 """`resume` hides no stall (journal/bug-resumed-round-is-reported-stalled.md)."""
 
-from maskvote.cloud import commands
 from maskvote.cloud.api.status import MIN_OVERDUE_S, build_status
-from maskvote.cloud.coordinator import Coordinator
+from maskvote.cloud.rounds.coordinator import Coordinator
+from maskvote.cloud.state import commands
 from tests.cloud.cluster_harness import Cluster
 from tests.simulation.deterministic.scenarios import commit_rounds
 

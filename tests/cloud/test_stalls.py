@@ -2,10 +2,11 @@
 
 import pytest
 
-from maskvote.cloud import commands, releaser
 from maskvote.cloud.api.status import build_status
-from maskvote.cloud.invitations import get_invited_sensors
-from maskvote.cloud.stalls import STALL_TABLE
+from maskvote.cloud.rounds import releaser
+from maskvote.cloud.rounds.stalls import STALL_TABLE
+from maskvote.cloud.state import commands
+from maskvote.cloud.state.invitations import get_invited_sensors
 from maskvote.runtime.store import find_damaged_rows
 from maskvote.sensor.schedule import WakeScheduler
 from maskvote.simulation.deterministic.deployment import get_sensor_name

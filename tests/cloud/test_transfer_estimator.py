@@ -1,5 +1,5 @@
-from maskvote.cloud import transfer_estimator
-from maskvote.cloud.transfer_estimator import TransferEstimator
+from maskvote.cloud.gateways import transfer_estimator
+from maskvote.cloud.gateways.transfer_estimator import TransferEstimator
 from tests.cloud.cluster_harness import Cluster
 
 

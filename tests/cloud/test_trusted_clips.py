@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from maskvote.cloud import commands
-from maskvote.cloud.trusted_clips import remove_copies
+from maskvote.cloud.state import commands
+from maskvote.cloud.state.trusted_clips import remove_copies
 from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips, encode_clips, list_training_rows, subsample_clips
 from maskvote.model.features import FEATURE_COUNT

@@ -8,11 +8,15 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from maskvote.cloud import commands, version_archive
 from maskvote.cloud.api import queries
-from maskvote.cloud.commands_training import find_version
-from maskvote.cloud.state import Change
-from maskvote.cloud.version_archive import archive_versions, find_archived_version, iterate_archived_versions
+from maskvote.cloud.commands.training import find_version
+from maskvote.cloud.state import commands, version_archive
+from maskvote.cloud.state.cluster_state import Change
+from maskvote.cloud.state.version_archive import (
+    archive_versions,
+    find_archived_version,
+    iterate_archived_versions,
+)
 from maskvote.consensus.backup import decode_snapshot
 from maskvote.model.mask import LEVEL_COUNT, Publication
 from maskvote.protocol.entries import EntryRecord, encode_record

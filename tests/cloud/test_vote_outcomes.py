@@ -5,9 +5,9 @@ import random
 
 import pytest
 
-from maskvote.cloud import commands
 from maskvote.cloud.api.queries import trace_votes
-from maskvote.cloud.former_assignments import select_own_votes
+from maskvote.cloud.state import commands
+from maskvote.cloud.state.former_assignments import select_own_votes
 from maskvote.consensus.storage import ENTRY_TABLE
 from maskvote.gateway.outcomes import DEFERRED_RETRY_INTERVAL_S
 from maskvote.protocol.backhaul_messages import MAX_UNCOUNTED_BATCH_SIZE, UncountedVotes
@@ -170,7 +170,7 @@ def declare_vote(cluster, round_number):
 @pytest.mark.parametrize("later_entry_count", [0, 8])
 def test_gateway_that_lacks_a_late_vote_does_not_call_it_lost(monkeypatch, later_entry_count, max_step_bytes):
     cluster, round_number = start_paused_cluster()
-    monkeypatch.setattr("maskvote.cloud.late_votes.MAX_STEP_BYTES", max_step_bytes)
+    monkeypatch.setattr("maskvote.cloud.gateways.late_votes.MAX_STEP_BYTES", max_step_bytes)
     assert report_vote(cluster, 1, round_number, Outcome.LATE) == "late"
     for _ in range(later_entry_count):
         cluster.run_command(commands.RollBack(0))

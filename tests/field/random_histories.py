@@ -17,7 +17,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from maskvote.cloud import commands
+from maskvote.cloud.state import commands
 from maskvote.sensor.field_state import FieldState
 from tests.field.recording_sensor import FIRST_DAY_S, HOUR_S, LEAK, QUIET
 from tests.field.test_clock_resets import migrate_nights

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import numpy as np
 from msgspec.structs import replace
 
-from maskvote.cloud import commands
+from maskvote.cloud.state import commands
 from maskvote.model.assessment import Assessment
 from maskvote.model.features import FEATURE_COUNT, ClipAnalysis
 from maskvote.model.views import VIEW_COUNTS

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from maskvote.cloud import commands
 from maskvote.cloud.field import calibration, queries, status_cache, tables
+from maskvote.cloud.state import commands
 from maskvote.field import nights, operating_point
 from maskvote.gateway.field_clock import CloudClock
 from maskvote.gateway.field_service import FieldService

@@ -5,7 +5,7 @@ from datetime import UTC, datetime
 
 import pytest
 
-from maskvote.cloud import commands
+from maskvote.cloud.state import commands
 from tests.field.recording_sensor import DAY_S, FIRST_DAY_S, HOUR_S, LEAK, QUIET
 from tests.field.test_sensor_labels import migrate_label_row
 from tests.field.test_sensor_nights import list_states

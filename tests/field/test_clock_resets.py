@@ -2,7 +2,7 @@
 
 import pytest
 
-from maskvote.cloud import commands
+from maskvote.cloud.state import commands
 from maskvote.sensor.clip_history import HISTORY_TABLE
 from maskvote.sensor.cloud_time import TIME_SAMPLE_TABLE
 from maskvote.sensor.field_state import convert_alarm_row

@@ -2,9 +2,9 @@
 
 import pytest
 
-from maskvote.cloud import commands
+from maskvote.cloud.api.field_reads import FieldReader
 from maskvote.cloud.field import queries, tables
-from maskvote.cloud.field.reads import FieldReader
+from maskvote.cloud.state import commands
 from maskvote.field import operating_point
 from maskvote.field.nights import DEFAULT_RULE
 from maskvote.protocol.field_backhaul import StatusReport

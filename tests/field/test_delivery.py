@@ -5,9 +5,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from maskvote.cloud import commands, migration
-from maskvote.cloud.field import alarm_log, calibration, distribution, label_import, queries, tables
-from maskvote.cloud.state import Change
+from maskvote.cloud.commands import label_import
+from maskvote.cloud.field import alarm_log, calibration, distribution, queries, tables
+from maskvote.cloud.state import commands, migration
+from maskvote.cloud.state.cluster_state import Change
 from maskvote.field import background, operating_point
 from maskvote.field.nights import DEFAULT_RULE, DEFERRING_RULE
 from maskvote.protocol import field_messages

@@ -1,7 +1,7 @@
 """A wake ends with the sensor's labels, also while either side is replacing its copy."""
 
-from maskvote.cloud import commands
 from maskvote.cloud.field import distribution
+from maskvote.cloud.state import commands
 from maskvote.protocol.field_messages import decode_labels
 from maskvote.protocol.sensor_messages import FetchRequest, Section
 from tests.field.test_delivery import FieldCluster

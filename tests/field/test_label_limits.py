@@ -4,10 +4,11 @@ import numpy as np
 import pytest
 
 from maskvote.cli import labels as labels_cli
-from maskvote.cloud import commands
-from maskvote.cloud.commands_apply import build_command_record
-from maskvote.cloud.field import label_import, queries
-from maskvote.cloud.operators import Operator
+from maskvote.cloud.commands import label_import
+from maskvote.cloud.commands.apply import build_command_record
+from maskvote.cloud.field import queries
+from maskvote.cloud.state import commands
+from maskvote.cloud.state.operators import Operator
 from maskvote.errors import InputError
 from maskvote.field.labels import resolve_labels
 from maskvote.gateway import field_service

@@ -2,8 +2,8 @@
 
 import pytest
 
-from maskvote.cloud import commands
 from maskvote.cloud.field import tables
+from maskvote.cloud.state import commands
 from maskvote.field import operating_point
 from maskvote.protocol.field_messages import NIGHT_LENGTH_S, LabelValue
 from maskvote.protocol.sensor_messages import FetchRequest

@@ -2,9 +2,9 @@
 
 import pytest
 
-from maskvote.cloud import commands
 from maskvote.cloud.field.tables import ALARMS
-from maskvote.cloud.pair_keys import add_keys, get_missing_keys
+from maskvote.cloud.state import commands
+from maskvote.cloud.state.pair_keys import add_keys, get_missing_keys
 from maskvote.gateway.field_service import _PendingAlarm
 from maskvote.protocol.field_messages import AlarmMark, AlarmState
 from maskvote.simulation.deterministic.deployment import seal_gateway_keys

@@ -5,7 +5,7 @@ import random
 import numpy as np
 import pytest
 
-from maskvote.cloud import commands
+from maskvote.cloud.state import commands
 from maskvote.field.labels import get_label_values
 from maskvote.protocol.field_messages import LabelDelivery, LabelValue, encode_labels
 from maskvote.protocol.sensor_messages import Section

@@ -6,8 +6,8 @@ from functools import partial
 
 import pytest
 
-from maskvote.cloud import commands
 from maskvote.cloud.field import alarm_log
+from maskvote.cloud.state import commands
 from maskvote.field import nights
 from maskvote.protocol.field_messages import AlarmState
 from maskvote.protocol.sensor_messages import Section

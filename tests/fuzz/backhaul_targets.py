@@ -6,9 +6,9 @@ from functools import cache
 
 import msgspec
 
-from maskvote.cloud import commands
-from maskvote.cloud.commands_apply import build_command_change
-from maskvote.cloud.pair_keys import PAIR_KEYS_PART, add_keys, get_key_table, replace_gateway_keys
+from maskvote.cloud.commands.apply import build_command_change
+from maskvote.cloud.state import commands
+from maskvote.cloud.state.pair_keys import PAIR_KEYS_PART, add_keys, get_key_table, replace_gateway_keys
 from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips, encode_clips
 from maskvote.protocol import backhaul_messages as messages

@@ -8,11 +8,12 @@ from functools import cache
 import msgspec
 import numpy as np
 
-from maskvote.cloud import commands
-from maskvote.cloud.field import alarm_log, calibration, label_import, queries, tables
+from maskvote.cloud.commands import label_import
+from maskvote.cloud.field import alarm_log, calibration, queries, tables
 from maskvote.cloud.field.status_cache import STATUS_CACHE_TABLE
 from maskvote.cloud.field.statuses import StatusTable
 from maskvote.cloud.field.views import list_alarm_cells
+from maskvote.cloud.state import commands
 from maskvote.errors import InputError
 from maskvote.field.labels import compact_labels, get_label_values
 from maskvote.gateway.field_service import FieldService

@@ -9,7 +9,7 @@ from maskvote.aggregation import probe_messages
 from maskvote.aggregation.rounds import get_rule
 from maskvote.aggregation.rule import DistrictVotes
 from maskvote.aggregation.rule_state import decode_rule_state
-from maskvote.cloud.publisher import get_round_plan
+from maskvote.cloud.gateways.publisher import get_round_plan
 from maskvote.errors import InputError
 from maskvote.model.novelty import (
     NOVELTY_SIZE_BYTES,

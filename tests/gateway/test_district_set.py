@@ -2,7 +2,7 @@
 
 from unittest.mock import Mock
 
-from maskvote.cloud import commands
+from maskvote.cloud.state import commands
 from maskvote.gateway.node import GatewayNode
 from maskvote.gateway.replication import Replicator
 from tests.cloud.cluster_harness import Cluster

@@ -1,7 +1,7 @@
 import pytest
 
-from maskvote.cloud import commands
 from maskvote.cloud.api.status import build_status
+from maskvote.cloud.state import commands
 from maskvote.consensus.witness import WITNESS_TABLE
 from maskvote.gateway.node import RADIO_REPORT_INTERVAL_S
 from maskvote.protocol.bitmaps import is_bit_set

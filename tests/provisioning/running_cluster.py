@@ -15,7 +15,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from maskvote.cli.operator_commands import register_operator_commands
 from maskvote.cloud.api.client import ApiClient
-from maskvote.cloud.operators import RadioBudget
+from maskvote.cloud.state.operators import RadioBudget
 from maskvote.errors import StalledError
 from maskvote.model.clips import LabelledClips
 from maskvote.model.features import FEATURE_COUNT

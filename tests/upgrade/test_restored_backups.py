@@ -13,11 +13,11 @@ import msgspec
 import pytest
 
 from maskvote.api import load_model
-from maskvote.cloud import commands
 from maskvote.cloud.api.backup import BACKUP_FORMAT
-from maskvote.cloud.commands_restore import build_restore_command
+from maskvote.cloud.commands.restore import build_restore_command
 from maskvote.cloud.key_migration import COPY_FILE_NAME
-from maskvote.cloud.release_state import ReleaseJob, Releases
+from maskvote.cloud.state import commands
+from maskvote.cloud.state.release_state import ReleaseJob, Releases
 from maskvote.consensus.backup import decode_snapshot
 from maskvote.errors import InputError
 from maskvote.model.clips import decode_clips, encode_clips

@@ -60,8 +60,8 @@ def run_restore_command(
 ) -> None:
     """Publish a backup's training state and release as a new version. No version number is used twice."""
     from maskvote.cloud.api.backup import BACKUP_FORMAT
-    from maskvote.cloud.commands_restore import build_restore_command
-    from maskvote.cloud.release_state import Releases
+    from maskvote.cloud.commands.restore import build_restore_command
+    from maskvote.cloud.state.release_state import Releases
     from maskvote.consensus.backup import decode_snapshot
 
     data = BACKUP_FORMAT.read_file(file)
@@ -118,8 +118,8 @@ def select_recovery_credential(session: Session, authority: Path | None) -> None
 
 def _sign_running_keys(session: Session, backup: "VerifiedBackup", authority: Path | None) -> "KeySet | None":
     """If the gateways' disks are lost too, only the running cloud nodes may show that a key was replaced."""
-    from maskvote.cloud.commands_nodes import adopt_cloud_registry
-    from maskvote.cloud.recovery import read_topology
+    from maskvote.cloud.commands.nodes import adopt_cloud_registry
+    from maskvote.cloud.restore.recovery import read_topology
     from maskvote.protocol.keys import is_key_set_valid
     from maskvote.provisioning.authority import load_authority
     from maskvote.provisioning.replacement import sign_later_keys

@@ -35,7 +35,7 @@ def run_configure_command(
 ) -> None:
     """Change the period, schedule, cohort, releases or false-alarm rate. Without options, show them."""
     from maskvote.cloud.api.views import Configuration
-    from maskvote.cloud.commands import Configure
+    from maskvote.cloud.state.commands import Configure
 
     if round_period_s is not None and not 1 <= round_period_s <= 86400:  # Typer's range check passes NaN.
         raise InputError(f"--round-period-s {round_period_s}: expected 1 to 86400")

@@ -16,14 +16,14 @@ ConfirmLabelsOption = Annotated[
 
 def run_pause_command(session: ChangeSession) -> None:
     """Stop closing rounds. The open round keeps its votes."""
-    from maskvote.cloud.commands import Pause
+    from maskvote.cloud.state.commands import Pause
 
     session.commit_command(Pause(), "Training is paused.")
 
 
 def run_resume_command(session: ChangeSession) -> None:
     """Continue after `pause`."""
-    from maskvote.cloud.commands import Resume
+    from maskvote.cloud.state.commands import Resume
 
     session.commit_command(Resume(), "Training is no longer paused.")
 
@@ -32,7 +32,7 @@ def run_rollback_command(
     session: ChangeSession, version: Annotated[int, typer.Argument(min=0, help="See `maskvote rounds`.")]
 ) -> None:
     """Release an earlier version's mask again, as a new version."""
-    from maskvote.cloud.commands import RollBack
+    from maskvote.cloud.state.commands import RollBack
 
     session.commit_command(RollBack(version), f"It carries the mask of version {version}.")
 
@@ -41,7 +41,7 @@ def run_approve_command(
     session: ChangeSession, version: Annotated[int, typer.Argument(min=0, help="See `maskvote status`.")]
 ) -> None:
     """Release a version that has passed the gate and waits for approval."""
-    from maskvote.cloud.commands import ApproveRelease
+    from maskvote.cloud.state.commands import ApproveRelease
 
     session.commit_command(ApproveRelease(version), f"Version {version} is released.")
 
@@ -54,7 +54,7 @@ def run_retrain_command(
     are_labels_confirmed: ConfirmLabelsOption = False,
 ) -> None:
     """Start a new training schedule from the latest release's version."""
-    from maskvote.cloud.commands import Retrain
+    from maskvote.cloud.state.commands import Retrain
 
     clips = None if trusted is None else _read_clips(session, trusted, is_addition=False)
     message = "A new schedule has begun. Its first round waits for idle sensors; see `maskvote status`."
@@ -67,7 +67,7 @@ def run_trusted_add_command(
     are_labels_confirmed: ConfirmLabelsOption = False,
 ) -> None:
     """Add trusted clips, such as those of a new pipe material. Known clips are skipped."""
-    from maskvote.cloud.commands import AddTrusted
+    from maskvote.cloud.state.commands import AddTrusted
 
     command = AddTrusted(_read_clips(session, manifest, is_addition=True), are_labels_confirmed)
     session.commit_command(command, "The next round and the next release use the added clips.")
@@ -75,7 +75,7 @@ def run_trusted_add_command(
 
 def _read_clips(session: Session, manifest: Path, is_addition: bool) -> bytes:
     from maskvote.cloud.api.views import Configuration
-    from maskvote.cloud.commands import MAX_TRUSTED_CLIP_COUNT
+    from maskvote.cloud.state.commands import MAX_TRUSTED_CLIP_COUNT
     from maskvote.model.clips import encode_clips
     from maskvote.recordings.manifests import load_all_trusted_clips
 

@@ -57,8 +57,8 @@ def run_issue_command(
     authority: AuthorityOption = None,
 ) -> None:
     """Issue a credential. An earlier one of the same name stops working."""
-    from maskvote.cloud.commands import EnrollOperator
-    from maskvote.cloud.operators import Operator, validate_operator_name
+    from maskvote.cloud.state.commands import EnrollOperator
+    from maskvote.cloud.state.operators import Operator, validate_operator_name
     from maskvote.provisioning.bundles import write_operator_bundle
     from maskvote.provisioning.issuance import add_command_id, confirm_bundle, create_bundle, find_bundle
 
@@ -103,7 +103,7 @@ def run_issue_command(
 
 def run_revoke_command(session: ChangeSession, name: NameArgument) -> None:
     """Refuse an operator's credential from now on."""
-    from maskvote.cloud.commands import RevokeOperator
+    from maskvote.cloud.state.commands import RevokeOperator
 
     session.commit_command(RevokeOperator(name), f"Operator {name} is revoked.")
 

@@ -15,7 +15,7 @@ def run_dashboard_command(
     port: Annotated[int, typer.Option(min=0, max=65535, help="On 127.0.0.1. Default: any free port.")] = 0,
 ) -> None:
     """Relay the cloud nodes' dashboard to a browser on this machine, until Ctrl-C."""
-    from maskvote.cloud.dashboard.relay import DashboardRelay
+    from maskvote.cloud.api.dashboard.relay import DashboardRelay
 
     with DashboardRelay(session.client, port) as relay, suppress(KeyboardInterrupt):
         if session.is_json:

@@ -24,7 +24,7 @@ def run_assign_command(
     standby: Annotated[int | None, typer.Option(min=0, help="The standby gateway's number.")] = None,
 ) -> None:
     """Set a district's gateways."""
-    from maskvote.cloud.commands import AssignDistrict, DistrictAssignment
+    from maskvote.cloud.state.commands import AssignDistrict, DistrictAssignment
     from maskvote.recordings.tables import normalize_identifier
 
     district = normalize_identifier(district)

@@ -14,7 +14,7 @@ from maskvote.cli.output import format_cell, print_json, print_rows
 from maskvote.errors import InputError, StalledError
 
 if TYPE_CHECKING:
-    from maskvote.cloud.commands import EnrollSensors, MoveSensors, RotateSensorKeys
+    from maskvote.cloud.state.commands import EnrollSensors, MoveSensors, RotateSensorKeys
     from maskvote.provisioning.authority import Authority
 
 NamesArgument = Annotated[list[str] | None, typer.Argument(help="Sensor IDs.", show_default=False)]
@@ -64,7 +64,7 @@ def run_enroll_command(
     authority: AuthorityOption = None,
 ) -> None:
     """Enroll new sensors, and write their bundles."""
-    from maskvote.cloud.commands import DistrictAssignment, EnrollSensors
+    from maskvote.cloud.state.commands import DistrictAssignment, EnrollSensors
     from maskvote.provisioning.fleet_files import read_fleet_file
 
     file = read_fleet_file(fleet, [entry.name for entry in session.get_registry().topology.districts])
@@ -75,7 +75,7 @@ def run_enroll_command(
 
 def run_revoke_command(session: FleetSession, sensors: NamesArgument = None, file: FileOption = None) -> None:
     """Refuse these sensors from the next round on."""
-    from maskvote.cloud.commands import RevokeSensors
+    from maskvote.cloud.state.commands import RevokeSensors
 
     names = _collect_names(session, sensors, file)
     session.commit_command(RevokeSensors(names), f"Sensors revoked: {len(names):,}.")
@@ -104,7 +104,7 @@ def run_reinstate_command(
     session: FleetSession, sensors: NamesArgument = None, file: FileOption = None
 ) -> None:
     """Accept revoked sensors again, with the keys that they had."""
-    from maskvote.cloud.commands import ReinstateSensors
+    from maskvote.cloud.state.commands import ReinstateSensors
 
     names = _collect_names(session, sensors, file)
     session.commit_command(ReinstateSensors(names), f"Sensors reinstated: {len(names):,}.")
@@ -119,7 +119,7 @@ def run_move_command(
     authority: AuthorityOption = None,
 ) -> None:
     """Move sensors to another district, and write bundles that name its gateways."""
-    from maskvote.cloud.commands import MoveSensors
+    from maskvote.cloud.state.commands import MoveSensors
     from maskvote.recordings.tables import normalize_identifier
 
     command = MoveSensors(_collect_names(session, sensors, file), normalize_identifier(district))
@@ -134,7 +134,7 @@ def run_rotate_command(
     authority: AuthorityOption = None,
 ) -> None:
     """Replace the sensors' keys, and write their bundles. The old keys stop working with the next round."""
-    from maskvote.cloud.commands import RotateSensorKeys
+    from maskvote.cloud.state.commands import RotateSensorKeys
 
     command = RotateSensorKeys(_collect_names(session, sensors, file))
     _commit_with_bundles(session, command, "Keys replaced", authority, output_directory)

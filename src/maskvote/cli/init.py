@@ -48,7 +48,7 @@ def run_init_command(
     seed: Annotated[int, typer.Option(min=0, help="Of the frozen network. No key depends on it.")] = 1,
 ) -> None:
     """Create a cluster: keys, certificates, the genesis entry, and a bundle for each node and sensor."""
-    from maskvote.cloud.operators import RadioBudget
+    from maskvote.cloud.state.operators import RadioBudget
     from maskvote.model.clip_copies import encode_fingerprints
     from maskvote.model.model_file import load_model
     from maskvote.model.views import FEATURE_VERSION

@@ -29,7 +29,7 @@ def run_import_command(
 ) -> None:
     """Import repair orders and surveys. A later row or import overrides an earlier one; `unknown`
     withdraws."""
-    from maskvote.cloud.commands import MAX_IMPORTED_LABEL_COUNT, ImportLabels, LabelRanges
+    from maskvote.cloud.state.commands import MAX_IMPORTED_LABEL_COUNT, ImportLabels, LabelRanges
     from maskvote.recordings.label_files import read_label_file
 
     rows = read_label_file(file, MAX_IMPORTED_LABEL_COUNT, date_order, _load_time_zone(time_zone))

@@ -68,7 +68,7 @@ def run_add_command(
 
 def run_revoke_command(session: ChangeSession, gateways: GatewaysArgument) -> None:
     """Refuse these gateways, and count quorums without them. Their districts' other gateways take over."""
-    from maskvote.cloud.commands import RevokeGateways
+    from maskvote.cloud.state.commands import RevokeGateways
 
     clouds, indexes = _parse_nodes(gateways)
     if clouds:

@@ -16,7 +16,7 @@ from maskvote.errors import InputError
 if TYPE_CHECKING:
     from maskvote.cloud.api.client import ApiClient
     from maskvote.cloud.api.registry_view import Registry
-    from maskvote.cloud.commands import Command
+    from maskvote.cloud.state.commands import Command
     from maskvote.provisioning.authority import Authority
 
 DEFAULT_TIMEOUT_S = 20.0

@@ -9,8 +9,8 @@ from pathlib import Path
 import msgspec
 
 from maskvote.atomic_files import sync_path, write_file
-from maskvote.cloud import pair_keys
 from maskvote.cloud.node import CloudNode
+from maskvote.cloud.state import pair_keys
 from maskvote.errors import InputError
 from maskvote.file_format import FileFormat
 from maskvote.protocol.keys import get_gateway_name

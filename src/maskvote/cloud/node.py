@@ -8,28 +8,28 @@ from typing import Any
 
 import msgspec
 
-from maskvote.cloud.certifier import Certifier
-from maskvote.cloud.coordinator import Coordinator, Phase
-from maskvote.cloud.counted_votes import find_latest_round
-from maskvote.cloud.fan_out import FanOut
 from maskvote.cloud.field.service import FieldCoordinator
 from maskvote.cloud.field.status_cache import STATUS_CACHE_TABLE
-from maskvote.cloud.gateway_session import GatewaySession
-from maskvote.cloud.gateway_watchdog import GatewayWatchdog
-from maskvote.cloud.heartbeats import HeartbeatMonitor
-from maskvote.cloud.migration import upgrade_parts
-from maskvote.cloud.pair_keys import get_sealed_keys, list_gateways_without_keys
-from maskvote.cloud.proposer import ChangeBuilder, DoneCallback, NotLeaderError, Proposer
-from maskvote.cloud.publisher import Publisher, precompute_round
-from maskvote.cloud.recovery import Recoverer
-from maskvote.cloud.relay import Relay
-from maskvote.cloud.release_adoption import ReleaseAdopter
-from maskvote.cloud.releaser import Releaser
-from maskvote.cloud.revocations import RevocationPublisher
-from maskvote.cloud.round_deadline import find_announced_deadline
-from maskvote.cloud.stalls import STALL_TABLE, StallRegister
-from maskvote.cloud.state import ClusterState
-from maskvote.cloud.version_archive import archive_versions
+from maskvote.cloud.gateways.certifier import Certifier
+from maskvote.cloud.gateways.counted_votes import find_latest_round
+from maskvote.cloud.gateways.fan_out import FanOut
+from maskvote.cloud.gateways.gateway_session import GatewaySession
+from maskvote.cloud.gateways.publisher import Publisher, precompute_round
+from maskvote.cloud.gateways.relay import Relay
+from maskvote.cloud.gateways.revocations import RevocationPublisher
+from maskvote.cloud.gateways.round_deadline import find_announced_deadline
+from maskvote.cloud.restore.recovery import Recoverer
+from maskvote.cloud.restore.release_adoption import ReleaseAdopter
+from maskvote.cloud.rounds.coordinator import Coordinator, Phase
+from maskvote.cloud.rounds.gateway_watchdog import GatewayWatchdog
+from maskvote.cloud.rounds.heartbeats import HeartbeatMonitor
+from maskvote.cloud.rounds.proposer import ChangeBuilder, DoneCallback, NotLeaderError, Proposer
+from maskvote.cloud.rounds.releaser import Releaser
+from maskvote.cloud.rounds.stalls import STALL_TABLE, StallRegister
+from maskvote.cloud.state.cluster_state import ClusterState
+from maskvote.cloud.state.migration import upgrade_parts
+from maskvote.cloud.state.pair_keys import get_sealed_keys, list_gateways_without_keys
+from maskvote.cloud.state.version_archive import archive_versions
 from maskvote.consensus.log import QuorumLog
 from maskvote.consensus.storage import LOG_TABLES
 from maskvote.errors import StorageError

@@ -15,7 +15,7 @@ Rank = tuple[Natural, Natural]
 
 
 class SignedRevocations(msgspec.Struct, frozen=True, array_like=True, tag=82):
-    """`content` is the RevocationList of cloud/revocations.py after entry `index`. No gateway decodes it."""
+    """`content` is the cloud's RevocationList after entry `index`. No gateway decodes it."""
 
     index: Natural
     content: Annotated[bytes, msgspec.Meta(max_length=MAX_CONTENT_SIZE_BYTES)]

@@ -5,7 +5,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.cloud.trusted_clips import assign_roles
+from maskvote.cloud.state.trusted_clips import assign_roles
 from maskvote.errors import InputError
 from maskvote.model.clip_copies import (
     FINGERPRINT_TOLERANCE,

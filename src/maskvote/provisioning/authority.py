@@ -19,7 +19,7 @@ from cryptography.hazmat.primitives.serialization import (
 )
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from maskvote.cloud.operators import CLOUD_SERVER_NAME
+from maskvote.cloud.state.operators import CLOUD_SERVER_NAME
 from maskvote.errors import InputError
 from maskvote.protocol.config import load_config
 from maskvote.protocol.keys import (

@@ -14,11 +14,11 @@ from numpy.typing import NDArray
 
 from maskvote.aggregation.rounds import LearningState
 from maskvote.atomic_files import PRIVATE_DIRECTORY_MODE
-from maskvote.cloud.operators import OPERATIONS_PART, Operations, Operator, RadioBudget
-from maskvote.cloud.pair_keys import PAIR_KEYS_PART, list_key_requests
-from maskvote.cloud.release_state import INITIAL_RELEASE_PART
-from maskvote.cloud.state import build_genesis_content
-from maskvote.cloud.trusted_clips import RETIRED_PART
+from maskvote.cloud.state.cluster_state import build_genesis_content
+from maskvote.cloud.state.operators import OPERATIONS_PART, Operations, Operator, RadioBudget
+from maskvote.cloud.state.pair_keys import PAIR_KEYS_PART, list_key_requests
+from maskvote.cloud.state.release_state import INITIAL_RELEASE_PART
+from maskvote.cloud.state.trusted_clips import RETIRED_PART
 from maskvote.consensus.genesis import create_genesis
 from maskvote.model.clips import LabelledClips
 from maskvote.protocol.keys import Identity, TrustAnchor, get_cloud_name, get_gateway_name, sign_key_set

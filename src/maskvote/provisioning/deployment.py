@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 
 from maskvote.atomic_files import create_directory
-from maskvote.cloud.operators import RadioBudget
+from maskvote.cloud.state.operators import RadioBudget
 from maskvote.errors import InputError
 from maskvote.model.clip_copies import compute_shared_fingerprints, encode_fingerprints
 from maskvote.model.clips import LabelledClips

@@ -6,8 +6,8 @@ from collections.abc import Collection
 from dataclasses import dataclass
 from pathlib import Path
 
-from maskvote.cloud.commands import MAX_DISTRICT_COUNT, MAX_GATEWAY_COUNT, MAX_SENSOR_COUNT
-from maskvote.cloud.district_names import find_respelled_district
+from maskvote.cloud.commands.district_names import find_respelled_district
+from maskvote.cloud.state.commands import MAX_DISTRICT_COUNT, MAX_GATEWAY_COUNT, MAX_SENSOR_COUNT
 from maskvote.errors import InputError
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name, get_gateway_name
 from maskvote.provisioning.addresses import NodeAddresses, find_address_problem

@@ -10,8 +10,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from maskvote.atomic_files import create_synced_directory, write_file
 from maskvote.cloud.api.client import ApiClient
-from maskvote.cloud.commands import EnrollNode
-from maskvote.cloud.commands_nodes import find_node_record
+from maskvote.cloud.commands.nodes import find_node_record
+from maskvote.cloud.state.commands import EnrollNode
 from maskvote.errors import InputError
 from maskvote.protocol.config import split_address
 from maskvote.protocol.keys import Identity, KeySet, get_gateway_name, parse_node_name, sign_key_set

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import msgspec
 import tomli_w
 
-from maskvote.cloud.operators import RadioBudget
+from maskvote.cloud.state.operators import RadioBudget
 from maskvote.protocol.keys import derive_sensor_secret
 from maskvote.protocol.registry import District, Topology
 from maskvote.provisioning.authority import Authority

@@ -18,8 +18,8 @@ import uvloop
 
 from maskvote.atomic_files import write_file
 from maskvote.cloud.api.client import ApiClient
+from maskvote.cloud.api.dashboard.report import FETCH_TIMEOUT_S, RunResults, fetch_overview, write_report
 from maskvote.cloud.api.views import Overview, Suspects
-from maskvote.cloud.dashboard.report import FETCH_TIMEOUT_S, RunResults, fetch_overview, write_report
 from maskvote.errors import StalledError
 from maskvote.model.clip_copies import compute_shared_fingerprints, encode_fingerprints
 from maskvote.model.evaluation import compute_balanced_accuracy

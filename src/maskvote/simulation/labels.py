@@ -9,7 +9,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.cloud.commands import MAX_IMPORTED_LABEL_COUNT, ImportLabels, LabelRanges
+from maskvote.cloud.state.commands import MAX_IMPORTED_LABEL_COUNT, ImportLabels, LabelRanges
 from maskvote.model.clips import LabelledClips
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.sensor.field_state import FieldState

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.aggregation.rounds import LearningState
-from maskvote.cloud.coordinator import get_early_pass_lead_s
+from maskvote.cloud.rounds.coordinator import get_early_pass_lead_s
 from maskvote.simulation.attacks.crafting import craft_round_attack
 from maskvote.simulation.availability import (
     draw_late_sensors,

@@ -9,8 +9,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from maskvote.cloud import commands
 from maskvote.cloud.api.client import ApiClient, Request
+from maskvote.cloud.state import commands
 from maskvote.errors import InputError, StalledError
 from maskvote.gateway.main import run_gateway
 from maskvote.protocol.backhaul_messages import SummaryReport, TallyReport

@@ -6,10 +6,10 @@ import threading
 import msgspec
 import pytest
 
-from maskvote.cloud import commands
 from maskvote.cloud.api import preparation, writes
 from maskvote.cloud.field.tables import LABELS
 from maskvote.cloud.node import NotLeaderError
+from maskvote.cloud.state import commands
 from maskvote.provisioning.cluster import FIRST_OPERATOR
 from tests.cloud.api.test_write_requests import create_request
 from tests.cloud.cluster_harness import Cluster

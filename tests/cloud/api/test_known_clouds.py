@@ -7,7 +7,7 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 from maskvote.cloud.api.known_clouds import FILE_NAME, KnownClouds
-from maskvote.cloud.operators import CloudRecord, CloudRegistry
+from maskvote.cloud.state.operators import CloudRecord, CloudRegistry
 from maskvote.errors import InputError
 from maskvote.protocol.keys import Identity, TrustAnchor, sign_key_set
 

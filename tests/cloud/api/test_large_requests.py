@@ -7,13 +7,13 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 import pytest
 
-from maskvote.cloud import assignments, commands
 from maskvote.cloud.api import preparation, writes
 from maskvote.cloud.api.streaming import BATCH_ITEM_COUNT, encode_json_pieces
 from maskvote.cloud.api.views import SensorTable
-from maskvote.cloud.commands_fleet import find_sensors
+from maskvote.cloud.commands.fleet import find_sensors
 from maskvote.cloud.field.tables import LABELS
-from maskvote.cloud.precomputation import precompute_result
+from maskvote.cloud.state import assignments, commands
+from maskvote.cloud.state.precomputation import precompute_result
 from maskvote.consensus import proposer
 from maskvote.errors import InputError
 from tests.cloud.cluster_harness import Cluster

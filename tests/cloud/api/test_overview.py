@@ -8,7 +8,7 @@ import pytest
 
 from maskvote.cloud.api import queries, reads
 from maskvote.cloud.api.server import handle_request, list_routes
-from maskvote.cloud.commands import EnrollOperator, RevokeOperator
+from maskvote.cloud.state.commands import EnrollOperator, RevokeOperator
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.protocol.keys import Identity
 from maskvote.provisioning.authority import create_authority, issue_certificate

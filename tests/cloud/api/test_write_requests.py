@@ -11,18 +11,19 @@ from msgspec.structs import replace
 
 from maskvote.cli.fleet import _collect_names
 from maskvote.cli.status import _find_unready_nodes
-from maskvote.cloud import commands, releaser
 from maskvote.cloud.api import writes
 from maskvote.cloud.api.authorization import ForbiddenError
 from maskvote.cloud.api.preparation import CommandPreparer
 from maskvote.cloud.api.reads import ReleasePendingError
 from maskvote.cloud.api.recovery_client import OverrideRequest, RecoveryResult, RestoreOptions, run_recovery
 from maskvote.cloud.api.status import build_status
-from maskvote.cloud.commands_apply import build_command_record
+from maskvote.cloud.commands.apply import build_command_record
 from maskvote.cloud.node import NotLeaderError
-from maskvote.cloud.operators import Operator
-from maskvote.cloud.release_state import ReleaseJob
-from maskvote.cloud.state import Change
+from maskvote.cloud.rounds import releaser
+from maskvote.cloud.state import commands
+from maskvote.cloud.state.cluster_state import Change
+from maskvote.cloud.state.operators import Operator
+from maskvote.cloud.state.release_state import ReleaseJob
 from maskvote.errors import InputError, StalledError
 from maskvote.provisioning.cluster import FIRST_OPERATOR
 from maskvote.recordings.tables import normalize_identifier

@@ -5,7 +5,7 @@ import numpy as np
 from maskvote.cloud.api import views
 from maskvote.cloud.field.queries import FieldSnapshot, build_field_overview
 from maskvote.cloud.field.tables import AlarmPolicy
-from maskvote.cloud.operators import RadioBudget
+from maskvote.cloud.state.operators import RadioBudget
 from maskvote.field.nights import THRESHOLD_BIN
 from maskvote.protocol.field_backhaul import ALARM_ROW, STATUS_ROW
 from maskvote.protocol.field_messages import LABEL_ROW, NIGHT_LENGTH_S, AlarmState

@@ -3,9 +3,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from maskvote.cloud.dashboard import charts
-from maskvote.cloud.dashboard.page import list_trusted_accuracies, render_dashboard
-from maskvote.cloud.recovery import MIN_RESTORED_INDEX
+from maskvote.cloud.api.dashboard import charts
+from maskvote.cloud.api.dashboard.page import list_trusted_accuracies, render_dashboard
+from maskvote.cloud.restore.recovery import MIN_RESTORED_INDEX
 from tests.cloud.dashboard.large_fleet import create_overview
 
 

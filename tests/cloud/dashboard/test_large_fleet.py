@@ -7,9 +7,9 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from maskvote.cloud.api.dashboard import relay as relay_module
+from maskvote.cloud.api.dashboard.page import render_dashboard
 from maskvote.cloud.api.views import VersionRow
-from maskvote.cloud.dashboard import relay as relay_module
-from maskvote.cloud.dashboard.page import render_dashboard
 from maskvote.cloud.field.queries import build_field_overview
 from maskvote.errors import InputError, StalledError
 from maskvote.protocol.field_messages import NIGHT_LENGTH_S
@@ -32,7 +32,7 @@ def relay(monkeypatch):
 
     client = Mock(timeout_s=1, send_request=send_request)
     monkeypatch.setattr(relay_module, "ApiClient", lambda *_: client)
-    monkeypatch.setattr("maskvote.cloud.dashboard.page.REFRESH_INTERVAL_S", 0.5)
+    monkeypatch.setattr("maskvote.cloud.api.dashboard.page.REFRESH_INTERVAL_S", 0.5)
     with relay_module.DashboardRelay(client, 0) as server:
         server.overview, server.error = create_overview(), None
         threading.Thread(target=server.serve_forever).start()
@@ -77,7 +77,7 @@ def test_every_view_is_complete_readable_and_explained(page):
 
 
 def test_page_that_loads_for_longer_than_the_refresh_interval_has_each_section_once(monkeypatch):
-    monkeypatch.setattr("maskvote.cloud.dashboard.page.REFRESH_INTERVAL_S", 0.1)
+    monkeypatch.setattr("maskvote.cloud.api.dashboard.page.REFRESH_INTERVAL_S", 0.1)
     content, paths, has_refreshed = render_dashboard(create_overview()).encode(), [], threading.Event()
     split_index = content.rindex(b"<section")
 

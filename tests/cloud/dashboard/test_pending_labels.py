@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from maskvote.cloud.dashboard.page import render_dashboard
+from maskvote.cloud.api.dashboard.page import render_dashboard
 from maskvote.cloud.field import queries
 from maskvote.protocol.field_messages import LabelValue
 from tests.cloud.dashboard.large_fleet import create_overview

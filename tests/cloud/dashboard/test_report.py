@@ -3,7 +3,7 @@
 import csv
 import io
 
-from maskvote.cloud.dashboard.report import RunResults, write_report
+from maskvote.cloud.api.dashboard.report import RunResults, write_report
 from tests.cloud.dashboard import browser
 from tests.cloud.dashboard.browser import HOSTILE_NAMES, read_figures, read_table
 from tests.cloud.dashboard.large_fleet import DISTRICT_NAMES, create_overview

@@ -8,15 +8,16 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 
 from maskvote.aggregation.rule import DistrictVotes
-from maskvote.cloud import collection, commands_apply
 from maskvote.cloud import node as cloud_node
-from maskvote.cloud import proposer as cloud_proposer
-from maskvote.cloud.coordinator import Coordinator
+from maskvote.cloud.commands import apply as commands_apply
 from maskvote.cloud.field.distribution import Distributor
 from maskvote.cloud.field.tables import LABELS
-from maskvote.cloud.handover import Handover
-from maskvote.cloud.releaser import Releaser
-from maskvote.cloud.version_lookup import CompactedVersionError, read_version_entry
+from maskvote.cloud.rounds import collection
+from maskvote.cloud.rounds import proposer as cloud_proposer
+from maskvote.cloud.rounds.coordinator import Coordinator
+from maskvote.cloud.rounds.handover import Handover
+from maskvote.cloud.rounds.releaser import Releaser
+from maskvote.cloud.state.version_lookup import CompactedVersionError, read_version_entry
 from maskvote.consensus import log, recovery, replica, storage, witness_set
 from maskvote.consensus.acceptor import Acceptor
 from maskvote.consensus.election import TICKS_PER_TIMEOUT, Election

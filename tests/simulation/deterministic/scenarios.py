@@ -4,8 +4,8 @@ from itertools import permutations
 
 import pytest
 
-from maskvote.cloud import commands
-from maskvote.cloud.state import Change
+from maskvote.cloud.state import commands
+from maskvote.cloud.state.cluster_state import Change
 from maskvote.consensus.storage import ENTRY_TABLE, PROMISED_KEY, STATE_TABLE
 from maskvote.protocol.votes import Outcome, VoteStatus
 from maskvote.simulation.deterministic.cluster import SimulatedCluster

@@ -5,7 +5,7 @@ from contextlib import nullcontext
 import pytest
 from msgspec.structs import replace
 
-from maskvote.cloud import collection
+from maskvote.cloud.rounds import collection
 from maskvote.simulation.deterministic.checker import ViolationError
 from tests.cloud.cluster_harness import Cluster
 from tests.simulation.deterministic.scenarios import commit_rounds

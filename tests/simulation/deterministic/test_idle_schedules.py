@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from maskvote.cloud import commands
+from maskvote.cloud.state import commands
 from maskvote.gateway.node import GatewayNode
 from maskvote.simulation.deterministic import schedule
 from maskvote.simulation.deterministic.checker import ViolationError

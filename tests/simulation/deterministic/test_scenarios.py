@@ -1,9 +1,9 @@
 import pytest
 
-from maskvote.cloud import commands
 from maskvote.cloud.api.status import build_status
-from maskvote.cloud.commands_training import find_version
-from maskvote.cloud.recovery import MIN_RESTORED_INDEX, Recoverer
+from maskvote.cloud.commands.training import find_version
+from maskvote.cloud.restore.recovery import MIN_RESTORED_INDEX, Recoverer
+from maskvote.cloud.state import commands
 from maskvote.consensus.backup import decode_snapshot
 from maskvote.consensus.recovery import UNWITNESSED_ENTRY_COUNT
 from maskvote.consensus.storage import ENTRY_TABLE

@@ -2,7 +2,7 @@
 
 import pytest
 
-from maskvote.cloud.collection import Collection
+from maskvote.cloud.rounds.collection import Collection
 from maskvote.protocol.backhaul_messages import VoteInventory
 from maskvote.protocol.votes import VoteStatus
 from tests.simulation.deterministic import throttled_cluster

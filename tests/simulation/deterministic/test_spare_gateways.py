@@ -2,8 +2,8 @@
 
 import pytest
 
-from maskvote.cloud import commands
-from maskvote.cloud.collection import Collection
+from maskvote.cloud.rounds.collection import Collection
+from maskvote.cloud.state import commands
 from maskvote.simulation.deterministic.checker import ViolationError
 from tests.cloud.cluster_harness import Cluster, create_cluster_with_missing_idle_gateways
 

@@ -8,9 +8,9 @@ from aiohttp import web
 from cryptography import x509
 
 from maskvote.cloud.api.barrier import pass_read_barrier
-from maskvote.cloud.commands_apply import get_operations
+from maskvote.cloud.commands.apply import get_operations
 from maskvote.cloud.node import CloudNode, NotLeaderError
-from maskvote.cloud.operators import ROOT_OPERATOR, Operator, parse_operator
+from maskvote.cloud.state.operators import ROOT_OPERATOR, Operator, parse_operator
 from maskvote.protocol.keys import get_cloud_name, read_identity, read_public_key
 
 UNLISTED_BARRIER_TIMEOUT_S = 1.0

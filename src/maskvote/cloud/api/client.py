@@ -16,8 +16,8 @@ from cryptography import x509
 
 from maskvote.cloud.api.known_clouds import KnownClouds
 from maskvote.cloud.api.views import ErrorReply, Status
-from maskvote.cloud.commands import Command, CommandRequest, CommandResult
-from maskvote.cloud.operators import CLOUD_SERVER_NAME
+from maskvote.cloud.state.commands import Command, CommandRequest, CommandResult
+from maskvote.cloud.state.operators import CLOUD_SERVER_NAME
 from maskvote.errors import InputError, StalledError
 from maskvote.protocol.config import Address, load_config, split_address
 from maskvote.protocol.keys import Identity, TrustAnchor, read_anchor, read_identity

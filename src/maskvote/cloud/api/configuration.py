@@ -2,7 +2,7 @@
 
 from maskvote.cloud.api import views
 from maskvote.cloud.field.tables import get_alarm_policy
-from maskvote.cloud.state import ClusterState
+from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.model.clips import list_training_rows
 from maskvote.model.specification import compute_specification_hash
 from maskvote.protocol.cohorts import create_planner, get_schedule

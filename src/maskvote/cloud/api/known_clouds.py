@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 
 from maskvote.atomic_files import write_file
-from maskvote.cloud.operators import CloudRegistry
+from maskvote.cloud.state.operators import CloudRegistry
 from maskvote.errors import InputError
 from maskvote.protocol.keys import Identity, TrustAnchor, get_cloud_name
 

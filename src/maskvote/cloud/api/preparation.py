@@ -8,20 +8,20 @@ from typing import NamedTuple, NoReturn, TypeVar
 
 import msgspec
 
-from maskvote.cloud import commands
-from maskvote.cloud.commands_apply import (
+from maskvote.cloud.commands.apply import (
     Parts,
     PreparedCommand,
     build_command_parts,
     build_command_record,
     get_operations,
 )
-from maskvote.cloud.commands_fleet import get_sensor_indexes, prepare_sensor_indexes
-from maskvote.cloud.field.label_import import build_import_parts, build_label_rows, resolve_import
-from maskvote.cloud.operators import Operator
-from maskvote.cloud.precomputation import precompute_result
-from maskvote.cloud.proposer import NotLeaderError
-from maskvote.cloud.state import ClusterState
+from maskvote.cloud.commands.fleet import get_sensor_indexes, prepare_sensor_indexes
+from maskvote.cloud.commands.label_import import build_import_parts, build_label_rows, resolve_import
+from maskvote.cloud.rounds.proposer import NotLeaderError
+from maskvote.cloud.state import commands
+from maskvote.cloud.state.cluster_state import ClusterState
+from maskvote.cloud.state.operators import Operator
+from maskvote.cloud.state.precomputation import precompute_result
 from maskvote.errors import InputError
 from maskvote.protocol.entries import CommandRecord
 from maskvote.protocol.field_messages import Rows

@@ -10,10 +10,10 @@ import numpy as np
 from maskvote.aggregation.rounds import get_rule
 from maskvote.cloud.api import views
 from maskvote.cloud.api.streaming import iterate_in_slices
-from maskvote.cloud.commands_apply import get_operations
-from maskvote.cloud.commands_fleet import find_sensors, prepare_sensor_indexes
-from maskvote.cloud.state import ClusterState
-from maskvote.cloud.version_archive import iterate_archived_versions
+from maskvote.cloud.commands.apply import get_operations
+from maskvote.cloud.commands.fleet import find_sensors, prepare_sensor_indexes
+from maskvote.cloud.state.cluster_state import ClusterState
+from maskvote.cloud.state.version_archive import iterate_archived_versions
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.model.clips import LabelledClips
 from maskvote.model.evaluation import compute_balanced_accuracy, compute_false_positive_rate, compute_recall

@@ -12,20 +12,25 @@ from maskvote.cloud.api import queries, views
 from maskvote.cloud.api.authorization import authorize_request
 from maskvote.cloud.api.barrier import pass_read_barrier, require_read_barrier
 from maskvote.cloud.api.configuration import describe_configuration
+from maskvote.cloud.api.dashboard import downloads
+from maskvote.cloud.api.dashboard.page import PAGE_HEADERS, render_dashboard
+from maskvote.cloud.api.field_reads import FieldReader
 from maskvote.cloud.api.parameters import MAX_ROW_COUNT, parse_integer, parse_limit
 from maskvote.cloud.api.registry_view import Registry
 from maskvote.cloud.api.status import build_gauges, build_status
-from maskvote.cloud.commands import MAX_GATEWAY_COUNT
-from maskvote.cloud.commands_apply import get_operations
-from maskvote.cloud.commands_training import find_release, find_version
-from maskvote.cloud.dashboard import downloads
-from maskvote.cloud.dashboard.page import PAGE_HEADERS, render_dashboard
+from maskvote.cloud.commands.apply import get_operations
+from maskvote.cloud.commands.training import find_release, find_version
 from maskvote.cloud.field.queries import build_field_overview
-from maskvote.cloud.field.reads import FieldReader
 from maskvote.cloud.node import CloudNode, NotLeaderError
-from maskvote.cloud.operators import CLOUD_SERVER_NAME
-from maskvote.cloud.pair_keys import add_session_keys, get_missing_keys, get_required_keys, list_missing_keys
-from maskvote.cloud.trusted_clips import list_exposed_fingerprints
+from maskvote.cloud.state.commands import MAX_GATEWAY_COUNT
+from maskvote.cloud.state.operators import CLOUD_SERVER_NAME
+from maskvote.cloud.state.pair_keys import (
+    add_session_keys,
+    get_missing_keys,
+    get_required_keys,
+    list_missing_keys,
+)
+from maskvote.cloud.state.trusted_clips import list_exposed_fingerprints
 from maskvote.errors import InputError
 from maskvote.model.clip_copies import encode_fingerprints
 from maskvote.model.clips import encode_clips

@@ -6,7 +6,6 @@ import uuid
 import msgspec
 from aiohttp import web
 
-from maskvote.cloud import commands
 from maskvote.cloud.api.backup import BACKUP_FORMAT, Backup, encode_backup
 from maskvote.cloud.api.recovery_client import (
     OverrideRequest,
@@ -16,16 +15,17 @@ from maskvote.cloud.api.recovery_client import (
 )
 from maskvote.cloud.api.streaming import create_streamed_response, iterate_in_slices
 from maskvote.cloud.api.writes import decode_body, read_body, wait_for_revocations
-from maskvote.cloud.commands_apply import build_command_record
-from maskvote.cloud.commands_nodes import adopt_cloud_registry
+from maskvote.cloud.commands.apply import build_command_record
+from maskvote.cloud.commands.nodes import adopt_cloud_registry
 from maskvote.cloud.node import CloudNode
-from maskvote.cloud.operators import Operator
-from maskvote.cloud.recovery import (
+from maskvote.cloud.restore.recovery import (
     PARTIAL_QUORUM_ARGUMENT,
     RESTORED_VERSION_ARGUMENT,
     REVOCATION_INDEX_ARGUMENT,
     read_topology,
 )
+from maskvote.cloud.state import commands
+from maskvote.cloud.state.operators import Operator
 from maskvote.consensus.backup import VerifiedBackup, decode_snapshot
 from maskvote.consensus.recovery import LogIntactError
 from maskvote.errors import InputError

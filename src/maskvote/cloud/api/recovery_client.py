@@ -7,8 +7,8 @@ from typing import Annotated
 import msgspec
 
 from maskvote.cloud.api.client import RETRY_DELAY_S, ApiClient, Request, UnavailableError
-from maskvote.cloud.commands import CommandId, CommandResult, GatewayIndex, Reason
-from maskvote.cloud.operators import CloudRegistry
+from maskvote.cloud.state.commands import CommandId, CommandResult, GatewayIndex, Reason
+from maskvote.cloud.state.operators import CloudRegistry
 from maskvote.errors import InputError, StalledError
 from maskvote.protocol.keys import KeySet
 from maskvote.protocol.log_messages import CloudIndex

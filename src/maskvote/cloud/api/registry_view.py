@@ -2,7 +2,7 @@
 
 import msgspec
 
-from maskvote.cloud.operators import RadioBudget
+from maskvote.cloud.state.operators import RadioBudget
 from maskvote.protocol.registry import Topology
 
 

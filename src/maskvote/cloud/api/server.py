@@ -12,14 +12,14 @@ from aiohttp import web
 from maskvote.cloud.api import recovery, writes
 from maskvote.cloud.api.authorization import Access, ExpiredCredentialError, ForbiddenError, authorize_request
 from maskvote.cloud.api.barrier import require_read_barrier
+from maskvote.cloud.api.dashboard.page import compile_dashboard_templates
 from maskvote.cloud.api.preparation import CommandPreparer
 from maskvote.cloud.api.reads import Reader, ReleasePendingError
 from maskvote.cloud.api.status import build_status
 from maskvote.cloud.api.streaming import create_json_response
 from maskvote.cloud.api.views import ErrorReply
-from maskvote.cloud.dashboard.page import compile_dashboard_templates
 from maskvote.cloud.node import CloudNode, NotLeaderError
-from maskvote.cloud.operators import Operator
+from maskvote.cloud.state.operators import Operator
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.errors import InputError, StalledError, StorageError
 from maskvote.protocol.config import CloudConfig

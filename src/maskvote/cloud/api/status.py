@@ -8,7 +8,7 @@ import numpy as np
 from maskvote.cloud.api.advice import find_advice
 from maskvote.cloud.api.views import Health, NodeRow, NodeState, RadioSummary, RoundProgress, Status
 from maskvote.cloud.node import CloudNode, RoundStatus
-from maskvote.cloud.operators import OPERATIONS_PART, CloudRecord, CloudRegistry, Operations
+from maskvote.cloud.state.operators import OPERATIONS_PART, CloudRecord, CloudRegistry, Operations
 from maskvote.protocol.entries import decode_record
 from maskvote.protocol.keys import get_cloud_name, get_gateway_name
 from maskvote.protocol.registry import NodeRecord, Topology, get_quorum_size

@@ -5,7 +5,7 @@ from typing import Literal
 import msgspec
 
 from maskvote.cloud.field.views import FieldOverview
-from maskvote.cloud.operators import CloudRegistry, RadioBudget
+from maskvote.cloud.state.operators import CloudRegistry, RadioBudget
 
 Health = Literal["healthy", "degraded", "paused", "stalled"]
 NodeState = Literal["leader", "up", "catching_up", "down", "revoked"]

@@ -9,7 +9,16 @@ from aiohttp import web
 from maskvote.cloud.api.authorization import ROOT_KEY_REFUSAL, ForbiddenError
 from maskvote.cloud.api.preparation import CommandPreparer, decode_json
 from maskvote.cloud.api.reads import ReleasePendingError
-from maskvote.cloud.commands import (
+from maskvote.cloud.commands.apply import (
+    PreparedCommand,
+    RepeatedCommandError,
+    build_command_change,
+    get_operations,
+)
+from maskvote.cloud.node import CloudNode, NotLeaderError
+from maskvote.cloud.rounds.proposer import ChangeBuilder
+from maskvote.cloud.state.cluster_state import Change, ClusterState
+from maskvote.cloud.state.commands import (
     CommandRequest,
     CommandResult,
     EnrollOperator,
@@ -17,18 +26,9 @@ from maskvote.cloud.commands import (
     RecordRecovery,
     Retrain,
 )
-from maskvote.cloud.commands_apply import (
-    PreparedCommand,
-    RepeatedCommandError,
-    build_command_change,
-    get_operations,
-)
-from maskvote.cloud.node import CloudNode, NotLeaderError
-from maskvote.cloud.operators import ROOT_OPERATOR, Operator
-from maskvote.cloud.pair_keys import add_keys
-from maskvote.cloud.precomputation import precompute_result
-from maskvote.cloud.proposer import ChangeBuilder
-from maskvote.cloud.state import Change, ClusterState
+from maskvote.cloud.state.operators import ROOT_OPERATOR, Operator
+from maskvote.cloud.state.pair_keys import add_keys
+from maskvote.cloud.state.precomputation import precompute_result
 from maskvote.errors import InputError
 from maskvote.protocol.entries import CommandRecord
 from maskvote.protocol.sealed_keys import SealedKeys
@@ -36,8 +36,8 @@ from maskvote.protocol.sealed_keys import SealedKeys
 MAX_COMMAND_SIZE_BYTES = 128 * 2**20
 COMMIT_TIMEOUT_S, RECEIPT_POLL_INTERVAL_S = 8.0, 0.01
 TAKEOVER_TIMEOUT_S = 2.0
-# Around a large fleet's deadline the followers expect frequent heartbeats (cloud/heartbeats.py), which a
-# command's entry and the assignments that follow it would delay.
+# Around a large fleet's deadline the followers expect frequent heartbeats (cloud/rounds/heartbeats.py),
+# which a command's entry and the assignments that follow it would delay.
 DEADLINE_MARGIN_S, DEADLINE_POLL_INTERVAL_S, MAX_DEADLINE_POLL_COUNT = 2.0, 0.1, 30
 MIN_DEFERRING_GATEWAY_COUNT = 32
 

@@ -4,10 +4,10 @@ from collections.abc import Callable, Mapping
 
 import numpy as np
 
-from maskvote.cloud.assignments import list_gateway_districts
 from maskvote.cloud.field.tables import ALARMS, get_latest_alarms
-from maskvote.cloud.proposer import Proposer
-from maskvote.cloud.state import Change, ClusterState
+from maskvote.cloud.rounds.proposer import Proposer
+from maskvote.cloud.state.assignments import list_gateway_districts
+from maskvote.cloud.state.cluster_state import Change, ClusterState
 from maskvote.protocol.field_backhaul import ALARM_ROW, MAX_ALARM_BATCH_SIZE
 from maskvote.protocol.field_messages import MAX_TIME_S, NIGHT_LENGTH_S, AlarmMark, AlarmState, Rows
 from maskvote.runtime.host import Host

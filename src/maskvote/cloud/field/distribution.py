@@ -5,10 +5,10 @@ import hashlib
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.cloud.assignments import list_gateway_districts
 from maskvote.cloud.field.label_signer import LabelSigner
 from maskvote.cloud.field.tables import ALARMS, LABELS, POLICY_PART, ChunkedTable, get_served_policy
-from maskvote.cloud.state import ClusterState
+from maskvote.cloud.state.assignments import list_gateway_districts
+from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.protocol.field_backhaul import (
     MAX_CERTIFICATE_BATCH_SIZE,
     FieldPosition,

@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.cloud.state import ClusterState
+from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.field.labels import resolve_labels
 from maskvote.protocol.field_messages import Rows
 from maskvote.protocol.keys import parse_node_name

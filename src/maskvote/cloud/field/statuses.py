@@ -3,9 +3,9 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.cloud.assignments import list_gateway_districts
 from maskvote.cloud.field.status_cache import StatusCache
-from maskvote.cloud.state import ClusterState
+from maskvote.cloud.state.assignments import list_gateway_districts
+from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.protocol.field_backhaul import (
     CONTACT_SIZE_BYTES,
     STATUS_ROW,

@@ -10,7 +10,7 @@ from itertools import count, takewhile
 import msgspec
 import numpy as np
 
-from maskvote.cloud.state import ClusterState
+from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.field.nights import DEFAULT_RULE, DEFERRING_RULE
 from maskvote.field.operating_point import DEFAULT_FALSE_ALARMS_PER_1000, can_resolve_rate
 from maskvote.protocol.field_backhaul import ALARM_ROW

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
-from maskvote.cloud.operators import RadioBudget
+from maskvote.cloud.state.operators import RadioBudget
 from maskvote.errors import InputError, StalledError, StorageError
 from maskvote.protocol.config import CloudConfig, GatewayConfig, load_config
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name, get_gateway_name, parse_node_name

@@ -1,7 +1,7 @@
 """The simulated holder of the fleet secret."""
 
 from maskvote.cloud.node import CloudNode
-from maskvote.cloud.pair_keys import add_keys, get_required_keys, list_gateways_without_keys
+from maskvote.cloud.state.pair_keys import add_keys, get_required_keys, list_gateways_without_keys
 from maskvote.simulation.deterministic.deployment import seal_gateway_keys
 from maskvote.simulation.deterministic.machine import Machine
 

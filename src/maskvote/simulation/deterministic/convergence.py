@@ -2,7 +2,7 @@
 
 import msgspec
 
-from maskvote.cloud.release_state import ReleaseJob
+from maskvote.cloud.state.release_state import ReleaseJob
 from maskvote.consensus.storage import ENTRY_TABLE
 from maskvote.protocol.keys import get_gateway_name
 from maskvote.runtime.store import find_damaged_rows

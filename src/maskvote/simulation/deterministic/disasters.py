@@ -2,8 +2,8 @@
 
 import math
 
-from maskvote.cloud import commands
-from maskvote.cloud.operators import CloudRecord, CloudRegistry
+from maskvote.cloud.state import commands
+from maskvote.cloud.state.operators import CloudRecord, CloudRegistry
 from maskvote.protocol.registry import get_quorum_size
 from maskvote.simulation.deterministic.cluster import SimulatedCluster
 from maskvote.simulation.deterministic.faults import FaultInjector

@@ -6,7 +6,7 @@ from functools import partial
 from itertools import combinations, permutations
 from typing import Any
 
-from maskvote.cloud.state import Change
+from maskvote.cloud.state.cluster_state import Change
 from maskvote.consensus.storage import ENTRY_TABLE
 from maskvote.gateway.field_clock import MAX_AGREEING_DIFFERENCE_S
 from maskvote.runtime.host import Callback

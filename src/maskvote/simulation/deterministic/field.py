@@ -4,8 +4,8 @@ from typing import Any
 
 import numpy as np
 
-from maskvote.cloud import commands
 from maskvote.cloud.field.tables import ALARMS
+from maskvote.cloud.state import commands
 from maskvote.protocol.field_messages import NIGHT_LENGTH_S, AlarmState, LabelValue
 from maskvote.protocol.log_messages import Entry
 from maskvote.protocol.releases import Release

@@ -5,7 +5,7 @@ import re
 from functools import partial
 from typing import Any
 
-from maskvote.cloud import commands
+from maskvote.cloud.state import commands
 from maskvote.protocol.keys import KeySet, get_gateway_name
 from maskvote.simulation.deterministic.cluster import SimulatedCluster
 from maskvote.simulation.deterministic.deployment import (

@@ -5,9 +5,9 @@ from collections import Counter
 from dataclasses import dataclass
 from functools import partial
 
-from maskvote.cloud.commands import Command, CommandRequest, RevokeGateways
-from maskvote.cloud.commands_apply import RepeatedCommandError, build_command_change
+from maskvote.cloud.commands.apply import RepeatedCommandError, build_command_change
 from maskvote.cloud.node import CloudNode, NotLeaderError
+from maskvote.cloud.state.commands import Command, CommandRequest, RevokeGateways
 from maskvote.consensus.backup import VerifiedBackup
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.errors import InputError, StalledError

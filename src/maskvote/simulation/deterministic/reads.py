@@ -4,7 +4,7 @@ from collections import Counter
 from functools import partial
 
 from maskvote.cloud.node import CloudNode
-from maskvote.cloud.version_archive import find_archived_version
+from maskvote.cloud.state.version_archive import find_archived_version
 from maskvote.consensus.backup import VerifiedBackup, decode_snapshot
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.errors import InputError

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from maskvote.cloud import commands
+from maskvote.cloud.state import commands
 from maskvote.consensus.snapshot import RETAINED_ENTRY_COUNT
 from maskvote.protocol.registry import get_quorum_size
 from maskvote.simulation.deterministic.checker import ViolationError

@@ -7,8 +7,8 @@ from typing import Any, get_args
 
 import msgspec
 
-from maskvote.cloud.cohort_parts import COHORT_PARTS
 from maskvote.cloud.node import CloudNode
+from maskvote.cloud.state.cohort_parts import COHORT_PARTS
 from maskvote.gateway.node import GatewayNode
 from maskvote.gateway.outcomes import PENDING_TABLE
 from maskvote.protocol.votes import UncountedVote

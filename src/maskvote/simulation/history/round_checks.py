@@ -8,7 +8,7 @@ import msgspec
 
 from maskvote.aggregation import rounds
 from maskvote.aggregation.config import RuleConfig
-from maskvote.cloud.cohort_parts import PLAN_PART, PROGRESS_PART, StoredPlan, compute_inputs_digest
+from maskvote.cloud.state.cohort_parts import PLAN_PART, PROGRESS_PART, StoredPlan, compute_inputs_digest
 from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips, decode_clips
 from maskvote.protocol.bitmaps import decode_bitmap

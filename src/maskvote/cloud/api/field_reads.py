@@ -1,0 +1,61 @@
+"""The API's GET handlers for alarms, the field evaluation and labels."""
+
+import asyncio
+import math
+from collections.abc import Iterator
+
+from aiohttp import web
+
+from maskvote.cloud.api.parameters import MAX_ROW_COUNT, parse_limit
+from maskvote.cloud.commands.fleet import find_sensors, prepare_sensor_indexes
+from maskvote.cloud.field import queries, views
+from maskvote.cloud.node import CloudNode
+
+GAUGE_LIFETIME_S = 10.0
+
+
+class FieldReader:
+    def __init__(self, node: CloudNode) -> None:
+        self._node = node
+        self._gauges: dict[str, float] = {}
+        self._gauge_task: asyncio.Task[None] | None = None
+        self._gauge_expiry_s = -math.inf
+
+    async def get_alarms(self, request: web.Request) -> views.Alarms:
+        limit = parse_limit(request, MAX_ROW_COUNT)
+        return await asyncio.to_thread(queries.list_alarms, self.take_snapshot(), limit)
+
+    async def get_alarm_events(self, request: web.Request) -> Iterator[views.AlarmEventRow]:
+        limit = parse_limit(request, MAX_ROW_COUNT)
+        return await asyncio.to_thread(queries.list_alarm_events, self.take_snapshot(), limit)
+
+    async def get_evaluation(self, _: web.Request) -> views.Evaluation:
+        return await asyncio.to_thread(queries.evaluate_release, self.take_snapshot())
+
+    async def get_label_progress(self, _: web.Request) -> views.LabelProgress:
+        return await asyncio.to_thread(queries.count_labels, self.take_snapshot())
+
+    async def get_labels(self, request: web.Request) -> Iterator[views.LabelRow]:
+        """Without `limit` the answer is complete. `first_sensor` omits the sensors enrolled before it."""
+        state, limit = self._node.state, parse_limit(request) if "limit" in request.query else None
+        await prepare_sensor_indexes(state)
+        sensors = range(len(state.sensor_names))
+        if (name := request.query.get("sensor", request.query.get("first_sensor"))) is not None:
+            index = int(find_sensors(state, [name])[0])
+            sensors = range(index, index + 1 if "sensor" in request.query else sensors.stop)
+        return await asyncio.to_thread(queries.list_labels, self.take_snapshot(), sensors, limit)
+
+    def get_gauges(self) -> dict[str, float]:
+        """The values may be one scrape old, so that no scrape waits for them."""
+        now_s = self._node.host.clock.get_time_s()
+        if now_s >= self._gauge_expiry_s and self._node.log.is_caught_up:
+            self._gauge_expiry_s = now_s + GAUGE_LIFETIME_S
+            self._gauge_task = asyncio.create_task(self._refresh_gauges())
+        return self._gauges
+
+    def take_snapshot(self) -> queries.FieldSnapshot:
+        node = self._node
+        return queries.take_snapshot(node.state, node.field.statuses, node.field.statuses.clock.get_time_s())
+
+    async def _refresh_gauges(self) -> None:
+        self._gauges = await asyncio.to_thread(queries.build_field_gauges, self.take_snapshot())

@@ -1,0 +1,1 @@
+"""The effect of each operator command on the replicated state."""

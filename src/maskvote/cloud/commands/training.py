@@ -1,0 +1,171 @@
+"""The commands that choose what is trained and released. A "learning" part is published as a new version."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import astuple
+
+import msgspec
+
+from maskvote.aggregation.rounds import initialize_state, restart_schedule, roll_back_state
+from maskvote.cloud.state.cluster_state import ClusterState
+from maskvote.cloud.state.commands import Configure
+from maskvote.cloud.state.operators import OPERATIONS_PART, Operations
+from maskvote.cloud.state.release_state import INITIAL_RELEASE_PART, Candidate, ReleaseJob
+from maskvote.cloud.state.version_archive import find_archived_version
+from maskvote.cloud.state.version_lookup import read_version_entry
+from maskvote.consensus.storage import DamagedEntryError
+from maskvote.errors import InputError
+from maskvote.model.clips import LabelledClips
+from maskvote.model.mask import Publication
+from maskvote.protocol.cohorts import create_planner, get_schedule
+from maskvote.protocol.entries import EntryRecord, decode_record
+from maskvote.protocol.releases import Release
+from maskvote.protocol.versions import Version
+from maskvote.training.plan_radio import RadioSettings
+
+Parts = dict[str, object]
+
+
+@contextmanager
+def _refuse_lost_entry(state: ClusterState, version_number: int) -> Iterator[None]:
+    """A retry helps only while another node may still have the entry."""
+    try:
+        yield
+    except DamagedEntryError as error:
+        if state.log.is_entry_lost(error.index):
+            raise InputError(
+                f"version {version_number}: entry {error.index} is damaged on every reachable cloud node"
+            ) from error
+        raise
+
+
+def find_version(state: ClusterState, number: int) -> Version:
+    if number == state.version.number:  # Compaction may have dropped its entry, as during a long pause.
+        return state.version
+    if (archived := find_archived_version(state.log.get_part_view().parts, number)) is not None:
+        return archived
+    with _refuse_lost_entry(state, number):
+        data = read_version_entry(state.log, number)
+    record = None if data is None else decode_record(data)
+    if record is None or record.version is None:
+        raise InputError(f"version {number} is not in the log; the latest is {state.version.number}")
+    return record.version
+
+
+def find_release(state: ClusterState, version_number: int) -> Release | None:
+    """Return the release that was deployed for the version, waits for approval, or came from `init`."""
+    if version_number == 0 and state.log.has_part(INITIAL_RELEASE_PART):
+        return state.read_part(INITIAL_RELEASE_PART, Release)
+    releases = state.releases
+    if releases.unapproved is not None and releases.unapproved.release.number == version_number:
+        return releases.unapproved.release
+    record = _find_deployment(state, version_number)
+    return None if record is None else record.release
+
+
+def _find_release_source(state: ClusterState, version: Version) -> Publication:
+    """Return the mask that the result of `find_release` came from."""
+    unapproved = state.releases.unapproved
+    if unapproved is not None and unapproved.release.number == version.number:
+        return unapproved.source
+    record = _find_deployment(state, version.number)
+    return (record and record.release_source) or version.publication
+
+
+def _find_deployment(state: ClusterState, version_number: int) -> EntryRecord | None:
+    index = state.releases.entry_indexes.get(version_number)
+    with _refuse_lost_entry(state, version_number):
+        record = state.find_version_record(version_number) if index is None else state.get_record(index)
+    is_found = record is not None and record.release is not None and record.release.number == version_number
+    return record if is_found else None
+
+
+def release_again(state: ClusterState, release: Release, source: Publication, version_number: int) -> Parts:
+    """Deploy the mask of `release` under a new number, since sensors accept only higher ones."""
+    renumbered = msgspec.structs.replace(release, number=version_number)
+    candidate = Candidate(renumbered, source, state.releases.gate_state)
+    releases = state.releases.deploy_candidate(candidate, state.log.next_index)
+    return {"releases": releases, "release_jobs": []}
+
+
+def roll_back(state: ClusterState, version_number: int) -> Parts:
+    """A version that had a release gets exactly that mask again. For any other, the worker computes one."""
+    version, release = find_version(state, version_number), find_release(state, version_number)
+    source = version.publication
+    # The step never rises, or a version of an earlier schedule would end the current one.
+    start = msgspec.structs.replace(source, step=min(source.step, state.learning.publication.step))
+    learning = roll_back_state(state.parameters.settings, state.learning, start)
+    number = state.version.number + 1
+    if release is not None:
+        return {
+            "learning": learning,
+            **release_again(state, release, _find_release_source(state, version), number),
+        }
+    return {
+        "learning": learning,
+        "release_jobs": [ReleaseJob(number, source, learning.optimizer, is_forced=True)],
+        "releases": msgspec.structs.replace(state.releases, unapproved=None, note=""),
+    }
+
+
+def configure_cluster(state: ClusterState, command: Configure) -> Parts:
+    """The release settings apply at once, and the schedule with the next version."""
+    values = {
+        "requires_approval": command.requires_approval,
+        "release_interval_rounds": command.release_interval_rounds,
+    }
+    changed = {name: value for name, value in values.items() if value is not None}
+    parts: Parts = {"control": msgspec.structs.replace(state.control, **changed)}
+    parameters, fleet = state.next_parameters, state.next_fleet
+    requested = command.rounds, command.round_period_s, command.cohort_size
+    if not command.is_fitted and not any(requested):
+        return parts
+    if parameters.radio is None:  # The cluster was created without a channel plan.
+        budget = state.read_part(OPERATIONS_PART, Operations).radio_budget
+        radio = RadioSettings(
+            bits_per_second=budget.bits_per_second, seconds_per_hour=budget.seconds_per_hour
+        )
+        parameters = msgspec.structs.replace(parameters, radio=radio)
+    planner = create_planner(parameters.settings, parameters.radio, fleet, state.topology.districts)
+    if command.is_fitted:
+        requested = astuple(planner.choose_valid_schedule(*requested))
+    round_count, round_period_s, cohort_size = requested
+    parameters = msgspec.structs.replace(
+        parameters,
+        settings=msgspec.structs.replace(
+            parameters.settings, round_count=round_count or parameters.settings.round_count
+        ),
+        round_period_s=round_period_s or parameters.round_period_s,
+        cohort_size=cohort_size or parameters.cohort_size,
+    )
+    planner.validate_schedule(get_schedule(parameters, fleet))
+    return (
+        parts
+        if parameters == state.next_parameters == state.parameters
+        else parts | {"next_parameters": parameters}
+    )
+
+
+def approve_release(state: ClusterState, version_number: int) -> Parts:
+    candidate = state.releases.unapproved
+    if candidate is None or candidate.release.number != version_number:
+        waiting = "no version" if candidate is None else f"version {candidate.release.number}"
+        raise InputError(f"version {version_number} does not wait for approval; {waiting} does")
+    parts = Parts()
+    if not state.releases.is_number_available(version_number):
+        candidate, parts["learning"] = candidate.replace_number(state.version.number + 1), state.learning
+    return parts | {"releases": state.releases.deploy_candidate(candidate, state.log.next_index)}
+
+
+def start_schedule(state: ClusterState, trusted: LabelledClips) -> Parts:
+    """Start from the version of the latest release, or from that of a rollback whose release is pending."""
+    job, deployed = next((job for job in state.release_jobs if job.is_forced), None), state.releases.deployed
+    settings, start = state.parameters.settings, state.version.publication
+    if job:
+        start = job.publication
+    elif deployed:
+        start = deployed.source
+    elif state.releases.note and settings.initial_levels:
+        # Nothing is released, and the current version follows one that was withheld or not approved.
+        start = initialize_state(settings, trusted).publication
+    return {"learning": restart_schedule(settings, state.learning, start)}

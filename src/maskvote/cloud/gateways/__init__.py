@@ -1,0 +1,1 @@
+"""Sessions with the gateways, and what the cloud certifies and sends to them."""

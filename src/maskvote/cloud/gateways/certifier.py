@@ -1,0 +1,133 @@
+"""Collects the two signatures that let a version, and a release, leave the cloud."""
+
+from collections.abc import Sequence
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from maskvote.cloud.state.cluster_state import ClusterState
+from maskvote.protocol.backhaul_messages import VersionSignature, get_release_key
+from maskvote.protocol.entries import decode_record
+from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name, is_signature_valid
+from maskvote.protocol.log_messages import Entry
+from maskvote.protocol.releases import CertifiedRelease, Release, get_signed_release_content
+from maskvote.protocol.versions import (
+    CERTIFICATE_SIGNER_COUNT,
+    Certificate,
+    CertifiedVersion,
+    Version,
+    get_signed_content,
+)
+from maskvote.runtime.host import Host
+
+
+class Certifier:
+    """Each node signs the latest version and release that it knows to be committed.
+
+    `certified` and `certified_release` are None until two nodes have signed them under the current key set.
+    """
+
+    def __init__(
+        self, host: Host, state: ClusterState, index: int, cluster_id: bytes, signing_key: Ed25519PrivateKey
+    ) -> None:
+        self._host, self._state, self._index = host, state, index
+        self._cluster_id, self._signing_key = cluster_id, signing_key
+        self._peers = [get_cloud_name(peer) for peer in range(CLOUD_NODE_COUNT) if peer != index]
+        self._version_key = self._release_key = (-1, -1)  # Each is a number and a key generation.
+        self._signatures: dict[int, VersionSignature] = {}
+        # Of versions that this node had not committed when they arrived. Such a version may never commit.
+        self._early_signatures: dict[int, VersionSignature] = {}
+        self.certified: CertifiedVersion | None = None
+        self.certified_release: CertifiedRelease | None = None
+
+    def sign_version(self) -> None:
+        """Call after each commit; it acts if the version, the release or the key set has changed."""
+        version, release = self._state.version, self._state.release
+        generation = self._state.topology.key_set.generation
+        version_key, release_key = (
+            (version.number, generation),
+            (release.number if release else 0, generation),
+        )
+        if (version_key, release_key) == (self._version_key, self._release_key):
+            return
+        if version_key != self._version_key:
+            self.certified = None
+        if release_key != get_release_key(self.certified_release):
+            self.certified_release = None
+        self._version_key, self._release_key = version_key, release_key
+        self._signatures[self._index] = self._create_signature(version, release)
+        self._host.broadcast(self._peers, self._signatures[self._index])
+        self._build_certificates()
+
+    def sign_proposal(self, leader: str, entry: Entry) -> None:
+        """Sign a stored proposal for the leader alone, which uses it after the commit."""
+        if (
+            entry.parent_index == self._state.log.commit_index
+            and self._state.log.is_entry_accepted(entry)
+            and (record := decode_record(entry.record)).version
+        ):
+            self._host.send(
+                leader, self._create_signature(record.version, record.release or self._state.release)
+            )
+
+    def handle_connect(self, peer: str) -> None:
+        if self._index in self._signatures:
+            self._host.send(peer, self._signatures[self._index])
+
+    def add_signature(self, signer: int, signature: VersionSignature) -> None:
+        is_early = signature.version_number > self._state.version.number
+        (self._early_signatures if is_early else self._signatures)[signer] = signature
+        self._build_certificates()
+
+    def _create_signature(self, version: Version, release: Release | None) -> VersionSignature:
+        sign, cluster_id = self._signing_key.sign, self._cluster_id
+        return VersionSignature(
+            version.number,
+            self._state.topology.key_set.generation,
+            sign(get_signed_content(cluster_id, version)),
+            release.number if release else 0,
+            sign(get_signed_release_content(cluster_id, release)) if release else b"",
+        )
+
+    def _build_certificates(self) -> None:
+        version, release, key_set = self._state.version, self._state.release, self._state.topology.key_set
+        received = [*self._signatures.items(), *self._early_signatures.items()]
+        if self.certified is None:
+            signatures = [
+                (signer, entry.signature)
+                for signer, entry in received
+                if (entry.version_number, entry.key_generation) == self._version_key
+            ]
+            if certificate := self._combine_signatures(
+                get_signed_content(self._cluster_id, version), signatures
+            ):
+                self.certified = CertifiedVersion(version, certificate, key_set)
+                base_hash = self._state.round_key.base_hash
+                self._host.record_event(
+                    "version_certified", version_number=version.number, version_hash=base_hash
+                )
+        if self.certified_release is None and release is not None:
+            signatures = [
+                (signer, entry.release_signature)
+                for signer, entry in received
+                if (entry.release_number, entry.key_generation) == self._release_key
+            ]
+            content = get_signed_release_content(self._cluster_id, release)
+            if certificate := self._combine_signatures(content, signatures):
+                self.certified_release = CertifiedRelease(release, certificate, key_set)
+                self._host.record_event("release_certified", release_number=release.number)
+
+    def _combine_signatures(
+        self, content: bytes, signatures: Sequence[tuple[int, bytes]]
+    ) -> Certificate | None:
+        if len(signatures) < CERTIFICATE_SIGNER_COUNT:
+            return None
+        key_set = self._state.topology.key_set
+        valid = {
+            signer: signature
+            for signer, signature in signatures
+            if is_signature_valid(key_set.public_keys[signer], signature, content)
+        }
+        if len(valid) < CERTIFICATE_SIGNER_COUNT:
+            return None
+        signers, selected = zip(*sorted(valid.items())[:CERTIFICATE_SIGNER_COUNT], strict=True)
+        return Certificate(key_set.generation, signers, selected)

@@ -1,0 +1,370 @@
+"""Tracks the connected gateways and, on the leader, brings each one up to the committed state."""
+
+from collections.abc import Callable
+from functools import partial
+
+from msgspec.structs import replace
+
+from maskvote.aggregation.rounds import prepare_round
+from maskvote.aggregation.rule import RoundPlan
+from maskvote.cloud.gateways.certifier import Certifier
+from maskvote.cloud.gateways.counted_votes import get_counted_votes, split_counted_sensors
+from maskvote.cloud.gateways.fan_out import FanOut
+from maskvote.cloud.gateways.gateway_session import Backhaul, GatewaySession, ReleaseView, measure_backhaul
+from maskvote.cloud.gateways.round_deadline import Deadline, read_deadline
+from maskvote.cloud.state.assignments import (
+    build_assignment,
+    count_affordable_gateways,
+    get_assignment_digest,
+    get_district_gateways,
+    list_gateway_districts,
+)
+from maskvote.cloud.state.cluster_state import ClusterState
+from maskvote.cloud.state.invitations import get_district_cohorts, get_invited_sensors
+from maskvote.cloud.state.pair_keys import PAIR_KEYS_PART
+from maskvote.protocol.backhaul_messages import (
+    GatewayState,
+    Resignation,
+    RoundPreparation,
+    RoundSchedule,
+    RoundUpdate,
+    SummaryRequest,
+    TallyRequest,
+    get_release_key,
+)
+from maskvote.protocol.level_diffs import encode_level_diff, replace_levels
+from maskvote.protocol.model_codec import encode_version_levels
+from maskvote.runtime.allocator import reserve_memory
+from maskvote.runtime.host import Host, Timer
+from maskvote.training.vote import get_layout
+
+UPDATE_PARTS = (PAIR_KEYS_PART, "version", "topology", "parameters")
+PLAN_PARTS = ("version", "learning", "trusted", "parameters")
+# The preparation waits until the version has reached the gateways, which is the latency that counts.
+PREPARATION_DELAY_S = 0.2
+MEASUREMENT_BATCH_SIZE, MEASUREMENT_INTERVAL_S = 8, 0.01
+# A gateway's deadline is late by its update's transfer time, so a slower update is followed by the schedule.
+MAX_DEADLINE_ERROR_S = 5.0
+# At a 40% miss rate, 99.9% of fetches are from one of this many versions.
+SHARED_DELTA_COUNT = 8
+# A gateway with fewer invited sensors would not use most of those deltas.
+MIN_SHARED_DELTA_INVITED_COUNT = 64
+TEMPORARY_BYTES_PER_DISTRICT = 75_000
+
+
+def get_round_plan(state: ClusterState) -> RoundPlan:
+    def build_plan() -> RoundPlan:
+        return prepare_round(
+            state.parameters.settings,
+            state.learning,
+            state.trusted,
+            state.version.number + 1,
+            state.cohort,
+            state.sensor_cells,
+        )
+
+    return state.compute_cached("round_plan", PLAN_PARTS, build_plan)
+
+
+def get_recent_levels(state: ClusterState) -> dict[int, bytes]:
+    """Return the levels of the committed version and of its recent predecessors, by version number."""
+
+    def read_levels() -> dict[int, bytes]:
+        levels, latest = {}, state.version.number
+        for number in range(max(0, latest - SHARED_DELTA_COUNT), latest + 1):
+            if (record := state.find_version_record(number)) is not None and record.version is not None:
+                levels[number] = record.version.publication.levels
+        return levels
+
+    return state.compute_cached("recent_levels", ["version"], read_levels)
+
+
+def get_sensor_deltas(state: ClusterState) -> dict[int, bytes]:
+    """Encode the version against its predecessors, which every gateway would otherwise do for itself."""
+
+    def encode_deltas() -> dict[int, bytes]:
+        settings, version = state.parameters.settings, state.version
+        return {
+            number: encode_version_levels(settings, version.publication.levels, levels)
+            for number, levels in get_recent_levels(state).items()
+            if number < version.number
+        }
+
+    return state.compute_cached("sensor_deltas", ["version"], encode_deltas)
+
+
+def get_level_diff(state: ClusterState, base_number: int) -> bytes | None:
+    """Return the version's levels as a diff from its own or its predecessor's, or None for another base."""
+    diffs: dict[int, bytes] = state.compute_cached("level_diffs", ["version"], dict)
+    if base_number not in diffs and 0 <= base_number <= state.version.number <= base_number + 1:
+        record = state.find_version_record(base_number)
+        if record is not None and record.version is not None:
+            diffs[base_number] = encode_level_diff(
+                state.version.publication.levels, record.version.publication.levels
+            )
+    return diffs.get(base_number)
+
+
+def precompute_round(state: ClusterState) -> bool:
+    """Cache everything that closing the open round needs and its votes do not change; False on failure."""
+    try:
+        get_round_plan(state)
+    except Exception:  # The collection meets the same error, and reports it.
+        return False
+    get_invited_sensors(state, 0)
+    get_district_gateways(state)
+    get_layout(state.parameters.settings, state.version.number + 1)
+    reserve_memory(TEMPORARY_BYTES_PER_DISTRICT * len(state.topology.districts))
+    return True
+
+
+class Publisher:
+    def __init__(
+        self,
+        host: Host,
+        name: str,
+        state: ClusterState,
+        certifier: Certifier,
+        fan_out: FanOut,
+        get_schedule: Callable[[], RoundSchedule],
+        on_available: Callable[[int], None],
+    ) -> None:
+        self._host, self._state, self._certifier = host, state, certifier
+        self._get_schedule, self._on_available = get_schedule, on_available
+        self._name, self._fan_out = name, fan_out
+        self.sessions: dict[int, GatewaySession] = {}
+        self._published: tuple[bytes, ...] | None = None
+        self._measured_version: int | None = None
+        self._published_release: ReleaseView | None = None
+        self._preparation_timer: Timer | None = None
+
+    def is_published(self) -> bool:
+        return self._published is not None
+
+    def is_release_pending(self) -> bool:
+        is_unsigned = self._state.release is not None and self._certifier.certified_release is None
+        return is_unsigned or self._state.release_job is not None
+
+    def is_available(self, gateway: int) -> bool:
+        """Whether a request sent now would find the gateway serving and on the open round."""
+        session = self.sessions.get(gateway)
+        return (
+            session is not None
+            and session.state is not None
+            and session.state.is_serving
+            and self._published is not None
+            and session.sent_update == self._published
+        )
+
+    def is_responsive(self, gateway: int) -> bool:
+        """Whether the gateway has confirmed the latest version, which a paused or cut-off one has not."""
+        state = self.sessions[gateway].state
+        return state is not None and state.version_number == self._state.version.number
+
+    def list_deadlines(self) -> list[Deadline | None]:
+        return [session.deadline for session in self.sessions.values() if session.state is not None]
+
+    def measure_backhaul(self) -> Backhaul:
+        return measure_backhaul(self.sessions.values(), self._state.quorum_size)
+
+    def is_redundant(self) -> bool:
+        """Whether to send messages twice, because one of many distant links always loses a packet."""
+        return self._fan_out.is_fleet_large(len(self.sessions)) and self.measure_backhaul().is_latency_bound
+
+    def prepare_succession(self) -> None:
+        """On a follower, fill the caches that a new leader needs first."""
+        if precompute_round(self._state):
+            get_district_cohorts(self._state)
+            for gateway, session in self.sessions.items():
+                get_assignment_digest(self._state, gateway, session.generation)
+
+    def handle_state(self, gateway: int, state: GatewayState) -> None:
+        session, was_available = self.sessions[gateway], self.is_available(gateway)
+        was_responsive = self.is_responsive(gateway)
+        session.state, session.deadline = state, read_deadline(self._host, state.schedule)
+        has_confirmed = not was_responsive and self.is_responsive(gateway)
+        if session.update_sent_s is not None and self.is_responsive(gateway) and state.nonce is None:
+            session.confirm_update(duration_s := self._host.clock.get_time_s() - session.update_sent_s)
+            self._fan_out.confirm_update(session.name)
+            if duration_s > MAX_DEADLINE_ERROR_S:
+                self._fan_out.send_directly(session.name, self._get_schedule())
+        if session.sent_update is None or session.assignment_digest is None:
+            session.assignment_digest = state.assignment_digest
+        # A deposed leader's update can arrive after this node's, and an idle cluster sends no further one.
+        needs_repeat = state.leader != self._name and state.nonce is None and self.is_responsive(gateway)
+        if needs_repeat:
+            session.sent_release = None
+        if needs_repeat or not was_available:
+            self._update_gateways([gateway])
+        elif has_confirmed and not list_gateway_districts(self._state, gateway):
+            self._on_available(gateway)  # Its confirmation is its report, which a delayed round may lack.
+
+    def publish_state(self) -> None:
+        """Call after each commit, certificate or change of leadership."""
+        if not self._state.log.is_leader:
+            self._forget_sent_state()
+            return
+        is_publishable = self._certifier.certified is not None
+        published = self._state.get_part_hashes(UPDATE_PARTS) if is_publishable else None
+        release = get_release_key(self._certifier.certified_release), self.is_release_pending()
+        is_release_new = release != self._published_release and (release[0] is not None or not release[1])
+        if published != self._published or is_release_new:
+            self._published, self._published_release = published, release
+            if self._preparation_timer is not None:  # It would fire during this version's fan-out.
+                self._preparation_timer.cancel()
+                self._preparation_timer = None
+            self._update_gateways(list(self.sessions))
+        if self._certifier.certified is None:  # This fills a cache while a follower signs the version.
+            self._host.call_after_sync(
+                partial(split_counted_sensors, self._state, self._state.version.number)
+            )
+
+    def prepare_round(self) -> None:
+        """Do all of the open round's work that does not depend on its votes."""
+        state = self._state
+        if self._published is None or not state.version.is_training or not precompute_round(state):
+            return
+        for gateway, session in self.sessions.items():
+            if session.sent_update == self._published:
+                self._send_preparation(gateway, has_deltas=True)
+        if self._measured_version != state.version.number:
+            self._measured_version = state.version.number
+            self._measure_lines(list(self.sessions))
+
+    def send_request(self, gateway: int, request: SummaryRequest | TallyRequest) -> None:
+        """A request that the gateway holds until the deadline is not relayed, since a relay times out."""
+        session, delay_s = (
+            self.sessions[gateway],
+            request.delay_s if isinstance(request, TallyRequest) else 0.0,
+        )
+        session.request_due_s = self._host.clock.get_time_s() + delay_s
+        if session.sent_preparation == session.sent_update and delay_s <= 0:
+            self._fan_out.send_request(session.name, request)
+        else:
+            self._send_preparation(gateway, has_deltas=False)
+            self._fan_out.send_directly(session.name, request)
+
+    def send_schedule(self) -> None:
+        schedule = self._get_schedule()
+        for session in self.sessions.values():
+            if session.sent_update is not None:
+                self._fan_out.send_directly(session.name, schedule)
+
+    def _send_preparation(self, gateway: int, has_deltas: bool) -> None:
+        session, state = self.sessions[gateway], self._state
+        if session.sent_preparation != session.sent_update:
+            session.sent_preparation = session.sent_update
+            invited_counts = get_invited_sensors(state, 0).district_counts
+            invited_count = sum(map(invited_counts.item, list_gateway_districts(state, gateway)))
+            # A gateway encodes the deltas in less time than a slow line needs to carry them.
+            has_deltas &= invited_count >= MIN_SHARED_DELTA_INVITED_COUNT and not session.is_slow()
+            deltas = get_sensor_deltas(state) if has_deltas else {}
+            preparation = RoundPreparation(state.round_key, get_round_plan(state).message, deltas)
+            self._fan_out.send_directly(session.name, preparation)
+
+    def _measure_lines(self, gateways: list[int]) -> None:
+        """Repeat the update with its whole levels where a line's rate is in doubt.
+
+        The batches are small, so that the times do not include a wait for this node's CPU.
+        """
+        state, sessions = self._state, self.sessions
+        is_current = self._published is not None and self._measured_version == state.version.number
+        if not is_current or self._get_schedule().remaining_s < state.parameters.round_period_s / 2:
+            return
+        gateways = [
+            gateway for gateway in gateways if gateway in sessions and sessions[gateway].needs_measurement()
+        ]
+        batch, others = gateways[:MEASUREMENT_BATCH_SIZE], gateways[MEASUREMENT_BATCH_SIZE:]
+        self._update_gateways(
+            [gateway for gateway in batch if sessions[gateway].update_sent_s is None], is_measurement=True
+        )
+        if others:
+            self._host.clock.call_later(MEASUREMENT_INTERVAL_S, partial(self._measure_lines, others))
+
+    def _forget_sent_state(self) -> None:
+        self._published = None
+        for session in self.sessions.values():
+            if session.sent_update is not None:
+                self._host.send(session.name, Resignation())
+            session.sent_update = session.sent_preparation = session.update_sent_s = None
+            session.is_confirming = session.is_confirmed = False
+            session.assignment_digest = session.state.assignment_digest if session.state else None
+
+    def _update_gateways(self, gateways: list[int], is_measurement: bool = False) -> None:
+        state, certified = self._state, self._certifier.certified
+        # A confirmation can arrive between a commit and the `publish_state` that follows it.
+        if certified is None or self._published != state.get_part_hashes(UPDATE_PARTS):
+            return
+        is_redundant = len(gateways) > 1 and not is_measurement and self.is_redundant()
+        shared = RoundUpdate(
+            state.log.commit_index, None, certified, {}, b"", None, {}, None, self._get_schedule()
+        )
+        gateways = [gateway for gateway in gateways if gateway in self.sessions]
+        nodes = [(gateway, self.sessions[gateway].generation) for gateway in gateways]
+        if (count := count_affordable_gateways(state, nodes)) < len(gateways):
+            self._host.clock.call_later(0, partial(self._update_gateways, gateways[count:], is_measurement))
+        for gateway in gateways[:count]:
+            session = self.sessions[gateway]
+            if session.state is None:
+                continue
+            if session.state.nonce is not None and not session.is_confirmed:
+                if not session.is_confirming:
+                    session.is_confirming = True
+                    state.log.confirm_leadership(partial(self._handle_confirmation, gateway, session))
+                continue
+            sent = session.sent_update, session.sent_release
+            if is_measurement or sent != (self._published, self._published_release):
+                is_whole = is_measurement or session.state.nonce is not None
+                update = shared if is_whole else self._shorten_update(shared, session.state.version_number)
+                self._send_update(gateway, session.state, update, is_redundant)
+            if not is_measurement and self.is_available(gateway):
+                self._on_available(gateway)
+
+    def _shorten_update(self, update: RoundUpdate, base_number: int) -> RoundUpdate:
+        if (diff := get_level_diff(self._state, base_number)) is None:
+            return update
+        return replace(update, certified=replace_levels(update.certified, diff), base_number=base_number)
+
+    def _send_update(self, gateway: int, held: GatewayState, shared: RoundUpdate, is_redundant: bool) -> None:
+        """Send `shared` with the gateway's own fields."""
+        session, state = self.sessions[gateway], self._state
+        digest, assignment = get_assignment_digest(state, gateway, session.generation), None
+        districts = list_gateway_districts(state, gateway)
+        if digest != session.assignment_digest:
+            assignment = build_assignment(state, gateway, session.generation)
+        release, nonce = self._certifier.certified_release, held.nonce
+        known_round = held.version_number if nonce is None else 0
+        cohorts = get_district_cohorts(state)
+        update = replace(
+            shared,
+            nonce=nonce,
+            cohorts={index: cohorts[index] for index in districts},
+            assignment_digest=digest,
+            assignment=assignment,
+            counted_votes=get_counted_votes(state, gateway, known_round),
+            release=None if held.release_key == get_release_key(release) else release,
+        )
+        # Only a new version for a gateway with no other update in transit may take another path.
+        is_independent = nonce is None and assignment is None and session.update_sent_s is None
+        if is_independent and not self.is_responsive(gateway):
+            self._fan_out.send_request(session.name, update, is_redundant)
+        else:
+            self._fan_out.send_directly(session.name, update)
+        session.sent_update, session.assignment_digest = self._published, digest
+        session.sent_release = self._published_release
+        session.update_sent_s, session.last_update = self._host.clock.get_time_s(), update
+        if self._preparation_timer is None:
+            self._preparation_timer = self._host.clock.call_later(
+                PREPARATION_DELAY_S, self._handle_preparation_timer
+            )
+
+    def _handle_confirmation(self, gateway: int, session: GatewaySession) -> None:
+        if self.sessions.get(gateway) is session and session.is_confirming:
+            session.is_confirmed = True
+            self._update_gateways([gateway])
+
+    def _handle_preparation_timer(self) -> None:
+        """After the deadline, only the gateways that get a request need the preparation."""
+        self._preparation_timer = None
+        if self._published is not None and self._get_schedule().remaining_s > 0:
+            self.prepare_round()

@@ -1,0 +1,156 @@
+"""Builds the revocation list of the committed state, and brings each gateway's copy up to it."""
+
+from collections.abc import Mapping
+
+import msgspec
+import numpy as np
+
+from maskvote.cloud.gateways.gateway_session import GatewaySession
+from maskvote.cloud.state.cluster_state import ClusterState
+from maskvote.cloud.state.enrollments import compute_name_hash
+from maskvote.cloud.state.operators import OPERATIONS_PART, Operations
+from maskvote.cloud.state.revocation_list import (
+    MAX_REVOKED_NAME_COUNT,
+    RevocationList,
+    encode_revocations,
+    get_enrollments,
+    get_inherited_revocations,
+    summarize_fingerprints,
+)
+from maskvote.cloud.state.trusted_clips import list_exposed_fingerprints
+from maskvote.protocol.keys import get_gateway_name
+from maskvote.protocol.revocation_messages import Rank, RevocationsReceipt, SignedRevocations
+from maskvote.runtime.credentials import Credentials
+from maskvote.runtime.host import Host
+
+NO_RANK = (0, 0)
+# Of other lineages, per gateway, which may lie.
+MAX_RECEIPT_COUNT = 16
+
+
+def _hash_revoked_names(state: ClusterState, inherited: RevocationList) -> tuple[list[bytes], int]:
+    """Return `revoked_name_hashes` and `first_hashed_index`. Every backup has the sensors of `init`."""
+    fleet, enrollments = state.next_fleet, get_enrollments(state)
+    first_index = enrollments[0].start if enrollments else fleet.sensor_count
+    indexes = first_index + np.flatnonzero(fleet.get_revoked()[first_index:])
+    if len(indexes) > MAX_REVOKED_NAME_COUNT:
+        indexes = indexes[-MAX_REVOKED_NAME_COUNT:]
+        first_index = int(indexes[0])
+    if inherited.first_hashed_index > fleet.sensor_count:
+        first_index = inherited.first_hashed_index
+    names = state.sensor_names if len(indexes) else []
+    return [
+        *inherited.revoked_name_hashes,
+        *(compute_name_hash(names[index]) for index in indexes),
+    ], first_index
+
+
+def build_revocations(state: ClusterState) -> RevocationList:
+    """It keeps what the last restore inherited, until an enrollment takes those sensors' indexes."""
+    fleet, inherited = state.next_fleet, get_inherited_revocations(state)
+    revoked = np.concatenate([fleet.get_revoked(), inherited.get_revoked()[fleet.sensor_count :]])
+    lost_enrollments = [  # The rest of one that is partly taken matches no names any more.
+        entry._replace(start=max(entry.start, fleet.sensor_count))
+        for entry in inherited.enrollments
+        if entry.stop > fleet.sensor_count
+    ]
+    name_hashes, first_hashed_index = _hash_revoked_names(state, inherited)
+    summaries = summarize_fingerprints(list_exposed_fingerprints(state))
+    return RevocationList(
+        operators=state.read_part(OPERATIONS_PART, Operations).operators,
+        gateways=state.topology.gateways,
+        revoked_sensors=np.packbits(revoked).tobytes(),
+        key_generations=fleet.key_generations + inherited.key_generations[len(fleet.key_generations) :],
+        enrollments=get_enrollments(state) + lost_enrollments,
+        exposed_clips=np.unique(np.concatenate([summaries, inherited.get_exposed_clips()]), axis=0).tobytes(),
+        revoked_name_hashes=name_hashes,
+        first_hashed_index=first_hashed_index,
+        unknown_indexes=inherited.unknown_indexes,
+        reinstated_name_hashes=inherited.reinstated_name_hashes,
+        discarded_lineages=inherited.discarded_lineages,
+    )
+
+
+class RevocationPublisher:
+    """Brings each gateway's list up to the committed state. `sessions` has the connected gateways."""
+
+    def __init__(
+        self,
+        host: Host,
+        credentials: Credentials,
+        state: ClusterState,
+        sessions: Mapping[int, GatewaySession],
+    ) -> None:
+        self._host, self._credentials, self._state, self._sessions = host, credentials, state, sessions
+        self._public_key = credentials.signing_key.public_key().public_bytes_raw()
+        self._held_ranks: dict[int, dict[bytes, Rank]] = {}  # by gateway and lineage
+        self._sent_ranks: dict[int, dict[bytes, Rank]] = {}
+        self._signed: SignedRevocations | None = None
+        self._published_rank = NO_RANK
+
+    def handle_receipt(self, gateway: int, receipt: RevocationsReceipt) -> None:
+        ranks = self._held_ranks.setdefault(gateway, {})
+        if len(ranks) < MAX_RECEIPT_COUNT or receipt.lineage == self._state.log.lineage:
+            ranks[receipt.lineage] = receipt.rank
+
+    def _find_rank(self, ranks: Mapping[int, Mapping[bytes, Rank]], gateway: int) -> Rank:
+        return ranks.get(gateway, {}).get(self._state.log.lineage, NO_RANK)
+
+    def handle_disconnect(self, gateway: int) -> None:
+        self._held_ranks.pop(gateway, None)
+        self._sent_ranks.pop(gateway, None)
+
+    def publish_list(self) -> None:
+        """Call after each commit or change of leadership."""
+        if (rank := self._get_publishable_rank()) != self._published_rank:
+            self._published_rank = rank
+            for gateway in self._sessions:
+                self.update_gateway(gateway)
+
+    def update_gateway(self, gateway: int) -> None:
+        """A session's receipt precedes its first state, so a gateway without a state may hold the list."""
+        session, rank = self._sessions[gateway], self._published_rank
+        known_rank = max(self._find_rank(ranks, gateway) for ranks in (self._held_ranks, self._sent_ranks))
+        if session.state is not None and known_rank < rank:
+            self._sent_ranks[gateway] = {self._state.log.lineage: rank}
+            self._host.send(get_gateway_name(gateway), self._sign_list())
+
+    def is_list_stored(self) -> bool:
+        """Whether a restore would find the list, or else every connected gateway has it.
+
+        The second holds after a command that costs the quorum, such as the replacement of a gateway's key.
+        """
+        rank = self._get_rank()
+        enrolled = [
+            index for index in self._state.topology.list_enrolled_gateways() if index in self._sessions
+        ]
+        holder_count = sum(self._find_rank(self._held_ranks, index) >= rank for index in enrolled)
+        return holder_count >= min(self._state.quorum_size, len(enrolled)) or not self._is_key_enrolled()
+
+    def _get_rank(self) -> Rank:
+        index = self._state.read_part(OPERATIONS_PART, Operations).get_revocation_index()
+        return self._state.topology.key_set.generation, index
+
+    def _is_key_enrolled(self) -> bool:
+        return self._state.topology.key_set.public_keys[self._credentials.index] == self._public_key
+
+    def _get_publishable_rank(self) -> Rank:
+        """Without a leader every node publishes, since the command may have cost the quorum."""
+        is_responsible = self._state.log.leader_index in (None, self._credentials.index)
+        return self._get_rank() if is_responsible and self._is_key_enrolled() else NO_RANK
+
+    def _sign_list(self) -> SignedRevocations:
+        if self._signed is None or self._signed.rank != self._get_rank():
+            rank, credentials = self._get_rank(), self._credentials
+            unsigned = SignedRevocations(
+                rank[1],
+                encode_revocations(build_revocations(self._state)),
+                self._state.topology.key_set,
+                credentials.index,
+                lineage=self._state.log.lineage,
+            )
+            signature = credentials.signing_key.sign(
+                unsigned.get_signed_content(credentials.anchor.cluster_id)
+            )
+            self._signed = msgspec.structs.replace(unsigned, signature=signature)
+        return self._signed

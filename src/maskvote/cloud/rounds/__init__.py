@@ -1,0 +1,1 @@
+"""The leader's work: collecting rounds, proposing entries and computing releases."""

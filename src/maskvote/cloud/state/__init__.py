@@ -1,0 +1,1 @@
+"""The replicated state: its parts, the records of entries, the schemas of commands, and their migrations."""

@@ -1,0 +1,442 @@
+"""The replicated state of the cluster, as named parts of the quorum log, and changes to it."""
+
+import math
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any, TypeVar, cast
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.aggregation.rounds import LearningState, initialize_state
+from maskvote.cloud.state.cohort_parts import (
+    PLAN_PART,
+    PROGRESS_PART,
+    StoredPlan,
+    compute_inputs_digest,
+    plan_cohort_parts,
+)
+from maskvote.cloud.state.enrollments import ENROLLMENTS_PART
+from maskvote.cloud.state.migration import FORMATS_PART, PART_FORMATS, encode_part
+from maskvote.cloud.state.release_state import ReleaseJob, Releases
+from maskvote.cloud.state.version_lookup import CompactedVersionError, read_version_entry
+from maskvote.consensus.log import QuorumLog
+from maskvote.consensus.storage import DamagedEntryError
+from maskvote.model.clips import LabelledClips, decode_clips, encode_clips
+from maskvote.protocol.backhaul_messages import RoundKey
+from maskvote.protocol.cohorts import add_sleep_limit, create_planner, get_schedule
+from maskvote.protocol.entries import (
+    CommandRecord,
+    EntryRecord,
+    GateRecord,
+    RoundRecord,
+    decode_record,
+    encode_record,
+)
+from maskvote.protocol.registry import ClusterParameters, Fleet, Topology, get_quorum_size
+from maskvote.protocol.releases import Release
+from maskvote.protocol.versions import Version, compute_version_hash
+from maskvote.release.computation import RELEASE_INTERVAL, is_release_due
+from maskvote.training.cohort import Cohort, CohortProgress, estimate_missed_share
+from maskvote.training.optimizer import is_schedule_finished
+from maskvote.training.plan import Planner
+
+T = TypeVar("T")
+# A release costs every sensor a download, so by default a schedule has at most one a day.
+MIN_RELEASE_INTERVAL_S = 86400.0
+# A round that closes within this share of the period after its deadline keeps the next deadline on the grid
+# of periods, by which sleeping sensors were told when to wake.
+MAX_GRID_LAG_PERIODS = 0.15
+# A round waits once changes of the plan give more than this share of the invitations to sleeping sensors.
+MAX_MISSED_SHARE = 0.2
+# Fewer active sensors do not wait for that: one attacker already exceeds the tolerated 10% of them.
+MIN_WAITING_FLEET_SIZE = 10
+
+
+class Control(msgspec.Struct, frozen=True):
+    """While paused, the open round keeps its votes and is not closed."""
+
+    is_paused: bool = False
+    requires_approval: bool = False
+    release_interval_rounds: int | None = None
+
+    def get_release_interval(self, round_period_s: float) -> int:
+        default_interval = max(RELEASE_INTERVAL, math.ceil(MIN_RELEASE_INTERVAL_S / round_period_s))
+        return self.release_interval_rounds or default_interval
+
+
+class OpenRound(msgspec.Struct, frozen=True):
+    """`is_waking`: the round lasts until sleeping sensors have woken, as the first of a new schedule does.
+
+    `wait_s` is the time by which that, or the fleet's first contact, extends the round. After a schedule,
+    it is the longest sleep that any sensor was given.
+
+    `missed_share` sums `estimate_missed_share` over the recent changes of the plan for which no round has
+    waited. It is not stored while it is 0.
+
+    `keeps_deadline` marks a wait that only `missed_share` has caused. If a command ends the round, the next
+    one inherits the remainder of that wait.
+    """
+
+    is_waking: bool = False
+    wait_s: float = 0.0
+    missed_share: float | msgspec.UnsetType = msgspec.UNSET
+    keeps_deadline: bool | msgspec.UnsetType = msgspec.UNSET
+
+    def get_duration_s(self, period_s: float) -> float:
+        return period_s + self.wait_s
+
+
+@dataclass(frozen=True)
+class Change:
+    """The content of one entry. A part is bytes, or a value that is stored as MessagePack."""
+
+    parts: Mapping[str, object] = field(default_factory=dict)
+    round: RoundRecord | None = None
+    command: CommandRecord | None = None
+    gate: GateRecord | None = None
+
+
+class ClusterState:
+    """Read-only views of the committed parts, decoded once per change."""
+
+    def __init__(self, log: QuorumLog) -> None:
+        self.log = log
+        self._cache: dict[str, tuple[tuple[bytes, ...], Any]] = {}
+        self._checked_indexes: dict[str, int] = {}
+
+    @property
+    def parameters(self) -> ClusterParameters:
+        return self.read_part("parameters", ClusterParameters)
+
+    @property
+    def next_parameters(self) -> ClusterParameters:
+        """The parameters after all committed commands; the next version adopts them."""
+        return self.read_part("next_parameters", ClusterParameters)
+
+    @property
+    def quorum_size(self) -> int:
+        return self.compute_cached(
+            "quorum_size", ["topology"], lambda: get_quorum_size(len(self.topology.list_enrolled_gateways()))
+        )
+
+    @property
+    def trusted(self) -> LabelledClips:
+        return self.compute_cached("trusted", ["trusted"], lambda: decode_clips(self.log.get_part("trusted")))
+
+    @property
+    def topology(self) -> Topology:
+        return self.read_part("topology", Topology)
+
+    @property
+    def fleet(self) -> Fleet:
+        """The sensors of the open round."""
+        return self.read_part("fleet", Fleet)
+
+    @property
+    def next_fleet(self) -> Fleet:
+        """The sensors after all committed commands; the next version adopts them."""
+        return self.read_part("next_fleet", Fleet)
+
+    @property
+    def sensor_names(self) -> list[str]:
+        return self.read_part("sensor_names", list[str])
+
+    @property
+    def version(self) -> Version:
+        return self.read_part("version", Version)
+
+    @property
+    def learning(self) -> LearningState:
+        return self.read_part("learning", LearningState)
+
+    @property
+    def open_round(self) -> OpenRound:
+        return self.read_part("open_round", OpenRound)
+
+    @property
+    def control(self) -> Control:
+        return self.read_part("control", Control)
+
+    @property
+    def releases(self) -> Releases:
+        return self.read_part("releases", Releases)
+
+    @property
+    def release(self) -> Release | None:
+        """What the sensors detect leaks with."""
+        return None if self.releases.deployed is None else self.releases.deployed.release
+
+    @property
+    def release_jobs(self) -> list[ReleaseJob]:
+        return self.read_part("release_jobs", list[ReleaseJob])
+
+    @property
+    def release_job(self) -> ReleaseJob | None:
+        """The job that the leader computes now."""
+        return next(iter(self.release_jobs), None)
+
+    @property
+    def sensor_districts(self) -> NDArray[np.int64]:
+        """Each sensor's district in the open round, or -1 if it is revoked."""
+        return self.compute_cached("sensor_districts", ["fleet"], lambda: self.fleet.get_active_districts())
+
+    @property
+    def sensor_cells(self) -> NDArray[np.int64]:
+        return self.compute_cached("sensor_cells", ["fleet"], lambda: self.fleet.get_cells())
+
+    @property
+    def cohort(self) -> Cohort:
+        return Cohort(
+            self.read_part(PLAN_PART, StoredPlan).plan, self.read_part(PROGRESS_PART, CohortProgress)
+        )
+
+    @property
+    def round_key(self) -> RoundKey:
+        def build_key() -> RoundKey:
+            return RoundKey(self.version.number + 1, compute_version_hash(self.version), self.version.epoch)
+
+        return self.compute_cached("round_key", ["version"], build_key)
+
+    @property
+    def rosters(self) -> list[NDArray[np.int64]]:
+        """The open round's sensor indexes, by district."""
+        return self.compute_cached(
+            "rosters", ["fleet", "topology"], lambda: self.fleet.build_rosters(len(self.topology.districts))
+        )
+
+    def copy_with_log(self, log: QuorumLog) -> "ClusterState":
+        """Return a view of `log` that starts with this one's cached values, and adds none to it."""
+        state = ClusterState(log)
+        state._cache = dict(self._cache)
+        return state
+
+    def read_part(self, name: str, part_type: type[T]) -> T:
+        return self.compute_cached(
+            name, [name], lambda: msgspec.msgpack.decode(self.log.get_part(name), type=part_type)
+        )
+
+    def get_part_hashes(self, part_names: Sequence[str]) -> tuple[bytes, ...]:
+        return tuple(map(self.log.get_part_hash, part_names))
+
+    def compute_cached(self, name: str, part_names: Sequence[str], compute: Callable[[], T]) -> T:
+        """Return `compute()`, which is called again only after one of `part_names` has changed."""
+        if self._checked_indexes.get(name) != (index := self.log.commit_index):
+            hashes, cached = self.get_part_hashes(part_names), self._cache.get(name)
+            if cached is None or cached[0] != hashes:
+                self._cache[name] = hashes, compute()
+            self._checked_indexes[name] = index
+        return cast(T, self._cache[name][1])
+
+    def get_record(self, index: int) -> EntryRecord | None:
+        record = self.log.get_record(index)
+        return None if record is None else decode_record(record)
+
+    def find_version_record(self, version_number: int) -> EntryRecord | None:
+        """Return the entry that created a version, or None if this node cannot read it now."""
+        try:
+            data = read_version_entry(self.log, version_number)
+        except (CompactedVersionError, DamagedEntryError):
+            return None
+        return None if data is None else decode_record(data)
+
+    def find_retained_version(self, version_number: int) -> Version | None:
+        record = self.find_version_record(version_number)
+        return None if record is None else record.version
+
+
+def encode_parts(parts: Mapping[str, object]) -> dict[str, bytes]:
+    return {name: encode_part(part) for name, part in parts.items()}
+
+
+def _build_version(number: int, learning: LearningState, fleet: Fleet, deadline_s: float) -> Version:
+    return Version(
+        number,
+        fleet.epoch,
+        max(0, math.ceil(deadline_s)),
+        learning.publication,
+        not learning.is_finished,
+    )
+
+
+def _is_release_due(state: ClusterState, learning: LearningState) -> bool:
+    """A release is due after a schedule's last round, and at intervals unless that round is near."""
+    interval = state.control.get_release_interval(state.parameters.round_period_s)
+    is_due = is_release_due(state.parameters.settings, learning.optimizer, interval)
+    return learning.is_finished or (is_due and not state.release_jobs)
+
+
+def _estimate_added_missed_share(
+    state: ClusterState,
+    learning: LearningState,
+    parameters: ClusterParameters,
+    fleet: Fleet,
+    topology: Topology,
+    planner: Planner,
+    closes_round: bool,
+) -> float:
+    """Return `estimate_missed_share` for the plan that the next version adopts, or 0 if the plan stays."""
+    stored = state.read_part(PLAN_PART, StoredPlan)
+    if (
+        learning.is_finished
+        or not state.version.is_training
+        or planner.sensor_count < MIN_WAITING_FLEET_SIZE
+        or compute_inputs_digest(parameters, fleet, topology) == stored.inputs_digest
+    ):
+        return 0.0
+    plan = planner.build_cohort(get_schedule(parameters, fleet), stored.plan.key).plan
+    round_count = min(
+        max(1, parameters.settings.round_count - learning.publication.step),
+        math.ceil(stored.plan.max_sleep_s / parameters.round_period_s),
+    )
+    period_ratio = state.parameters.round_period_s / parameters.round_period_s
+    return estimate_missed_share(
+        state.cohort, state.sensor_cells, plan, fleet.get_cells(), round_count, closes_round, period_ratio
+    )
+
+
+def _plan_open_round(
+    state: ClusterState,
+    learning: LearningState,
+    parameters: ClusterParameters,
+    closes_round: bool,
+    added_missed_share: float,
+    now_s: float,
+) -> OpenRound:
+    """Attackers never sleep, so a round waits for sensors that were told to wake later than it needs them."""
+    previous, current = state.open_round, state.parameters
+    is_idle = not state.version.is_training
+    wait_s = previous.wait_s if is_idle or (previous.is_waking and not closes_round) else 0.0
+    share_wait_s = 0.0
+    if previous.keeps_deadline:
+        remaining_s = state.version.deadline_s - now_s - current.round_period_s
+        wait_s, share_wait_s = 0.0, min(wait_s, max(0.0, remaining_s))
+    sensor_count = state.fleet.sensor_count
+    old_size, new_size = (
+        min(entry.cohort_size or sensor_count, sensor_count) for entry in (current, parameters)
+    )
+    is_faster = parameters.round_period_s < current.round_period_s or new_size > old_size
+    # A sensor without a further invitation in the schedule sleeps until the rollout.
+    old_round_count = current.settings.round_count - state.version.publication.step
+    is_longer = parameters.settings.round_count - learning.publication.step > old_round_count - closes_round
+    has_cohort = old_size < sensor_count
+    sleep_round_count = state.cohort.plan.max_sleep_s / current.round_period_s if has_cohort else 1
+    misses_invitations = (is_faster and has_cohort) or (is_longer and old_round_count <= sleep_round_count)
+    # Earlier changes expire within the longest sleep, by when every sensor has a wake from the new plan.
+    expired_share = closes_round * MAX_MISSED_SHARE / sleep_round_count
+    missed_share = has_cohort * (
+        max(0.0, (previous.missed_share or 0.0) - expired_share) + added_missed_share
+    )
+    if is_idle or learning.is_finished or misses_invitations:
+        wait_s = max(wait_s, state.cohort.plan.max_sleep_s)
+    elif is_faster:
+        wait_s = max(
+            wait_s,
+            current.round_period_s + (not closes_round) * previous.get_duration_s(current.round_period_s),
+        )
+    if missed_share > MAX_MISSED_SHARE:
+        share_wait_s = state.cohort.plan.max_sleep_s
+    keeps_deadline, wait_s = wait_s == 0 and share_wait_s > 0, max(wait_s, share_wait_s)
+    if wait_s >= state.cohort.plan.max_sleep_s:
+        missed_share = 0.0
+    return OpenRound(wait_s > 0, wait_s, missed_share or msgspec.UNSET, keeps_deadline or msgspec.UNSET)
+
+
+def build_version_change(
+    state: ClusterState,
+    learning: LearningState,
+    now_s: float,
+    fleet: Fleet | None = None,
+    closes_round: bool = False,
+    parameters: ClusterParameters | None = None,
+    topology: Topology | None = None,
+    has_release: bool = False,
+) -> Change:
+    """Return the change that ends the open round and publishes `learning`.
+
+    `fleet` and `parameters` default to the state's next ones, and `topology` to its current one.
+    With `closes_round`, `learning` is the result of the open round's votes. With `has_release`, another
+    mask's release takes this version's number, so a plan that would end the schedule stays pending.
+    """
+    parts: dict[str, object] = {} if fleet is None else {"next_fleet": fleet}
+    fleet = state.next_fleet if fleet is None else fleet
+    number = state.log.next_index if state.log.needs_new_version else state.version.number + 1
+    if parameters is not None:
+        parts["next_parameters"] = parameters
+    parameters, is_shortened = parameters or state.next_parameters, False
+    is_training = state.version.is_training and not learning.is_finished
+    if has_release and is_training and is_schedule_finished(parameters.settings, learning.optimizer):
+        parameters = state.parameters
+    if parameters != state.parameters:
+        parts["parameters"] = parameters
+        if state.version.is_training:
+            is_shortened = is_schedule_finished(parameters.settings, learning.optimizer)
+            learning = msgspec.structs.replace(learning, is_finished=is_shortened)
+    parts["learning"] = learning
+    if fleet != state.fleet:
+        parts["fleet"] = fleet
+    build_planner = partial(
+        create_planner, parameters.settings, parameters.radio, fleet, (topology or state.topology).districts
+    )
+    if topology or "fleet" in parts or "parameters" in parts:
+        planner = build_planner()
+    else:
+        planner = state.compute_cached("planner", ["parameters", "fleet", "topology"], build_planner)
+    missed_share = _estimate_added_missed_share(
+        state, learning, parameters, fleet, topology or state.topology, planner, closes_round
+    )
+    open_round, period_s = (
+        _plan_open_round(state, learning, parameters, closes_round, missed_share, now_s),
+        parameters.round_period_s,
+    )
+    grid_s = now_s - math.remainder(now_s - state.version.deadline_s, state.parameters.round_period_s)
+    start_s = grid_s if closes_round and abs(now_s - grid_s) <= MAX_GRID_LAG_PERIODS * period_s else now_s
+    deadline_s = round(
+        start_s + (period_s if learning.is_finished else open_round.get_duration_s(period_s)), 3
+    )
+    version = _build_version(number, learning, fleet, deadline_s)
+    version = add_sleep_limit(version, parameters, planner, open_round.wait_s)
+    if is_shortened or (closes_round and _is_release_due(state, learning)):
+        # The gate may withhold this version, so a rollback before it must still be released.
+        rollbacks = [job for job in state.release_jobs if job.is_forced]
+        parts["release_jobs"] = [*rollbacks, ReleaseJob(number, learning.publication, learning.optimizer)]
+    return Change(parts | {"version": version, "open_round": open_round})
+
+
+def build_genesis_content(
+    parameters: ClusterParameters,
+    trusted: LabelledClips,
+    topology: Topology,
+    fleet: Fleet,
+    sensor_names: Sequence[str],
+    now_s: float,
+    initial_state: LearningState | None = None,
+) -> tuple[bytes, dict[str, bytes], Version]:
+    """Return the record and the parts of entry 0, and version 0."""
+    learning = initial_state or initialize_state(parameters.settings, trusted)
+    planner = create_planner(parameters.settings, parameters.radio, fleet, topology.districts)
+    open_round = OpenRound(wait_s=math.floor(planner.first_contact_s))
+    version = _build_version(0, learning, fleet, now_s + open_round.get_duration_s(parameters.round_period_s))
+    version = add_sleep_limit(version, parameters, planner, open_round.wait_s)
+    parts = {
+        FORMATS_PART: PART_FORMATS,
+        "parameters": parameters,
+        "next_parameters": parameters,
+        "retired_shared_clips": b"",
+        "trusted": encode_clips(trusted),
+        "topology": topology,
+        "fleet": fleet,
+        "next_fleet": fleet,
+        "sensor_names": list(sensor_names),
+        ENROLLMENTS_PART: [],
+        "version": version,
+        "learning": learning,
+        "open_round": open_round,
+        **plan_cohort_parts(parameters, fleet, topology, 0),
+        "control": Control(),
+        "releases": Releases(),
+        "release_jobs": [],
+    }
+    return encode_record(EntryRecord(now_s, 0, version)), encode_parts(parts), version

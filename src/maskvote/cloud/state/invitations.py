@@ -1,0 +1,98 @@
+"""The open round's invited sensors, and the cohort of the round that an entry opens."""
+
+from typing import TypeVar
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.cloud.state.cluster_state import Change, ClusterState
+from maskvote.cloud.state.cohort_parts import (
+    COHORT_PARTS,
+    PLAN_PART,
+    PROGRESS_PART,
+    StoredPlan,
+    compute_inputs_digest,
+    plan_cohort_parts,
+)
+from maskvote.protocol.bitmaps import decode_bitmap
+from maskvote.training.cohort import (
+    STRATUM_COUNT,
+    Cohort,
+    CohortIndex,
+    advance_cohort,
+    count_extension_rounds,
+    split_cohort,
+)
+
+_INVITATION_PARTS = (*COHORT_PARTS, "fleet", "topology")
+
+PartT = TypeVar("PartT")
+
+
+class InvitedSensors:
+    """`indexes` is ascending, `is_invited` is bool[N], and `district_counts` is int[D].
+
+    Sensors whose gateways are all revoked cannot answer, so they do not count toward the required turnout.
+    """
+
+    def __init__(self, state: ClusterState, indexes: NDArray[np.int64]) -> None:
+        enrolled = set(state.topology.list_enrolled_gateways())
+        is_served = [not enrolled.isdisjoint(entry.get_gateways()) for entry in state.topology.districts]
+        indexes = indexes[np.array(is_served, np.bool_)[state.sensor_cells[indexes] // STRATUM_COUNT]]
+        self.indexes, self.is_invited = indexes, np.zeros(state.fleet.sensor_count, np.bool_)
+        self.is_invited[indexes] = True
+        districts = state.sensor_cells[indexes] // STRATUM_COUNT
+        self.district_counts = np.bincount(districts, minlength=len(state.topology.districts))
+
+
+def get_invited_sensors(state: ClusterState, attempt: int) -> InvitedSensors:
+    cache: dict[int, InvitedSensors] = state.compute_cached("invited_sensors", _INVITATION_PARTS, dict)
+    if (extension := count_extension_rounds(attempt, state.cohort.plan.extension_step)) not in cache:
+        index = state.compute_cached(
+            "cohort_index",
+            [PLAN_PART, "fleet"],
+            lambda: CohortIndex(state.cohort.plan.key, state.sensor_cells),
+        )
+        cache[extension] = InvitedSensors(state, index.list_invited(state.cohort, attempt))
+    return cache[extension]
+
+
+def get_district_cohorts(state: ClusterState) -> list[Cohort]:
+    """A district that is newer than the plan has no sensor yet, so any part serves for it."""
+
+    def split_districts() -> list[Cohort]:
+        parts = split_cohort(state.cohort, state.sensor_cells)
+        return parts + parts[:1] * (len(state.topology.districts) - len(parts))
+
+    return state.compute_cached("district_cohorts", _INVITATION_PARTS, split_districts)
+
+
+def build_cohort_parts(state: ClusterState, change: Change) -> dict[str, object]:
+    """Return the cohort's parts after `change`. They change only together with the version."""
+
+    def get_next_part(name: str, current: PartT) -> PartT:
+        part = change.parts.get(name, current)
+        part = msgspec.msgpack.decode(part, type=type(current)) if isinstance(part, bytes) else part
+        assert isinstance(part, type(current))
+        return part
+
+    if "version" not in change.parts:
+        return {}
+    stored = get_next_part(PLAN_PART, state.read_part(PLAN_PART, StoredPlan))
+    cohort = Cohort(stored.plan, get_next_part(PROGRESS_PART, state.cohort.progress))
+    version = get_next_part("version", state.version)
+    if change.round is not None:
+        cohort = advance_cohort(cohort, state.sensor_cells, decode_bitmap(change.round.counted))
+    inputs = (
+        get_next_part("parameters", state.parameters),
+        get_next_part("fleet", state.fleet),
+        get_next_part("topology", state.topology),
+    )
+    # Only a schedule that starts on an idle fleet gets a new order, since sleeping sensors follow the old
+    # one.
+    if version.is_training and not state.version.is_training:
+        return plan_cohort_parts(*inputs, version.number)
+    if compute_inputs_digest(*inputs) != stored.inputs_digest:
+        return plan_cohort_parts(*inputs, version.number, cohort)
+    return {PROGRESS_PART: cohort.progress}

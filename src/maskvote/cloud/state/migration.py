@@ -1,0 +1,124 @@
+"""The format of each part of the log, and the upgrade of a state that an earlier release wrote.
+
+The upgrade is a pure function of the committed state. Each node serves its result at once, and the next entry
+stores it, so it applies once and a crash at any point leaves the old state or the new one.
+"""
+
+from collections.abc import Callable, Mapping
+
+import msgspec
+
+from maskvote.cloud.state.cohort_parts import PLAN_PART, PROGRESS_PART, plan_cohort_parts
+from maskvote.cloud.state.enrollments import ENROLLMENTS_PART, derive_enrollments
+from maskvote.cloud.state.release_state import Candidate, Releases
+from maskvote.consensus.part_view import RecordReader
+from maskvote.errors import InputError
+from maskvote.protocol.entries import decode_record
+from maskvote.protocol.registry import ClusterParameters, Fleet, Topology
+from maskvote.training.cohort import CohortProgress
+
+FORMATS_PART = "formats"
+# A new field with a default that describes the old data needs no new format. Any other change raises the
+# part's number here, and adds its conversion to _UPGRADES.
+PART_FORMATS = {
+    PLAN_PART: 1,
+    PROGRESS_PART: 1,
+    ENROLLMENTS_PART: 1,
+    "control": 1,
+    "fleet": 1,
+    "learning": 1,
+    "next_fleet": 1,
+    "next_parameters": 1,
+    "open_round": 2,
+    "operations": 1,
+    "pair_keys": 1,
+    "parameters": 1,
+    "release_jobs": 1,
+    "releases": 1,
+    "retired_shared_clips": 1,
+    "sensor_names": 1,
+    "topology": 1,
+    "trusted": 1,
+    "version": 1,
+}
+# Release 0.1 wrote no FORMATS_PART.
+_FIRST_FORMATS = dict.fromkeys(
+    (
+        *("control", "fleet", "learning", "next_fleet", "open_round", "operations", "parameters"),
+        *("sensor_names", "sensor_table", "topology", "trusted", "version", "voter_scores"),
+    ),
+    1,
+)
+_FIRST_IDLE_SLEEP_PERIODS = 48
+
+Parts = Mapping[str, bytes]
+
+
+def _find_releases(parts: Parts, read_records: RecordReader) -> Releases:
+    records = map(decode_record, read_records())
+    release = next((record.release for record in records if record.release), None)
+    return Releases(None if release is None else Candidate(release, release.publication))
+
+
+def _find_enrollments(parts: Parts, read_records: RecordReader) -> object:
+    names = msgspec.msgpack.decode(parts["sensor_names"], type=list[str])
+    return derive_enrollments(names, map(decode_record, read_records()))
+
+
+def _plan_cohort(parts: Parts, _: RecordReader) -> object:
+    parameters = msgspec.msgpack.decode(parts["parameters"], type=ClusterParameters)
+    fleet = msgspec.msgpack.decode(parts["fleet"], type=Fleet)
+    topology = msgspec.msgpack.decode(parts["topology"], type=Topology)
+    return plan_cohort_parts(parameters, fleet, topology, 0)[PLAN_PART]
+
+
+def _add_wait_time(parts: Parts, _: RecordReader) -> object:
+    period_s = msgspec.msgpack.decode(parts["parameters"], type=ClusterParameters).round_period_s
+    is_waking = msgspec.msgpack.decode(parts["open_round"])["is_waking"]
+    is_idle = not msgspec.msgpack.decode(parts["version"])["is_training"]
+    return {"is_waking": is_waking, "wait_s": (is_waking or is_idle) * _FIRST_IDLE_SLEEP_PERIODS * period_s}
+
+
+# By part name: returns the part in the current format, as bytes or as a value for MessagePack.
+_UPGRADES: dict[str, Callable[[Parts, RecordReader], object]] = {
+    ENROLLMENTS_PART: _find_enrollments,
+    PLAN_PART: _plan_cohort,
+    PROGRESS_PART: lambda *_: CohortProgress(),
+    "pair_keys": lambda *_: {},  # The leader fills it: pair_keys.start_key_migration.
+    "next_parameters": lambda parts, _: parts["parameters"],
+    "open_round": _add_wait_time,
+    "retired_shared_clips": lambda *_: b"",
+    "release_jobs": lambda *_: [],
+    "releases": _find_releases,
+}
+
+
+def encode_part(part: object) -> bytes:
+    return part if isinstance(part, bytes) else msgspec.msgpack.encode(part)
+
+
+def upgrade_parts(parts: Parts, read_records: RecordReader) -> Parts:
+    """Return `parts` itself if it has the current formats. Raise InputError for a later format."""
+    formats = _FIRST_FORMATS
+    if FORMATS_PART in parts:
+        formats = msgspec.msgpack.decode(parts[FORMATS_PART], type=dict[str, int])
+    if formats == PART_FORMATS:
+        return parts
+    for name, number in formats.items():
+        if number > (supported := (_FIRST_FORMATS | PART_FORMATS).get(name, 0)):
+            raise InputError(
+                f"part {name!r} of the log has format {number}, and this release of maskvote reads at most "
+                f"{supported}; install the release that wrote it"
+            )
+    # These appear only once they have content, as the labels do, and are kept as they are.
+    optional = {name: data for name, data in parts.items() if name not in formats}
+    return (
+        optional
+        | {FORMATS_PART: encode_part(PART_FORMATS)}
+        | {
+            name: parts[name]
+            if formats.get(name) == number
+            else encode_part(_UPGRADES[name](parts, read_records))
+            for name, number in PART_FORMATS.items()
+        }
+    )

@@ -1,0 +1,42 @@
+"""Encodes a change as the content of a log entry."""
+
+from maskvote.cloud.state.cluster_state import Change, ClusterState, encode_parts
+from maskvote.cloud.state.invitations import build_cohort_parts
+from maskvote.cloud.state.release_state import Candidate, Releases
+from maskvote.model.mask import Publication
+from maskvote.protocol.entries import EntryRecord, encode_record
+from maskvote.protocol.versions import Version
+from maskvote.protocol.votes import UncountedVote
+
+
+def _find_foreign_source(
+    state: ClusterState, deployed: Candidate, version: Version | None
+) -> Publication | None:
+    """A restore or a late approval gives a release the number of a version that has another mask."""
+    if version is None or version.number != deployed.release.number:
+        version = state.find_retained_version(deployed.release.number)
+    return None if version is not None and version.publication == deployed.source else deployed.source
+
+
+def encode_change(
+    state: ClusterState, change: Change, now_s: float, uncounted: tuple[UncountedVote, ...] = ()
+) -> tuple[bytes, dict[str, bytes]]:
+    """Return the entry's record and its changed parts."""
+    part, releases = change.parts.get("version"), change.parts.get("releases")
+    version = part if isinstance(part, Version) else None
+    deployed = releases.deployed if isinstance(releases, Releases) else None
+    if deployed is not None and deployed.release == state.release:
+        deployed = None
+    record = EntryRecord(
+        now_s,
+        (version or state.version).number,
+        version,
+        change.round,
+        change.command,
+        uncounted,
+        release=deployed.release if deployed else None,
+        gate=change.gate,
+        is_release_due=bool(change.parts.get("release_jobs")),
+        release_source=_find_foreign_source(state, deployed, version) if deployed else None,
+    )
+    return encode_record(record), encode_parts({**change.parts, **build_cohort_parts(state, change)})

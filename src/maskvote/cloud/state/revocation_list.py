@@ -1,0 +1,154 @@
+"""The revocation list: which credentials the log accepts, and which trusted clips sensors may hold.
+
+Every gateway stores a signed copy, and a restore after disk loss applies the latest to the backup
+(journal/bug-revocations-lost-with-disks.md).
+"""
+
+import zlib
+from collections.abc import Mapping, Sequence
+from typing import Literal
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.cloud.state.cluster_state import ClusterState
+from maskvote.cloud.state.enrollments import ENROLLMENTS_PART, Enrollment, build_enrollment, compute_name_hash
+from maskvote.cloud.state.operators import Operator
+from maskvote.model.clip_copies import FINGERPRINT_SIZE, FINGERPRINT_TOLERANCE, Fingerprints, mark_known
+from maskvote.protocol.registry import NodeRecord
+from maskvote.protocol.revocation_messages import MAX_CONTENT_SIZE_BYTES
+
+# The list that the last restore applied, and the reinstatements since. It also describes sensors and clips
+# that the backup lacked.
+INHERITED_PART = "inherited_revocations"
+# Their hashes take 2 s on a backhaul of 20 kbit/s.
+MAX_REVOKED_NAME_COUNT = 1024
+MAX_DISCARDED_LINEAGE_COUNT = 16
+# A clip's summary has some bands of its fingerprint, in steps that add the tolerance once more.
+SUMMARY_SIZE, SUMMARY_STEP = 8, 2 * FINGERPRINT_TOLERANCE
+
+
+class RevocationList(msgspec.Struct, frozen=True):
+    """`revoked_sensors` is a bitmap, and `key_generations` is uint16[N], as in the next fleet.
+
+    `exposed_clips` is int8[n, SUMMARY_SIZE]. `revoked_name_hashes` identify the revoked sensors from index
+    `first_hashed_index` on, so that they stay revoked at any other index. Restores without a full quorum
+    may have lost the revocations of the entries between each pair of `unknown_indexes`.
+    `reinstated_name_hashes` identify the latest reinstated sensors, which a backup may have at other indexes.
+    `discarded_lineages` has the lineage and index of each list of another log that a restore examined.
+    """
+
+    format: Literal[1] = 1
+    operators: dict[str, Operator] = {}
+    gateways: tuple[NodeRecord, ...] = ()
+    revoked_sensors: bytes = b""
+    key_generations: bytes = b""
+    enrollments: list[Enrollment] = []
+    exposed_clips: bytes = b""
+    revoked_name_hashes: list[bytes] = []
+    first_hashed_index: int = 0
+    unknown_indexes: list[tuple[int, int]] = []
+    reinstated_name_hashes: list[bytes] = []
+    discarded_lineages: list[tuple[bytes, int]] = []
+
+    def get_key_generations(self) -> NDArray[np.uint16]:
+        return np.frombuffer(self.key_generations, "<u2")
+
+    def get_revoked(self) -> NDArray[np.bool_]:
+        bits = np.frombuffer(self.revoked_sensors, np.uint8)
+        return np.unpackbits(bits, count=len(self.get_key_generations())).astype(np.bool_)
+
+    def get_exposed_clips(self) -> NDArray[np.int8]:
+        return np.frombuffer(self.exposed_clips, np.int8).reshape(-1, SUMMARY_SIZE)
+
+    def mark_exposed(self, fingerprints: Fingerprints) -> NDArray[np.bool_]:
+        scale = np.float32(FINGERPRINT_TOLERANCE)  # The tolerance is then one step.
+        return mark_known(_scale_fingerprints(fingerprints) * scale, self.get_exposed_clips() * scale)
+
+    def mark_revoked_names(self, names: Sequence[str]) -> NDArray[np.bool_]:
+        return _mark_names(names, self.revoked_name_hashes)
+
+    def mark_reinstated_names(self, names: Sequence[str]) -> NDArray[np.bool_]:
+        return _mark_names(names, self.reinstated_name_hashes)
+
+    def update_reinstated_names(self, names: Sequence[str], is_revoked: bool) -> "RevocationList":
+        if is_revoked and not self.reinstated_name_hashes:
+            return self
+        changed = dict.fromkeys(map(compute_name_hash, names))
+        hashes = [value for value in self.reinstated_name_hashes if value not in changed]
+        hashes += [] if is_revoked else changed
+        return msgspec.structs.replace(self, reinstated_name_hashes=hashes[-MAX_REVOKED_NAME_COUNT:])
+
+    def add_discarded_lineages(self, indexes: Mapping[bytes, int]) -> "RevocationList":
+        updated = [*self.discarded_lineages, *sorted(indexes.items())][-MAX_DISCARDED_LINEAGE_COUNT:]
+        return msgspec.structs.replace(self, discarded_lineages=updated)
+
+    def remove_names(self, names: Sequence[str]) -> "RevocationList":
+        """Drop the hashes of enrolled sensors, whose state the fleet has from now on."""
+        enrolled = set(map(compute_name_hash, names)) if self.revoked_name_hashes else set()
+        hashes = [value for value in self.revoked_name_hashes if value not in enrolled]
+        return msgspec.structs.replace(self, revoked_name_hashes=hashes)
+
+    def build_sensor_keys(
+        self, start: int, names: Sequence[str]
+    ) -> tuple[NDArray[np.bool_], NDArray[np.uint16]]:
+        """Return `revoked` and `key_generations` for new sensors at the indexes from `start` on.
+
+        An index that a lost entry used keeps its key and revocation, unless other sensors are known to have
+        had it. It then gets a later key, since their bundles would otherwise work for the new sensors. A
+        revocation then follows the name, or stays at its index if the name has no hash.
+        """
+        stop = start + len(names)
+        revoked, generations = np.zeros(len(names), np.bool_), np.zeros(len(names), "<u2")
+        earlier = self.get_key_generations()[start:stop]
+        revoked[: len(earlier)], generations[: len(earlier)] = self.get_revoked()[start:stop], earlier
+        is_hashed = np.arange(start, stop) >= self.first_hashed_index
+        has_revoked_name = self.mark_revoked_names(names)
+        # Between the listed enrollments, only a revoked index shows that another sensor has had it.
+        is_foreign = revoked & is_hashed & ~has_revoked_name & bool(self.enrollments)
+        for entry in self.enrollments:
+            if entry.stop > start and entry.start < stop:
+                rows = slice(max(0, entry.start - start), entry.stop - start)
+                is_foreign[rows] = entry != build_enrollment(entry.start, names[rows])
+        generations[is_foreign] = raise_generations(generations[is_foreign])
+        return revoked & ~(is_foreign & is_hashed) | has_revoked_name, generations
+
+
+def _mark_names(names: Sequence[str], name_hashes: Sequence[bytes]) -> NDArray[np.bool_]:
+    if not (hashes := set(name_hashes)):
+        return np.zeros(len(names), np.bool_)
+    return np.array([compute_name_hash(name) in hashes for name in names], np.bool_)
+
+
+def raise_generations(generations: NDArray[np.uint16]) -> NDArray[np.uint16]:
+    return np.asarray(np.minimum(generations, np.iinfo(np.uint16).max - 1) + 1, np.uint16)
+
+
+def encode_revocations(revocations: RevocationList) -> bytes:
+    return zlib.compress(msgspec.msgpack.encode(revocations))
+
+
+def decode_revocations(content: bytes) -> RevocationList:
+    """`content` must have a valid signature, which may be a replaced key's."""
+    data = zlib.decompressobj().decompress(content, MAX_CONTENT_SIZE_BYTES)
+    return msgspec.msgpack.decode(data, type=RevocationList)
+
+
+def get_inherited_revocations(state: ClusterState) -> RevocationList:
+    is_restored = state.log.has_part(INHERITED_PART)
+    return state.read_part(INHERITED_PART, RevocationList) if is_restored else RevocationList()
+
+
+def get_enrollments(state: ClusterState) -> list[Enrollment]:
+    """Return the first, and the latest MAX_ENROLLMENT_COUNT."""
+    return state.read_part(ENROLLMENTS_PART, list[Enrollment])
+
+
+def summarize_fingerprints(fingerprints: Fingerprints) -> NDArray[np.int8]:
+    return np.rint(_scale_fingerprints(fingerprints)).astype(np.int8)
+
+
+def _scale_fingerprints(fingerprints: Fingerprints) -> Fingerprints:
+    steps = fingerprints[:, :: FINGERPRINT_SIZE // SUMMARY_SIZE] / SUMMARY_STEP
+    return np.asarray(np.clip(steps, -127, 127), np.float32)
