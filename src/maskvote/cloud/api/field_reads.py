@@ -10,6 +10,7 @@ from maskvote.cloud.api.parameters import MAX_ROW_COUNT, parse_limit
 from maskvote.cloud.commands.fleet import find_sensors, prepare_sensor_indexes
 from maskvote.cloud.field import queries, views
 from maskvote.cloud.node import CloudNode
+from maskvote.errors import InputError
 
 GAUGE_LIFETIME_S = 10.0
 
@@ -37,6 +38,8 @@ class FieldReader:
 
     async def get_labels(self, request: web.Request) -> Iterator[views.LabelRow]:
         """Without `limit` the answer is complete. `first_sensor` omits the sensors enrolled before it."""
+        if "sensor" in request.query and "first_sensor" in request.query:
+            raise InputError("the parameters 'sensor' and 'first_sensor' exclude each other")
         state, limit = self._node.state, parse_limit(request) if "limit" in request.query else None
         await prepare_sensor_indexes(state)
         sensors = range(len(state.sensor_names))

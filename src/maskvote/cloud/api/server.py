@@ -13,6 +13,7 @@ from maskvote.cloud.api import recovery, writes
 from maskvote.cloud.api.authorization import Access, ExpiredCredentialError, ForbiddenError, authorize_request
 from maskvote.cloud.api.barrier import require_read_barrier
 from maskvote.cloud.api.dashboard.page import compile_dashboard_templates
+from maskvote.cloud.api.parameters import check_parameters
 from maskvote.cloud.api.preparation import CommandPreparer
 from maskvote.cloud.api.reads import Reader, ReleasePendingError
 from maskvote.cloud.api.status import build_status
@@ -31,52 +32,60 @@ Handler = Callable[[web.Request, Operator], Awaitable[object]]
 
 @dataclass(frozen=True)
 class Route:
-    """`access` is the least role that may call it. `needs_catch_up`: it waits for a read barrier."""
+    """`access` is the least role that may call it. `needs_catch_up`: it waits for a read barrier.
+
+    `parameters` names the query parameters that the handler reads; any other gets status 400.
+    """
 
     method: str
     path: str
     handler: Handler
     access: Access = "read-only"
     needs_catch_up: bool = True
+    parameters: tuple[str, ...] = ()
 
 
 def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
     def read(
         path: str,
         handler: Callable[[web.Request], Awaitable[object]],
+        *parameters: str,
         access: Access = "read-only",
         needs_catch_up: bool = True,
     ) -> Route:
-        return Route("GET", path, lambda request, _: handler(request), access, needs_catch_up)
+        return Route("GET", path, lambda request, _: handler(request), access, needs_catch_up, parameters)
+
+    def write(path: str, handler: Handler, *parameters: str, needs_catch_up: bool = True) -> Route:
+        return Route("POST", path, handler, "administrator", needs_catch_up, parameters)
 
     preparer = CommandPreparer(node.state, node.anchor)
     return [
-        read("/dashboard", reader.get_dashboard, access="status", needs_catch_up=False),
+        read("/dashboard", reader.get_dashboard, "download", access="status", needs_catch_up=False),
         read("/v1/overview", reader.get_overview, access="status", needs_catch_up=False),
-        read("/v1/status", reader.get_status, access="status", needs_catch_up=False),
+        read("/v1/status", reader.get_status, "confirm", access="status", needs_catch_up=False),
         read("/v1/local-status", reader.get_local_status, access="cloud", needs_catch_up=False),
-        read("/v1/rounds", reader.get_rounds),
+        read("/v1/rounds", reader.get_rounds, "limit"),
         read("/v1/districts", reader.get_districts),
-        read("/v1/suspects", reader.get_suspects),
-        read("/v1/votes", reader.get_votes),
+        read("/v1/suspects", reader.get_suspects, "limit"),
+        read("/v1/votes", reader.get_votes, "sensor", "limit"),
         read("/v1/sensors", reader.get_sensors),
-        read("/v1/audit", reader.get_audit),
+        read("/v1/audit", reader.get_audit, "command_id", "limit"),
         read("/v1/operators", reader.get_operators),
         read("/v1/registry", reader.get_registry),
         read("/v1/configuration", reader.get_configuration),
         read("/v1/shared-clips", reader.get_shared_clips),
-        read("/v1/alarms", reader.field.get_alarms),
-        read("/v1/alarm-events", reader.field.get_alarm_events),
+        read("/v1/alarms", reader.field.get_alarms, "limit"),
+        read("/v1/alarm-events", reader.field.get_alarm_events, "limit"),
         read("/v1/evaluation", reader.field.get_evaluation),
-        read("/v1/labels", reader.field.get_labels),
+        read("/v1/labels", reader.field.get_labels, "sensor", "first_sensor", "limit"),
         read("/v1/label-progress", reader.field.get_label_progress),
-        read("/v1/model", reader.get_model),
+        read("/v1/model", reader.get_model, "version"),
         read("/v1/backup", partial(recovery.get_backup, node), access="administrator"),
-        read("/v1/pair-keys", reader.get_key_requests),
-        Route("POST", "/v1/pair-keys", partial(writes.add_pair_keys, node), "administrator"),
-        Route("POST", "/v1/commands", partial(writes.run_command, node, preparer), "administrator"),
-        Route("POST", "/v1/override", partial(recovery.override_quorum, node), "administrator", False),
-        Route("POST", "/v1/recovery", partial(recovery.restore_log, node), "administrator", False),
+        read("/v1/pair-keys", reader.get_key_requests, "gateway"),
+        write("/v1/pair-keys", partial(writes.add_pair_keys, node), "take_over"),
+        write("/v1/commands", partial(writes.run_command, node, preparer), "take_over"),
+        write("/v1/override", partial(recovery.override_quorum, node), needs_catch_up=False),
+        write("/v1/recovery", partial(recovery.restore_log, node), "options", needs_catch_up=False),
     ]
 
 
@@ -90,6 +99,7 @@ async def handle_request(node: CloudNode, reader: Reader, route: Route, request:
         if route.needs_catch_up:
             await require_read_barrier(node)
         operator = await authorize_request(node, request, route.access, route.needs_catch_up)
+        check_parameters(request, route.parameters)
         result = await route.handler(request, operator)
     except ForbiddenError as error:
         node.host.counters["rejected_api_forbidden"] += 1

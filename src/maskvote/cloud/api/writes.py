@@ -7,6 +7,7 @@ import msgspec
 from aiohttp import web
 
 from maskvote.cloud.api.authorization import ROOT_KEY_REFUSAL, ForbiddenError
+from maskvote.cloud.api.parameters import parse_integer
 from maskvote.cloud.api.preparation import CommandPreparer, decode_json
 from maskvote.cloud.api.reads import ReleasePendingError
 from maskvote.cloud.commands.apply import (
@@ -67,7 +68,7 @@ async def _take_over_leadership(node: CloudNode) -> None:
 
 
 async def require_leadership(node: CloudNode, request: web.Request) -> None:
-    if request.query.get("take_over") == "1":
+    if parse_integer(request, "take_over", 0, 0, 1):
         await _take_over_leadership(node)
     if not node.log.is_leader or node.log.get_wait_reason() is not None:
         await request.release()
