@@ -3,8 +3,10 @@
 import math
 import struct
 from collections.abc import Mapping
+from contextlib import suppress
 from enum import IntEnum
 from functools import lru_cache
+from typing import TypeVar
 
 import msgspec
 
@@ -49,7 +51,10 @@ VOTE_STATUS_CODES = {
 _INTEGER_FLAGS = (0x01, 0x02, 0x40, 0x80, 0x04, 0x08)  # in the order of FetchRequest's integers
 _ABSTENTION_FLAG, _SPECIFICATION_FLAG, _CLOCK_FLAG, _VERSION_FLAG = 0x10, 0x20, 0x100, 0x200
 _USAGE_FLAG, _LABEL_CERTIFICATE_FLAG, _QUERY_FLAG = 0x400, 0x800, 0x1000
-_REQUEST_FLAG_COUNT, _SECTION_KIND_BITS = 13, 3
+_SECTIONS_FLAG, _REQUEST_FLAG_COUNT = 0x2000, 14
+_KINDS_PER_GROUP = 8  # A zero byte starts the next group of section kinds.
+
+_Kind = TypeVar("_Kind", bound=IntEnum)
 
 
 class Participation(IntEnum):
@@ -72,6 +77,23 @@ class Section(IntEnum):
     ALARM_RULE = 5
     ALARM_RECEIPT = 6
     USAGE = 7
+    RECEIPT = 8
+    TOKEN = 9
+    ROUND = 10
+    TEACHER = 11
+    SHARED_CLIPS = 12
+    LABEL_PAGE = 13
+    OMITTED = 14
+
+
+class RequestSection(IntEnum):
+    """The optional parts of a fetch request."""
+
+    REPORT = 0
+    TOKEN_REQUEST = 1
+    REVIEW_INPUTS = 2
+    REPLY_LIMIT = 3
+    STATUS = 15  # until reports have replaced statuses
 
 
 class Challenge(msgspec.Struct, frozen=True):
@@ -103,6 +125,8 @@ class FetchRequest(msgspec.Struct, frozen=True, gc=False):
     needs_usage: bool = False  # the sensor's bytes in the last hour, as the gateway has metered them
     needs_label_certificate: bool = False  # for the rest of the session
     is_query: bool = False  # changes nothing, and gets only what `needs_clock` and `needs_version` ask for
+    supports_sections: bool = False  # of kind 8 or higher, for the rest of the session; `sections` implies it
+    sections: dict[RequestSection, bytes] = {}
 
 
 class FetchReply(msgspec.Struct, frozen=True, gc=False):
@@ -208,8 +232,11 @@ def encode_fetch_request(request: FetchRequest) -> bytes:
         | request.is_query * _QUERY_FLAG
         | request.needs_label_certificate * _LABEL_CERTIFICATE_FLAG
         | bool(request.specification) * _SPECIFICATION_FLAG
+        | bool(request.supports_sections or request.sections) * _SECTIONS_FLAG
     )
     status = b"" if request.status is None else encode_status(request.status)
+    if flags & _SECTIONS_FLAG:
+        status = encode_sections(request.sections | ({RequestSection.STATUS: status} if status else {}))
     if not flags and not status:
         return b""
     return encode_varints(flags, *filter(None, integers)) + request.specification + status
@@ -222,6 +249,9 @@ def decode_fetch_request(data: bytes) -> FetchRequest:
     version, acknowledged, generation, unlogged, release, cursor = (
         reader.read_varint() if flags & flag else 0 for flag in _INTEGER_FLAGS
     )
+    specification = reader.read_bytes(SPECIFICATION_PREFIX_SIZE_BYTES * bool(flags & _SPECIFICATION_FLAG))
+    sections = decode_sections(reader.read_rest(), RequestSection) if flags & _SECTIONS_FLAG else {}
+    status = sections.pop(RequestSection.STATUS, b"") or reader.read_rest()
     return FetchRequest(
         *(version, acknowledged, generation, unlogged, release, cursor),
         is_abstaining=bool(flags & _ABSTENTION_FLAG),
@@ -230,8 +260,10 @@ def decode_fetch_request(data: bytes) -> FetchRequest:
         needs_usage=bool(flags & _USAGE_FLAG),
         is_query=bool(flags & _QUERY_FLAG),
         needs_label_certificate=bool(flags & _LABEL_CERTIFICATE_FLAG),
-        specification=reader.read_bytes(SPECIFICATION_PREFIX_SIZE_BYTES * bool(flags & _SPECIFICATION_FLAG)),
-        status=None if reader.is_at_end else decode_status(reader.read_rest()),
+        specification=specification,
+        status=decode_status(status) if status else None,
+        supports_sections=bool(flags & _SECTIONS_FLAG),
+        sections=sections,
     )
 
 
@@ -249,16 +281,14 @@ def encode_fetch_reply(reply: FetchReply) -> bytes:
 
 
 def decode_fetch_reply(data: bytes) -> FetchReply:
-    reader, sections = PayloadReader(data), {}
+    reader = PayloadReader(data)
     flags, remaining, period_s, retry_periods, sleep = FETCH_HEADER.unpack(
         reader.read_bytes(FETCH_HEADER.size)
     )
     sleep_s = int.from_bytes(sleep) / SLEEP_TICKS_PER_SECOND
     if not (MIN_PERIOD_S <= period_s <= MAX_PERIOD_S and retry_periods and sleep_s <= MAX_SLEEP_S):
         raise ValueError(f"one of {period_s=}, {retry_periods=} and {sleep_s=} is out of range")
-    while not reader.is_at_end:
-        size_bytes, kind = divmod(reader.read_varint(), 1 << _SECTION_KIND_BITS)
-        sections[Section(kind)] = reader.read_bytes(size_bytes)
+    sections = decode_sections(reader.read_rest(), Section)
     outcome, participation = Outcome(flags & 7), Participation(flags >> 3 & 3)
     remaining_s = remaining * period_s / REMAINING_TICKS_PER_PERIOD
     return FetchReply(
@@ -266,10 +296,29 @@ def decode_fetch_reply(data: bytes) -> FetchReply:
     )
 
 
-def encode_sections(sections: Mapping[Section, bytes]) -> bytes:
-    return b"".join(
-        encode_varint(len(data) << _SECTION_KIND_BITS | kind) + data for kind, data in sections.items()
-    )
+def encode_sections(sections: Mapping[_Kind, bytes]) -> bytes:
+    """The sections of one group keep their order. One of kind 0 must not be empty."""
+    parts, previous_group = [], 0
+    for kind in sorted(sections, key=lambda kind: kind // _KINDS_PER_GROUP):
+        group, remainder = divmod(kind, _KINDS_PER_GROUP)
+        header = encode_varint(len(sections[kind]) * _KINDS_PER_GROUP + remainder)
+        parts += [bytes(group - previous_group), header, sections[kind]]
+        previous_group = group
+    return b"".join(parts)
+
+
+def decode_sections(data: bytes, kind_type: type[_Kind]) -> dict[_Kind, bytes]:
+    """Skip each section whose kind is not in `kind_type`."""
+    reader, sections, first_kind = PayloadReader(data), {}, 0
+    while not reader.is_at_end:
+        size_bytes, remainder = divmod(reader.read_varint(), _KINDS_PER_GROUP)
+        if size_bytes == remainder == 0:
+            first_kind += _KINDS_PER_GROUP
+            continue
+        content = reader.read_bytes(size_bytes)
+        with suppress(ValueError):
+            sections[kind_type(first_kind + remainder)] = content
+    return sections
 
 
 def encode_clock_reading(reading: ClockReading) -> bytes:
