@@ -1,0 +1,184 @@
+"""A sensor's reports and their receipts (docs/protocol.md, "Reports"). Decoders raise ValueError."""
+
+import hmac
+from enum import IntEnum
+from typing import NamedTuple
+
+import msgspec
+
+from maskvote.protocol.keys import derive_key
+from maskvote.protocol.varints import PayloadReader, encode_varint, encode_varints
+
+JOURNAL_ID_SIZE_BYTES = 3
+TOKEN_SIZE_BYTES = 4
+MAC_SIZE_BYTES = 8
+REPORT_KEY_SIZE_BYTES = 16
+MAX_REPORT_BATCH_COUNT = 64
+MAX_BATCH_CLIP_COUNT = 2**11 - 1
+MAX_BATCH_NUMBER = 2**30 - 1
+NO_SCORE_BIN = 0
+THRESHOLD_BIN = 128  # the highest bin of a score that the release does not call a leak
+
+
+class Stamp(NamedTuple):
+    """`minutes` are running time plus planned sleeps, rounded down. They are exact only within one `boot`."""
+
+    boot: int
+    minutes: int
+
+
+# Precedes the journal, whose first boot is 1. It is the start of the first scan, and both ends of an import.
+UNKNOWN_STAMP = Stamp(0, 0)
+
+
+class BatchSource(IntEnum):
+    STAMPS = 0
+    FILE_TIMES = 1
+    IMPORT = 2
+    IMPORT_WITH_ALARMS = 3
+
+
+class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The clips that appeared between `start` and `end`. Only the last three fields depend on the release.
+
+    The declared range has the first and the last clip's Unix time by its file, or 0 for BatchSource.STAMPS.
+    `positive_count` clips score above the release's threshold.
+    """
+
+    source: BatchSource
+    start: Stamp
+    end: Stamp
+    clip_count: int
+    declared_start_s: int = 0
+    declared_end_s: int = 0
+    score_bin: int = NO_SCORE_BIN
+    positive_count: int = 0
+    is_uncertain: bool = False
+
+    @property
+    def is_imported(self) -> bool:
+        return self.source >= BatchSource.IMPORT
+
+
+class HeldToken(NamedTuple):
+    """A time token, and the stamp at which the sensor received it."""
+
+    value: bytes
+    stamp: Stamp
+
+
+class Report(msgspec.Struct, frozen=True, gc=False):
+    """`release` has scored the `batches`, whose numbers count from `first_number`."""
+
+    journal_id: bytes
+    stamp: Stamp
+    release: int
+    first_number: int
+    batches: tuple[Batch, ...] = ()
+    token: HeldToken | None = None
+
+
+class Receipt(NamedTuple):
+    """The gateway lacks `gap` batches before the report. `is_saved`: a second node has all earlier ones."""
+
+    gap: int = 0
+    is_saved: bool = False
+
+
+def derive_report_key(sensor_secret: bytes) -> bytes:
+    return derive_key(sensor_secret, b"maskvote report 1", 0, 0)[:REPORT_KEY_SIZE_BYTES]
+
+
+def encode_report(report: Report, report_key: bytes, held_release: int) -> bytes:
+    """`held_release` is that of the fetch request which carries the report."""
+    has_release = report.release != held_release
+    parts = [
+        report.journal_id,
+        encode_varints(*report.stamp, 4 * report.first_number + 2 * has_release + bool(report.token)),
+        encode_varint(report.release) * has_release,
+    ]
+    if report.token:
+        parts += [report.token.value, _encode_offset(report.stamp, report.token.stamp)]
+    content = b"".join(parts + [_encode_batch(batch, report.stamp) for batch in report.batches])
+    return content + _compute_mac(report_key, report.release, content)
+
+
+def decode_report(data: bytes, held_release: int) -> Report:
+    """Decode without checking the MAC, as a gateway must. `held_release` is that of the fetch request."""
+    reader = PayloadReader(data[:-MAC_SIZE_BYTES])
+    journal_id = reader.read_bytes(JOURNAL_ID_SIZE_BYTES)
+    stamp = Stamp(reader.read_varint(31), reader.read_varint(31))
+    first_number, flags = divmod(reader.read_varint(), 4)
+    release = reader.read_varint() if flags & 2 else held_release
+    token = HeldToken(reader.read_bytes(TOKEN_SIZE_BYTES), _read_offset(reader, stamp)) if flags & 1 else None
+    batches, max_count = list[Batch](), min(MAX_REPORT_BATCH_COUNT, MAX_BATCH_NUMBER - first_number)
+    while not reader.is_at_end:
+        if len(batches) == max_count:
+            raise ValueError(f"the report from batch {first_number} has more than {max_count} batches")
+        batches.append(_read_batch(reader, stamp))
+    return Report(journal_id, stamp, release, first_number, tuple(batches), token)
+
+
+def verify_report(data: bytes, held_release: int, report_key: bytes) -> Report:
+    """Decode a report, and raise ValueError unless its MAC is valid under `report_key`."""
+    report = decode_report(data, held_release)
+    expected = _compute_mac(report_key, report.release, data[:-MAC_SIZE_BYTES])
+    if not hmac.compare_digest(expected, data[-MAC_SIZE_BYTES:]):
+        raise ValueError(f"the report of journal {report.journal_id.hex()} has a wrong MAC")
+    return report
+
+
+def encode_receipt(receipt: Receipt) -> bytes:
+    return encode_varint(2 * receipt.gap + receipt.is_saved)
+
+
+def decode_receipt(data: bytes) -> Receipt:
+    reader = PayloadReader(data)
+    gap, is_saved = divmod(reader.read_varint(), 2)
+    reader.check_end()
+    return Receipt(gap, bool(is_saved))
+
+
+def _compute_mac(report_key: bytes, release: int, content: bytes) -> bytes:
+    return hmac.digest(report_key, release.to_bytes(4) + content, "sha256")[:MAC_SIZE_BYTES]
+
+
+def _encode_offset(base: Stamp, stamp: Stamp) -> bytes:
+    boot_count, minutes = base.boot - stamp.boot, base.minutes - stamp.minutes
+    if boot_count < 0 or minutes < 0:
+        raise ValueError(f"{stamp} does not precede {base}")
+    return encode_varints(2 * minutes + 1, boot_count) if boot_count else encode_varint(2 * minutes)
+
+
+def _read_offset(reader: PayloadReader, base: Stamp) -> Stamp:
+    minutes, has_boot_count = divmod(reader.read_varint(), 2)
+    stamp = Stamp(base.boot - (reader.read_varint() if has_boot_count else 0), base.minutes - minutes)
+    if min(stamp) < 0:
+        raise ValueError(f"an offset from {base} gives the negative {stamp}")
+    return stamp
+
+
+def _encode_batch(batch: Batch, stamp: Stamp) -> bytes:
+    data = encode_varint(8 * batch.clip_count + 2 * batch.source + batch.is_uncertain)
+    if not batch.is_imported:
+        data += _encode_offset(stamp, batch.end) + _encode_offset(batch.end, batch.start)
+    if batch.source != BatchSource.STAMPS:
+        data += batch.declared_start_s.to_bytes(4)
+        data += encode_varint(batch.declared_end_s - batch.declared_start_s)
+    return data + batch.score_bin.to_bytes() + encode_varint(batch.positive_count) * (batch.clip_count > 1)
+
+
+def _read_batch(reader: PayloadReader, stamp: Stamp) -> Batch:
+    clip_count, flags = divmod(reader.read_varint(3 + MAX_BATCH_CLIP_COUNT.bit_length()), 8)
+    source, start, end, first_s, last_s = BatchSource(flags >> 1), UNKNOWN_STAMP, UNKNOWN_STAMP, 0, 0
+    if source < BatchSource.IMPORT:
+        end = _read_offset(reader, stamp)
+        start = _read_offset(reader, end)
+    if source != BatchSource.STAMPS:
+        first_s = int.from_bytes(reader.read_bytes(4))
+        last_s = first_s + reader.read_varint()
+    score_bin = reader.read_byte()
+    positive_count = reader.read_varint() if clip_count > 1 else int(score_bin > THRESHOLD_BIN)
+    if not clip_count or positive_count > clip_count or last_s >> 32:
+        raise ValueError(f"one of a batch's {clip_count=}, {positive_count=} and {last_s=} is out of range")
+    return Batch(source, start, end, clip_count, first_s, last_s, score_bin, positive_count, bool(flags & 1))
