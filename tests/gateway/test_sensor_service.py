@@ -6,6 +6,7 @@ from maskvote.protocol import coap, model_codec, oscore, updates
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.coap import Block, Message
 from maskvote.protocol.keys import derive_pair_key
+from maskvote.protocol.varints import encode_varint
 from maskvote.protocol.versions import compute_version_hash
 from maskvote.sensor.agent import WakeResult
 from tests.sensor.radio_harness import RadioNetwork, get_secret
@@ -24,9 +25,9 @@ class RawClient:
         self.id_context = messages.build_id_context(challenge.nonce, network.random.randbytes(8), 1024)
         self.context = messages.derive_context(derive_pair_key(get_secret(0), 0, 0), self.id_context, 0, True)
 
-    def send_datagram(self, data):
+    def send_datagram(self, data, address=ADDRESS):
         self.network.transmissions.clear()
-        self.network.gateways[0].service.handle_datagram(data, ADDRESS)
+        self.network.gateways[0].service.handle_datagram(data, address)
         self.network.clock.advance_time(0.1)
         return [item.data for item in self.network.transmissions]
 
@@ -293,3 +294,54 @@ def test_upload_that_outlasts_its_round_is_refused_without_a_restart():
     assert send_vote_range(client, body, 0, 16) == coap.CONTINUE
     network.run_rounds(1)
     assert send_vote_range(client, body, 16, len(body)) == coap.PRECONDITION_FAILED
+
+
+def test_retransmission_from_another_port_gets_only_a_challenge():
+    network = RadioNetwork()
+    network.commit_round()
+    client = RawClient(network)
+    request = client.protect_plaintext(bytes([coap.FETCH]), coap.CONFIRMABLE)
+    (reply,) = client.send_datagram(request)
+    (challenge,) = client.send_datagram(request, ADDRESS + 1)
+    assert len(challenge) < len(request) < len(reply) / 3
+    assert coap.decode_datagram(challenge).message.code == coap.UNAUTHORIZED
+    assert client.send_datagram(request) == [reply]
+
+
+def test_challenge_and_session_are_valid_only_from_their_host():
+    network = RadioNetwork()
+    network.gateways[0].service._get_peer_host = str
+    client = RawClient(network)
+    for _ in range(2):
+        (reply,) = client.send_datagram(client.protect_plaintext(bytes([coap.FETCH])), ADDRESS + 1)
+        assert coap.decode_datagram(reply).message.code == coap.UNAUTHORIZED
+        assert client.send_request(Message(coap.FETCH)).code == coap.CONTENT
+
+
+@pytest.mark.parametrize("code", [coap.FETCH, coap.PUT])
+def test_revoked_sensor_gets_a_protected_refusal_also_on_retransmission(code):
+    client = RawClient(RadioNetwork())
+    client.network.gateways[0].node.intake.is_revoked = lambda _: True
+    assert client.send_request(Message(code)).code == coap.FORBIDDEN
+    request = client.protect_plaintext(bytes([code]), coap.CONFIRMABLE)
+    (reply,) = client.send_datagram(request)
+    assert client.send_datagram(request) == [reply]
+
+
+def test_reply_limit_omits_a_large_section_for_the_rest_of_the_session():
+    network = RadioNetwork()
+    network.commit_round()
+    client = RawClient(network)
+
+    def send_fetch(limit_bytes=None):
+        sections = {messages.RequestSection.REPLY_LIMIT: encode_varint(limit_bytes)} if limit_bytes else {}
+        payload = messages.encode_fetch_request(messages.FetchRequest(0, key_generation=9, sections=sections))
+        return client.send_request(Message(coap.POST, {}, payload))
+
+    complete = send_fetch().payload
+    assert len(complete) > 256
+    for payload in (send_fetch(256).payload, send_fetch().payload):
+        kinds = messages.decode_fetch_reply(payload).sections.keys()
+        assert len(payload) <= 256 and kinds == {messages.Section.KEY_SET, messages.Section.OMITTED}
+    assert send_fetch(255).code == coap.BAD_REQUEST
+    assert len(send_fetch(10**6).payload) == len(complete)

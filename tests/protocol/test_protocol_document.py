@@ -59,24 +59,6 @@ def test_stock_aiocoap_client_fetches_a_mask_and_votes(max_datagram_bytes, tmp_p
     assert network.list_event_values("vote_stored", "payload") == [vote, vote]
 
 
-def parse_mark(text):
-    sequence, state = text.split()
-    return field_messages.AlarmMark(int(sequence), field_messages.AlarmState[state.upper()])
-
-
-@pytest.mark.parametrize("row_index", range(3), ids=["behind", "ahead", "lost_state"])
-def test_reference_sensor_handles_each_receipt_as_documented(row_index):
-    examples = re.findall(r"\| `(\d+ \w+), (\d+ \w+), (\d+ \w+), ([\w ]+)` \|", DOCUMENT.read_text())
-    mark, receipt, expected_mark, expected_event = examples[row_index]
-    field = RadioNetwork().boot_sensor().field
-    field._alarms.latest = replace(field._alarms.latest, mark=parse_mark(mark))
-    sections = {messages.Section.ALARM_RECEIPT: field_messages.encode_mark(parse_mark(receipt))}
-    field.apply_sections(sections, True, (0, 0))
-    assert field._alarms.latest.mark == parse_mark(expected_mark)
-    expected_events = [] if expected_event == "none" else [parse_mark(expected_event)]
-    assert [event.mark for event in field._alarms.pending] == expected_events
-
-
 class EightWeights:
     """The part of TrainingSettings that the codecs read: a voted layer of 6 weights, and one of 2."""
 

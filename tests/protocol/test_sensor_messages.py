@@ -60,7 +60,9 @@ def test_votes_and_challenges_round_trip(first, second, payload):
     st.floats(0.1, 60000),
     st.floats(-1, 1),
     st.floats(0, 1e6),
-    st.dictionaries(st.sampled_from(messages.Section), st.binary()),
+    st.dictionaries(st.sampled_from(messages.Section), st.binary()).filter(
+        lambda sections: all(data or kind % 8 for kind, data in sections.items())
+    ),
 )
 def test_a_reply_never_wakes_a_sensor_early(period_s, remaining_share, sleep_s, sections):
     participation, remaining_s = messages.Participation.SAVED, remaining_share * period_s
@@ -127,3 +129,15 @@ def test_a_reply_with_a_duration_out_of_range_is_refused(header):
 def test_arbitrary_bytes_decode_or_raise_value_error(decode, data):
     with contextlib.suppress(ValueError):
         assert decode(data) is not None
+
+
+@pytest.mark.parametrize("unknown_kind", [24, 31, 200])
+def test_sections_of_an_unknown_kind_are_ignored(unknown_kind):
+    known = {messages.Section.TOKEN: b"abcd", messages.Section.VERSION: b"levels"}
+    reply = messages.FetchReply(
+        Outcome.LATE, messages.Participation.SAVED, 60, 1, 1, sections={unknown_kind: bytes(9), **known}
+    )
+    assert messages.decode_fetch_reply(messages.encode_fetch_reply(reply)).sections == known
+    known = {messages.RequestSection.TOKEN_REQUEST: b""}
+    request = messages.FetchRequest(3, sections={unknown_kind: bytes(9), **known})
+    assert messages.decode_fetch_request(messages.encode_fetch_request(request)).sections == known

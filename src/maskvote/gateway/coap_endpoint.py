@@ -25,7 +25,9 @@ class CoapEndpoint:
     def __init__(self, intake: VoteIntake, config: GatewayConfig, listener: DatagramListener) -> None:
         self._intake, self._listener, self._counters = intake, listener, intake.host.counters
         self._read_size_bytes = config.max_datagram_bytes + 1  # One more byte shows an oversized datagram.
-        self._service = SensorService(intake, config.max_datagram_bytes, self._send_datagram)
+        self._service = SensorService(
+            intake, config.max_datagram_bytes, self._send_datagram, get_peer_host=lambda route: route[1][0]
+        )
         self.handle_datagram = self._service.handle_datagram
         self._loop = asyncio.get_running_loop()
         self._batch: list[tuple[bytes, ReplyRoute]] = []

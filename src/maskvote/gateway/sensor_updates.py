@@ -12,11 +12,14 @@ from maskvote.gateway.wakes import MIN_OVERDUE_SLEEP, WakePlanner
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol import updates
 from maskvote.protocol.sensor_messages import FetchReply, FetchRequest, Participation, Section
+from maskvote.protocol.varints import encode_varint
 from maskvote.protocol.versions import CertifiedVersion
 from maskvote.protocol.votes import Outcome
 
 MAX_PINNED_UPDATE_COUNT = 1024
 _UNKNOWN_BASE = -1
+# The version is last, because the teacher and the release can be coded against it.
+_OMISSION_ORDER = Section.LABEL_PAGE, Section.SHARED_CLIPS, Section.TEACHER, Section.RELEASE, Section.VERSION
 
 
 @dataclass(frozen=True)
@@ -31,6 +34,19 @@ class Update:
 
 
 NO_UPDATE = Update(b"")
+
+
+def _encode_update(request: FetchRequest, sections: dict[Section, bytes]) -> Update:
+    """Omit large sections until the reply is within the sensor's limit."""
+    data = messages.encode_sections(sections)
+    if limit := request.sections.get(messages.RequestSection.REPLY_LIMIT):
+        available_bytes = messages.decode_reply_limit(limit) - messages.FETCH_HEADER.size
+        kept = dict(sections)
+        for kind in _OMISSION_ORDER:
+            if len(data) > available_bytes and kind in kept:
+                kept[Section.OMITTED] = encode_varint(len(kept.pop(kind)))
+                data = messages.encode_sections(kept)
+    return Update(data) if data else NO_UPDATE
 
 
 class UpdateCache:
@@ -157,13 +173,13 @@ class UpdateCache:
         if request.unlogged_round:
             outcome = intake.resolve_uncounted_vote(sensor_index, request.unlogged_round)
             reply = replace(reply, unlogged_outcome=outcome)
-        update = Update(messages.encode_sections(sections)) if sections else NO_UPDATE
+        update = _encode_update(request, sections)
         return messages.encode_fetch_reply(reply) + update.data, update
 
     def _build_query_reply(self, request: FetchRequest) -> tuple[bytes, Update]:
         sections = self.build_model_sections(request, request.needs_version, request.needs_version)
-        update = Update(
-            messages.encode_sections(self._add_clock_sections(sections) if request.needs_clock else sections)
+        update = _encode_update(
+            request, self._add_clock_sections(sections) if request.needs_clock else sections
         )
         reply = FetchReply(
             Outcome.UNKNOWN, Participation.NOT_INVITED, self._intake.parameters.round_period_s, 0, 0

@@ -27,6 +27,7 @@ MAX_ID_CONTEXT_SIZE_BYTES = 2 * NONCE_SIZE_BYTES + 3
 # A burst is the datagrams that one end sends without waiting. All but the last are its leading datagrams.
 MAX_BURST_LENGTH = 4
 MIN_DATAGRAM_BYTES = 64
+MIN_REPLY_LIMIT_BYTES = 256  # holds the header, a key set and all small sections
 HASH_PREFIX_SIZE_BYTES = 2
 ETAG_SIZE_BYTES = 4
 SPECIFICATION_PREFIX_SIZE_BYTES = CLOCK_ID_SIZE_BYTES = 4
@@ -297,7 +298,7 @@ def decode_fetch_reply(data: bytes) -> FetchReply:
 
 
 def encode_sections(sections: Mapping[_Kind, bytes]) -> bytes:
-    """The sections of one group keep their order. One of kind 0 must not be empty."""
+    """The sections of one group keep their order. One of a group's first kind must not be empty."""
     parts, previous_group = [], 0
     for kind in sorted(sections, key=lambda kind: kind // _KINDS_PER_GROUP):
         group, remainder = divmod(kind, _KINDS_PER_GROUP)
@@ -341,6 +342,12 @@ def decode_usage(data: bytes) -> int:
     size_bytes = reader.read_varint()
     reader.check_end()
     return size_bytes
+
+
+def decode_reply_limit(data: bytes) -> int:
+    if (limit_bytes := PayloadReader(data).read_varint()) < MIN_REPLY_LIMIT_BYTES:
+        raise ValueError(f"the reply limit is {limit_bytes}, expected at least {MIN_REPLY_LIMIT_BYTES}")
+    return limit_bytes
 
 
 def encode_vote_request(vote: Vote) -> bytes:
