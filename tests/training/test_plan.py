@@ -1,11 +1,12 @@
 import re
+from dataclasses import replace
 
 import numpy as np
 import pytest
 
 from maskvote.errors import InputError
 from maskvote.simulation.scenario import draw_district_sizes
-from maskvote.training.plan import Planner, describe_plan
+from maskvote.training.plan import Planner, Schedule, describe_plan
 from maskvote.training.plan_radio import MAX_OCCUPANCY, RadioSettings, estimate_airtimes
 
 FULL_SIZE = draw_district_sizes(1, 200_000, 400, 1.8, 7000)
@@ -128,3 +129,32 @@ def test_the_longest_sleep_has_room_for_a_rollout_after_a_failover():
     planner, failed_over = create_planner([7000, 7000, 100]), create_planner([14_000, 100])
     cohort = planner.build_cohort(planner.choose_valid_schedule(None, None, None), 1)
     assert failed_over.min_rollout_s <= cohort.plan.max_sleep_s
+
+
+def create_partly_labelled_planner(**radio_fields):
+    planner = create_planner(FULL_SIZE, **radio_fields)
+    labelled = planner.cell_sizes[:, :1] // 100 * (np.arange(len(FULL_SIZE))[:, None] % 3)
+    return replace(planner, cell_sizes=planner.cell_sizes + labelled * [-2, 1, 1])
+
+
+def test_a_review_cohort_ignores_labels():
+    planner = create_partly_labelled_planner()
+    schedule = planner.choose_valid_schedule(90, None, None, 20)
+    cells = planner.build_cohort(schedule, 1, is_review=True).plan.get_cells().reshape(-1, 3)
+    assert (cells == cells[:, :1]).all()
+    assert cells.tobytes() == create_planner(FULL_SIZE).build_cohort(schedule, 1, is_review=True).plan.cells
+
+
+def test_the_estimate_and_the_budget_check_include_the_teacher_and_the_shared_clips():
+    planner = create_planner([50] * 20)
+    labelled, review = Schedule(30, 600, 130), Schedule(30, 600, 130, 30)
+    airtimes = estimate_airtimes(planner.radio, 4642, 15_074, 2240)
+    before, after = planner.estimate_cost(labelled), replace(planner, airtimes=airtimes).estimate_cost(review)
+    input_s = airtimes.teacher_s + airtimes.shared_clips_s
+    assert airtimes.teacher_s > 0.5 and airtimes.shared_clips_s > 0.9
+    assert after.radio_seconds_mean == pytest.approx(before.radio_seconds_mean + input_s)
+    assert after.radio_seconds_worst_hour == pytest.approx(before.radio_seconds_worst_hour + input_s)
+    planner = create_planner([50] * 20, seconds_per_hour=before.radio_seconds_worst_hour + 0.1)
+    planner.validate_schedule(labelled)
+    with pytest.raises(InputError, match="per hour"):
+        planner.validate_schedule(review)

@@ -62,7 +62,7 @@ class AdmissionControl:
         self._download_s = airtimes.release_s / radio.channel_count
         self._poll_s = airtimes.poll_s / radio.channel_count
         self._seconds_per_byte = 8 / radio.bits_per_second / radio.channel_count
-        self._max_sensor_s = MAX_SENSOR_WAKE_COUNT * sum(airtimes) / radio.channel_count
+        self._max_sensor_s = MAX_SENSOR_WAKE_COUNT * airtimes.sum_wakes() / radio.channel_count
 
     def add_bytes(self, sensor_index: int, size_bytes: int) -> None:
         """A sensor counts only up to an honest share, since it can claim losses that never happened."""

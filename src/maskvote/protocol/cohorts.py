@@ -31,16 +31,31 @@ def create_planner(
 
 def get_schedule(parameters: ClusterParameters, fleet: Fleet) -> Schedule:
     cohort_size = parameters.cohort_size or fleet.sensor_count
-    return Schedule(parameters.settings.round_count, parameters.round_period_s, cohort_size)
+    return Schedule(
+        parameters.settings.round_count,
+        parameters.round_period_s,
+        cohort_size,
+    )
 
 
 def plan_cohort(
-    parameters: ClusterParameters, fleet: Fleet, districts: Sequence[District], version_number: int
+    parameters: ClusterParameters,
+    fleet: Fleet,
+    districts: Sequence[District],
+    version_number: int,
+    is_review: bool = False,
 ) -> Cohort:
-    """Return the cohort of a schedule that starts at `version_number`. Each schedule has its own order."""
+    """Return the cohort for one kind of round. The schedule's first `version_number` selects its order."""
     planner = create_planner(parameters.settings, parameters.radio, fleet, districts)
     key = derive_key(parameters.cohort_seed, version_number)
-    return planner.build_cohort(get_schedule(parameters, fleet), key)
+    return planner.build_cohort(
+        get_schedule(parameters, fleet), get_review_key(key) if is_review else key, is_review
+    )
+
+
+def get_review_key(labelled_key: int) -> int:
+    """Review rounds have their own order, so that they do not start with the voters of the first round."""
+    return derive_key(labelled_key, 1)
 
 
 def add_sleep_limit(

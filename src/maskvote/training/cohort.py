@@ -36,6 +36,7 @@ CELL_DTYPE = np.dtype(
 )
 
 Indexes = NDArray[np.int64]
+Sizes = Indexes | NDArray[np.float64]
 
 
 class CohortPlan(msgspec.Struct, frozen=True):
@@ -150,10 +151,15 @@ def compute_invitations(cohort: Cohort, sensor_indexes: Indexes, cell_indexes: I
     return Invitations(remaining_rounds, remaining_votes, wait_rounds, cohort.plan.extension_step)
 
 
+def choose_vote_limits(shares: NDArray[np.float64], round_count: int) -> NDArray[np.float64]:
+    """Return the votes per invitation. Consecutive votes need only a short delta."""
+    return np.where(shares < 1, np.clip(np.floor(shares * round_count), 1, MAX_VOTES_PER_INVITATION), 1)
+
+
 def build_cohort(
     key: int,
     shares: NDArray[np.float64],
-    cell_sizes: Indexes,
+    cell_sizes: Sizes,
     round_count: int,
     poll_interval_s: float,
 ) -> Cohort:
@@ -162,14 +168,12 @@ def build_cohort(
     `shares` float[D, STRATUM_COUNT] is the votes per round to invite from each sensor, at most 1.
     """
     shares = np.clip(shares, 1 / RING_SIZE, 1)
-    # Consecutive votes need only a short delta. The spare rounds let a sensor make up for missed deadlines.
-    vote_limits = np.where(
-        shares < 1, np.clip(np.floor(shares * round_count), 1, MAX_VOTES_PER_INVITATION), 1
-    )
+    vote_limits = choose_vote_limits(shares, round_count)
     rates = np.maximum(1, np.floor(RING_SIZE * shares / vote_limits))
     mean_shares = (shares * cell_sizes).sum(0) / np.maximum(1, cell_sizes.sum(0))
     cells = np.zeros(shares.shape, CELL_DTYPE)
     cells["rate"], cells["vote_limit"], cells["weight"] = rates, vote_limits, mean_shares / shares
+    # The spare rounds let a sensor make up for missed deadlines.
     cells["length"] = np.minimum(np.ceil(vote_limits / EXPECTED_TURNOUT), RING_SIZE // rates)
     extension_step = -(-MIN_EXTENSION_SENSOR_COUNT * RING_SIZE // max(1, int((rates * cell_sizes).sum())))
     return Cohort(CohortPlan(key, cells.tobytes(), poll_interval_s, extension_step))

@@ -19,6 +19,8 @@ VERSION_BITS_PER_WEIGHT, RELEASE_BITS_PER_MASK_BIT = 2.2, 0.8
 # Shares of a channel's time. Votes arrive in random numbers and releases in even slots, hence the different
 # margins to the maximum.
 MAX_OCCUPANCY, VOTE_OCCUPANCY, ROLLOUT_OCCUPANCY = 0.5, 0.16, 0.36
+# A review round's allowance applies to its peak, when every voter downloads the teacher.
+REVIEW_OCCUPANCY = 0.32
 # Above this share of a period, a gateway defers releases. It does not see all datagrams that collide.
 ADMISSION_OCCUPANCY = 0.4
 
@@ -34,12 +36,20 @@ class RadioSettings(msgspec.Struct, frozen=True):
 
 
 class Airtimes(NamedTuple):
-    """Seconds per wake, without retries. A vote's wake includes the download of its version."""
+    """Seconds per wake, without retries. A vote's wake includes the download of its version.
+
+    The teacher and the shared clips each add their time to a sensor's first vote in a review round.
+    """
 
     first_contact_s: float
     poll_s: float
     vote_s: float
     release_s: float
+    teacher_s: float
+    shared_clips_s: float
+
+    def sum_wakes(self) -> float:
+        return self.first_contact_s + self.poll_s + self.vote_s + self.release_s
 
 
 def estimate_transfer_s(bits_per_second: float, max_datagram_bytes: int, size_bytes: float) -> float:
@@ -48,7 +58,9 @@ def estimate_transfer_s(bits_per_second: float, max_datagram_bytes: int, size_by
     return 8 * (size_bytes + extra_block_count * BLOCK_OVERHEAD_BYTES) / bits_per_second
 
 
-def estimate_airtimes(radio: RadioSettings, vote_bit_count: int, mask_bit_count: int) -> Airtimes:
+def estimate_airtimes(
+    radio: RadioSettings, vote_bit_count: int, mask_bit_count: int, shared_clips_size_bytes: int = 0
+) -> Airtimes:
     def estimate_exchange_s(overhead_bytes: float, body_bytes: float = 0) -> float:
         body_s = estimate_transfer_s(radio.bits_per_second, radio.max_datagram_bytes, body_bytes)
         return 8 * overhead_bytes / radio.bits_per_second + body_s
@@ -61,4 +73,7 @@ def estimate_airtimes(radio: RadioSettings, vote_bit_count: int, mask_bit_count:
         estimate_exchange_s(POLL_BYTES),
         estimate_exchange_s(POLL_BYTES, version_bytes) + upload_s,
         estimate_exchange_s(POLL_BYTES, release_bytes),
+        estimate_exchange_s(0, version_bytes),
+        estimate_exchange_s(0, CERTIFICATE_BYTES / 2 + shared_clips_size_bytes)
+        * bool(shared_clips_size_bytes),
     )
