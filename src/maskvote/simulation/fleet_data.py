@@ -23,7 +23,7 @@ from maskvote.simulation.signals.family import (
     DistrictSite,
     SensorSite,
     concatenate_contents,
-    remove_interference,
+    draw_trusted_contents,
 )
 
 TRUSTED_CLIP_COUNT = 400
@@ -233,7 +233,7 @@ def generate_waveforms(
     if not len(labels):
         return np.empty((0, 0), np.float32), labels
     if split == "trusted" and isinstance(site, AnnotatedSite):
-        return site.render_clips(rng, remove_interference(site.draw_contents(rng, labels))), labels
+        return site.render_clips(rng, draw_trusted_contents(site, rng, labels)), labels
     return site.generate_clips(rng, labels), labels
 
 

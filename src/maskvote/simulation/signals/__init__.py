@@ -7,7 +7,15 @@ from maskvote.errors import InputError
 from maskvote.simulation.signals.family import SignalFamily
 
 DEFAULT_FAMILY = "builtin"
-FAMILY_NAMES = (DEFAULT_FAMILY, "independent_a", "independent_b", "independent_c", "field", "hydrophone")
+FAMILY_NAMES = (
+    DEFAULT_FAMILY,
+    "independent_a",
+    "independent_b",
+    "independent_c",
+    "field",
+    "hydrophone",
+    "utility",
+)
 
 
 def get_family(name: str) -> SignalFamily:

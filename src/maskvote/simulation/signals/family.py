@@ -60,6 +60,22 @@ class AnnotatedSite(SensorSite, Protocol):
         """Return the true `labels` with the errors of the utility's records."""
 
 
+@runtime_checkable
+class SurveyedSite(AnnotatedSite, Protocol):
+    """A site whose trusted clips have other leaks than its sensor's clips."""
+
+    def draw_survey_contents(self, rng: np.random.Generator, labels: NDArray[np.bool_]) -> ClipContents:
+        """Return the contents of one trusted clip per label."""
+
+
+def draw_trusted_contents(
+    site: AnnotatedSite, rng: np.random.Generator, labels: NDArray[np.bool_]
+) -> ClipContents:
+    if isinstance(site, SurveyedSite):
+        return site.draw_survey_contents(rng, labels)
+    return remove_interference(site.draw_contents(rng, labels))
+
+
 class DistrictSite(Protocol):
     """The conditions that the sensors of one district share."""
 

@@ -117,9 +117,14 @@ class Sensor:
             draw_artifacts(rng, len(labels), self.artifact_probability),
         )
 
-    def render_clips(self, rng: np.random.Generator, contents: ClipContents) -> NDArray[np.float32]:
-        """With the same `rng` state and leak kinds, other sounds or artifacts leave the rest unchanged."""
-        waveforms = _generate_background(rng, self, len(contents))
+    def render_clips(
+        self, rng: np.random.Generator, contents: ClipContents, added: Floats | float = 0.0
+    ) -> NDArray[np.float32]:
+        """With the same `rng` state and leak kinds, other sounds or artifacts leave the rest unchanged.
+
+        `added` [len(contents), SAMPLE_COUNT] is a further vibration of the spindle.
+        """
+        waveforms = _generate_background(rng, self, len(contents)) + added
         for names, generators in ((contents.leak_kinds, _LEAKS), (contents.sounds, _SOUNDS)):
             for name in np.unique(names[names != ABSENT]):
                 rows = np.flatnonzero(names == name)
