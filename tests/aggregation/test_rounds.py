@@ -103,7 +103,7 @@ def test_empty_and_fully_filtered_rounds_leave_the_mask_unchanged(monkeypatch):
         levels = fleet.state.publication.levels
         diagnostics = fleet.run_round(fleet.draw_expected_votes(), np.full(120, is_online))
         assert fleet.state.publication.levels == levels
-        assert np.isfinite([fleet.state.publication.threshold, diagnostics.trusted_accuracy]).all()
+        assert np.isfinite([fleet.state.publication.threshold, diagnostics.trusted_accuracy or 0]).all()
     assert diagnostics.district_trust == bytes(6)
 
 

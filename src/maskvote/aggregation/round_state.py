@@ -24,14 +24,14 @@ class LearningState(msgspec.Struct, frozen=True):
 
 class RoundDiagnostics(msgspec.Struct, frozen=True):
     """What the operator sees of one round. Accuracies are balanced, in percent, on the held-out trusted
-    clips.
+    clips, or None without them.
 
     `district_trust` uint8[district_count] is 255 times the share of each district's weight that both tiers
     kept (255 for a district without votes).
     The tallies of the `failed_audit_districts` contradicted the votes that their gateways had revealed.
     """
 
-    trusted_accuracy: float
+    trusted_accuracy: float | None
     district_trust: bytes
     distrusted_vote_count: int = 0
     failed_audit_districts: tuple[int, ...] = ()

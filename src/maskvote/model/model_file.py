@@ -11,6 +11,7 @@ from maskvote.errors import InputError
 from maskvote.file_format import FileFormat, Migration
 from maskvote.model.clip_copies import decode_fingerprints
 from maskvote.model.features import FEATURE_COUNT, FINE_BAND_COUNT
+from maskvote.model.held_out import TAG_SIZE
 from maskvote.model.mask import LEVEL_COUNT, Publication, get_kept_shares
 from maskvote.model.network import compute_scores
 from maskvote.model.novelty import decode_novelty
@@ -90,6 +91,8 @@ def _validate_model(model: Model) -> None:
         raise ValueError(f"levels has the value {max(levels)}, expected less than {LEVEL_COUNT}")
     if not settings.calibration_features or len(settings.calibration_features) % (2 * FEATURE_COUNT):
         raise ValueError(f"calibration_features has {len(settings.calibration_features)} bytes")
+    if len(settings.pretrained_clip_tags) % (2 * TAG_SIZE):
+        raise ValueError(f"pretrained_clip_tags has {len(settings.pretrained_clip_tags)} bytes")
     if not set(settings.voted_layers) <= set(range(len(settings.layer_shapes))):
         raise ValueError(f"voted_layers is {settings.voted_layers}, expected indexes of layers")
     if model.novelty:
@@ -99,6 +102,7 @@ def _validate_model(model: Model) -> None:
         ("training_fingerprints", np.abs(fingerprints).max(initial=0)),
         ("scaling", np.abs(np.frombuffer(scaling.offsets + scaling.projection, "<f4")).max()),
         ("calibration_features", np.abs(np.frombuffer(settings.calibration_features, "<f2")).max()),
+        ("pretrained_clip_tags", np.abs(np.frombuffer(settings.pretrained_clip_tags, "<f2")).max(initial=0)),
         ("threshold", model.publication.threshold),
     ):
         if not abs(float(magnitude)) < MAX_MAGNITUDE:

@@ -54,7 +54,7 @@ class GateRecord(msgspec.Struct, frozen=True):
     """The release gate's verdict on a version. `note` says why it is not released, or is empty."""
 
     version_number: int
-    trusted_accuracy: float
+    trusted_accuracy: float | None
     note: str
 
 

@@ -15,6 +15,7 @@ from maskvote.errors import InputError
 from maskvote.model.clip_copies import mark_near_copies
 from maskvote.model.clips import LabelledClips, list_training_rows, subsample_clips
 from maskvote.model.evaluation import Flags, Scores, compute_balanced_accuracy, compute_recall
+from maskvote.model.held_out import select_held_out_clips
 from maskvote.model.mask import Publication
 from maskvote.model.model_file import Model, predict_clips
 from maskvote.model.settings import TrainingSettings
@@ -176,9 +177,12 @@ def apply_gate(
     return note, state if note or accuracy < best_accuracy else ReleaseState(candidate)
 
 
-def measure_accuracy(settings: TrainingSettings, publication: Publication, trusted: LabelledClips) -> float:
-    """Return the balanced accuracy of `publication` on the secret part of `trusted`."""
-    clips = split_trusted_clips(trusted)[1]
+def measure_accuracy(
+    settings: TrainingSettings, publication: Publication, trusted: LabelledClips
+) -> float | None:
+    """Return the balanced accuracy of `publication` on the held-out part of `trusted`, if there is one."""
+    if (clips := select_held_out_clips(settings, trusted)) is None:
+        return None
     is_leak = predict_clips(Model(settings, publication, 0), clips.features)[1]
     return compute_balanced_accuracy(is_leak, clips.labels)
 

@@ -10,15 +10,18 @@ import numpy as np
 
 from maskvote.model.clips import LabelledClips
 from maskvote.model.network import compute_probabilities
-from maskvote.model.views import flatten_views
 from maskvote.release.detector import Detector
-from maskvote.training.augmentation import vary_materials
-from maskvote.training.distillation import Batch, compute_sampling_weights, draw_batches, draw_student_inputs
+from maskvote.training.distillation import (
+    Batch,
+    compute_sampling_weights,
+    draw_batches,
+    draw_material_inputs,
+    draw_student_inputs,
+)
 
 BATCH_SIZE, MATERIAL_CLIPS_PER_STEP = 160, 24
 # A clip's sampling weight grows by this multiple of the change of its leak probability since version 0.
 LEARNED_CHANGE_WEIGHT = 0.5
-_BLOCK_CLIP_COUNT = 2048  # bounds the temporary arrays
 
 
 def draw_teacher_batches(
@@ -30,10 +33,7 @@ def draw_teacher_batches(
     clips on which `teacher` differs from version 0, `initial`, are drawn more often.
     """
     scaling = teacher.network.settings.scaling
-    views = rng.choice(flatten_views(clips.features), MATERIAL_CLIPS_PER_STEP * step_count)
-    for start in range(0, len(views), _BLOCK_CLIP_COUNT):
-        block = views[start : start + _BLOCK_CLIP_COUNT]
-        block[:] = vary_materials(scaling, block, rng)
+    views = draw_material_inputs(scaling, clips, MATERIAL_CLIPS_PER_STEP * step_count, rng)
     features = np.vstack([draw_student_inputs(scaling, clips, step_count, rng), views])
     margins = teacher.compute_margins(features)
     changes = compute_probabilities(margins) - compute_probabilities(initial.compute_margins(features))

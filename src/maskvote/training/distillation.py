@@ -25,8 +25,8 @@ from maskvote.model.network import (
 )
 from maskvote.model.scaling import FeatureScaling
 from maskvote.model.settings import TrainingSettings
-from maskvote.model.views import FULL_VIEW
-from maskvote.training.augmentation import draw_variations, synthesize_features
+from maskvote.model.views import FULL_VIEW, flatten_views
+from maskvote.training.augmentation import draw_variations, synthesize_features, vary_materials
 from maskvote.training.preconditioning import orthogonalize_layers
 from maskvote.training.sounds import add_interference
 
@@ -36,6 +36,7 @@ SYNTHETIC_CLIP_COUNT, DISTURBED_CLIP_COUNT = 12, 8
 MIN_SAMPLING_WEIGHT = 0.05  # added to a clip's variance p * (1 - p)
 LEARNING_RATE, RATE_DECAY, MOMENTUM, WARMUP_STEP_COUNT = 0.006, 0.7, 0.9, 20
 ROUNDING_INTERVAL = 10  # in steps
+_BLOCK_CLIP_COUNT = 2048  # bounds the temporary arrays
 
 
 @dataclass(frozen=True)
@@ -61,6 +62,17 @@ def draw_student_inputs(
     disturbed = draw_variations(scaling, clips, FULL_VIEW, DISTURBED_CLIP_COUNT * step_count, rng)
     synthetic = synthesize_features(scaling, clips, SYNTHETIC_CLIP_COUNT * step_count, rng)
     return np.vstack([add_interference(scaling, disturbed, rng), synthetic])
+
+
+def draw_material_inputs(
+    scaling: FeatureScaling, clips: LabelledClips, count: int, rng: np.random.Generator
+) -> Floats:
+    """Return `count` views of `clips`, each moved to a random pipe material."""
+    views = rng.choice(flatten_views(clips.features), count)
+    for start in range(0, count, _BLOCK_CLIP_COUNT):
+        block = views[start : start + _BLOCK_CLIP_COUNT]
+        block[:] = vary_materials(scaling, block, rng)
+    return views
 
 
 def compute_sampling_weights(margins: Floats) -> NDArray[np.float64]:

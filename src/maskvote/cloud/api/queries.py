@@ -17,13 +17,13 @@ from maskvote.cloud.state.version_archive import iterate_archived_versions
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.model.clips import LabelledClips
 from maskvote.model.evaluation import compute_balanced_accuracy, compute_false_positive_rate, compute_recall
+from maskvote.model.held_out import select_held_out_clips
 from maskvote.model.mask import compute_mask_hash
 from maskvote.model.model_file import Model, predict_clips
 from maskvote.protocol.bitmaps import decode_bitmap, is_bit_set
 from maskvote.protocol.entries import EntryRecord, GateRecord
 from maskvote.protocol.keys import get_gateway_name
 from maskvote.protocol.versions import Version
-from maskvote.release.gate import split_trusted_clips
 
 # Commands may follow the last round; the district figures of an older round would mislead.
 MAX_VERSIONS_SINCE_ROUND = 100
@@ -117,7 +117,7 @@ def _describe_version(
             source_version=source_version,
             release_source_sha256=source_hash,
         )
-    reporters = record.round.reporters
+    reporters, accuracy = record.round.reporters, (verdict or record.round.diagnostics).trusted_accuracy
     audited = {reporters[district] for district in record.round.diagnostics.failed_audit_districts}
     return views.VersionRow(
         *fields,
@@ -125,7 +125,7 @@ def _describe_version(
         distrusted_votes=record.round.diagnostics.distrusted_vote_count,
         reporting_gateways=len(record.round.list_reporting_gateways()),
         was_delayed=record.round.was_delayed,
-        trusted_accuracy=round((verdict or record.round.diagnostics).trusted_accuracy, 2),
+        trusted_accuracy=None if accuracy is None else round(accuracy, 2),
         note=note,
         failed_audit_gateways=" ".join(map(get_gateway_name, sorted(audited))),
         invited_sensors=record.round.invited_count or None,
@@ -148,11 +148,12 @@ async def evaluate_deployed_release(state: ClusterState) -> views.DeployedReleas
 
 
 def _evaluate_model(model: Model, number: int, trusted: LabelledClips) -> views.DeployedRelease:
-    _, secret = split_trusted_clips(trusted)
-    _, is_leak = predict_clips(model, secret.features)
+    if (clips := select_held_out_clips(model.settings, trusted)) is None:
+        return views.DeployedRelease(number, 0, None, None, None)
+    _, is_leak = predict_clips(model, clips.features)
     metrics = (compute_balanced_accuracy, compute_recall, compute_false_positive_rate)
     return views.DeployedRelease(
-        number, len(secret), *(round(metric(is_leak, secret.labels), 2) for metric in metrics)
+        number, len(clips), *(round(metric(is_leak, clips.labels), 2) for metric in metrics)
     )
 
 

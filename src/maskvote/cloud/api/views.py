@@ -224,13 +224,13 @@ class AuditRow(msgspec.Struct, frozen=True):
 
 
 class DeployedRelease(msgspec.Struct, frozen=True):
-    """The release that sensors detect with, scored on the current `clip_count` secret trusted clips."""
+    """The release that sensors detect with, scored on the current `clip_count` held-out clips, if any."""
 
     number: int
     clip_count: int
-    trusted_accuracy: float
-    leak_recall: float
-    false_positive_rate: float
+    trusted_accuracy: float | None
+    leak_recall: float | None
+    false_positive_rate: float | None
 
 
 class Overview(msgspec.Struct, frozen=True):
