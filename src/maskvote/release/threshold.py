@@ -1,0 +1,73 @@
+"""Lowers a release's threshold toward the scores of the fleet's background noise (journal/threshold.md).
+
+Crews record loud leaks, so the threshold that fits the trusted clips misses faint ones.
+"""
+
+from collections.abc import Mapping
+
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.model.evaluation import Flags, Scores, select_threshold
+from maskvote.model.mask import Publication, get_kept_shares
+from maskvote.model.network import Floats, compute_scores
+from maskvote.model.settings import TrainingSettings
+
+MAX_CLIP_COUNT, MIN_CLIP_COUNT, SITE_QUANTILE = 32, 4, 0.75
+MAX_STATISTIC = 64.0  # in logits
+MIN_STATISTIC_COUNT = 5
+GAP_SHARE, CLEARANCE = 0.8, 0.8  # The offset is GAP_SHARE times the median statistic, plus CLEARANCE logits.
+UPDATE_RATE = 0.4
+MAX_TRUSTED_FALSE_POSITIVE_RATE = 0.1  # No statistics can lower the threshold beyond it.
+
+
+def is_statistic_requested(settings: TrainingSettings, step: int) -> bool:
+    """Return whether the votes on the version with `step` carry a statistic: those of all sensors do."""
+    return not 0 < settings.review_round_count < settings.round_count - step
+
+
+def compute_threshold_statistic(
+    settings: TrainingSettings, publication: Publication, features: Floats, has_leak_label: Flags
+) -> float:
+    """Return a sensor's number, exact in float16: a high score of its background, less the threshold.
+
+    `features` are all its clips, oldest first. The result is NaN if too few of the latest lack a leak label.
+    """
+    background = features[-MAX_CLIP_COUNT:][~has_leak_label[-MAX_CLIP_COUNT:]]
+    if len(background) < MIN_CLIP_COUNT:
+        return np.nan
+    scores = np.sort(compute_scores(settings, get_kept_shares(settings, publication.levels), background))
+    margin = scores[int(SITE_QUANTILE * len(scores))] - publication.threshold
+    return float(np.float16(np.clip(margin, -MAX_STATISTIC, MAX_STATISTIC)))
+
+
+def combine_statistics(statistics: Mapping[int, NDArray[np.float16]]) -> float | None:
+    """Return the weighted median of the voters' `statistics`, by district, or None if too few are finite.
+
+    No district weighs more than the third largest, since two gateways may forge all numbers of theirs.
+    """
+    parts = sorted((values[np.isfinite(values)] for _, values in sorted(statistics.items())), key=len)
+    counts = np.array([len(values) for values in parts if len(values)])
+    if counts.sum() < MIN_STATISTIC_COUNT:
+        return None
+    weights = np.repeat(np.minimum(1, counts[-3:][0] / counts), counts)
+    return float(
+        np.quantile(np.concatenate(parts, dtype=np.float64), 0.5, weights=weights, method="inverted_cdf")
+    )
+
+
+def update_threshold_offset(
+    offset: float, statistics: Mapping[int, NDArray[np.float16]], majority_risk: float
+) -> float:
+    """Return the offset, at most 0, after a round. A round that attackers could dominate leaves it."""
+    if (median := combine_statistics(statistics)) is None:
+        return offset
+    target = min(0.0, GAP_SHARE * max(median, -MAX_STATISTIC) + CLEARANCE)
+    return offset + UPDATE_RATE * (1 - majority_risk) * (target - offset)
+
+
+def select_fleet_threshold(scores: Scores, labels: Flags, offset: float) -> float:
+    """Return the threshold, exact in float16, of a release with these `scores` on the trusted clips."""
+    fitted = select_threshold(scores, labels)
+    lowest = np.quantile(scores[~labels], 1 - MAX_TRUSTED_FALSE_POSITIVE_RATE, method="higher")
+    return float(np.float16(min(fitted, max(fitted + offset, float(lowest)))))
