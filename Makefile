@@ -4,11 +4,12 @@ BIN := .venv/bin
 UV_SYNC := $(BIN)/uv sync --frozen --inexact --compile-bytecode --system-certs --python $(BIN)/python
 PYTEST_OPTIONS := --numprocesses logical --maxprocesses 8 --dist worksteal
 MINIMUMS := build/minimums
+WHEEL := build/wheel
 # Together these call every dependency.
 MINIMUMS_TESTS := tests/cli/test_main.py tests/cli/test_export.py tests/cli/test_predict.py tests/protocol \
 	tests/recordings tests/runtime tests/test_api.py tests/upgrade
 
-.PHONY: demo test test-minimums install install-dev lint
+.PHONY: demo test test-minimums test-wheel install install-dev lint
 
 demo: install
 	$(BIN)/maskvote simulate
@@ -21,6 +22,14 @@ test-minimums: $(BIN)/uv
 	$(BIN)/uv venv --quiet --clear --python $(BIN)/python $(MINIMUMS)
 	$(BIN)/uv pip install --system-certs --python $(MINIMUMS) --resolution lowest-direct --editable . --group dev
 	$(MINIMUMS)/bin/pytest $(PYTEST_OPTIONS) $(MINIMUMS_TESTS)
+
+# The wheel with only its declared dependencies, and without the system's time zone database.
+test-wheel: $(BIN)/uv
+	$(BIN)/uv venv --quiet --clear --python $(BIN)/python $(WHEEL)
+	$(BIN)/uv build --quiet --system-certs --python $(BIN)/python --wheel --out-dir $(WHEEL)/dist
+	$(BIN)/uv export --quiet --frozen --no-dev --no-emit-project --no-hashes --output-file $(WHEEL)/versions.txt
+	$(BIN)/uv pip install --quiet --system-certs --python $(WHEEL) --constraints $(WHEEL)/versions.txt $(WHEEL)/dist/*.whl
+	PYTHONTZPATH= PYTHONPATH= $(WHEEL)/bin/python -P tests/check_wheel.py
 
 lint: install-dev
 	$(BIN)/ruff check .
