@@ -2,8 +2,11 @@ import csv
 import os
 import subprocess
 import sys
+import time
+from contextlib import suppress
 
 import numpy as np
+import psutil
 import pytest
 
 from maskvote.cli.predict import run_predict_command
@@ -76,3 +79,32 @@ def test_clip_in_place_of_the_manifest_is_named_as_such(tmp_path):
     save_model(tmp_path / "model.maskvote", create_model())
     with pytest.raises(InputError, match="this is a clip; expected a CSV file"):
         run_predict_command(tmp_path / "model.maskvote", write_clip(tmp_path / "a.WAV", generate_samples(1)))
+
+
+@pytest.mark.skipif(sys.platform != "linux" or len(os.sched_getaffinity(0)) < 2, reason="needs workers")
+@pytest.mark.parametrize("killed", ["command", "worker"])
+def test_all_processes_end_when_one_is_killed(tmp_path, killed):
+    save_model(tmp_path / "model.maskvote", create_model())
+    write_clip(tmp_path / "a.wav", generate_samples(1))
+    (tmp_path / "clips.csv").write_text("path\n" + "a.wav\n" * 100_000)
+    cores = sorted(os.sched_getaffinity(0))[:2]
+    process = psutil.Popen(
+        [sys.executable, "-m", "maskvote", "predict", "model.maskvote", "clips.csv"],
+        cwd=tmp_path,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        preexec_fn=lambda: os.sched_setaffinity(0, cores),
+    )
+    while len(workers := process.children()) < 2:
+        assert process.poll() is None
+        time.sleep(0.02)
+    try:
+        (process if killed == "command" else workers[0]).kill()
+        output, errors = process.communicate(timeout=120)  # A remaining worker would keep the pipes open.
+    finally:
+        for remaining in (process, *workers):
+            with suppress(psutil.NoSuchProcess):
+                remaining.kill()
+    assert output == b""
+    if killed == "worker":
+        assert process.returncode == 3 and b"was killed" in errors and b"Traceback" not in errors

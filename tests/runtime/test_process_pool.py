@@ -1,11 +1,13 @@
 import multiprocessing
 import os
+import signal
 import time
 
 import pytest
 
 from maskvote.errors import InputError, StalledError
-from maskvote.runtime.process_pool import start_call
+from maskvote.runtime import process_pool
+from maskvote.runtime.process_pool import map_in_processes, start_call
 
 
 def test_call_runs_in_another_process():
@@ -31,3 +33,9 @@ def test_abandoned_call_leaves_no_process():
     with start_call(lambda: time.sleep(600)):
         (process,) = set(multiprocessing.active_children()) - before
     assert not process.is_alive()
+
+
+def test_killed_worker_of_a_pool_is_no_internal_error(monkeypatch):
+    monkeypatch.setattr(process_pool, "count_usable_cores", lambda: 2)
+    with pytest.raises(StalledError, match="worker processes was killed"):
+        map_in_processes(signal.raise_signal, [signal.SIGKILL] * 2, 2)

@@ -1,11 +1,9 @@
 """From clips to features: validation, mixing to one channel, and parallel analysis."""
 
 import multiprocessing
-import os
 import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
@@ -17,7 +15,6 @@ from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
-from threadpoolctl import threadpool_limits
 
 from maskvote.errors import InputError
 from maskvote.model.assessment import MIN_USABLE_SHARE
@@ -26,6 +23,7 @@ from maskvote.model.views import FEATURE_VERSION
 from maskvote.recordings.channels import compute_channel_weights
 from maskvote.recordings.containers import ClipError
 from maskvote.recordings.decoding import MAX_SAMPLE_RATE_HZ, MIN_SAMPLE_RATE_HZ, Decoder, open_decoder
+from maskvote.runtime.process_pool import count_usable_cores, map_in_processes
 
 Floats = NDArray[np.float32]
 T = TypeVar("T")
@@ -36,7 +34,6 @@ MAX_AMPLITUDE = 2.0**32
 MAX_CHANNEL_COUNT = 1024  # as in libsndfile
 _CHUNK_SAMPLE_COUNT = 1 << 22  # of all channels together; each full chunk has its own channel weights
 _MAX_INCOMPLETE_SHARE = 0.99 * MIN_USABLE_SHARE
-_RETAINED_SIZE_BYTES = 30 << 20
 _CLIPS_PER_TASK = 128
 _TASK_SIZE_BYTES = 1 << 22  # about 0.25 s of analysis
 _MAX_SIZED_CLIP_COUNT = 1 << 14  # more clips occupy every core without a stat call for each
@@ -165,7 +162,7 @@ def _count_worker_processes(task_count: int) -> int:
     """Return 1 where forking is unsafe: outside Linux, in a threaded process or in a daemon process."""
     if sys.platform != "linux" or threading.active_count() > 1 or multiprocessing.current_process().daemon:
         return 1
-    return max(1, min(len(os.sched_getaffinity(0)), task_count // _MIN_TASKS_PER_PROCESS))
+    return max(1, min(count_usable_cores(), task_count // _MIN_TASKS_PER_PROCESS))
 
 
 def split_batches(paths: Sequence[Path]) -> tuple[list[Sequence[Path]], int]:
@@ -211,18 +208,11 @@ def map_clip_batches(
     """
     batches, worker_count = split_batches(paths)
     run_task = partial(_run_task, convert, feature_version, min_present_share)
-    # Freeing one large block raises glibc's dynamic thresholds (mallopt(3)), so that it stops returning each
-    # batch's temporary arrays to the kernel. Their page faults would add half to the time.
-    np.empty(_RETAINED_SIZE_BYTES, np.uint8)
-    with threadpool_limits(1):
-        if worker_count == 1:
-            results = list(map(run_task, batches))
-        else:
-            import_module("scipy.fft")  # once, before the fork
-            if len(batches[0]) > 1:
-                run_task(paths[:1])  # fills the caches; a long clip would delay every worker
-            with ProcessPoolExecutor(worker_count, multiprocessing.get_context("fork")) as pool:
-                results = list(pool.map(run_task, batches))
+    if worker_count > 1:
+        import_module("scipy.fft")  # once, before the fork
+        if len(batches[0]) > 1:
+            map_in_processes(run_task, [paths[:1]], 1)  # fills the caches; a long clip would delay the fork
+    results = map_in_processes(run_task, batches, worker_count)
     problems = [
         (start + index, problem)
         for start, (_, batch_problems) in zip(accumulate(map(len, batches), initial=0), results, strict=False)

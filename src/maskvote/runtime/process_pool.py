@@ -7,6 +7,7 @@ import threading
 import traceback
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
 from contextlib import contextmanager
 from typing import TypeVar, cast
 
@@ -44,11 +45,25 @@ def start_jobs(
         if worker_count <= 1 or multiprocessing.current_process().daemon:  # A daemon cannot have children.
             yield map(function, jobs)
             return
-        pool = ProcessPoolExecutor(worker_count, multiprocessing.get_context("fork"), _exit_with_parent)
-        try:
+        with open_pool(worker_count) as pool:
             yield pool.map(function, jobs, chunksize=chunk_size)
-        finally:
-            pool.shutdown(cancel_futures=True)
+
+
+@contextmanager
+def open_pool(worker_count: int, start_method: str = "fork") -> Iterator[ProcessPoolExecutor]:
+    """Raise StalledError if a worker is killed."""
+    pool = ProcessPoolExecutor(worker_count, multiprocessing.get_context(start_method), _exit_with_parent)
+    try:
+        yield pool
+    except BrokenProcessPool as error:
+        if error.__cause__ is not None:  # A result could not be unpickled, which is a bug.
+            raise
+        raise StalledError(
+            f"one of {worker_count} worker processes was killed, as by a memory limit; "
+            "repeat the command with more memory, or on fewer cores"
+        ) from None
+    finally:
+        pool.shutdown(cancel_futures=True)
 
 
 @contextmanager

@@ -1,13 +1,12 @@
 """Runs many schedules on several cores."""
 
-import multiprocessing
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 
 from threadpoolctl import threadpool_limits
 
+from maskvote.runtime.process_pool import open_pool
 from maskvote.simulation.deterministic.checker import ViolationError
 from maskvote.simulation.deterministic.schedule import run_schedule
 
@@ -30,11 +29,11 @@ def check_seed(seed: int) -> ScheduleResult:
         return ScheduleResult(seed, Counter(), f"{type(error).__name__}: {error}")
 
 
-def _limit_threads() -> None:
-    threadpool_limits(1)
+def _check_seed_in_worker(seed: int) -> ScheduleResult:
+    with threadpool_limits(1):
+        return check_seed(seed)
 
 
 def sweep_seeds(seeds: Sequence[int], process_count: int) -> Iterator[ScheduleResult]:
-    context = multiprocessing.get_context("spawn")
-    with ProcessPoolExecutor(process_count, context, _limit_threads) as executor:
-        yield from executor.map(check_seed, seeds, chunksize=SEEDS_PER_TASK)
+    with open_pool(process_count, "spawn") as pool:
+        yield from pool.map(_check_seed_in_worker, seeds, chunksize=SEEDS_PER_TASK)
