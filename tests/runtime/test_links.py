@@ -74,7 +74,8 @@ async def connect_client(directory, client_name, link_timeout_s=60.0, protocol=l
     host = Host(SqliteStore(directory / "state"), transport, clock, clock, lambda *_: None)
     node = RecordingNode()
     await transport.start(host, node)
-    context = create_tls_context(create_config(client_name), is_server=False)
+    node.client_config = create_config(client_name)
+    context = create_tls_context(node.client_config, is_server=False)
     context.set_alpn_protocols([protocol])
     node.client_reader, writer = await asyncio.open_connection(*split_address(address), ssl=context)
     return host, node, writer
@@ -268,3 +269,39 @@ def test_silent_peer_is_probed_and_a_probe_is_answered(tmp_path):
         (tmp_path / name).mkdir()
     uvloop.run(run_client(tmp_path / "short", 2.0, b"", probe))
     uvloop.run(run_client(tmp_path / "long", 600.0, probe, KEEPALIVE_FRAME))
+
+
+@pytest.mark.parametrize("cause", ["revoked", "other_release", "other_cluster"])
+def test_refused_gateway_backs_off_until_a_session_lasts(tmp_path, cause):
+    async def run_gateway():
+        _, cloud, _ = await connect_client(tmp_path, "gateway-1")
+        transport, delays_s = links.Links(cloud.client_config, "gateway", None, None), []
+
+        class SkippingClock(LoopClock):
+            def call_later(self, delay_s, callback):
+                delays_s.extend([delay_s] if delay_s else [])  # The host flushes without a delay.
+                return super().call_later(0, callback)
+
+        clock, transport.node = SkippingClock(time.monotonic), RecordingNode()
+        transport.node.is_authorized = lambda _: True
+        transport.host = Host(SqliteStore(tmp_path / "gateway"), transport, clock, clock, lambda *_: None)
+        valid_context = transport._client_context
+        if cause == "other_release":
+            transport._client_context = create_tls_context(cloud.client_config, is_server=False)
+        elif cause == "other_cluster":
+            transport._client_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        transport.set_dial_targets({"cloud-0": cloud.client_config.bind_address})
+        await wait_until(lambda: sum(delays_s) > 3600)
+        assert sum(delays_s[:70]) > 3600 and sum(delays_s[:10]) < 8 and max(delays_s) <= 300
+
+        transport._client_context, cloud.is_authorized = valid_context, lambda _: True
+        await wait_until(lambda: cloud.peers and transport.node.peers)
+        transport.send(["cloud-0"], None)
+        await wait_until(lambda: transport.host.counters["backhaul_bytes_received"])
+        await asyncio.sleep(links.MAX_REDIAL_DELAY_S + 0.1)
+        delays_s.clear()
+        transport.disconnect("cloud-0")
+        await wait_until(lambda: any(delays_s))
+        assert max(delays_s) <= links.MIN_REDIAL_DELAY_S
+
+    uvloop.run(run_gateway())

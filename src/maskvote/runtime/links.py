@@ -4,6 +4,7 @@ import asyncio
 import logging
 import random
 import socket
+import ssl
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -35,6 +36,9 @@ GATEWAY_RECORD_SIZE_BYTES = 4096
 # Encrypting and sending takes up to 4 ms per MB, so a larger frame is written over several loop iterations.
 MAX_UNSLICED_SIZE_BYTES, SLICE_SIZE_BYTES = 5 * 2**20, 2**20
 MIN_REDIAL_DELAY_S, MAX_REDIAL_DELAY_S = 0.05, 0.8
+# A refused handshake costs a gateway 3 kB of its metered line. With this factor, the delay is about a fifth
+# of the time for which the peer has refused it.
+REFUSAL_BACKOFF_FACTOR, MAX_REFUSAL_DELAY_S = 1.25, 300.0
 DIAL_TIMEOUT_S = 20.0
 WARNING_INTERVAL_S = 30.0
 HANDSHAKE_THREAD_COUNT = 3
@@ -57,7 +61,7 @@ class Session(asyncio.Protocol):
         self.closed = asyncio.Event()
         self.close_reason = "the peer closed the connection"
         self.silent_interval_count = 0
-        self.has_sent = False
+        self.has_sent = self.has_received = False
         self._unwritten: deque[memoryview] = deque()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -80,7 +84,7 @@ class Session(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         if self.peer is None:
             return
-        self.silent_interval_count = 0
+        self.silent_interval_count, self.has_received = 0, True
         self.links.host.counters["backhaul_bytes_received"] += len(data)
         try:
             frames = self._reader.read_frames(data)
@@ -273,6 +277,7 @@ class Links:
         role, index = parse_node_name(peer)
         addresses = cycle([address, self._config.cloud_addresses[index] if role == "cloud" else address])
         delay_s, first_warning_s = MIN_REDIAL_DELAY_S, loop.time() + 2 * MAX_REDIAL_DELAY_S
+        refusal_delay_s = MIN_REDIAL_DELAY_S
         while True:
             address = next(addresses)
             routed_address = self._route_address(peer, address) if self._route_address else address
@@ -285,7 +290,7 @@ class Links:
                         server_hostname=split_address(routed_address)[0],
                     )
             except (OSError, ValueError, OverflowError) as error:
-                reason = str(error) or type(error).__name__
+                reason, is_refused = str(error) or type(error).__name__, isinstance(error, ssl.SSLError)
             else:
                 opened_s = loop.time()
                 try:
@@ -293,11 +298,16 @@ class Links:
                 finally:
                     session.close("this node stopped dialing the peer")
                 reason = session.close_reason
-                if loop.time() - opened_s > MAX_REDIAL_DELAY_S:
-                    delay_s = MIN_REDIAL_DELAY_S
+                is_refused = not session.has_received or loop.time() - opened_s <= MAX_REDIAL_DELAY_S
+                if not is_refused:
+                    delay_s = refusal_delay_s = MIN_REDIAL_DELAY_S
             if delay_s == MAX_REDIAL_DELAY_S and loop.time() >= first_warning_s:
                 self.log_warning(f"cannot keep a session to {peer} at {address}", reason)
             is_due = asyncio.Event()
-            self.host.clock.call_later(delay_s * random.uniform(0.5, 1), is_due.set)
+            wait_s = delay_s
+            if is_refused and self.role == "gateway":
+                refusal_delay_s = min(REFUSAL_BACKOFF_FACTOR * refusal_delay_s, MAX_REFUSAL_DELAY_S)
+                wait_s = max(delay_s, refusal_delay_s)
+            self.host.clock.call_later(wait_s * random.uniform(0.5, 1), is_due.set)
             await is_due.wait()
             delay_s = min(2 * delay_s, MAX_REDIAL_DELAY_S)
