@@ -83,7 +83,7 @@ def check_sensor_messages(data):
 
 
 def build_section_seeds():
-    """Return one section of each kind, in the order of Section."""
+    """Return one section of each kind below 8, in order."""
     return [
         updates.encode_key_set(KEY_SET),
         updates.encode_version(
@@ -195,7 +195,7 @@ def check_sensor(data):
 
 def build_reply_seeds():
     header = messages.FETCH_HEADER.pack(0, 100, 600, 1, b"\1\0\0")
-    sections = list(zip(messages.Section, build_section_seeds(), strict=True))
+    sections = list(enumerate(build_section_seeds()))
     first_block = {coap.ETAG: b"etag", coap.BLOCK2: coap.encode_block(coap.Block(0, coap.BYTE_RANGE, True))}
     replies = (
         [coap.Message(coap.CONTENT, {}, header), coap.Message(coap.CHANGED)],

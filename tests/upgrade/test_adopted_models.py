@@ -1,4 +1,4 @@
-"""`init --model` with a file of an earlier release, which does not list its training clips."""
+"""`init --model` with a file of an earlier release, which before 0.3.0 does not list its training clips."""
 
 import pytest
 
@@ -31,6 +31,12 @@ def test_original_manifest_keeps_its_roles(fixture_directory, clip_indexes):
 
 
 @pytest.mark.parametrize("clip_indexes", [range(2, 40), range(39)])
-def test_edited_manifest_is_refused(fixture_directory, clip_indexes):
+def test_edited_manifest_is_refused_unless_the_model_lists_its_clips(
+    fixture_directory, clip_indexes, request
+):
+    if "0.3.0" in request.node.name:
+        is_shared, was_shared = list_roles(fixture_directory, clip_indexes)
+        assert is_shared[was_shared].all()
+        return
     with pytest.raises(InputError, match="does not list which others"):
         list_roles(fixture_directory, clip_indexes)
