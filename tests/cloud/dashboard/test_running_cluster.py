@@ -114,7 +114,8 @@ def test_dashboard_advises_without_a_cloud_quorum(cluster, page):
     assert re.search("unavailable: ([^;]+)", page.inner_text("#health"))[1] == ", ".join(sorted(killed))
     assert list_unavailable_nodes(page) == killed
     assert "closes" not in page.inner_text("#progress")
-    assert page.get_attribute("#alarms", "data-stale").startswith("Not current: as of 2")
+    assert "one cloud node's view" in page.inner_text("#not-current")
+    assert page.get_attribute("#evaluation", "data-stale").startswith("Not current: as of 2")
     cluster.kill_nodes(*set(CLOUDS) - killed)
     wait_for_banner(page, "Unreachable", "no cloud node")
 

@@ -4,7 +4,7 @@ import asyncio
 
 from maskvote.cloud.node import CloudNode, NotLeaderError
 
-READ_BARRIER_TIMEOUT_S = 5.0
+READ_BARRIER_TIMEOUT_S, OPTIONAL_BARRIER_TIMEOUT_S = 5.0, 1.5
 QUORUM_CHECK_INTERVAL_S = 0.1
 
 

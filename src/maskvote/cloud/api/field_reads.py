@@ -6,10 +6,12 @@ from collections.abc import Iterator
 
 from aiohttp import web
 
+from maskvote.cloud.api.authorization import authorize_request
+from maskvote.cloud.api.barrier import OPTIONAL_BARRIER_TIMEOUT_S, pass_read_barrier
 from maskvote.cloud.api.parameters import MAX_ROW_COUNT, parse_limit
 from maskvote.cloud.commands.fleet import find_sensors, prepare_sensor_indexes
 from maskvote.cloud.field import queries, views
-from maskvote.cloud.node import CloudNode
+from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.errors import InputError
 
 GAUGE_LIFETIME_S = 10.0
@@ -23,10 +25,12 @@ class FieldReader:
         self._gauge_expiry_s = -math.inf
 
     async def get_alarms(self, request: web.Request) -> views.Alarms:
+        await self._authorize_alarm_read(request)
         limit = parse_limit(request, MAX_ROW_COUNT)
         return await asyncio.to_thread(queries.list_alarms, self.take_snapshot(), limit)
 
     async def get_alarm_events(self, request: web.Request) -> Iterator[views.AlarmEventRow]:
+        await self._authorize_alarm_read(request)
         limit = parse_limit(request, MAX_ROW_COUNT)
         return await asyncio.to_thread(queries.list_alarm_events, self.take_snapshot(), limit)
 
@@ -62,3 +66,14 @@ class FieldReader:
 
     async def _refresh_gauges(self) -> None:
         self._gauges = await asyncio.to_thread(queries.build_field_gauges, self.take_snapshot())
+
+    async def _authorize_alarm_read(self, request: web.Request) -> bool:
+        """Return whether the request has passed a read barrier.
+
+        Reports need no consensus, so a node without a quorum answers too, if it has caught up since its boot.
+        """
+        is_current = await pass_read_barrier(self._node, OPTIONAL_BARRIER_TIMEOUT_S)
+        if not self._node.log.is_caught_up:
+            raise NotLeaderError("this cloud node has not caught up with the log since its start")
+        await authorize_request(self._node, request, "read-only", is_current)
+        return is_current

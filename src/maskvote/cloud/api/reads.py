@@ -10,7 +10,7 @@ from aiohttp import web
 
 from maskvote.cloud.api import queries, views
 from maskvote.cloud.api.authorization import authorize_request
-from maskvote.cloud.api.barrier import pass_read_barrier, require_read_barrier
+from maskvote.cloud.api.barrier import OPTIONAL_BARRIER_TIMEOUT_S, pass_read_barrier, require_read_barrier
 from maskvote.cloud.api.configuration import describe_configuration
 from maskvote.cloud.api.dashboard import downloads
 from maskvote.cloud.api.dashboard.page import PAGE_HEADERS, render_dashboard
@@ -21,6 +21,7 @@ from maskvote.cloud.api.status import build_gauges, build_status
 from maskvote.cloud.commands.apply import get_operations
 from maskvote.cloud.commands.training import find_release, find_version
 from maskvote.cloud.field.queries import build_field_overview
+from maskvote.cloud.field.views import FieldOverview
 from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.cloud.state.commands import MAX_GATEWAY_COUNT
 from maskvote.cloud.state.operators import CLOUD_SERVER_NAME
@@ -38,7 +39,7 @@ from maskvote.model.model_file import Model
 from maskvote.model.settings import select_enrollment_clips
 
 OVERVIEW_VERSION_COUNT, OVERVIEW_SUSPECT_COUNT, OVERVIEW_ALARMS_PER_STATE = 200, 100, 100
-LEADER_TIMEOUT_S, STATUS_BARRIER_TIMEOUT_S = 0.5, 1.5
+LEADER_TIMEOUT_S = 0.5
 RELEASE_POLL_INTERVAL_S, RELEASE_POLL_COUNT = 0.05, 30
 UNCONFIRMED_NOTE = "no quorum has confirmed this view, so it may be old"
 
@@ -74,7 +75,7 @@ class Reader:
         return await self._confirm_status(request)
 
     async def _confirm_status(self, request: web.Request) -> views.Status:
-        is_current = await pass_read_barrier(self._node, STATUS_BARRIER_TIMEOUT_S)
+        is_current = await pass_read_barrier(self._node, OPTIONAL_BARRIER_TIMEOUT_S)
         status = await self._fetch_leader_status()
         if is_current:
             await authorize_request(self._node, request, "read-only", is_current=True)
@@ -105,7 +106,7 @@ class Reader:
         status, state = await self._confirm_status(request), self._state
         time_s = self._node.host.schedule_clock.get_time_s()
         if not status.is_current:
-            return views.Overview(status, time_s)
+            return views.Overview(status, time_s, field=await self._build_unconfirmed_field(request))
         withheld_note, snapshot = state.releases.note, self.field.take_snapshot()
         training, release, field = await asyncio.gather(
             asyncio.shield(self._refresh_overview_data()),
@@ -114,6 +115,17 @@ class Reader:
         )
         return views.Overview(status, time_s, *training, release, withheld_note, field)
 
+    async def _build_unconfirmed_field(self, request: web.Request) -> FieldOverview | None:
+        """Return None unless this node has caught up, and its log lists the credential."""
+        if not self._node.log.is_caught_up:
+            return None
+        try:
+            await authorize_request(self._node, request, "read-only", is_current=False)
+        except NotLeaderError:
+            return None
+        snapshot = self.field.take_snapshot()
+        return await asyncio.to_thread(build_field_overview, snapshot, OVERVIEW_ALARMS_PER_STATE)
+
     async def get_dashboard(self, request: web.Request) -> web.Response:
         if (name := request.query.get("download")) is not None:
             return await self._get_download(request, name)
@@ -121,14 +133,14 @@ class Reader:
         return web.Response(body=page.encode(), headers=PAGE_HEADERS)
 
     async def _get_download(self, request: web.Request, name: str) -> web.Response:
-        """Unlike the page, a download needs a quorum, and a credential that the current log lists."""
+        """Unlike the page, a download needs a credential that the log lists."""
         if name not in downloads.DOWNLOAD_NAMES:
             raise InputError(f"download = {name!r}: expected one of {', '.join(downloads.DOWNLOAD_NAMES)}")
-        await require_read_barrier(self._node)
-        await authorize_request(self._node, request, "read-only", is_current=True)
         if name == "alarms":
             body = await asyncio.to_thread(downloads.encode_alarms, await self.field.get_alarms(request))
         else:
+            await require_read_barrier(self._node)
+            await authorize_request(self._node, request, "read-only", is_current=True)
             body = await asyncio.to_thread(downloads.encode_suspects, await self.get_suspects(request))
         return web.Response(body=body, headers=downloads.get_download_headers(name))
 
