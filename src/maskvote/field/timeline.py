@@ -1,0 +1,92 @@
+"""Converts the stamps of one journal to the cloud's time (journal/alarms-in-the-cloud.md).
+
+Bounds use only anchors, the order of boots, and durations within one boot. A gateway that delays reports or
+serves old tokens can only widen them. Estimates also use the planned sleeps between boots.
+"""
+
+from bisect import bisect_left, bisect_right
+from collections.abc import Sequence
+
+from maskvote.protocol.reports import Stamp
+
+MINUTE_S = 60
+DRIFT_DIVISOR = 2000  # A sensor's counter may drift by 500 ppm.
+MAX_BURST_INTERVAL_S = 600  # between the arrivals of reports that a gateway had queued
+
+Anchor = tuple[Stamp, int]
+
+
+def _get_duration_s(start: Stamp, end: Stamp) -> int:
+    return (end.minutes - start.minutes) * MINUTE_S
+
+
+def _get_min_duration_s(start: Stamp, end: Stamp) -> int:
+    """Return a lower bound of `end` less `start`. Unless they share a boot, `end` must be the later one."""
+    if start.boot != end.boot:
+        return 0
+    duration_s = _get_duration_s(start, end)
+    return duration_s - abs(duration_s) // DRIFT_DIVISOR
+
+
+class Timeline:
+    """A stamp of `tokens` is no earlier than its time, and one of `arrivals` no later. Both are sorted.
+
+    No stamp is later than `now_s`.
+    """
+
+    def __init__(self, tokens: Sequence[Anchor], arrivals: Sequence[Anchor], now_s: int) -> None:
+        self._now_s = now_s
+        self._token_stamps, self._earliest_s = [stamp for stamp, _ in tokens], [time for _, time in tokens]
+        self._stamps, self._latest_s = [stamp for stamp, _ in arrivals], [time for _, time in arrivals]
+        for index in range(1, len(tokens)):
+            duration_s = _get_min_duration_s(*self._token_stamps[index - 1 : index + 1])
+            self._earliest_s[index] = max(self._earliest_s[index], self._earliest_s[index - 1] + duration_s)
+        self._estimates_s = self._latest_s.copy()
+        for index in reversed(range(len(arrivals) - 1)):
+            stamp, next_stamp = self._stamps[index : index + 2]
+            latest_s = self._latest_s[index + 1] - _get_min_duration_s(stamp, next_stamp)
+            self._estimates_s[index] = self._latest_s[index] = min(self._latest_s[index], latest_s)
+            if arrivals[index + 1][1] - arrivals[index][1] <= MAX_BURST_INTERVAL_S:
+                planned_s = self._estimates_s[index + 1] - _get_duration_s(stamp, next_stamp)
+                planned_s = max(planned_s, self._get_earliest_s(stamp))
+                self._estimates_s[index] = min(planned_s, self._latest_s[index])
+
+    def date_stamp(self, stamp: Stamp) -> tuple[int, int, int]:
+        """Return the earliest, the estimated and the latest time of `stamp`."""
+        latest_s = self._get_latest_s(stamp)
+        earliest_s = min(self._get_earliest_s(stamp), latest_s)
+        return earliest_s, min(max(self._interpolate_time_s(stamp), earliest_s), latest_s), latest_s
+
+    def _get_earliest_s(self, stamp: Stamp) -> int:
+        stamps, earliest_s = self._token_stamps, 0
+        stop = bisect_right(stamps, stamp)
+        for index in (stop - 1, stop):
+            if 0 <= index < len(stamps) and stamps[index].boot <= stamp.boot:
+                duration_s = _get_min_duration_s(stamps[index], stamp) - MINUTE_S  # Stamps are rounded.
+                earliest_s = max(earliest_s, self._earliest_s[index] + duration_s)
+        return earliest_s
+
+    def _get_latest_s(self, stamp: Stamp) -> int:
+        stamps, latest_s = self._stamps, self._now_s
+        start = bisect_left(stamps, stamp)
+        for index in (start - 1, start):
+            if 0 <= index < len(stamps) and stamps[index].boot >= stamp.boot:
+                duration_s = _get_min_duration_s(stamp, stamps[index]) - MINUTE_S
+                latest_s = min(latest_s, self._latest_s[index] - duration_s)
+        return max(latest_s, 0)
+
+    def _interpolate_time_s(self, stamp: Stamp) -> int:
+        """Sleeps that ended early shrink in proportion. Time without power is divided among the boots."""
+        stamps, times_s = self._stamps, self._estimates_s
+        index = bisect_left(stamps, stamp)
+        if index == len(stamps):
+            return self._now_s
+        after = stamps[index]
+        if index == 0 or after.boot == stamp.boot:
+            return times_s[index] - _get_duration_s(stamp, after)
+        before, actual_s = stamps[index - 1], max(0, times_s[index] - times_s[index - 1])
+        duration_s, planned_s = _get_duration_s(before, stamp), _get_duration_s(before, after)
+        if planned_s > actual_s and before.boot != stamp.boot:
+            return times_s[index - 1] + duration_s * actual_s // planned_s
+        unplanned_s = (actual_s - planned_s) * (stamp.boot - before.boot) // (after.boot - before.boot)
+        return times_s[index - 1] + duration_s + unplanned_s
