@@ -49,7 +49,7 @@ def test_mac_covers_every_byte_and_the_implied_release():
 
 
 def test_receipt_and_label_page_round_trip():
-    assert reports.decode_receipt(reports.encode_receipt(Receipt(300, True))) == (300, True)
+    assert reports.decode_receipt(reports.encode_receipt(Receipt(300, False, True))) == (300, False, True)
     page = LabelPage(9, 2**31, 4, ((3, LabelValue.LEAK), (200, LabelValue.UNKNOWN)), True, 2, bytes(64))
     assert decode_label_page(encode_label_page(page)) == page
     assert page.last_number == 206

@@ -79,10 +79,14 @@ class Report(msgspec.Struct, frozen=True, gc=False):
 
 
 class Receipt(NamedTuple):
-    """The gateway lacks `gap` batches before the report. `is_saved`: a second node has all earlier ones."""
+    """The gateway lacks `gap` batches before the report. `is_saved`: a second node has all earlier ones.
+
+    `is_conflict`: an earlier report of this journal contradicts this one, so the sensor's disk was restored.
+    """
 
     gap: int = 0
     is_saved: bool = False
+    is_conflict: bool = False
 
 
 def derive_report_key(sensor_secret: bytes) -> bytes:
@@ -129,14 +133,14 @@ def verify_report(data: bytes, held_release: int, report_key: bytes) -> Report:
 
 
 def encode_receipt(receipt: Receipt) -> bytes:
-    return encode_varint(2 * receipt.gap + receipt.is_saved)
+    return encode_varint(4 * receipt.gap + 2 * receipt.is_conflict + receipt.is_saved)
 
 
 def decode_receipt(data: bytes) -> Receipt:
     reader = PayloadReader(data)
-    gap, is_saved = divmod(reader.read_varint(), 2)
+    gap, flags = divmod(reader.read_varint(), 4)
     reader.check_end()
-    return Receipt(gap, bool(is_saved))
+    return Receipt(gap, bool(flags & 1), bool(flags & 2))
 
 
 def _compute_mac(report_key: bytes, release: int, content: bytes) -> bytes:

@@ -10,8 +10,11 @@ from msgspec.structs import replace
 from maskvote.protocol import coap
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.field_messages import Status, decode_labels, is_time_only
+from maskvote.protocol.keys import is_key_set_valid
+from maskvote.protocol.label_pages import decode_label_page
 from maskvote.protocol.releases import Release
 from maskvote.protocol.sensor_messages import FetchReply, FetchRequest, Participation, Section, Vote
+from maskvote.protocol.updates import decode_key_set
 from maskvote.protocol.versions import Version, compute_version_hash
 from maskvote.protocol.votes import Outcome, VoteStatus
 from maskvote.runtime.host import Host
@@ -20,11 +23,15 @@ from maskvote.sensor.charges import BUCKET_LENGTH_S
 from maskvote.sensor.client import MAX_SHORT_REPLY_BYTES, GatewayClient
 from maskvote.sensor.cloud_time import MAX_SAMPLE_DELAY_S
 from maskvote.sensor.config import Enrollment, SensorConfig
+from maskvote.sensor.datagram_limits import DatagramLimits
 from maskvote.sensor.field_state import FieldState
 from maskvote.sensor.held_models import HeldModels
+from maskvote.sensor.journal import Journal
 from maskvote.sensor.label_verifier import LabelVerifier
 from maskvote.sensor.link import Failure, Operation, RadioLink
 from maskvote.sensor.persistent_clock import PersistentClock
+from maskvote.sensor.report_queries import ReportQueries
+from maskvote.sensor.reporter import Reporter
 from maskvote.sensor.state import VOTE_TABLE, SensorStore, VoteRecord
 from maskvote.sensor.update_checks import UpdateChecks
 from maskvote.sensor.wake_timing import WakeTiming
@@ -88,16 +95,20 @@ class SensorAgent:
         self.timing = WakeTiming(store, self.clock, parameters.round_period_s, self.version)
         self.field = FieldState(store, tuple(gateway.index for gateway in config.gateways))
         self._label_verifier = LabelVerifier(store, enrollment.anchor, self.field)
+        self._anchor, self.journal = enrollment.anchor, Journal(store)
+        self.reporter = Reporter(store, config, self.journal)
         self.budget = AirtimeBudget(store, config, self.clock)
         self._update_pacing()
         self._checks = UpdateChecks(store, config, self.settings, self.models, self.budget, self.clock)
+        limits = DatagramLimits(store, self.journal, self.budget.max_datagram_bytes)
         self._link = RadioLink(
-            store, config, self.budget, self.timing, self._checks, send_datagram, count_addresses
+            store, config, self.budget, self.timing, self._checks, limits, send_datagram, count_addresses
         )
+        self._reports = ReportQueries(self._link, self.reporter)
         self._wake_start_s = host.duration_clock.get_time_s()
         self._record = store.load_row(VOTE_TABLE, VoteRecord) or VoteRecord()
         self._last_client: GatewayClient | None = None
-        self._is_stopped = self._is_usage_raised = self._has_rejected_labels = False
+        self._is_stopped = self._has_more_labels = self._is_usage_raised = self._has_rejected_labels = False
         self._drop_untrusted_labels()
 
     @property
@@ -131,14 +142,23 @@ class SensorAgent:
         """Send nothing more, and record the time up to now."""
         self._is_stopped = True
         self._link.cancel_operation()
-        self.clock.save_row(self.next_wake_s)
+        self._save_clocks()
         self.budget.save_ledger()
 
     def save_rows(self) -> None:
         """Rewrite every stored row from memory, which repairs a damaged one."""
-        for part in (self.models, self.timing, self.field, self._label_verifier, self._checks, self._link):
+        for part in (
+            self.models,
+            self.timing,
+            self.field,
+            self._label_verifier,
+            self.journal,
+            self.reporter,
+            self._checks,
+            self._link,
+        ):
             part.save_rows()
-        self.clock.save_row(self.next_wake_s)
+        self._save_clocks()
         self._save_record()
 
     def fetch(self, on_done: DoneCallback) -> None:
@@ -155,11 +175,19 @@ class SensorAgent:
         is_cross_check |= clients[0].gateway_index in uninformed
         self._wake_start_s = self.host.duration_clock.get_time_s()
         self._checks.start_wake()
-        self._check_updates(clients[1:], partial(self._run_fetch, clients, on_done, 0, is_cross_check))
+        run_fetch = partial(self._run_fetch, clients, on_done, 0, is_cross_check)
+        urgent = [] if self.timing.is_in_outage else self.reporter.list_urgent_gateways()
+        queried = clients[self._link.download is None :]  # A fetch that resumes a download carries no report.
+        self._reports.send_backlogs(
+            [client for client in queried if client.gateway_index in urgent],
+            partial(self._check_updates, clients[1:], run_fetch),
+        )
 
     def schedule_alarm_report(self) -> None:
-        """Advance the next wake if a gateway has yet to learn of the current alarm."""
-        if self.field.uninformed_gateways and not self.timing.is_in_outage:
+        """Advance the next wake if a gateway lacks a batch that could start an alarm."""
+        if (
+            self.field.uninformed_gateways or self.reporter.list_urgent_gateways()
+        ) and not self.timing.is_in_outage:
             self.timing.advance_wake(self.timing.draw_report_delay_s())
 
     def submit_vote(self, payload: bytes, on_done: DoneCallback) -> None:
@@ -183,18 +211,22 @@ class SensorAgent:
     ) -> None:
         budget, clock, request = self.budget, self.host.duration_clock, FetchRequest(0)
         wake_s, is_resumed, first_client = clock.get_time_s(), False, clients[0]
-        added_bytes = budget.added_bytes
+        added_bytes, contacted = budget.added_bytes, dict[int, GatewayClient]()
+
+        statuses = list[tuple[Status | None, bool]]()
 
         def start_fetch(client: GatewayClient) -> None:
             nonlocal is_resumed, request
             is_resumed, request = self._link.download is not None, self._build_request(client)
             status = request.status or self._build_status(client.gateway_index, b"")
-            client.start_fetch(request, self._link.download, status)
+            extend_request = partial(self.reporter.extend_request, client.gateway_index)
+            client.start_fetch(request, self._link.download, status, extend_request)
+            contacted[client.gateway_index] = client
 
         def handle_reply(client: GatewayClient, reply: FetchReply | VoteStatus) -> bool:
             assert isinstance(reply, FetchReply)
             self._drop_untrusted_labels()
-            needs_labels = request.label_cursor != self.field.label_cursor
+            needs_labels = request.label_cursor != self.field.label_cursor and not self.journal.entries
             if needs_labels:  # The reply continues the dropped labels.
                 reply.sections.pop(Section.LABELS, None)
             for section in (Section.VERSION, Section.RELEASE) * (
@@ -212,17 +244,22 @@ class SensorAgent:
                 self._checks.record_contact(first_client.gateway_index, has_failed=True)
             if not is_resumed:  # A resumed reply may be old.
                 self._checks.record_contact(client.gateway_index)
+            next_step = partial(continue_wake, client, reply, needs_labels)
             if self.field.cloud_time.sample_count > sample_count:
-                self._compare_time(client, partial(continue_wake, client, reply, needs_labels))
-            else:
-                continue_wake(client, reply, needs_labels)
+                next_step = partial(self._compare_time, client, next_step)
+            status = client.sent_status, client.has_status
+            statuses.append(status)
+            self._reports.finish_fetch(contacted.values(), {client: reply.sections}, next_step)
             return True
 
         def continue_wake(client: GatewayClient, reply: FetchReply, needs_labels: bool) -> None:
-            if is_resumed:  # The reply's header is old, and a newer version may exist.
+            has_more_labels, self._has_more_labels = self._has_more_labels, False
+            if (
+                is_resumed or has_more_labels
+            ):  # A resumed reply's header is old, and a newer version may exist.
                 self._run_fetch(self._link.list_clients(client), on_done, repeat_count)
             elif (
-                self._confirm_status(client, request, reply) and not needs_labels
+                self._confirm_status(client, request, reply, *statuses[-1]) and not needs_labels
             ) or repeat_count == MAX_REPEAT_COUNT:
                 self.field.skip_gateway(client.gateway_index)
                 self._handle_round_state(client, reply, on_done)
@@ -233,7 +270,12 @@ class SensorAgent:
             if failure is Failure.OVER_BUDGET and budget.added_bytes > added_bytes:
                 self._select_resuming_gateway(operation.clients[0], budget.added_bytes - added_bytes)
             unchecked = [first_client] * (failure is Failure.OVER_BUDGET)
-            self._check_updates(unchecked, partial(self._handle_failed_fetch, failure, wake_s, on_done))
+            finish_fetch = partial(
+                self._handle_failed_fetch, failure, wake_s, self._record_refusals(), on_done
+            )
+            self._reports.finish_fetch(
+                contacted.values(), {}, partial(self._check_updates, unchecked, finish_fetch)
+            )
 
         # A round is skipped unless its vote is affordable too; the cap lets a tiny budget follow versions.
         vote_cost = budget.get_cost_bytes(self.settings.vote_size_bytes + MAX_SHORT_REPLY_BYTES)
@@ -317,16 +359,22 @@ class SensorAgent:
             Operation(clients, start_query, handle_reply, on_result, is_optional=True, is_query=True)
         )
 
-    def _confirm_status(self, client: GatewayClient, request: FetchRequest, reply: FetchReply) -> bool:
+    def _confirm_status(
+        self,
+        client: GatewayClient,
+        request: FetchRequest,
+        reply: FetchReply,
+        status: Status | None,
+        has_status: bool,
+    ) -> bool:
         """Return False if the gateway lacks the fetch's status, or its alarm or night age after the reply."""
         gateway_index, session_id, field = client.gateway_index, client.id_context, self.field
-        if client.sent_status is not None:
-            field.record_delivery(gateway_index, session_id, request.held_release, client.sent_status)
-        elif client.has_status:
+        if status is not None:
+            field.record_delivery(gateway_index, session_id, request.held_release, status)
+        elif has_status:
             return False
         if Section.ALARM_RECEIPT in reply.sections:
             field.repeat_alarm(gateway_index)
-        status = client.sent_status
         if status is not None and field.is_night_age_too_high(status, gateway_index, request.held_release):
             return False
         return gateway_index not in field.uninformed_gateways
@@ -344,20 +392,32 @@ class SensorAgent:
         else:
             self.timing.suspect_gateway(client.gateway_index)
             self.field.skip_gateway(client.gateway_index)
+            self.reporter.skip_gateway(client.gateway_index)
 
-    def _handle_failed_fetch(self, failure: Failure, wake_s: float, on_done: DoneCallback) -> None:
-        for client in self._link.list_clients():
+    def _record_refusals(self) -> bool:
+        """Return whether all gateways say, with authentication, that this sensor is revoked."""
+        clients = self._link.list_clients()
+        for client in clients:
             if reason := _INCOMPATIBILITIES.get(client.error_code):
                 self._store.record_event(
                     "gateway_incompatible", gateway_index=client.gateway_index, reason=reason
                 )
-        if any(client.error_code == coap.FORBIDDEN for client in self._link.list_clients()):
+        if any(client.error_code == coap.FORBIDDEN for client in clients):
             self._rotate_unlogged_rounds()  # A revoked sensor gets this code instead of Outcome.PENDING.
+        return all(
+            client.error_code == coap.FORBIDDEN and client.refusal_sections is not None for client in clients
+        )
+
+    def _handle_failed_fetch(
+        self, failure: Failure, wake_s: float, is_revoked: bool, on_done: DoneCallback
+    ) -> None:
         timing, clock = self.timing, self.host.duration_clock
         is_extra_wake = timing.handle_failure(wake_s, failure is Failure.UNREACHABLE, self.version)
         if failure is Failure.OVER_BUDGET:  # A forged retry interval causes no busy loop, and no idle budget.
             min_delay_s = min(BUCKET_LENGTH_S, timing.longest_period_s)
             self.next_wake_s = wake_s + min(max(self.next_wake_s - wake_s, min_delay_s), CHARGE_LIFETIME_S)
+        elif is_revoked and timing.is_in_outage and not self._record.unlogged_rounds:
+            self.next_wake_s = clock.get_time_s() + (self.version.max_sleep_s or messages.MAX_SLEEP_S)
         finish_wake = partial(self._finish_failed_wake, on_done, failure, not is_extra_wake)
         uptime_s = min(wake_s + self.budget.take_required_uptime_s(), self.next_wake_s) - clock.get_time_s()
         if uptime_s > 0:  # The device may power off once the wake has ended.
@@ -390,12 +450,13 @@ class SensorAgent:
             key_generation=models.key_set.generation,
             unlogged_round=next(iter(record.unlogged_rounds), 0),
             held_release=models.verified_release_number,
-            label_cursor=self.field.label_cursor,
+            label_cursor=(self.journal if self.journal.entries else self.field).label_cursor,
             is_abstaining=self.is_abstaining,
             needs_clock=self.budget.needs_clock or self.field.needs_time(client.gateway_key, is_cross_check),
             needs_version=self.timing.needs_version,
             needs_usage=self.budget.needs_usage and not client.is_usage_refused,
             needs_label_certificate=True,
+            supports_sections=True,
             specification=messages.get_specification_prefix(self.settings),
             status=self._build_status(client.gateway_index, client.id_context),
         )
@@ -417,6 +478,8 @@ class SensorAgent:
         if reason := self.models.apply_sections(sections):
             return reason
         self._verify_labels(sections)
+        if Section.LABEL_PAGE in sections:
+            self._apply_label_page(sections)
         try:
             is_time_current = max_age_s is not None and max_age_s < MAX_SAMPLE_DELAY_S
             self.field.apply_sections(sections, is_time_current, client.gateway_key)
@@ -441,6 +504,21 @@ class SensorAgent:
                 sections[Section.LABELS] = self._label_verifier.verify_section(sections, self.models.key_set)
         except ValueError as error:
             del sections[Section.LABELS]
+            self._has_rejected_labels = True
+            self.host.counters["rejected_labels"] += 1
+            self._store.record_event("labels_rejected", reason=str(error))
+
+    def _apply_label_page(self, sections: dict[Section, bytes]) -> None:
+        """The rest of the reply stays valid if the page is refused."""
+        key_set, cursor = self.models.key_set, self.journal.label_cursor
+        try:
+            offered = decode_key_set(sections[Section.KEY_SET]) if Section.KEY_SET in sections else key_set
+            if offered.generation > key_set.generation and is_key_set_valid(self._anchor, offered):
+                key_set = offered
+            page = decode_label_page(sections[Section.LABEL_PAGE])
+            self.journal.apply_label_page(page, self._anchor.cluster_id, key_set)
+            self._has_more_labels = page.has_more and page.cursor != cursor
+        except ValueError as error:
             self._has_rejected_labels = True
             self.host.counters["rejected_labels"] += 1
             self._store.record_event("labels_rejected", reason=str(error))
@@ -537,7 +615,9 @@ class SensorAgent:
             finish_vote(WakeResult[failure.name])
 
         start_vote = partial(GatewayClient.start_vote, vote=vote)
-        operation = Operation(clients, start_vote, handle_reply, handle_failure, is_optional=is_second_copy)
+        operation = Operation(
+            clients, start_vote, handle_reply, handle_failure, is_optional=is_second_copy, is_vote=True
+        )
         self._link.run_operation(operation)
 
     def _acknowledge_vote(self, vote: Vote, status: VoteStatus, client: GatewayClient) -> None:
@@ -553,6 +633,11 @@ class SensorAgent:
                 payload=vote.payload,
             )
 
+    def _save_clocks(self) -> None:
+        self.clock.save_row(self.next_wake_s)
+        sleep_s = self.next_wake_s - self.host.duration_clock.get_time_s()
+        self.journal.save_counter(round(sleep_s) * self.clock.can_power_off)
+
     def _save_record(self) -> None:
         self._store.save_row(VOTE_TABLE, self._record)
 
@@ -567,7 +652,7 @@ class SensorAgent:
                     max(deadline_s - self.host.duration_clock.get_time_s(), 0.0) + CHECK_DELAY_S
                 )
         self._checks.record_planned_wake(self.next_wake_s)
-        self.clock.save_row(self.next_wake_s)
+        self._save_clocks()
         self.host.call_after_sync(partial(self._deliver_result, on_done, result))
 
     def _deliver_result(self, on_done: DoneCallback, result: WakeResult) -> None:

@@ -17,6 +17,8 @@ DOWNLOAD_TABLE, GENERATION_TABLE, LEDGER_TABLE = "download", "generations", "led
 WAKE_TABLE, LABEL_TABLE, ALARM_TABLE = "wakes", "labels", "alarms"
 INFORMED_TABLE, CLOCK_TABLE, ADDRESS_TABLE = "informed_gateways", "clock", "addresses"
 LABEL_CERTIFICATE_TABLE, UPDATE_CHECK_TABLE = "label_certificate", "update_checks"
+JOURNAL_TABLE, BATCH_TABLE, REPORT_TABLE = "journal", "batches", "report_cursors"
+DATAGRAM_LIMIT_TABLE = "datagram_limits"
 
 _ROW_FORMAT = b"\x01"
 

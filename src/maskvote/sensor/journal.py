@@ -1,0 +1,166 @@
+"""A sensor's numbered batches, their labels, and the counter that stamps them (journal/sensor-reports.md)."""
+
+import msgspec
+
+from maskvote.protocol.field_messages import LabelValue
+from maskvote.protocol.keys import KeySet, is_signature_valid
+from maskvote.protocol.label_pages import LabelPage, compute_batch_checksum, get_signed_page_content
+from maskvote.protocol.reports import JOURNAL_ID_SIZE_BYTES, MAX_BATCH_NUMBER, UNKNOWN_STAMP, Batch, Stamp
+from maskvote.runtime.store import scan_intact_rows
+from maskvote.sensor.state import BATCH_TABLE, JOURNAL_TABLE, SensorStore, decode_row, encode_row
+
+HOUR_MINUTES, DAY_MINUTES = 60, 1440
+MAX_ENTRY_COUNT = 2**16
+
+
+class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """`release` has scored `batch`, which was added at `added_minutes`."""
+
+    batch: Batch
+    release: int
+    added_minutes: int
+    label: LabelValue = LabelValue.UNKNOWN
+
+
+class _JournalRow(msgspec.Struct, array_like=True, gc=False):
+    """The counter was `elapsed_s` at `clock_s` on the `duration_clock`, before a sleep of `sleep_s`."""
+
+    journal_id: bytes
+    boot: int = 0
+    elapsed_s: int = 0
+    clock_s: int = 2**62
+    sleep_s: int = 0
+    last_scan: Stamp = UNKNOWN_STAMP
+    label_cursor: int = 0
+    label_log_index: int = 0
+
+
+class Journal:
+    """`entries` are the latest MAX_ENTRY_COUNT batches, from `first_number` on. Each instance is a boot."""
+
+    __slots__ = ("_offset_s", "_row", "_store", "entries", "first_number")
+
+    def __init__(self, store: SensorStore) -> None:
+        self._store, first_key = store, _get_key(store, 0)
+        row = store.load_row(JOURNAL_TABLE, _JournalRow)
+        rows, damaged_keys = scan_intact_rows(
+            store.host.store, BATCH_TABLE, first_key, first_key + MAX_BATCH_NUMBER
+        )
+        self.entries = [decode_row(value, Entry) for _, value in rows]
+        self.first_number = rows[0][0] - first_key if rows else 0
+        if row is None or damaged_keys:
+            self.reset_journal()
+        else:
+            self._start_boot(row)
+
+    @property
+    def journal_id(self) -> bytes:
+        return self._row.journal_id
+
+    @property
+    def next_number(self) -> int:
+        return self.first_number + len(self.entries)
+
+    @property
+    def label_cursor(self) -> int:
+        return self._row.label_cursor
+
+    @property
+    def last_scan(self) -> Stamp:
+        """The start of the last complete scan. Any clip that it did not find is later."""
+        return self._row.last_scan
+
+    def reset_journal(self) -> None:
+        """Start an empty journal with a new ID."""
+        host, first_key = self._store.host, _get_key(self._store, 0)
+        host.store.delete(BATCH_TABLE, first_key, first_key + MAX_BATCH_NUMBER)
+        self.entries, self.first_number = [], 0
+        self._start_boot(_JournalRow(host.get_random_bytes(JOURNAL_ID_SIZE_BYTES)))
+
+    def get_stamp(self, age_s: int = 0) -> Stamp:
+        """Return the stamp of `age_s` ago. Its minutes are negative if that precedes the journal."""
+        return Stamp(self._row.boot, (self._read_clock_s() + self._offset_s - age_s) // 60)
+
+    def get_entry(self, number: int) -> Entry | None:
+        is_retained = self.first_number <= number < self.next_number
+        return self.entries[number - self.first_number] if is_retained else None
+
+    def get_label(self, number: int) -> LabelValue:
+        entry = self.get_entry(number)
+        return LabelValue.UNKNOWN if entry is None else entry.label
+
+    def add_batch(self, batch: Batch, release: int, label: LabelValue = LabelValue.UNKNOWN) -> int:
+        """Return the batch's number. `label` applies until a page of labels covers it."""
+        self.entries.append(Entry(batch, release, self.get_stamp().minutes, label))
+        self._save_entry(self.next_number - 1, self.entries[-1])
+        if len(self.entries) > MAX_ENTRY_COUNT:
+            key = _get_key(self._store, self.first_number)
+            self._store.host.store.delete(BATCH_TABLE, key, key + 1)
+            self.entries, self.first_number = self.entries[1:], self.first_number + 1
+        self.save_counter()
+        return self.next_number - 1
+
+    def rescore_batch(self, number: int, batch: Batch, release: int) -> None:
+        """`batch` must differ from the retained one of that number only in its scores."""
+        entry = self.entries[number - self.first_number]
+        self._save_entry(number, msgspec.structs.replace(entry, batch=batch, release=release))
+
+    def record_scan(self, start: Stamp) -> None:
+        if start != self._row.last_scan:
+            self._row.last_scan = start
+            self.save_counter()
+
+    def apply_label_page(self, page: LabelPage, cluster_id: bytes, key_set: KeySet) -> None:
+        """Raise ValueError unless a cloud node has signed `page` for this journal, and it is not outdated."""
+        row, last = self._row, self.get_entry(page.last_number)
+        if page.log_index < row.label_log_index:
+            raise ValueError(
+                f"the labels are of entry {page.log_index}, expected {row.label_log_index} or later"
+            )
+        if last is None:
+            raise ValueError(f"the labels end at batch {page.last_number}, which the journal does not have")
+        checksum, sensor_index = compute_batch_checksum(last.batch), self._store.sensor_index
+        content = get_signed_page_content(cluster_id, sensor_index, row.journal_id, checksum, page)
+        if not is_signature_valid(key_set.public_keys[page.cloud_index], page.signature, content):
+            raise ValueError(
+                f"cloud node {page.cloud_index} has not signed the labels of cursor {page.cursor}"
+            )
+        start = page.first_number
+        for count, label in page.runs:
+            for number in range(max(start, self.first_number), start + count):
+                if (entry := self.entries[number - self.first_number]).label != label:
+                    self._save_entry(number, msgspec.structs.replace(entry, label=label))
+            start += count
+        row.label_cursor, row.label_log_index = page.cursor, page.log_index
+        self.save_counter()
+        self._store.record_event("labels_received", cursor=page.cursor, batch_count=start - page.first_number)
+
+    def save_counter(self, sleep_s: int | None = None) -> None:
+        """The next boot's counter starts `sleep_s` later. By default, the planned wake stays."""
+        row, clock_s = self._row, self._read_clock_s()
+        row.sleep_s = max(0, row.sleep_s - (clock_s - row.clock_s) if sleep_s is None else sleep_s)
+        row.elapsed_s, row.clock_s = clock_s + self._offset_s, clock_s
+        self._store.save_row(JOURNAL_TABLE, row)
+
+    def save_rows(self) -> None:
+        self.save_counter()
+        for number, entry in enumerate(self.entries, self.first_number):
+            self._save_entry(number, entry)
+
+    def _start_boot(self, row: _JournalRow) -> None:
+        """If the clock has advanced, at least that much time has passed, with or without a reset."""
+        clock_s = self._read_clock_s()
+        self._row, self._offset_s = row, row.elapsed_s + max(row.sleep_s, clock_s - row.clock_s) - clock_s
+        row.boot += 1
+        self.save_counter(0)
+
+    def _read_clock_s(self) -> int:
+        return int(self._store.host.duration_clock.get_time_s())
+
+    def _save_entry(self, number: int, entry: Entry) -> None:
+        self.entries[number - self.first_number] = entry
+        self._store.host.store.put(BATCH_TABLE, _get_key(self._store, number), encode_row(entry))
+
+
+def _get_key(store: SensorStore, number: int) -> int:
+    return store.sensor_index * (MAX_BATCH_NUMBER + 1) + number
