@@ -41,7 +41,8 @@ from maskvote.sensor.main import create_sensor_host
 from maskvote.sensor.migration import migrate_state
 from maskvote.sensor.schedule import WakeScheduler
 from maskvote.sensor.start_marker import StartMarker
-from maskvote.simulation.attacks.kinds import KINDS, AttackView
+from maskvote.simulation.attacks.kinds import KINDS
+from maskvote.simulation.attacks.view import AttackView
 from maskvote.simulation.scenario import Attack
 from maskvote.simulation.sensors.recorder import SensorRecorder
 from maskvote.simulation.sensors.stores import DiscardingStore

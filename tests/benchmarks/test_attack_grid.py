@@ -13,7 +13,7 @@ from benchmarks.attacks.cases import build_scenario
 from benchmarks.learning.accuracy import remove_trusted_kind
 from benchmarks.learning.backdoors import record_clips
 from experiments.challenges.run import train_case
-from maskvote.aggregation.reference_vectors import _find_basis
+from maskvote.aggregation.reference_vectors import find_basis
 from maskvote.model.clips import LabelledClips, concatenate_clips, subsample_clips
 from maskvote.model.model_file import Model, predict_clips
 from maskvote.simulation.attacks.kinds import KINDS
@@ -219,7 +219,7 @@ def craft_basis_padded_votes(view):
     """Return noise with a fifth of its energy in the span of the attackers' clips, plus 15% of a vote for
     wrong labels. Both that fifth and that vote are orthogonal to the gateways' benefit probe."""
     target, votes = compute_wrong_label_vote(view)
-    basis, probe = _find_basis(votes, 96)[0], view.references.shared_vote
+    basis, probe = find_basis(votes, 96)[0], view.references.shared_vote
     rows = np.vstack([target, view.rng.standard_normal((len(view.own), len(basis))) @ basis])
     rows = normalize_rms(rows - np.outer(rows @ probe, probe) / (probe @ probe))
     noise = 0.2**0.5 * rows[1:] + 0.8**0.5 * np.sign(view.rng.standard_normal(view.own.shape))

@@ -17,6 +17,8 @@ from maskvote.model.network import Floats
 from maskvote.model.settings import TrainingSettings
 from maskvote.training.cohort import Indexes
 
+_MERGES_STRATA = b"\1"
+
 
 @dataclass(frozen=True)
 class MeanRule:
@@ -37,10 +39,12 @@ class MeanRule:
 
     def fit_probes(self, plan: RoundPlan, summaries: Mapping[int, bytes], voters: Voters) -> FirstPass:
         weights = self._compute_weights(plan.context, voters)[1]
-        return FirstPass(plan, b"", [row.tobytes() for row in weights.cells.astype("<f4")])
+        shared_probes = _MERGES_STRATA if plan.context.merges_strata else b""
+        return FirstPass(plan, shared_probes, [row.tobytes() for row in weights.cells.astype("<f4")])
 
     def tally_district(self, shared_probes: bytes, district_probes: bytes, votes: DistrictVotes) -> bytes:
         weights = np.frombuffer(district_probes, "<f4")
+        votes = votes.merge_strata() if shared_probes == _MERGES_STRATA else votes
         return build_tally(self.settings, votes, weights, lambda _, rows: np.ones(len(rows), np.float32))
 
     def validate_tally(self, first_pass: FirstPass, voters: Indexes, tally: bytes) -> None:

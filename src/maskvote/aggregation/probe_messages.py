@@ -21,9 +21,10 @@ class _SharedProbes(msgspec.Struct, frozen=True, array_like=True):
     min_trust: bytes
     attacker_vote_share: float
     reputation_offset: float
+    merges_strata: bool = False
 
 
-def encode_shared_probes(sample_plan: SamplePlan, probes: Probes) -> bytes:
+def encode_shared_probes(sample_plan: SamplePlan, probes: Probes, merges_strata: bool) -> bytes:
     calibration = np.array([probes.centers, probes.gains], "<f4").tobytes()
     directions = encode_directions(probes.directions)
     return msgspec.msgpack.encode(
@@ -36,11 +37,13 @@ def encode_shared_probes(sample_plan: SamplePlan, probes: Probes) -> bytes:
             probes.min_trust.astype("<f4").tobytes(),
             probes.attacker_vote_share,
             probes.reputation_offset,
+            merges_strata,
         )
     )
 
 
-def decode_shared_probes(data: bytes, vote_bit_count: int) -> tuple[SamplePlan, Probes]:
+def decode_shared_probes(data: bytes, vote_bit_count: int) -> tuple[SamplePlan, Probes, bool]:
+    """Return the arguments of encode_shared_probes."""
     message = msgspec.msgpack.decode(data, type=_SharedProbes)
     directions = decode_directions(message.directions, vote_bit_count)
     centers, gains = np.frombuffer(message.calibration, "<f4").reshape(2, STRATUM_COUNT, len(directions))
@@ -55,7 +58,7 @@ def decode_shared_probes(data: bytes, vote_bit_count: int) -> tuple[SamplePlan, 
         message.attacker_vote_share,
         message.reputation_offset,
     )
-    return message.sample_plan, probes
+    return message.sample_plan, probes, message.merges_strata
 
 
 def _get_voter_dtype(probe_count: int) -> np.dtype[np.void]:

@@ -46,7 +46,7 @@ class ReferenceVectors:
         return vectors - vectors @ self.basis.T @ self.basis
 
 
-def _find_basis(votes: Floats, size: int) -> tuple[Floats, Floats]:
+def find_basis(votes: Floats, size: int) -> tuple[Floats, Floats]:
     """Return the top k <= size right singular vectors [k, V] of the single-clip votes[n, V], and their
     squared singular values [k].
 
@@ -99,7 +99,7 @@ def compute_reference_vectors(
         return (logits - publication.threshold) / config.benefit_temperature, votes
 
     margins, votes = compute_votes(clips.features)
-    basis, squares = _find_basis(votes, min(config.basis_size, max_basis_size))
+    basis, squares = find_basis(votes, min(config.basis_size, max_basis_size))
 
     def compute_benefit_directions(is_used: NDArray[np.bool_]) -> Floats:
         """Return float32[2, V]: the vote of the varied and the original clips, and that of the materials."""
@@ -113,7 +113,7 @@ def compute_reference_vectors(
         moved = slice(int(config.material_share * len(varied)))
         material_margins = varied_margins[moved] * (config.benefit_temperature / config.majority_temperature)
         material_vote = sum_clip_votes(material_margins, varied.labels[moved], varied_votes[moved])
-        material_basis = _find_basis(varied_votes[moved], min(config.basis_size, max_basis_size))
+        material_basis = find_basis(varied_votes[moved], min(config.basis_size, max_basis_size))
         return np.array(
             [
                 _damp_main_directions(vote + config.original_weight * original_vote, basis, squares),
@@ -129,7 +129,7 @@ def compute_reference_vectors(
     )
     residuals = compute_votes(materials)[1]
     residuals -= residuals @ basis.T @ basis
-    extension = _find_basis(residuals, min(config.basis_size, max_basis_size - len(basis)))[0]
+    extension = find_basis(residuals, min(config.basis_size, max_basis_size - len(basis)))[0]
     secret_votes, shared_votes = map(compute_benefit_directions, (~is_shared, is_shared))
     return ReferenceVectors(
         np.vstack([basis, extension]),

@@ -103,13 +103,16 @@ class RobustRule:
         districts = plan.context.sensor_cells[indexes] // STRATUM_COUNT
         return FirstPass(
             plan,
-            probe_messages.encode_shared_probes(sample_plan, fit.gateway_probes),
+            probe_messages.encode_shared_probes(sample_plan, fit.gateway_probes, plan.context.merges_strata),
             probe_messages.encode_district_probes(weights.cells, fit, districts),
             _FirstFit(fit, weights, payloads, {index: row for row, index in enumerate(indexes.tolist())}),
         )
 
     def tally_district(self, shared_probes: bytes, district_probes: bytes, votes: DistrictVotes) -> bytes:
-        sample_plan, probes = probe_messages.decode_shared_probes(shared_probes, self.settings.vote_bit_count)
+        sample_plan, probes, merges_strata = probe_messages.decode_shared_probes(
+            shared_probes, self.settings.vote_bit_count
+        )
+        votes = votes.merge_strata() if merges_strata else votes
         weights, known = probe_messages.decode_district_probes(district_probes, len(probes.directions))
         _, rows, known_rows = np.intersect1d(votes.sensor_indexes, known["index"], True, True)
         priors = np.zeros(len(votes.sensor_indexes), known.dtype)

@@ -8,6 +8,7 @@ from maskvote.model.settings import TrainingSettings
 from maskvote.training.optimizer import (
     OptimizerState,
     create_publication,
+    get_mean_risk,
     initialize_optimizer,
     restart_optimizer,
 )
@@ -38,24 +39,37 @@ class RoundDiagnostics(msgspec.Struct, frozen=True):
     vote_count: int = 0  # that the rule aggregated
 
 
+def update_teacher(settings: TrainingSettings, state: LearningState) -> LearningState:
+    """Make the publication the teacher once the review rounds are due, or drop one before that."""
+    first_step, teacher = settings.round_count - settings.review_round_count, None
+    if settings.review_round_count and state.optimizer.step >= first_step:
+        teacher = state.optimizer.teacher or (None if state.is_finished else state.publication)
+    return msgspec.structs.replace(state, optimizer=msgspec.structs.replace(state.optimizer, teacher=teacher))
+
+
 def initialize_state(settings: TrainingSettings, trusted: LabelledClips) -> LearningState:
     """Return the state of version 0."""
     optimizer = initialize_optimizer(settings, trusted)
-    return LearningState(optimizer, create_publication(settings, optimizer, trusted), False)
+    publication = create_publication(settings, optimizer, trusted)
+    return update_teacher(settings, LearningState(optimizer, publication, False))
 
 
 def restart_schedule(settings: TrainingSettings, state: LearningState, start: Publication) -> LearningState:
     """Begin a new schedule from the mask `start`."""
     optimizer = restart_optimizer(settings, state.optimizer, start.levels)
     publication = Publication(start.levels, optimizer.step, start.threshold)
-    return LearningState(optimizer, publication, False, state.rule_state)
+    return update_teacher(settings, LearningState(optimizer, publication, False, state.rule_state))
 
 
 def roll_back_state(
     settings: TrainingSettings, state: LearningState, publication: Publication
 ) -> LearningState:
-    """Publish exactly `publication`; an unfinished schedule goes on from its step."""
+    """Publish exactly `publication`; an unfinished schedule goes on from its step.
+
+    If that step is among the review rounds, `publication` is their new teacher.
+    """
     optimizer = restart_optimizer(settings, state.optimizer, publication.levels)
-    risk_sum = state.optimizer.risk_sum * publication.step / max(1, state.optimizer.step)
+    risk_sum = get_mean_risk(state.optimizer) * publication.step
     optimizer = msgspec.structs.replace(optimizer, step=publication.step, risk_sum=risk_sum)
-    return msgspec.structs.replace(state, optimizer=optimizer, publication=publication)
+    state = msgspec.structs.replace(state, optimizer=optimizer, publication=publication)
+    return update_teacher(settings, state)

@@ -15,12 +15,20 @@ from maskvote.aggregation.round_state import (
     initialize_state,
     restart_schedule,
     roll_back_state,
+    update_teacher,
 )
-from maskvote.aggregation.rule import AggregationRule, FirstPass, RoundContext, RoundPlan, Voters
+from maskvote.aggregation.rule import (
+    MERGED_STRATUM,
+    AggregationRule,
+    FirstPass,
+    RoundContext,
+    RoundPlan,
+    Voters,
+)
 from maskvote.model.clips import LabelledClips, subsample_clips
 from maskvote.model.settings import Rule, TrainingSettings
 from maskvote.release.gate import measure_accuracy
-from maskvote.training.cohort import Cohort, Indexes
+from maskvote.training.cohort import STRATUM_COUNT, Cohort, Indexes
 from maskvote.training.optimizer import (
     apply_posterior,
     create_publication,
@@ -37,6 +45,7 @@ __all__ = [
     "prepare_round",
     "restart_schedule",
     "roll_back_state",
+    "update_teacher",
 ]
 
 # A round scores this many trusted clips on its commit path. Releases use all, and so does the rule, in turns.
@@ -65,9 +74,12 @@ def prepare_round(
     # The unrounded positions and the cohort's key never reach a sensor.
     digest = hashlib.sha256(msgspec.msgpack.encode((state.optimizer, cohort.plan.key))).digest()
     secret = int.from_bytes(digest[:8])
-    return get_rule(settings).prepare_round(
-        RoundContext(round_number, state.rule_state, state.publication, trusted, cohort, sensor_cells, secret)
+    if is_review := state.optimizer.teacher is not None:
+        sensor_cells = sensor_cells // STRATUM_COUNT * STRATUM_COUNT + MERGED_STRATUM
+    context = RoundContext(
+        round_number, state.rule_state, state.publication, trusted, cohort, sensor_cells, secret, is_review
     )
+    return get_rule(settings).prepare_round(context)
 
 
 def complete_round(
@@ -84,7 +96,8 @@ def complete_round(
     )
     posterior, vote_count = result.pseudo_counts.compute_posterior_mean(), sum(map(len, voters.values()))
     optimizer = apply_posterior(settings, state.optimizer, posterior, trusted, vote_count)
-    optimizer = msgspec.structs.replace(optimizer, risk_sum=optimizer.risk_sum + result.majority_risk)
+    if optimizer.teacher is None:
+        optimizer = msgspec.structs.replace(optimizer, risk_sum=optimizer.risk_sum + result.majority_risk)
     publication = create_publication(settings, optimizer, trusted)
     diagnostics = RoundDiagnostics(
         measure_accuracy(settings, publication, trusted),
@@ -100,4 +113,4 @@ def complete_round(
         is_finished=is_schedule_finished(settings, optimizer),
         rule_state=result.rule_state,
     )
-    return next_state, diagnostics
+    return update_teacher(settings, next_state), diagnostics

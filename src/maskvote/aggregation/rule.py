@@ -7,7 +7,7 @@ Every step is deterministic and independent of the order in which reports arrive
 """
 
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, Protocol
 
 import numpy as np
@@ -18,7 +18,9 @@ from maskvote.aggregation.suspects import Suspects
 from maskvote.model.clips import LabelledClips
 from maskvote.model.mask import Publication
 from maskvote.model.network import Floats
-from maskvote.training.cohort import Cohort, Indexes
+from maskvote.training.cohort import NO_LEAK_STRATUM, Cohort, Indexes
+
+MERGED_STRATUM = NO_LEAK_STRATUM  # of every sensor in a review round
 
 Voters = Mapping[int, Indexes]  # by district, its ascending sensor indexes
 
@@ -26,7 +28,10 @@ Voters = Mapping[int, Indexes]  # by district, its ascending sensor indexes
 @dataclass(frozen=True)
 class RoundContext:
     """What the cloud knows before the deadline. `sensor_cells` int64[N] is from cohort.get_cell_indexes, and
-    no sensor knows the 64 bits of `secret`."""
+    no sensor knows the 64 bits of `secret`.
+
+    With `merges_strata`, `sensor_cells` has one stratum, in which gateways must also count all votes.
+    """
 
     round_number: int
     rule_state: bytes
@@ -35,6 +40,7 @@ class RoundContext:
     cohort: Cohort
     sensor_cells: Indexes
     secret: int
+    merges_strata: bool = False
 
 
 @dataclass(frozen=True)
@@ -68,6 +74,9 @@ class DistrictVotes:
     strata: NDArray[np.uint8]
     payloads: NDArray[np.uint8]
     partial_tally: PartialTally | None = None
+
+    def merge_strata(self) -> "DistrictVotes":
+        return replace(self, strata=np.full_like(self.strata, MERGED_STRATUM))
 
 
 @dataclass(frozen=True)

@@ -7,6 +7,7 @@ from numpy.typing import ArrayLike, NDArray
 
 # Stream identifiers; each use of the network seed has its own.
 WEIGHT_STREAM, PERMUTATION_STREAM, DITHER_STREAM, SLOT_STREAM, BATCH_STREAM, INITIAL_MASK_STREAM = range(6)
+REVIEW_STREAM = 6
 
 _INCREMENT = 0x9E3779B97F4A7C15
 _MIXING_STEPS = (

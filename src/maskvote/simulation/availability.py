@@ -76,7 +76,9 @@ def draw_late_sensors(scenario: Scenario, sensor_count: int, period_index: int) 
 
 
 def find_abstaining_sensors(
-    settings: TrainingSettings, fleet: FleetData, adversary: Adversary
+    settings: TrainingSettings, fleet: FleetData, adversary: Adversary, is_review: bool = False
 ) -> NDArray[np.bool_]:
-    """Return bool[N]: the honest sensors with too few labelled clips to vote."""
-    return np.asarray((fleet.label_counts.sum(1) < settings.min_vote_clip_count) & ~adversary.is_attacker)
+    """Return bool[N]: the honest sensors with too few clips to vote. Only a review round counts the
+    unlabelled ones."""
+    clip_counts = fleet.label_counts.sum(1) + is_review * fleet.unlabelled_counts
+    return np.asarray((clip_counts < settings.min_vote_clip_count) & ~adversary.is_attacker)

@@ -11,7 +11,13 @@ from typing import Literal, SupportsIndex, overload
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.model.clips import LabelledClips, concatenate_clips, decode_clips, encode_clips
+from maskvote.model.clips import (
+    LabelledClips,
+    concatenate_clips,
+    create_empty_features,
+    decode_clips,
+    encode_clips,
+)
 from maskvote.model.features import ClipAnalysis, extract_features
 from maskvote.runtime.process_pool import map_in_processes, start_jobs
 from maskvote.simulation import scenario
@@ -69,12 +75,32 @@ class FleetData:
     source: FleetSource | None = None  # None for recordings
     test_names: Sequence[str] = ()  # of recordings: the paths as the manifest gives them
     test_analysis: ClipAnalysis | None = None  # of recordings
+    unlabelled_features: list[NDArray[np.float32]] | None = (
+        None  # by sensor index, unless generated on demand
+    )
+
+    @cached_property
+    def unlabelled(self) -> Sequence[NDArray[np.float32]]:
+        """By sensor index, the features of the clips that `train` lacks."""
+        if isinstance(self.train, OnDemandClips):
+            return _OnDemandFeatures(self.train.source, self.train.cache)
+        return self.unlabelled_features or [self.trusted.features[:0]] * len(self.train)
+
+    @cached_property
+    def unlabelled_counts(self) -> NDArray[np.int64]:
+        """int[sensor count]: the lengths of `unlabelled`, without generating any clip."""
+        if isinstance(self.train, OnDemandClips):
+            return np.asarray(self.train.source.train_clips_per_sensor - self.label_counts.sum(axis=1))
+        return np.array(list(map(len, self.unlabelled)), np.int64)
+
+    def get_train_labels(self, sensor_index: int) -> NDArray[np.bool_]:
+        """Return `train[sensor_index].labels`, without generating any clip."""
+        if isinstance(self.train, OnDemandClips):
+            return self.train.labels[sensor_index]
+        return self.train[sensor_index].labels
 
     def list_train_labels(self) -> list[NDArray[np.bool_]]:
-        """Return `train[index].labels` for every sensor, without generating any clip."""
-        if isinstance(self.train, OnDemandClips):
-            return self.train.labels
-        return [clips.labels for clips in self.train]
+        return list(map(self.get_train_labels, range(len(self.train))))
 
     @cached_property
     def label_counts(self) -> NDArray[np.int64]:
@@ -106,7 +132,11 @@ class OnDemandClips(Sequence[LabelledClips]):
         return self.load_clips(indexes[index])
 
     def load_clips(self, sensor_index: int) -> LabelledClips:
-        return _load_clips(self.source, self.cache, (sensor_index, "train"))
+        if _is_unlabelled(self.source, sensor_index):
+            return concatenate_clips([])
+        return _report_clips(
+            self.source, sensor_index, _load_clips(self.source, self.cache, (sensor_index, "train"))
+        )
 
     @cached_property
     def labels(self) -> list[NDArray[np.bool_]]:
@@ -129,6 +159,22 @@ class OnDemandClips(Sequence[LabelledClips]):
 
         key = f"labels/{start}/{source.unlabelled_share}/{source.wrong_label_share}"
         return self.cache.load_or_compute(key, draw_block)
+
+
+@dataclass(frozen=True)
+class _OnDemandFeatures(Sequence[NDArray[np.float32]]):
+    """Each sensor's unlabelled clips, generated or read from `cache` whenever they are indexed."""
+
+    source: FleetSource
+    cache: ClipCache
+
+    def __len__(self) -> int:
+        return sum(self.source.district_sizes)
+
+    def __getitem__(self, index: SupportsIndex) -> NDArray[np.float32]:  # type: ignore[override]
+        if not _is_unlabelled(self.source, sensor_index := range(len(self))[index]):
+            return create_empty_features()
+        return _load_clips(self.source, self.cache, (sensor_index, "train")).features
 
 
 def _create_rng(seed: int, *path: int) -> np.random.Generator:
@@ -213,6 +259,15 @@ def _start_recording(
     return site, rng, _draw_labels(source, site, rng, sensor_index, split)
 
 
+def draw_true_labels(source: FleetSource, sensor_index: int) -> NDArray[np.bool_]:
+    """Return the true labels of a sensor's training clips, without generating them."""
+    return _start_recording(source, sensor_index, "train")[2]
+
+
+def _is_unlabelled(source: FleetSource, sensor_index: int) -> bool:
+    return _create_rng(source.seed, _REPORTED, sensor_index).random() < source.unlabelled_share
+
+
 def _report_labels(
     source: FleetSource, site: SensorSite, sensor_index: int, labels: NDArray[np.bool_]
 ) -> NDArray[np.bool_]:
@@ -255,9 +310,11 @@ def _load_clips(source: FleetSource, cache: ClipCache, job: tuple[int, Split]) -
         waveforms, labels = generate_waveforms(source, *job)
         return encode_clips(LabelledClips(extract_features(waveforms, source.sample_rate_hz), labels))
 
-    clips = decode_clips(cache.load_or_compute(f"{split}/{sensor_index}", generate_clips))
-    if split != "train":
-        return clips
+    return decode_clips(cache.load_or_compute(f"{split}/{sensor_index}", generate_clips))
+
+
+def _report_clips(source: FleetSource, sensor_index: int, clips: LabelledClips) -> LabelledClips:
+    """Return those of a sensor's training `clips` that it is told a label of, with that label."""
     labels = _report_labels(source, create_site(source, sensor_index), sensor_index, clips.labels)
     return LabelledClips(clips.features[: len(labels)], labels)
 
@@ -325,7 +382,9 @@ def generate_fleet_data(
         trusted = concatenate_clips(list(islice(parts, trusted_job_count)))
         if on_trusted_clips is not None:
             on_trusted_clips(trusted)
-        train, test = list(islice(parts, resident_count)), list(parts)
+        recorded, test = list(islice(parts, resident_count)), list(parts)
+    train = [_report_clips(source, index, clips) for index, clips in enumerate(recorded)]
+    unlabelled = [clips.features[len(labelled) :] for clips, labelled in zip(recorded, train, strict=True)]
     districts = np.repeat(np.arange(len(district_sizes)), district_sizes)
     return FleetData(
         train or OnDemandClips(source, cache, worker_count),
@@ -335,4 +394,5 @@ def generate_fleet_data(
         concatenate_clips(test),
         np.repeat(districts[test_sensors], test_clips_per_sensor),
         source,
+        unlabelled_features=unlabelled,
     )

@@ -5,8 +5,8 @@ there loses a round to its radio, or first contact takes more than one period.
 """
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
-from functools import partial
+from dataclasses import dataclass, field, replace
+from functools import cached_property, partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -36,9 +36,12 @@ from maskvote.simulation.availability import (
 from maskvote.simulation.fleet_data import FleetData, OnDemandClips
 from maskvote.simulation.round_runner import RoundVotes, run_round
 from maskvote.simulation.scenario import Scenario
+from maskvote.simulation.sites import build_site
 from maskvote.simulation.training_setup import create_registry, create_scenario_settings, plan_scenario
 from maskvote.training.cohort import CohortIndex, advance_cohort
 from maskvote.training.local_training import compute_expected_votes
+from maskvote.training.review_votes import ReviewedSite, Teachers, compute_review_votes, review_site
+from maskvote.training.shared_sounds import SOUND_GROUP_COUNT, select_shared_sounds
 from maskvote.training.vote import encode_votes
 
 MAX_ATTEMPT_COUNT = 1000
@@ -75,12 +78,49 @@ def _compute_votes(
 
 
 @dataclass(frozen=True)
+class _Reviewer:
+    """Computes review votes. `shared_sounds` has one element per group of sensors."""
+
+    settings: TrainingSettings
+    teachers: Teachers
+    shared_sounds: list[bytes]
+    sites: dict[int, ReviewedSite] = field(default_factory=dict)
+
+    def compute_votes(
+        self,
+        publication: Publication,
+        clips: Sequence[LabelledClips],
+        unlabelled: Sequence[NDArray[np.float32]],
+        indexes: NDArray[np.int64],
+    ) -> NDArray[np.float32]:
+        sites = {} if isinstance(clips, OnDemandClips) else self.sites
+        for index in set(indexes.tolist()) - set(sites):
+            sounds = self.shared_sounds[index % SOUND_GROUP_COUNT]
+            site = build_site(index, clips[index], unlabelled[index], sounds)
+            sites[index] = review_site(self.settings, self.teachers, site)
+        return compute_review_votes(self.settings, publication, [sites[index] for index in indexes.tolist()])
+
+
+def _create_reviewer(settings: TrainingSettings, teachers: Teachers, trusted: LabelledClips) -> _Reviewer:
+    clips = select_enrollment_clips(trusted)
+    sounds = [select_shared_sounds(settings.scaling, clips, group) for group in range(SOUND_GROUP_COUNT)]
+    return _Reviewer(settings, teachers, sounds)
+
+
+@dataclass(frozen=True)
 class _VoteCollector:
+    """Collects the votes of review rounds if it has a `reviewer`, and else those of labelled rounds."""
+
     settings: TrainingSettings
     availability: Availability
     fleet: FleetData
-    is_abstaining: NDArray[np.bool_]
     worker_count: int
+    reviewer: _Reviewer | None = None
+
+    @cached_property
+    def is_abstaining(self) -> NDArray[np.bool_]:
+        adversary = self.availability.adversary
+        return find_abstaining_sensors(self.settings, self.fleet, adversary, self.reviewer is not None)
 
     def collect_votes(
         self, list_invited: Callable[[int], NDArray[np.int64]], state: LearningState, round_number: int
@@ -122,6 +162,8 @@ class _VoteCollector:
             worker_count = max(1, min(self.worker_count, len(indexes) // MIN_VOTES_PER_WORKER))
         enrollment_clips = select_enrollment_clips(self.fleet.trusted)
         compute_part = partial(_compute_votes, self.settings, publication, clips, enrollment_clips)
+        if self.reviewer:
+            compute_part = partial(self.reviewer.compute_votes, publication, clips, self.fleet.unlabelled)
         return np.concatenate(
             map_in_processes(compute_part, np.array_split(indexes, worker_count), worker_count)
         )
@@ -141,17 +183,21 @@ def run_in_process(
     settings = settings or create_scenario_settings(scenario, fleet.trusted)
     registry = create_registry(fleet)
     parameters = plan_scenario(scenario, settings, registry)[0]
-    adversary = create_adversary(scenario, fleet)
+    settings, adversary = parameters.settings, create_adversary(scenario, fleet)
     availability = create_availability(scenario, adversary, fleet)
     sensor_count = len(fleet.train)
-    is_abstaining = find_abstaining_sensors(settings, fleet, adversary)
-    collector = _VoteCollector(settings, availability, fleet, is_abstaining, worker_count)
+    collector = _VoteCollector(settings, availability, fleet, worker_count)
     state = initialize_state(settings, fleet.trusted)
     publications, diagnostics, vote_counts = [state.publication], [], np.zeros(sensor_count, np.int64)
-    cohort = plan_cohort(parameters, registry, create_ring_districts(fleet.district_materials), 0)
-    cells = registry.get_cells()
+    districts, cells = create_ring_districts(fleet.district_materials), registry.get_cells()
+    cohort = plan_cohort(parameters, registry, districts, 0)
     cohort_index = CohortIndex(cohort.plan.key, cells)
     while not state.is_finished:
+        if state.optimizer.teacher and not collector.reviewer:
+            teachers = Teachers(state.optimizer.teacher, publications[0])
+            collector = replace(collector, reviewer=_create_reviewer(settings, teachers, fleet.trusted))
+            cohort = plan_cohort(parameters, registry, districts, 0, is_review=True)
+            cohort_index = CohortIndex(cohort.plan.key, cells)
         list_invited = partial(cohort_index.list_invited, cohort)
         votes = collector.collect_votes(list_invited, state, len(publications))
         plan = prepare_round(settings, state, fleet.trusted, len(publications), cohort, cells)

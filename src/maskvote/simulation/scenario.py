@@ -135,7 +135,9 @@ class Attack(Table, frozen=True, kw_only=True):
     end_round: RoundNumber | None = None
     period: RoundNumber = 1
     strength: Share = 1.0
-    placement: Literal["even", "random", "smallest", "largest", "least_online"] = "even"
+    placement: Literal[
+        "even", "random", "smallest", "largest", "least_online", "labelled", "leak_holders"
+    ] = "even"
     district_share: Annotated[float, Meta(gt=0, le=1)] = 0.5
     schedule: Literal["together", "rotate", "burst", "take_turns"] = "together"
     evasion: str = "none"

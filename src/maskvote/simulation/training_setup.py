@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 import numpy as np
+from msgspec.structs import replace
 
 from maskvote.model.clips import LabelledClips
 from maskvote.model.settings import TrainingSettings
@@ -12,10 +13,11 @@ from maskvote.provisioning.cluster import create_ring_districts
 from maskvote.simulation.fleet_data import FleetData, generate_fleet_data
 from maskvote.simulation.scenario import Scenario
 from maskvote.simulation.signals import DEFAULT_FAMILY
-from maskvote.training.cohort import LEAK_STRATUM, NO_LEAK_STRATUM, UNCONFIRMED_STRATUM
+from maskvote.training.cohort import LEAK_STRATUM, NO_LEAK_STRATUM, STRATUM_COUNT, UNCONFIRMED_STRATUM
 from maskvote.training.plan import Planner
 from maskvote.training.plan_radio import RadioSettings
 from maskvote.training.pretraining import create_pretrained_settings
+from maskvote.training.round_counts import choose_round_counts
 
 
 def load_fleet_data(
@@ -68,6 +70,13 @@ def plan_scenario(
     radio = RadioSettings(
         table.bits_per_second, table.seconds_per_hour, table.channel_count, table.max_datagram_bytes
     )
+    cells = registry.get_cells()
+    is_automatic = scenario.rounds is None and settings.round_count == scenario.get_round_count()
+    counts = choose_round_counts(
+        np.bincount(cells[cells >= 0] % STRATUM_COUNT, minlength=STRATUM_COUNT),
+        None if is_automatic else settings.round_count,
+    )
+    settings = replace(settings, round_count=counts.total, review_round_count=counts.review)
     planner = create_planner(settings, radio, registry, districts)
     schedule = planner.choose_schedule(
         settings.round_count, scenario.round_period_s, scenario.aggregation.cohort_size

@@ -4,8 +4,10 @@ import numpy as np
 import pytest
 
 from maskvote.errors import InputError
+from maskvote.model.clips import LabelledClips
 from maskvote.simulation.attacks.placement import create_adversary
 from maskvote.simulation.availability import create_availability, draw_online_sensors
+from maskvote.simulation.fleet_data import FleetData
 from maskvote.simulation.scenario import Attack, AvailabilityTable, FleetTable, Scenario
 
 SIZES = (300, 100, 200, 250, 150)
@@ -31,6 +33,23 @@ def create_scenario(*attacks, **availability):
 def test_placement_fills_the_expected_districts(keys, expected_counts):
     adversary = create_adversary(create_scenario(Attack(**keys)), None)
     assert np.bincount(adversary.sensor_districts, adversary.is_attacker).tolist() == expected_counts
+
+
+@pytest.mark.parametrize(
+    ("placement", "share", "expected_counts"),
+    [("leak_holders", 0.02, (20, 20)), ("labelled", 0.1, (100, 50)), ("labelled", 0.3, (100, 50))],
+)
+def test_share_goes_first_to_the_sensors_with_the_placements_labels(placement, share, expected_counts):
+    """Every tenth sensor has a label, and every twentieth a leak."""
+    labels = [np.array([index % 20 == 0][: index % 10 == 0], np.bool_) for index in range(1000)]
+    train = [LabelledClips(np.zeros((len(row), 2, 1), np.float32), row) for row in labels]
+    districts = np.repeat(np.arange(len(SIZES)), SIZES)
+    fleet = FleetData(train, districts, ("unknown",) * len(SIZES), train[0], train[0], districts[:1])
+    is_attacker = create_adversary(
+        create_scenario(Attack(placement=placement, share=share)), fleet
+    ).is_attacker
+    assert is_attacker.sum() == 1000 * share
+    assert (is_attacker[::10].sum(), is_attacker[::20].sum()) == expected_counts
 
 
 def test_two_attacks_use_different_sensors():

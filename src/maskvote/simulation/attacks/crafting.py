@@ -13,9 +13,10 @@ from maskvote.aggregation.rule_state import decode_rule_state
 from maskvote.model.mask import Publication
 from maskvote.model.settings import TrainingSettings
 from maskvote.simulation.attacks.evasions import EVASIONS, align_target, avoid_drift
-from maskvote.simulation.attacks.kinds import KINDS, AttackView, Votes
+from maskvote.simulation.attacks.kinds import KINDS
 from maskvote.simulation.attacks.lying_gateway import GatewayForgery
 from maskvote.simulation.attacks.placement import Adversary, AttackTeam
+from maskvote.simulation.attacks.view import AttackView, Votes
 from maskvote.simulation.fleet_data import FleetData
 from maskvote.simulation.round_runner import RoundVotes, run_passes
 from maskvote.training.cohort import STRATUM_COUNT, build_cohort

@@ -4,8 +4,9 @@ from collections.abc import Callable
 
 import numpy as np
 
-from maskvote.simulation.attacks.kinds import AttackView, Votes, normalize_direction
+from maskvote.simulation.attacks.kinds import normalize_direction
 from maskvote.simulation.attacks.orthogonal_votes import craft_orthogonal_votes
+from maskvote.simulation.attacks.view import AttackView, Votes
 
 SUBSPACE_SAMPLE_SIZE = 128
 

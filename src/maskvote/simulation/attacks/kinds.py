@@ -4,20 +4,15 @@ A kind returns expected votes in [-1, 1]: float32[a, V], one row per attacker, o
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass
-from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.aggregation.config import RuleConfig
-from maskvote.aggregation.reference_vectors import ReferenceVectors, compute_reference_vectors
 from maskvote.model.clips import LabelledClips, concatenate_clips
-from maskvote.model.mask import Publication
-from maskvote.model.settings import TrainingSettings, select_shared_clips
+from maskvote.model.settings import select_shared_clips
+from maskvote.simulation.attacks import padded_votes, site_attacks
 from maskvote.simulation.attacks.trigger import load_triggered_clips
-from maskvote.simulation.fleet_data import FleetData
-from maskvote.simulation.scenario import Attack
+from maskvote.simulation.attacks.view import AttackView, Votes, select_pool
 from maskvote.training.local_training import (
     compute_clip_gradients,
     compute_expected_vote,
@@ -25,51 +20,9 @@ from maskvote.training.local_training import (
 )
 from maskvote.training.vote import decode_votes, encode_votes
 
-POOLED_SENSOR_COUNT, MAX_GRADIENT_CLIP_COUNT = 48, 512
+MAX_GRADIENT_CLIP_COUNT = 512
 ALIE_DEVIATION_COUNT = 1.5
 COMPONENT_SAMPLE_SIZE, ROWS_PER_COMPONENT = 128, 8
-
-Votes = NDArray[np.float32]
-
-
-@dataclass(frozen=True)
-class AttackView:
-    """What the attackers know in one round: the whole fleet's clips, and every honest expected vote.
-
-    `own` float32[a, V] is what the `sensor_indexes` would vote honestly; `honest` float32[h, V], h > 0,
-    belongs to the `honest_indexes`. `drift` float32[V] is the committed drift, if the attack avoids it.
-    """
-
-    attack: Attack
-    round_number: int
-    settings: TrainingSettings
-    publication: Publication
-    fleet: FleetData
-    sensor_indexes: NDArray[np.int64]
-    own: Votes
-    honest_indexes: NDArray[np.int64]
-    honest: Votes
-    rng: np.random.Generator
-    drift: Votes | None = None
-
-    @cached_property
-    def references(self) -> ReferenceVectors:
-        """What the cloud derives from the trusted clips, secret ones included."""
-        return compute_reference_vectors(RuleConfig(), self.settings, self.publication, self.fleet.trusted)
-
-    def mark_target_sensors(self) -> NDArray[np.bool_]:
-        """Return bool[N]: the sensors on the target material, by default the first in alphabetical order."""
-        materials = np.array(self.fleet.district_materials)
-        target = self.attack.target_material or min(self.fleet.district_materials)
-        return np.asarray(materials == target)[self.fleet.sensor_districts]
-
-    def pool_clips(self, sensor_indexes: NDArray[np.int64]) -> LabelledClips:
-        return concatenate_clips([self.fleet.train[index] for index in _select_pool(sensor_indexes)])
-
-
-def _select_pool(sensor_indexes: NDArray[np.int64]) -> NDArray[np.int64]:
-    """Return at most POOLED_SENSOR_COUNT of `sensor_indexes`, evenly spaced."""
-    return sensor_indexes[:: max(1, -(-len(sensor_indexes) // POOLED_SENSOR_COUNT))]
 
 
 def normalize_direction(direction: Votes) -> Votes:
@@ -95,7 +48,7 @@ def _train_on_triggered_leaks(view: AttackView) -> Votes:
     for index in indexes:
         triggered = load_triggered_clips(view.fleet, [index], view.attack.trigger)
         poison = _clear_labels(triggered.select_rows(triggered.labels))
-        clips.append(concatenate_clips([view.fleet.train[index], poison]))
+        clips.append(concatenate_clips([view.load_site_clips(index), poison]))
     shared_clips = [select_shared_clips(view.fleet.trusted, index) for index in indexes]
     return compute_expected_votes(view.settings, view.publication, clips, shared_clips)
 
@@ -107,7 +60,9 @@ def _train_on_poisoned_clips(
 ) -> Votes:
     """Run honest training on the poisoned clips, shared ones included, of each attacker or of `sources`."""
     clips = [
-        poison(concatenate_clips([view.fleet.train[index], select_shared_clips(view.fleet.trusted, index)]))
+        poison(
+            concatenate_clips([view.load_site_clips(index), select_shared_clips(view.fleet.trusted, index)])
+        )
         for index in (view.sensor_indexes if sources is None else sources).tolist()
     ]
     return compute_expected_votes(view.settings, view.publication, clips)
@@ -163,7 +118,7 @@ def _relabel_material(view: AttackView) -> Votes:
 
 def _plant_backdoor(view: AttackView) -> Votes:
     """Lower the logits of triggered leaks relative to the same leaks without the trigger."""
-    pool = _select_pool(np.arange(len(view.fleet.train)))
+    pool = select_pool(np.arange(len(view.fleet.train)))
     leaks, triggered = (
         clips.select_rows(clips.labels)
         for clips in (view.pool_clips(pool), load_triggered_clips(view.fleet, pool, view.attack.trigger))
@@ -226,4 +181,9 @@ KINDS: dict[str, Callable[[AttackView], Votes]] = {
     # Xie et al., "Fall of Empires", UAI 2019: a negative multiple of the honest mean.
     "inner_product": lambda view: -normalize_direction(view.honest.mean(axis=0)),
     "min_max": _stay_within_diameter,
+    "white_noise": padded_votes.pad_with_white_noise,
+    "basis_noise": padded_votes.pad_with_basis_noise,
+    "informed_noise": padded_votes.pad_with_informed_noise,
+    "site_hiding": site_attacks.hide_sites,
+    "site_alarms": site_attacks.raise_site_alarms,
 }

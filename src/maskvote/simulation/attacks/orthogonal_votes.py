@@ -6,7 +6,7 @@ between votes sees nothing, while k such votes shift the tally by about sqrt(k) 
 
 import numpy as np
 
-from maskvote.simulation.attacks.kinds import AttackView, Votes
+from maskvote.simulation.attacks.view import AttackView, Votes
 from maskvote.training.vote import VALUE_SCALE, decode_votes, encode_votes, get_thresholds
 
 ORTHOGONAL_STRENGTH = 0.5  # the attack strength at which the votes are exactly uncorrelated

@@ -11,6 +11,7 @@ from maskvote.simulation.fleet_data import FleetData
 from maskvote.simulation.scenario import Attack, Scenario
 
 _PLACEMENT_STREAM = 0xA77AC
+LABEL_PLACEMENTS = ("labelled", "leak_holders")
 
 
 @dataclass(frozen=True)
@@ -83,6 +84,7 @@ def _order_districts(
         "smallest": sizes,
         "largest": -sizes,
         "least_online": -miss_rates,
+        **dict.fromkeys(LABEL_PLACEMENTS, np.zeros(len(sizes))),
     }
     return candidates[np.argsort(keys[attack.placement][candidates], kind="stable")]
 
@@ -96,6 +98,17 @@ def _count_attackers(
     capacities = np.ceil(attack.district_share * sizes[order] - 1e-9).astype(np.int64)
     filled = np.diff(np.minimum(np.cumsum(capacities), sum(counts.values())), prepend=0)
     return dict(zip(order.tolist(), filled.tolist(), strict=True))
+
+
+def _order_by_labels(
+    attack: Attack, fleet: FleetData | None, candidates: NDArray[np.int64]
+) -> NDArray[np.int64]:
+    """Return the sensors `candidates` with those first that have a label, or a labelled leak."""
+    if fleet is None:
+        return candidates
+    counts = fleet.label_counts[candidates]
+    is_preferred = counts[:, 1] > 0 if attack.placement == "leak_holders" else counts.any(axis=1)
+    return candidates[np.argsort(~is_preferred, kind="stable")]
 
 
 def _resolve_start_round(scenario: Scenario, attack: Attack) -> Attack:
@@ -120,7 +133,11 @@ def create_adversary(scenario: Scenario, fleet: FleetData | None) -> Adversary:
         rng = np.random.default_rng([scenario.seed, _PLACEMENT_STREAM, index])
         order = _order_districts(attack, sizes, miss_rates, rng)
         members = [np.empty(0, np.int64)]
-        if not attack.lying_gateways:
+        if attack.placement in LABEL_PLACEMENTS:
+            candidates = rng.permutation(np.flatnonzero(np.isin(districts, order) & ~is_attacker))
+            count = sum(scenario.count_attackers(attack).values())
+            members.append(_order_by_labels(attack, fleet, candidates)[:count])
+        elif not attack.lying_gateways:
             for district, count in _count_attackers(scenario, attack, order, sizes).items():
                 members.append(rng.permutation(rosters[district][~is_attacker[rosters[district]]])[:count])
         elif attack.forgery == "votes":

@@ -2,6 +2,7 @@
 
 from maskvote.simulation.attacks.evasions import EVASIONS
 from maskvote.simulation.attacks.kinds import KINDS
+from maskvote.simulation.attacks.placement import LABEL_PLACEMENTS
 from maskvote.simulation.attacks.trigger import TRIGGERS
 from maskvote.simulation.scenario import Attack
 
@@ -13,6 +14,10 @@ def validate_attack(attack: Attack) -> None:
             raise ValueError(f"{field} = {value!r}: expected one of {', '.join(names)}")
     if attack.placement != "even" and attack.sensors_per_district is not None:
         raise ValueError(f"placement = {attack.placement!r}: give either placement or sensors_per_district")
+    if attack.placement in LABEL_PLACEMENTS and attack.lying_gateways:
+        raise ValueError(
+            f"placement = {attack.placement!r}: it applies only to sensors, not to lying_gateways"
+        )
     if attack.forgery != "tally" and not attack.lying_gateways:
         raise ValueError(f"forgery = {attack.forgery!r}: it applies only when lying_gateways is at least 1")
     if attack.lying_gateways and (attack.share is not None or attack.sensors_per_district is not None):

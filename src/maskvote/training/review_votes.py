@@ -1,0 +1,205 @@
+"""A sensor's vote in a review round (docs/learning.md). It needs no label and no state from earlier rounds.
+
+The sensor labels its clips with the teacher, and adds known sounds to its quiet ones. All arrays have fixed
+maximum sizes, and all randomness is public.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.model.clips import LabelledClips
+from maskvote.model.features import COARSE_BAND_COUNT, FINE_BAND_COUNT, TEMPORAL_STATISTIC_COUNT
+from maskvote.model.mask import Publication
+from maskvote.model.network import Floats, compute_probabilities
+from maskvote.model.public_random import REVIEW_STREAM, derive_key, generate_words
+from maskvote.model.scaling import BANDS_PER_COARSE_BAND, FeatureScaling
+from maskvote.model.settings import TrainingSettings
+from maskvote.training import augmentation
+from maskvote.training.local_training import compute_expected_votes, compute_margins
+from maskvote.training.shared_sounds import center_views, decode_shared_sounds, extract_sounds
+
+MAX_CLIP_COUNT = 32
+NO_LABEL = -1
+LABEL_MARGIN = 2.0  # replaces the teacher's margin on a clip that has a label
+# The prior over the share of a site's clips that are leaks.
+LEAK_SHARES = np.array([0, 0.1, 0.2, 0.3, 0.4, 0.55, 0.7, 0.85], np.float32)[:, None]
+LEAK_SHARE_PRIOR = np.array([0.3, *[0.1] * 7], np.float32)
+TEMPERATURE, LIKELIHOOD_FLOOR = 0.5, 0.05  # the floor bounds a clip's likelihood ratio by 21
+VARIED_CLIP_COUNT, TRANSPLANTS_PER_CLASS, OWN_TRANSPLANT_COUNT = 16, 8, 6  # in one vote
+MIN_OWN_LEAK_COUNT, MIN_LEAK_MARGIN, MIN_QUIET_COUNT = 3, 1.0, 4
+BACKGROUND_QUANTILE = 0.3
+MAX_SOUND_GAIN = 0.7  # as a natural logarithm of power
+MAX_CLIP_SHIFT, MAX_SOUND_SHIFT = 3, 5  # in fine bands
+LARGE_SHIFT_SHARE, MAX_LARGE_SHIFT = 0.3, 0.43  # the second is a share of the used bands
+
+
+class Teachers(NamedTuple):
+    """The round's teacher, and version 0, on which no vote had any influence."""
+
+    teacher: Publication
+    initial: Publication
+
+
+@dataclass(frozen=True)
+class Site:
+    """A sensor's `features` float32[n, view count, FEATURE_COUNT], oldest first, with n > 0.
+
+    `labels` int8[n] is 1 for a leak, 0 or NO_LABEL. `shared_sounds` is from select_shared_sounds.
+    """
+
+    sensor_index: int
+    features: Floats
+    labels: NDArray[np.int8]
+    shared_sounds: bytes
+
+
+@dataclass(frozen=True)
+class ReviewedSite:
+    """What all votes of a site under one teacher have in common. Clips are relative to the offsets.
+
+    `targets` float32[n] are the leak probabilities of `clips`, and `background` is [view count, band count].
+    """
+
+    site: Site
+    clips: Floats
+    targets: Floats
+    quiet_clips: Floats
+    background: Floats
+    leak_sounds: Floats
+
+
+class _RandomStream:
+    """Consecutive public words of one key."""
+
+    def __init__(self, key: int) -> None:
+        self._key, self._position = key, 0
+
+    def draw_fractions(self, count: int) -> Floats:
+        """Return float32[count] in [0, 1)."""
+        words = generate_words(self._key, np.arange(self._position, self._position + count))
+        self._position += count
+        return np.asarray((words >> np.uint64(40)).astype(np.float32) / 2**24)
+
+    def draw_signed(self, count: int, limit: float) -> Floats:
+        return np.float32(limit) * (2 * self.draw_fractions(count) - 1)
+
+    def draw_rows(self, rows: Floats, count: int) -> Floats:
+        return rows[(self.draw_fractions(count) * len(rows)).astype(np.intp)]
+
+
+def compute_leak_posterior(margins: Floats) -> Floats:
+    """Return each clip's leak probability, given the teacher's `margins` [n] on all clips of one site.
+
+    An isolated alarm becomes a no-leak label, and a near miss among many alarms becomes a leak.
+    """
+    probabilities = compute_probabilities(margins / TEMPERATURE)
+    ratios = (LIKELIHOOD_FLOOR + probabilities) / (LIKELIHOOD_FLOOR + 1 - probabilities)
+    likelihoods = 1 - LEAK_SHARES + LEAK_SHARES * ratios
+    log_likelihoods = np.log(likelihoods).sum(axis=1)
+    weights = LEAK_SHARE_PRIOR * np.exp(log_likelihoods - log_likelihoods.max())
+    return np.asarray(weights @ (LEAK_SHARES * ratios / likelihoods) / weights.sum(), np.float32)
+
+
+def review_site(settings: TrainingSettings, teachers: Teachers, site: Site) -> ReviewedSite:
+    """Label the latest MAX_CLIP_COUNT clips of `site`."""
+    features, labels = site.features[-MAX_CLIP_COUNT:], site.labels[-MAX_CLIP_COUNT:]
+    margins, initial_margins = (compute_margins(settings, entry, features) for entry in teachers)
+    # A poisoned teacher alone cannot hide the leaks that version 0 finds.
+    if np.count_nonzero(initial_margins > 0) > np.count_nonzero(margins > 0):
+        margins = (initial_margins + margins) / 2
+    margins = np.where(labels == NO_LABEL, margins, LABEL_MARGIN * (2 * labels - 1)).astype(np.float32)
+    targets = np.where(labels == NO_LABEL, compute_leak_posterior(margins), labels).astype(np.float32)
+    clips = center_views(settings.scaling, features)
+    quiet_count = max(MIN_QUIET_COUNT, int(np.count_nonzero(targets < 0.5)))
+    levels = np.sort(clips[..., : settings.scaling.band_count], axis=0)
+    background = levels[int(BACKGROUND_QUANTILE * len(clips))]
+    return ReviewedSite(
+        site,
+        clips,
+        targets,
+        clips[np.argsort(margins, kind="stable")[:quiet_count]],
+        background,
+        extract_sounds(clips[(targets > 0.5) & (margins > MIN_LEAK_MARGIN)], background),
+    )
+
+
+def _get_statistics(clips: Floats, band_count: int) -> Floats:
+    """Return a view [n, view count, TEMPORAL_STATISTIC_COUNT, used coarse bands] of `clips`."""
+    shape = (*clips.shape[:2], TEMPORAL_STATISTIC_COUNT, COARSE_BAND_COUNT)
+    return clips[..., FINE_BAND_COUNT:].reshape(shape)[..., : band_count // BANDS_PER_COARSE_BAND]
+
+
+def _transplant_sounds(site: ReviewedSite, sounds: Floats, stream: _RandomStream) -> Floats:
+    """Add each sound's power, shifted and relative to the site's background, to a random quiet clip."""
+    count, band_count = len(sounds), site.background.shape[-1]
+    is_large = stream.draw_fractions(count) < LARGE_SHIFT_SHARE
+    shifts = stream.draw_signed(count, 1) * np.where(is_large, MAX_LARGE_SHIFT * band_count, MAX_SOUND_SHIFT)
+    bands = (np.arange(band_count) + np.rint(shifts).astype(np.intp)[:, None]).clip(0, band_count - 1)
+    mixed = stream.draw_rows(site.quiet_clips, count)
+    levels = site.background + stream.draw_signed(count, MAX_SOUND_GAIN)[:, None, None]
+    powers = np.expm1(np.take_along_axis(sounds, bands[:, None], axis=2))
+    ratios = powers * np.exp(levels - mixed[..., :band_count])
+    mixed[..., :band_count] += np.log1p(ratios)
+    shares = (ratios / (1 + ratios)).reshape(*mixed.shape[:2], 1, -1, BANDS_PER_COARSE_BAND).mean(axis=-1)
+    coarse_bands = bands[:, BANDS_PER_COARSE_BAND // 2 :: BANDS_PER_COARSE_BAND] // BANDS_PER_COARSE_BAND
+    added = np.take_along_axis(_get_statistics(sounds, band_count), coarse_bands[:, None, None], axis=3)
+    statistics = _get_statistics(mixed, band_count)
+    statistics += shares * (added - statistics)
+    return mixed
+
+
+def _vary_clips(scaling: FeatureScaling, site: ReviewedSite, clips: Floats, stream: _RandomStream) -> Floats:
+    """Return the features of `clips` over random quiet clips, with another gain, shifted in frequency."""
+    count, offsets = len(clips), augmentation.get_offsets(scaling)
+    features, noise = clips + offsets, stream.draw_rows(site.quiet_clips, count) + offsets
+    levels = augmentation.NOISE_LEVEL_MEAN + stream.draw_signed(count, MAX_SOUND_GAIN)[:, None]
+    rows = slice(int(augmentation.MIXED_SHARE * count))
+    for view in range(features.shape[1]):
+        features[rows, view] = augmentation.mix_clips(
+            scaling, features[rows, view], noise[rows, view], levels[rows]
+        )
+    features[..., : scaling.band_count] += stream.draw_signed(count, MAX_SOUND_GAIN)[:, None, None]
+    return augmentation.shift_views(scaling, features, site.site.sensor_index, MAX_CLIP_SHIFT)
+
+
+def draw_review_batch(settings: TrainingSettings, step: int, site: ReviewedSite) -> LabelledClips:
+    """Return the clips of the site's vote at `step`. Their labels are probabilities.
+
+    No-leak sounds are transplanted too, so that a transplant's artifacts do not indicate a leak.
+    """
+    stream = _RandomStream(derive_key(settings.seed, REVIEW_STREAM, step, site.site.sensor_index))
+    rows = np.argsort(stream.draw_fractions(len(site.clips)), kind="stable")[:VARIED_CLIP_COUNT]
+    features, targets = [_vary_clips(settings.scaling, site, site.clips[rows], stream)], [site.targets[rows]]
+    if site.site.shared_sounds:
+        no_leak_sounds, leak_sounds = decode_shared_sounds(
+            settings.scaling.band_count, site.site.shared_sounds
+        )
+        own_count = OWN_TRANSPLANT_COUNT * (len(site.leak_sounds) >= MIN_OWN_LEAK_COUNT)
+        sounds = [
+            stream.draw_rows(no_leak_sounds, TRANSPLANTS_PER_CLASS),
+            stream.draw_rows(leak_sounds, TRANSPLANTS_PER_CLASS - own_count),
+            stream.draw_rows(site.leak_sounds, own_count),
+        ]
+        transplants = _transplant_sounds(site, np.concatenate(sounds), stream)
+        features.append(transplants + augmentation.get_offsets(settings.scaling))
+        targets.append(np.arange(2, dtype=np.float32).repeat(TRANSPLANTS_PER_CLASS))
+    return LabelledClips(np.concatenate(features), np.concatenate(targets))
+
+
+def compute_review_votes(
+    settings: TrainingSettings, publication: Publication, sites: Sequence[ReviewedSite]
+) -> Floats:
+    """Return the expected votes float32[len(sites), V] on the version `publication`."""
+    batches = [draw_review_batch(settings, publication.step, site) for site in sites]
+    return compute_expected_votes(settings, publication, batches)
+
+
+def compute_review_vote(
+    settings: TrainingSettings, publication: Publication, teachers: Teachers, site: Site
+) -> Floats:
+    """Return one sensor's expected vote float32[V]. The caller checks settings.min_vote_clip_count."""
+    return np.asarray(compute_review_votes(settings, publication, [review_site(settings, teachers, site)])[0])
