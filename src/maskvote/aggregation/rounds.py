@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from maskvote.aggregation.config import RuleConfig
 from maskvote.aggregation.mean import MeanRule
@@ -28,6 +29,7 @@ from maskvote.aggregation.rule import (
 from maskvote.model.clips import LabelledClips, subsample_clips
 from maskvote.model.settings import Rule, TrainingSettings
 from maskvote.release.gate import measure_accuracy
+from maskvote.release.threshold import update_threshold_offset
 from maskvote.training.cohort import STRATUM_COUNT, Cohort, Indexes
 from maskvote.training.optimizer import (
     apply_posterior,
@@ -88,8 +90,12 @@ def complete_round(
     first_pass: FirstPass,
     tallies: Mapping[int, bytes],
     voters: Voters,
+    statistics: Mapping[int, NDArray[np.float16]] | None = None,
 ) -> tuple[LearningState, RoundDiagnostics]:
-    """Combine the validated `tallies` and take one optimizer step. Without any weight, the mask stays."""
+    """Combine the validated `tallies` and take one optimizer step. Without any weight, the mask stays.
+
+    `statistics` has, by district, the voters' numbers for the threshold.
+    """
     result, trusted = (
         get_rule(settings).combine_tallies(first_pass, tallies, voters),
         subsample_clips(first_pass.plan.context.trusted, MAX_ROUND_CLIP_COUNT),
@@ -98,6 +104,8 @@ def complete_round(
     optimizer = apply_posterior(settings, state.optimizer, posterior, trusted, vote_count)
     if optimizer.teacher is None:
         optimizer = msgspec.structs.replace(optimizer, risk_sum=optimizer.risk_sum + result.majority_risk)
+    offset = update_threshold_offset(optimizer.threshold_offset, statistics or {}, result.majority_risk)
+    optimizer = msgspec.structs.replace(optimizer, threshold_offset=offset)
     publication = create_publication(settings, optimizer, trusted)
     diagnostics = RoundDiagnostics(
         measure_accuracy(settings, publication, trusted),

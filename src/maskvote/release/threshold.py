@@ -13,17 +13,21 @@ from maskvote.model.mask import Publication, get_kept_shares
 from maskvote.model.network import Floats, compute_scores
 from maskvote.model.settings import TrainingSettings
 
-MAX_CLIP_COUNT, MIN_CLIP_COUNT, SITE_QUANTILE = 32, 4, 0.75
+MAX_CLIP_COUNT, MIN_CLIP_COUNT, SITE_QUANTILE = 32, 4, 0.9
 MAX_STATISTIC = 64.0  # in logits
 MIN_STATISTIC_COUNT = 5
-GAP_SHARE, CLEARANCE = 0.8, 0.8  # The offset is GAP_SHARE times the median statistic, plus CLEARANCE logits.
-UPDATE_RATE = 0.4
-MAX_TRUSTED_FALSE_POSITIVE_RATE = 0.1  # No statistics can lower the threshold beyond it.
+GAP_SHARE, CLEARANCE = 0.8, 0.7  # The offset is GAP_SHARE times the median statistic, plus CLEARANCE logits.
+UPDATE_RATE = 0.5
+LAST_ROUND_COUNT, ROUND_INTERVAL = 5, 20
+MAX_TRUSTED_FALSE_POSITIVE_RATE = 0.05  # No statistics can lower the threshold beyond it.
 
 
 def is_statistic_requested(settings: TrainingSettings, step: int) -> bool:
-    """Return whether the votes on the version with `step` carry a statistic: those of all sensors do."""
-    return not 0 < settings.review_round_count < settings.round_count - step
+    """Return whether the votes on the version with `step` carry a statistic.
+
+    They do in a schedule's last rounds, and at intervals for the earlier releases of a long schedule.
+    """
+    return settings.round_count - step <= LAST_ROUND_COUNT or (step + 1) % ROUND_INTERVAL == 0
 
 
 def compute_threshold_statistic(

@@ -22,11 +22,13 @@ from maskvote.model.settings import (
 from maskvote.protocol.cohorts import plan_cohort
 from maskvote.protocol.round_quorum import Turnout
 from maskvote.provisioning.cluster import create_ring_districts
+from maskvote.release.threshold import compute_threshold_statistic, is_statistic_requested
 from maskvote.runtime.allocator import retain_freed_memory
 from maskvote.runtime.process_pool import map_in_processes
 from maskvote.simulation.attacks.crafting import craft_round_attack
 from maskvote.simulation.attacks.lying_gateway import GatewayForgery
 from maskvote.simulation.attacks.placement import Adversary, create_adversary
+from maskvote.simulation.attacks.statistics import forge_statistics
 from maskvote.simulation.availability import (
     Availability,
     create_availability,
@@ -74,6 +76,23 @@ def _compute_votes(
     substitutes = [select_substitute_clips(enrollment_clips, index) for index in indexes.tolist()]
     return compute_expected_votes(
         settings, publication, [clips[index] for index in indexes.tolist()], substitutes
+    )
+
+
+def _compute_statistics(
+    settings: TrainingSettings,
+    publication: Publication,
+    clips: Sequence[LabelledClips],
+    unlabelled: Sequence[NDArray[np.float32]],
+    indexes: NDArray[np.int64],
+) -> NDArray[np.float32]:
+    sites = (build_site(index, clips[index], unlabelled[index], b"") for index in indexes.tolist())
+    return np.fromiter(
+        (
+            compute_threshold_statistic(settings, publication, site.features, site.labels == 1)
+            for site in sites
+        ),
+        np.float32,
     )
 
 
@@ -150,23 +169,44 @@ class _VoteCollector:
                 district_count, district_count - silent_count, len(invited), len(voters), len(abstainers)
             )
             if turnout.is_sufficient():
-                return RoundVotes(np.sort(voters), payloads[np.argsort(voters)], forgeries)
+                statistics = self._collect_statistics(state.publication, round_number, np.sort(voters))
+                return RoundVotes(np.sort(voters), payloads[np.argsort(voters)], forgeries, statistics)
         raise NoQuorumError(
             f"after {MAX_ATTEMPT_COUNT} attempts, {turnout.describe_shortfall(round_number, (), ())}"
         )
 
-    def _train_sensors(self, publication: Publication, indexes: NDArray[np.int64]) -> NDArray[np.float32]:
-        clips, worker_count = self.fleet.train, 1
-        if isinstance(clips, OnDemandClips):  # The copy lacks the labels, which would be pickled.
-            clips = OnDemandClips(clips.source, clips.cache)
+    @cached_property
+    def _clips(self) -> Sequence[LabelledClips]:
+        clips = self.fleet.train  # A copy lacks the labels, which would be pickled.
+        return OnDemandClips(clips.source, clips.cache) if isinstance(clips, OnDemandClips) else clips
+
+    def _map_sensors(
+        self, compute_part: Callable[[NDArray[np.int64]], NDArray[np.float32]], indexes: NDArray[np.int64]
+    ) -> NDArray[np.float32]:
+        worker_count = 1
+        if isinstance(self._clips, OnDemandClips):
             worker_count = max(1, min(self.worker_count, len(indexes) // MIN_VOTES_PER_WORKER))
-        enrollment_clips = select_enrollment_clips(self.fleet.trusted)
-        compute_part = partial(_compute_votes, self.settings, publication, clips, enrollment_clips)
-        if self.reviewer:
-            compute_part = partial(self.reviewer.compute_votes, publication, clips, self.fleet.unlabelled)
         return np.concatenate(
             map_in_processes(compute_part, np.array_split(indexes, worker_count), worker_count)
         )
+
+    def _train_sensors(self, publication: Publication, indexes: NDArray[np.int64]) -> NDArray[np.float32]:
+        enrollment_clips, clips = select_enrollment_clips(self.fleet.trusted), self._clips
+        compute_part = partial(_compute_votes, self.settings, publication, clips, enrollment_clips)
+        if self.reviewer:
+            compute_part = partial(self.reviewer.compute_votes, publication, clips, self.fleet.unlabelled)
+        return self._map_sensors(compute_part, indexes)
+
+    def _collect_statistics(
+        self, publication: Publication, round_number: int, voters: NDArray[np.int64]
+    ) -> NDArray[np.float16] | None:
+        if not is_statistic_requested(self.settings, publication.step):
+            return None
+        fleet, honest = self.fleet, np.full(len(voters), np.nan)
+        has_clips = (fleet.label_counts.sum(axis=1) + fleet.unlabelled_counts)[voters] > 0
+        compute_part = partial(_compute_statistics, self.settings, publication, self._clips, fleet.unlabelled)
+        honest[has_clips] = self._map_sensors(compute_part, voters[has_clips])
+        return forge_statistics(self.availability.adversary, round_number, voters, honest)
 
 
 def run_in_process(

@@ -24,6 +24,7 @@ class RoundVotes:
     sensor_indexes: Indexes
     payloads: NDArray[np.uint8]
     forgeries: Mapping[int, GatewayForgery] = field(default_factory=dict)
+    statistics: NDArray[np.float16] | None = None  # [n], for the threshold
 
 
 class Passes(NamedTuple):
@@ -82,4 +83,8 @@ def run_passes(
 def run_round(
     settings: TrainingSettings, state: LearningState, plan: RoundPlan, votes: RoundVotes
 ) -> tuple[LearningState, RoundDiagnostics]:
-    return complete_round(settings, state, *run_passes(settings, plan, votes))
+    passes, statistics = run_passes(settings, plan, votes), {}
+    if votes.statistics is not None:
+        for district, voters in passes.voters.items():
+            statistics[district] = votes.statistics[np.searchsorted(votes.sensor_indexes, voters)]
+    return complete_round(settings, state, *passes, statistics)
