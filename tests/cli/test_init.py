@@ -1,6 +1,5 @@
 """`example`, `init` and `start`, as the deployment guide uses them."""
 
-import contextlib
 import csv
 import json
 import resource
@@ -17,12 +16,12 @@ import pytest
 
 from maskvote.errors import InputError
 from maskvote.model.clips import decode_clips
+from maskvote.model.held_out import mark_held_out
 from maskvote.model.mask import round_to_release
-from maskvote.model.model_file import load_model
+from maskvote.model.model_file import load_model, save_model
 from maskvote.protocol.config import CloudConfig, GatewayConfig, load_config
 from maskvote.protocol.keys import derive_sensor_secret
 from maskvote.provisioning import sensor_bundles
-from maskvote.provisioning.adopted_clips import assign_adopted_roles
 from maskvote.recordings.manifests import load_trusted_clips
 from maskvote.sensor.config import SensorConfig, load_enrollment
 from tests.provisioning.running_cluster import RunningCluster, run_cli, wait_until
@@ -117,17 +116,18 @@ def test_manifest_with_only_training_clips_of_the_model_is_refused(tmp_path, exa
         run_cli("init", example / "fleet.csv", manifest, *options)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="formats 1 and 2 identify only 32 training clips"
-)
-def test_unlisted_training_clips_stay_shared_without_a_calibration_clip(example, tmp_path):
+def test_unlisted_training_clips_are_not_held_out_without_a_calibration_clip(example, tmp_path):
     manifest = write_clips(tmp_path / "trusted", 1, [8000] * 128)
     run_cli("init", example / "fleet.csv", manifest, "--width", 4, "-o", tmp_path / "first")
     model = msgspec.structs.replace(load_model(tmp_path / "first/model.maskvote"), training_fingerprints=b"")
     header, *lines = manifest.read_text().splitlines()
     manifest.write_text("\n".join([header, *sorted(lines[::2])[2::4], *sorted(lines[1::2])[2::4]]))
-    with contextlib.suppress(InputError):
-        assert assign_adopted_roles(model, load_trusted_clips(manifest)[0], manifest)[0].is_shared.all()
+    save_model(tmp_path / "old.maskvote", model)
+    run_cli(
+        "init", example / "fleet.csv", manifest, "--model", tmp_path / "old.maskvote", "-o", tmp_path / "new"
+    )
+    settings = load_model(tmp_path / "new/model.maskvote").settings
+    assert not mark_held_out(settings, load_trusted_clips(manifest)[0]).any()
 
 
 def test_failed_write_leaves_no_output(example, tmp_path):

@@ -13,7 +13,7 @@ from maskvote.cloud.state import commands
 from maskvote.errors import InputError
 from maskvote.release import computation
 from maskvote.release.computation import compute_release
-from maskvote.release.gate import ReleaseState
+from maskvote.release.gate import ReleaseState, Verdict
 from maskvote.simulation.deterministic import deployment
 from maskvote.training.pretraining import create_pretrained_settings
 from tests.cloud import cluster_harness
@@ -26,12 +26,15 @@ class ScriptedGate:
 
     def __init__(self):
         self.note, self.error, self.inputs = "", None, []
+        self.approval_reason = ""
 
     def __call__(self, inputs):
         self.inputs.append(inputs)
         if self.error:
             raise self.error
-        return msgspec.structs.replace(compute_release(inputs), note=self.note)
+        return msgspec.structs.replace(
+            compute_release(inputs), note=self.note, approval_reason=self.approval_reason
+        )
 
 
 @pytest.fixture(autouse=True)
@@ -176,7 +179,7 @@ def test_retrain_without_a_release_starts_from_version_0_and_not_from_the_withhe
 
 def test_rollback_keeps_the_best_release_as_a_reference_of_the_gate(monkeypatch):
     monkeypatch.setattr(
-        computation, "apply_gate", lambda _, candidate, *others: ("", ReleaseState(candidate))
+        computation, "apply_gate", lambda _, candidate, *others: (Verdict(), ReleaseState(candidate))
     )
     cluster = Cluster()
     number = finish_schedule(cluster)

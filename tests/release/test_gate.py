@@ -5,14 +5,16 @@ from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips
 from maskvote.model.mask import Publication
 from maskvote.model.model_file import Model, predict_clips
+from maskvote.release.advice import describe_missing_clips
 from maskvote.release.gate import (
     BEST_NAME,
     DEPLOYED_NAME,
+    FULL_EVIDENCE,
     INITIAL_NAME,
-    TEACHER_NAME,
     Evidence,
     ReleaseState,
     apply_gate,
+    count_missing_clips,
     measure_memorized_share,
     split_trusted_clips,
     validate_trusted_labels,
@@ -23,11 +25,17 @@ LABELS = np.arange(200) < 100
 
 
 def create_predictions(recall, specificity):
-    return np.append(np.arange(100) < recall, np.arange(100) >= specificity)
+    """Return margins of 1 and -1."""
+    return 2.0 * np.append(np.arange(100) < recall, np.arange(100) >= specificity) - 1
+
+
+def judge_candidate(margins, references, evidence=FULL_EVIDENCE, labels=LABELS):
+    return apply_gate(ReleaseState(), Publication(b"", 0, 0.0), labels, margins, references, evidence)[0]
 
 
 def explain_candidate(predictions, references):
-    return apply_gate(ReleaseState(), Publication(b"", 0, 0.0), LABELS, predictions, references)[0]
+    """Return why the candidate is not deployed without an operator."""
+    return "".join(judge_candidate(predictions, references))
 
 
 def list_notes(accuracies):
@@ -38,7 +46,9 @@ def list_notes(accuracies):
         references = {
             name: create_predictions(item.step, item.step) for name, item in earlier.items() if item
         }
-        note, state = apply_gate(state, candidate, LABELS, create_predictions(accuracy, accuracy), references)
+        (note, _), state = apply_gate(
+            state, candidate, LABELS, create_predictions(accuracy, accuracy), references
+        )
         deployed = deployed if note else candidate
         notes.append(note)
     return notes
@@ -58,12 +68,6 @@ def test_small_regressions_do_not_add_up():
     assert f"84.0% from 90.0% of {BEST_NAME}" in withheld
 
 
-def test_mask_that_is_worse_than_its_teacher_is_withheld():
-    assert TEACHER_NAME in explain_candidate(
-        create_predictions(85, 85), {TEACHER_NAME: create_predictions(92, 92)}
-    )
-
-
 def test_hidden_leaks_are_withheld_even_at_equal_accuracy():
     assert "recall" in explain_candidate(
         create_predictions(73, 99), {DEPLOYED_NAME: create_predictions(86, 86)}
@@ -76,10 +80,8 @@ def test_mask_that_never_reports_a_leak_is_not_released():
 
 def test_one_error_among_few_leak_clips_is_no_regression():
     labels = np.arange(2000) < 10
-    predictions = labels & (np.arange(2000) > 0)
-    assert not apply_gate(
-        ReleaseState(), Publication(b"", 0, 0.0), labels, predictions, {DEPLOYED_NAME: labels}
-    )[0]
+    margins = (labels & (np.arange(2000) > 0)) - 0.5
+    assert not judge_candidate(margins, {DEPLOYED_NAME: labels - 0.5}, labels=labels).note
 
 
 def draw_margin_pairs(separation):
@@ -96,7 +98,7 @@ def measure_withheld_share(separation, name):
 
 def test_loss_of_four_points_to_version_0_is_detected_more_often_than_by_accuracy():
     assert measure_withheld_share(1.05, INITIAL_NAME) > 0.8
-    assert measure_withheld_share(1.05, DEPLOYED_NAME) < 0.5
+    assert measure_withheld_share(1.05, BEST_NAME) < 0.5
 
 
 def test_candidate_that_is_as_good_as_version_0_passes_at_the_stated_level():
@@ -152,25 +154,42 @@ def test_many_missed_leaks_are_accepted_if_the_other_label_is_confirmed():
     validate_trusted_labels(settings, publication, LabelledClips(quiet, np.arange(170) < 150))
 
 
-def measure_withheld_share_of_few_leaks(separation, leak_count, evidence):
-    rows, notes = slice(100 - leak_count, None), []
-    for candidate, initial in draw_margin_pairs(separation):
-        arguments = LABELS[rows], candidate[rows], {INITIAL_NAME: initial[rows]}, evidence
-        notes.append(apply_gate(ReleaseState(), Publication(b"", 0, 0.0), *arguments)[0])
-    return np.mean(list(map(bool, notes)))
+def measure_verdict_shares(separation, rows, evidence):
+    """Return the shares of candidates that are (withheld, held for approval) on the clips `rows`."""
+    verdicts = [
+        judge_candidate(candidate[rows], {INITIAL_NAME: initial[rows]}, evidence, LABELS[rows])
+        for candidate, initial in draw_margin_pairs(separation)
+    ]
+    return np.mean(np.array(verdicts) != "", axis=0)
 
 
 @pytest.mark.parametrize("leak_count", [3, 5, 9])
 def test_few_secret_leaks_do_not_waive_the_comparison_with_version_0(leak_count):
-    assert measure_withheld_share_of_few_leaks(0.75, leak_count, Evidence()) > 0.75  # 12 points worse
-    assert measure_withheld_share_of_few_leaks(1.5, leak_count, Evidence()) < 0.03  # 4 points better
+    rows = slice(100 - leak_count, None)
+    assert measure_verdict_shares(0.75, rows, Evidence()).sum() > 0.75  # 12 points worse
+    assert measure_verdict_shares(1.5, rows, Evidence()).sum() < 0.03  # 4 points better
 
 
-@pytest.mark.parametrize("leak_count", [3, 5, 9, 30])
-def test_few_voters_and_few_secret_leaks_tolerate_no_measurable_loss(leak_count):
-    evidence = Evidence(has_few_voters=True)
-    assert measure_withheld_share_of_few_leaks(1.05, leak_count, evidence) > 0.9  # 4 points worse
-    assert measure_withheld_share_of_few_leaks(1.5, leak_count, evidence) < 0.1
+@pytest.mark.parametrize("leak_count", [1, 3, 9, 30])
+@pytest.mark.parametrize("separation", [0.75, 1.05, 1.5])
+def test_nothing_deploys_without_approval_with_few_voters_and_few_clips(separation, leak_count):
+    shares = measure_verdict_shares(separation, slice(100 - leak_count, None), Evidence(0, True, (0, 60)))
+    assert shares.sum() == pytest.approx(1)
+
+
+def test_enough_clips_decide_without_an_operator_although_few_sensors_voted():
+    rows, evidence = slice(70, 130), Evidence(has_few_voters=True)
+    assert measure_verdict_shares(1.0, rows, evidence)[0] > 0.9  # 5 points worse
+    assert measure_verdict_shares(1.42, rows, evidence).sum() < 0.01  # 3 points better
+
+
+@pytest.mark.parametrize(
+    ("counts", "expected"),
+    [((20, 30), "add 90 leak and 100 no_leak"), ((900, 19), "add 101 leak"), ((120, 120), "")],
+)
+def test_advice_counts_the_missing_clips_of_each_label(counts, expected):
+    clips = LabelledClips(np.zeros((sum(counts), 1), np.float32), np.repeat([False, True], counts))
+    assert describe_missing_clips(count_missing_clips(clips)).partition(" clips")[0] == expected
 
 
 def test_clips_of_few_recordings_count_as_memorized_and_distinct_clips_do_not():
@@ -188,33 +207,19 @@ def test_clips_of_few_recordings_count_as_memorized_and_distinct_clips_do_not():
 def test_training_score_of_a_reference_withholds_only_a_broken_release(name):
     def explain_separation(separation, evidence):
         (candidate, _), (memorized, _) = next(draw_margin_pairs(separation)), next(draw_margin_pairs(2.5))
-        return apply_gate(
-            ReleaseState(), Publication(b"", 0, 0.0), LABELS, candidate, {name: memorized}, evidence
-        )[0]
+        return judge_candidate(candidate, {name: memorized}, evidence).note
 
     assert explain_separation(1.25, Evidence())
     assert not explain_separation(1.25, Evidence(memorized_share=0.6))
     assert explain_separation(0.6, Evidence(memorized_share=0.6))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 0's true accuracy is then unknown")
-def test_loss_of_five_points_is_withheld_although_version_0_has_memorized_the_secret_clips():
+def test_loss_of_five_points_is_not_deployed_although_version_0_has_memorized_the_secret_clips():
     """Version 0 has 89% on other clips, and the candidate 84%."""
-    (candidate, _), (memorized, _) = next(draw_margin_pairs(1.0)), next(draw_margin_pairs(1.75))
-    arguments = LABELS, candidate, {INITIAL_NAME: memorized}, Evidence(memorized_share=0.8)
-    assert apply_gate(ReleaseState(), Publication(b"", 0, 0.0), *arguments)[0]
+    for (candidate, _), (memorized, _) in zip(draw_margin_pairs(1.0), draw_margin_pairs(1.75), strict=True):
+        assert any(judge_candidate(candidate, {INITIAL_NAME: memorized}, Evidence(memorized_share=0.8)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="30 clips rank two similar models unreliably")
-def test_better_release_passes_with_few_voters_and_few_secret_clips():
+def test_better_release_is_not_withheld_with_few_voters_and_few_secret_clips():
     """The candidate is 3 points better than version 0."""
-    rows, notes = slice(85, 115), []
-    for candidate, initial in draw_margin_pairs(1.42):
-        arguments = (
-            LABELS[rows],
-            candidate[rows],
-            {INITIAL_NAME: initial[rows]},
-            Evidence(has_few_voters=True),
-        )
-        notes.append(apply_gate(ReleaseState(), Publication(b"", 0, 0.0), *arguments)[0])
-    assert np.mean(list(map(bool, notes))) < 0.01
+    assert measure_verdict_shares(1.42, slice(85, 115), Evidence(0, True, (90, 90)))[0] < 0.01

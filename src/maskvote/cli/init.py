@@ -50,13 +50,16 @@ def run_init_command(
     """Create a cluster: keys, certificates, the genesis entry, and a bundle for each node and sensor."""
     from maskvote.cloud.state.operators import RadioBudget
     from maskvote.model.clip_copies import encode_fingerprints
+    from maskvote.model.held_out import select_held_out_clips
     from maskvote.model.model_file import load_model
     from maskvote.model.views import FEATURE_VERSION
-    from maskvote.provisioning.adopted_clips import assign_adopted_roles
+    from maskvote.provisioning.adopted_clips import assign_adopted_roles, tag_unidentified_clips
     from maskvote.provisioning.deployment import build_cluster_plan, provision_deployment
     from maskvote.provisioning.fleet_files import read_fleet_file
     from maskvote.provisioning.planning import create_restarted_state, find_initial_release, plan_parameters
     from maskvote.recordings.manifests import load_trusted_clips
+    from maskvote.release.advice import describe_missing_clips
+    from maskvote.release.gate import count_missing_clips
     from maskvote.training.plan_radio import RadioSettings
 
     if math.isnan((round_period_s or 0) + radio_bits_per_second + radio_seconds_per_hour):
@@ -72,6 +75,7 @@ def run_init_command(
     clips, notes = load_trusted_clips(trusted, seed, feature_version)
     if start_model is not None:
         clips, retired = assign_adopted_roles(start_model, clips, trusted)
+        start_model = tag_unidentified_clips(start_model, clips, retired)
     parameters, description = plan_parameters(
         fleet_file,
         clips,
@@ -108,6 +112,16 @@ def run_init_command(
         "  operators/admin/  the first administrator's credential"
     )
     print(description)
+    if advice := describe_missing_clips(count_missing_clips(clips)):
+        print(
+            f"The trusted clips are too few to resist attackers; {advice}, or better repeat `init` "
+            "with them, which also improves version 0. Until then, if attackers could be most of the "
+            "labelled voters, each release waits for `maskvote approve`, and version 0 raises the alarms."
+        )
+    if select_held_out_clips(parameters.settings, clips) is None:
+        print(
+            "No accuracy is reported until you add trusted clips: version 0 may have trained on all of these."
+        )
     if nodes is None:
         print(f"Run it on this machine with: maskvote start {output_directory}")
 

@@ -8,6 +8,7 @@ import typer
 from maskvote.cli.operator_options import Session
 from maskvote.cli.output import format_cell, print_json
 from maskvote.errors import EXIT_STATUSES, StalledError
+from maskvote.release.advice import describe_missing_clips
 
 if TYPE_CHECKING:
     from maskvote.cloud.api.client import ApiClient
@@ -86,6 +87,8 @@ def format_status(status: "Status") -> str:
         lines["Version"] = f"{progress.version}, {schedule}"
         release = "none yet" if progress.released_version is None else f"version {progress.released_version}"
         lines["Release"] = "; ".join(filter(None, (release, progress.release_note)))
+        if advice := describe_missing_clips((progress.missing_no_leak_clips, progress.missing_leak_clips)):
+            lines["Trusted"] = f"too few clips; {advice}"
         if progress.phase not in ("finished", "release", "paused"):
             remaining_s = progress.remaining_s
             deadline = f"in {remaining_s:.0f} s" if remaining_s >= 0 else f"{-remaining_s:.0f} s ago"

@@ -40,7 +40,11 @@ def select_pretrained_secret_clips(trusted: LabelledClips) -> bytes:
         rows[np.linspace(0, len(rows) - 1, min(len(rows), MAX_PRETRAINED_SECRET_COUNT), dtype=np.intp)]
         for rows in classes
     ]
-    tags = _compute_tags(trusted)[np.concatenate(selected)].astype("<f2")
+    return encode_tags(trusted.select_rows(np.concatenate(selected)))
+
+
+def encode_tags(clips: LabelledClips) -> bytes:
+    tags = _compute_tags(clips).astype("<f2")
     return b"".join(sorted(tag.tobytes() for tag in tags))  # The order must not reveal the labels.
 
 

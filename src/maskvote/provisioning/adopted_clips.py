@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from maskvote.cloud.state.trusted_clips import assign_roles
@@ -17,6 +18,7 @@ from maskvote.model.clip_copies import (
 )
 from maskvote.model.clips import LabelledClips
 from maskvote.model.features import FEATURE_COUNT
+from maskvote.model.held_out import encode_tags, mark_held_out
 from maskvote.model.model_file import Model
 from maskvote.model.scaling import fit_scaling
 from maskvote.model.settings import TrainingSettings, encode_calibration_features
@@ -43,6 +45,19 @@ def assign_adopted_roles(
     return LabelledClips(trusted.features, trusted.labels, is_shared), trained[
         ~mark_known(trained, fingerprints)
     ]
+
+
+def tag_unidentified_clips(model: Model, trusted: LabelledClips, retired: Fingerprints) -> Model:
+    """Return `model` with no clip of `trusted` held out, if its training clips are unknown.
+
+    `trusted` and `retired` are the results of assign_adopted_roles.
+    """
+    settings = model.settings
+    calibration = _compute_stored_fingerprints(settings.calibration_features, "<f2")
+    if mark_known(calibration, np.concatenate([retired, compute_shared_fingerprints(trusted)])).any():
+        return model
+    tags = settings.pretrained_clip_tags + encode_tags(trusted.select_rows(mark_held_out(settings, trusted)))
+    return replace(model, settings=replace(settings, pretrained_clip_tags=tags))
 
 
 def _list_training_fingerprints(model: Model, trusted: LabelledClips, manifest_path: Path) -> Fingerprints:

@@ -1,4 +1,5 @@
-"""The release gate: a release is withheld if it regresses on the secret trusted clips.
+"""The release gate: a release is withheld if it regresses on the held-out trusted clips, and awaits
+the operator's approval where they cannot decide (journal/release-gate.md).
 
 Every reference is scored again on the current clips, so the comparison stays valid when they are replaced.
 """
@@ -6,10 +7,11 @@ Every reference is scored again on the current clips, so the comparison stays va
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
-from scipy.special import bdtrc
+from scipy.special import bdtrc, stdtrit
 
 from maskvote.errors import InputError
 from maskvote.model.clip_copies import mark_near_copies
@@ -19,6 +21,7 @@ from maskvote.model.held_out import select_held_out_clips
 from maskvote.model.mask import Publication
 from maskvote.model.model_file import Model, predict_clips
 from maskvote.model.settings import TrainingSettings
+from maskvote.release.advice import describe_missing_clips
 
 MIN_ACCURACY = 55.0
 # Two equally good versions disagree on about a tenth of the clips, so their accuracies on n clips differ with
@@ -28,20 +31,16 @@ TOLERANCE_SCALE = 64.0
 RECALL_TOLERANCE_SCALE = 113.0
 SWAPPED_LABEL_DEVIATIONS, SWAPPED_LABEL_LEVEL = 2.5, 0.01
 MAX_ERROR_RATE = 0.3  # of a usable model, in one class
-# A one-sided paired test at 5%. A smaller rise of the cross-entropy, 2 to 3 points of accuracy, always
-# passes: it may be the cost of learning materials that the trusted clips lack.
-PAIRED_TEST_DEVIATIONS, ALLOWED_LOSS_INCREASE = 1.645, 0.06
-MAX_LOSS_INCREASE = 0.12  # never passes, however wide the sampling error of few clips is
-# With few voters and fewer secret clips of a class, a release must be level with version 0. A rise of 0 would
-# withhold more of the models that only add a material.
-MIN_PAIRED_CLIP_COUNT, UNCERTAIN_LOSS_INCREASE = 40, 0.01
+# A smaller rise of the cross-entropy, about 2 points of accuracy, always passes: it may be the cost of
+# learning materials that the trusted clips lack. A larger one gets a one-sided paired t-test.
+ALLOWED_LOSS_INCREASE, PAIRED_TEST_CONFIDENCE = 0.05, 0.99
+REQUIRED_CLIP_COUNT = 120  # trusted clips of each label
 # Clips of distinct recordings reach these shares of near copies, by label. Beyond that, version 0 has been
 # trained on the secret clips in effect, and leads a better model by up to this loss and these points.
 USUAL_NEAR_COPY_SHARES, MEMORIZED_LOSS, MEMORIZED_POINTS = (0.6, 0.3), 0.4, 20.0
 MAX_NEAR_COPY_CLIP_COUNT = 800
 _MARGIN_SCALES = np.geomspace(0.1, 4, 30)
-TEACHER_NAME, DEPLOYED_NAME, BEST_NAME = "the unrounded version", "the deployed release", "an earlier release"
-INITIAL_NAME = "version 0"
+INITIAL_NAME, DEPLOYED_NAME, BEST_NAME = "version 0", "the deployed release", "an earlier release"
 
 
 class ReleaseState(msgspec.Struct, frozen=True):
@@ -54,13 +53,28 @@ class ReleaseState(msgspec.Struct, frozen=True):
 @dataclass(frozen=True)
 class Evidence:
     """What limits a comparison. `memorized_share`, from 0 to 1, is how far the secret clips repeat the shared
-    ones. `has_few_voters`: attackers could have cast most votes, so the rule is less of a safeguard."""
+    ones. `has_few_voters`: attackers could have cast most votes, so the rule is less of a safeguard.
+    `missing_counts` is the result of count_missing_clips."""
 
     memorized_share: float = 0.0
     has_few_voters: bool = False
+    missing_counts: tuple[int, int] = (0, 0)
 
 
 FULL_EVIDENCE = Evidence()
+
+
+class Verdict(NamedTuple):
+    """`note` says why a release is withheld, or else `approval_reason` why it awaits approval."""
+
+    note: str = ""
+    approval_reason: str = ""
+
+
+def count_missing_clips(trusted: LabelledClips) -> tuple[int, int]:
+    """Return how many more (no-leak, leak) clips P5 needs where attackers could be most labelled voters."""
+    no_leak_count, leak_count = np.maximum(REQUIRED_CLIP_COUNT - np.bincount(trusted.labels, minlength=2), 0)
+    return int(no_leak_count), int(leak_count)
 
 
 def measure_memorized_share(settings: TrainingSettings, trusted: LabelledClips) -> float:
@@ -103,7 +117,7 @@ def _explain_regression(
         value = compute_metric(predictions, labels)
         for name, reference in references.items():
             # An earlier release can retain more of what version 0 memorized.
-            bias = MEMORIZED_POINTS * evidence.memorized_share * (name != TEACHER_NAME)
+            bias = MEMORIZED_POINTS * evidence.memorized_share
             if value < (expected := compute_metric(reference, labels)) - tolerance - bias:
                 return f"trusted {metric} fell to {value:.1f}% from {expected:.1f}% of {name}"
     return ""
@@ -117,37 +131,36 @@ def _compute_calibrated_losses(margins: Scores, labels: Flags) -> Scores:
     return np.asarray(losses[losses.sum(axis=1).argmin()])
 
 
-def _compare_with_initial_version(
-    labels: Flags, candidate: Scores, initial: Scores, deployed: Scores | None, evidence: Evidence
-) -> str:
-    """Return why `candidate` is worse than version 0, or "". Each array [n] holds scores less the threshold.
+def _compute_sampling_error(differences: Scores, labels: Flags) -> float:
+    """Return how far the sum of `differences` exceeds its expectation at most, at PAIRED_TEST_CONFIDENCE."""
+    if (clip_count := np.bincount(labels, minlength=2).min()) < 2:
+        return math.inf
+    variance = sum(rows.sum() * differences[rows].var(ddof=1) for rows in (labels, ~labels))
+    return float(stdtrit(clip_count - 1, PAIRED_TEST_CONFIDENCE)) * math.sqrt(variance)
 
-    Sensors detect with version 0 until the first release. Paired losses detect a smaller regression than
-    accuracies do (journal/release-gate.md). A candidate that improves on `deployed` passes.
+
+def _compare_losses(
+    labels: Flags, candidate: Scores, references: Mapping[str, Scores], evidence: Evidence
+) -> Verdict:
+    """Compare `candidate` with version 0 and the deployed release. Arrays [n] are scores less the threshold.
+
+    Paired losses detect a smaller regression than accuracies do. A gain on the deployed release passes.
     """
-    losses, initial_losses = (_compute_calibrated_losses(margins, labels) for margins in (candidate, initial))
-    if deployed is not None and losses.sum() <= _compute_calibrated_losses(deployed, labels).sum():
-        return ""
-    differences, clip_count = losses - initial_losses, np.bincount(labels, minlength=2).min()
-    has_few_clips, advice = clip_count < MIN_PAIRED_CLIP_COUNT, ""
-    if evidence.has_few_voters and has_few_clips:
-        tolerance = UNCERTAIN_LOSS_INCREASE
-        advice = f"; few sensors voted and a label has only {clip_count} secret clips, so add trusted clips"
-    elif evidence.has_few_voters:
-        tolerance = ALLOWED_LOSS_INCREASE
-    elif clip_count < 2:
-        tolerance = MAX_LOSS_INCREASE
-    else:
-        variance = sum(rows.sum() * differences[rows].var(ddof=1) for rows in (labels, ~labels))
-        tolerance = min(
-            max(ALLOWED_LOSS_INCREASE, PAIRED_TEST_DEVIATIONS * math.sqrt(variance)), MAX_LOSS_INCREASE
-        )
-    if differences.sum() <= tolerance + MEMORIZED_LOSS * evidence.memorized_share:
-        return ""
-    return (
-        f"trusted cross-entropy rose to {losses.sum():.3f} from {initial_losses.sum():.3f} of {INITIAL_NAME}"
-        + advice
-    )
+    losses, verdict = _compute_calibrated_losses(candidate, labels), Verdict()
+    for name in (name for name in (DEPLOYED_NAME, INITIAL_NAME) if name in references):
+        expected = _compute_calibrated_losses(references[name], labels)
+        increase, limit = (losses - expected).sum(), ALLOWED_LOSS_INCREASE
+        if name == DEPLOYED_NAME and increase <= 0:
+            break
+        if any(evidence.missing_counts) or not evidence.has_few_voters:
+            limit = max(limit, _compute_sampling_error(losses - expected, labels))
+        finding = f"trusted cross-entropy rose to {losses.sum():.3f} from {expected.sum():.3f} of {name}"
+        if increase > limit + MEMORIZED_LOSS * evidence.memorized_share:
+            return Verdict(finding)
+        if increase > ALLOWED_LOSS_INCREASE:
+            cause = "trusted clips that are cut from the same recordings" if increase > limit else "chance"
+            verdict = Verdict(approval_reason=f"{finding}, which {cause} can explain")
+    return verdict
 
 
 def apply_gate(
@@ -157,8 +170,8 @@ def apply_gate(
     margins: Scores,
     references: Mapping[str, Scores],
     evidence: Evidence = FULL_EVIDENCE,
-) -> tuple[str, ReleaseState]:
-    """Return (why `candidate` is withheld, or ""; the next state). `margins` [n] are its scores less its
+) -> tuple[Verdict, ReleaseState]:
+    """Return (the verdict on `candidate`, the state if it is deployed). `margins` [n] are its scores less its
     threshold, and `references` those of other masks by name, with BEST_NAME for `state.best`."""
     note = _explain_regression(
         labels,
@@ -166,15 +179,21 @@ def apply_gate(
         {name: values > 0 for name, values in references.items() if name != INITIAL_NAME},
         evidence,
     )
-    if not note and INITIAL_NAME in references:
-        note = _compare_with_initial_version(
-            labels, margins, references[INITIAL_NAME], references.get(DEPLOYED_NAME), evidence
+    verdict = Verdict(note) if note else _compare_losses(labels, margins, references, evidence)
+    if (
+        not verdict.note
+        and evidence.has_few_voters
+        and (advice := describe_missing_clips(evidence.missing_counts))
+    ):
+        reason = (
+            f"attackers could be most of the labelled voters, and the trusted clips are too few; {advice}"
         )
+        verdict = Verdict(approval_reason="; ".join(filter(None, (verdict.approval_reason, reason))))
     accuracy, best_accuracy = (
         compute_balanced_accuracy(values > 0, labels)
         for values in (margins, references.get(BEST_NAME, margins))
     )
-    return note, state if note or accuracy < best_accuracy else ReleaseState(candidate)
+    return verdict, state if verdict.note or accuracy < best_accuracy else ReleaseState(candidate)
 
 
 def measure_accuracy(

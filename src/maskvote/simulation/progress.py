@@ -61,6 +61,8 @@ class ProgressDisplay:
         if summary["release_note"]:
             kept = f"release {summary['release_number']}" if summary["release_number"] else "version 0"
             lines["Not released"] = f"{summary['release_note']}; the results are of {kept}"
+        if reason := summary.get("approval_reason"):
+            lines["Approval"] = f"`simulate` approved the release, which a real cluster would hold: {reason}"
         lines["Radio per sensor"] = (
             "{radio_seconds_mean:.1f} s on average, {radio_seconds_max:.1f} s at most, "
             "{radio_seconds_worst_hour:.1f} s in the worst hour"

@@ -10,6 +10,8 @@ from functools import partial
 import numpy as np
 
 from maskvote.cloud.api.client import ApiClient
+from maskvote.cloud.rounds.releaser import APPROVAL_NOTE
+from maskvote.cloud.state.commands import ApproveRelease
 from maskvote.errors import StalledError
 from maskvote.simulation.availability import draw_online_sensors
 from maskvote.simulation.cluster.faults import FaultInjector
@@ -147,9 +149,20 @@ class RoundDriver:
             f"version {self._observed.version.number} waits for its release",
         )
         await self._wait_until(lambda: not observed.is_release_pending, description, RELEASE_TIMEOUT_S)
+        if observed.verdict and observed.verdict.note.startswith(APPROVAL_NOTE):
+            await self._approve_release(observed.verdict.version_number)
         await self._wait_until(observed.have_gateways_got_release, "the live gateways wait for the release")
         # A withheld release reaches the gateways only as the end of their wait.
         await self._wait_for_gateway_statuses(lambda status: not status.is_release_pending)
+
+    async def _approve_release(self, version_number: int) -> None:
+        """Act as an operator who always approves, so that waiting for one improves no result."""
+        cluster = self._cluster
+        client = ApiClient(cluster.provisioned.operator_config_file, cluster.timeouts.stall_timeout_s)
+        await asyncio.to_thread(client.run_command, ApproveRelease(version_number))
+        await self._wait_until(
+            lambda: self._observed.is_verdict_deployed, f"version {version_number} waits for its approval"
+        )
 
     async def roll_out_release(self, can_advance_time: bool) -> None:
         """Let the sensors fetch the last release and their outcomes, and wait until those are logged."""

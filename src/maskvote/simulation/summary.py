@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from maskvote.cloud.api.views import Suspects
+from maskvote.cloud.rounds.releaser import APPROVAL_NOTE
 from maskvote.model.mask import compute_mask_hash
 from maskvote.model.model_file import Model
 from maskvote.protocol.bitmaps import decode_bitmap
@@ -50,13 +51,15 @@ def _summarize_model(plan: RunPlan, measurements: Measurements) -> dict[str, Any
         measurements.observed.release,
         measurements.observed.verdict,
     )
+    note, is_deployed = verdict.note if verdict else "", measurements.observed.is_verdict_deployed
     result = {
         "weight_count": settings.weight_count,
         "mask_bit_count": settings.mask_bit_count,
         "vote_bit_count": settings.vote_bit_count,
         "release_number": release.number if release else None,
         "release_mask_sha256": compute_mask_hash(release.publication) if release else None,
-        "release_note": verdict.note if verdict else "",
+        "release_note": "" if is_deployed else note,
+        "approval_reason": note.removeprefix(f"{APPROVAL_NOTE}: ") if is_deployed else "",
     }
     if plan.is_load_test:
         return result

@@ -35,6 +35,7 @@ class RoundProgress(msgspec.Struct, frozen=True):
     """`remaining_s` is the time to the deadline, negative if it has passed.
 
     Sensors detect with `released_version`. `release_note` says why a later candidate is not released yet.
+    While trusted clips are missing, a release from few labelled voters awaits approval.
     """
 
     version: int
@@ -51,6 +52,8 @@ class RoundProgress(msgspec.Struct, frozen=True):
     released_version: int | None = None
     unapproved_version: int | None = None
     release_note: str = ""
+    missing_leak_clips: int = 0
+    missing_no_leak_clips: int = 0
 
 
 class RadioSummary(msgspec.Struct, frozen=True):

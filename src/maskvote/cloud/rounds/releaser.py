@@ -33,8 +33,8 @@ def build_verdict_change(state: ClusterState, result: ReleaseResult, now_s: floa
     version_parts: Mapping[str, object] = {}
     candidate = Candidate(Release(number, result.publication, result.novelty), job.publication, result.gate)
     note, unapproved = "" if job.is_forced else result.note, releases.unapproved
-    if not note and state.control.requires_approval and not job.is_forced:
-        note, unapproved = APPROVAL_NOTE, candidate
+    if not note and (state.control.requires_approval or result.approval_reason) and not job.is_forced:
+        note, unapproved = ": ".join(filter(None, (APPROVAL_NOTE, result.approval_reason))), candidate
     if note:
         releases = msgspec.structs.replace(
             releases, unapproved=unapproved, note=f"version {number} is not released: {note}"

@@ -47,6 +47,10 @@ class ObservedState:
         judged_number = self.verdict.version_number if self.verdict else 0
         return self._due_release_number > max(judged_number, self.release.number if self.release else 0)
 
+    @property
+    def is_verdict_deployed(self) -> bool:
+        return bool(self.verdict and self.release and self.release.number >= self.verdict.version_number)
+
     def have_gateways_got_release(self) -> bool:
         number = self.release.number if self.release else 0
         return all(self._held_releases.get(gateway, 0) >= number for gateway in self.live_gateways)

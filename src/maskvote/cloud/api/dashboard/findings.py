@@ -6,6 +6,7 @@ from typing import Literal
 
 from maskvote.cloud.api.views import DistrictRow, Overview
 from maskvote.cloud.field.views import EvaluationRow, LabelProgressRow
+from maskvote.release.advice import describe_missing_clips
 
 Severity = Literal["critical", "warning"]
 
@@ -43,14 +44,16 @@ def iterate_findings(overview: Overview) -> Iterator[Finding]:
             "alarms",
             "Inspect them, and import the results as labels.",
         )
-    if not field.alarms.has_release:
-        yield Finding("warning", "No release", "release", "No sensor detects leaks yet.")
+    if overview.release is None:
+        yield Finding("warning", "No release", "release", "Sensors detect leaks with version 0.")
+    if advice := describe_missing_clips((progress.missing_no_leak_clips, progress.missing_leak_clips)):
+        yield Finding("warning", "Too few trusted clips", "release", f"To resist attackers, {advice}.")
     if overview.withheld_note:
         title = "Release withheld" if progress.unapproved_version is None else "Release needs approval"
         effect = (
             f"Sensors keep release {overview.release.number}"
             if overview.release
-            else "Sensors have no release"
+            else "Sensors keep version 0"
         )
         yield Finding("warning", title, "release", f"{effect}.")
     fleet, drift_count = field.evaluation.fleet, sum(bool(row.drift) for row in field.evaluation.districts)
