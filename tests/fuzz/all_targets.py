@@ -6,6 +6,7 @@ from tests.fuzz import (
     field_targets,
     file_targets,
     radio_targets,
+    review_targets,
     round_targets,
     storage_targets,
 )
@@ -13,6 +14,7 @@ from tests.fuzz import (
 MODULES = (
     radio_targets,
     backhaul_targets,
+    review_targets,
     round_targets,
     field_targets,
     file_targets,

@@ -20,11 +20,17 @@ INVITED_SLEEP_PERIODS = 2
 
 
 def create_planner(
-    settings: TrainingSettings, radio: RadioSettings | None, fleet: Fleet, districts: Sequence[District]
+    settings: TrainingSettings,
+    radio: RadioSettings | None,
+    fleet: Fleet,
+    districts: Sequence[District],
+    shared_clips_size_bytes: int = 0,
 ) -> Planner:
     radio, cells = radio or UNLIMITED_RADIO, fleet.get_cells()
     cell_sizes = np.bincount(cells[cells >= 0], minlength=STRATUM_COUNT * len(districts))
-    airtimes = estimate_airtimes(radio, settings.vote_bit_count, settings.mask_bit_count)
+    airtimes = estimate_airtimes(
+        radio, settings.vote_bit_count, settings.mask_bit_count, shared_clips_size_bytes
+    )
     gateways = [district.get_gateways() for district in districts]
     return Planner(cell_sizes.reshape(-1, STRATUM_COUNT), gateways, radio, airtimes)
 

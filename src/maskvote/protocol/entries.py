@@ -9,6 +9,7 @@ from maskvote.aggregation.rounds import RoundDiagnostics
 from maskvote.errors import InputError
 from maskvote.model.mask import Publication
 from maskvote.protocol.releases import Release
+from maskvote.protocol.review_messages import Teacher
 from maskvote.protocol.versions import Version
 from maskvote.protocol.votes import UncountedVote
 
@@ -23,6 +24,7 @@ class RoundRecord(msgspec.Struct, frozen=True):
     `empty_reporters` has the reports without votes that counted toward the quorum, because the district had
     no invited sensor or only abstentions. `spare_reporters` are the gateways that are no district's primary,
     and counted toward the quorum whether or not the round used their reports.
+    `teacher_number` is None in a labelled round.
     """
 
     attempt: int
@@ -35,6 +37,7 @@ class RoundRecord(msgspec.Struct, frozen=True):
     invited_count: int = 0
     abstention_count: int = 0
     spare_reporters: tuple[int, ...] = ()
+    teacher_number: int | None = None
 
     def list_reporting_gateways(self) -> list[int]:
         return sorted({*self.reporters.values(), *self.empty_reporters.values(), *self.spare_reporters})
@@ -63,6 +66,7 @@ class EntryRecord(msgspec.Struct, frozen=True, omit_defaults=True):
 
     `release` is set if this entry deployed it. `is_release_due`: a later entry has the verdict on `version`.
     `release_source` is the mask that `release` came from, if the version with its number has another.
+    `teacher` is set if `version` is the first that has this teacher.
     """
 
     time_s: float
@@ -75,6 +79,7 @@ class EntryRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     gate: GateRecord | None = None
     is_release_due: bool = False
     release_source: Publication | None = None
+    teacher: Teacher | None = None
     format: int = 1
 
     def is_permanent(self) -> bool:

@@ -5,6 +5,7 @@ import zlib
 import numpy as np
 from msgspec.structs import replace
 
+from maskvote.protocol.review_messages import CertifiedTeacher
 from maskvote.protocol.versions import CertifiedVersion
 
 
@@ -28,3 +29,8 @@ def decode_level_diff(diff: bytes, base: bytes) -> bytes:
 def replace_levels(certified: CertifiedVersion, levels: bytes) -> CertifiedVersion:
     publication = replace(certified.version.publication, levels=levels)
     return replace(certified, version=replace(certified.version, publication=publication))
+
+
+def replace_teacher_levels(certified: CertifiedTeacher, levels: bytes) -> CertifiedTeacher:
+    publication = replace(certified.teacher.publication, levels=levels)
+    return replace(certified, teacher=replace(certified.teacher, publication=publication))

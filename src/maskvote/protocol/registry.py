@@ -22,6 +22,7 @@ class ClusterParameters(msgspec.Struct, frozen=True):
     """Without `cohort_size` every round invites every sensor, and without `radio` no channel limits a plan.
 
     `cohort_seed` decides which sensors vote together, so sensors must not learn it.
+    With `is_round_count_fitted`, the labels decide the number of rounds, and otherwise only their kinds.
     """
 
     settings: TrainingSettings
@@ -29,6 +30,7 @@ class ClusterParameters(msgspec.Struct, frozen=True):
     cohort_size: int | None = None
     cohort_seed: int = 0
     radio: RadioSettings | None = None
+    is_round_count_fitted: bool = False
 
 
 class NodeRecord(msgspec.Struct, frozen=True):

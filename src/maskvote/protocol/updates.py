@@ -16,10 +16,10 @@ from maskvote.protocol.releases import CertifiedRelease, Release
 from maskvote.protocol.varints import PayloadReader, encode_varint, encode_varints
 from maskvote.protocol.versions import Certificate, CertifiedVersion, Version
 
-_HELD_BASE_FLAG, _TRAINING_FLAG = 0x04, 0x08
+HELD_BASE_FLAG, _TRAINING_FLAG = 0x04, 0x08
 _SIGNER_PAIRS = ((1, 2), (0, 2), (0, 1))  # by the cloud node that did not sign
 _PUBLIC_KEY_SIZE_BYTES = 32
-_THRESHOLD = struct.Struct(">e")
+THRESHOLD = struct.Struct(">e")
 
 
 def encode_key_set(key_set: KeySet) -> bytes:
@@ -45,11 +45,11 @@ def encode_version(
     version, publication = certified.version, certified.version.publication
     has_held_base = bool(delta or bases[1])
     sleep_field = 2 * version.max_sleep_s + version.invites_everyone
-    flags = has_held_base * _HELD_BASE_FLAG | version.is_training * _TRAINING_FLAG
+    flags = has_held_base * HELD_BASE_FLAG | version.is_training * _TRAINING_FLAG
     return (
-        _encode_certificate(certified.certificate, flags)
+        encode_certificate(certified.certificate, flags)
         + encode_varints(version.number, version.epoch, version.deadline_s, publication.step, sleep_field)
-        + _THRESHOLD.pack(publication.threshold)
+        + THRESHOLD.pack(publication.threshold)
         + (delta or model_codec.encode_version_levels(settings, publication.levels, bases[has_held_base]))
     )
 
@@ -59,10 +59,10 @@ def decode_version(
     data: bytes, settings: TrainingSettings, bases: tuple[bytes, bytes], key_set: KeySet
 ) -> CertifiedVersion:
     reader = PayloadReader(data)
-    certificate, flags = _read_certificate(reader, key_set, _HELD_BASE_FLAG | _TRAINING_FLAG)
+    certificate, flags = read_certificate(reader, key_set, HELD_BASE_FLAG | _TRAINING_FLAG)
     number, epoch, deadline_s, step, sleep_field = map(reader.read_varint, (32, 32, 63, 32, 32))
-    (threshold,) = _THRESHOLD.unpack(reader.read_bytes(_THRESHOLD.size))
-    base = bases[bool(flags & _HELD_BASE_FLAG)]
+    (threshold,) = THRESHOLD.unpack(reader.read_bytes(THRESHOLD.size))
+    base = bases[bool(flags & HELD_BASE_FLAG)]
     publication = Publication(
         model_codec.decode_version_levels(settings, reader.read_rest(), base), step, threshold
     )
@@ -86,10 +86,10 @@ def encode_release(
     release, publication = certified.release, certified.release.publication
     has_held_base = bool(bases[1])
     return (
-        _encode_certificate(certified.certificate, has_held_base * _HELD_BASE_FLAG)
+        encode_certificate(certified.certificate, has_held_base * HELD_BASE_FLAG)
         + encode_varints(release.number, publication.step, len(release.novelty))
         + release.novelty
-        + _THRESHOLD.pack(publication.threshold)
+        + THRESHOLD.pack(publication.threshold)
         + model_codec.encode_release_levels(settings, publication.levels, bases[has_held_base])
     )
 
@@ -99,22 +99,22 @@ def decode_release(
     data: bytes, settings: TrainingSettings, bases: tuple[bytes, bytes], key_set: KeySet
 ) -> CertifiedRelease:
     reader = PayloadReader(data)
-    certificate, flags = _read_certificate(reader, key_set, _HELD_BASE_FLAG)
+    certificate, flags = read_certificate(reader, key_set, HELD_BASE_FLAG)
     number, step, novelty_size_bytes = map(reader.read_varint, (32, 32, 16))
     novelty = reader.read_bytes(novelty_size_bytes)
-    (threshold,) = _THRESHOLD.unpack(reader.read_bytes(_THRESHOLD.size))
-    base = bases[bool(flags & _HELD_BASE_FLAG)]
+    (threshold,) = THRESHOLD.unpack(reader.read_bytes(THRESHOLD.size))
+    base = bases[bool(flags & HELD_BASE_FLAG)]
     publication = Publication(
         model_codec.decode_release_levels(settings, reader.read_rest(), base), step, threshold
     )
     return CertifiedRelease(Release(number, publication, novelty), certificate, key_set)
 
 
-def _encode_certificate(certificate: Certificate, flags: int) -> bytes:
+def encode_certificate(certificate: Certificate, flags: int) -> bytes:
     return (flags | _SIGNER_PAIRS.index(certificate.signers)).to_bytes() + b"".join(certificate.signatures)
 
 
-def _read_certificate(reader: PayloadReader, key_set: KeySet, known_flags: int) -> tuple[Certificate, int]:
+def read_certificate(reader: PayloadReader, key_set: KeySet, known_flags: int) -> tuple[Certificate, int]:
     flags = reader.read_byte()
     if (absent_signer := flags & ~known_flags) >= CLOUD_NODE_COUNT:
         raise ValueError(f"a certified section starts with the invalid flags {flags:#04x}")

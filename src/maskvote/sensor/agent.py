@@ -32,6 +32,7 @@ from maskvote.sensor.link import Failure, Operation, RadioLink
 from maskvote.sensor.persistent_clock import PersistentClock
 from maskvote.sensor.report_queries import ReportQueries
 from maskvote.sensor.reporter import Reporter
+from maskvote.sensor.review_inputs import ReviewInputs
 from maskvote.sensor.state import VOTE_TABLE, SensorStore, VoteRecord
 from maskvote.sensor.update_checks import UpdateChecks
 from maskvote.sensor.wake_timing import WakeTiming
@@ -91,6 +92,7 @@ class SensorAgent:
         self.recount_evaluation: Callable[[], tuple[int, ...] | None] | None = None
         self._store = store = SensorStore(host, config.sensor_index)
         self.models = HeldModels(store, config, enrollment)
+        self.review = ReviewInputs(store, enrollment, self.models)
         self.clock = PersistentClock(store)
         self.timing = WakeTiming(store, self.clock, parameters.round_period_s, self.version)
         self.field = FieldState(store, tuple(gateway.index for gateway in config.gateways))
@@ -229,7 +231,7 @@ class SensorAgent:
             needs_labels = request.label_cursor != self.field.label_cursor and not self.journal.entries
             if needs_labels:  # The reply continues the dropped labels.
                 reply.sections.pop(Section.LABELS, None)
-            for section in (Section.VERSION, Section.RELEASE) * (
+            for section in (Section.VERSION, Section.RELEASE, Section.TEACHER) * (
                 is_resumed and self._checks.is_download_outdated
             ):
                 reply.sections.pop(section, None)
@@ -454,6 +456,7 @@ class SensorAgent:
             is_abstaining=self.is_abstaining,
             needs_clock=self.budget.needs_clock or self.field.needs_time(client.gateway_key, is_cross_check),
             needs_version=self.timing.needs_version,
+            sections=self.review.build_request_sections(self.is_abstaining),
             needs_usage=self.budget.needs_usage and not client.is_usage_refused,
             needs_label_certificate=True,
             supports_sections=True,
@@ -475,7 +478,7 @@ class SensorAgent:
         self, client: GatewayClient, sections: dict[Section, bytes], max_age_s: float | None
     ) -> str | None:
         """Return why the reply was refused, or None. `max_age_s` is None if the reply's age is unknown."""
-        if reason := self.models.apply_sections(sections):
+        if reason := self.models.apply_sections(sections) or self.review.apply_sections(sections):
             return reason
         self._verify_labels(sections)
         if Section.LABEL_PAGE in sections:

@@ -10,9 +10,7 @@ from numpy.typing import NDArray
 from maskvote.errors import InputError, StorageError
 from maskvote.field.nights import THRESHOLD_BIN, compute_score_bins
 from maskvote.model.assessment import Assessment
-from maskvote.model.clips import LabelledClips, decode_clips
 from maskvote.model.model_file import Model
-from maskvote.model.settings import select_substitute_clips
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.releases import Release
 from maskvote.protocol.versions import Version
@@ -35,8 +33,8 @@ from maskvote.sensor.migration import migrate_state
 from maskvote.sensor.schedule import WakeScheduler
 from maskvote.sensor.start_marker import StartMarker
 from maskvote.sensor.state import ADDRESS_TABLE, SensorStore
-from maskvote.training.local_training import can_vote, compute_expected_vote
-from maskvote.training.vote import encode_vote
+from maskvote.sensor.votes import VoteComputer
+from maskvote.training.review_votes import NO_LABEL
 
 SCORES_FILE_NAME = "scores.csv"
 MAX_SCAN_INTERVAL_S = 60.0
@@ -45,7 +43,6 @@ SCAN_SLICE_S = 0.05
 MAX_UNSAVED_UPTIME_SHARE, MIN_SAVE_INTERVAL_S = 1 / 30, 2.0
 MAX_FIRST_SCAN_WAIT_S = 10.0  # The first wake waits this long for the labels and scores of new clips.
 SCRUB_INTERVAL_S = 86400.0
-MAX_VOTE_CLIPS_PER_CLASS = 256
 
 
 class SensorProcess:
@@ -63,9 +60,7 @@ class SensorProcess:
         start_s: float | None = None,
     ) -> None:
         self._host, self._config, self._settings = host, config, enrollment.parameters.settings
-        self._shared_clips = select_substitute_clips(
-            decode_clips(enrollment.shared_clips), config.sensor_index
-        )
+        self._votes = VoteComputer(enrollment)
         migrate_state(host.store, config, enrollment)
         self._start_marker = StartMarker(host, config, enrollment.cluster_id)
         self._start_marker.ensure_ledger(start_s)
@@ -162,23 +157,20 @@ class SensorProcess:
         offsets_s = self._history.resolve_offsets()
         return field._count_outcomes(clips.times_s, offsets_s, is_leak, self._get_label_values())
 
-    def _select_vote_clips(self) -> tuple[LabelledClips, NDArray[np.int64]]:
-        """Return the latest labelled clips of each class, and their times."""
-        clips, values = self._history.clips, self._get_label_values()
-        classes = (np.flatnonzero(values == value) for value in (LabelValue.NO_LEAK, LabelValue.LEAK))
-        rows = np.sort(np.concatenate([indexes[-MAX_VOTE_CLIPS_PER_CLASS:] for indexes in classes]))
-        return LabelledClips(clips.analysis.features[rows], values[rows] == LabelValue.LEAK), clips.times_s[
-            rows
-        ]
+    def _get_vote_labels(self) -> NDArray[np.int8]:
+        values = self._get_label_values()
+        return np.where(values == LabelValue.UNKNOWN, NO_LABEL, values == LabelValue.LEAK).astype(np.int8)
 
     def _compute_vote(self, version: Version) -> bytes | None:
-        clips, times_s = self._select_vote_clips()
-        if not can_vote(self._settings, clips):
+        agent, clips, labels = self._agent, self._history.clips, self._get_vote_labels()
+        if not self._votes.has_enough_clips(labels, agent.review.get_teachers() is not None):
             return None
-        self._agent.field.record_voted_clips(times_s)
-        expected = compute_expected_vote(self._settings, version.publication, clips, self._shared_clips)
-        self._host.record_event("vote_computed", round_number=version.number + 1, clip_count=len(clips))
-        return encode_vote(self._settings, version.number + 1, self._config.sensor_index, expected)
+        vote = self._votes.compute_vote(
+            agent.sensor_index, version, agent.review, clips.analysis.features, labels
+        )
+        agent.field.record_voted_clips(clips.times_s[vote.rows[labels[vote.rows] != NO_LABEL]])
+        self._host.record_event("vote_computed", round_number=version.number + 1, clip_count=len(vote.rows))
+        return self._votes.encode_payload(agent.sensor_index, version, vote)
 
     def _handle_wake_end(self, result: WakeResult) -> None:
         fields = {"result": result.name.lower(), "sleep_s": round(self._scheduler.get_sleep_s(), 3)}
@@ -237,7 +229,9 @@ class SensorProcess:
         yield from self._files.scan_directory()
         yield from history.apply_listing(self._files.listing)
         clips = history.clips
-        agent.is_abstaining = not can_vote(self._settings, self._select_vote_clips()[0])
+        labels = self._get_vote_labels()
+        agent.is_abstaining = not self._votes.has_enough_clips(labels, is_review=False)
+        agent.review.has_clips = self._votes.has_enough_clips(labels, is_review=True)
         self._scheduler.enable_votes()
         while (release := agent.models.get_scoring_model()) is not None and (
             self._scored is None or self._scored[0] != release or self._scored[1] is not clips

@@ -19,6 +19,8 @@ from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.protocol.entries import EntryRecord, RoundRecord, decode_record
 from maskvote.protocol.keys import get_gateway_name
 from maskvote.protocol.log_messages import Accept, Ballot, Entry, Header, WitnessAccepted
+from maskvote.protocol.registry import ClusterParameters
+from maskvote.protocol.review_messages import compute_teacher_hash
 from maskvote.protocol.votes import Outcome, VoteStatus
 from maskvote.runtime.store import Store, scan_intact_rows
 from maskvote.simulation import invariants
@@ -185,7 +187,8 @@ class Checker:
         """The leader can tally a summary itself only if that reveals the payload of every voter."""
         if isinstance(report, TallyReport):
             return True
-        vote_size_bytes = len(min(next(iter(self._sent_votes.values()), {b""})))
+        parameters = msgspec.msgpack.decode(self.log.get_part("parameters"), type=ClusterParameters)
+        vote_size_bytes = parameters.settings.vote_size_bytes
         return (
             len(report.content or b"") == int.from_bytes(report.voters or b"").bit_count() * vote_size_bytes
         )
@@ -212,6 +215,8 @@ class Checker:
             self._check_version(name, kind, fields["version_number"], fields["version_hash"])
         elif kind in ("release_held", "release_accepted", "release_certified"):
             self._check_release(name, kind, fields["release_number"], fields.get("release_hash"))
+        elif kind == "teacher_accepted":
+            self._check_teacher(name, fields["teacher_number"], fields["teacher_hash"])
         elif kind == "vote_sent":
             vote = (fields["round_number"], fields["sensor_index"])
             self._sent_votes.setdefault(vote, set()).add(fields["payload"])
@@ -232,6 +237,16 @@ class Checker:
         """Return the acknowledged votes up to `last_round` that are neither counted nor uncounted."""
         accounted = self.log.counted | self.log.uncounted
         return sorted(vote for vote in self.acknowledged if vote[0] <= last_round and vote not in accounted)
+
+    def _check_teacher(self, name: str, number: int, teacher_hash: bytes) -> None:
+        teachers = filter(None, (record.teacher for record in self.log.records.values()))
+        require(
+            any(
+                (teacher.number, compute_teacher_hash(teacher)) == (number, teacher_hash)
+                for teacher in teachers
+            ),
+            lambda: f"P2: {name} accepted a teacher {number} that was not committed",
+        )
 
     def _check_commit(self, name: str, index: int, entry_hash: bytes) -> None:
         log = self.log

@@ -33,6 +33,7 @@ SENSOR_ROW_TYPES = {
     "listening": LISTENING_ROW,
     "versions": VERSION_ROW,
     "releases": VERSION_ROW,
+    "teachers": VERSION_ROW,
     "contacts": CONTACT_ROW,
     "rollout_wakes": ROLLOUT_WAKE_ROW,
     "sent": SENT_ROW,
@@ -186,7 +187,7 @@ class SensorBatch(Record, frozen=True, tag="sensor_batch"):
 
 
 class VotePayloads(Record, frozen=True, tag="vote_payloads"):
-    """The votes that sensors uint32[n] sent in a round; `payloads` is uint8[n, vote_size_bytes]."""
+    """The votes that sensors uint32[n] sent in a round; the n `payloads` have equal sizes."""
 
     round_number: int
     sensor_indexes: bytes

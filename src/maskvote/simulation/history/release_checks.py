@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from maskvote.protocol.releases import compute_release_hash
+from maskvote.protocol.review_messages import compute_teacher_hash
 from maskvote.simulation.history import records
 from maskvote.simulation.history.loading import History, Violation
 from maskvote.simulation.history.log_checks import check_accepted_models, find_commit_times
@@ -28,8 +29,16 @@ def check_releases(history: History, clock_skew_s: float, round_period_s: float)
         if held.time_s + clock_skew_s < release_times_s.get(held.release_number, np.inf):
             yield Violation("P2", f"{source.name} had a release {held.release_number} that was not committed")
     yield from check_accepted_models(history.tables["releases"], hashes, "release")
+    yield from _check_teachers(history)
     for _, rollout in history.iterate_records(records.RolloutEnded):
         yield from _check_rollout(history, rollout, round_period_s)
+
+
+def _check_teachers(history: History) -> Iterator[Violation]:
+    """A sensor may download a teacher again, but only a committed one."""
+    teachers = filter(None, (entry.teacher for entry in history.entries.values()))
+    hashes = {teacher.number: compute_teacher_hash(teacher) for teacher in teachers}
+    yield from check_accepted_models(np.unique(history.tables["teachers"]), hashes, "teacher")
 
 
 def _check_rollout(

@@ -23,7 +23,7 @@ class SensorRecorder:
         self._writer = HistoryWriter(history_directory, process_name)
         self.rows: dict[str, list[tuple[float, ...]]] = {name: [] for name in SENSOR_ROW_TYPES}
         self._packed_rows: defaultdict[str, list[bytes]] = defaultdict(list)
-        self._payloads: defaultdict[int, dict[int, bytes]] = defaultdict(dict)
+        self._payloads: defaultdict[tuple[int, int], dict[int, bytes]] = defaultdict(dict)  # by round, size
 
     def record_event(self, kind: str, fields: dict[str, Any]) -> None:
         sensor = fields["sensor_index"]
@@ -38,9 +38,12 @@ class SensorRecorder:
         elif kind == "release_accepted":
             hash_prefix = int.from_bytes(fields["release_hash"][:8], "little")
             self.rows["releases"].append((sensor, fields["release_number"], hash_prefix))
+        elif kind == "teacher_accepted":
+            hash_prefix = int.from_bytes(fields["teacher_hash"][:8], "little")
+            self.rows["teachers"].append((sensor, fields["teacher_number"], hash_prefix))
         elif kind == "vote_sent":
             self.rows["sent"].append((sensor, fields["round_number"], zlib.crc32(fields["payload"])))
-            self._payloads[fields["round_number"]][sensor] = fields["payload"]
+            self._payloads[fields["round_number"], len(fields["payload"])][sensor] = fields["payload"]
         elif kind == "vote_acknowledged":
             row = sensor, fields["round_number"], zlib.crc32(fields["payload"]), fields["status"]
             self.rows["acknowledgments"].append(row)
@@ -48,7 +51,7 @@ class SensorRecorder:
             self.rows["outcomes"].append((sensor, fields["round_number"], fields["outcome"]))
 
     def write_batch(self, round_number: int) -> None:
-        for vote_round, payloads in self._payloads.items():
+        for (vote_round, _), payloads in self._payloads.items():
             indexes = np.array(list(payloads), "<u4").tobytes()
             self._writer.append_record(
                 VotePayloads(time.time(), vote_round, indexes, b"".join(payloads.values()))

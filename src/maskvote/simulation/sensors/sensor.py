@@ -77,7 +77,10 @@ class SimulatedSensor:
 
     def start_fetch(self, on_done: DoneCallback) -> None:
         """A sensor that misses a wake sends nothing, and wakes one period later."""
-        self.agent.is_abstaining = self._is_abstaining()
+        self.agent.is_abstaining, self.agent.review.has_clips = (
+            self._is_abstaining(False),
+            not self._is_abstaining(True),
+        )
         if not self.has_flag(messages.CAN_WAKE):
             self._context.on_wake_end(self, False)
             self.clock.call_later(self._context.period.round_period_s, partial(self.start_fetch, on_done))
@@ -124,16 +127,16 @@ class SimulatedSensor:
             self._reboot_count = 0
             on_done(result)
 
-    def _is_abstaining(self) -> bool:
+    def _is_abstaining(self, is_review: bool) -> bool:
         return not (
             self.has_flag(messages.IS_ATTACKER)
-            or self._context.trainer.has_enough_labels(self.position, self.agent.field)
+            or self._context.trainer.has_enough_clips(self.position, self.agent, is_review)
         )
 
     def _compute_vote(self, version: Version) -> bytes | None:
-        if self._is_abstaining():
+        if self._is_abstaining(self.agent.review.get_teachers() is not None):
             return None
-        return self._context.trainer.compute_vote(self.position, version, self.agent.field)
+        return self._context.trainer.compute_vote(self.position, version, self.agent)
 
     def _handle_wake_end(self, result: WakeResult) -> None:
         self._context.on_wake_end(self, result not in (WakeResult.UNREACHABLE, WakeResult.OVER_BUDGET))

@@ -3,14 +3,12 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.model.clips import decode_clips
-from maskvote.model.settings import select_substitute_clips
 from maskvote.protocol.versions import Version
-from maskvote.sensor.field_state import FieldState
+from maskvote.sensor.agent import SensorAgent
+from maskvote.sensor.votes import LocalVote, VoteComputer
 from maskvote.simulation.labels import apply_delivered_labels, count_labelled_clips
 from maskvote.simulation.sensors import messages
-from maskvote.training.local_training import compute_expected_vote
-from maskvote.training.vote import encode_votes
+from maskvote.simulation.sites import build_site
 
 
 class VoteTrainer:
@@ -18,32 +16,44 @@ class VoteTrainer:
 
     def __init__(self, launch: messages.WorkerLaunch) -> None:
         self._launch, self._settings = launch, launch.enrollment.parameters.settings
-        self._enrollment_clips = decode_clips(launch.enrollment.shared_clips)
-        self._expected: dict[tuple[int, int], NDArray[np.float32]] = {}  # by (round number, clip index)
+        self._computer = VoteComputer(launch.enrollment)
+        self._votes: dict[tuple[int, int], LocalVote] = {}  # by (round number, clip index)
         self._voters: dict[tuple[int, int], int] = {}  # clip index by (round number, sensor index)
 
-    def has_enough_labels(self, position: int, field: FieldState) -> bool:
-        counts = self._launch.label_counts
-        return (
-            counts is None
-            or count_labelled_clips(field, counts[position]) >= self._settings.min_vote_clip_count
-        )
+    def has_enough_clips(self, position: int, agent: SensorAgent, is_review: bool) -> bool:
+        launch = self._launch
+        if is_review:
+            clip_count = int(launch.clip_counts[position])
+        elif launch.label_counts is None:
+            clip_count = len(launch.clips[int(launch.clip_indexes[position])])
+        else:
+            clip_count = count_labelled_clips(agent.field, launch.label_counts[position])
+        return clip_count >= self._settings.min_vote_clip_count
 
-    def compute_vote(self, position: int, version: Version, field: FieldState) -> bytes:
+    def compute_vote(self, position: int, version: Version, agent: SensorAgent) -> bytes:
         """Return the payload of the sensor at `position` in the process."""
         launch, round_number = self._launch, version.number + 1
-        indexes, clip_index = (
-            launch.sensor_indexes[position : position + 1],
-            int(launch.clip_indexes[position]),
-        )
-        if (expected := self._expected.get((round_number, clip_index))) is None:
-            clips = launch.clips[clip_index]
-            clips = clips if launch.label_counts is None else apply_delivered_labels(field, clips)
-            substitutes = select_substitute_clips(self._enrollment_clips, clip_index)
-            expected = compute_expected_vote(self._settings, version.publication, clips, substitutes)
-            self._expected[round_number, clip_index] = expected
-        self._voters[round_number, int(indexes[0])] = clip_index
-        return bytes(encode_votes(self._settings, round_number, indexes, expected[None])[0])
+        sensor_index, clip_index = int(launch.sensor_indexes[position]), int(launch.clip_indexes[position])
+        if (vote := self._votes.get((round_number, clip_index))) is None:
+            vote = self._computer.compute_vote(
+                clip_index, version, agent.review, *self._load_clips(clip_index, agent)
+            )
+            self._votes[round_number, clip_index] = vote
+        self._voters[round_number, sensor_index] = clip_index
+        return self._computer.encode_payload(sensor_index, version, vote)
+
+    def _load_clips(
+        self, clip_index: int, agent: SensorAgent
+    ) -> tuple[NDArray[np.float32], NDArray[np.int8]]:
+        """Return the features of all of a sensor's clips, and the labels that it has received."""
+        clips, unlabelled = self._launch.clips[clip_index], self._launch.unlabelled[clip_index]
+        labelled = clips if self._launch.label_counts is None else apply_delivered_labels(agent.field, clips)
+        if len(clips) and not len(labelled):
+            unlabelled = np.concatenate([part for part in (unlabelled, clips.features) if len(part)])
+        if not len(unlabelled):
+            return labelled.features, labelled.labels.astype(np.int8)
+        site = build_site(clip_index, labelled, unlabelled, b"")
+        return site.features, site.labels
 
     def collect_expected_votes(self, round_number: int) -> messages.ExpectedVotes | None:
         """Return what the sensors have computed for `round_number` since `end_step`."""
@@ -54,9 +64,9 @@ class VoteTrainer:
             return None
         sensor_indexes, clip_indexes = np.array(voters, np.int64).T
         distinct, row_indexes = np.unique(clip_indexes, return_inverse=True)
-        rows = np.stack([self._expected[round_number, index] for index in distinct.tolist()])
+        rows = np.stack([self._votes[round_number, index].expected for index in distinct.tolist()])
         return messages.ExpectedVotes(sensor_indexes, row_indexes, rows)
 
     def end_step(self) -> None:
-        self._expected.clear()
+        self._votes.clear()
         self._voters.clear()
