@@ -41,6 +41,7 @@ def get_schedule(parameters: ClusterParameters, fleet: Fleet) -> Schedule:
         parameters.settings.round_count,
         parameters.round_period_s,
         cohort_size,
+        parameters.settings.review_round_count,
     )
 
 
