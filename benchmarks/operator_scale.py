@@ -30,6 +30,7 @@ from maskvote.cloud.api.server import list_routes
 from maskvote.cloud.field.views import Alarms
 from maskvote.cloud.state.commands import MAX_IMPORTED_LABEL_COUNT
 from maskvote.provisioning import local_cluster
+from maskvote.provisioning.incarnations import bootstrap_cluster, is_cluster_new
 from maskvote.runtime.shell import ShellHooks
 from maskvote.simulation.fleet_data import draw_district_sizes
 
@@ -91,6 +92,8 @@ class Benchmark:
                 on_start = partial(start_recording, STALLS_FILE.resolve()) if "cloud" in name else None
                 run_node = partial(job, ShellHooks(on_start=on_start))
                 self.processes[name] = local_cluster.start_process(name, run_node, CLUSTER / "run")
+        if is_cluster_new(CLUSTER):
+            bootstrap_cluster(CLUSTER)
 
     def stop_nodes(self, names: list[str]) -> None:
         local_cluster.stop_processes([self.processes.pop(name) for name in names])

@@ -18,8 +18,11 @@ import numpy as np
 
 from maskvote.model.clips import decode_clips
 from maskvote.protocol.config import CloudConfig, GatewayConfig, load_config
+from maskvote.protocol.incarnations import IncarnationRequiredError
 from maskvote.provisioning.addresses import allocate_local_addresses
+from maskvote.provisioning.authority import load_authority
 from maskvote.provisioning.cluster import ClusterPlan, create_ring_districts, provision_cluster
+from maskvote.provisioning.incarnations import is_cluster_new, issue_incarnation
 from maskvote.runtime.credentials import load_credentials
 from maskvote.runtime.shell import ShellHooks, run_node
 from maskvote.simulation.deterministic.deployment import create_deployment
@@ -58,6 +61,8 @@ class ProposingLog(LogNode):
         credentials = load_credentials(config, "cloud")
         self._config, self._results, self._payload = config, results, os.urandom(part_bytes)
         self._proposal, self._was_leader = None, False
+        self._directory = config.genesis_file.parents[2]
+        self._is_first_boot = is_cluster_new(self._directory)
         arguments = (credentials.anchor, credentials.signing_key, config.genesis_file.read_bytes())
         super().__init__(host, credentials.index, *arguments, config.election_timeout_s, self._report_change)
 
@@ -69,6 +74,13 @@ class ProposingLog(LogNode):
 
     def _propose_entry(self):
         self._host.clock.call_later(COMMIT_INTERVAL_S, self._propose_entry)
+        if self._node_index == 0 and self._is_first_boot and not self.is_started and self.are_all_peers_live:
+            try:
+                self.bootstrap(None)
+            except IncarnationRequiredError as error:
+                self.bootstrap(
+                    issue_incarnation(load_authority(self._directory / "authority"), error.required)
+                )
         if self.can_propose:
             record, part = os.urandom(RECORD_BYTES), os.urandom(8) + self._payload
             self._proposal = self.next_index, time.monotonic(), time.process_time()

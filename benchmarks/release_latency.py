@@ -19,6 +19,7 @@ import soundfile
 from maskvote.cli.status import wait_for_nodes
 from maskvote.cloud.api.client import ApiClient
 from maskvote.provisioning import local_cluster
+from maskvote.provisioning.incarnations import bootstrap_cluster
 from maskvote.simulation.example_files import write_example
 
 SENSOR_COUNT, DISTRICT_COUNT, RELEASE_INTERVAL_ROUNDS = 60, 10, 30
@@ -93,6 +94,7 @@ def main() -> None:
             cluster, example / "recordings"
         )
         with local_cluster.run_processes(jobs, cluster / "run"):
+            bootstrap_cluster(cluster)
             wait_for_nodes(client)
             run_maskvote("configure", "--release-interval-rounds", RELEASE_INTERVAL_ROUNDS, "-c", cluster)
             if options.added_clips:

@@ -17,6 +17,7 @@ from maskvote.cli.status import wait_for_nodes
 from maskvote.cloud.api.client import ApiClient
 from maskvote.cloud.api.views import SensorTable, SensorVotes, VersionRow
 from maskvote.provisioning import local_cluster
+from maskvote.provisioning.incarnations import bootstrap_cluster
 from maskvote.simulation.example_files import write_example
 
 
@@ -47,6 +48,7 @@ def main() -> None:
         node_jobs = local_cluster.list_node_jobs(cluster)
         jobs = node_jobs | local_cluster.list_sensor_jobs(cluster, example / "recordings")
         with local_cluster.run_processes(jobs, cluster / "run") as processes:
+            bootstrap_cluster(cluster)
             while list_versions(client)[-1].counted_votes != options.sensors:
                 time.sleep(0.5)
             first_version = list_versions(client)[-1].version

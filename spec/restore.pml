@@ -1,30 +1,26 @@
 /*
- * Restores after the loss of every cloud disk, between changes of witnesses.
+ * Incarnations: the bootstrap of a log, and restores after the loss of every cloud disk.
  *
  * Ballots are sequential here, because a restore needs the promises of all three cloud nodes, and
  * quorum_log.pml covers concurrent ones. Header h is the h-th that was signed, so h is also its ballot. Each
- * header reaches any subset of its witnesses, and the cloud disks may be lost after any of them.
+ * header reaches any subset of its witnesses, and the cloud disks may be lost after any of them. Any
+ * certificate that the authority has ever signed may be presented at any time.
  *
+ * OLD_AUTHORITY: the authority's count returns to 1 at any time.
  * OVERRIDE: one restore needs only one gateway, and new gateways take the place of the others.
+ * WIPES: any gateways lose their disks, and are blank until a running log admits them. Without a quorum of
+ * admitted ones, a restore needs every witness.
  * REVOCATIONS: the running cluster sends each entry's revocation list to any gateways, and acknowledges it once a
  * quorum has it. A change of witnesses is such an entry too, and until its acknowledgment nothing is promised.
- * HIDDEN_HEADER: a restore may ignore its highest header as a replaced key's. It then leaves a gap in
- * the indexes, and still needs that header's witnesses, unless a quorum says that the key was replaced. The
- * gateways in LIARS say so falsely.
- * WIPES: any gateways lose their disks, and are blank until a running log admits them. Without a quorum of
- * admitted ones, a restore needs every witness, and leaves a gap.
- * FORKS: empty cloud nodes also take the cluster for new, and admit the blank gateways to another log.
- * REPEATED_GAPS: a second restore leaves a gap, after any backup. Each header takes one second.
+ * HIDDEN_HEADER: a restore may ignore its highest header as a replaced key's. It still needs that header's
+ * witnesses, unless a quorum says that the key was replaced. The gateways in LIARS say so falsely.
  * FORGED_HEADER: a restore also counts a header that a replaced cloud key signed, with any witnesses.
- * FORKED_HEADER: that other log sends a header with any index, and the restore cannot see the fork in the cloud
- * nodes' logs, which are lost again or share no retained index with the backup. The backup has an entry.
  * REPLACED_KEY: an entry replaces the key of gateway 1, whose old machine may answer a restore in its place.
- * BALLOT_RESET: a restore's ballot only exceeds the incarnations that its backup and its gateways have.
  * LIST_CONTENT: each entry revokes a key, and a restore takes the list of its highest header.
  */
 
 #ifndef HEADERS
-#define HEADERS 5
+#define HEADERS 4
 #endif
 
 #ifndef LIARS
@@ -38,12 +34,10 @@
 #define MEMBERS(sets) (HAS(sets, 0) * 7 | HAS(sets, 1) * 28)
 #define HAS_TWO(mask, first) (HAS(mask, first) + HAS(mask, first + 1) + HAS(mask, first + 2) >= 2)
 #define ARE_QUORUMS(mask, sets) ((!HAS(sets, 0) || HAS_TWO(mask, 0)) && (!HAS(sets, 1) || HAS_TWO(mask, 2)))
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
 
-#ifdef WITHOUT_INCARNATION
+#define FIRST_INDEX(number) (((number) - 1) << 3)
 #define RANK(h) (entry_index[h] << 4 | (h))
-#else
-#define RANK(h) (incarnation[h] << 12 | entry_index[h] << 4 | (h))
-#endif
 
 #if defined(WITHOUT_HEADER_WITNESSES)
 #define REQUIRED_SETS next_witnesses[backup]
@@ -55,7 +49,14 @@
 #define REQUIRED_SETS (witnesses[highest] | next_witnesses[highest] | hidden_sets)
 #endif
 
-byte incarnation[HEADERS + 2], entry_index[HEADERS + 2], witnesses[HEADERS + 2];
+/* The lowest number that the cloud nodes accept. */
+#if defined(WITHOUT_WITNESSED_INDEX)
+#define MIN_NUMBER ((MAX(entry_index[backup], cloud_index) >> 3) + 2)
+#else
+#define MIN_NUMBER ((MAX(entry_index[highest], cloud_index) >> 3) + 2)
+#endif
+
+byte entry_index[HEADERS + 2], witnesses[HEADERS + 2];
 byte next_witnesses[HEADERS + 2] = FIRST_SET;
 byte stored[5];
 
@@ -63,42 +64,28 @@ byte stored[5];
 byte count, last, committed = 1, backup, highest, answered, gateway;
 bool is_running = true;
 
-/* A list is named by its entry's index. `learned` is the latest that a restore has received. */
-byte listed[5], acknowledged, learned;
-byte hidden_sets;
-bool has_overridden, is_hidden;
+/* The authority has signed `issued` last. Bit n of `usable` is set if certificate n names the running boots.
+ * `cloud_index` is the highest index on the cloud disks. Incarnation 1 has just started the log. */
+byte issued = 1, usable = 2, cloud_index, number;
 
-/* `trusted` are the gateways that have answered a restore, and count as having their disks. */
-byte blank, trusted, gap, gap_count;
-bool is_forked, is_seen;
-
-#ifdef FORKED_HEADER
-#define FORK (HEADERS + 1)
-#endif
-#if defined(FORKED_HEADER) && !defined(WITHOUT_LINEAGE)
-#define COUNTED_HEADER(g) (stored[g] == FORK -> 0 : stored[g])
-#elif defined(REPLACED_KEY)
-#define COUNTED_HEADER(g) (g == 1 && is_old_machine -> old_stored : stored[g])
-#else
-#define COUNTED_HEADER(g) stored[g]
-#endif
+/* A list is named by its entry's index. `learned` is the latest that a restore has received, and `heard` the
+ * highest index of any answer. */
+byte listed[5], acknowledged, learned, heard;
+byte hidden_sets, blank;
+bool has_overridden, is_partial;
 
 #ifdef REPLACED_KEY
 /* Bit h of `naming` is set if header h names the replacement. */
 byte naming, old_stored;
 bool is_replaced, is_old_machine;
+#define ANSWERED_HEADER(g) (g == 1 && is_old_machine -> old_stored : stored[g])
 #ifdef WITHOUT_REPLACED_KEY
 #define NAMES_REPLACEMENT HAS(naming, backup)
 #else
 #define NAMES_REPLACEMENT (HAS(naming, backup) || HAS(naming, highest))
 #endif
-#endif
-
-#ifdef BALLOT_RESET
-byte ballot;
-#define NEW_INCARNATION (ballot + 1)
 #else
-#define NEW_INCARNATION count
+#define ANSWERED_HEADER(g) stored[g]
 #endif
 
 #ifdef LIST_CONTENT
@@ -111,28 +98,10 @@ byte revoked[HEADERS + 2], unknown_start[HEADERS + 2], unknown_stop[HEADERS + 2]
 #endif
 #endif
 
-#ifdef WITHOUT_INDEX_GAP
-#define INDEX_GAP 0
-#else
-#define INDEX_GAP HEADERS
-#endif
-
-#ifdef WITHOUT_BACKUP_AGE
-#define CLUSTER_AGE 0
-#else
-#define CLUSTER_AGE count
-#endif
-
-#ifdef REPEATED_GAPS
-#define MAY_LEAVE_GAP (gap_count < 2)
-#else
-#define MAY_LEAVE_GAP (gap_count == 0)
-#endif
-
-inline sign_header(new_incarnation, new_index, slot_sets, next_set) {
+inline sign_header(new_index, slot_sets, next_set) {
     count++;
-    incarnation[count] = new_incarnation; entry_index[count] = new_index;
-    witnesses[count] = slot_sets; next_witnesses[count] = next_set
+    entry_index[count] = new_index; witnesses[count] = slot_sets; next_witnesses[count] = next_set;
+    cloud_index = entry_index[count]
 }
 
 /* The latest header continues the state of header `parent`. */
@@ -180,21 +149,53 @@ inline run_phase_2() {
     answered = 0
 }
 
+inline lose_cloud_disks() {
+    is_running = false; cloud_index = 0;
+#ifndef WITHOUT_BOOT_IDS
+    usable = 0
+#endif
+}
+
+/* The operator presents any earlier certificate. If the cloud nodes refuse it, the authority signs the next. */
+inline select_incarnation() {
+    select(number : 1 .. HEADERS + 1);
+    if
+    :: HAS(usable, number) && number >= MIN_NUMBER
+    :: else ->
+        number = MAX(MIN_NUMBER, issued + 1); usable = usable | 1 << number;
+#ifndef WITHOUT_AUTHORITY_COUNT
+        issued = number
+#endif
+    fi
+}
+
 active proctype cloud() {
     do
     :: atomic {
         count < HEADERS && is_running ->
         if
-        :: sign_header(incarnation[last], entry_index[last] + 1, next_witnesses[last], FIRST_SET)
-        :: sign_header(incarnation[last], entry_index[last] + 1, next_witnesses[last], SECOND_SET)
+        :: sign_header(entry_index[last] + 1, next_witnesses[last], FIRST_SET)
+        :: sign_header(entry_index[last] + 1, next_witnesses[last], SECOND_SET)
         fi;
         inherit_state(last);
         run_phase_2()
     }
+    /* Phase 1 of a new leader sends the header of the committed entry. */
+    :: atomic {
+        count < HEADERS && is_running ->
+        sign_header(entry_index[last], 0, next_witnesses[last]);
+        inherit_state(last);
+        send_header(next_witnesses[last]);
+        answered = 0
+    }
+    :: atomic { count < HEADERS -> lose_cloud_disks() }
+#ifdef OLD_AUTHORITY
+    :: issued = 1
+#endif
 #ifdef REPLACED_KEY
     :: atomic {
         count < HEADERS && is_running && !is_replaced && next_witnesses[last] == FIRST_SET ->
-        sign_header(incarnation[last], entry_index[last] + 1, FIRST_SET, FIRST_SET);
+        sign_header(entry_index[last] + 1, FIRST_SET, FIRST_SET);
         naming = naming | 1 << count;
         run_phase_2();
         if
@@ -223,13 +224,14 @@ active proctype cloud() {
 #endif
 #ifdef OVERRIDE
     :: atomic {
-        count < HEADERS && !has_overridden ->
+        count < HEADERS && !is_running && !has_overridden ->
         has_overridden = true;
         select(gateway : 0 .. 4);
         highest = stored[gateway];
-        sign_header(count, entry_index[highest] + 1 + INDEX_GAP, FIRST_SET, FIRST_SET);
+        select_incarnation();
+        sign_header(FIRST_INDEX(number), FIRST_SET, FIRST_SET);
         assert(entry_index[count] > entry_index[last]);
-        last = count; committed = committed | 1 << count; is_running = true; highest = 0;
+        last = count; committed = committed | 1 << count; is_running = true; highest = 0; number = 0;
         for (gateway : 0 .. 4) {
             stored[gateway] = count
         }
@@ -250,34 +252,18 @@ active proctype cloud() {
         fi;
         gateway = 5
     }
-#endif
-#ifdef FORKS
+    /* Empty cloud nodes and blank gateways commit entry 1, but only under certificate 1. */
     :: atomic {
-        count < HEADERS && ARE_QUORUMS(blank, FIRST_SET) ->
-        is_running = false; is_forked = true; blank = blank & ~MEMBERS(FIRST_SET);
-#ifdef FORKED_HEADER
-        select(gateway : 1 .. HEADERS);
-        entry_index[FORK] = gateway;
-        for (gateway : 0 .. 2) {
-            if
-            :: RANK(FORK) > RANK(stored[gateway]) -> stored[gateway] = FORK
-            :: skip
-            fi
-        }
+#ifndef WITHOUT_BOOTSTRAP
+        HAS(usable, 1) &&
 #endif
+        count < HEADERS && !is_running && cloud_index == 0 && ARE_QUORUMS(blank, FIRST_SET) ->
+        sign_header(1, FIRST_SET, FIRST_SET);
+        run_phase_2()
     }
 #endif
-    /* Phase 1 of a new leader sends the header of the committed entry. */
     :: atomic {
-        count < HEADERS && is_running ->
-        sign_header(incarnation[last], entry_index[last], 0, next_witnesses[last]);
-        inherit_state(last);
-        send_header(next_witnesses[last]);
-        answered = 0
-    }
-    :: atomic {
-        count < HEADERS ->
-        is_running = false;
+        count < HEADERS && !is_running ->
         select(backup : 0 .. last);
         highest = backup;
 #ifdef REPLACED_KEY
@@ -286,26 +272,15 @@ active proctype cloud() {
         :: skip
         fi;
 #endif
-#if defined(BALLOT_RESET) && !defined(WITHOUT_BACKUP_INCARNATION)
-        ballot = incarnation[backup];
-#endif
         for (gateway : 0 .. 4) {
             if
             :: answered = answered | 1 << gateway;
-               highest = (RANK(COUNTED_HEADER(gateway)) > RANK(highest) -> COUNTED_HEADER(gateway) : highest);
-#ifdef WIPES
-               is_seen = is_seen || (COUNTED_HEADER(gateway) && RANK(COUNTED_HEADER(gateway)) >= RANK(backup));
-#endif
-#ifdef FORKED_HEADER
-               trusted = trusted | (COUNTED_HEADER(gateway) > 0) << gateway;
-#endif
-#ifdef BALLOT_RESET
-               ballot = (incarnation[stored[gateway]] > ballot -> incarnation[stored[gateway]] : ballot);
-#endif
-               learned = (listed[gateway] > learned -> listed[gateway] : learned)
+               highest = (RANK(ANSWERED_HEADER(gateway)) > RANK(highest) -> ANSWERED_HEADER(gateway) : highest);
+               learned = MAX(listed[gateway], learned)
             :: skip
             fi
         }
+        heard = entry_index[highest];
 #ifdef REPLACED_KEY
         answered = (is_old_machine && NAMES_REPLACEMENT -> answered & ~2 : answered);
         is_old_machine = false;
@@ -313,7 +288,7 @@ active proctype cloud() {
 #ifdef HIDDEN_HEADER
         if
         :: !has_overridden && HAS(committed, backup) && ARE_QUORUMS(answered, REQUIRED_SETS) ->
-            has_overridden = true; is_hidden = true;
+            has_overridden = true;
 #ifndef WITHOUT_HIDDEN_WITNESSES
             hidden_sets = (ARE_QUORUMS(answered & LIARS, REQUIRED_SETS) -> 0 : REQUIRED_SETS);
 #endif
@@ -326,57 +301,34 @@ active proctype cloud() {
         highest = HEADERS + 1; entry_index[highest] = entry_index[backup] + 1;
         next_witnesses[highest] = SECOND_SET;
 #endif
-#ifdef WIPES
-#if defined(WITHOUT_BLANK_CHECK)
-        trusted = answered;
-#elif defined(FORKED_HEADER)
-        answered = (entry_index[backup] > 0 -> answered : 0);
-        trusted = (is_seen -> trusted & answered & ~blank : 0);
-#elif defined(WITHOUT_FORK_CHECK)
-        trusted = (is_seen -> answered & ~blank : 0);
-#else
-        trusted = (is_seen && !is_forked -> answered & ~blank : 0);
+#ifndef WITHOUT_BLANK_CHECK
+        is_partial = !ARE_QUORUMS(answered & ~blank, REQUIRED_SETS);
 #endif
         if
-        :: ARE_QUORUMS(trusted, REQUIRED_SETS)
-        :: else ->
-            if
-            :: HAS(committed, backup) && MAY_LEAVE_GAP && (MEMBERS(REQUIRED_SETS) & ~answered) == 0 ->
-                gap = CLUSTER_AGE;
-                gap = INDEX_GAP + (gap > entry_index[highest] -> gap - entry_index[highest] : 0);
-                gap_count++
-            :: else -> answered = 0
-            fi
-        fi;
-        trusted = 0; is_seen = false;
-#endif
-        if
-        :: HAS(committed, backup) && ARE_QUORUMS(answered, REQUIRED_SETS) ->
+        :: HAS(committed, backup) && ARE_QUORUMS(answered, REQUIRED_SETS) &&
+                (!is_partial || (MEMBERS(REQUIRED_SETS) & ~answered) == 0) ->
+            assert(heard >= entry_index[last] || is_partial);  /* Freshness: a full quorum has seen the last entry. */
             assert(learned >= acknowledged);  /* No acknowledged revocation is lost. */
             learned = 0;
-            sign_header(NEW_INCARNATION, entry_index[highest] + 1 + is_hidden * INDEX_GAP + gap, REQUIRED_SETS, next_witnesses[backup]);
-            assert(incarnation[count] > incarnation[backup]);  /* Agreement: it outranks all that follows the backup. */
+            select_incarnation();
+            sign_header(FIRST_INDEX(number), REQUIRED_SETS, next_witnesses[backup]);
             gateway = (entry_index[highest] > entry_index[backup] -> highest : backup);
             inherit_state(gateway);
-            gateway = 5;
 #ifdef LIST_CONTENT
             revoked[count] = revoked[count] | (LACKS_BACKUP -> revoked[backup] : 0);
-            unknown_start[count] = (gap -> entry_index[backup] : unknown_start[count]);
-            unknown_stop[count] = (gap -> entry_index[count] : unknown_stop[count]);
+            unknown_start[count] = (is_partial -> entry_index[backup] : unknown_start[count]);
+            unknown_stop[count] = (is_partial -> entry_index[count] : unknown_stop[count]);
             learned = revoked[backup] & ~revoked[count];
             assert(learned == 0);  /* No revocation of the backup is undone. */
 #endif
 #ifdef WITHOUT_INHERITED_SETS
             witnesses[count] = (witnesses[highest] + (witnesses[highest] == 0) * next_witnesses[highest]);
 #endif
-            backup = 0; highest = 0; is_hidden = false; hidden_sets = 0; gap = 0;
-            run_phase_2();
-            is_forked = is_forked && !is_running
-        :: else -> backup = 0; highest = 0; learned = 0; is_hidden = false; hidden_sets = 0; answered = 0
+            run_phase_2()
+        :: else
         fi;
-#ifdef BALLOT_RESET
-        ballot = 0
-#endif
+        backup = 0; highest = 0; learned = 0; heard = 0; hidden_sets = 0; answered = 0; number = 0;
+        is_partial = false; gateway = 5
     }
     od
 }

@@ -15,6 +15,7 @@ import typer
 from maskvote.cli.main import create_app
 from maskvote.cloud.api.client import ApiClient
 from maskvote.provisioning import local_cluster
+from maskvote.provisioning.incarnations import bootstrap_cluster, is_cluster_new
 from maskvote.runtime.shell import ShellHooks
 from maskvote.simulation.cluster.logical_clock import LogicalClock
 
@@ -38,6 +39,8 @@ class Nodes:
             if name not in self._processes:
                 job = partial(self._run_node, name)
                 self._processes[name] = local_cluster.start_process(name, job, self._directory / "run")
+        if is_cluster_new(self._directory):
+            bootstrap_cluster(self._directory)
 
     def kill_node(self, name: str, is_disk_lost: bool = False) -> None:
         self._processes.pop(name).kill()

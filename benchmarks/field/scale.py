@@ -25,6 +25,7 @@ from maskvote.gateway.field_service import FieldService
 from maskvote.protocol.field_messages import AlarmEvent, AlarmMark, AlarmState, Status
 from maskvote.protocol.sensor_messages import FetchRequest
 from maskvote.provisioning import local_cluster
+from maskvote.provisioning.incarnations import bootstrap_cluster
 from maskvote.runtime.host import Host
 from maskvote.runtime.store import SqliteStore
 from maskvote.simulation.fleet_data import draw_district_sizes
@@ -127,6 +128,7 @@ def run_benchmark() -> None:
                 cluster / f"nodes/gateway-{district}/state", np.flatnonzero(districts == district).tolist()
             )
         with local_cluster.run_processes(local_cluster.list_node_jobs(cluster), cluster / "run"):
+            bootstrap_cluster(cluster)
             timings = measure_cluster(cluster, options.sensors, options.rows)
     for name, values in timings.items():
         print(f"{name}: median {np.median(values):.2f} s, worst {max(values):.2f} s")

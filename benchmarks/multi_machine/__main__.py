@@ -15,7 +15,6 @@ from benchmarks.multi_machine.operator_client import OperatorClient
 from benchmarks.multi_machine.sensors import run_sensors
 from benchmarks.multi_machine.supervisor import Supervisor
 from benchmarks.multi_machine.transfer import receive_records, send_records
-from maskvote.cloud.restore.recovery import MIN_RESTORED_INDEX
 from maskvote.consensus.snapshot import RETAINED_ENTRY_COUNT
 from maskvote.simulation.attacks.kinds import KINDS
 
@@ -62,7 +61,6 @@ def create_parser():
     add("--faults-until", type=float, default=math.inf, help="Unix time")
     add("--wipe-disks", action="store_true", help="start with empty state directories")
     add("--retained-entries", type=int, default=RETAINED_ENTRY_COUNT, help="fewer cause compaction")
-    add("--min-restored-index", type=int, default=MIN_RESTORED_INDEX, help="0 exposes reused version numbers")
     add("--lying-gateway", action="append", default=[], metavar="NAME", help="it forges tallies and models")
     add(
         "--peak-fault",

@@ -108,7 +108,6 @@ class NodeProcess:
             forge_sensor_updates(node.intake)
         if self._is_cloud:
             node.log.retained_entry_count = self._arguments.retained_entries
-            node.recoverer.min_restored_index = self._arguments.min_restored_index
             node.handle_message = partial(self._handle_cloud_message, node.handle_message)
             self._record_connectivity()
         elif self._arguments.wrong_clock_gap_s is not None:

@@ -23,6 +23,7 @@ from maskvote.cloud.state.operators import Operator
 from maskvote.errors import InputError, StalledError
 from maskvote.provisioning.authority import load_authority
 from maskvote.provisioning.bundles import write_operator_bundle
+from maskvote.provisioning.incarnations import bootstrap_cluster, is_cluster_new, issue_incarnation
 from maskvote.simulation.history.files import CONTROLLER_NAME, HistoryWriter
 from maskvote.simulation.history.records import RunFinished, RunStarted
 
@@ -47,6 +48,9 @@ class OperatorClient:
         self._bundle_directory = tempfile.TemporaryDirectory(dir=arguments.deployment)
         self._credential_files, self._labelled_sensors = [], []
         self._progress = self._backup = None
+        self._sign_incarnation = partial(
+            issue_incarnation, load_authority(arguments.deployment / "authority")
+        )
         self._plan_factor, self._is_restored = 1.0, False
 
     def run_commands(self):
@@ -56,6 +60,8 @@ class OperatorClient:
             RunStarted(time.time(), len(self._deployment.sensor_districts), 20000.0, 3600.0)
         )
         signal.signal(signal.SIGTERM, lambda *_: self._stopped.set())
+        if is_cluster_new(self._arguments.deployment):
+            bootstrap_cluster(self._arguments.deployment)
         for target in self._list_background_tasks():
             threading.Thread(target=target, daemon=True).start()
         maintenance_threads = self._start_maintenance()
@@ -150,13 +156,16 @@ class OperatorClient:
         while not self._stopped.wait(self._arguments.recovery_gap_s):
             if self._backup is not None and not self._is_restored:
                 options = RestoreOptions(command_id=uuid.uuid4().hex)
-                send = partial(run_recovery, client, options, self._backup)
+                send = partial(run_recovery, client, options, self._sign_incarnation, self._backup)
                 self._is_restored = bool(
                     self._repeat_request(options.command_id, {"action": "recovery"}, send)
                 )
             if not is_overridden:
                 options = OverrideRequest(command_id=uuid.uuid4().hex, gateways=gateways)
-                command, send = commands.RevokeGateways(gateways), partial(run_recovery, client, options)
+                command, send = (
+                    commands.RevokeGateways(gateways),
+                    partial(run_recovery, client, options, self._sign_incarnation),
+                )
                 is_overridden = bool(self._repeat_request(options.command_id, command, send, max_timeouts=2))
 
     def _repeat_request(self, command_id, command, send, is_refusal_valid=lambda _: True, max_timeouts=-1):

@@ -1,18 +1,21 @@
 """Restores after the loss of disks, on real processes."""
 
 import shutil
+from functools import partial
 
 import pytest
 
 from maskvote.cloud.api.client import Request, UnavailableError
+from maskvote.cloud.api.recovery_client import RestoreOptions, run_recovery
 from maskvote.errors import InputError, StalledError
 from maskvote.provisioning import local_cluster
+from maskvote.provisioning.authority import load_authority
+from maskvote.provisioning.incarnations import issue_incarnation
 from tests.cli.test_cloud_replacement import lose_cloud_disks, replace_node
 from tests.provisioning.running_cluster import RunningCluster, run_cli, wait_until
 
 
-@pytest.mark.parametrize("has_authority", [True, False])
-def test_new_keys_work_after_the_restore_and_old_ones_do_not(tmp_path, has_authority):
+def test_new_keys_work_after_the_restore_and_old_ones_do_not(tmp_path):
     with RunningCluster(tmp_path / "cluster") as cluster:
         bundles, backup = cluster.directory / "sensors", tmp_path / "backup"
         cluster.run("backup", backup)
@@ -22,14 +25,10 @@ def test_new_keys_work_after_the_restore_and_old_ones_do_not(tmp_path, has_autho
         cluster.run("sensors", "revoke", "s0-1")
         lose_cloud_disks(cluster)
         cluster.start_node("gateway-1")  # Its new bundle has no key on its disk.
-        options = () if has_authority else ("--authority", tmp_path / "absent")
-        output = wait_until(
-            lambda: cluster.run("restore", backup, "--after-disk-loss", *options), "a restore"
-        )
+        with pytest.raises(InputError, match=r"absent/authority\.toml"):
+            cluster.run("restore", backup, "--after-disk-loss", "--authority", tmp_path / "absent")
+        output = wait_until(lambda: cluster.run("restore", backup, "--after-disk-loss"), "a restore")
         assert "Revocations and replaced keys are kept" in output
-        if not has_authority:
-            cluster.wait_for_status(lambda status: "lack sensor keys" in status.reason)
-            cluster.run("sensors", "bundle", "s2-0", "-o", tmp_path / "any")
         for bundle in (tmp_path / "rotated/s0-0.toml", bundles / "s1-0.toml"):
             wait_until(lambda bundle=bundle: cluster.is_sensor_served(bundle), "the new keys")
         assert not any(cluster.is_sensor_served(bundles / f"{name}.toml") for name in ("s0-0", "s0-1"))
@@ -42,66 +41,49 @@ def lose_all_disks(cluster):
         shutil.rmtree(state_directory)
     for name in names:
         cluster.start_node(name)
-    cluster.wait_for_nodes()
+    cluster.wait_for_status(
+        lambda status: "hold no log" in status.reason and "unavailable" not in status.reason
+    )
 
 
-def test_backup_replaces_a_log_that_started_again_from_the_genesis(cluster, tmp_path):
+def test_nodes_wait_for_a_restore_after_each_loss_of_all_disks(cluster, tmp_path):
     backup, bundle, authority = tmp_path / "backup", tmp_path / "second", cluster.directory / "authority"
     cluster.run("operators", "issue", "second", "--role", "administrator", "-o", bundle)
     cluster.run("sensors", "revoke", "s0-0")
     cluster.run("backup", backup)
     commands, last_version = cluster.run_json("audit"), cluster.wait_for_round()["version"]
     lose_all_disks(cluster)
-    with pytest.raises(InputError, match="add --after-disk-loss"):
+    with pytest.raises(StalledError, match="add --after-disk-loss"):
         cluster.run("restore", backup)
     result = cluster.run_json("restore", backup, "--after-disk-loss")
     assert result["version"] > last_version and result["is_quorum_partial"]
     last_version = cluster.wait_for_round(counted_votes=5)["version"]
 
     lose_all_disks(cluster)
-    for _ in range(commands[-1]["entry_index"] + 5):  # The fork outgrows the backup.
-        cluster.run("resume")
-    cluster.run("sensors", "revoke", "s1-0")
+    with pytest.raises(StalledError, match="hold no log"):
+        cluster.run("sensors", "revoke", "s1-0", timeout_s=1)
     arguments = ("restore", backup, "--after-disk-loss", "--authority", authority)
     assert cluster.run_json(*arguments, credentials=bundle)["version"] > last_version
     run_cli("operators", "recover", "third", "-o", tmp_path / "third", "--authority", authority)
     assert cluster.run_json("audit", credentials=tmp_path / "third")[: len(commands)] == commands
     revoked = cluster.run_json("sensors", "list", "--revoked", credentials=tmp_path / "third")
-    assert [row["sensor_id"] for row in revoked] == ["s0-0", "s1-0"]
+    assert [row["sensor_id"] for row in revoked] == ["s0-0"]
 
 
-def test_refusal_of_a_backup_of_the_genesis_names_a_remedy_that_skips_the_lost_versions(tmp_path):
+def test_second_bootstrap_must_be_declared_and_reuses_no_version(tmp_path):
     with RunningCluster(tmp_path / "cluster") as cluster:
         cluster.run("backup", tmp_path / "genesis")
         cluster.start_sensors()
-        last_version = cluster.wait_for_round(counted_votes=6)["version"]
-        lose_all_disks(cluster)
-        cluster.run("sensors", "revoke", "s0-0")
-        with pytest.raises(InputError, match="take a new backup, start the cloud nodes with empty state"):
-            cluster.run("restore", tmp_path / "genesis", "--after-disk-loss")
-        cluster.run("backup", tmp_path / "new")
-        lose_cloud_disks(cluster)
-        assert (
-            cluster.run_json("restore", tmp_path / "new", "--after-disk-loss")["version"]
-            > last_version + 1000
-        )
-        cluster.wait_for_round(counted_votes=5)
-
-
-def test_refusal_of_a_backup_of_the_genesis_names_a_remedy_for_a_lost_log_that_was_restored(tmp_path):
-    with RunningCluster(tmp_path / "cluster") as cluster:
-        cluster.run("backup", tmp_path / "genesis")
-        cluster.run("resume")
-        lose_cloud_disks(cluster)
-        last_version = cluster.run_json("restore", tmp_path / "genesis", "--after-disk-loss")["version"]
-        lose_all_disks(cluster)
-        cluster.run("resume")
-        with pytest.raises(InputError, match="also empty the gateways' state directories"):
-            cluster.run("restore", tmp_path / "genesis", "--after-disk-loss")
-        cluster.run("backup", tmp_path / "new")
-        lose_all_disks(cluster)
-        version = cluster.run_json("restore", tmp_path / "new", "--after-disk-loss")["version"]
-        assert version > last_version + 1000
+        cluster.wait_for_round(counted_votes=6)
+        assert cluster.run_json("bootstrap") == {"is_new": False}
+        with pytest.raises(InputError, match="no restore is needed"):
+            cluster.run("bootstrap", "--after-disk-loss")
+        for count, command in enumerate([("bootstrap",), ("restore", tmp_path / "genesis")], start=1):
+            lose_all_disks(cluster)
+            with pytest.raises(InputError, match=r"incarnation\.json: this cluster's log was started before"):
+                cluster.run("bootstrap")
+            assert cluster.run_json(*command, "--after-disk-loss")["version"] == count * 2**24
+            cluster.wait_for_round(counted_votes=6)
 
 
 @pytest.mark.parametrize("is_operator_informed", [True, False])
@@ -149,15 +131,8 @@ def test_first_override_restores_the_backup_that_only_another_node_was_given(clu
     assert [row["command_id"] for row in cluster.run_json("audit")][:-1] == expected
 
 
-@pytest.mark.parametrize(
-    ("name", "authority"),
-    [
-        ("cloud-0", "authority"),
-        ("cloud-1", "authority"),
-        pytest.param("cloud-1", "absent", id="without_the_authority"),
-    ],
-)
-def test_restore_enrolls_a_cloud_key_that_only_its_running_node_has(cluster, tmp_path, name, authority):
+@pytest.mark.parametrize("name", ["cloud-0", "cloud-1"])
+def test_restore_enrolls_a_cloud_key_that_only_its_running_node_has(cluster, tmp_path, name):
     uninformed = shutil.copytree(cluster.directory / "operators/admin", tmp_path / "uninformed")
     cluster.run("pause")
     cluster.run("backup", tmp_path / "backup")
@@ -172,12 +147,8 @@ def test_restore_enrolls_a_cloud_key_that_only_its_running_node_has(cluster, tmp
         shutil.rmtree(state_directory)
     for node in names:
         cluster.start_node(node)
-    arguments = ("--after-disk-loss", "--authority", cluster.directory / authority)
+    arguments = ("--after-disk-loss", "--authority", cluster.directory / "authority")
     wait_until(lambda: all(map(cluster.client.get_node_status, cluster.client.addresses)), "the cloud nodes")
-    if authority == "absent":
-        with pytest.raises(InputError, match=r"cloud-1 runs with key generation 1, .* --authority DIR"):
-            cluster.run("restore", tmp_path / "backup", *arguments, credentials=uninformed)
-        arguments = ("--after-disk-loss", "--authority", cluster.directory / "authority")
     cluster.run("restore", tmp_path / "backup", *arguments, credentials=uninformed)
     assert cluster.client.get_status().cloud_registry == expected
 
@@ -214,7 +185,8 @@ def test_restore_enrolls_no_replaced_cloud_key_that_old_gateway_disks_have(clust
     wait_until(lambda: all(map(cluster.client.get_node_status, cluster.client.addresses)), "the cloud nodes")
     arguments = ("restore", tmp_path / "backup", "--after-disk-loss", "--authority")
     with pytest.raises(InputError, match=r"cloud-1 runs with key generation 2, .* --authority DIR"):
-        cluster.run(*arguments, tmp_path / "absent", credentials=uninformed)
+        sign = partial(issue_incarnation, load_authority(cluster.directory / "authority"))
+        run_recovery(cluster.client, RestoreOptions(), sign, (tmp_path / "backup").read_bytes())
     cluster.run(*arguments, cluster.directory / "authority", credentials=uninformed)
     assert cluster.client.get_status().cloud_registry == expected
 

@@ -208,7 +208,6 @@ def test_keys_of_all_cloud_nodes_rotate_in_place_and_survive_a_disk_loss(cluster
     cluster.wait_for_round(counted_votes=6)
 
 
-@pytest.mark.usefixtures("optional_min_restored_index")
 def test_restore_after_losing_all_cloud_disks_reuses_no_version(cluster, tmp_path):
     cluster.run("sensors", "revoke", "s2-1")
     cluster.wait_for_round(counted_votes=5)

@@ -1,6 +1,5 @@
-"""Restores with a damaged log entry, and the order of a remedy's steps, on real processes."""
+"""Restores with a damaged log entry, on real processes."""
 
-import shutil
 import sqlite3
 from contextlib import closing
 
@@ -8,7 +7,6 @@ import pytest
 
 from maskvote.errors import InputError
 from tests.cli.test_cloud_replacement import lose_cloud_disks
-from tests.cli.test_disk_loss import lose_all_disks
 from tests.provisioning.running_cluster import CLOUDS, RunningCluster
 
 DAMAGED_INDEXES = [1, 2]
@@ -46,28 +44,3 @@ def test_working_log_refuses_a_restore_despite_a_damaged_early_entry(tmp_path, e
         commit_and_damage_entry(cluster, entry_index)
         with pytest.raises(InputError, match="no restore is needed"):
             cluster.run("restore", tmp_path / "genesis", "--after-disk-loss")
-
-
-def test_remedy_reuses_no_version_if_the_gateways_are_emptied_first(tmp_path):
-    """Either the message excludes this order, or the order works."""
-    with RunningCluster(tmp_path / "cluster") as cluster:
-        cluster.run("backup", tmp_path / "genesis")
-        cluster.run("resume")
-        lose_cloud_disks(cluster)
-        last_version = cluster.run_json("restore", tmp_path / "genesis", "--after-disk-loss")["version"]
-        lose_all_disks(cluster)
-        cluster.run("resume")
-        with pytest.raises(InputError, match=r"stop all nodes after .* empty the gateways'") as refusal:
-            cluster.run("restore", tmp_path / "genesis", "--after-disk-loss")
-        cluster.run("backup", tmp_path / "new")
-        are_clouds_stopped = "while the cloud nodes are stopped" in str(refusal.value)
-        gateways = [name for name in cluster.processes if name not in CLOUDS]
-        cluster.kill_nodes(*gateways, *CLOUDS * are_clouds_stopped)
-        for name in gateways:
-            shutil.rmtree(cluster.directory / "nodes" / name / "state")
-            cluster.start_node(name)
-        if not are_clouds_stopped:
-            cluster.wait_for_nodes()
-            cluster.run("resume")
-        lose_cloud_disks(cluster)
-        assert cluster.run_json("restore", tmp_path / "new", "--after-disk-loss")["version"] > last_version

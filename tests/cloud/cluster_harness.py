@@ -7,6 +7,7 @@ from maskvote.cloud.commands.apply import build_command_change
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.commands import CommandRequest, RecordRecovery, RevokeGateways
 from maskvote.consensus.backup import decode_snapshot
+from maskvote.protocol.incarnations import IncarnationRequiredError
 from maskvote.provisioning.cluster import FIRST_OPERATOR
 from maskvote.simulation.deterministic.cluster import SimulatedCluster
 from maskvote.simulation.deterministic.deployment import ANCHOR, create_deployment
@@ -56,9 +57,22 @@ class Cluster(SimulatedCluster):
     def run_recovery(self, backup, operator=FIRST_OPERATOR, lost_gateways=()):
         self._command_count += 1
         command = RevokeGateways(lost_gateways, True) if lost_gateways else RecordRecovery(0)
-        request, results = CommandRequest(f"test-command-{self._command_count}", command), []
-        self.clouds[0].node.recoverer.submit_request(operator, request, backup, 20, results.append)
-        return self._wait_for_result(results)
+        request = CommandRequest(f"test-command-{self._command_count}", command)
+        return self._wait_for_result(self.start_recovery(request, backup, operator))
+
+    def start_recovery(self, request, backup, operator=FIRST_OPERATOR, cloud_index=0, timeout_s=20):
+        """Return a list that receives the result. The authority signs each incarnation that is required."""
+        submit = partial(self.clouds[cloud_index].node.recoverer.submit_request, operator, request, backup)
+
+        def handle_result(result):
+            if isinstance(result, IncarnationRequiredError):
+                submit(timeout_s, handle_result, self.authority.issue_incarnation(result.required))
+            else:
+                results.append(result)
+
+        results = []
+        submit(timeout_s, handle_result)
+        return results
 
     def _wait_for_result(self, results):
         self.wait_until(lambda: None if results else "no answer to the command", 60, interval_s=0.005)

@@ -8,7 +8,6 @@ from tests.simulation.deterministic.scenarios import commit_rounds
 
 
 @pytest.mark.parametrize("outcome", [Outcome.LATE, Outcome.LOST])
-@pytest.mark.usefixtures("optional_min_restored_index")
 def test_vote_that_a_discarded_round_counted_is_unknown(outcome):
     cluster = Cluster()
     backup = cluster.take_backup()

@@ -3,10 +3,9 @@
 import pytest
 
 from maskvote.cloud.state import commands
-from maskvote.consensus.recovery import REFUSED_KEY_ADVICE, UNWITNESSED_ENTRY_COUNT
+from maskvote.consensus.restore import REFUSED_KEY_ADVICE
 from maskvote.errors import StalledError
 from maskvote.protocol.log_messages import Accept, WitnessAccept, WitnessConfirm
-from maskvote.provisioning.cluster import FIRST_OPERATOR
 from maskvote.simulation.deterministic.deployment import create_node_record
 from tests.cloud.cluster_harness import Cluster
 from tests.simulation.deterministic.scenarios import heal_and_check_agreement, wait_until
@@ -71,7 +70,6 @@ def test_candidate_that_recovers_a_replacement_repeats_phase_1(seed):
     assert cluster.state.next_fleet.get_revoked()[0]
 
 
-@pytest.mark.usefixtures("no_min_restored_index")
 @pytest.mark.parametrize("is_old_machine_connected", [True, False])
 @pytest.mark.parametrize("trigger_type", [WitnessAccept, WitnessConfirm, Accept])
 @pytest.mark.parametrize("seed", range(2))
@@ -85,7 +83,7 @@ def test_key_that_is_refused_during_a_restore_counts_in_no_phase(
         if isinstance(message, trigger_type) and not cluster.backhaul.blocked:
             cluster.backhaul.block_links([("gateway-4", "cloud-0")])
 
-    cluster, results = create_cluster(seed), []
+    cluster = create_cluster(seed)
     backup, old_disk = cluster.take_backup(), cluster.gateways[0].disk.take_snapshot()
     for gateway in cluster.gateways[3:]:
         gateway.kill()
@@ -99,10 +97,9 @@ def test_key_that_is_refused_during_a_restore_counts_in_no_phase(
         machine.boot()
     cluster.scheduler.run_for(3)
     on_send, cluster.backhaul.on_send = cluster.backhaul.on_send, hold_replies
-    recoverer = cluster.clouds[0].node.recoverer
     request = commands.CommandRequest("restore", commands.RecordRecovery(0))
-    recoverer.submit_request(FIRST_OPERATOR, request, backup, 20, results.append)
-    cluster.scheduler.run_for(3)
+    results = cluster.start_recovery(request, backup)
+    cluster.scheduler.run_for(4.5)
     assert cluster.backhaul.blocked and not results
     cluster.backhaul.on_send = on_send
     if not is_old_machine_connected:
@@ -116,7 +113,7 @@ def test_key_that_is_refused_during_a_restore_counts_in_no_phase(
     cluster.backhaul.unblock_links(list(cluster.backhaul.blocked))
     wait_until(cluster, lambda: results, "the restore's result")
     assert results[0] > last_index and cluster.state.next_fleet.get_revoked()[0]
-    assert (results[0] >= UNWITNESSED_ENTRY_COUNT) == (trigger_type is Accept)
+    assert results[0] == (2 if trigger_type is Accept else 1) * 2**24
 
 
 def test_restore_reports_a_refused_key_only_for_a_gateway_that_presents_it():

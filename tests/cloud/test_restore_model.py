@@ -72,7 +72,6 @@ def test_release_that_was_approved_after_the_backup_waits_again():
     wait_for_rollout(cluster, number + 2)
 
 
-@pytest.mark.usefixtures("optional_min_restored_index")
 def test_backup_whose_release_the_running_log_lacks_deploys_it():
     cluster = Cluster()
     finish_schedule(cluster)
@@ -103,7 +102,6 @@ def test_backup_with_one_clip_under_both_labels_restores():
     assert cluster.state.trusted.labels.tolist() == clips.labels.tolist()
 
 
-@pytest.mark.usefixtures("no_min_restored_index")
 def test_withdrawn_release_is_not_served_while_a_restored_rollback_is_computed(monkeypatch):
     cluster = Cluster()
     wait_for_rollout(cluster, withdrawn_number := finish_schedule(cluster))
@@ -241,7 +239,6 @@ def describe_releases(state):
 @pytest.mark.parametrize(
     "seed", range(*map(int, os.environ.get("MASKVOTE_RESTORE_SEEDS", "0:12").split(":")))
 )
-@pytest.mark.usefixtures("no_min_restored_index")
 def test_restore_brings_back_the_backup_and_no_revoked_key(seed, is_disk_lost):
     operator = RandomOperator(seed)
     cluster = operator.cluster
@@ -291,7 +288,6 @@ def read_state(cluster, index):
 
 
 @pytest.mark.parametrize("is_disk_lost", [False, True], ids=["running", "disk_loss"])
-@pytest.mark.usefixtures("optional_min_restored_index")
 def test_secret_clip_of_the_backup_that_was_shared_since_stays_shared(is_disk_lost):
     cluster = Cluster()
     backup, (shared, secret) = cluster.take_backup(), list_roles(cluster)

@@ -42,12 +42,10 @@ def measure_stall_periods(has_lost_configuration=False, restarts_gateways=False)
 
 
 @pytest.mark.parametrize("option", [None, "has_lost_configuration", "restarts_gateways"])
-@pytest.mark.usefixtures("optional_min_restored_index")
 def test_first_round_after_a_restore_closes_at_its_deadline(option):
     assert measure_stall_periods(**({option: True} if option else {})) < 1.5
 
 
-@pytest.mark.usefixtures("optional_min_restored_index")
 def test_invitations_of_the_backup_would_stall_the_round(monkeypatch):
     monkeypatch.setattr(recovery, "build_resumed_cohort_parts", lambda *_: {})
     assert measure_stall_periods() > 4

@@ -25,7 +25,6 @@ def restore_after_disk_loss(cluster, backup):
     wait_until(cluster, lambda: not operator.pending, "the restore")
 
 
-@pytest.mark.usefixtures("optional_min_restored_index")
 def test_restored_candidate_is_approved_above_a_lost_release(monkeypatch):
     monkeypatch.setattr(releaser, "compute_release", ScriptedGate())
     cluster = Cluster()
@@ -42,7 +41,6 @@ def test_restored_candidate_is_approved_above_a_lost_release(monkeypatch):
 
 
 @pytest.mark.parametrize("gate_note", ["", "it is worse"], ids=["passed", "withheld"])
-@pytest.mark.usefixtures("optional_min_restored_index")
 def test_release_that_was_being_computed_in_the_backup_still_meets_the_gate(monkeypatch, gate_note):
     monkeypatch.setattr(releaser, "compute_release", gate := ScriptedGate())
     cluster = Cluster()
@@ -89,7 +87,6 @@ def create_cluster_with_lost_releases(monkeypatch):
     return cluster, backup
 
 
-@pytest.mark.usefixtures("optional_min_restored_index")
 def test_restore_without_a_release_adopts_the_latest_one_of_the_fleet(monkeypatch):
     cluster, backup = create_cluster_with_lost_releases(monkeypatch)
     expected = cluster.state.release
@@ -101,7 +98,6 @@ def test_restore_without_a_release_adopts_the_latest_one_of_the_fleet(monkeypatc
     assert cluster.state.release.publication == expected.publication
 
 
-@pytest.mark.usefixtures("optional_min_restored_index")
 def test_release_with_a_forged_mask_is_not_adopted(monkeypatch):
     cluster, backup = create_cluster_with_lost_releases(monkeypatch)
     expected_number = cluster.state.release.number - 1
@@ -117,7 +113,6 @@ def test_release_with_a_forged_mask_is_not_adopted(monkeypatch):
 @pytest.mark.parametrize(
     ("replaced_count", "holder_count", "is_adopted"), [(1, 1, True), (3, 2, True), (3, 1, False)]
 )
-@pytest.mark.usefixtures("optional_min_restored_index")
 def test_release_certified_before_a_cloud_replacement_is_adopted_on_evidence(
     monkeypatch, replaced_count, holder_count, is_adopted
 ):

@@ -1,5 +1,8 @@
 """Revocations and replaced keys after the loss of all cloud disks."""
 
+import hashlib
+
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -14,13 +17,13 @@ from maskvote.cloud.state.migration import FORMATS_PART, PART_FORMATS, encode_pa
 from maskvote.cloud.state.operators import Operator
 from maskvote.cloud.state.pair_keys import get_missing_keys
 from maskvote.cloud.state.revocation_list import RevocationList
-from maskvote.consensus.recovery import RecoveryProposer
 from maskvote.errors import InputError, StalledError
 from maskvote.gateway.revocations import REVOCATION_TABLE
 from maskvote.model.clips import encode_clips
 from maskvote.protocol.revocation_messages import SignedRevocations
 from maskvote.provisioning.cluster import FIRST_OPERATOR
 from maskvote.release.gate import split_trusted_clips
+from maskvote.runtime.migrations import FORMAT_COPY_COUNT, FORMAT_TABLE
 from maskvote.simulation.deterministic.deployment import create_key_set, create_node_record
 from tests.cloud.cluster_harness import Cluster
 from tests.cloud.test_trusted_clips import create_clips, list_identities
@@ -38,7 +41,6 @@ def wait_for_receipts(cluster):
     wait_until(cluster, lambda: cluster.leader.revocations.is_list_stored(), "the gateways' receipts")
 
 
-@pytest.mark.usefixtures("optional_min_restored_index")
 def test_revocations_after_the_backup_survive():
     cluster = Cluster(gateway_count=5, sensor_count=10)
     cluster.run_command(commands.EnrollOperator("second", "administrator", 0))
@@ -64,7 +66,6 @@ def test_revocations_after_the_backup_survive():
 
 
 @pytest.mark.parametrize("is_replaced_before_backup", [True, False])
-@pytest.mark.usefixtures("optional_min_restored_index")
 def test_machine_with_a_replaced_key_does_not_count_toward_a_restore(is_replaced_before_backup):
     cluster = Cluster()
     backup, gateways = cluster.take_backup(), cluster.gateways
@@ -91,7 +92,6 @@ def test_machine_with_a_replaced_key_does_not_count_toward_a_restore(is_replaced
     assert cluster.state.fleet.get_revoked()[0]
 
 
-@pytest.mark.usefixtures("optional_min_restored_index")
 def test_administrator_who_was_revoked_after_the_backup_cannot_restore_it():
     cluster = Cluster()
     backup = cluster.take_backup()
@@ -233,7 +233,6 @@ def test_backup_with_part_of_a_merged_enrollment_keeps_its_later_revocation():
     assert cluster.state.next_fleet.get_revoked()[3:].tolist() == [True]
 
 
-@pytest.mark.usefixtures("optional_min_restored_index")
 def test_only_a_repeated_enrollment_may_name_a_gateway_that_was_revoked_since():
     cluster = Cluster()
     backup, district = cluster.take_backup(), commands.DistrictAssignment("harbor", 0, 2)
@@ -262,7 +261,6 @@ def test_upgrade_derives_the_enrollments_from_the_records(monkeypatch, max_count
     assert upgrade_parts(parts, lambda: (entry.record for entry in records))[ENROLLMENTS_PART] == expected
 
 
-@pytest.mark.usefixtures("optional_min_restored_index")
 def test_clip_that_was_shared_in_a_lost_entry_never_becomes_secret():
     cluster = Cluster()
     backup, clips = cluster.take_backup(), create_clips(cluster, 80)
@@ -300,7 +298,6 @@ def test_override_that_restores_accepts_no_other_operator():
     assert operations.is_revoked(SECOND_OPERATOR) and operations.is_authorized(FIRST_OPERATOR)
 
 
-@pytest.mark.usefixtures("optional_min_restored_index")
 def test_added_gateway_stays_enrolled_and_gets_its_wrapping_key():
     cluster = Cluster()
     backup, record = cluster.take_backup(), create_node_record("gateway-3")
@@ -377,10 +374,9 @@ def test_override_restores_the_backup_of_the_last_attempt():
     ):
         cluster.scheduler.run_for(2)
         request = commands.CommandRequest(f"recovery-{step}", command)
-        cluster.clouds[index].node.recoverer.submit_request(
-            FIRST_OPERATOR, request, backup, 5, results.append
-        )
+        answers = cluster.start_recovery(request, backup, cloud_index=index, timeout_s=5)
         cluster.scheduler.run_for(6)
+        results += answers
         if step < 3:  # Cloud node 0 has dropped the older backup, so the client goes on to the next node.
             assert isinstance(results[step], StalledError) and cluster.clouds[0].node.log.commit_index == 0
     assert cluster.state.get_record(results[3]).command.command_id == "recovery-3"
@@ -405,20 +401,7 @@ def test_list_that_descends_from_an_older_backup_undoes_no_revocation_of_a_newer
     assert cluster.state.get_record(index).command.arguments["is_quorum_partial"]
 
 
-def test_older_and_newer_backups_start_their_gap_at_the_same_index():
-    cluster = Cluster()
-    backup = cluster.take_backup()
-    for gateway in cluster.gateways[1:]:
-        gateway.restore_disk({})
-    restored_index, older = cluster.restore_after_disk_loss(backup), cluster.take_backup()
-    cluster.scheduler.run_for(30)
-    cluster.run_command(commands.Pause())
-    compute_index = cluster.leader.recoverer._compute_gap_index
-    assert compute_index(cluster.take_backup()) == compute_index(older) >= restored_index + 30
-
-
 @pytest.mark.parametrize("is_old_machine_first", [True, False])
-@pytest.mark.usefixtures("optional_min_restored_index")
 def test_header_of_a_replacement_excludes_the_old_machine_although_no_list_names_it(is_old_machine_first):
     cluster = Cluster()
     backup, gateways = cluster.take_backup(), cluster.gateways
@@ -444,246 +427,15 @@ def test_header_of_a_replacement_excludes_the_old_machine_although_no_list_names
     assert cluster.state.fleet.get_revoked()[0] and cluster.state.topology.gateways[1].generation == 1
 
 
-def start_fork(cluster, wiped_gateways):
-    """The cloud nodes and `wiped_gateways` start a new log. The other gateways stay down."""
-    for gateway in cluster.gateways:
-        gateway.kill()
-    for machine in (*cluster.clouds, *wiped_gateways):
-        machine.restore_disk({})
-    cluster.checker.observe_event = lambda *_: None  # It would report the fork.
-    for machine in (*cluster.clouds, *wiped_gateways):
-        machine.boot()
-
-
-@pytest.mark.parametrize("are_clouds_wiped_again", [True, False])
-def test_list_of_a_longer_fork_only_adds_revocations(are_clouds_wiped_again):
-    cluster = Cluster(sensor_count=6)
-    cluster.run_command(commands.RevokeSensors(["sensor-0"]))
-    backup = cluster.take_backup()
-    index = cluster.run_command(commands.RevokeSensors(["sensor-1"]))
-    wait_for_receipts(cluster)
-    cluster.gateways[2].boot, boot = lambda: None, cluster.gateways[2].boot
-    start_fork(cluster, cluster.gateways[:2])
-    while cluster.run_command(commands.RevokeSensors(["sensor-2"])) <= index:
-        pass
-    boot()
-    cluster.scheduler.run_for(5)
-    if are_clouds_wiped_again:
-        cluster.restore_after_disk_loss(backup)
-    else:
-        cluster.run_recovery(backup)
-    assert np.flatnonzero(cluster.state.fleet.get_revoked()).tolist() == [0, 1, 2]
-
-
-@pytest.mark.parametrize("is_backup_repeated", [True, False])
-@pytest.mark.parametrize("are_clouds_wiped_again", [True, False])
-def test_list_of_a_discarded_fork_undoes_no_later_reinstatement(are_clouds_wiped_again, is_backup_repeated):
-    cluster = Cluster()
-    backup = cluster.take_backup()
-    start_fork(cluster, cluster.gateways)
-    cluster.run_command(commands.RevokeSensors(["sensor-0"]))
-    wait_for_receipts(cluster)
-    (cluster.restore_after_disk_loss if are_clouds_wiped_again else cluster.run_recovery)(backup)
-    assert cluster.state.next_fleet.get_revoked()[0]
-    cluster.run_command(commands.ReinstateSensors(["sensor-0"]))
-    wait_for_receipts(cluster)
-    backup = backup if is_backup_repeated else cluster.take_backup()
-    for gateway in cluster.gateways[1:]:
-        gateway.kill()
-    cluster.restore_after_disk_loss(backup, lost_gateways=(1, 2))
-    assert not cluster.state.next_fleet.get_revoked().any()
-
-
-def test_later_list_of_a_discarded_fork_adds_its_revocations():
-    cluster = Cluster()
-    backup = cluster.take_backup()
-    start_fork(cluster, cluster.gateways)
-    cluster.run_command(commands.RevokeSensors(["sensor-0"]))
-    wait_for_receipts(cluster)
-    fork_backup = cluster.take_backup()
-    cluster.run_recovery(backup)
-    wait_for_receipts(cluster)
-    cluster.restore_after_disk_loss(fork_backup)
-    cluster.run_command(commands.RevokeSensors(["sensor-1"]))
-    wait_for_receipts(cluster)
-    for gateway in cluster.gateways[1:]:
-        gateway.kill()
-    cluster.restore_after_disk_loss(backup, lost_gateways=(1, 2))
-    assert cluster.state.next_fleet.get_revoked().tolist() == [True, True, False]
-
-
-def revoke_in_fork(cluster, wiped_gateways, sensor):
-    cluster.backhaul.on_send = lambda *_: None  # The checker would report that wiped nodes reuse ballots.
-    start_fork(cluster, wiped_gateways)
-    cluster.run_command(commands.RevokeSensors([sensor]))
-    cluster.scheduler.run_for(5)
-
-
-@pytest.mark.parametrize("has_log_continued", [False, True])
-def test_full_quorum_applies_the_list_of_a_fork_unless_the_log_has_continued(has_log_continued, monkeypatch):
-    def record_quorum(proposer):
-        quorum_results.append(original_getter(proposer))
-        return quorum_results[-1]
-
-    quorum_results, original_getter = [], RecoveryProposer.has_full_quorum.fget
-    monkeypatch.setattr(RecoveryProposer, "has_full_quorum", property(record_quorum))
-    cluster = Cluster()
-    cluster.run_command(commands.RevokeSensors(["sensor-0"]))
-    wait_for_receipts(cluster)
-    backup = cluster.take_backup()
-    returning = [*cluster.gateways[1:], *(cluster.clouds if has_log_continued else ())]
-    disks = [machine.disk.take_snapshot() for machine in returning]
-    revoke_in_fork(cluster, cluster.gateways[:2], "sensor-1")
-    for cloud in cluster.clouds:
-        cloud.kill()
-    for machine, disk in zip(returning, disks, strict=True):
-        machine.restore_disk(disk)
-        machine.boot()
-    cluster.scheduler.run_for(5)
-    cluster.restore_after_disk_loss(backup)
-    assert set(quorum_results) == {True}
-    assert (cluster.state.version.number < 2**20) == has_log_continued
-    assert cluster.state.next_fleet.get_revoked().tolist() == [True, not has_log_continued, False]
-
-
-def boot_with_disks(machines, disks):
-    for machine, disk in zip(machines, disks, strict=True):
-        machine.restore_disk(disk)
-    for machine in machines:
-        machine.boot()
-
-
-@pytest.mark.parametrize("forked_gateway_count", [1, 0])
-def test_full_quorum_reuses_no_version_of_a_longer_fork(forked_gateway_count, request):
-    if forked_gateway_count:
-        request.getfixturevalue("no_min_restored_index")
-    cluster = Cluster()
-    commit_rounds(cluster, 1)
-    backup, returning = cluster.take_backup(), cluster.gateways[forked_gateway_count:]
-    disks = [machine.disk.take_snapshot() for machine in returning]
-    revoke_in_fork(cluster, cluster.gateways, "sensor-1")
-    for _ in range(20):
-        cluster.run_command(commands.RollBack(0))
-    fork_version = cluster.state.version.number
-    for cloud in cluster.clouds:
-        cloud.kill()
-    boot_with_disks(returning, disks)
-    cluster.restore_after_disk_loss(backup)
-    assert cluster.state.version.number > fork_version
-
-
-def test_backup_of_the_genesis_reuses_no_version_that_a_forked_gateway_has_missed():
-    cluster = Cluster(round_count=0)
-    backup = cluster.take_backup()
-    commit_rounds(cluster, 1)
-    disks = [machine.disk.take_snapshot() for machine in cluster.gateways[1:]]
-    revoke_in_fork(cluster, cluster.gateways, "sensor-1")
-    cluster.gateways[0].kill()
-    for _ in range(20):
-        cluster.run_command(commands.RollBack(0))
-    fork_version = cluster.state.version.number
-    for cloud in cluster.clouds:
-        cloud.kill()
-    boot_with_disks(cluster.gateways[1:], disks)
-    cluster.restore_after_disk_loss(backup)
-    assert backup.snapshot.head.index == 0 and cluster.state.version.number > fork_version
-
-
 def test_backup_from_before_a_full_and_a_partial_restore_reuses_none_of_their_versions():
     cluster = Cluster()
-    cluster.backhaul.on_send = cluster.checker.observe_event = lambda *_: None  # Wiped nodes reuse ballots.
     backup, last_version = cluster.take_backup(), cluster.state.version.number
-    for wiped_gateways in ([], [], cluster.gateways[1:], cluster.gateways):
+    for wiped_gateways in ([], [], cluster.gateways[1:], cluster.gateways, cluster.gateways):
         for gateway in wiped_gateways:
             gateway.restore_disk({})
         assert cluster.restore_after_disk_loss(backup) > last_version
         cluster.scheduler.run_for(10)
         last_version = cluster.state.version.number
-
-
-@pytest.mark.parametrize("is_gateway_restarted", [False, True])
-def test_abandoned_fork_is_ignored_without_a_later_list(is_gateway_restarted):
-    cluster = Cluster()
-    commit_rounds(cluster, 1)
-    returning = [*cluster.gateways[1:], *cluster.clouds]
-    disks = [machine.disk.take_snapshot() for machine in returning]
-    revoke_in_fork(cluster, cluster.gateways[:2], "sensor-1")
-    boot_with_disks(returning, disks)
-    for _ in range(20):
-        cluster.run_command(commands.RollBack(0))
-    backup = cluster.take_backup()
-    if is_gateway_restarted:
-        cluster.gateways[0].kill()
-    cluster.restore_after_disk_loss(backup)
-    assert not cluster.state.next_fleet.get_revoked().any()
-
-
-@pytest.mark.parametrize(
-    ("steps", "is_revoked"),
-    [
-        (["proposal", "proposal"], False),
-        (["proposal"], True),
-        (["committed", "committed"], True),
-        (["committed", "restore"], True),
-        (["proposal", "proposal", "fork", "fork"], True),
-    ],
-)
-def test_only_a_later_proposal_of_the_restored_log_supersedes_the_list_of_a_fork(steps, is_revoked):
-    cluster = Cluster()
-    backup = cluster.take_backup()
-    disks = [machine.disk.take_snapshot() for machine in cluster.gateways[1:]]
-    revoke_in_fork(cluster, cluster.gateways[:2], "sensor-1")
-    for cloud in cluster.clouds:
-        cloud.kill()
-    boot_with_disks(cluster.gateways[1:], disks)
-    gateway = cluster.gateways[0].node
-    previous = forked = gateway._witness.last_header
-    proposal = replace(forked, lineage=backup.snapshot.manifest.lineage)
-    headers = {
-        "fork": forked,
-        "proposal": proposal,
-        "committed": replace(proposal, witnesses=()),
-        "restore": replace(proposal, incarnation=proposal.ballot),
-    }
-    for step in steps:
-        header = replace(headers[step], index=previous.index + 1)
-        gateway._revocations.record_header(previous, header)
-        previous = header
-    cluster.restore_after_disk_loss(backup)
-    assert cluster.state.next_fleet.get_revoked().tolist() == [False, is_revoked, False]
-
-
-@pytest.mark.parametrize("are_clouds_wiped_again", [True, False])
-def test_lists_of_two_forks_both_add_their_revocations(are_clouds_wiped_again):
-    cluster = Cluster()
-    backup = cluster.take_backup()
-    revoke_in_fork(cluster, cluster.gateways[:2], "sensor-0")
-    revoke_in_fork(cluster, cluster.gateways[1:], "sensor-1")
-    cluster.gateways[0].boot()
-    (cluster.restore_after_disk_loss if are_clouds_wiped_again else cluster.run_recovery)(backup)
-    assert cluster.state.next_fleet.get_revoked().tolist() == [True, True, False]
-
-
-def test_restarted_gateway_that_refuses_the_version_of_a_fork_answers_the_restore():
-    cluster = Cluster(round_period_s=600.0, round_count=0)
-    cluster.run_command(commands.Pause())
-    cluster.run_command(commands.Resume())
-    backup = cluster.take_backup()
-    cluster.run_command(commands.RevokeSensors(["sensor-0"]), is_immediate=True)
-    cluster.scheduler.run_for(5)
-    cluster.gateways[2].boot, boot = lambda: None, cluster.gateways[2].boot
-    start_fork(cluster, cluster.gateways[:2])
-    cluster.run_command(commands.RevokeSensors(["sensor-1"]), is_immediate=True)
-    for cloud in cluster.clouds:  # The fork's ballot then exceeds gateway 2's promise.
-        cloud.kill()
-        cloud.boot()
-    cluster.run_command(commands.Resume())
-    boot()
-    cluster.scheduler.run_for(5)
-    assert not cluster.gateways[2].node.is_serving
-    cluster.run_recovery(backup)
-    assert cluster.state.next_fleet.get_revoked().tolist() == [True, True, False]
-    wait_until(cluster, lambda: cluster.gateways[2].node.is_serving, "gateway 2")
 
 
 def test_reinstatement_survives_although_the_backup_has_the_sensor_at_another_index():
@@ -714,3 +466,45 @@ def test_reinstatement_survives_two_partial_restores():
     wait_for_receipts(cluster)
     cluster.restore_after_disk_loss(backup)
     assert not cluster.state.next_fleet.get_revoked().any()
+
+
+def test_wiped_majority_starts_no_log_and_the_restore_applies_the_last_gateways_list():
+    cluster = Cluster()
+    backup = cluster.take_backup()
+    cluster.run_command(commands.RevokeSensors(["sensor-1"]))
+    cluster.scheduler.run_for(1)
+    cluster.gateways[2].kill()
+    for machine in cluster.servers[:-1]:
+        machine.restore_disk({})
+    for machine in cluster.servers[:-1]:
+        machine.boot()
+    assert not cluster.scheduler.run_for(20, cluster.find_leader)
+    cluster.gateways[2].boot()
+    cluster.run_recovery(backup)
+    assert cluster.state.fleet.get_revoked().tolist() == [False, True, False]
+
+
+def test_sensors_vote_in_the_last_incarnation():
+    cluster = Cluster()
+    cluster.authority.last = replace(cluster.authority.last, number=255)
+    assert cluster.restore_after_disk_loss(cluster.take_backup()) == 2**32 - 2**24
+    commit_rounds(cluster, 3)
+
+
+def test_gateway_of_release_0_3_0_keeps_the_list_of_the_log_that_it_witnessed():
+    cluster = Cluster()
+    backup, gateway = cluster.take_backup(), cluster.gateways[0]
+    cluster.run_command(commands.RevokeSensors(["sensor-1"]))
+    cluster.scheduler.run_for(1)
+    held = gateway.node._revocations._held
+    gateway.kill()
+    first_key = int.from_bytes(hashlib.sha256(REVOCATION_TABLE.encode()).digest()[:7]) * FORMAT_COPY_COUNT
+    gateway.disk.delete(FORMAT_TABLE, first_key, first_key + FORMAT_COPY_COUNT)
+    lists = [held, replace(held, index=held.index + 9, legacy_tag=b"abandons")]
+    for key, value in enumerate([lists, held.legacy_tag]):
+        gateway.disk.put(REVOCATION_TABLE, key, msgspec.msgpack.encode(value))
+    gateway.disk.sync()
+    for other in cluster.gateways[1:]:
+        other.restore_disk({})
+    cluster.restore_after_disk_loss(backup)
+    assert cluster.state.fleet.get_revoked().tolist() == [False, True, False]

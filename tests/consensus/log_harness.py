@@ -1,5 +1,6 @@
 """Three bare quorum logs and their witnesses, on the simulated network, disks and clock."""
 
+import dataclasses
 from functools import partial
 
 import msgspec
@@ -11,9 +12,11 @@ from maskvote.consensus.genesis import create_genesis
 from maskvote.consensus.log import QuorumLog
 from maskvote.consensus.recovery import Recovery
 from maskvote.consensus.witness import Witness
+from maskvote.protocol.incarnations import IncarnationRequiredError
 from maskvote.protocol.keys import TrustAnchor, get_cloud_name, get_gateway_name, sign_key_set
 from maskvote.protocol.registry import NodeRecord, Topology
 from maskvote.runtime.scrubbing import start_scrubbing
+from maskvote.simulation.deterministic.authority import SimulatedAuthority
 from maskvote.simulation.deterministic.backhaul import Backhaul
 from maskvote.simulation.deterministic.machine import Machine
 from maskvote.simulation.deterministic.scheduler import Scheduler
@@ -70,7 +73,15 @@ class LogCluster:
 
     log_type, witness_type = LogNode, WitnessNode
 
-    def __init__(self, gateway_count=5, enrolled=None, seed=0, delay_s=(0.001, 0.003), retained_count=2048):
+    def __init__(
+        self,
+        gateway_count=5,
+        enrolled=None,
+        seed=0,
+        delay_s=(0.001, 0.003),
+        retained_count=2048,
+        is_bootstrapped=True,
+    ):
         self.retained_count = retained_count
         self.scheduler = Scheduler(seed)
         self.backhaul = Backhaul(self.scheduler, LINK_TIMEOUT_S, *delay_s)
@@ -84,6 +95,9 @@ class LogCluster:
         self.machines = self.clouds + self.gateways
         for machine in self.machines:
             machine.boot()
+        self.authority = SimulatedAuthority(ROOT_KEY, CLUSTER_ID)
+        if is_bootstrapped:
+            self.authority.bootstrap_logs([cloud.node for cloud in self.clouds])
 
     def _create_machine(self, name, create_node):
         return Machine(self.scheduler, name, create_node, self.backhaul.create_transport, self._record_event)
@@ -149,7 +163,7 @@ class LogCluster:
         self.wait_until(
             lambda: all(log.is_caught_up and log.commit_index == leader.commit_index for log in logs)
         )
-        records = [[log.get_record(index) for index in range(1, log.commit_index + 1)] for log in logs]
+        records = [list(map(log.get_record, log.list_indexes()[1:])) for log in logs]
         assert all(other == records[0] for other in records)
         assert {log.get_part("value") for log in logs} == {leader.get_record(leader.commit_index)}
         return records[0]
@@ -179,7 +193,17 @@ class LogCluster:
 
         names = frozenset(map(get_gateway_name, lost))
         recovery = Recovery(build_entry, names, backup and decode_snapshot(backup), lost_cloud=lost_cloud)
-        log.start_recovery(recovery, timeout_s, results.append)
+
+        def handle_result(result):
+            if isinstance(result, IncarnationRequiredError):
+                signed = self.authority.issue_incarnation(result.required)
+                log.start_recovery(
+                    dataclasses.replace(recovery, incarnation=signed), timeout_s, handle_result
+                )
+            else:
+                results.append(result)
+
+        log.start_recovery(recovery, timeout_s, handle_result)
         return results
 
     def run_recovery(self, *arguments, **options):

@@ -3,7 +3,6 @@
 import pytest
 
 from maskvote.consensus.proposer import Proposer
-from maskvote.consensus.recovery import UNWITNESSED_ENTRY_COUNT
 from maskvote.consensus.witness import Witness
 from maskvote.errors import InputError, StalledError
 from tests.consensus.log_harness import LogCluster
@@ -243,7 +242,7 @@ def test_restore_reuses_no_index_that_only_wiped_and_stopped_gateways_saw(is_ove
     result = cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup)
     assert isinstance(result, StalledError) and "gateways [0, 1] may know later entries" in str(result)
     if is_overridden:
-        assert cluster.run_recovery(cluster.clouds[0], b"restored", {0, 1}, backup) > UNWITNESSED_ENTRY_COUNT
+        assert cluster.run_recovery(cluster.clouds[0], b"restored", {0, 1}, backup) == 2**24
     else:
         cluster.run_only_gateways(range(1, 5))
         assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) == 4
@@ -360,7 +359,7 @@ def test_one_gateway_with_its_disk_shows_that_the_cluster_is_not_new(is_late):
     cluster.gateways[-1].boot()
     cluster.run_for(5)
     assert all("witnesses name entry 2" in cloud.node.get_wait_reason() for cloud in cluster.clouds)
-    assert cluster.run_recovery(cluster.clouds[1], b"restored", backup=backup) > UNWITNESSED_ENTRY_COUNT
+    assert cluster.run_recovery(cluster.clouds[1], b"restored", backup=backup) == 2**24
 
 
 @pytest.mark.parametrize("lost_count", [1, 2])

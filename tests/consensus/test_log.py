@@ -69,7 +69,7 @@ def test_empty_disk_catches_up_in_chunks(monkeypatch):
     assert cluster.wait_for_agreement() == records
     assert cluster.clouds[2].node.get_part("large") == records[-1] * 30
     sizes = [len(message.data) for message in sent if isinstance(message, PartChunk)]
-    assert max(sizes) == 2000 and sum(sizes) == 9300 + len(msgspec.msgpack.encode(Manifest(lineage=bytes(8))))
+    assert max(sizes) == 2000 and sum(sizes) == 9300 + len(msgspec.msgpack.encode(Manifest()))
 
 
 @pytest.mark.parametrize("delay_ms", range(0, 30, 2))

@@ -7,6 +7,7 @@ import sys
 
 import pytest
 
+from maskvote.consensus.backup import decode_snapshot
 from tests.consensus.log_harness import LogCluster, encode_topology
 from tests.simulation.deterministic import mutants
 
@@ -48,8 +49,11 @@ def run_overrides(seed):
             cluster.run_for(random.choice([0.005, 0.015, 0.5]))
 
 
-def run_restores(seed):
-    """The witnesses change between disasters, and a restore uses any earlier backup and any gateways."""
+def run_restores(seed, is_authority_old=False):
+    """The witnesses change between disasters, and a restore uses any earlier backup and any gateways.
+
+    Either the gateways lose their disks too, or the authority loses its count.
+    """
     cluster = LogCluster(8, enrolled=range(3), seed=seed)
     random, backups = cluster.scheduler.random, [cluster.create_backup()]
     memberships = [range(3)]
@@ -65,19 +69,34 @@ def run_restores(seed):
         cluster.run_only_gateways(
             {*random.choice(memberships), *random.sample(range(8), random.choice([0, 4, 7]))}
         )
+        if is_authority_old:
+            cluster.authority.last = None
+        elif random.random() < 0.3:
+            for machine in (*cluster.clouds, *random.sample(cluster.gateways, random.choice([2, 6, 8]))):
+                machine.restore_disk({})
+            cluster.run_only_gateways(range(8))
         cluster.wipe_clouds()
         last_index = max(cluster.committed, default=0)
+        backup = random.choice(backups)
+        headers = [gateway.node.highest_header for gateway in cluster.gateways if gateway.is_running]
+        known_index = max(item.index for item in (decode_snapshot(backup).snapshot.head, *headers) if item)
         results = cluster.start_recovery(
-            random.choice(cluster.clouds), b"restore %d" % step, backup=random.choice(backups), timeout_s=3
+            random.choice(cluster.clouds), b"restore %d" % step, backup=backup, timeout_s=3
         )
-        interrupt_at_random(cluster, cluster.clouds, 1.48)
-        cluster.run_for(3.5)
+        interrupt_at_random(cluster, cluster.clouds, 2.98)
+        cluster.run_for(6.5)
         assert not any(isinstance(index, int) and index <= last_index for index in results), (
             "fork at a restore"
         )
+        if is_authority_old and any(isinstance(index, int) for index in results):
+            assert known_index >= last_index, "fork at a restore whose gateways have missed the last entry"
 
 
-@pytest.mark.parametrize("run_schedule", [run_overrides, run_restores])
+def run_restores_with_old_authority(seed):
+    run_restores(seed, is_authority_old=True)
+
+
+@pytest.mark.parametrize("run_schedule", [run_overrides, run_restores, run_restores_with_old_authority])
 @pytest.mark.parametrize("seed", range(30))
 def test_recoveries_never_fork_the_log(run_schedule, seed):
     run_schedule(seed)
@@ -92,7 +111,10 @@ def has_fork(run_schedule, seed):
     return False
 
 
-GUARDS = [(run_overrides, mutants.remove_third_cloud_node), (run_restores, mutants.remove_header_witnesses)]
+GUARDS = [
+    (run_overrides, mutants.remove_third_cloud_node),
+    (run_restores_with_old_authority, mutants.remove_header_witnesses),
+]
 
 
 @pytest.mark.parametrize(("run_schedule", "remove_guard"), GUARDS)

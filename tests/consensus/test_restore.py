@@ -2,7 +2,7 @@ import random
 
 import pytest
 
-from maskvote.consensus import recovery, transfer
+from maskvote.consensus import restore, transfer
 from maskvote.consensus.witness import WitnessState
 from maskvote.errors import StalledError
 from maskvote.protocol.log_messages import Ballot, Header, SignedHeader, WitnessAccept, get_header_content
@@ -15,6 +15,8 @@ from tests.consensus.log_harness import (
     get_cloud_key,
 )
 from tests.simulation.deterministic import mutants
+
+SECOND_INDEX, THIRD_INDEX = 2**24, 2 * 2**24  # The first of incarnations 2 and 3.
 
 
 def create_cluster_with_backup(**options):
@@ -30,13 +32,13 @@ def create_cluster_with_backup(**options):
 
 @pytest.mark.parametrize("node_index", range(3))
 def test_restore_continues_above_every_witnessed_index(node_index, monkeypatch):
-    monkeypatch.setattr(recovery, "STORED_ENTRIES_PER_STEP", 1)
+    monkeypatch.setattr(restore, "STORED_ENTRIES_PER_STEP", 1)
     monkeypatch.setattr(transfer, "CHUNK_SIZE_BYTES", 100)
     cluster, backup = create_cluster_with_backup()
     cluster.wipe_clouds()
     assert cluster.find_leader() is None
-    assert cluster.run_recovery(cluster.clouds[node_index], b"restored", backup=backup) == 4
-    assert cluster.wait_for_agreement() == [b"first", None, None, b"restored"]
+    assert cluster.run_recovery(cluster.clouds[node_index], b"restored", backup=backup) == SECOND_INDEX
+    assert cluster.wait_for_agreement() == [b"first", b"restored"]
     assert cluster.clouds[0].node.get_part("base") == b"first"
 
 
@@ -47,8 +49,8 @@ def test_restore_continues_from_an_old_disk_that_is_newer_than_the_backup():
     cluster.wipe_clouds()
     cluster.clouds[2].restore_disk(old_disk)
     cluster.clouds[2].boot()
-    assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) == 5
-    assert cluster.wait_for_agreement() == [b"first", b"second", b"third", None, b"restored"]
+    assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) == SECOND_INDEX
+    assert cluster.wait_for_agreement() == [b"first", b"second", b"third", b"restored"]
 
 
 def test_disk_from_before_a_restore_drops_the_lost_entries():
@@ -58,13 +60,13 @@ def test_disk_from_before_a_restore_drops_the_lost_entries():
     cluster.run_recovery(cluster.clouds[1], b"restored", backup=backup)
     cluster.clouds[0].restore_disk(old_disk)
     cluster.clouds[0].boot()
-    assert cluster.wait_for_agreement() == [b"first", None, None, b"restored"]
+    assert cluster.wait_for_agreement() == [b"first", b"restored"]
 
 
 def test_permission_to_skip_entries_ends_with_the_restore():
     cluster, backup = create_cluster_with_backup()
     cluster.wipe_clouds()
-    assert cluster.run_recovery(cluster.clouds[2], b"restored", backup=backup) == 4
+    assert cluster.run_recovery(cluster.clouds[2], b"restored", backup=backup) == SECOND_INDEX
     cluster.wait_for_agreement()
     cluster.run_for(1)
     cluster.clouds[2].pause()
@@ -76,7 +78,7 @@ def test_permission_to_skip_entries_ends_with_the_restore():
     cluster.backhaul.unblock_links(list(cluster.backhaul.blocked))
     cluster.clouds[2].resume()
     cluster.run_for(20)
-    assert "the witnesses name entry 5" in cluster.clouds[2].node.get_wait_reason()
+    assert f"the witnesses name entry {SECOND_INDEX + 1}" in cluster.clouds[2].node.get_wait_reason()
 
 
 def test_restore_that_timed_out_does_not_complete_later():
@@ -88,7 +90,7 @@ def test_restore_that_timed_out_does_not_complete_later():
     cluster.run_only_gateways(range(5))
     cluster.run_for(20)
     assert [cloud.node.commit_index for cloud in cluster.clouds] == [0, 0, 0]
-    assert cluster.run_recovery(cluster.clouds[1], b"restored", backup=backup) == 4
+    assert cluster.run_recovery(cluster.clouds[1], b"restored", backup=backup) == SECOND_INDEX
 
 
 def test_restore_waits_for_the_third_cloud_node_and_is_refused_if_that_has_the_log():
@@ -128,7 +130,7 @@ def test_restore_learns_the_newest_cloud_keys_from_the_witnesses(node_index):
     cluster.run_for(1)
     cluster.clouds[1].generation = 1
     cluster.wipe_clouds()
-    assert cluster.run_recovery(cluster.clouds[node_index], b"restored", backup=backup) == 5
+    assert cluster.run_recovery(cluster.clouds[node_index], b"restored", backup=backup) == SECOND_INDEX
     cluster.wait_for_agreement()
     cluster.clouds[0].kill()
     cluster.partition(cluster.clouds[2:], cluster.gateways)
@@ -139,7 +141,7 @@ def test_restore_and_override_commit_as_one_entry():
     cluster, backup = create_cluster_with_backup()
     cluster.wipe_clouds()
     cluster.run_only_gateways({0, 1})
-    index = 4 + recovery.UNWITNESSED_ENTRY_COUNT
+    index = SECOND_INDEX
     assert cluster.run_recovery(cluster.clouds[0], b"both", lost={2, 3, 4}, backup=backup) == index
     assert cluster.commit(b"after") == index + 1
 
@@ -164,8 +166,7 @@ def forge_header(is_replaced_before_backup, liar, next_witnesses):
     backup = cluster.create_backup() if is_replaced_before_backup else backup
     last_index = cluster.commit(b"lost")
     cluster.run_for(1)
-    lineage = cluster.clouds[0].node.lineage
-    header = Header(2**40, Ballot(1, 1, bytes(8)), bytes(32), next_witnesses=next_witnesses, lineage=lineage)
+    header = Header(2**40, Ballot(1, 1, bytes(8)), bytes(32), next_witnesses=next_witnesses)
     signature = get_cloud_key(1).sign(get_header_content(ANCHOR.cluster_id, header))
     witness = cluster.gateways[liar].node
     witness._state = WitnessState(witness._state.promised, SignedHeader(header, create_key_set(), signature))
@@ -184,7 +185,7 @@ def test_gateway_that_lies_about_the_keys_cannot_hide_the_witnesses_of_a_true_he
     cluster.commit(b"growth", topology=encode_topology(range(8), 8))
     cluster.run_for(1)
     ballot, keys = Ballot(0, (signer + 1) % 3, bytes(8)), create_key_set([i == signer for i in range(3)])
-    header = Header(3, ballot, bytes(32), next_witnesses=b"\x1f", lineage=cluster.clouds[0].node.lineage)
+    header = Header(3, ballot, bytes(32), next_witnesses=b"\x1f")
     signature = get_cloud_key(ballot.node).sign(get_header_content(ANCHOR.cluster_id, header))
     cluster.run_only_gateways(range(4))
     witness = cluster.gateways[0].node
@@ -194,14 +195,21 @@ def test_gateway_that_lies_about_the_keys_cannot_hide_the_witnesses_of_a_true_he
     assert "4 of 8 gateways answered" in str(result)
 
 
-def lose_all_disks(cluster, forked_count):
-    """The nodes take the cluster for new, and commit `forked_count` entries."""
+def lose_all_disks(cluster):
     for machine in cluster.machines:
         machine.restore_disk({})
     for machine in cluster.machines:
         machine.boot()
+    cluster.run_for(3)
+
+
+def start_second_log(cluster, entry_count):
+    """The operator bootstraps again, with a copy of the authority from before the first bootstrap."""
+    lose_all_disks(cluster)
     cluster.committed.clear()
-    for _ in range(forked_count):
+    cluster.authority.last = None
+    cluster.authority.bootstrap_logs([cloud.node for cloud in cluster.clouds])
+    for _ in range(entry_count):
         cluster.commit(b"forked")
     cluster.wait_for_agreement()
     cluster.run_for(1)
@@ -218,37 +226,20 @@ def read_records(cluster):
     return records[0]
 
 
-@pytest.mark.parametrize("forked_count", [0, 1, 3, 5])
-@pytest.mark.parametrize("node_index", range(3))
-def test_restore_replaces_a_log_that_started_again_from_the_genesis(node_index, forked_count):
-    cluster, _ = create_cluster_with_backup()
-    backup = cluster.create_backup()
-    lose_all_disks(cluster, forked_count)
-    forked_disk, cloud = cluster.clouds[1].disk.take_snapshot(), cluster.clouds[node_index]
-    assert cluster.run_recovery(cloud, b"restored", backup=backup) > recovery.UNWITNESSED_ENTRY_COUNT
-    assert read_records(cluster) == [b"first", b"second", b"third", b"restored"]
-    assert cloud.node.get_part("base") == b"third"
-    assert "no restore is needed" in str(cluster.run_recovery(cloud, b"again", backup=backup))
-    cluster.clouds[1].restore_disk(forked_disk)
-    cluster.clouds[1].boot()
-    cluster.commit(b"after")
-    assert read_records(cluster) == [b"first", b"second", b"third", b"restored", b"after"]
-
-
-def test_restore_of_a_fork_waits_for_a_gateway_that_may_have_kept_its_disk():
+def test_restore_after_the_loss_of_all_disks_waits_for_a_gateway_that_may_have_kept_its_disk():
     cluster, backup = create_cluster_with_backup()
-    lose_all_disks(cluster, 2)
+    lose_all_disks(cluster)
     cluster.run_only_gateways(range(4))
     result = cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup)
     assert "gateways [4] may know later entries" in str(result)
-    assert cluster.wait_for_agreement() == [b"forked", b"forked"]
+    cluster.run_only_gateways(range(5))
+    assert not cluster.scheduler.run_for(20, cluster.find_leader)
 
 
 @pytest.mark.parametrize("seed", range(12))
-def test_restore_of_a_fork_survives_a_power_cut_at_any_time(seed):
+def test_restore_after_the_loss_of_all_disks_survives_a_power_cut_at_any_time(seed):
     cluster, backup = create_cluster_with_backup(seed=seed)
-    lose_all_disks(cluster, 2)
-    cluster.clouds[0].node.propose(b"unfinished", {})
+    lose_all_disks(cluster)
     cluster.run_for(0.001 * seed)
     cluster.start_recovery(cluster.clouds[1], b"restored", backup=backup)
     cluster.wait_until(lambda: (entry := cluster.clouds[1].node._storage.accepted) and entry.index > 3)
@@ -262,16 +253,16 @@ def test_restore_of_a_fork_survives_a_power_cut_at_any_time(seed):
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_restore_of_a_random_fork_has_exactly_the_entries_of_its_backup(seed):
+def test_repeatedly_interrupted_restore_has_exactly_the_entries_of_its_backup(seed):
     generator = random.Random(seed)
     cluster = LogCluster(seed=seed, retained_count=generator.choice([4, 2048]))
     for index in range(generator.randint(1, 12)):
         cluster.commit(b"permanent %d" % index)
     backup, expected = cluster.create_backup(), read_records(cluster)
-    lose_all_disks(cluster, generator.randint(0, len(expected) + 3))
+    lose_all_disks(cluster)
     for _ in range(generator.randint(0, 3)):
         cluster.start_recovery(generator.choice(cluster.clouds), b"restored", backup=backup)
-        cluster.run_for(generator.choice([generator.uniform(0, 2), generator.uniform(1.35, 1.55)]))
+        cluster.run_for(generator.choice([generator.uniform(0, 3.5), generator.uniform(2.85, 3.05)]))
         victims = generator.sample(cluster.machines, generator.randint(1, 4))
         for machine in victims:
             machine.cut_power()
@@ -281,27 +272,10 @@ def test_restore_of_a_random_fork_has_exactly_the_entries_of_its_backup(seed):
     assert read_records(cluster) == [*expected, b"restored"]
 
 
-def test_restore_replaces_a_fork_that_has_compacted_every_index_of_the_backup():
-    cluster, backup = create_cluster_with_backup(retained_count=4)
-    lose_all_disks(cluster, 8)
-    assert isinstance(cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup), int)
-    assert read_records(cluster) == [b"first", b"restored"]
-
-
-def test_restore_trusts_no_witness_of_a_fork_whose_cloud_disks_are_lost_too():
-    cluster, backup = create_cluster_with_backup()
-    lose_all_disks(cluster, 2)
-    cluster.wipe_clouds()
-    assert (
-        cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup)
-        == 2 + recovery.UNWITNESSED_ENTRY_COUNT
-    )
-
-
 def test_restore_continues_a_log_whose_witnesses_name_the_entry_of_a_longer_fork():
     cluster, backup = create_cluster_with_backup()
     disk = cluster.clouds[2].disk.take_snapshot()
-    lose_all_disks(cluster, 5)
+    start_second_log(cluster, 5)
     cluster.wipe_clouds()
     cluster.clouds[2].restore_disk(disk)
     cluster.clouds[2].boot()
@@ -310,11 +284,11 @@ def test_restore_continues_a_log_whose_witnesses_name_the_entry_of_a_longer_fork
     assert read_records(cluster) == [b"first", b"second", b"third", b"restored"]
 
 
-def test_restore_waits_for_the_witnesses_of_its_backup_although_the_fork_is_longer():
+def test_restore_waits_for_the_witnesses_of_its_backup_that_the_genesis_lacks():
     cluster = LogCluster(gateway_count=5, enrolled=range(3))
     cluster.commit(b"growth", topology=encode_topology(range(5), 5))
     backup = cluster.create_backup()
-    lose_all_disks(cluster, 3)
+    lose_all_disks(cluster)
     cluster.run_only_gateways(range(3))
     result = cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup)
     assert "gateways [3, 4] may know later entries" in str(result)
@@ -323,17 +297,8 @@ def test_restore_waits_for_the_witnesses_of_its_backup_although_the_fork_is_long
 def test_backup_of_the_genesis_restores_after_the_loss_of_all_disks():
     cluster = LogCluster()
     backup, last_index = cluster.create_backup(), cluster.commit(b"lost")
-    lose_all_disks(cluster, 0)
+    lose_all_disks(cluster)
     assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) > last_index
-
-
-@pytest.mark.xfail(strict=True, reason="every log continues a backup that has only the genesis")
-def test_backup_of_the_genesis_replaces_a_new_log_with_entries():
-    cluster = LogCluster()
-    backup = cluster.create_backup()
-    cluster.commit(b"lost")
-    lose_all_disks(cluster, 1)
-    assert isinstance(cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup), int)
 
 
 @pytest.mark.parametrize("forked_count", [0, 2])
@@ -362,7 +327,7 @@ def test_backup_replaces_old_disks_from_between_its_two_restores(forked_count):
 def test_restore_names_a_fork_between_the_cloud_nodes_also_while_none_serves():
     cluster, backup = create_cluster_with_backup()
     disk = cluster.clouds[2].disk.take_snapshot()
-    lose_all_disks(cluster, 1)
+    start_second_log(cluster, 1)
     for machine in cluster.machines:
         machine.kill()
     cluster.clouds[2].restore_disk(disk)
@@ -375,7 +340,6 @@ def test_restore_names_a_fork_between_the_cloud_nodes_also_while_none_serves():
     assert "the log has forked" in str(results[0])
 
 
-@pytest.mark.xfail(strict=True, reason="no disk and no backup knows how many gaps the lost log had")
 def test_restore_after_the_loss_of_all_disks_continues_above_two_earlier_gaps():
     cluster, backup = create_cluster_with_backup()
     for _ in range(2):
@@ -385,17 +349,17 @@ def test_restore_after_the_loss_of_all_disks_continues_above_two_earlier_gaps():
         cluster.wipe_clouds()
         last_index = cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup)
         cluster.run_for(1)
-    lose_all_disks(cluster, 0)
+    lose_all_disks(cluster)
     assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) > last_index
 
 
-def test_restored_log_refuses_the_backup_of_a_lost_branch_with_a_higher_incarnation():
+def test_restored_log_refuses_the_backup_of_an_earlier_incarnation():
     cluster, older = create_cluster_with_backup()
     for _ in range(4):
         cluster.wipe_clouds()
         cluster.run_recovery(cluster.clouds[0], b"restored", backup=older)
     newer = cluster.create_backup()
-    lose_all_disks(cluster, 0)
+    lose_all_disks(cluster)
     cluster.run_recovery(cluster.clouds[0], b"again", backup=older)
     for _ in range(2):  # The second request may precede the next leader.
         assert "no restore is needed" in str(cluster.run_recovery(cluster.clouds[1], b"newer", backup=newer))
@@ -407,7 +371,7 @@ def test_restored_log_refuses_the_backup_of_a_lost_branch_with_a_higher_incarnat
 def test_restore_names_a_fork_between_the_cloud_nodes():
     cluster, backup = create_cluster_with_backup()
     disk = cluster.clouds[2].disk.take_snapshot()
-    lose_all_disks(cluster, 1)
+    start_second_log(cluster, 1)
     cluster.clouds[2].restore_disk(disk)
     cluster.clouds[2].boot()
     cluster.run_for(5)
@@ -420,7 +384,7 @@ def test_restore_after_the_loss_of_all_disks_outranks_the_incarnation_of_its_bac
         cluster.wipe_clouds()
         cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup)
     backup = cluster.create_backup()
-    lose_all_disks(cluster, 1)
+    lose_all_disks(cluster)
     cluster.run_recovery(cluster.clouds[0], b"again", backup=backup)
     assert read_records(cluster) == [b"first", b"restored", b"again"]
     assert "no restore is needed" in str(cluster.run_recovery(cluster.clouds[0], b"again", backup=backup))
@@ -429,9 +393,8 @@ def test_restore_after_the_loss_of_all_disks_outranks_the_incarnation_of_its_bac
 @pytest.mark.parametrize("liar", [0, 4])
 @pytest.mark.parametrize("is_replaced_before_backup", [True, False])
 def test_header_of_a_replaced_key_does_not_count(is_replaced_before_backup, liar):
-    cluster, backup, last_index = forge_header(is_replaced_before_backup, liar, next_witnesses=b"\x01")
-    gap = 0 if is_replaced_before_backup else recovery.UNWITNESSED_ENTRY_COUNT
-    assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) == last_index + 1 + gap
+    cluster, backup, _ = forge_header(is_replaced_before_backup, liar, next_witnesses=b"\x01")
+    assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) == SECOND_INDEX
 
 
 def run_restore_after_growth():
@@ -446,14 +409,16 @@ def run_restore_after_growth():
     cluster.run_only_gateways(range(3))
     results = cluster.start_recovery(cluster.clouds[0], b"restored", backup=backup, timeout_s=30)
     cluster.run_for(10)
+    assert not results, "no witness of the last entry has answered"
     cluster.run_only_gateways({0, 1, 2, 5, 6})
-    assert results == [6]
+    cluster.wait_until(lambda: results)
+    assert results == [SECOND_INDEX]
 
 
-def test_restore_follows_the_witnesses_in_the_headers_and_would_reuse_an_index_otherwise(monkeypatch):
+def test_restore_follows_the_witnesses_in_the_headers_and_would_miss_the_last_entry_otherwise(monkeypatch):
     run_restore_after_growth()
     mutants.remove_header_witnesses(monkeypatch)
-    with pytest.raises(AssertionError, match="fork at entry 5"):
+    with pytest.raises(AssertionError, match="no witness of the last entry"):
         run_restore_after_growth()
 
 
@@ -478,33 +443,26 @@ def test_ordinary_ballot_does_not_finish_an_interrupted_restore():
     cluster.run_only_gateways(range(5))
     cluster.run_for(10)
     assert max(cluster.committed) == 3 and "repeat the restore" in cluster.clouds[1].node.get_wait_reason()
-    assert cluster.run_recovery(cluster.clouds[1], b"restored", backup=backup) == 5
+    assert cluster.run_recovery(cluster.clouds[1], b"restored", backup=backup) == THIRD_INDEX
 
 
-def run_interrupted_restores():
-    """Gateway 0 is left with a header for entry 5, and the restore that commits does not hear of it."""
+def test_incarnation_outranks_the_headers_of_interrupted_restores():
+    """Gateway 0 keeps the header of incarnation 3, and the restore that commits does not hear of it."""
     cluster, backup = create_cluster_with_backup()
     for _ in range(2):
         cluster.wipe_clouds()
         interrupt_restore(cluster, backup)
     cluster.wipe_clouds()
     cluster.run_only_gateways(range(1, 5))
-    assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) == 4
+    assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) == 3 * 2**24
     cluster.wait_for_agreement()
     cluster.run_only_gateways(range(3))
     cluster.find_leader().kill()
-    assert cluster.commit(b"after") == 5
+    assert cluster.commit(b"after") == 3 * 2**24 + 1
 
 
-def test_incarnation_outranks_the_headers_of_interrupted_restores(monkeypatch):
-    run_interrupted_restores()
-    mutants.remove_incarnation(monkeypatch)
-    with pytest.raises(AssertionError, match="a restore proposed entry 5"):
-        run_interrupted_restores()
-
-
-@pytest.mark.parametrize("is_forked", [True, False], ids=["fork", "old_disk"])
-def test_restore_trusts_the_witnesses_only_if_the_log_shares_an_entry_with_its_compacted_backup(is_forked):
+@pytest.mark.parametrize("are_gateways_wiped", [True, False])
+def test_restore_over_an_old_cloud_disk_trusts_only_witnesses_with_their_disks(are_gateways_wiped):
     cluster = LogCluster(retained_count=4)
     for record in (b"round", b"permanent", b"round"):
         cluster.commit(record)
@@ -513,18 +471,14 @@ def test_restore_trusts_the_witnesses_only_if_the_log_shares_an_entry_with_its_c
     last_index = [cluster.commit(b"round") for _ in range(10)][-1]
     backup = cluster.create_backup()
     cluster.run_for(1)
-    if is_forked:
-        cluster.run_only_gateways(())
-        for machine in cluster.machines[:6]:
-            machine.restore_disk({})
-        for machine in cluster.machines[:6]:
-            machine.boot()
-        cluster.committed.clear()
-        cluster.commit(b"forked")
-    else:
-        cluster.wipe_clouds()
-        cluster.clouds[0].restore_disk(old_disk)
-        cluster.clouds[0].boot()
+    cluster.wipe_clouds()
+    for gateway in cluster.gateways[:3] if are_gateways_wiped else ():
+        gateway.restore_disk({})
+    cluster.run_only_gateways({3})
+    cluster.clouds[0].restore_disk(old_disk)
+    cluster.clouds[0].boot()
+    cluster.run_for(1)
+    results = cluster.start_recovery(cluster.clouds[0], b"restored", backup=backup)
     cluster.run_only_gateways(range(4))
-    result = cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup)
-    assert "gateways [4] may know later entries" in str(result) if is_forked else result == last_index + 1
+    cluster.wait_until(lambda: results)
+    assert "gateways [4] may know" in str(results[0]) if are_gateways_wiped else results[0] > last_index

@@ -35,7 +35,7 @@ def test_compaction_bounds_every_disk_and_keeps_the_permanent_entries():
     cluster.wait_for_agreement()
     cluster.clouds[1].restore_disk({})
     cluster.clouds[1].boot()
-    assert cluster.wait_for_agreement()[8:11] == [None, b"permanent 10", None]
+    assert cluster.wait_for_agreement()[:2] == [b"permanent 10", b"permanent 20"]
     cluster.run_for(1)
     for cloud in cluster.clouds:
         assert (
@@ -50,10 +50,10 @@ def test_entries_of_a_restored_backup_are_compacted_too():
     cluster.commit(b"permanent")
     backup = cluster.create_backup()
     cluster.wipe_clouds()
-    assert cluster.run_recovery(cluster.clouds[0], b"restore", backup=backup) == 5
+    assert cluster.run_recovery(cluster.clouds[0], b"restore", backup=backup) == 2**24
     for index in range(6, 16):
         cluster.commit(b"round %d" % index)
-    assert cluster.find_leader().node.list_indexes() == [0, 4, *range(11, 16)]
+    assert cluster.find_leader().node.list_indexes() == [0, 4, *range(2**24 + 6, 2**24 + 11)]
 
 
 def test_entry_is_verified_when_it_is_read_and_then_repaired():

@@ -21,7 +21,6 @@ def change_sensors(cluster, command):
 
 
 @pytest.mark.parametrize("change", ["other_sensor", "same_sensor", "rotation"])
-@pytest.mark.usefixtures("optional_min_restored_index")
 def test_alarm_of_a_gateway_that_was_down_is_logged_only_for_its_own_sensor(change):
     cluster = Cluster()
     backup, gateway = cluster.take_backup(), cluster.gateways[0]

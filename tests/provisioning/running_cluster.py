@@ -26,6 +26,7 @@ from maskvote.protocol.sensor_messages import FetchReply, FetchRequest
 from maskvote.provisioning import local_cluster
 from maskvote.provisioning.deployment import build_cluster_plan, provision_deployment
 from maskvote.provisioning.fleet_files import FleetFile
+from maskvote.provisioning.incarnations import bootstrap_cluster
 from maskvote.sensor.client import GatewayClient, Progress
 from tests.upgrade.clips import write_clips
 
@@ -86,6 +87,7 @@ class RunningCluster:
         try:
             for name in local_cluster.list_node_jobs(self.directory):
                 self.start_node(name)
+            bootstrap_cluster(self.directory)
             self.wait_for_nodes()
         except BaseException:
             self.__exit__()

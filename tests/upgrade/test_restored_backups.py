@@ -52,7 +52,6 @@ def test_restore_undoes_a_rollback(cluster, fixture_directory):
         assert load_model(model_file).publication == read_last_release(backup_file).publication
 
 
-@pytest.mark.usefixtures("no_min_restored_index")
 def test_backup_of_an_earlier_release_revives_no_key_after_disk_loss(cluster, fixture_directory):
     for name in local_cluster.list_node_jobs(cluster.directory):
         cluster.start_node(name)
@@ -75,7 +74,6 @@ def test_backup_of_an_earlier_release_returns_after_the_loss_of_all_disks(cluste
         cluster.start_node(name)
     cluster.wait_for_nodes()
     lose_all_disks(cluster)
-    cluster.run("pause")
     cluster.run("restore", fixture_directory / "cluster.backup", "--after-disk-loss")
     assert cluster.run_json("sensors", "list") == cluster.expected["sensors"]
     expected = [row["command_id"] for row in cluster.expected["audit"]]
@@ -172,7 +170,6 @@ def restore_after_random_commands(cluster, backup_file, seed, is_disk_lost):
 
 @pytest.mark.parametrize("is_disk_lost", [False, True], ids=["running", "disk_loss"])
 @pytest.mark.parametrize("seed", SEEDS)
-@pytest.mark.usefixtures("no_min_restored_index")
 def test_backup_of_an_earlier_release_returns_after_random_commands(
     cluster, fixture_directory, seed, is_disk_lost
 ):

@@ -15,9 +15,10 @@ from maskvote.errors import InputError, StalledError
 from maskvote.time_format import format_time
 
 if TYPE_CHECKING:
-    from maskvote.cloud.api.recovery_client import RecoveryOptions
+    from maskvote.cloud.api.recovery_client import IncarnationSigner, RecoveryOptions
     from maskvote.consensus.backup import VerifiedBackup
     from maskvote.protocol.keys import KeySet
+    from maskvote.provisioning.authority import Authority
 
 
 def run_backup_command(
@@ -68,8 +69,7 @@ def run_restore_command(
     backup = BACKUP_FORMAT.decode_body(data, file)
     origin = f"It continues from version {backup.version}, saved at {format_time(backup.time_s)}."
     if after_disk_loss:
-        select_recovery_credential(session, authority)
-        _restore_log(session, data, decode_snapshot(backup.log), authority)
+        restore_log(session, data, decode_snapshot(backup.log), authority)
         return
     status = session.client.get_status()
     if not status.is_caught_up:
@@ -98,7 +98,7 @@ def select_recovery_credential(session: Session, authority: Path | None) -> None
             return
     except StalledError:  # The recovery reports the unreachable nodes.
         return
-    except InputError:  # A log that has started again from the genesis refuses every later credential.
+    except InputError:  # A log that runs from old disks refuses every later credential.
         if authority is None:
             raise
     try:
@@ -116,20 +116,35 @@ def select_recovery_credential(session: Session, authority: Path | None) -> None
     )
 
 
-def _sign_running_keys(session: Session, backup: "VerifiedBackup", authority: Path | None) -> "KeySet | None":
+def _load_offline_authority(session: Session, directory: Path | None) -> "Authority":
+    """`Session.load_authority` would need the log."""
+    from maskvote.provisioning.authority import load_authority
+
+    authority, anchor = load_authority(session.find_authority(directory)), session.client.known_clouds.anchor
+    if authority.anchor != anchor:
+        raise InputError(
+            f"{authority.directory}: cluster_id is {authority.config.cluster_id}, expected "
+            f"{anchor.cluster_id.hex()}"
+        )
+    return authority
+
+
+def create_incarnation_signer(session: Session, authority: Path | None) -> "IncarnationSigner":
+    """It loads the root key only when a node asks, since an override without a restore needs none."""
+    from maskvote.provisioning.incarnations import issue_incarnation
+
+    return lambda required: issue_incarnation(_load_offline_authority(session, authority), required)
+
+
+def _sign_running_keys(session: Session, backup: "VerifiedBackup", issuer: "Authority") -> "KeySet | None":
     """If the gateways' disks are lost too, only the running cloud nodes may show that a key was replaced."""
     from maskvote.cloud.commands.nodes import adopt_cloud_registry
     from maskvote.cloud.restore.recovery import read_topology
     from maskvote.protocol.keys import is_key_set_valid
-    from maskvote.provisioning.authority import load_authority
     from maskvote.provisioning.replacement import sign_later_keys
 
     client, known = session.client, session.client.known_clouds
-    try:
-        issuer = load_authority(session.find_authority(authority))
-    except InputError:  # A restore does not need the root key, and the gateways usually have the key set.
-        return None
-    if issuer.anchor != known.anchor or not is_key_set_valid(known.anchor, read_topology(backup).key_set):
+    if not is_key_set_valid(known.anchor, read_topology(backup).key_set):
         return None
     for address in set(client.addresses) - client.node_identities.keys():
         with suppress(InputError):  # A node that refuses the credential has shown its certificate too.
@@ -138,12 +153,14 @@ def _sign_running_keys(session: Session, backup: "VerifiedBackup", authority: Pa
     return sign_later_keys(issuer, topology, client.node_identities.values())
 
 
-def _restore_log(
+def restore_log(
     session: ChangeSession, data: bytes, backup: "VerifiedBackup", authority: Path | None
 ) -> None:
     from maskvote.cloud.api.recovery_client import RestoreOptions
 
-    key_set = _sign_running_keys(session, backup, authority)
+    issuer = _load_offline_authority(session, authority)
+    select_recovery_credential(session, authority)
+    key_set = _sign_running_keys(session, backup, issuer)
     options = RestoreOptions(
         clouds=session.client.known_clouds.registry, head_hash=backup.snapshot.head.hash, key_set=key_set
     )
@@ -170,7 +187,7 @@ def commit_recovery(
 
     command_id = session.command_id or uuid.uuid4().hex
     options = msgspec.structs.replace(options, command_id=command_id, reason=session.reason)
-    result = run_recovery(session.client, options, backup)
+    result = run_recovery(session.client, options, create_incarnation_signer(session, authority), backup)
     if session.is_json:
         print_json(result)
     else:
@@ -188,6 +205,7 @@ def commit_recovery(
     _upload_replaced_keys(session, authority)
     if not session.is_json:
         print(f"It continues from version {result.restored_version}. {advice}")
+        print("Then take a backup, and copy the authority directory, which has counted this restore.")
 
 
 def _upload_replaced_keys(session: Session, authority: Path | None) -> None:

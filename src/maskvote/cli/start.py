@@ -23,6 +23,7 @@ def run_start_command(
     ] = None,
 ) -> None:
     """Run every node of a cluster on this machine until Ctrl-C. A node that exits is not restarted."""
+    from maskvote.provisioning.incarnations import bootstrap_cluster, is_cluster_new
     from maskvote.provisioning.local_cluster import (
         list_committed_replacements,
         list_node_jobs,
@@ -46,6 +47,7 @@ def run_start_command(
         fcntl.flock(os.open(cluster_directory, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError as error:
         raise InputError(f"{cluster_directory}: another `maskvote start` is running this cluster") from error
+    needs_bootstrap = is_cluster_new(cluster_directory)
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, signal.default_int_handler)
     with suppress(KeyboardInterrupt), run_processes(jobs, run_directory) as processes:
@@ -53,6 +55,15 @@ def run_start_command(
         print(f"Watch with: maskvote status -c {cluster_directory}\nStop with Ctrl-C.", flush=True)
         while processes:
             time.sleep(REPLACEMENT_POLL_INTERVAL_S if unconfirmed else POLL_INTERVAL_S)
+            try:
+                if needs_bootstrap:
+                    bootstrap_cluster(cluster_directory, timeout_s=0)
+                needs_bootstrap = False
+            except StalledError:  # The cloud nodes are still starting.
+                pass
+            except InputError as error:
+                print(f"Warning: the log is not started: {error}", file=sys.stderr)
+                needs_bootstrap = False
             for directory in (
                 list_committed_replacements(cluster_directory, unconfirmed) if unconfirmed else ()
             ):

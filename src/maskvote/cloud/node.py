@@ -42,7 +42,7 @@ from maskvote.protocol.field_backhaul import AlarmReport, FieldRequest, StatusRe
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Identity, get_cloud_name, parse_node_name
 from maskvote.protocol.log_messages import Accept, WitnessAccepted
 from maskvote.protocol.registry import CloudDirectory, NodeRecord
-from maskvote.protocol.revocation_messages import ContinuedLineage, RevocationsReceipt, SignedRevocations
+from maskvote.protocol.revocation_messages import RevocationsReceipt, SignedRevocations
 from maskvote.runtime.credentials import Credentials
 from maskvote.runtime.host import Host
 from maskvote.runtime.scrubbing import start_scrubbing
@@ -81,7 +81,7 @@ class CloudNode:
     ) -> None:
         self.holds_fleet_secret, self._cloud_directory = False, CloudDirectory(config.cloud_addresses)
         self.host, self.index, self._config = host, credentials.index, config
-        self.anchor, signing_key = credentials.anchor, credentials.signing_key
+        self.anchor, self.genesis, signing_key = credentials.anchor, genesis, credentials.signing_key
         self.log = QuorumLog(
             host,
             self.index,
@@ -135,7 +135,7 @@ class CloudNode:
         self.revocations = RevocationPublisher(host, credentials, self.state, self._publisher.sessions)
         identities = ChainMap(self._peers, {credentials.identity.name: credentials.identity})
         self.recoverer = Recoverer(host, config, self.anchor, self.state, identities, self._apply_topology)
-        self._topology_hash = b""
+        self._applied_topology = b"", False  # the part's hash, and `log.is_started`
         self._announced_index = self.log.commit_index
         self._was_leader = self._has_log_changed = False
 
@@ -164,6 +164,9 @@ class CloudNode:
     def is_authorized(self, identity: Identity) -> bool:
         if self.log.is_restoring and identity.name.startswith("gateway-"):
             return self.recoverer.authorize_gateway(identity)
+        # The lost log may have enrolled any gateway, and a refused one would redial too late for a restore.
+        if not (self.log.is_started or identity.is_provisional) and identity.name.startswith("gateway-"):
+            return True
         topology = self.state.topology
         return identity.name != get_cloud_name(self.index) and (
             topology.is_authorized(identity)
@@ -240,8 +243,6 @@ class CloudNode:
                 self.revocations.handle_receipt(index, message)
             case SignedRevocations():
                 self.recoverer.handle_revocations(index, message)
-            case ContinuedLineage():
-                self.recoverer.handle_continued_lineage(index, message.lineage)
             case messages.ReleaseOffer():
                 self._adopter.handle_offer(index, message.release)
             case messages.LineProbeReceipt():
@@ -392,7 +393,7 @@ class CloudNode:
         if self._was_paused and not self.state.control.is_paused:
             self.pause_end_s = self.host.duration_clock.get_time_s()
         self._was_paused = self.state.control.is_paused
-        if self._topology_hash != self.log.get_part_hash("topology"):
+        if self._applied_topology != (self.log.get_part_hash("topology"), self.log.is_started):
             self._apply_topology()
         self._certifier.sign_version()
         self._coordinator.reset_round()
@@ -435,7 +436,7 @@ class CloudNode:
 
     def _apply_topology(self) -> None:
         """Dial the cloud nodes with higher indexes, and end the sessions of revoked or replaced nodes."""
-        self._topology_hash = self.log.get_part_hash("topology")
+        self._applied_topology = self.log.get_part_hash("topology"), self.log.is_started
         self._cloud_directory.update_addresses(self.state.topology.clouds)
         self._set_dial_targets()
         self._send_cloud_addresses(list(self._peers))

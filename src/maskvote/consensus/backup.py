@@ -7,9 +7,11 @@ from typing import Literal
 import msgspec
 
 from maskvote.consensus.chain import compute_hash, is_entry_intact
+from maskvote.consensus.genesis import read_genesis
 from maskvote.consensus.snapshot import Snapshot, get_link, read_manifest, trace_snapshot
 from maskvote.consensus.storage import DamagedEntryError, LogStorage
 from maskvote.errors import InputError
+from maskvote.protocol.keys import TrustAnchor
 from maskvote.protocol.log_messages import Entry, Natural
 
 _encode = msgspec.msgpack.encode
@@ -63,6 +65,12 @@ def decode_snapshot(data: bytes) -> VerifiedBackup:
         return _verify_snapshot(msgspec.msgpack.decode(data, type=EncodedSnapshot))
     except (msgspec.DecodeError, ValueError, RecursionError) as error:
         raise InputError(f"the backup is damaged: {error}") from error
+
+
+def read_genesis_backup(anchor: TrustAnchor, genesis: bytes) -> VerifiedBackup:
+    """Return the genesis file as a backup that precedes every entry."""
+    entry, parts = read_genesis(anchor, genesis)
+    return VerifiedBackup(trace_snapshot(entry, parts, {}), [entry], parts)
 
 
 def _verify_snapshot(encoded: EncodedSnapshot) -> VerifiedBackup:

@@ -7,10 +7,13 @@ from maskvote.consensus.backup import VerifiedBackup, encode_snapshot
 from maskvote.consensus.proposer import Proposer
 from maskvote.consensus.read_barrier import BarrierCallback
 from maskvote.consensus.reader import PartChanges
-from maskvote.consensus.recovery import EntryContent, Recovery, RecoveryProposer
+from maskvote.consensus.recovery import EntryContent, Recovery
 from maskvote.consensus.recovery_attempt import RecoveryAttempt, RecoveryCallback
 from maskvote.consensus.replica import Replica
+from maskvote.consensus.restore import RestoreProposer
 from maskvote.consensus.snapshot import Snapshot
+from maskvote.errors import InputError, StalledError
+from maskvote.protocol.incarnations import FIRST_INCARNATION, Incarnation, verify_incarnation
 from maskvote.protocol.keys import KeySet
 from maskvote.protocol.log_messages import Ballot
 from maskvote.runtime.host import Callback
@@ -33,6 +36,15 @@ class QuorumLog(Replica):
         return self._lag_s if self.commit_index < self._awaited_index else 0.0
 
     @property
+    def boot_id(self) -> bytes:
+        return self._boot_id
+
+    @property
+    def is_started(self) -> bool:
+        """Otherwise this node waits for a peer's log, a bootstrap or a restore."""
+        return self._storage.is_started
+
+    @property
     def is_restoring(self) -> bool:
         """This node runs a restore, which must hear every gateway that the root key has certified."""
         return self._attempt is not None and self._attempt.recovery.backup is not None
@@ -40,18 +52,15 @@ class QuorumLog(Replica):
     @property
     def has_full_recovery_quorum(self) -> bool:
         """60% of the gateways have answered this node's recovery ballot, and have kept their disks."""
-        return isinstance(self._proposer, RecoveryProposer) and self._proposer.has_full_quorum
+        return isinstance(self._proposer, RestoreProposer) and self._proposer.has_full_quorum
 
     @property
     def replaced_key(self) -> tuple[int, int] | None:
         """That of the highest header which this node's recovery ballot has received."""
-        return self._proposer.replaced_key if isinstance(self._proposer, RecoveryProposer) else None
+        return self._proposer.replaced_key if isinstance(self._proposer, RestoreProposer) else None
 
     def has_lost_entries(self, backup: VerifiedBackup) -> bool:
         return self._storage.snapshot.has_lost_entries(backup.snapshot)
-
-    def may_be_fork(self, backup: VerifiedBackup) -> bool:
-        return self._storage.snapshot.may_be_fork(backup.snapshot)
 
     def has_entry(self, entry_hash: bytes) -> bool:
         return entry_hash in self._storage.snapshot.hashes.values()
@@ -155,6 +164,33 @@ class QuorumLog(Replica):
     def export_snapshot(self) -> Iterator[bytes]:
         """Return the pieces of a backup of the committed state. Commits may go on while they are read."""
         return encode_snapshot(self._storage, self._repairer.is_lost)
+
+    def bootstrap(self, incarnation: Incarnation | None) -> bool:
+        """Let the log start from the genesis. Return False if it has started already.
+
+        Raise IncarnationRequiredError unless `incarnation` names this process.
+        """
+        peers = self._election.live.values()
+        if self._storage.is_started or any(status.commit_index for status in peers):
+            return False
+        if (header := self._witnesses.named_header) is not None:
+            raise InputError(
+                f"the gateways have witnessed entry {header.index}, so this cluster is not new; start the "
+                "cloud node that has the log, or run `maskvote restore FILE --after-disk-loss`"
+            )
+        if incarnation is not None and self.boot_id in incarnation.boot_ids:
+            boot_ids = incarnation.boot_ids
+        elif self.are_all_peers_live:
+            boot_ids = tuple(sorted([self.boot_id, *(status.boot_id for status in peers)]))
+        else:
+            raise StalledError(f"{1 + len(peers)} of 3 cloud nodes answered; a bootstrap requires all three")
+        required = Incarnation(FIRST_INCARNATION, self.genesis_hash, boot_ids)
+        if (number := verify_incarnation(self._anchor, incarnation, required).number) != FIRST_INCARNATION:
+            raise InputError(f"a bootstrap needs incarnation {FIRST_INCARNATION}, not {number}")
+        self._storage.mark_bootstrapped()
+        self._host.flush()
+        self._advance()
+        return True
 
     def start_recovery(self, recovery: Recovery, timeout_s: float, on_done: RecoveryCallback) -> None:
         """Run a recovery ballot. `on_done` gets the entry's index, an InputError, or a StalledError."""

@@ -37,6 +37,11 @@ RECHECK_TICK_COUNT = 2
 # Of all parts in one Accept. The peers fetch the others in chunks, which survive the end of a session.
 MAX_INLINE_PART_SIZE_BYTES = 2 * 2**20
 
+NO_LOG_REASON = (
+    "the cloud nodes hold no log; run `maskvote bootstrap` for a new cluster, or `maskvote restore FILE "
+    "--after-disk-loss`"
+)
+
 HeaderSender = Callable[[Sequence[str], WitnessAccept], None]
 
 
@@ -145,11 +150,10 @@ class Proposer:
             entry.index,
             self.ballot,
             entry.hash,
-            manifest.incarnation,
+            manifest.restore_ballot,
             witnesses,
             next_witnesses,
-            manifest.lineage,
-            manifest.replaced_key,
+            replaced_key=manifest.replaced_key,
         )
 
     def _request_witnesses(self, entry: Entry) -> None:
@@ -243,7 +247,7 @@ class Proposer:
     def _record_header(self, signed: SignedHeader) -> bool:
         """Keep the highest header. Only a new maximum costs a signature check."""
         header = signed.header
-        if header.position <= self._storage.snapshot.position or (
+        if header.index <= self._storage.committed.index or (
             self._named is not None and header.get_rank() <= self._named.get_rank()
         ):
             return True
@@ -295,7 +299,7 @@ class Proposer:
     def _count_clouds(self, peers: Collection[Status]) -> int:
         """Two nodes that have caught up since their boot know all that the third could add.
 
-        Two that have booted with empty disks, and have not seen the cluster run, start a new one.
+        So do two that have booted with empty disks, and have not seen the cluster run.
         """
         is_current = self._context.is_caught_up() and any(status.is_caught_up for status in peers)
         is_complete = is_current or (self._context.is_new() and any(status.is_new for status in peers))
@@ -353,7 +357,7 @@ class Proposer:
             return False
         headers = (self._named, storage.accepted_header, *(status.accepted for status in acceptors.values()))
         highest = max(filter(None, headers), key=Header.get_rank, default=None)
-        if highest is None or highest.position <= storage.snapshot.position:
+        if highest is None or highest.index <= storage.committed.index:
             return self._become_ready()
         if highest.is_restore:  # Only its own ballot knows the quorums that such an entry needs.
             return self._handle_missing_entry(highest)
@@ -380,6 +384,10 @@ class Proposer:
         return False
 
     def _become_ready(self) -> bool:
+        """Without a bootstrap, only a quorum of admitted witnesses shows that nothing follows the genesis."""
+        if not (self._storage.is_started or self._is_prepared):
+            return False
+        self._storage.mark_bootstrapped()
         self.is_ready = True
         self._base = self._storage.committed
         return True
@@ -468,6 +476,9 @@ class Proposer:
         self._context.advance_log()
 
     def get_wait_reason(self, timeout_ticks: int) -> str | None:
+        has_entry = self._named or self._missing or self.in_flight
+        if not (self._storage.is_started or self._is_prepared or has_entry):
+            return NO_LOG_REASON
         if self.needs_third_node:
             return (
                 f"fewer than {self._witnesses.quorum_size} of the gateways that answer have kept their "

@@ -5,7 +5,6 @@ from contextlib import contextmanager
 
 import msgspec
 
-from maskvote.consensus.chain import compute_hash
 from maskvote.consensus.part_view import PartUpgrade, PartView
 from maskvote.consensus.snapshot import (
     MANIFEST_PART,
@@ -17,7 +16,7 @@ from maskvote.consensus.snapshot import (
 from maskvote.consensus.storage import DamagedEntryError, LogStorage
 from maskvote.consensus.witness_set import TOPOLOGY_PART, find_replaced_key
 from maskvote.errors import InputError
-from maskvote.protocol.log_messages import LINEAGE_SIZE_BYTES, Entry
+from maskvote.protocol.log_messages import Entry
 
 MAX_ENTRY_SIZE_BYTES = 255 * 2**20
 
@@ -70,11 +69,8 @@ class LogReader:
 
     @property
     def incarnation_counter(self) -> int:
-        return self._snapshot.manifest.incarnation.counter
-
-    @property
-    def lineage(self) -> bytes:
-        return self._snapshot.manifest.lineage
+        """It rises with each restore after disk loss."""
+        return self._snapshot.manifest.restore_index
 
     @property
     def genesis_hash(self) -> bytes:
@@ -144,8 +140,6 @@ class LogReader:
         if dropped_indexes:
             dropped_records = [records[index] for index in dropped_indexes]
             changes.update(self._archive_records(self.get_part_view().parts, dropped_records))
-        if snapshot.head.index == 0:
-            manifest = msgspec.structs.replace(manifest, lineage=compute_hash(record)[:LINEAGE_SIZE_BYTES])
         if replaced_key := find_replaced_key(self.get_part(TOPOLOGY_PART), parts.get(TOPOLOGY_PART)):
             manifest = msgspec.structs.replace(manifest, replaced_key=replaced_key)
         if manifest is not snapshot.manifest or MANIFEST_PART not in snapshot.head.part_hashes:

@@ -3,17 +3,19 @@
 from collections.abc import Callable, Mapping
 from dataclasses import replace
 
+from maskvote.consensus.backup import VerifiedBackup
 from maskvote.consensus.proposer import Proposer, ProposerContext
 from maskvote.consensus.recovery import (
     ContentBuilder,
-    LogIntactError,
     Recovery,
     RecoveryProposer,
     require_disconnected,
     validate_override,
 )
+from maskvote.consensus.restore import LogIntactError, RestoreProposer
 from maskvote.consensus.witness_set import TOPOLOGY_PART
 from maskvote.errors import InputError, StalledError
+from maskvote.protocol.incarnations import IncarnationRequiredError
 from maskvote.protocol.log_messages import Ballot, Status
 
 RecoveryCallback = Callable[[int | Exception], None]
@@ -33,7 +35,7 @@ class RecoveryAttempt:
         self._context, self._storage = context, context.storage
         self.recovery, self._build_content, self._on_done = recovery, build_content, on_done
         self._last_proposer: RecoveryProposer | None = None
-        self._topology_hash = b""
+        self._topology_hash = self._compared_hash = b""
         self._proposed_index = 0
         self.is_finished = False
 
@@ -58,28 +60,40 @@ class RecoveryAttempt:
         if entry is not None:
             self._proposed_index = entry.index
         try:
+            if self.recovery.backup is not None:
+                self._require_same_history(self.recovery.backup, [own, *live.values()])
             is_topology_new = self._topology_hash != self._storage.committed.part_hashes[TOPOLOGY_PART]
             if self._last_proposer is not None and is_topology_new and self.recovery.backup is None:
                 raise InputError("an earlier command has just changed the nodes; see `maskvote nodes list`")
-            if proposer is not None and proposer.has_refused_promiser:
-                # Its header may have replaced later ones that its phase 1 missed.
-                self.recovery = replace(self.recovery, is_gap_required=True)
-            elif proposer is not None and not is_topology_new:
+            has_lost_promise = isinstance(proposer, RestoreProposer) and proposer.has_refused_promiser
+            if proposer is not None and not (is_topology_new or has_lost_promise):
                 return proposer.advance(live)
             return self._start_ballot(own, live, leader, start_ballot)
         except InputError as error:
             if isinstance(error, LogIntactError) and self.recovery.is_override:
                 self.recovery = replace(self.recovery, backup=None)
                 self._last_proposer, self._topology_hash = None, b""
-            elif isinstance(error, LogIntactError) and any(
-                status.forked_peers for status in (own, *live.values())
-            ):
-                self._report_result(InputError(FORK_MESSAGE))
-            elif self._is_outcome_unknown():
+            elif self._is_outcome_unknown() and not isinstance(error, IncarnationRequiredError):
                 self.expire(f"the command was proposed and may still commit, although now {error}")
             else:
                 self._report_result(error)
         return True
+
+    def _require_same_history(self, backup: VerifiedBackup, statuses: list[Status]) -> None:
+        """Only the operator can choose between two branches, by emptying the disks that hold one."""
+        if backup.entries[0].hash != self._storage.links[0].hash:
+            raise InputError("the backup does not start with this cluster's genesis entry")
+        if any(status.forked_peers for status in statuses):
+            raise InputError(FORK_MESSAGE)
+        if self._compared_hash != self._storage.committed.hash:
+            self._compared_hash = self._storage.committed.hash
+            hashes = backup.snapshot.hashes | {entry.index: entry.hash for entry in backup.entries}
+            for index, entry_hash in hashes.items():
+                if entry_hash and self._storage.contradicts_entry(index, entry_hash):
+                    raise InputError(
+                        f"the cloud nodes hold another entry {index} than the backup. To discard their "
+                        "log, start all nodes that have followed it with empty state directories"
+                    )
 
     def _is_outcome_unknown(self) -> bool:
         """A later ballot can commit a proposed entry, so the command cannot be refused until its slot is
@@ -104,22 +118,17 @@ class RecoveryAttempt:
         is_serving = any(status.is_serving for status in statuses)
         if backup is None:
             validate_override(self.recovery, self._context.witnesses.members, statuses)
-        elif backup.entries[0].hash != self._storage.links[0].hash:
-            raise InputError("the backup does not start with this cluster's genesis entry")
-        elif is_serving and any(status.forked_peers for status in statuses):
-            raise InputError(FORK_MESSAGE)
         elif is_serving and not self._storage.snapshot.has_lost_entries(backup.snapshot):
-            raise LogIntactError(own.commit_index, backup.snapshot.head.index == 0)
+            raise LogIntactError(own.commit_index)
         else:
             require_disconnected(self.recovery, statuses)
-            # The ballot becomes the incarnation, and wiped nodes count their ballots from 1 again.
-            self._storage.promise(max(self._storage.promised, backup.snapshot.manifest.incarnation))
         self._topology_hash = self._storage.committed.part_hashes[TOPOLOGY_PART]
         start_ballot(self._create_proposer)
         return True
 
     def _create_proposer(self, context: ProposerContext, ballot: Ballot) -> RecoveryProposer:
-        self._last_proposer = RecoveryProposer(context, ballot, self.recovery, self._build_content)
+        proposer_type = RecoveryProposer if self.recovery.backup is None else RestoreProposer
+        self._last_proposer = proposer_type(context, ballot, self.recovery, self._build_content)
         return self._last_proposer
 
     def _report_result(self, result: int | Exception) -> None:

@@ -196,6 +196,8 @@ class Replica(LogReader):
                 if message.ping_count > self._election.live.get(peer, message).ping_count:
                     self._ping_witnesses()
                 self._election.record_status(peer, message)
+                if message.is_bootstrapped:
+                    self._storage.mark_bootstrapped()
                 self._observe_ballot(message.promised)
                 self._acceptor.learn_commit(message.commit_hash)
             case messages.Accept():
@@ -403,5 +405,6 @@ class Replica(LogReader):
             tick_interval_s=self._election.status_interval_s,
             is_caught_up=self.is_caught_up,
             is_new=self._is_new(),
+            is_bootstrapped=storage.is_bootstrapped,
             forked_peers=self._list_forked_peers(),
         )

@@ -10,11 +10,13 @@ from typing import NamedTuple
 
 import msgspec
 
-from maskvote.protocol.log_messages import NULL_BALLOT, Ballot, Entry, Lineage, Natural
+from maskvote.protocol.log_messages import NULL_BALLOT, Ballot, Entry, Natural
 
 MANIFEST_PART = "manifest"
 # The hash of an entry is in its successor, so it is unknown while the successor is missing.
 UNKNOWN_HASH = b""
+# A restore replaces UNKNOWN_HASH with this. No entry matches it, so none of a fork can take that index.
+LOST_HASH = bytes(32)
 # Ten default schedules. A compaction examines 1/64 of this many entries, which adds about 9 ms to one commit.
 RETAINED_ENTRY_COUNT, COMPACTION_BATCH_DIVISOR = 2048, 64
 
@@ -23,16 +25,15 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     """The log's own part. An entry without it, such as the genesis, has the default values.
 
     The snapshot has the hash chain from `chain_index` on, and before it `listed`, the hashes by index.
-    Compaction has examined the entries below `examined_index`. `incarnation` is the last restore's ballot,
-    and `restore_index` is its entry. `lineage` distinguishes logs that have each started from the genesis.
+    Compaction has examined the entries below `examined_index`. The last restore had `restore_ballot`,
+    and its entry is `restore_index`.
     `replaced_key` is that of the headers.
     """
 
-    incarnation: Ballot = NULL_BALLOT
+    restore_ballot: Ballot = msgspec.field(default=NULL_BALLOT, name="incarnation")
     chain_index: Natural = 0
     examined_index: Natural = 1
     listed: dict[Natural, bytes] = {}
-    lineage: Lineage = b""
     restore_index: Natural = 0
     replaced_key: tuple[Natural, Natural] | None = None
 
@@ -53,42 +54,9 @@ class Snapshot:
     manifest: Manifest
     hashes: dict[int, bytes]
 
-    @property
-    def position(self) -> tuple[Ballot, int]:
-        return self.manifest.incarnation, self.head.index
-
-    def _find_last_shared_index(self, other: "Snapshot") -> int:
-        shorter, longer = sorted((self, other), key=lambda snapshot: snapshot.head.index)
-        indexes = reversed(shorter.hashes)
-        return next((index for index in indexes if shorter.hashes[index] and longer.hashes.get(index)), 0)
-
-    def contradicts_snapshot(self, other: "Snapshot") -> bool:
-        """Return whether their first entries differ, or those at the last index that both retain."""
-        if self.head.index and other.head.index and self.manifest.lineage != other.manifest.lineage:
-            return True
-        index = self._find_last_shared_index(other)
-        # Both have the same genesis, whose hash is UNKNOWN_HASH in a snapshot that lacks entry 1.
-        return index > 0 and self.hashes[index] != other.hashes[index]
-
-    def may_be_fork(self, saved: "Snapshot") -> bool:
-        """The backup `saved` may have compacted each index of a short fork. It retains every command."""
-        is_behind = self.head.index > 0 and saved.position > self.position
-        return self.contradicts_snapshot(saved) or (is_behind and self._find_last_shared_index(saved) == 0)
-
     def has_lost_entries(self, saved: "Snapshot") -> bool:
-        """Return whether this log is behind the backup `saved`, or has forked from it without a restore.
-
-        Nodes whose disks are all empty take the cluster for new, and may commit other entries.
-        A log without entries may have lost any.
-        """
-        if self.head.index == 0:
-            return True
-        if saved.manifest.incarnation != self.manifest.incarnation:
-            # The incarnations of two restores from empty disks have no order, unless one retains the other.
-            index = self.manifest.restore_index or self.head.index
-            is_ancestor = index in saved.hashes and saved.hashes[index] == self.hashes.get(index)
-            return is_ancestor or self.manifest.incarnation == NULL_BALLOT
-        return saved.head.index > self.head.index or self.contradicts_snapshot(saved)
+        """Return whether this log is behind the backup `saved`. A log without entries may have lost any."""
+        return self.head.index == 0 or saved.head.index > self.head.index
 
     def list_missing_indexes(self, links: Mapping[int, Link]) -> list[int]:
         return [index for index, expected in self.hashes.items() if not _is_match(links.get(index), expected)]

@@ -29,7 +29,7 @@ STATE_TABLE = "log_state"
 ENTRY_TABLE = "log_entries"
 PART_TABLE = "log_parts"
 LOG_TABLES = (STATE_TABLE, ENTRY_TABLE, PART_TABLE)
-PROMISED_KEY, ACCEPTED_KEY, COMMIT_KEY = range(3)
+PROMISED_KEY, ACCEPTED_KEY, COMMIT_KEY, BOOTSTRAP_KEY = range(4)
 
 _encode = msgspec.msgpack.encode
 
@@ -103,11 +103,27 @@ class LogStorage:
         if self.committed.index == 0:
             self.add_parts(genesis_parts)
         self._was_empty = self.promised == NULL_BALLOT and self.incomplete_index is None
+        self._has_bootstrap_row = bool(read_row(self._store, STATE_TABLE, BOOTSTRAP_KEY, bool))
 
     @property
     def is_new(self) -> bool:
         """The node has booted with an empty disk, and has no entry but the genesis."""
         return self._was_empty and self.committed.index == 0
+
+    @property
+    def is_bootstrapped(self) -> bool:
+        """The operator has started the log, and this node knows of no entry after the genesis."""
+        return self._has_bootstrap_row and self.committed.index == 0 and self.incomplete_index is None
+
+    @property
+    def is_started(self) -> bool:
+        return self.is_bootstrapped or self.committed.index > 0
+
+    def mark_bootstrapped(self) -> None:
+        if not self._has_bootstrap_row and self.committed.index == 0:
+            self._has_bootstrap_row = True
+            self._store.put(STATE_TABLE, BOOTSTRAP_KEY, _encode(True))
+            self._schedule_sync()
 
     def _load_accepted(self) -> None:
         if (row := read_row(self._store, STATE_TABLE, ACCEPTED_KEY, tuple[Header, Entry])) is not None:
@@ -195,6 +211,7 @@ class LogStorage:
                 PROMISED_KEY: self.promised,
                 ACCEPTED_KEY: self.accepted and (self.accepted_header, self.accepted),
                 COMMIT_KEY: self.incomplete_index or self.committed.index,
+                BOOTSTRAP_KEY: self._has_bootstrap_row,
             }.get(key)
             row = None if value is None else _encode(value)
         elif key in (0, self.committed.index):
@@ -228,7 +245,9 @@ class LogStorage:
         if self._incomplete_accepted is not None and self._incomplete_accepted[1].index <= entry.index:
             self._incomplete_accepted = None
         self.accepted = entry
-        self.accepted_header = Header(entry.index, ballot, entry.hash, self.get_manifest(entry).incarnation)
+        self.accepted_header = Header(
+            entry.index, ballot, entry.hash, self.get_manifest(entry).restore_ballot
+        )
         self._store.put(STATE_TABLE, ACCEPTED_KEY, _encode((self.accepted_header, entry)))
         self._host.record_event("entry_accepted", index=entry.index, hash=entry.hash)
 
@@ -245,7 +264,7 @@ class LogStorage:
                 if index < entry.index:
                     del self.links[index]
                     self._store.delete(ENTRY_TABLE, index, index + 1)
-        if self.accepted_header is not None and self.accepted_header.position <= self.snapshot.position:
+        if self.accepted_header is not None and self.accepted_header.index <= entry.index:
             self.accepted = self.accepted_header = None
             self._store.delete(STATE_TABLE, ACCEPTED_KEY, ACCEPTED_KEY + 1)
         if self.incomplete_index is not None and self.incomplete_index <= entry.index:

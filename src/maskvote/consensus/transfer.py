@@ -5,7 +5,7 @@ from collections.abc import Collection, Container
 
 from maskvote.consensus.chain import compute_hash, is_entry_intact
 from maskvote.consensus.election import TICKS_PER_TIMEOUT
-from maskvote.consensus.snapshot import UNKNOWN_HASH
+from maskvote.consensus.snapshot import LOST_HASH
 from maskvote.consensus.storage import LogStorage
 from maskvote.protocol.keys import get_cloud_name
 from maskvote.protocol.log_messages import (
@@ -82,14 +82,7 @@ class Fetcher:
             return False
         storage, snapshot = self._storage, self._storage.trace_snapshot(head)
         indexes = set(snapshot.list_missing_indexes(storage.links)) - self.absent_indexes[peer] - {head.index}
-        if snapshot.manifest.incarnation > storage.snapshot.manifest.incarnation:
-            # A restore replaces a fork's entries. They stay until it commits, and are then repaired.
-            indexes = {
-                index for index in indexes if not storage.contradicts_entry(index, snapshot.hashes[index])
-            }
-            indexes -= {
-                index for index in storage.links if storage.snapshot.hashes.get(index) == UNKNOWN_HASH
-            }
+        indexes = {index for index in indexes if snapshot.hashes[index] != LOST_HASH}
         if indexes:
             self.target = head
             self.request_entries(peer, indexes)

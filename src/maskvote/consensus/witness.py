@@ -43,9 +43,8 @@ class Witness:
         self._state: WitnessState | None = read_row(host.store, WITNESS_TABLE, 0, WitnessState)
 
     @property
-    def last_header(self) -> Header | None:
-        """The header that this witness accepted last."""
-        return None if self._state is None else self._state.promised.header
+    def highest_header(self) -> Header | None:
+        return None if self._state is None else self._state.highest.header
 
     def repair_row(self) -> None:
         """Rewrite the stored state from memory."""
@@ -87,7 +86,7 @@ class Witness:
         if state != self._state:
             self._state = state
             self._host.store.put(WITNESS_TABLE, 0, msgspec.msgpack.encode(state))
-        later = highest if highest.header.position > header.position else None
+        later = highest if highest.header.index > header.index else None
         self._host.send(peer, WitnessAccepted(header.ballot, header.index, later, state.is_blank))
 
     def _select_key_set(self, offered: KeySet) -> KeySet:

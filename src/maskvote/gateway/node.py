@@ -19,7 +19,7 @@ from maskvote.protocol.attestations import CloudKeyAttestations
 from maskvote.protocol.config import GatewayConfig
 from maskvote.protocol.field_backhaul import FieldUpdate, StatusReceipt
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Identity, TrustAnchor, get_cloud_name, parse_node_name
-from maskvote.protocol.log_messages import WitnessAccept, WitnessRequest
+from maskvote.protocol.log_messages import WitnessAccept
 from maskvote.protocol.registry import CloudDirectory
 from maskvote.protocol.revocation_messages import RevocationsRequest, SignedRevocations
 from maskvote.runtime.host import Host
@@ -45,7 +45,7 @@ class GatewayNode:
         storage.prepare_store(host, anchor)
         self._witness = Witness(host, anchor)
         self._held = HeldVersion(host, anchor)
-        self._revocations = RevocationStore(host, anchor)
+        self._revocations = RevocationStore(host, anchor, self._witness.highest_header)
         self.intake = VoteIntake(host, config, identity, self._held)
         self._districts, self._vote_log = self.intake.districts, self.intake.vote_log
         self._nonce: bytes | None = host.get_random_bytes(NONCE_SIZE_BYTES)
@@ -135,7 +135,7 @@ class GatewayNode:
             case _:
                 if peer in self._uninformed_clouds:  # It may be about to lead, and then needs the deadline.
                     self._finish_update()
-                self._handle_witness_request(peer, message)
+                self._witness.handle_message(peer, message)
 
     def get_gauges(self) -> dict[str, float]:
         return {
@@ -146,12 +146,6 @@ class GatewayNode:
             "connected_partners": sum(name not in CLOUD_NAMES for name in self._peers),
             "channel_occupancy": self.intake.radio_meter.use.channel_occupancy,
         }
-
-    def _handle_witness_request(self, peer: str, request: WitnessRequest, leader: str | None = None) -> None:
-        previous = self._witness.last_header
-        self._witness.handle_message(peer, request, leader)
-        if previous is not None and (header := self._witness.last_header) is not None:
-            self._revocations.record_header(previous, header)
 
     def _forget_leader(self, peer: str) -> None:
         """If the update of `peer` came after its successor's, the successor must repeat its own."""
@@ -172,7 +166,7 @@ class GatewayNode:
 
     def _handle_relayed_request(self, peer: str, leader: str, request: messages.RelayableRequest) -> None:
         if isinstance(request, WitnessAccept):
-            self._handle_witness_request(peer, request, leader)
+            self._witness.handle_message(peer, request, leader)
         elif not isinstance(request, messages.RoundUpdate):
             self._handle_request(peer, request)
         # A relayed update may be out of order. The leader repeats one that is ignored.

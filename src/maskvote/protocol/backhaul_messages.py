@@ -24,7 +24,6 @@ from maskvote.protocol.log_messages import (
 from maskvote.protocol.registry import ClusterParameters, District, NodeRecord
 from maskvote.protocol.releases import CertifiedRelease
 from maskvote.protocol.revocation_messages import (
-    ContinuedLineage,
     RevocationsReceipt,
     RevocationsRequest,
     SignedRevocations,
@@ -455,7 +454,6 @@ GatewayToCloudMessage = (
     | ReleaseOffer
     | SignedRevocations
     | RevocationsReceipt
-    | ContinuedLineage
     | SummaryReport
     | TallyReport
     | UncountedVotes

@@ -7,7 +7,7 @@ import msgspec
 
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, KeySet, TrustAnchor, is_key_set_valid, is_signature_valid
 
-BOOT_ID_SIZE_BYTES = LINEAGE_SIZE_BYTES = 8
+BOOT_ID_SIZE_BYTES = 8
 MAX_FETCHED_ENTRY_COUNT = 4096
 MAX_REPORTED_INDEX_COUNT = 10
 
@@ -16,8 +16,8 @@ ChunkSize = Annotated[int, msgspec.Meta(ge=1, le=2**62)]
 CloudIndex = Annotated[int, msgspec.Meta(ge=0, lt=CLOUD_NODE_COUNT)]
 Digest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 BootId = Annotated[bytes, msgspec.Meta(min_length=BOOT_ID_SIZE_BYTES, max_length=BOOT_ID_SIZE_BYTES)]
-# Identifies a log's first entry after the genesis. It is empty without one, and in a log of 0.2.0.
-Lineage = Annotated[bytes, msgspec.Meta(max_length=LINEAGE_SIZE_BYTES)]
+# Only release 0.3.0 wrote such a field. It stays because that release's signatures cover it.
+LegacyTag = Annotated[bytes, msgspec.Meta(max_length=8)]
 # Bit i of the little-endian integer stands for gateway i.
 GatewayBitmap = Annotated[bytes, msgspec.Meta(max_length=2**14)]
 
@@ -36,7 +36,7 @@ NULL_BALLOT = Ballot(0, 0, bytes(BOOT_ID_SIZE_BYTES))
 class Header(msgspec.Struct, frozen=True, array_like=True):
     """Names the entry that `ballot` proposes for slot `index`. Phase 1 must adopt the highest rank.
 
-    `incarnation` is the ballot of the last restore. `witnesses` are the sets whose quorums decide the slot,
+    `restore_ballot` is that of the last restore. `witnesses` are the sets whose quorums decide the slot,
     or none if the entry is committed, and `next_witnesses` decide the next slot. A header that release 0.1
     stored has the defaults. `replaced_key` is the last gateway that got a new key, and its generation.
     """
@@ -44,22 +44,18 @@ class Header(msgspec.Struct, frozen=True, array_like=True):
     index: Natural
     ballot: Ballot
     entry_hash: Digest
-    incarnation: Ballot = NULL_BALLOT
+    restore_ballot: Ballot = NULL_BALLOT
     witnesses: tuple[GatewayBitmap, ...] = ()
     next_witnesses: GatewayBitmap = b""
-    lineage: Lineage = b""
+    legacy_tag: LegacyTag = b""
     replaced_key: tuple[Natural, Natural] | None = None
 
     @property
-    def position(self) -> tuple[Ballot, int]:
-        return self.incarnation, self.index
-
-    @property
     def is_restore(self) -> bool:
-        return self.incarnation == self.ballot
+        return self.restore_ballot == self.ballot
 
-    def get_rank(self) -> tuple[tuple[Ballot, int], Ballot]:
-        return self.position, self.ballot
+    def get_rank(self) -> tuple[int, Ballot]:
+        return self.index, self.ballot
 
 
 class SignedHeader(msgspec.Struct, frozen=True, array_like=True):
@@ -76,9 +72,9 @@ def get_header_content(cluster_id: bytes, header: Header) -> bytes:
     content = cluster_id + fields + ballot.boot_id + header.entry_hash
     if header == Header(header.index, ballot, header.entry_hash):
         return b"maskvote header 1" + content
-    extension: tuple[object, ...] = (header.incarnation, header.witnesses, header.next_witnesses)
-    if header.lineage or header.replaced_key:
-        extension += (header.lineage, header.replaced_key)
+    extension: tuple[object, ...] = (header.restore_ballot, header.witnesses, header.next_witnesses)
+    if header.legacy_tag or header.replaced_key:
+        extension += (header.legacy_tag, header.replaced_key)
     return b"maskvote header 2" + content + msgspec.msgpack.encode(extension)
 
 
@@ -116,6 +112,7 @@ class Status(msgspec.Struct, frozen=True, array_like=True, tag=1):
     `tick_interval_s` is the longest time between the sender's statuses.
     `is_caught_up`: since its boot the sender has led, or passed a read barrier, so it has forgotten nothing.
     `is_new`: it has booted with an empty disk, has no entry, and has passed no read barrier.
+    `is_bootstrapped`: the operator has started the log, and the sender has no entry after the genesis.
     `forked_peers` have a last entry that contradicts the sender's log.
     """
 
@@ -141,6 +138,7 @@ class Status(msgspec.Struct, frozen=True, array_like=True, tag=1):
     tick_interval_s: Annotated[float, msgspec.Meta(ge=0)] = 0.0
     is_caught_up: bool = False
     is_new: bool = False
+    is_bootstrapped: bool = False
     forked_peers: tuple[CloudIndex, ...] = ()
 
     @property

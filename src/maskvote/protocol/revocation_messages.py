@@ -7,7 +7,7 @@ from typing import Annotated
 import msgspec
 
 from maskvote.protocol.keys import KeySet, TrustAnchor, is_key_set_valid, is_signature_valid
-from maskvote.protocol.log_messages import CloudIndex, Lineage, Natural
+from maskvote.protocol.log_messages import CloudIndex, LegacyTag, Natural
 
 MAX_CONTENT_SIZE_BYTES = 16 * 2**20
 # A list's key set generation and entry index. A replaced cloud key thus cannot outrank a later list.
@@ -22,7 +22,7 @@ class SignedRevocations(msgspec.Struct, frozen=True, array_like=True, tag=82):
     key_set: KeySet
     signer: CloudIndex
     signature: Annotated[bytes, msgspec.Meta(max_length=64)] = b""
-    lineage: Lineage = b""
+    legacy_tag: LegacyTag = b""
 
     @property
     def rank(self) -> Rank:
@@ -34,7 +34,7 @@ class SignedRevocations(msgspec.Struct, frozen=True, array_like=True, tag=82):
 
     def get_signed_content(self, cluster_id: bytes) -> bytes:
         fields = struct.pack(">QQ", *self.rank) + hashlib.sha256(self.content).digest()
-        return b"maskvote revocations 1" + cluster_id + fields + self.lineage
+        return b"maskvote revocations 1" + cluster_id + fields + self.legacy_tag
 
     def is_valid(self, anchor: TrustAnchor) -> bool:
         return is_key_set_valid(anchor, self.key_set) and is_signature_valid(
@@ -46,14 +46,7 @@ class RevocationsReceipt(msgspec.Struct, frozen=True, array_like=True, tag=83):
     """A list that the gateway has synced. It goes to every cloud node, and starts each session."""
 
     rank: Rank
-    lineage: Lineage = b""
-
-
-class ContinuedLineage(msgspec.Struct, frozen=True, array_like=True, tag=86):
-    """Follows the gateway's lists if the log of `lineage` has continued since another log's list arrived."""
-
-    lineage: Lineage
 
 
 class RevocationsRequest(msgspec.Struct, frozen=True, array_like=True, tag=84):
-    """A restore asks for the gateway's lists, before it asks for the gateway's promise."""
+    """A restore asks for the gateway's list, before it asks for the gateway's promise."""

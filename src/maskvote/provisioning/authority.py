@@ -22,6 +22,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from maskvote.cloud.state.operators import CLOUD_SERVER_NAME
 from maskvote.errors import InputError
 from maskvote.protocol.config import load_config
+from maskvote.protocol.incarnations import Incarnation
 from maskvote.protocol.keys import (
     CLUSTER_ID_SIZE_BYTES,
     FLEET_SECRET_SIZE_BYTES,
@@ -48,6 +49,13 @@ class AuthorityConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     fleet_secret_sha256: str | None = None  # Release 0.1.0 wrote none.
 
 
+class IncarnationRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """`last` is the latest certificate that the authority has signed."""
+
+    format: Literal[1]
+    last: Incarnation | None
+
+
 @dataclass(frozen=True)
 class Authority:
     directory: Path
@@ -64,6 +72,10 @@ class Authority:
     @property
     def genesis_file(self) -> Path:
         return self.directory / "genesis.bin"
+
+    @property
+    def incarnation_file(self) -> Path:
+        return self.directory / "incarnation.json"
 
 
 def create_authority(
@@ -86,6 +98,7 @@ def create_authority(
     write_private_file(directory / "root.key", _encode_private_key(key))
     write_private_file(directory / "root.crt", certificate.public_bytes(Encoding.PEM))
     write_private_file(directory / "fleet.secret", authority.fleet_secret)
+    write_private_file(authority.incarnation_file, msgspec.json.encode(IncarnationRecord(1, None)))
     return authority
 
 

@@ -23,16 +23,16 @@ from maskvote.consensus.acceptor import Acceptor
 from maskvote.consensus.election import TICKS_PER_TIMEOUT, Election
 from maskvote.consensus.proposer import Proposer
 from maskvote.consensus.read_barrier import ReadBarrier
-from maskvote.consensus.recovery import RecoveryProposer
 from maskvote.consensus.repair import Repairer
-from maskvote.consensus.snapshot import Snapshot
+from maskvote.consensus.restore import RestoreProposer
 from maskvote.consensus.transfer import Fetcher
 from maskvote.consensus.witness import Witness
 from maskvote.gateway import held_version, reporter
 from maskvote.gateway.vote_log import VoteLog
 from maskvote.protocol import round_quorum
 from maskvote.protocol.entries import EntryRecord, encode_record
-from maskvote.protocol.log_messages import Ballot, Header
+from maskvote.protocol.incarnations import Incarnation
+from maskvote.protocol.log_messages import Ballot
 from maskvote.runtime.host import Host
 from maskvote.sensor import held_models
 from maskvote.sensor.budget import AirtimeBudget
@@ -133,25 +133,20 @@ def remove_third_cloud_node(monkeypatch):
 def remove_header_witnesses(monkeypatch):
     """A restore waits only for the gateways that its backup lists."""
     monkeypatch.setattr(
-        RecoveryProposer, "_list_witness_sets", lambda proposer, _: (proposer._backup_header.next_witnesses,)
+        RestoreProposer, "_list_witness_sets", lambda proposer, _: (proposer._backup_header.next_witnesses,)
     )
 
 
-def remove_witnessed_index(monkeypatch):
-    """A restore's index follows the backup and the node's own disk, whatever the witnesses name."""
-    handle_missing_entry = RecoveryProposer._handle_missing_entry
-    monkeypatch.setattr(
-        RecoveryProposer,
-        "_handle_missing_entry",
-        lambda proposer, header: handle_missing_entry(
-            proposer, header if proposer._backup is None else replace(header, index=0)
-        ),
-    )
+def remove_incarnation_range(monkeypatch):
+    """A restore's index follows the backup and the node's own disk, whatever its certificate says."""
+    handle_missing_entry = RestoreProposer._handle_missing_entry
 
+    def propose_next_index(proposer, header):
+        index = max(proposer._backup_header.index, proposer._storage.committed.index) + 1
+        monkeypatch.setattr(Incarnation, "first_index", index)
+        return handle_missing_entry(proposer, header)
 
-def remove_incarnation(monkeypatch):
-    monkeypatch.setattr(Header, "position", property(lambda header: header.index))
-    monkeypatch.setattr(Snapshot, "position", property(lambda snapshot: snapshot.head.index))
+    monkeypatch.setattr(RestoreProposer, "_handle_missing_entry", propose_next_index)
 
 
 def remove_airtime_ledger(monkeypatch):

@@ -38,7 +38,7 @@ MAX_SEED_COUNT = 300
         (mutants.compact_permanent_entries, "P1"),
         (mutants.remove_command_deduplication, "P8"),
         (mutants.reuse_version_after_restore, "P1"),
-        (mutants.remove_witnessed_index, "P1"),
+        (mutants.remove_incarnation_range, "P1"),
         (mutants.remove_release_computation, "liveness: .* P10"),
         (mutants.remove_label_distribution, "liveness: .* has the labels"),
         (mutants.acknowledge_unlogged_alarms, "alarms"),

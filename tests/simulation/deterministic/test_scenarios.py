@@ -2,10 +2,8 @@ import pytest
 
 from maskvote.cloud.api.status import build_status
 from maskvote.cloud.commands.training import find_version
-from maskvote.cloud.restore.recovery import MIN_RESTORED_INDEX, Recoverer
 from maskvote.cloud.state import commands
 from maskvote.consensus.backup import decode_snapshot
-from maskvote.consensus.recovery import UNWITNESSED_ENTRY_COUNT
 from maskvote.consensus.storage import ENTRY_TABLE
 from maskvote.errors import InputError
 from maskvote.gateway.held_version import HeldVersion
@@ -114,7 +112,6 @@ def test_wiped_leader_does_not_reuse_its_ballot(seed, is_relayed):
     run_repeated_ballot_counter(is_relayed, seed)
 
 
-@pytest.mark.usefixtures("optional_min_restored_index")
 def test_backup_restores_a_cluster_that_lost_every_cloud_disk_without_reusing_a_version(is_relayed):
     cluster = start_cluster(is_relayed=is_relayed)
     backup = decode_snapshot(b"".join(cluster.find_leader().node.log.export_snapshot()))
@@ -144,7 +141,7 @@ def test_override_lets_the_operator_revoke_a_lost_majority_of_gateways(is_relaye
     assert cluster.log.topology.list_enrolled_gateways() == [0, 1]
 
 
-def test_override_completes_a_restore_that_lacked_gateways(is_relayed, monkeypatch):
+def test_override_completes_a_restore_that_lacked_gateways(is_relayed):
     cluster = start_cluster(5, is_relayed=is_relayed)
     backup = decode_snapshot(b"".join(cluster.find_leader().node.log.export_snapshot()))
     commit_rounds(cluster, 1)
@@ -157,18 +154,10 @@ def test_override_completes_a_restore_that_lacked_gateways(is_relayed, monkeypat
     operator.submit_command(commands.RecordRecovery(2), backup=backup, max_attempt_count=1)
     cluster.scheduler.run_for(10)
     assert cluster.log.last.index == last_index
-    request_times_s, submit_request = [], Recoverer.submit_request
-
-    def record_request(recoverer, *arguments):
-        request_times_s.append(recoverer._host.schedule_clock.get_time_s())
-        submit_request(recoverer, *arguments)
-
-    monkeypatch.setattr(Recoverer, "submit_request", record_request)
     operator.submit_command(commands.RevokeGateways((2, 3, 4), is_override=True))
     commit_rounds(cluster, 1)
-    age_s = int(request_times_s[-1] - cluster.log.records[0].time_s)
     index, record = next(item for item in cluster.log.records.items() if item[0] > last_index)
-    assert last_index < age_s and index == MIN_RESTORED_INDEX + age_s + UNWITNESSED_ENTRY_COUNT
+    assert index == 2**24
     assert record.command.arguments["restored_version"] == 2
 
 

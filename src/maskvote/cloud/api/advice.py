@@ -10,6 +10,7 @@ _ADVICE_BY_PATTERN = {
         "start the others with empty directories. If the log then waits, restore a backup. Repeat the "
         "commands of the other branch."
     ),
+    r"hold no log": "Both commands need the authority directory, and all three cloud nodes.",
     r"cloud nodes answered|second cloud node": (
         "Start a second cloud node, even with an empty disk, or repair the network between the cloud nodes."
     ),

@@ -14,12 +14,13 @@ from maskvote.cloud.state.operators import ROOT_OPERATOR, Operator, parse_operat
 from maskvote.protocol.keys import get_cloud_name, read_identity, read_public_key
 
 UNLISTED_BARRIER_TIMEOUT_S = 1.0
-# What `operators recover` and `restore --after-disk-loss` need. The only command is EnrollOperator.
+# What `operators recover`, `bootstrap` and a restore need. The only command is EnrollOperator.
 ROOT_KEY_PATHS = (
     "/v1/status",
     "/v1/operators",
     "/v1/registry",
     "/v1/commands",
+    "/v1/bootstrap",
     "/v1/recovery",
     "/v1/override",
 )

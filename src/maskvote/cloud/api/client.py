@@ -20,6 +20,7 @@ from maskvote.cloud.state.commands import Command, CommandRequest, CommandResult
 from maskvote.cloud.state.operators import CLOUD_SERVER_NAME
 from maskvote.errors import InputError, StalledError
 from maskvote.protocol.config import Address, load_config, split_address
+from maskvote.protocol.incarnations import IncarnationReply, IncarnationRequiredError
 from maskvote.protocol.keys import Identity, TrustAnchor, read_anchor, read_identity
 from maskvote.runtime.credentials import CREDENTIAL_ERRORS, decode_root_certificate
 
@@ -249,6 +250,8 @@ class ApiClient:
             connection.close()
         if response.status == http.HTTPStatus.OK:
             return identity, body
+        if response.status == http.HTTPStatus.PRECONDITION_REQUIRED:
+            raise IncarnationRequiredError(msgspec.json.decode(body, type=IncarnationReply).incarnation)
         try:
             reply = msgspec.json.decode(body, type=ErrorReply)
         except msgspec.DecodeError:

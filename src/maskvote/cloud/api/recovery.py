@@ -1,4 +1,4 @@
-"""The API's handlers for a backup, an override, and a restore after disk loss."""
+"""The API's handlers for a backup, a bootstrap, an override, and a restore after disk loss."""
 
 import asyncio
 import uuid
@@ -8,6 +8,8 @@ from aiohttp import web
 
 from maskvote.cloud.api.backup import BACKUP_FORMAT, Backup, encode_backup
 from maskvote.cloud.api.recovery_client import (
+    BootstrapRequest,
+    BootstrapResult,
     OverrideRequest,
     RecoveryOptions,
     RecoveryResult,
@@ -26,11 +28,12 @@ from maskvote.cloud.restore.recovery import (
 )
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.operators import Operator
-from maskvote.consensus.backup import VerifiedBackup, decode_snapshot
-from maskvote.consensus.recovery import LogIntactError
-from maskvote.errors import InputError
+from maskvote.consensus.backup import VerifiedBackup, decode_snapshot, read_genesis_backup
+from maskvote.consensus.restore import LogIntactError
+from maskvote.errors import InputError, StalledError
+from maskvote.protocol.entries import decode_record
 
-MAX_OVERRIDE_SIZE_BYTES = 2**20
+MAX_REQUEST_SIZE_BYTES = 2**20
 
 
 async def get_backup(node: CloudNode, _: web.Request) -> web.Response:
@@ -43,8 +46,13 @@ async def get_backup(node: CloudNode, _: web.Request) -> web.Response:
     return create_streamed_response(pieces, size_bytes, "application/octet-stream")
 
 
+async def bootstrap_log(node: CloudNode, request: web.Request, _: Operator) -> BootstrapResult:
+    body = await decode_body(request, BootstrapRequest, MAX_REQUEST_SIZE_BYTES)
+    return BootstrapResult(node.log.bootstrap(body.incarnation))
+
+
 async def override_quorum(node: CloudNode, request: web.Request, operator: Operator) -> RecoveryResult:
-    body = await decode_body(request, OverrideRequest, MAX_OVERRIDE_SIZE_BYTES)
+    body = await decode_body(request, OverrideRequest, MAX_REQUEST_SIZE_BYTES)
     command = commands.RevokeGateways(tuple(sorted(set(body.gateways))), is_override=True)
     if body.cloud is not None:
         command = commands.OverrideCloudNode(command.gateways, is_override=True, cloud=body.cloud)
@@ -63,20 +71,31 @@ async def restore_log(node: CloudNode, request: web.Request, operator: Operator)
     is_healthy = node.log.get_wait_reason() is None and not node.log.list_forked_pairs()
     if is_held and is_healthy and not is_repeated:
         await request.release()  # Decoding a large backup would delay a working node's heartbeats.
-        raise LogIntactError(node.log.commit_index, options.head_hash == node.log.genesis_hash)
+        raise LogIntactError(node.log.commit_index)
+    snapshot = await _read_backup(node, request, options.head_hash)
+    if not is_repeated:
+        node.learn_cloud_addresses(
+            adopt_cloud_registry(read_topology(snapshot), node.anchor, options.clouds).clouds
+        )
+    version_number = decode_record(snapshot.snapshot.head.record).version_number
+    command = commands.RecordRecovery(version_number, options.clouds, options.key_set)
+    return await _commit_command(node, operator, command, options, snapshot)
+
+
+async def _read_backup(node: CloudNode, request: web.Request, head_hash: bytes | None) -> VerifiedBackup:
     body = await read_body(request, BACKUP_FORMAT.max_size_bytes)
+    if not body and head_hash is not None:
+        if (retained := node.recoverer.find_unused_backup()) and retained.snapshot.head.hash == head_hash:
+            return retained
+        if head_hash == node.log.genesis_hash:
+            return read_genesis_backup(node.anchor, node.genesis)
+        raise StalledError("this cloud node has not retained the backup with that head_hash")
     backup = await asyncio.to_thread(BACKUP_FORMAT.decode_body, body, "the request body")
     if backup.cluster_id != node.anchor.cluster_id:
         raise InputError(
             f"the backup is of cluster {backup.cluster_id.hex()}, not {node.anchor.cluster_id.hex()}"
         )
-    snapshot = await asyncio.to_thread(decode_snapshot, backup.log)
-    if not is_repeated:
-        node.learn_cloud_addresses(
-            adopt_cloud_registry(read_topology(snapshot), node.anchor, options.clouds).clouds
-        )
-    command = commands.RecordRecovery(backup.version, options.clouds, options.key_set)
-    return await _commit_command(node, operator, command, options, snapshot)
+    return await asyncio.to_thread(decode_snapshot, backup.log)
 
 
 async def _commit_command(
@@ -88,7 +107,9 @@ async def _commit_command(
 ) -> RecoveryResult:
     request = commands.CommandRequest(options.command_id or uuid.uuid4().hex, command, options.reason)
     outcome: asyncio.Future[int | Exception] = asyncio.get_running_loop().create_future()
-    node.recoverer.submit_request(operator, request, backup, options.timeout_s, outcome.set_result)
+    node.recoverer.submit_request(
+        operator, request, backup, options.timeout_s, outcome.set_result, options.incarnation
+    )
     if isinstance(index := await asyncio.shield(outcome), Exception):
         raise index
     record, expected = node.state.get_record(index), build_command_record(operator, request)

@@ -24,6 +24,7 @@ from maskvote.cloud.state.operators import Operator
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.errors import InputError, StalledError, StorageError
 from maskvote.protocol.config import CloudConfig
+from maskvote.protocol.incarnations import IncarnationReply, IncarnationRequiredError
 from maskvote.runtime.credentials import create_tls_context
 from maskvote.runtime.metrics import serve_application, start_metrics_server
 
@@ -84,12 +85,13 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
         read("/v1/pair-keys", reader.get_key_requests, "gateway"),
         write("/v1/pair-keys", partial(writes.add_pair_keys, node), "take_over"),
         write("/v1/commands", partial(writes.run_command, node, preparer), "take_over"),
+        write("/v1/bootstrap", partial(recovery.bootstrap_log, node), "take_over", needs_catch_up=False),
         write("/v1/override", partial(recovery.override_quorum, node), needs_catch_up=False),
         write("/v1/recovery", partial(recovery.restore_log, node), "options", needs_catch_up=False),
     ]
 
 
-def _create_error_response(reply: ErrorReply, status: HTTPStatus) -> web.Response:
+def _create_error_response(reply: ErrorReply | IncarnationReply, status: HTTPStatus) -> web.Response:
     return web.Response(body=msgspec.json.encode(reply), status=status, content_type="application/json")
 
 
@@ -106,6 +108,9 @@ async def handle_request(node: CloudNode, reader: Reader, route: Route, request:
         node.host.record_event("request_forbidden", path=route.path, reason=str(error))
         reply = ErrorReply(str(error), is_expired=isinstance(error, ExpiredCredentialError))
         return _create_error_response(reply, HTTPStatus.FORBIDDEN)
+    except IncarnationRequiredError as error:
+        required = IncarnationReply(str(error), error.required)
+        return _create_error_response(required, HTTPStatus.PRECONDITION_REQUIRED)
     except InputError as error:
         node.host.counters["rejected_api_invalid"] += 1
         return _create_error_response(ErrorReply(str(error)), HTTPStatus.BAD_REQUEST)

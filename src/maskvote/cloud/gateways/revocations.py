@@ -24,8 +24,6 @@ from maskvote.runtime.credentials import Credentials
 from maskvote.runtime.host import Host
 
 NO_RANK = (0, 0)
-# Of other lineages, per gateway, which may lie.
-MAX_RECEIPT_COUNT = 16
 
 
 def _hash_revoked_names(state: ClusterState, inherited: RevocationList) -> tuple[list[bytes], int]:
@@ -67,7 +65,6 @@ def build_revocations(state: ClusterState) -> RevocationList:
         first_hashed_index=first_hashed_index,
         unknown_indexes=inherited.unknown_indexes,
         reinstated_name_hashes=inherited.reinstated_name_hashes,
-        discarded_lineages=inherited.discarded_lineages,
     )
 
 
@@ -83,18 +80,13 @@ class RevocationPublisher:
     ) -> None:
         self._host, self._credentials, self._state, self._sessions = host, credentials, state, sessions
         self._public_key = credentials.signing_key.public_key().public_bytes_raw()
-        self._held_ranks: dict[int, dict[bytes, Rank]] = {}  # by gateway and lineage
-        self._sent_ranks: dict[int, dict[bytes, Rank]] = {}
+        self._held_ranks: dict[int, Rank] = {}  # by gateway
+        self._sent_ranks: dict[int, Rank] = {}
         self._signed: SignedRevocations | None = None
         self._published_rank = NO_RANK
 
     def handle_receipt(self, gateway: int, receipt: RevocationsReceipt) -> None:
-        ranks = self._held_ranks.setdefault(gateway, {})
-        if len(ranks) < MAX_RECEIPT_COUNT or receipt.lineage == self._state.log.lineage:
-            ranks[receipt.lineage] = receipt.rank
-
-    def _find_rank(self, ranks: Mapping[int, Mapping[bytes, Rank]], gateway: int) -> Rank:
-        return ranks.get(gateway, {}).get(self._state.log.lineage, NO_RANK)
+        self._held_ranks[gateway] = receipt.rank
 
     def handle_disconnect(self, gateway: int) -> None:
         self._held_ranks.pop(gateway, None)
@@ -110,9 +102,9 @@ class RevocationPublisher:
     def update_gateway(self, gateway: int) -> None:
         """A session's receipt precedes its first state, so a gateway without a state may hold the list."""
         session, rank = self._sessions[gateway], self._published_rank
-        known_rank = max(self._find_rank(ranks, gateway) for ranks in (self._held_ranks, self._sent_ranks))
+        known_rank = max(ranks.get(gateway, NO_RANK) for ranks in (self._held_ranks, self._sent_ranks))
         if session.state is not None and known_rank < rank:
-            self._sent_ranks[gateway] = {self._state.log.lineage: rank}
+            self._sent_ranks[gateway] = rank
             self._host.send(get_gateway_name(gateway), self._sign_list())
 
     def is_list_stored(self) -> bool:
@@ -124,7 +116,7 @@ class RevocationPublisher:
         enrolled = [
             index for index in self._state.topology.list_enrolled_gateways() if index in self._sessions
         ]
-        holder_count = sum(self._find_rank(self._held_ranks, index) >= rank for index in enrolled)
+        holder_count = sum(self._held_ranks.get(index, NO_RANK) >= rank for index in enrolled)
         return holder_count >= min(self._state.quorum_size, len(enrolled)) or not self._is_key_enrolled()
 
     def _get_rank(self) -> Rank:
@@ -147,7 +139,6 @@ class RevocationPublisher:
                 encode_revocations(build_revocations(self._state)),
                 self._state.topology.key_set,
                 credentials.index,
-                lineage=self._state.log.lineage,
             )
             signature = credentials.signing_key.sign(
                 unsigned.get_signed_content(credentials.anchor.cluster_id)

@@ -17,11 +17,8 @@ from maskvote.cloud.commands.nodes import adopt_cloud_registry
 from maskvote.cloud.commands.restore import build_recovered_releases
 from maskvote.cloud.restore.cohort_recovery import build_resumed_cohort_parts
 from maskvote.cloud.restore.revocation_adoption import (
-    Fork,
-    adopt_forked_revocations,
     adopt_revocations,
     amend_state,
-    describe_listed_fork,
     lacks_backup,
     select_revocations,
 )
@@ -30,13 +27,14 @@ from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import ClusterState, build_version_change
 from maskvote.cloud.state.operators import CloudRegistry, Operator
 from maskvote.cloud.state.records import encode_change
-from maskvote.cloud.state.revocation_list import INHERITED_PART, decode_revocations, get_inherited_revocations
+from maskvote.cloud.state.revocation_list import decode_revocations
 from maskvote.consensus.backup import VerifiedBackup
 from maskvote.consensus.recovery import EntryContent, Recovery
 from maskvote.errors import InputError, StalledError
 from maskvote.protocol.backhaul_messages import CohortPosition, RestoreNotice
 from maskvote.protocol.config import CloudConfig
 from maskvote.protocol.entries import decode_record
+from maskvote.protocol.incarnations import Incarnation, IncarnationRequiredError
 from maskvote.protocol.keys import (
     Identity,
     KeySet,
@@ -50,14 +48,9 @@ from maskvote.protocol.revocation_messages import RevocationsRequest, SignedRevo
 from maskvote.protocol.versions import Version
 from maskvote.runtime.host import Callback, Host, Timer
 
-# A restore that lacks gateways leaves its backup in memory for this long, for an override of those gateways.
+# A restore leaves its backup in memory for this long, for its certificate or for an override of lost nodes.
 BACKUP_RETENTION_S = 3600.0
 POLL_INTERVAL_S = 0.02
-# 34 years of seconds. A wrong clock must not use up the 32-bit version numbers.
-MAX_GAP_INDEX = 2**30
-# Sensors may hold the versions of a log that started again from the genesis, and that no node knows any more.
-# Such a log reaches this index after 6 days at the shortest round period.
-MIN_RESTORED_INDEX = 2**19
 RESTORED_VERSION_ARGUMENT, REVOCATION_INDEX_ARGUMENT = "restored_version", "revocation_index"
 PARTIAL_QUORUM_ARGUMENT = "is_quorum_partial"
 
@@ -94,16 +87,13 @@ class Recoverer:
         self._operator_clouds: CloudRegistry | None = None  # of the last restore, for an override
         self._operator_key_set: KeySet | None = None
         self._retention_timer: Timer | None = None
-        self._revocations: dict[tuple[int, bytes], SignedRevocations] = {}  # by gateway and lineage
-        self._continued_lineages: dict[int, bytes] = {}  # by gateway
-        self._lineage: bytes | None = None  # None if the backup has only the genesis
+        self._revocations: dict[int, SignedRevocations] = {}  # by gateway
         self._replaced_key: tuple[int, int] | None = None
         self._saved_gateways: Sequence[NodeRecord] = ()
         self._listed_gateways: Sequence[NodeRecord] = ()
         self._refused_gateways: set[str] = set()  # during the latest request
         self.request_peers: set[str] = set()  # with a session since the latest request started
         self.cohort_positions: dict[int, CohortPosition | None] = {}  # by connected gateway
-        self.min_restored_index = MIN_RESTORED_INDEX
 
     def submit_request(
         self,
@@ -112,10 +102,12 @@ class Recoverer:
         backup: VerifiedBackup | None,
         timeout_s: float,
         on_done: DoneCallback,
+        incarnation: Incarnation | None = None,
     ) -> None:
         """Commit a RevokeGateways, or a RecordRecovery with its `backup`.
 
-        `on_done` gets the index of the entry with the request's ID, an InputError or a StalledError.
+        `on_done` gets the index of the entry with the request's ID, an InputError or a StalledError. For a
+        restore without a sufficient `incarnation`, it gets an IncarnationRequiredError.
         """
         deadline_s = self._host.clock.get_time_s() + timeout_s
 
@@ -125,7 +117,7 @@ class Recoverer:
                 self._retain_backup(None)
                 self._await_second_node(index, deadline_s, on_done)
             else:
-                if backup is not None and isinstance(result, StalledError):
+                if backup is not None and isinstance(result, StalledError | IncarnationRequiredError):
                     self._retain_backup(backup)
                 on_done(result)
             self._check_sessions()
@@ -141,24 +133,20 @@ class Recoverer:
         if backup is not None:
             peers = [get_cloud_name(index) for index in self._log.get_peer_commit_indexes()]
             self._host.broadcast(peers, RestoreNotice(backup.snapshot.head.hash))
-        restored = backup or self._find_unused_backup()
+        restored = backup or self.find_unused_backup()
         recovery = Recovery(
-            partial(self._build_entry, operator, request, self._describe_fork(restored)),
+            partial(self._build_entry, operator, request),
             frozenset(map(get_gateway_name, lost)),
             restored,
             self._operator_key_set if restored else None,
             partial(_has_command_id, request.command_id),
             command.cloud if isinstance(command, commands.OverrideCloudNode) else None,
-            self._compute_gap_index(restored) if restored else 0,
-            self.min_restored_index,
+            incarnation,
             has_refused_key=lambda name: name in self._refused_gateways,
         )
         if recovery.backup is not None:
             self._revocations, self._listed_gateways, self._replaced_key = {}, (), None
-            self._continued_lineages, self._refused_gateways = {}, set()
-            self.request_peers = set(self._peers)
-            saved = recovery.backup.snapshot
-            self._lineage = saved.manifest.lineage if saved.head.index else None
+            self._refused_gateways, self.request_peers = set(), set(self._peers)
             self._saved_gateways = read_topology(recovery.backup).gateways
             gateways = [name for name in self._peers if name.startswith("gateway-")]
             self._host.broadcast(gateways, RevocationsRequest())
@@ -191,36 +179,11 @@ class Recoverer:
         if self._unused_backup is not None and self._unused_backup.snapshot.head.hash != notice.head_hash:
             self._retain_backup(None)
 
-    def _find_unused_backup(self) -> VerifiedBackup | None:
+    def find_unused_backup(self) -> VerifiedBackup | None:
         backup = self._unused_backup
         return (
             backup if backup and (not self._log.is_caught_up or self._log.has_lost_entries(backup)) else None
         )
-
-    def _compute_gap_index(self, backup: VerifiedBackup) -> int:
-        """A lost restore may have left a gap too, after any backup, and made one version a second since.
-
-        Every backup has the genesis and the earlier restores' entries, so all count the seconds from those.
-        The genesis counts as MIN_RESTORED_INDEX, from which a lost restore may have continued.
-        """
-        now_s = self._host.schedule_clock.get_time_s()
-        origins = (
-            entry for entry in backup.entries if not entry.index or entry.index > entry.parent_index + 1
-        )
-        index = max(
-            max(entry.index, self.min_restored_index) + now_s - decode_record(entry.record).time_s
-            for entry in origins
-        )
-        return int(min(index, MAX_GAP_INDEX))
-
-    def _describe_fork(self, backup: VerifiedBackup | None) -> Fork | None:
-        if backup is None or not self._log.may_be_fork(backup):
-            return None
-        state = self._state
-        # The lists of another lineage are known by that, and their indexes say nothing of the backup's.
-        is_same_lineage = self._log.lineage == backup.snapshot.manifest.lineage
-        indexes = frozenset(get_operations(state).command_indexes.values() if is_same_lineage else ())
-        return Fork(indexes, state.sensor_names, state.next_fleet, state.topology.gateways, self._log.lineage)
 
     def handle_connect(self, gateway: str) -> None:
         """A session keeps its order, so each gateway's list arrives before its answer to the ballot."""
@@ -228,7 +191,7 @@ class Recoverer:
             self._host.send(gateway, RevocationsRequest())
 
     def handle_revocations(self, gateway: int, offered: SignedRevocations) -> None:
-        held = self._revocations.get((gateway, offered.lineage))
+        held = self._revocations.get(gateway)
         # The holder of a replaced key may connect during a restore, and must not displace the true list.
         if (
             self._log.is_restoring
@@ -236,32 +199,14 @@ class Recoverer:
             and not (held and held.rank > offered.rank)
         ):
             is_new = offered not in self._revocations.values()
-            self._revocations[gateway, offered.lineage] = offered
-            if is_new and self._lineage in (None, offered.lineage):
-                offers = self._list_offers(is_forked=False)
+            self._revocations[gateway] = offered
+            if is_new:
+                offers = self._revocations.values()
                 latest = select_revocations(
                     max(offers, key=lambda offer: offer.rank).key_set, offers, len(self._peers)
                 )
                 self._listed_gateways = decode_revocations(latest.content).gateways if latest else ()
                 self._check_sessions()
-
-    def handle_continued_lineage(self, gateway: int, lineage: bytes) -> None:
-        if self._log.is_restoring:
-            self._continued_lineages[gateway] = lineage
-
-    def _list_offers(self, is_forked: bool) -> list[SignedRevocations]:
-        """Return the lists of other logs than the backup's, or those of that log."""
-        offers = self._revocations.values()
-        return [offer for offer in offers if (self._lineage not in (None, offer.lineage)) == is_forked]
-
-    def _list_current_fork_offers(self) -> list[SignedRevocations]:
-        """Return the lists of the gateways that were last in another log. Each sends its latest list last."""
-        latest = {gateway: offer for (gateway, _), offer in self._revocations.items()}
-        return [
-            offer
-            for gateway, offer in latest.items()
-            if self._lineage not in (None, offer.lineage, self._continued_lineages.get(gateway))
-        ]
 
     def find_entry_index(self, command_id: str) -> int | None:
         return get_operations(self._state).command_indexes.get(command_id)
@@ -290,7 +235,6 @@ class Recoverer:
         self,
         operator: Operator,
         request: commands.CommandRequest,
-        fork: Fork | None,
         key_set: KeySet,
         is_restore: bool,
     ) -> EntryContent:
@@ -301,34 +245,10 @@ class Recoverer:
             )
         command = request.command
         lost = command.gateways if isinstance(command, commands.RevokeGateways) else ()
-        gateway_count = len({gateway for gateway, _ in self._revocations} | self.cohort_positions.keys())
-        offers = [
-            offer
-            for offer in self._list_offers(is_forked=False)
-            if not (fork and offer.index in fork.command_indexes)
-        ]
-        revocations = select_revocations(key_set, offers, gateway_count)
+        gateway_count = len(self._revocations.keys() | self.cohort_positions.keys())
+        revocations = select_revocations(key_set, self._revocations.values(), gateway_count)
         is_partial = bool(lost) or not self._log.has_full_recovery_quorum or lacks_backup(state, revocations)
-        is_partial |= select_revocations(key_set, self._list_current_fork_offers(), gateway_count) is not None
         adopted = adopt_revocations(state, revocations, operator, self._peers, lost, is_partial)
-        inherited = get_inherited_revocations(amend_state(state, adopted))
-        examined_indexes = dict(inherited.discarded_lineages)  # A restore may have continued such a log.
-        forked = [
-            offer
-            for offer in sorted(self._list_offers(is_forked=True), key=lambda offer: offer.index)
-            if offer.index > examined_indexes.get(offer.lineage, -1)
-        ]
-        if forked:  # The gateways keep those lists, which must not undo a later reinstatement.
-            indexes = {offer.lineage: offer.index for offer in forked}
-            adopted[INHERITED_PART] = inherited.add_discarded_lineages(indexes)
-        forks = [fork]
-        if is_partial:  # The gateways may have outlived a fork's cloud disks.
-            for lineage in sorted({offer.lineage for offer in forked} - {fork.lineage if fork else None}):
-                lists = [offer for offer in forked if offer.lineage == lineage]
-                latest = select_revocations(key_set, lists, gateway_count)
-                forks.append(describe_listed_fork(state, latest, operator))
-        for known_fork in filter(None, forks):
-            adopted |= adopt_forked_revocations(amend_state(state, adopted), known_fork)
         state = amend_state(state, adopted)
         if lost:  # The backup lacks those that were added after it, and the list may have revoked others.
             enrolled = tuple(index for index in state.topology.list_enrolled_gateways() if index in lost)

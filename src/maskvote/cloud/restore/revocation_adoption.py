@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
-from typing import Any, NamedTuple, cast
+from typing import Any, cast
 
 import msgspec
 import numpy as np
@@ -16,7 +16,6 @@ from maskvote.cloud.state.revocation_list import (
     INHERITED_PART,
     RevocationList,
     decode_revocations,
-    get_enrollments,
     get_inherited_revocations,
     raise_generations,
 )
@@ -128,34 +127,8 @@ def adopt_revocations(
     if lacks_backup(state, signed):
         if operations.is_revoked(caller):
             raise InputError(f"the credential of operator {caller.name!r} is revoked in the backup")
-        saved = Fork(frozenset(), state.sensor_names, state.next_fleet, topology.gateways)
-        parts |= adopt_forked_revocations(amend_state(state, parts), saved)
+        parts |= _keep_saved_revocations(amend_state(state, parts), state)
     return parts
-
-
-class Fork(NamedTuple):
-    """What a log had that started again from the genesis. Its revocation lists know nothing of the backup."""
-
-    command_indexes: frozenset[int]
-    sensor_names: Sequence[str]
-    fleet: Fleet | RevocationList
-    gateways: Sequence[NodeRecord]
-    lineage: bytes | None = None  # of a fork that this node's disk holds
-
-
-def describe_listed_fork(
-    state: ClusterState, signed: SignedRevocations | None, caller: Operator
-) -> Fork | None:
-    """Return what another lineage's list says of the gateways, and of the sensors that both logs have."""
-    if signed is None:
-        return None
-    listed = decode_revocations(signed.content)
-    _require_unrevoked(state, listed, caller)
-    count = min(
-        [len(listed.get_key_generations())]
-        + [entry.start for entry in set(listed.enrollments) ^ set(get_enrollments(state))]
-    )
-    return Fork(frozenset(), state.sensor_names[:count], listed, listed.gateways)
 
 
 def _require_unrevoked(state: ClusterState, listed: RevocationList, caller: Operator) -> None:
@@ -164,21 +137,16 @@ def _require_unrevoked(state: ClusterState, listed: RevocationList, caller: Oper
         raise InputError(f"the credential of operator {caller.name!r} is revoked")
 
 
-def adopt_forked_revocations(state: ClusterState, fork: Fork) -> Parts:
-    """Return the parts of `state` with the fork's revocations and rotations, and no reinstatement."""
-    saved, topology = state.next_fleet, state.topology
-    rows = np.flatnonzero(
-        [own == other for own, other in zip(state.sensor_names, fork.sensor_names, strict=False)]
-    )
-    revoked, generations = saved.get_revoked().copy(), saved.get_key_generations().copy()
-    revoked[rows] |= fork.fleet.get_revoked()[rows]
-    generations[rows] = np.maximum(generations[rows], fork.fleet.get_key_generations()[rows])
+def _keep_saved_revocations(state: ClusterState, saved: ClusterState) -> Parts:
+    """Return the parts of `state` with the revocations and rotations of `saved`, which has its sensors."""
+    fleet, topology = state.next_fleet, state.topology
+    revoked = fleet.get_revoked() | saved.next_fleet.get_revoked()
+    generations = np.maximum(fleet.get_key_generations(), saved.next_fleet.get_key_generations())
     gateways = list(topology.gateways)
-    for index, (record, forked) in enumerate(zip(topology.gateways, fork.gateways, strict=False)):
-        if (forked.generation, not forked.is_enrolled) > (record.generation, not record.is_enrolled):
-            gateways[index] = forked
+    for index, records in enumerate(zip(topology.gateways, saved.topology.gateways, strict=False)):
+        gateways[index] = max(records, key=lambda record: (record.generation, not record.is_enrolled))
     return {
-        "next_fleet": _replace_keys(saved, revoked, generations),
+        "next_fleet": _replace_keys(fleet, revoked, generations),
         "topology": msgspec.structs.replace(topology, gateways=tuple(gateways)),
     }
 

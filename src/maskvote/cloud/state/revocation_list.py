@@ -5,7 +5,7 @@ Every gateway stores a signed copy, and a restore after disk loss applies the la
 """
 
 import zlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
@@ -24,7 +24,6 @@ from maskvote.protocol.revocation_messages import MAX_CONTENT_SIZE_BYTES
 INHERITED_PART = "inherited_revocations"
 # Their hashes take 2 s on a backhaul of 20 kbit/s.
 MAX_REVOKED_NAME_COUNT = 1024
-MAX_DISCARDED_LINEAGE_COUNT = 16
 # A clip's summary has some bands of its fingerprint, in steps that add the tolerance once more.
 SUMMARY_SIZE, SUMMARY_STEP = 8, 2 * FINGERPRINT_TOLERANCE
 
@@ -36,7 +35,6 @@ class RevocationList(msgspec.Struct, frozen=True):
     `first_hashed_index` on, so that they stay revoked at any other index. Restores without a full quorum
     may have lost the revocations of the entries between each pair of `unknown_indexes`.
     `reinstated_name_hashes` identify the latest reinstated sensors, which a backup may have at other indexes.
-    `discarded_lineages` has the lineage and index of each list of another log that a restore examined.
     """
 
     format: Literal[1] = 1
@@ -50,7 +48,6 @@ class RevocationList(msgspec.Struct, frozen=True):
     first_hashed_index: int = 0
     unknown_indexes: list[tuple[int, int]] = []
     reinstated_name_hashes: list[bytes] = []
-    discarded_lineages: list[tuple[bytes, int]] = []
 
     def get_key_generations(self) -> NDArray[np.uint16]:
         return np.frombuffer(self.key_generations, "<u2")
@@ -79,10 +76,6 @@ class RevocationList(msgspec.Struct, frozen=True):
         hashes = [value for value in self.reinstated_name_hashes if value not in changed]
         hashes += [] if is_revoked else changed
         return msgspec.structs.replace(self, reinstated_name_hashes=hashes[-MAX_REVOKED_NAME_COUNT:])
-
-    def add_discarded_lineages(self, indexes: Mapping[bytes, int]) -> "RevocationList":
-        updated = [*self.discarded_lineages, *sorted(indexes.items())][-MAX_DISCARDED_LINEAGE_COUNT:]
-        return msgspec.structs.replace(self, discarded_lineages=updated)
 
     def remove_names(self, names: Sequence[str]) -> "RevocationList":
         """Drop the hashes of enrolled sensors, whose state the fleet has from now on."""

@@ -21,6 +21,7 @@ from maskvote.provisioning.cluster import (
     create_ring_districts,
     provision_cluster,
 )
+from maskvote.provisioning.incarnations import bootstrap_cluster
 from maskvote.runtime.shell import raise_descriptor_limit
 from maskvote.simulation.cluster import messages
 from maskvote.simulation.cluster.backhaul_relay import LOOPBACK_HOST, BackhaulRelay
@@ -35,6 +36,7 @@ from maskvote.simulation.output_directory import RunDirectory
 from maskvote.simulation.run_plan import RunPlan
 
 STATUS_TIMEOUT_S = 20.0
+BOOTSTRAP_INTERVAL_S = 0.05
 # The cloud nodes stand for machines of their own, so they must not queue behind hundreds of gateways.
 LOAD_TEST_GATEWAY_NICENESS = 5
 BASE_DESCRIPTOR_COUNT = 100  # for the cloud nodes, the sensors' processes and the interpreter
@@ -57,6 +59,7 @@ class LocalCluster:
         self._changed = asyncio.Event()
         self._failure: str | None = None
         self.network_clock = NetworkClock(shared_state, plan.scenario.backhaul)
+        self._bootstrap_task: asyncio.Task[None] | None = None
         self._timer_task: asyncio.Task[None] | None = None
         self._relay = BackhaulRelay(plan.scenario.backhaul, self.network_clock)
         self._shared.time_s[0] = START_TIME_S
@@ -96,10 +99,11 @@ class LocalCluster:
         for node in self.nodes:
             node.start()
             await asyncio.sleep(0)
+        self._bootstrap_task = asyncio.create_task(self._bootstrap_log())
 
     async def stop(self) -> None:
-        if self._timer_task is not None:
-            self._timer_task.cancel()
+        for task in filter(None, (self._timer_task, self._bootstrap_task)):
+            task.cancel()
         for node in self.nodes:
             node.send_signal(signal.SIGKILL)
         for node in self.nodes:
@@ -172,6 +176,18 @@ class LocalCluster:
         if node.role == "gateway":
             self._update_gateway(node)
         self.notify_change()
+
+    async def _bootstrap_log(self) -> None:
+        """Each attempt is short, since the process cannot exit while its thread runs."""
+        while True:
+            try:
+                await asyncio.to_thread(bootstrap_cluster, self.provisioned.directory, 0)
+                return
+            except StalledError:
+                await asyncio.sleep(BOOTSTRAP_INTERVAL_S)
+            except InputError as error:
+                self.report_crash(f"the bootstrap failed: {error}")
+                return
 
     async def _run_network_timers(self) -> None:
         nodes = self.nodes

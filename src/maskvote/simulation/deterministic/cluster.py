@@ -18,7 +18,7 @@ from maskvote.sensor.agent import SensorAgent
 from maskvote.sensor.config import GatewayAddress, SensorConfig
 from maskvote.sensor.schedule import WakeScheduler
 from maskvote.simulation.deterministic import deployment as defaults
-from maskvote.simulation.deterministic.authority import upload_missing_keys
+from maskvote.simulation.deterministic.authority import SimulatedAuthority, upload_missing_keys
 from maskvote.simulation.deterministic.backhaul import Backhaul, SimulatedTransport
 from maskvote.simulation.deterministic.checker import Checker, require
 from maskvote.simulation.deterministic.deployment import ANCHOR, CLOUD_NAMES, FLEET_SECRET, Deployment
@@ -48,6 +48,7 @@ class SimulatedCluster:
         self.random = self.scheduler.random
         self.checker = Checker(deployment.genesis)
         self.log = self.checker.log
+        self.authority = SimulatedAuthority(defaults.derive_key("root"), defaults.CLUSTER_ID)
         self.command_numbers = itertools.count(1)
         self.event_sinks: list[EventSink] = []
         self.backhaul = Backhaul(self.scheduler, defaults.LINK_TIMEOUT_S, max_delay_s / 10, max_delay_s)
@@ -150,6 +151,8 @@ class SimulatedCluster:
         for sink in self.event_sinks:
             sink(name, kind, fields)
         self.checker.observe_event(name, kind, fields)
+        if kind == "booted" and self.authority.last is None and all(cloud.node for cloud in self.clouds):
+            self.authority.bootstrap_logs([cloud.node.log for cloud in self.clouds if cloud.node])
 
     def _create_cloud(self, name: str, host: Host) -> CloudNode:
         generation = self.clouds[CLOUD_NAMES.index(name)].generation

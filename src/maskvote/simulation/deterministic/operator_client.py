@@ -11,6 +11,7 @@ from maskvote.cloud.state.commands import Command, CommandRequest, RevokeGateway
 from maskvote.consensus.backup import VerifiedBackup
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.errors import InputError, StalledError
+from maskvote.protocol.incarnations import Incarnation, IncarnationRequiredError
 from maskvote.provisioning.cluster import FIRST_OPERATOR
 from maskvote.simulation.deterministic.checker import require
 from maskvote.simulation.deterministic.cluster import SimulatedCluster
@@ -90,9 +91,7 @@ class OperatorClient:
     def _deliver_command(self, node: CloudNode, command: PendingCommand) -> None:
         request, on_done = command.request, partial(self._handle_result, command)
         if command.is_recovery:
-            node.recoverer.submit_request(
-                FIRST_OPERATOR, request, command.backup, RECOVERY_TIMEOUT_S, on_done
-            )
+            self._request_recovery(node, command)
             return
         now_s = node.host.schedule_clock.get_time_s()
         node.submit_change(
@@ -100,6 +99,20 @@ class OperatorClient:
                 build_command_change, anchor=ANCHOR, operator=FIRST_OPERATOR, request=request, now_s=now_s
             ),
             on_done,
+        )
+
+    def _request_recovery(
+        self, node: CloudNode, command: PendingCommand, incarnation: Incarnation | None = None
+    ) -> None:
+        def handle_result(result: int | Exception) -> None:
+            if not isinstance(result, IncarnationRequiredError):
+                self._handle_result(command, result)
+            elif command in self.pending:
+                signed = self._cluster.authority.issue_incarnation(result.required)
+                node.host.clock.call_later(0, partial(self._request_recovery, node, command, signed))
+
+        node.recoverer.submit_request(
+            FIRST_OPERATOR, command.request, command.backup, RECOVERY_TIMEOUT_S, handle_result, incarnation
         )
 
     def _handle_result(self, command: PendingCommand, result: int | Exception) -> None:

@@ -128,8 +128,6 @@ class Schedule:
             and (node := self.cluster.clouds[CLOUD_NAMES.index(name)].node)
         ):
             node.log.retained_entry_count = self._retained_count
-            # No schedule reaches MIN_RESTORED_INDEX, which would hide a restore below a witnessed index.
-            node.recoverer.min_restored_index = 0
         if self._write_trace is not None and kind != "nonce_used":
             values = (
                 f"{key}={value.hex()[:8] if isinstance(value, bytes) else value!r}"

@@ -1,0 +1,60 @@
+"""The authority's count of the log's incarnations, and the bootstrap of a new cluster."""
+
+import fcntl
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from maskvote.atomic_files import write_file
+from maskvote.cloud.api.client import ApiClient
+from maskvote.cloud.api.recovery_client import run_bootstrap
+from maskvote.errors import InputError
+from maskvote.protocol.incarnations import FIRST_INCARNATION, Incarnation, sign_incarnation
+from maskvote.provisioning.authority import Authority, IncarnationRecord, load_authority
+
+BOOTSTRAP_TIMEOUT_S = 120.0
+
+
+def read_incarnation_record(authority: Authority) -> IncarnationRecord | None:
+    """Return None for an authority of release 0.3.0 or earlier, until it signs an incarnation."""
+    try:
+        return msgspec.json.decode(authority.incarnation_file.read_bytes(), type=IncarnationRecord)
+    except FileNotFoundError:
+        return None
+    except (OSError, ValueError, RecursionError) as error:
+        raise InputError(
+            f"{authority.incarnation_file}: {error}; copy it from the authority's latest backup"
+        ) from error
+
+
+def issue_incarnation(authority: Authority, required: Incarnation) -> Incarnation:
+    """Return a certificate that satisfies `required`. It is on the disk first, so no number is used twice."""
+    with (authority.directory / "root.key").open("rb") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        last = (read_incarnation_record(authority) or IncarnationRecord(1, None)).last
+        signed = sign_incarnation(authority.root_key, authority.anchor.cluster_id, required, last)
+        if required.number == FIRST_INCARNATION < signed.number:
+            raise InputError(
+                f"{authority.incarnation_file}: this cluster's log was started before, and the cloud nodes "
+                "have lost it. Run `maskvote restore FILE --after-disk-loss`, or if no backup exists, "
+                "`maskvote bootstrap --after-disk-loss`"
+            )
+        content = msgspec.json.encode(IncarnationRecord(1, signed))
+        write_file(authority.incarnation_file, content, is_private=True)
+    return signed
+
+
+def bootstrap_cluster(cluster_directory: Path, timeout_s: float = BOOTSTRAP_TIMEOUT_S) -> bool:
+    """Start the log of the cluster in `cluster_directory`. Return False if it runs already."""
+    client = ApiClient(cluster_directory / "operators/admin/operator.toml", timeout_s)
+    return run_bootstrap(client, partial(issue_incarnation, load_authority(cluster_directory / "authority")))
+
+
+def is_cluster_new(cluster_directory: Path) -> bool:
+    """Whether the directory has the authority, and shows no earlier start of the log."""
+    if not (cluster_directory / "authority").is_dir():
+        return False
+    if (record := read_incarnation_record(load_authority(cluster_directory / "authority"))) is not None:
+        return record.last is None
+    return not ((cluster_directory / "run").exists() or any(cluster_directory.glob("nodes/*/state")))
