@@ -1,4 +1,4 @@
-"""The end of a pause is not stored (journal/bug-resumed-round-is-reported-stalled.md)."""
+"""A restarted node finds the end of a pause in the log (journal/bug-resumed-round-is-reported-stalled.md)."""
 
 import pytest
 
@@ -7,10 +7,8 @@ from maskvote.cloud.state import commands
 from tests.cloud.cluster_harness import Cluster
 from tests.simulation.deterministic.scenarios import commit_rounds
 
-EXPECTED_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="`pause_end_s` is volatile.")
 
-
-@pytest.mark.parametrize("pause_periods", [0, pytest.param(3, marks=EXPECTED_FAILURE)])
+@pytest.mark.parametrize("pause_periods", [0, 3])
 def test_restart_after_resume_reports_no_overdue_round(pause_periods):
     cluster = Cluster()
     commit_rounds(cluster, 2)

@@ -1,14 +1,19 @@
 """Releases and versions after a restore from disk loss, and after compaction."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
 from maskvote.cloud.api.status import build_status
 from maskvote.cloud.commands.restore import build_restore_command
+from maskvote.cloud.restore import release_adoption
 from maskvote.cloud.rounds import releaser
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import Change
 from maskvote.consensus.backup import decode_snapshot
+from maskvote.gateway.node import GatewayNode
+from maskvote.protocol.backhaul_messages import ReleaseRequest
 from maskvote.simulation.deterministic.operator_client import OperatorClient
 from tests.cloud.cluster_harness import Cluster
 from tests.cloud.test_release_adoption import replace_cloud_keys
@@ -129,3 +134,44 @@ def test_release_certified_before_a_cloud_replacement_is_adopted_on_evidence(
     assert cluster.state.release == (certified.release if is_adopted else None)
     if is_adopted:
         wait_for_rollout(cluster, certified.release.number)
+
+
+def delay_release_offers(monkeypatch, gateways, delay_s):
+    def handle_message(node, peer, message):
+        delay = partial(node.host.clock.call_later, delay_s)
+        handle = partial(GatewayNode.handle_message, node, peer, message)
+        delay(handle) if isinstance(message, ReleaseRequest) else handle()
+
+    for gateway in gateways:
+        monkeypatch.setattr(gateway.node, "handle_message", partial(handle_message, gateway.node))
+
+
+@pytest.mark.parametrize("is_rollback_saved", [False, True])
+def test_gateway_with_an_old_disk_takes_no_older_release(monkeypatch, is_rollback_saved):
+    """The older one is at gateway 0, and with `is_rollback_saved` in the backup. The checker asserts P2."""
+    monkeypatch.setattr(releaser, "compute_release", ScriptedGate())
+    cluster = Cluster()
+    backup = cluster.take_backup()
+    wait_for_rollout(cluster, number := finish_schedule(cluster))
+    cluster.gateways[0].kill()
+    cluster.run_command(commands.RollBack(1))
+    backup = cluster.take_backup() if is_rollback_saved else backup
+    cluster.scheduler.run_for(5)
+    cluster.gateways[1].restore_disk({})
+    delay_release_offers(monkeypatch, cluster.gateways[2:], 3)
+    monkeypatch.setattr(releaser.Releaser, "_start_job", lambda _: None)
+    cluster.restore_after_disk_loss(backup)
+    wait_until(cluster, lambda: cluster.gateways[1].node._held.release, "a release")
+    assert cluster.gateways[1].node._held.release.release.number == number + 1
+
+
+def test_gateway_that_withholds_a_later_release_only_delays_the_adoption(monkeypatch):
+    cluster, backup = create_cluster_with_lost_releases(monkeypatch)
+    expected_number = cluster.state.release.number - 1
+    monkeypatch.setattr(release_adoption, "OFFER_TIMEOUT_S", 4)
+    delay_release_offers(monkeypatch, cluster.gateways[1:], 1000)
+    cluster.restore_after_disk_loss(backup)
+    cluster.scheduler.run_for(3)
+    assert cluster.state.release is None
+    cluster.scheduler.run_for(3)
+    assert cluster.state.release.number == expected_number

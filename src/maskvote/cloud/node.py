@@ -23,6 +23,7 @@ from maskvote.cloud.restore.release_adoption import ReleaseAdopter
 from maskvote.cloud.rounds.coordinator import Coordinator, Phase
 from maskvote.cloud.rounds.gateway_watchdog import GatewayWatchdog
 from maskvote.cloud.rounds.heartbeats import HeartbeatMonitor
+from maskvote.cloud.rounds.pauses import PauseTracker
 from maskvote.cloud.rounds.proposer import ChangeBuilder, DoneCallback, NotLeaderError, Proposer
 from maskvote.cloud.rounds.releaser import Releaser
 from maskvote.cloud.rounds.stalls import STALL_TABLE, StallRegister
@@ -103,8 +104,7 @@ class CloudNode:
         self.state = ClusterState(self.log)
         compute_specification_hash(self.state.parameters.settings)  # It refuses constants that differ.
         self._stalls = StallRegister(host, self.state)
-        self._was_paused = self.state.control.is_paused
-        self.pause_end_s = float("-inf")  # on the `duration_clock`
+        self._pauses = PauseTracker(host, self.state)
         self._certifier = Certifier(host, self.state, self.index, self.anchor.cluster_id, signing_key)
         self._publisher: Publisher = Publisher(
             host,
@@ -128,7 +128,9 @@ class CloudNode:
         )
         self._heartbeats = HeartbeatMonitor(host.clock, self.log.suspect_peer)
         self.releaser = Releaser(host, self.state, self._proposer, self._stalls)
-        self._adopter = ReleaseAdopter(host, self.anchor, self.state, self._proposer)
+        self._adopter = ReleaseAdopter(
+            host, self.anchor, self.state, self._proposer, self._publisher.sessions
+        )
         self._watchdog = GatewayWatchdog(
             host, config.election_timeout_s, self.state, self._publisher, self._coordinator
         )
@@ -138,6 +140,10 @@ class CloudNode:
         self._applied_topology = b"", False  # the part's hash, and `log.is_started`
         self._announced_index = self.log.commit_index
         self._was_leader = self._has_log_changed = False
+
+    @property
+    def pause_end_s(self) -> float:
+        return self._pauses.end_s
 
     def start(self) -> None:
         self.log.start()
@@ -390,9 +396,7 @@ class CloudNode:
         if self.log.is_leader and not self._was_leader:
             self.host.record_event("leader_ready", index=self.index)
         self._was_leader = self.log.is_leader
-        if self._was_paused and not self.state.control.is_paused:
-            self.pause_end_s = self.host.duration_clock.get_time_s()
-        self._was_paused = self.state.control.is_paused
+        self._pauses.handle_log_change()
         if self._applied_topology != (self.log.get_part_hash("topology"), self.log.is_started):
             self._apply_topology()
         self._certifier.sign_version()

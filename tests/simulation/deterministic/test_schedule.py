@@ -7,7 +7,6 @@ import sys
 import pytest
 
 from maskvote.errors import StorageError
-from maskvote.simulation.deterministic.checker import ViolationError
 from maskvote.simulation.deterministic.disk import SimulatedDisk
 from maskvote.simulation.deterministic.schedule import run_schedule
 from tests.simulation.deterministic.scenarios import parametrize_relay_mode
@@ -31,9 +30,6 @@ def test_restore_does_not_await_a_refused_gateway(seed):
     assert run_schedule(seed)["rounds"] > 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ViolationError, reason="journal/bug-old-gateway-disk-takes-older-release.md"
-)
 def test_gateway_with_an_old_disk_takes_no_older_release():
     assert run_schedule(13014019)["rounds"] > 0
 

@@ -105,7 +105,7 @@ class Certifier:
                 self._host.record_event(
                     "version_certified", version_number=version.number, version_hash=base_hash
                 )
-        if self.certified_release is None and release is not None:
+        if self.certified_release is None and release and not self._state.releases.is_deployed_superseded:
             signatures = [
                 (signer, entry.release_signature)
                 for signer, entry in received

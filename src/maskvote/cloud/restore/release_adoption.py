@@ -1,6 +1,6 @@
 """While a restored log has no release to serve, the leader commits the one that the fleet still runs."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from functools import partial
 
 import msgspec
@@ -15,6 +15,9 @@ from maskvote.protocol.keys import TrustAnchor
 from maskvote.protocol.registry import get_quorum_size
 from maskvote.protocol.releases import CertifiedRelease, Release, is_release_certificate_valid
 from maskvote.runtime.host import Host
+
+# A gateway that reports a later release and never sends it delays the adoption by this long.
+OFFER_TIMEOUT_S, POLL_INTERVAL_S = 60.0, 0.5
 
 
 def _is_release_lost(state: ClusterState, number: int) -> bool:
@@ -35,9 +38,17 @@ def _build_adoption(release: Release, state: ClusterState) -> Change:
 
 
 class ReleaseAdopter:
-    def __init__(self, host: Host, anchor: TrustAnchor, state: ClusterState, proposer: Proposer) -> None:
+    def __init__(
+        self,
+        host: Host,
+        anchor: TrustAnchor,
+        state: ClusterState,
+        proposer: Proposer,
+        sessions: Mapping[int, GatewaySession],
+    ) -> None:
         self._host, self._anchor, self._state, self._proposer = host, anchor, state, proposer
         self._offers: dict[int, Release] = {}  # by gateway
+        self._sessions, self._rejected_gateways = sessions, set[int]()
 
     def request_releases(self, sessions: Iterable[GatewaySession]) -> None:
         state = self._state
@@ -51,9 +62,27 @@ class ReleaseAdopter:
             return
         self._offers[gateway] = offered.release
         if is_release_certificate_valid(self._anchor, offered) and self._was_committed(offered):
-            self._proposer.submit_change(partial(_build_adoption, offered.release), lambda _: None)
+            self._rejected_gateways.discard(gateway)
+            self._adopt_release(offered.release, self._host.clock.get_time_s() + OFFER_TIMEOUT_S)
         else:
+            self._rejected_gateways.add(gateway)
             self._host.counters["rejected_release_offer"] += 1
+
+    def _adopt_release(self, release: Release, deadline_s: float) -> None:
+        """Wait for any later one, which a gateway may have held before it lost its disk."""
+        if not (self._state.log.is_leader and _is_release_lost(self._state, release.number)):
+            return
+        if self._host.clock.get_time_s() < deadline_s and self._may_get_later_release(release.number):
+            self._host.clock.call_later(POLL_INTERVAL_S, partial(self._adopt_release, release, deadline_s))
+        else:
+            self._proposer.submit_change(partial(_build_adoption, release), lambda _: None)
+
+    def _may_get_later_release(self, number: int) -> bool:
+        return any(
+            session.state is None or (session.state.release_key or (0,))[0] > number
+            for gateway, session in self._sessions.items()
+            if gateway not in self._rejected_gateways
+        )
 
     def _was_committed(self, offered: CertifiedRelease) -> bool:
         """A replaced key may be stolen, so its signature needs an enrolled key's, or a quorum of gateways."""

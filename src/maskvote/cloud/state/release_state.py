@@ -51,6 +51,12 @@ class Releases(msgspec.Struct, frozen=True):
     def gate_state(self) -> ReleaseState:
         return ReleaseState() if self.deployed is None else self.deployed.gate_state
 
+    @property
+    def is_deployed_superseded(self) -> bool:
+        """A restored rollback withdraws `deployed`, and the fleet may hold its successor already."""
+        number = self.min_number if self.deployed is None else self.deployed.release.number
+        return max(number, self.entry_indexes.get(number, 0)) < self.min_number
+
     def is_number_available(self, number: int) -> bool:
         """A job or candidate from before a restore needs a new version, since release numbers only rise."""
         return number >= self.min_number and (self.deployed is None or number > self.deployed.release.number)
