@@ -39,7 +39,7 @@ def compute_release(inputs):
     """The threshold identifies the version, whose levels a few rounds may not change. The gate passes it."""
     threshold = zlib.crc32(inputs.optimizer.positions) % 2048
     publication = Publication(inputs.optimizer.levels, inputs.optimizer.step, float(threshold))
-    return ReleaseResult(publication, b"", 90.0, 90.0, "", ReleaseState(publication))
+    return ReleaseResult(publication, b"", 90.0, "", ReleaseState(publication))
 
 
 @pytest.fixture(autouse=True)

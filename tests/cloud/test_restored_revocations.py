@@ -333,16 +333,20 @@ def test_newer_backup_shares_no_key_with_a_sensor_that_took_its_index_meanwhile(
     assert (cluster.state.fleet.get_revoked()[3], cluster.state.fleet.get_key_generations()[3]) == (True, 2)
 
 
-@pytest.mark.xfail(strict=True, reason="every copy of the revocation is destroyed")
-def test_sensor_revocation_that_only_lost_gateways_stored_survives():
+@pytest.mark.parametrize("has_survivor_copy", [True, False])
+def test_revocation_that_only_lost_gateways_stored_is_reported_as_a_risk(has_survivor_copy):
+    """docs/fault-model.md has this limit: one surviving copy suffices, and otherwise none exists."""
     cluster = Cluster()
     backup = cluster.take_backup()
-    cluster.gateways[2].kill()
+    if not has_survivor_copy:
+        cluster.gateways[2].kill()
     cluster.run_command(commands.RevokeSensors(["sensor-0"]))
+    cluster.scheduler.run_for(1)
     for gateway in cluster.gateways:
         gateway.kill()
-    cluster.restore_after_disk_loss(backup, lost_gateways=(0, 1))
-    assert cluster.state.fleet.get_revoked()[0]
+    index = cluster.restore_after_disk_loss(backup, lost_gateways=(0, 1))
+    assert cluster.state.fleet.get_revoked()[0] == has_survivor_copy
+    assert cluster.state.get_record(index).command.arguments["is_quorum_partial"]
 
 
 def test_restore_says_that_wiped_gateways_may_have_held_the_last_list():
