@@ -2,6 +2,7 @@
 
 import shutil
 import sys
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -141,6 +142,7 @@ def _enroll_node(
     """`name` is None for a new gateway. `options` are in the order of the fields of NodeAddresses."""
     from maskvote.provisioning.bundles import NODE_CONFIG_FILE_NAME
     from maskvote.provisioning.issuance import lock_authority
+    from maskvote.provisioning.pair_keys import upload_missing_keys
     from maskvote.provisioning.replacement import build_enrollment, confirm_node, issue_node
 
     issuer = session.load_authority(authority)
@@ -162,4 +164,7 @@ def _enroll_node(
                 f"{error}\nIf it has committed, {node} needs the bundle {bundle.directory}."
             ) from error
         confirm_node(issuer, bundle, addresses)
+    if node.startswith("cloud-"):
+        with suppress(InputError, StalledError):  # `status` then says how to seal the report keys.
+            upload_missing_keys(issuer, session.client)
     _report_health(session)

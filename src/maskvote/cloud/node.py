@@ -18,6 +18,7 @@ from maskvote.cloud.gateways.publisher import Publisher, precompute_round
 from maskvote.cloud.gateways.relay import Relay
 from maskvote.cloud.gateways.revocations import RevocationPublisher
 from maskvote.cloud.gateways.round_deadline import find_announced_deadline
+from maskvote.cloud.reports.service import ReportMessage, ReportService
 from maskvote.cloud.restore.recovery import Recoverer
 from maskvote.cloud.restore.release_adoption import ReleaseAdopter
 from maskvote.cloud.rounds.coordinator import Coordinator, Phase
@@ -119,6 +120,7 @@ class CloudNode:
             host, config, self.state, self._publisher, self._stalls, lambda: self._proposer.advance_log()
         )
         self._proposer: Proposer = Proposer(host, self.state, self._coordinator, self._publisher)
+        self.reports = ReportService(host, self.state, credentials)
         self.field = FieldCoordinator(
             host,
             self.state,
@@ -148,6 +150,7 @@ class CloudNode:
     def start(self) -> None:
         self.log.start()
         self._watchdog.start()
+        self.reports.start()
         start_scrubbing(self.host, self._repair_row)
         self._handle_log_change()
         self._apply_log_change()
@@ -159,6 +162,8 @@ class CloudNode:
             self.field.statuses.cache.repair_row(key)
         elif table == STALL_TABLE:
             self._stalls.write_row()
+        else:
+            self.reports.repair_row(table, key)
 
     def _must_keep_record(self, data: bytes) -> bool:
         """The latest round stays too, since `districts list` shows its figures throughout a pause."""
@@ -196,12 +201,14 @@ class CloudNode:
             self._stalls.handle_connect(identity.name)
             self._heartbeats.forget_peer(identity.name)
         self.log.handle_connect(identity.name)
+        self.reports.handle_connect(identity.name)
         self._apply_log_change()
 
     def handle_disconnect(self, peer: str) -> None:
         self._peers.pop(peer, None)
         self._fan_out.handle_disconnect(peer)
         self._relay.handle_disconnect(peer)
+        self.reports.handle_disconnect(peer)
         self.log.handle_disconnect(peer)
         self._apply_log_change()
         role, index = parse_node_name(peer)
@@ -271,6 +278,8 @@ class CloudNode:
             case messages.RelayReplies():
                 for gateway, reply in self._fan_out.accept_replies(peer, message, self._peers):
                     self._handle_relayed_reply(gateway, reply)
+            case _ if isinstance(message, ReportMessage):
+                self.reports.handle_message(peer, message)
             case _:
                 commit_index = self.log.commit_index
                 self.log.handle_message(peer, message)
@@ -405,6 +414,7 @@ class CloudNode:
         self._publisher.publish_state()
         self.releaser.update_job()
         self._adopter.request_releases(self._publisher.sessions.values())
+        self.reports.handle_log_change()
         self.field.handle_log_change()
         self._proposer.advance_log()
 

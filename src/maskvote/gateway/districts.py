@@ -22,6 +22,9 @@ class ServedDistrict:
             sensor_index: position for position, sensor_index in enumerate(self.roster.tolist())
         }
         self.strata = np.frombuffer(assignment.strata.ljust(len(self.roster), b"\0"), np.uint8)
+        self.key_generations = np.frombuffer(
+            assignment.key_generations.ljust(2 * len(self.roster), b"\0"), "<u2"
+        )
         self.primary, self.is_primary = (
             assignment.district.primary,
             assignment.district.primary == gateway_index,

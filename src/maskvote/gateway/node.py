@@ -11,6 +11,7 @@ from maskvote.gateway import storage
 from maskvote.gateway.field_service import FIELD_TABLES
 from maskvote.gateway.held_version import HeldVersion
 from maskvote.gateway.pair_keys import decrypt_assignment, list_replaced_sensors
+from maskvote.gateway.report_relay import RELAY_TABLES
 from maskvote.gateway.reporter import Reporter, Request
 from maskvote.gateway.revocations import REVOCATION_TABLE, RevocationStore
 from maskvote.gateway.vote_intake import VoteIntake
@@ -21,6 +22,7 @@ from maskvote.protocol.field_backhaul import FieldUpdate, StatusReceipt
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Identity, TrustAnchor, get_cloud_name, parse_node_name
 from maskvote.protocol.log_messages import WitnessAccept
 from maskvote.protocol.registry import CloudDirectory
+from maskvote.protocol.report_backhaul import GatewayReportRequest
 from maskvote.protocol.revocation_messages import RevocationsRequest, SignedRevocations
 from maskvote.runtime.host import Host
 from maskvote.runtime.scrubbing import start_scrubbing
@@ -84,12 +86,14 @@ class GatewayNode:
             self._send_state((identity.name,), self._held.build_cohort_position(self._vote_log.payloads))
             self.intake.field.statuses.handle_connect(identity.name)
             self._send_cloud_records((identity.name,))
+            self.intake.reports.handle_session_change(identity.name)
         self._districts.start_exchanges(identity.name, is_new_session=True)
 
     def handle_disconnect(self, peer: str) -> None:
         self._peers.pop(peer, None)
         self._forget_leader(peer)
         self.intake.field.statuses.handle_disconnect(peer)
+        self.intake.reports.handle_session_change(peer)
         self._districts.stop_exchanges(peer)
         self._check_catch_up()
 
@@ -132,6 +136,8 @@ class GatewayNode:
                 self.intake.field.statuses.handle_receipt(peer, message)
             case messages.RelayedRequest():
                 self._handle_relayed_request(peer, message.leader, message.request)
+            case _ if isinstance(message, GatewayReportRequest):
+                self.intake.reports.handle_message(peer, message)
             case _:
                 if peer in self._uninformed_clouds:  # It may be about to lead, and then needs the deadline.
                     self._finish_update()
@@ -223,6 +229,9 @@ class GatewayNode:
             update = replace(update, assignment=assignment)
             if replaced := list_replaced_sensors(self._held.assignment, assignment):
                 self.intake.field.retain_sensors(self._districts.sensor_districts.keys() - replaced)
+                self.intake.reports.contacts.retain_sensors(
+                    self._districts.sensor_districts.keys() - replaced
+                )
         self._held.store_update(update)
         if update.assignment_digest != previous_digest:
             self._apply_assignment()
@@ -261,6 +270,7 @@ class GatewayNode:
             self._cloud_directory.update_addresses(assignment.clouds)
             self._send_cloud_records(CLOUD_NAMES)
             self._districts.apply_assignment(assignment)
+            self.intake.reports.contacts.retain_sensors(self._districts.sensor_districts)
             self.intake.field.retain_sensors(self._districts.sensor_districts)
         self._set_dial_targets()
         for name, identity in self._peers.items():
@@ -288,6 +298,8 @@ class GatewayNode:
                 self._vote_log.rewrite_abstentions()
             case storage.RECENT_TABLE | storage.PENDING_TABLE:
                 self.intake.outcomes.rewrite_rows()
+            case _ if table in RELAY_TABLES:
+                self.intake.reports.repair_row(table, key)
             case _ if table in FIELD_TABLES:
                 self.intake.field.repair_row(table, key)
             case _ if table == REVOCATION_TABLE:

@@ -61,17 +61,22 @@ class UpdateCache:
 
     def build_fetch_reply(self, sensor_index: int, request: FetchRequest) -> tuple[bytes, Update]:
         """Return the encoded reply and the update in it."""
+        report_sections = self._intake.reports.handle_fetch(sensor_index, request)
         if request.is_query:
-            return self._build_query_reply(request)
+            return self._build_query_reply(request, report_sections)
         intake, version = self._intake, self._intake.certified.version
         lacks_release = intake.release is not None and intake.release.release.number > request.held_release
         district = intake.districts.sensor_districts[sensor_index]
         key_set = intake.certified.key_set
         field_sections = intake.field.handle_fetch(sensor_index, request, district.index, key_set.generation)
+        field_sections |= report_sections | self._build_label_sections(sensor_index, request)
         has_certificate = request.needs_label_certificate and Section.LABELS in field_sections
         if has_certificate and request.key_generation < key_set.generation:
             field_sections[Section.KEY_SET] = updates.encode_key_set(key_set)
-        is_abstaining = request.is_abstaining and Section.LABELS not in field_sections  # They may suffice.
+        is_abstaining = request.is_abstaining and not field_sections.keys() & {
+            Section.LABELS,
+            Section.LABEL_PAGE,
+        }  # They may suffice.
         plan = self._planner.plan_wake(sensor_index, is_abstaining, lacks_release)
         if lacks_release and not plan.includes_release:  # The rule does not fit the held release's scores.
             field_sections.pop(Section.ALARM_RULE, None)
@@ -116,6 +121,7 @@ class UpdateCache:
         )
         if Section.ALARM_RULE in field_sections:  # The held rule does not fit the new release's scores.
             sections[Section.ALARM_RULE] = field_sections[Section.ALARM_RULE]
+        sections |= intake.reports.handle_fetch(sensor_index, request)
         sleep_s = MIN_OVERDUE_SLEEP * period_s
         reply = FetchReply(
             Outcome.UNKNOWN, Participation.NOT_INVITED, period_s, 0, sleep_s, plan.retry_periods
@@ -176,8 +182,20 @@ class UpdateCache:
         update = _encode_update(request, sections)
         return messages.encode_fetch_reply(reply) + update.data, update
 
-    def _build_query_reply(self, request: FetchRequest) -> tuple[bytes, Update]:
-        sections = self.build_model_sections(request, request.needs_version, request.needs_version)
+    def _build_label_sections(self, sensor_index: int, request: FetchRequest) -> dict[Section, bytes]:
+        key_set = self._intake.certified.key_set
+        if not request.supports_sections or request.key_generation > key_set.generation:
+            return {}
+        page = self._intake.reports.find_label_page(sensor_index, request.label_cursor, key_set.generation)
+        sections = {} if page is None else {Section.LABEL_PAGE: page}
+        if sections and request.key_generation < key_set.generation:
+            sections[Section.KEY_SET] = updates.encode_key_set(key_set)
+        return sections
+
+    def _build_query_reply(
+        self, request: FetchRequest, sections: dict[Section, bytes]
+    ) -> tuple[bytes, Update]:
+        sections |= self.build_model_sections(request, request.needs_version, request.needs_version)
         update = _encode_update(
             request, self._add_clock_sections(sections) if request.needs_clock else sections
         )

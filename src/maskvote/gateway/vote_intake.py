@@ -8,6 +8,7 @@ from maskvote.gateway.held_version import HeldVersion
 from maskvote.gateway.outcomes import OutcomeLedger
 from maskvote.gateway.radio_meter import RadioMeter
 from maskvote.gateway.replication import StatusCallback
+from maskvote.gateway.report_relay import ReportRelay
 from maskvote.gateway.rollout import AdmissionControl
 from maskvote.gateway.vote_log import VoteLog
 from maskvote.protocol.backhaul_messages import RoundSchedule, RoundUpdate
@@ -45,6 +46,7 @@ class VoteIntake:
         self.outcomes, self.field = OutcomeLedger(host), FieldService(host)
         gateway_index = parse_node_name(identity.name)[1]
         self.districts = DistrictSet(host, gateway_index, self.vote_log, config.replication_timeout_s)
+        self.reports = ReportRelay(host, self._get_key_generation)
         self.radio_meter = RadioMeter(config.radio_bits_per_second, host.duration_clock.get_time_s)
         self.admission = AdmissionControl()
         self._deadline_s = self._leader_change_s = host.duration_clock.get_time_s()
@@ -98,6 +100,7 @@ class VoteIntake:
             self.leader, self._leader_change_s = leader, self.host.duration_clock.get_time_s()
         self.outcomes.set_leader(leader)
         self.field.set_leader(leader)
+        self.reports.set_leader(leader)
 
     # Requests from sensors
 
@@ -130,6 +133,10 @@ class VoteIntake:
     def get_pair_key(self, sensor_index: int) -> bytes | None:
         """A revoked sensor has one too, but only for `log_revoked_votes`."""
         return self.districts.pair_keys.get(sensor_index)
+
+    def _get_key_generation(self, sensor_index: int) -> int:
+        district = self.districts.sensor_districts[sensor_index]
+        return int(district.key_generations[district.positions[sensor_index]])
 
     def can_partner_be_ahead(self, sensor_index: int) -> bool:
         """Whether the sensor's other gateway may hold a rollback that withdraws `release`."""

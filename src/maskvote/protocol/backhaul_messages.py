@@ -23,6 +23,7 @@ from maskvote.protocol.log_messages import (
 )
 from maskvote.protocol.registry import ClusterParameters, District, NodeRecord
 from maskvote.protocol.releases import CertifiedRelease
+from maskvote.protocol.report_backhaul import CloudReportMessage, GatewayReportReply, GatewayReportRequest
 from maskvote.protocol.revocation_messages import (
     RevocationsReceipt,
     RevocationsRequest,
@@ -418,6 +419,7 @@ class RelayReplies(Message, frozen=True, tag=66):
 
 CloudToCloudMessage = (
     CloudLogMessage
+    | CloudReportMessage
     | CloudAddresses
     | VersionSignature
     | EarlySummaries
@@ -444,6 +446,7 @@ CloudToGatewayMessage = (
     | RelayedRequest
     | FieldUpdate
     | StatusReceipt
+    | GatewayReportRequest
 )
 GatewayToCloudMessage = (
     WitnessReply
@@ -460,6 +463,7 @@ GatewayToCloudMessage = (
     | FieldRequest
     | AlarmReport
     | StatusReport
+    | GatewayReportReply
 )
 GatewayToGatewayMessage = VoteInventory | VoteCopies | VoteCopiesReceipt | HeldVotes
 

@@ -2,7 +2,7 @@
 
 Each generation of a gateway has a wrapping key. It is sealed to the gateway's node key with X25519 and
 AES-GCM, and encrypts each pair key in AES-CTR mode, with the key's ID as the counter. See
-journal/key-custody.md.
+journal/key-custody.md. Report keys reach the cloud nodes in the same way, under one shared wrapping key.
 """
 
 import hashlib
@@ -17,11 +17,14 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from numpy.typing import NDArray
 
 from maskvote.protocol.keys import PAIR_KEY_SIZE_BYTES, derive_key, derive_pair_key, derive_sensor_secret
+from maskvote.protocol.reports import derive_report_key
 
+CLOUD_RECIPIENT = -1  # in place of a gateway's index
 KEY_ID_TYPE = np.dtype("<i8")
 KEY_TYPE = np.dtype((np.void, PAIR_KEY_SIZE_BYTES))
 KEY_GENERATION_COUNT = 2**16
 X25519_KEY_SIZE_BYTES = 32
+SEALED_SECRET_SIZE_BYTES = X25519_KEY_SIZE_BYTES + 32 + 16  # the sender's key, the secret and the tag
 FIELD_PRIME = 2**255 - 19
 _NONCE = bytes(12)  # Each AES-GCM key encrypts one message.
 
@@ -33,6 +36,8 @@ class SealedKeys(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     `key_ids` is ascending int64[n] from `compute_key_ids`. `encrypted_keys` has 16 bytes for each, or is
     empty in a request for these keys. `sealed_secret` is the sealed wrapping key; it is empty in an addition.
+
+    With `gateway` CLOUD_RECIPIENT they are report keys, and `split_cloud_secrets` decodes `sealed_secret`.
     """
 
     gateway: int
@@ -66,16 +71,23 @@ def compute_key_ids(sensor_indexes: NDArray[np.integer], key_generations: NDArra
 
 
 def seal_keys(fleet_secret: bytes, request: SealedKeys, public_key: bytes = b"") -> SealedKeys:
-    """Return the requested keys, and with the gateway's Ed25519 `public_key` also its sealed wrapping key."""
+    """Return the requested keys, and with the gateway's Ed25519 `public_key` also its sealed wrapping key.
+
+    For CLOUD_RECIPIENT, `public_key` is the concatenation of the cloud nodes' keys.
+    """
     gateway, generation, key_ids = request.gateway, request.generation, request.get_key_ids()
     sensors = (divmod(key_id, KEY_GENERATION_COUNT) for key_id in key_ids.tolist())
-    pair_keys = b"".join(
-        derive_pair_key(derive_sensor_secret(fleet_secret, *sensor), gateway, generation)
-        for sensor in sensors
-    )
-    wrapping_key = derive_key(fleet_secret, b"maskvote wrapping 1", gateway, generation)
-    sealed_secret = _seal_secret(wrapping_key, public_key) if public_key else b""
-    encrypted_keys = apply_key_stream(wrapping_key, key_ids, pair_keys)
+    secrets = (derive_sensor_secret(fleet_secret, *sensor) for sensor in sensors)
+    if gateway == CLOUD_RECIPIENT:
+        keys = b"".join(map(derive_report_key, secrets))
+        wrapping_key = derive_key(fleet_secret, b"maskvote report wrapping 1", 0, 0)
+        recipients = _split_bytes(public_key, X25519_KEY_SIZE_BYTES)
+        sealed_secret = b"".join(key + _seal_secret(wrapping_key, key) for key in recipients)
+    else:
+        keys = b"".join(derive_pair_key(secret, gateway, generation) for secret in secrets)
+        wrapping_key = derive_key(fleet_secret, b"maskvote wrapping 1", gateway, generation)
+        sealed_secret = _seal_secret(wrapping_key, public_key) if public_key else b""
+    encrypted_keys = apply_key_stream(wrapping_key, key_ids, keys)
     return SealedKeys(gateway, generation, request.key_ids, encrypted_keys, sealed_secret)
 
 
@@ -101,6 +113,17 @@ def unseal_secret(sealed_secret: bytes, node_key: Ed25519PrivateKey) -> bytes | 
         return cipher.decrypt(_NONCE, ciphertext, None)
     except (ValueError, InvalidTag):
         return None
+
+
+def split_cloud_secrets(sealed_secret: bytes) -> dict[bytes, bytes]:
+    """Return the sealed wrapping key of the report keys, by cloud node's public key."""
+    pieces = _split_bytes(sealed_secret, X25519_KEY_SIZE_BYTES + SEALED_SECRET_SIZE_BYTES)
+    return {piece[:X25519_KEY_SIZE_BYTES]: piece[X25519_KEY_SIZE_BYTES:] for piece in pieces}
+
+
+def _split_bytes(data: bytes, size_bytes: int) -> list[bytes]:
+    """A shorter last piece is dropped."""
+    return [data[end - size_bytes : end] for end in range(size_bytes, len(data) + 1, size_bytes)]
 
 
 def _seal_secret(wrapping_key: bytes, public_key: bytes) -> bytes:

@@ -18,6 +18,7 @@ from maskvote.cloud.state.cluster_state import build_genesis_content
 from maskvote.cloud.state.operators import OPERATIONS_PART, Operations, Operator, RadioBudget
 from maskvote.cloud.state.pair_keys import PAIR_KEYS_PART, list_key_requests
 from maskvote.cloud.state.release_state import INITIAL_RELEASE_PART
+from maskvote.cloud.state.report_keys import REPORT_KEYS_PART, ReportKeyTable, build_report_key_request
 from maskvote.cloud.state.trusted_clips import RETIRED_PART
 from maskvote.consensus.genesis import create_genesis
 from maskvote.model.clips import LabelledClips
@@ -51,6 +52,7 @@ class ClusterPlan:
     sensor_districts: NDArray[np.integer]
     sensor_names: Sequence[str]
     strata: bytes = b""  # as in Fleet
+    revoked: bytes = b""  # as in Fleet, or empty
     districts: Sequence[District]
     clouds: Sequence[NodeAddresses]
     gateways: Sequence[NodeAddresses]
@@ -113,6 +115,7 @@ def provision_cluster(plan: ClusterPlan, output_directory: Path) -> ProvisionedC
         key_set=sign_key_set(authority.root_key, anchor.cluster_id, 0, (first, second, third)),
     )
     fleet = create_fleet(plan.sensor_districts, plan.strata)
+    fleet = msgspec.structs.replace(fleet, revoked=plan.revoked or fleet.revoked)
     record, parts, version = build_genesis_content(
         plan.parameters,
         plan.trusted,
@@ -131,8 +134,15 @@ def provision_cluster(plan: ClusterPlan, output_directory: Path) -> ProvisionedC
         partial(seal_keys, authority.fleet_secret, request, public_key)
         for request, public_key in zip(list_key_requests(topology, [fleet]), public_keys, strict=True)
     ]
-    sealed_keys = map_in_processes(operator.call, jobs, fleet.sensor_count // MIN_SENSORS_PER_PROCESS)
+    cloud_public_keys = b"".join(topology.key_set.public_keys)
+    jobs.insert(
+        0, partial(seal_keys, authority.fleet_secret, build_report_key_request(fleet), cloud_public_keys)
+    )
+    report_keys, *sealed_keys = map_in_processes(
+        operator.call, jobs, fleet.sensor_count // MIN_SENSORS_PER_PROCESS
+    )
     parts[PAIR_KEYS_PART] = msgspec.msgpack.encode(dict(enumerate(sealed_keys)))
+    parts[REPORT_KEYS_PART] = msgspec.msgpack.encode(ReportKeyTable(report_keys))
     parts[RETIRED_PART] = plan.retired_fingerprints
     if plan.initial_release is not None:
         parts[INITIAL_RELEASE_PART] = msgspec.msgpack.encode(plan.initial_release)

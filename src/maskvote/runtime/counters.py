@@ -9,6 +9,7 @@ _SHARED_NAMES = """
     rejected_unauthorized_peer rejected_unread_messages
 """
 _CLOUD_NAMES = """
+    pulled_report_rows rejected_report stored_reports unverified_reports
     alarm_rule_failures rejected_release_offer
     aggregation_failures rejected_api_forbidden rejected_api_invalid rejected_broken_chain
     rejected_log_entry rejected_log_sender rejected_malformed_report rejected_part_hash
@@ -25,7 +26,7 @@ _GATEWAY_NAMES = """
     rejected_unknown_method rejected_unknown_option rejected_unknown_resource rejected_unknown_sensor
     rejected_unknown_session rejected_vote_conflict rejected_vote_malformed rejected_vote_not_invited
     rejected_vote_unavailable rejected_vote_wrong_round rejected_wrong_round_copy releases_deferred
-    votes_stored votes_uncounted
+    rejected_report_quota votes_stored votes_uncounted
 """
 
 

@@ -10,6 +10,11 @@ BATCH_SIZE_BYTES = 2**20
 BATCH_INTERVAL_S = 0.05
 
 
+def record_damage(host: Host, table: str, key: int) -> None:
+    host.counters["damaged_rows"] += 1
+    host.record_event("row_damaged", table=table, key=key)
+
+
 def start_scrubbing(
     host: Host, handle_damage: Callable[[str, int], None], pass_interval_s: float | None = None
 ) -> None:
@@ -22,8 +27,7 @@ def start_scrubbing(
     def verify_batch(start: RowId) -> None:
         damaged_rows, next_row = host.store.verify_rows(start, BATCH_SIZE_BYTES)
         for table, key in damaged_rows:
-            host.counters["damaged_rows"] += 1
-            host.record_event("row_damaged", table=table, key=key)
+            record_damage(host, table, key)
             if table == FORMAT_TABLE:
                 repair_format_row(host.store, key)
             elif (table, key) != LOST_COMMITS_ROW:  # The node catches up, as it does from an old disk.

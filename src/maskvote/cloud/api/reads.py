@@ -31,6 +31,7 @@ from maskvote.cloud.state.pair_keys import (
     get_required_keys,
     list_missing_keys,
 )
+from maskvote.cloud.state.report_keys import list_missing_report_keys
 from maskvote.cloud.state.trusted_clips import list_exposed_fingerprints
 from maskvote.errors import InputError
 from maskvote.model.clip_copies import encode_fingerprints
@@ -168,9 +169,11 @@ class Reader:
     async def get_key_requests(self, request: web.Request) -> object:
         if "gateway" not in request.query:
             topology = add_session_keys(self._state, self._node.get_peer_identity)
-            if topology == self._state.topology:
-                return get_missing_keys(self._state)
-            return list_missing_keys(self._state, topology)
+            is_unchanged = topology == self._state.topology
+            requests = (
+                get_missing_keys(self._state) if is_unchanged else list_missing_keys(self._state, topology)
+            )
+            return [*requests, *list_missing_report_keys(self._state)]  # The last one is sealed first.
         gateway = parse_integer(request, "gateway", 0, 0, MAX_GATEWAY_COUNT)
         return get_required_keys(self._state)[gateway : gateway + 1]
 

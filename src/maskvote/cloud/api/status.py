@@ -9,9 +9,11 @@ from maskvote.cloud.api.advice import find_advice
 from maskvote.cloud.api.views import Health, NodeRow, NodeState, RadioSummary, RoundProgress, Status
 from maskvote.cloud.node import CloudNode, RoundStatus
 from maskvote.cloud.state.operators import OPERATIONS_PART, CloudRecord, CloudRegistry, Operations
+from maskvote.cloud.state.report_keys import list_missing_report_keys
 from maskvote.protocol.entries import decode_record
 from maskvote.protocol.keys import get_cloud_name, get_gateway_name
 from maskvote.protocol.registry import NodeRecord, Topology, get_quorum_size
+from maskvote.release.gate import count_missing_clips
 
 # A round counts as stalled half a period after its deadline, within these bounds.
 MIN_OVERDUE_S, MAX_OVERDUE_S = 2.0, 60.0
@@ -40,6 +42,8 @@ def build_status(node: CloudNode) -> Status:
         delayed_round = round_status.round_number if _is_round_open(node, round_status) else None
     if keyless not in reason:  # It may be why the round is delayed.
         reason += keyless
+    if log.is_caught_up and list_missing_report_keys(node.state):
+        reason += "; the cloud lacks report keys, so gateways could forge reports (run any `sensors bundle`)"
     if node.holds_fleet_secret and log.is_caught_up and not keyless:
         reason += "; the sensor keys are sealed: delete fleet.secret from each cloud node, and restart it"
     progress = _build_progress(node, round_status) if log.is_caught_up else None
@@ -225,6 +229,7 @@ def _build_progress(node: CloudNode, status: RoundStatus) -> RoundProgress:
     released_version = None if state.release is None else state.release.number
     if not version.is_training:
         phase = "release" if job else "finished"
+    missing_no_leak_count, missing_leak_count = count_missing_clips(state.trusted)
     return RoundProgress(
         version=version.number,
         is_released=released_version == version.number or not (version.is_training or note),
@@ -241,6 +246,8 @@ def _build_progress(node: CloudNode, status: RoundStatus) -> RoundProgress:
         released_version=released_version,
         unapproved_version=None if releases.unapproved is None else releases.unapproved.release.number,
         release_note=note,
+        missing_leak_clips=missing_leak_count,
+        missing_no_leak_clips=missing_no_leak_count,
     )
 
 

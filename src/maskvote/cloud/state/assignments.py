@@ -30,6 +30,12 @@ def list_gateway_districts(state: ClusterState, gateway: int) -> list[int]:
     return state.compute_cached("gateway_districts", ["topology"], build_table).get(gateway, [])
 
 
+def list_sensor_gateways(state: ClusterState, sensor: int) -> tuple[int, ...]:
+    if sensor >= state.fleet.sensor_count:
+        return ()
+    return state.topology.districts[state.fleet.get_districts().item(sensor)].get_gateways()
+
+
 def get_district_gateways(state: ClusterState) -> dict[int, Sequence[int]]:
     """Return the gateways of each district. The largest come first, since they take longest."""
 

@@ -7,10 +7,11 @@ import numpy as np
 
 from maskvote.cloud.state.cluster_state import Change, ClusterState
 from maskvote.cloud.state.commands import EnrollNode
+from maskvote.cloud.state.report_keys import REPORT_KEYS_PART, add_report_keys, get_report_key_table
 from maskvote.errors import InputError
 from maskvote.protocol.keys import Identity, get_gateway_name
 from maskvote.protocol.registry import Fleet, Topology
-from maskvote.protocol.sealed_keys import KEY_ID_TYPE, KEY_TYPE, SealedKeys, compute_key_ids
+from maskvote.protocol.sealed_keys import CLOUD_RECIPIENT, KEY_ID_TYPE, KEY_TYPE, SealedKeys, compute_key_ids
 
 PAIR_KEYS_PART = "pair_keys"
 
@@ -107,8 +108,11 @@ def replace_gateway_keys(state: ClusterState, command: EnrollNode) -> dict[str, 
 def add_keys(state: ClusterState, additions: Sequence[SealedKeys]) -> Change:
     """Add the keys that are still required, and drop those gateways' other keys. Repeating it is harmless."""
     table, required = dict(get_key_table(state)), get_required_keys(state)
+    report_keys = held_report_keys = get_report_key_table(state)
     for added in additions:
         _validate_keys(added)
+        if added.gateway == CLOUD_RECIPIENT:
+            report_keys = add_report_keys(state, report_keys, added)
         if not 0 <= added.gateway < len(required) or required[added.gateway].generation != added.generation:
             continue
         held = get_sealed_keys(state, added.gateway, added.generation)
@@ -123,7 +127,8 @@ def add_keys(state: ClusterState, additions: Sequence[SealedKeys]) -> Change:
             np.where(is_held, held_keys, added_keys)[is_kept].tobytes(),
             held.sealed_secret or added.sealed_secret,
         )
-    return Change({PAIR_KEYS_PART: table})
+    parts: dict[str, object] = {} if report_keys is held_report_keys else {REPORT_KEYS_PART: report_keys}
+    return Change(parts | {PAIR_KEYS_PART: table})
 
 
 def _validate_keys(keys: SealedKeys) -> None:

@@ -11,6 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from maskvote.cloud.state.cluster_state import build_genesis_content
 from maskvote.cloud.state.operators import OPERATIONS_PART, Operations, RadioBudget
 from maskvote.cloud.state.pair_keys import PAIR_KEYS_PART, list_key_requests
+from maskvote.cloud.state.report_keys import REPORT_KEYS_PART, ReportKeyTable, build_report_key_request
 from maskvote.consensus.genesis import create_genesis
 from maskvote.model.clips import LabelledClips
 from maskvote.model.features import FEATURE_COUNT
@@ -83,6 +84,10 @@ def seal_gateway_keys(request: SealedKeys) -> SealedKeys:
     return seal_keys(FLEET_SECRET, request, identity.public_key)
 
 
+def seal_report_keys(request: SealedKeys, key_set: KeySet) -> SealedKeys:
+    return seal_keys(FLEET_SECRET, request, b"".join(key_set.public_keys))
+
+
 def create_node_record(name: str) -> NodeRecord:
     return NodeRecord(f"{name}:1", f"{name}:2")
 
@@ -121,6 +126,8 @@ def create_deployment(
     record, parts, version = build_genesis_content(parameters, trusted, topology, fleet, names, START_TIME_S)
     sealed_keys = map(seal_gateway_keys, list_key_requests(topology, [fleet]))
     parts[PAIR_KEYS_PART] = msgspec.msgpack.encode(dict(enumerate(sealed_keys)))
+    report_keys = seal_report_keys(build_report_key_request(fleet), topology.key_set)
+    parts[REPORT_KEYS_PART] = msgspec.msgpack.encode(ReportKeyTable(report_keys))
     operations = Operations({FIRST_OPERATOR.name: FIRST_OPERATOR}, {}, RadioBudget(1e9))
     parts[OPERATIONS_PART] = msgspec.msgpack.encode(operations)
     return Deployment(

@@ -1,0 +1,101 @@
+"""A stored table whose rows merge in any order, with the digests by which cloud nodes compare it."""
+
+import hashlib
+from collections.abc import Callable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.errors import DamagedRowError
+from maskvote.runtime.host import Host
+from maskvote.runtime.migrations import migrate_table
+from maskvote.runtime.scrubbing import record_damage
+from maskvote.runtime.store import MAX_KEY, scan_intact_rows
+
+BUCKET_KEY_COUNT = 32  # Merging that many full records takes about 30 ms.
+LOADED_KEYS_PER_STEP = 2048
+DIGEST_TYPE = np.dtype("<u8")
+
+Digests = NDArray[np.uint64]
+# Commutative and idempotent. Equal contents must have equal bytes.
+MergeFunction = Callable[[bytes, bytes], bytes]
+
+
+class ReplicatedTable:
+    """Row `key` belongs to the sensors from `key * sensors_per_key` on. An absent row is empty."""
+
+    def __init__(self, host: Host, name: str, merge: MergeFunction, sensors_per_key: int = 1) -> None:
+        self._host, self.name, self._merge, self._sensors_per_key = host, name, merge, sensors_per_key
+        migrate_table(host.store, name)
+        self._digests: Digests = np.zeros(0, DIGEST_TYPE)  # by key; 0 for an absent row
+        self._listeners: list[Callable[[int], object]] = []
+        self._next_loaded_key = 0
+        self.deletion_count = 0
+
+    @property
+    def is_loaded(self) -> bool:
+        """Whether the keys and digests are complete. Rows can be read and merged before that."""
+        return self._next_loaded_key == MAX_KEY
+
+    def add_listener(self, listener: Callable[[int], object]) -> None:
+        """`listener(key)` follows each change of a row, before the store is synced."""
+        self._listeners.append(listener)
+
+    def get_key_count(self, sensor_count: int) -> int:
+        return -(-sensor_count // self._sensors_per_key)
+
+    def load_digests(self, sensor_count: int) -> None:
+        """Read the next rows. Call it until `is_loaded`."""
+        start, stop = self._next_loaded_key, self._next_loaded_key + LOADED_KEYS_PER_STEP
+        self._next_loaded_key = stop = MAX_KEY if stop >= self.get_key_count(sensor_count) else stop
+        for key, value in scan_intact_rows(self._host.store, self.name, start, stop)[0]:
+            self._set_digest(key, value)
+
+    def list_keys(self) -> NDArray[np.intp]:
+        return np.flatnonzero(self._digests)
+
+    def get_row(self, key: int) -> bytes:
+        try:
+            return self._host.store.get(self.name, key) or b""
+        except DamagedRowError:
+            record_damage(self._host, self.name, key)
+            self.delete_row(key)
+            return b""
+
+    def merge_row(self, key: int, value: bytes) -> None:
+        held = self.get_row(key)
+        self.replace_row(key, held, self._merge(held, value) if held and held != value else value)
+
+    def replace_row(self, key: int, held: bytes, value: bytes) -> None:
+        """`value` is the result of a merge with the `held` row."""
+        if value != held:
+            self._host.store.put(self.name, key, value)
+            self._announce_change(key, value)
+
+    def delete_row(self, key: int) -> None:
+        """The other cloud nodes' rows take its place, unless they delete theirs too."""
+        self._host.store.delete(self.name, key, key + 1)
+        self.deletion_count += 1
+        self._announce_change(key, b"")
+
+    def get_row_digests(self, bucket: int) -> Digests:
+        digests = self._digests[bucket * BUCKET_KEY_COUNT :][:BUCKET_KEY_COUNT]
+        return digests if len(digests) else np.zeros(BUCKET_KEY_COUNT, DIGEST_TYPE)
+
+    def compute_bucket_digests(self) -> Digests:
+        """Trailing empty buckets are omitted."""
+        digests = self._digests.reshape(-1, BUCKET_KEY_COUNT).sum(axis=1, dtype=DIGEST_TYPE)
+        return np.asarray(digests[: np.flatnonzero(digests).max(initial=-1) + 1])
+
+    def _announce_change(self, key: int, value: bytes) -> None:
+        self._set_digest(key, value)
+        self._host.call_after_sync(lambda: None)
+        for listener in self._listeners:
+            listener(key)
+
+    def _set_digest(self, key: int, value: bytes) -> None:
+        if key >= len(self._digests):
+            size = max(BUCKET_KEY_COUNT, 1 << key.bit_length())
+            self._digests = np.pad(self._digests, (0, size - len(self._digests)))
+        digest = hashlib.sha256(key.to_bytes(8) + value).digest()
+        self._digests[key] = int.from_bytes(digest[: DIGEST_TYPE.itemsize]) | 1 if value else 0

@@ -1,0 +1,191 @@
+"""Joins the parts of this package, and routes a cloud node's sessions, messages and log changes to them."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.cloud.reports.admission import ReportAdmission
+from maskvote.cloud.reports.anti_entropy import AntiEntropy
+from maskvote.cloud.reports.cluster_clock import ClusterClock
+from maskvote.cloud.reports.contacts import ContactTable
+from maskvote.cloud.reports.keyring import Keyring
+from maskvote.cloud.reports.label_pages import PageDistributor
+from maskvote.cloud.reports.records import Journal, Record
+from maskvote.cloud.reports.replicated_table import MergeFunction, ReplicatedTable
+from maskvote.cloud.reports.tokens import TOKEN_KEY_TABLE, TokenKeys
+from maskvote.cloud.reports.uploads import CURSOR_TABLE, UploadReader
+from maskvote.cloud.state.assignments import list_sensor_gateways
+from maskvote.cloud.state.cluster_state import ClusterState
+from maskvote.protocol import report_backhaul as messages
+from maskvote.protocol.keys import parse_node_name
+from maskvote.runtime.credentials import Credentials
+from maskvote.runtime.host import Callback, Host
+
+TICK_INTERVAL_S = 1.0
+UNREPORTED_TIMEOUT_S = 86400
+
+ReportMessage = messages.CloudReportMessage | messages.GatewayReportReply
+
+
+class ReportService:
+    def __init__(self, host: Host, state: ClusterState, credentials: Credentials) -> None:
+        self._host, self._state = host, state
+        self.clock, self._tokens = ClusterClock(host), TokenKeys(host, credentials)
+        admission = ReportAdmission(host, state, Keyring(state, credentials.signing_key), self._tokens)
+        self.records, self.migrated = admission.records, admission.migrated
+        self.contacts, self.pages = ContactTable(host, state, self.clock), PageDistributor(host, state)
+        self.tables = {table.name: table for table in (self.records, self.migrated, self.contacts.table)}
+        self._uploads = UploadReader(host, state, self.clock, admission, self.contacts)
+        self._anti_entropy = AntiEntropy(host, self.tables)
+        self.records.add_listener(self._request_deleted_record)
+        self._gateways: dict[str, None] = {}  # an ordered set
+        self._sent_token = b""
+        self._boot_s = host.duration_clock.get_time_s()
+        self._load_callbacks: list[Callback] = []
+        self._deletion_count = 0
+        self._checked_incarnation: int | None = None
+        self._is_synchronized = False
+
+    @property
+    def is_loaded(self) -> bool:
+        return all(table.is_loaded for table in self.tables.values())
+
+    @property
+    def is_synchronized(self) -> bool:
+        """Whether this node, once caught up, has merged the tables of the peers that were connected then."""
+        if not self._is_synchronized and self._state.log.is_caught_up and self.is_loaded:
+            self._anti_entropy.sensor_count = self._state.next_fleet.sensor_count
+            self._is_synchronized = self._anti_entropy.is_complete
+        return self._is_synchronized
+
+    def add_table(self, name: str, merge: MergeFunction) -> ReplicatedTable:
+        """Before `start`, add a table by sensor index that is replicated, repaired and backed up."""
+        return self.tables.setdefault(name, ReplicatedTable(self._host, name, merge))
+
+    def call_when_loaded(self, callback: Callback) -> None:
+        if self.is_loaded:
+            callback()
+        else:
+            self._load_callbacks.append(callback)
+
+    def read_journals(self, sensor: int) -> list[Journal]:
+        return Record(self.records.get_row(sensor)).list_journals()
+
+    def list_reported_districts(self) -> NDArray[np.bool_]:
+        """Return for each district whether a missing contact means that nobody hears the sensor.
+
+        That is so once its first enrolled gateway has sent all that it had, or has failed to for a day.
+        """
+        is_overdue = self._host.duration_clock.get_time_s() - self._boot_s > UNREPORTED_TIMEOUT_S
+        topology = self._state.topology
+        first_gateways = (
+            next((index for index in district.get_gateways() if topology.gateways[index].is_enrolled), None)
+            for district in topology.districts
+        )
+        return np.array([is_overdue or index in self._uploads.complete_gateways for index in first_gateways])
+
+    def start(self) -> None:
+        self._load_tables()
+        self._run_tick()
+
+    def handle_connect(self, peer: str) -> None:
+        role, index = parse_node_name(peer)
+        self.clock.handle_connect(peer)
+        if role == "cloud":
+            self._host.send(peer, messages.TokenKey(self._tokens.own_key))
+            self._anti_entropy.handle_connect(peer)
+        else:
+            self._gateways[peer] = None
+            self._send_token(peer)
+            self._uploads.request_reports(index)
+            self.pages.handle_connect(index)
+
+    def handle_disconnect(self, peer: str) -> None:
+        role, index = parse_node_name(peer)
+        self.clock.handle_disconnect(peer)
+        if role == "cloud":
+            self._anti_entropy.handle_disconnect(peer)
+        else:
+            self._gateways.pop(peer, None)
+            self._uploads.handle_disconnect(index)
+            self.pages.handle_disconnect(index)
+
+    def handle_message(self, peer: str, message: ReportMessage) -> None:
+        index = parse_node_name(peer)[1]
+        match message:
+            case messages.ReportUpload():
+                self._uploads.handle_upload(index, message)
+            case messages.LabelPagesReceipt():
+                self.pages.handle_receipt(index)
+            case messages.ClockRequest():
+                time_s = messages.limit_time_s(self._host.schedule_clock.get_time_s())
+                self._host.send(peer, messages.ClockReply(message.sent_s, time_s))
+            case messages.ClockReply():
+                self.clock.handle_reply(peer, message)
+                self._send_token()
+            case messages.TokenKey():
+                self._tokens.set_key(index, message.key)
+            case _:
+                self._anti_entropy.handle_message(peer, message)
+
+    def handle_log_change(self) -> None:
+        self._anti_entropy.sensor_count = self._state.next_fleet.sensor_count
+        self._delete_unlisted_sensors()
+        self.pages.handle_log_change()
+
+    def repair_row(self, table: str, key: int) -> None:
+        """Ignore a `table` of another package."""
+        if table in self.tables:
+            self.tables[table].delete_row(key)
+        elif table == CURSOR_TABLE:
+            self._uploads.reset_cursor(key)
+        elif table == TOKEN_KEY_TABLE:
+            self._tokens.write_row(key)
+
+    def _load_tables(self) -> None:
+        for table in self.tables.values():
+            if not table.is_loaded:
+                table.load_digests(self._state.next_fleet.sensor_count)
+        if not self.is_loaded:
+            self._host.clock.call_later(0, self._load_tables)
+            return
+        self.handle_log_change()
+        while self._load_callbacks:
+            self._load_callbacks.pop(0)()
+
+    def _run_tick(self) -> None:
+        self._host.clock.call_later(TICK_INTERVAL_S, self._run_tick)
+        self.clock.check_own_clock()
+        self.clock.request_due_readings()
+        self._send_token()
+        self._anti_entropy.update_exchanges()
+        self._uploads.retry_unknown_keys()
+        self._is_synchronized = self.is_synchronized
+
+    def _send_token(self, new_gateway: str | None = None) -> None:
+        """Send a new token to all gateways, or the current one to `new_gateway`."""
+        if not self.clock.is_confirmed:
+            return
+        time_s = self.clock.get_time_s()
+        message = messages.TimeToken(self._tokens.create_token(time_s), time_s)
+        if message.token != self._sent_token:
+            self._sent_token = message.token
+            self._host.broadcast(list(self._gateways), message)
+        elif new_gateway is not None:
+            self._host.send(new_gateway, message)
+
+    def _request_deleted_record(self, sensor: int) -> None:
+        """The gateways may have the only other copies of the latest reports."""
+        if self._deletion_count != self.records.deletion_count:
+            self._deletion_count = self.records.deletion_count
+            for gateway in list_sensor_gateways(self._state, sensor):
+                self._uploads.reset_cursor(gateway)
+
+    def _delete_unlisted_sensors(self) -> None:
+        """After a restore, the indexes that the backup lacks will belong to other sensors."""
+        log = self._state.log
+        if log.is_caught_up and self.is_loaded and self._checked_incarnation != log.incarnation_counter:
+            self._checked_incarnation = log.incarnation_counter
+            for table in self.tables.values():
+                keys = table.list_keys()
+                for key in keys[keys >= table.get_key_count(self._state.next_fleet.sensor_count)].tolist():
+                    table.delete_row(key)

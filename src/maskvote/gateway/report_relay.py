@@ -1,0 +1,114 @@
+"""Takes reports from sensors to all cloud nodes, and time tokens and label pages back (docs/reports.md).
+
+Reports need no leader, version or boot check.
+"""
+
+from collections.abc import Callable
+
+from maskvote.gateway.contacts import CONTACT_TABLE, ContactLog
+from maskvote.gateway.report_queue import HEADER_TABLE, REPORT_TABLE, ReportQueue
+from maskvote.gateway.report_uploader import ReportUploader
+from maskvote.protocol import report_backhaul as messages
+from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name
+from maskvote.protocol.reports import decode_report, encode_receipt
+from maskvote.protocol.sensor_messages import FetchRequest, RequestSection, Section
+from maskvote.runtime.host import Host
+
+RELAY_TABLES = (REPORT_TABLE, HEADER_TABLE, CONTACT_TABLE)
+
+
+class ReportRelay:
+    def __init__(self, host: Host, get_key_generation: Callable[[int], int]) -> None:
+        self._host, self._get_key_generation = host, get_key_generation
+        self.queue, self.contacts = ReportQueue(host), ContactLog(host, self._forward_contact)
+        self._uploaders = {
+            cloud: ReportUploader(host, cloud, self.queue, self.contacts)
+            for cloud in map(get_cloud_name, range(CLOUD_NODE_COUNT))
+        }
+        self._token = b""
+        self._pages: dict[str, dict[int, messages.SensorPages]] = {}  # by cloud node and sensor
+        self._leader: str | None = None
+        self._label_entry_index = 0
+
+    # Sensors
+
+    def handle_fetch(self, sensor: int, request: FetchRequest) -> dict[Section, bytes]:
+        """Store the request's report, and return the receipt and token sections. Send them after a sync.
+
+        Raises ValueError for a malformed report.
+        """
+        sections = {}
+        if (data := request.sections.get(RequestSection.REPORT)) is not None:
+            report = decode_report(data, request.held_release)
+            forwarded = messages.ForwardedReport(
+                sensor, self._get_key_generation(sensor), request.held_release, data
+            )
+            if (receipt := self.queue.add_report(forwarded, report, self.contacts.get_time_s())) is None:
+                self._host.counters["rejected_report_quota"] += 1
+            else:
+                sections[Section.RECEIPT] = encode_receipt(receipt)
+                for uploader in self._uploaders.values():
+                    uploader.schedule_upload()
+        if not request.is_query:
+            self.contacts.record_fetch(sensor, request.held_release, request.label_cursor)
+        if self._token and RequestSection.TOKEN_REQUEST in request.sections:
+            sections[Section.TOKEN] = self._token
+        return sections
+
+    def find_label_page(self, sensor: int, cursor: int, key_generation: int) -> bytes | None:
+        """Return the page after that of `cursor`, or the first one if no page has that cursor."""
+        held = self._pages.get(self._leader or "", {}).get(sensor)
+        if held is None or held.key_generation != key_generation:
+            return None
+        cursors = [page_cursor for page_cursor, _ in held.pages]
+        index = cursors.index(cursor) + 1 if cursor in cursors else 0
+        is_current = self.queue.get_journal_id(sensor) in (b"", held.journal_id)
+        return held.pages[index][1] if is_current and index < len(cursors) else None
+
+    # Cloud nodes
+
+    def set_leader(self, leader: str | None) -> None:
+        """The last leader's pages are served until there is another."""
+        self._leader = leader or self._leader
+
+    def handle_session_change(self, peer: str) -> None:
+        if peer in self._uploaders:
+            self._uploaders[peer].stop_uploads()
+
+    def handle_message(self, cloud: str, message: messages.GatewayReportRequest) -> None:
+        match message:
+            case messages.UploadRequest():
+                self._uploaders[cloud].handle_request(message)
+            case messages.UploadReceipt():
+                self._uploaders[cloud].handle_receipt(message)
+            case messages.ClockRequest():
+                time_s = messages.limit_time_s(self._host.schedule_clock.get_time_s())
+                self._host.send(cloud, messages.ClockReply(message.sent_s, time_s))
+            case messages.TimeToken():
+                self._token = message.token
+                self.contacts.set_cloud_time(message.time_s)
+                self.queue.delete_expired_reports(message.time_s)
+            case messages.LabelPages():
+                self._store_pages(cloud, message)
+
+    def repair_row(self, table: str, key: int) -> None:
+        if table == REPORT_TABLE:
+            self.queue.delete_damaged_row(key)
+        elif table == HEADER_TABLE:
+            self.queue.write_header()
+        else:
+            self.contacts.write_row(key)
+
+    def _store_pages(self, cloud: str, message: messages.LabelPages) -> None:
+        """A former leader's message can follow its successor's, so each sender's pages are kept apart."""
+        if message.is_reset:
+            self._pages[cloud] = {}
+        self._pages[cloud] |= message.sensors
+        self._host.send(cloud, messages.LabelPagesReceipt())
+        if message.entry_index is not None and message.entry_index != self._label_entry_index:
+            self._label_entry_index = message.entry_index
+            self._host.record_event("labels_held", entry_index=message.entry_index)
+
+    def _forward_contact(self, sensor: int) -> None:
+        for uploader in self._uploaders.values():
+            uploader.add_contact(sensor)

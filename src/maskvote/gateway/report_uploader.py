@@ -1,0 +1,84 @@
+"""Sends the queued reports and the changed contacts to one cloud node, one upload at a time."""
+
+from itertools import islice
+
+from maskvote.gateway.contacts import ContactLog
+from maskvote.gateway.report_queue import ReportQueue
+from maskvote.protocol.report_backhaul import (
+    CONTACT_ROW,
+    MAX_UPLOAD_CONTACT_COUNT,
+    QueueCursor,
+    ReportUpload,
+    UploadReceipt,
+    UploadRequest,
+)
+from maskvote.runtime.host import Host, Timer
+
+UPLOAD_DELAY_S = 0.5  # in which further reports join the upload
+# On a slow backhaul uploads are small and pause for several round trips, so that rounds keep most of it.
+SLOW_ROUND_TRIP_S, PAUSE_ROUND_TRIP_COUNT, MAX_PAUSE_S = 0.25, 10, 5.0
+SLOW_UPLOAD_SIZE_BYTES, FAST_UPLOAD_SIZE_BYTES = 640, MAX_UPLOAD_CONTACT_COUNT * CONTACT_ROW.itemsize
+
+
+class ReportUploader:
+    def __init__(self, host: Host, cloud: str, queue: ReportQueue, contacts: ContactLog) -> None:
+        self._host, self._cloud, self._queue, self._contacts = host, cloud, queue, contacts
+        self._attempt: int | None = None  # None without a request
+        self._sequence = 0  # of the next report to send
+        self._unsent_contacts = dict.fromkeys(contacts.rows)  # an ordered set of sensors
+        self._sent_contacts: list[int] | None = None  # None unless an upload awaits its receipt
+        self._sent_s, self._sent_bytes, self._is_slow = 0.0, 0, True
+        self._timer: Timer | None = None
+
+    def add_contact(self, sensor: int) -> None:
+        self._unsent_contacts[sensor] = None
+        self.schedule_upload()
+
+    def schedule_upload(self, delay_s: float = UPLOAD_DELAY_S) -> None:
+        if self._attempt is not None and self._sent_contacts is None and self._timer is None:
+            self._timer = self._host.clock.call_later(delay_s, self._send_upload)
+
+    def handle_request(self, request: UploadRequest) -> None:
+        """A node with an empty disk, or one that asks again within a session, also gets all contacts."""
+        sequence = self._queue.find_sequence(request.cursor)
+        if sequence is None or self._attempt is not None:
+            self._unsent_contacts = dict.fromkeys(self._contacts.rows)
+        self.stop_uploads()
+        self._attempt = request.attempt
+        self._sequence = self._queue.stored_sequences[self._cloud] = sequence or 0
+        self.schedule_upload()
+
+    def handle_receipt(self, receipt: UploadReceipt) -> None:
+        if receipt.attempt != self._attempt:
+            return
+        if receipt.is_stored:
+            self._queue.stored_sequences[self._cloud] = self._sequence
+        round_trip_s, self._sent_contacts = self._host.clock.get_time_s() - self._sent_s, None
+        if self._sent_bytes >= SLOW_UPLOAD_SIZE_BYTES:
+            self._is_slow = round_trip_s >= SLOW_ROUND_TRIP_S
+        if self._has_backlog():
+            self.schedule_upload(self._is_slow * min(PAUSE_ROUND_TRIP_COUNT * round_trip_s, MAX_PAUSE_S))
+
+    def stop_uploads(self) -> None:
+        self._unsent_contacts |= dict.fromkeys(self._sent_contacts or ())
+        self._attempt = self._sent_contacts = None
+
+    def _has_backlog(self) -> bool:
+        return self._sequence < self._queue.end_sequence or bool(self._unsent_contacts)
+
+    def _send_upload(self) -> None:
+        self._timer = None
+        if self._attempt is None:
+            return
+        size_bytes = SLOW_UPLOAD_SIZE_BYTES if self._is_slow else FAST_UPLOAD_SIZE_BYTES
+        reports, self._sequence = self._queue.read_reports(self._sequence, size_bytes)
+        report_bytes = sum(len(report.data) for report in reports)
+        contact_count = -(min(0, report_bytes - size_bytes) // CONTACT_ROW.itemsize)
+        self._sent_contacts = list(islice(self._unsent_contacts, contact_count))
+        for sensor in self._sent_contacts:
+            del self._unsent_contacts[sensor]
+        contacts = b"".join(self._contacts.rows.get(sensor, b"") for sensor in self._sent_contacts)
+        self._sent_s, self._sent_bytes = self._host.clock.get_time_s(), report_bytes + len(contacts)
+        cursor = QueueCursor(self._queue.boot_id, self._sequence)
+        upload = ReportUpload(self._attempt, cursor, reports, contacts, not self._has_backlog())
+        self._host.send(self._cloud, upload)

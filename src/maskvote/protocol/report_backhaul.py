@@ -1,0 +1,154 @@
+"""Reports, contacts, time and label pages on the backhaul (docs/reports.md)."""
+
+from typing import Annotated
+
+import msgspec
+import numpy as np
+
+from maskvote.protocol.reports import TOKEN_SIZE_BYTES
+
+MAX_UPLOAD_REPORT_COUNT, MAX_UPLOAD_CONTACT_COUNT = 32, 512
+MAX_REPORT_SIZE_BYTES = 4096
+MAX_TIME_S = 2**32 - 61  # so that a time that is rounded up to a minute has 32 bits
+MAX_CLOCK_DIFFERENCE_S = 60  # of two clocks that agree
+
+# A sensor's last fetch. `contact_s` is 0 if it has made none.
+CONTACT_ROW = np.dtype([("sensor", "<u4"), ("contact_s", "<u4"), ("release", "<u4"), ("label_cursor", "<u4")])
+
+_Uint32 = Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
+_Sequence = Annotated[int, msgspec.Meta(ge=0, lt=2**62)]
+_Identifier = Annotated[bytes, msgspec.Meta(max_length=32)]
+
+
+class _Message(msgspec.Struct, frozen=True, array_like=True):
+    pass
+
+
+class ClockRequest(_Message, frozen=True, tag=100):
+    """`sent_s` is on the sender's duration clock."""
+
+    sent_s: float
+
+
+class ClockReply(_Message, frozen=True, tag=101):
+    """`sent_s` is the request's, and `time_s` is the wall clock of the reply's sender."""
+
+    sent_s: float
+    time_s: _Uint32
+
+
+class TokenKey(_Message, frozen=True, tag=102):
+    """The key of the sender's time tokens."""
+
+    key: bytes
+
+
+class TimeToken(_Message, frozen=True, tag=103):
+    """It is sent once a minute, while two clocks confirm `time_s`."""
+
+    token: Annotated[bytes, msgspec.Meta(max_length=TOKEN_SIZE_BYTES)]
+    time_s: _Uint32
+
+
+class QueueCursor(_Message, frozen=True):
+    """Names the reports before `sequence`, as one boot of a gateway has numbered them."""
+
+    boot_id: _Identifier = b""
+    sequence: _Sequence = 0
+
+
+class ForwardedReport(_Message, frozen=True):
+    """A report as its sensor sent it. With `is_migrated`, `data` is an encoded MigratedState instead."""
+
+    sensor: _Uint32
+    key_generation: Annotated[int, msgspec.Meta(ge=0, lt=2**16)]
+    held_release: _Uint32
+    data: Annotated[bytes, msgspec.Meta(max_length=MAX_REPORT_SIZE_BYTES)]
+    is_migrated: bool = False
+
+
+class MigratedState(_Message, frozen=True):
+    """What a gateway of 0.3.0 or earlier had stored for one sensor.
+
+    `status` is its packed status row. `alarms` are the unlogged (sequence, state, score_bin, start_s).
+    """
+
+    status: Annotated[bytes, msgspec.Meta(max_length=64)] = b""
+    alarms: list[tuple[_Uint32, _Uint32, _Uint32, _Uint32]] = []
+
+
+class UploadRequest(_Message, frozen=True, tag=104):
+    """Asks for all reports from `cursor` on. It ends the uploads of every earlier `attempt`."""
+
+    attempt: int
+    cursor: QueueCursor
+
+
+class ReportUpload(_Message, frozen=True, tag=105):
+    """The next reports, up to `cursor`, and packed CONTACT_ROWs. With `is_complete`, nothing else waits."""
+
+    attempt: int
+    cursor: QueueCursor
+    reports: Annotated[list[ForwardedReport], msgspec.Meta(max_length=MAX_UPLOAD_REPORT_COUNT)]
+    contacts: Annotated[bytes, msgspec.Meta(max_length=MAX_UPLOAD_CONTACT_COUNT * CONTACT_ROW.itemsize)]
+    is_complete: bool
+
+
+class UploadReceipt(_Message, frozen=True, tag=106):
+    """Asks for the next upload. With `is_stored`, the cloud node has synced all of this attempt's reports,
+    except those that it refuses for good."""
+
+    attempt: int
+    is_stored: bool
+
+
+class SensorPages(_Message, frozen=True):
+    """One journal's label pages in order, as (cursor, section), signed in the key set `key_generation`."""
+
+    journal_id: bytes
+    key_generation: int
+    pages: list[tuple[int, bytes]]
+
+
+class LabelPages(_Message, frozen=True, tag=107):
+    """`is_reset` first drops all held pages. The labels up to log entry `entry_index` are complete."""
+
+    is_reset: bool
+    sensors: dict[int, SensorPages]
+    entry_index: int | None
+
+
+class LabelPagesReceipt(_Message, frozen=True, tag=108):
+    pass
+
+
+class BucketDigests(_Message, frozen=True, tag=109):
+    """uint64 for each bucket of a replicated table."""
+
+    table: str
+    digests: bytes
+
+
+class BucketRequest(_Message, frozen=True, tag=110):
+    """Asks for the rows that differ from `row_digests`, which is uint64 for each key of the bucket."""
+
+    table: str
+    bucket: int
+    row_digests: bytes
+
+
+class BucketRows(_Message, frozen=True, tag=111):
+    table: str
+    bucket: int
+    digest: int
+    rows: dict[int, bytes]
+
+
+ReplicationMessage = BucketDigests | BucketRequest | BucketRows
+CloudReportMessage = ClockRequest | ClockReply | TokenKey | ReplicationMessage
+GatewayReportRequest = ClockRequest | TimeToken | UploadRequest | UploadReceipt | LabelPages
+GatewayReportReply = ClockReply | ReportUpload | LabelPagesReceipt
+
+
+def limit_time_s(time_s: float) -> int:
+    return min(max(int(time_s), 0), MAX_TIME_S)
