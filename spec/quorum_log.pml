@@ -43,7 +43,10 @@
 #ifndef TWO_EMPTY_DISKS
 #define TWO_EMPTY_DISKS 0
 #endif
-#if (WIPES && !defined(OLD_DISKS)) || NEW_CLUSTER
+#ifndef PEER_READS
+#define PEER_READS 0      /* 1: cloud nodes that have caught up pass a read barrier without witnesses */
+#endif
+#if PEER_READS || (WIPES && !defined(OLD_DISKS)) || NEW_CLUSTER
 #define HAS_BLANKS 1
 #else
 #define HAS_BLANKS 0
@@ -168,7 +171,20 @@ byte first_peer[3], confirmed[3];
 /* History, for the bounds and the assertions. */
 byte owner[4], rollback_count, wipe_count, chosen = GENESIS;
 
+/* The proposers under whose ballots a node has accepted an entry since its last commit. It is in memory. */
+byte slot_proposers[3];
+/* A read: the last committed entry at its start, the nodes that have answered without that entry, and their
+ * slot_proposers. */
+byte read_entry, read_answers, read_proposers;
+
 hidden byte highest, entry, w;
+
+#define ACCEPTED_PROPOSER(node) (PEER_READS && accepted[node] -> 1 << (owner[accepted[node] >> 4 & 3] - 1) : 0)
+#ifdef WITHOUT_EARLIER_PROPOSERS
+#define ADD_PROPOSER(node) slot_proposers[node] = ACCEPTED_PROPOSER(node)
+#else
+#define ADD_PROPOSER(node) slot_proposers[node] = slot_proposers[node] | ACCEPTED_PROPOSER(node)
+#endif
 
 inline stop_proposer(node) {
     phase[node] = IDLE; named[node] = 0; acknowledged[node] = 0; admitted[node] = 0;
@@ -193,7 +209,8 @@ inline set_committed(node, e) {
     :: else
     fi;
     committed[node] = e;
-    accepted[node] = (INDEX(ENTRY(accepted[node])) > INDEX(e) -> accepted[node] : 0)
+    accepted[node] = (INDEX(ENTRY(accepted[node])) > INDEX(e) -> accepted[node] : 0);
+    slot_proposers[node] = ACCEPTED_PROPOSER(node)
 }
 
 inline catch_up(node, source) {
@@ -218,7 +235,7 @@ inline store_header(gateway, ballot, e) {
 }
 
 inline propose(e) {
-    accepted[self] = HEADER(promised[self], e); phase[self] = REPLICATING
+    accepted[self] = HEADER(promised[self], e); phase[self] = REPLICATING; ADD_PROPOSER(self)
 }
 
 /* Phase 1 at the witnesses: they get the committed entry's header and return any later one. Blank witnesses
@@ -293,6 +310,7 @@ inline replicate(peer) {
     promise(peer, promised[self]);
     catch_up(peer, self);
     accepted[peer] = accepted[self];
+    ADD_PROPOSER(peer);
     holders[self] = (survivors[self] || HAS_BLANKS -> holders[self] | 1 << peer : holders[self]);
     phase[self] = WITNESSING
 }
@@ -337,8 +355,24 @@ inline restore_disk(old_promised, old_accepted, old_committed) {
     stop_proposer(self);
     current = (HAS_BLANKS -> current & ~(1 << self) : current);
     for (w : 0 .. 2) { first_peer[w] = (phase[w] == CHECKING && confirmed[w] & PEER_BIT -> first_peer[w] : first_peer[w] & ~(1 << self)) }
-    promised[self] = old_promised; accepted[self] = old_accepted; committed[self] = old_committed
+    promised[self] = old_promised; accepted[self] = old_accepted; committed[self] = old_committed;
+    slot_proposers[self] = ACCEPTED_PROPOSER(self)
 }
+
+/* The nodes answer in separate steps. A read that begins just before the first answer is the hardest case. */
+inline answer_read() {
+    read_entry = (read_answers -> read_entry : chosen);
+    read_answers = read_answers | 1 << self;
+#ifndef WITHOUT_SLOT_PROPOSERS
+    read_proposers = read_proposers | slot_proposers[self];
+#endif
+    assert(read_proposers & ~read_answers || COUNT(read_answers) < 2)  /* Freshness: such a read does not pass. */
+}
+#ifdef WITHOUT_CAUGHT_UP_READERS
+#define MAY_ANSWER true
+#else
+#define MAY_ANSWER HAS(current, self)
+#endif
 
 /* A node that booted with an empty disk counts as the one empty disk until it catches up or restarts. */
 #define MAY_FAIL (!NEW_CLUSTER || TWO_EMPTY_DISKS || rollback_count || !(HAS_EMPTY_DISK(LEFT) || HAS_EMPTY_DISK(RIGHT)))
@@ -455,6 +489,10 @@ active [3] proctype cloud_node() {
 #else
         skip
 #endif
+    }
+    :: d_step {
+        PEER_READS && MAY_ANSWER && !HAS(read_answers, self) &&
+        INDEX(committed[self]) < INDEX((read_answers -> read_entry : chosen)) -> answer_read()
     }
     :: d_step {
         SNAPSHOTS && snapshot_node == 0 && promised[self] > 0 ->

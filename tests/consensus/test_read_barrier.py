@@ -37,3 +37,54 @@ def test_read_on_an_isolated_node_fails(isolated_index):
     heal()
     cluster.run_for(15)
     assert (failed, delayed) == ([None], [b"second"])
+
+
+def start_cluster():
+    """Return a cluster whose nodes have caught up with the value b"first", its leader and the followers."""
+    cluster = LogCluster()
+    cluster.commit(b"first")
+    cluster.wait_for_agreement()
+    leader = cluster.find_leader()
+    return cluster, leader, [cloud for cloud in cluster.clouds if cloud is not leader]
+
+
+def run_reads(cluster, clouds):
+    reads = [start_read(cloud) for cloud in clouds]
+    cluster.run_for(6)
+    return [value for (value,) in reads]
+
+
+@pytest.mark.parametrize("killed_index", [None, 0, 1, 2])
+def test_two_caught_up_nodes_read_without_any_gateway(killed_index):
+    cluster, _, _ = start_cluster()
+    cluster.run_only_gateways([])
+    if killed_index is not None:
+        cluster.clouds[killed_index].kill()
+    running = [cloud for cloud in cluster.clouds if cloud.is_running]
+    assert run_reads(cluster, running) == [b"first"] * len(running)
+
+
+def test_restarted_node_confirms_no_read_without_the_gateways():
+    cluster, leader, (restarted, isolated) = start_cluster()
+    heal = cluster.partition([isolated], [leader, restarted])
+    cluster.commit(b"second")
+    leader.kill()
+    restarted.kill()
+    restarted.restore_disk({})
+    cluster.run_only_gateways([])
+    cluster.run_for(30)  # The blocked messages expire with their sessions.
+    heal()
+    restarted.boot()
+    cluster.run_for(15)
+    assert isolated.node.get_part("value") == b"first"
+    assert run_reads(cluster, [restarted, isolated]) == [None, None]
+
+
+def test_entry_in_flight_blocks_reads_only_without_its_proposer():
+    cluster, leader, followers = start_cluster()
+    cluster.run_only_gateways([])
+    leader.node.propose(b"second", {"value": b"second"})
+    cluster.run_for(1)
+    assert run_reads(cluster, cluster.clouds) == [b"first"] * 3
+    leader.kill()  # The followers cannot tell whether it has committed the entry.
+    assert run_reads(cluster, followers) == [None, None]

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from functools import partial
 
 from maskvote.consensus.backup import VerifiedBackup, encode_snapshot
+from maskvote.consensus.peer_reads import list_read_quorums
 from maskvote.consensus.proposer import Proposer
 from maskvote.consensus.read_barrier import BarrierCallback
 from maskvote.consensus.reader import PartChanges
@@ -111,6 +112,13 @@ class QuorumLog(Replica):
     def repair_row(self, table: str, key: int) -> None:
         """Handle a damaged row of LOG_TABLES."""
         self._storage.repair_row(table, key)
+
+    @property
+    def has_read_quorum(self) -> bool:
+        """A read barrier can pass, either among the cloud nodes or with a leadership check."""
+        if self.leader_index is not None and self.get_wait_reason() is None:
+            return True
+        return bool(list_read_quorums(self._node_index, self._sent_status, self._election.live))
 
     def request_read_barrier(self, timeout_s: float, on_done: BarrierCallback) -> None:
         """Call `on_done(True)` once this node has every entry that was committed before this call.

@@ -10,6 +10,7 @@ from maskvote.consensus.chain import is_entry_intact
 from maskvote.consensus.election import TICKS_PER_TIMEOUT, Election
 from maskvote.consensus.genesis import read_genesis
 from maskvote.consensus.part_view import PartUpgrade, keep_parts
+from maskvote.consensus.peer_reads import SlotProposers, find_read_indexes, list_read_echoes
 from maskvote.consensus.proposer import HeaderSender, Proposer, ProposerContext
 from maskvote.consensus.read_barrier import ReadBarrier
 from maskvote.consensus.reader import LogReader, RecordArchiver
@@ -84,6 +85,7 @@ class Replica(LogReader):
         self._applied = self._storage.committed
         self._is_advancing = False
         self.is_caught_up = False
+        self._slot_proposers = SlotProposers()
         self._sent_status = self._build_status()
         self._notified_view = self._get_view()
 
@@ -295,6 +297,11 @@ class Replica(LogReader):
                 self._proposer = None
 
     def _notify_change(self) -> bool:
+        if self._reads.is_caught_up and self._reads.get_open_sequence():  # The boot needs witnesses.
+            for sequence, index in find_read_indexes(
+                self._node_index, self._build_status(), self._election.live
+            ):
+                self._reads.set_read_index(sequence, index)
         self._reads.release_reads(self.commit_index)
         self.is_caught_up |= self._reads.is_caught_up or self.is_leader
         view = self._get_view()
@@ -407,4 +414,9 @@ class Replica(LogReader):
             is_new=self._is_new(),
             is_bootstrapped=storage.is_bootstrapped,
             forked_peers=self._list_forked_peers(),
+            read_echoes=list_read_echoes(self._election.live),
+            slot_proposers=self._slot_proposers.record_header(
+                storage.committed.index, storage.accepted_header
+            ),
+            key_generation=self._witnesses.key_set.generation if self._is_key_enrolled() else None,
         )

@@ -114,6 +114,9 @@ class Status(msgspec.Struct, frozen=True, array_like=True, tag=1):
     `is_new`: it has booted with an empty disk, has no entry, and has passed no read barrier.
     `is_bootstrapped`: the operator has started the log, and the sender has no entry after the genesis.
     `forked_peers` have a last entry that contradicts the sender's log.
+    `read_echoes` has the live peers' `read_sequence`, by boot ID. `slot_proposers` ran the ballots under
+    which the sender has accepted an entry since its last commit. `key_generation` is that of its key set,
+    or None if that lacks its own key.
     """
 
     boot_id: BootId
@@ -140,6 +143,9 @@ class Status(msgspec.Struct, frozen=True, array_like=True, tag=1):
     is_new: bool = False
     is_bootstrapped: bool = False
     forked_peers: tuple[CloudIndex, ...] = ()
+    read_echoes: dict[BootId, Natural] = {}
+    slot_proposers: tuple[CloudIndex, ...] = ()
+    key_generation: Natural | None = None
 
     @property
     def witness_count(self) -> int:

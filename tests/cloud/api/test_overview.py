@@ -31,7 +31,7 @@ def test_revocation_that_the_read_barrier_reveals_refuses_the_request(path, monk
     monkeypatch.setattr(reads, "pass_read_barrier", catch_up_with_revocation)
     reader, request = (
         reads.Reader(cluster.leader, None),
-        SimpleNamespace(query={}, get_extra_info=lambda _: tls),
+        SimpleNamespace(method="GET", path=path, body_exists=False, query={}, get_extra_info=lambda _: tls),
     )
     route = next(route for route in list_routes(cluster.leader, reader) if route.path == path)
     assert asyncio.run(handle_request(cluster.leader, reader, route, request)).status == 403

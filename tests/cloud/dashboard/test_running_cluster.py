@@ -9,7 +9,7 @@ import sys
 import pytest
 
 from maskvote.cloud.api.client import Request
-from maskvote.errors import InputError
+from maskvote.errors import InputError, StalledError
 from maskvote.model.evaluation import compute_balanced_accuracy
 from maskvote.model.model_file import load_model, predict_clips
 from maskvote.release.gate import split_trusted_clips
@@ -118,6 +118,36 @@ def test_dashboard_advises_without_a_cloud_quorum(cluster, page):
     assert page.get_attribute("#evaluation", "data-stale").startswith("Not current: as of 2")
     cluster.kill_nodes(*set(CLOUDS) - killed)
     wait_for_banner(page, "Unreachable", "no cloud node")
+
+
+def test_reads_and_a_fresh_page_in_each_kind_of_outage(cluster, tmp_path):
+    def fetch_page():
+        return cluster.client.send_request(Request("GET", "/dashboard")).decode()
+
+    def assert_read_fails(*arguments):
+        with pytest.raises(StalledError):
+            cluster.run(*arguments, "--timeout-s", 2)
+
+    cluster.kill_nodes("gateway-0", "gateway-1", "gateway-2")
+    for lost_clouds in ([], ["cloud-0"]):
+        cluster.kill_nodes(*lost_clouds)
+        cluster.wait_for_status(lambda status: status.health == "stalled" and status.is_current)
+        wait_until(lambda: 'id="districts"' in fetch_page(), "the complete page")
+        assert cluster.run_json("alarms") == [] and cluster.run_json("rounds")
+        cluster.run("download", tmp_path / f"{len(lost_clouds)}.model", "--version", 1)
+        cluster.run("backup", tmp_path / f"{len(lost_clouds)}.backup")
+
+    cluster.kill_nodes("cloud-1")
+    page = fetch_page()
+    assert 'id="alarms"' in page and 'id="not-current"' in page and 'id="suspects"' not in page
+    assert cluster.run_json("alarms") == cluster.run_json("alarms", "--history") == []
+    assert b"sensor_id" in cluster.client.send_request(Request("GET", "/dashboard", {"download": "alarms"}))
+    assert_read_fails("rounds")
+
+    cluster.kill_nodes("cloud-2")
+    cluster.start_node("cloud-2")
+    assert 'id="alarms"' not in fetch_page()
+    assert_read_fails("alarms")
 
 
 def test_every_cloud_node_serves_the_page_and_csv_keeps_names_as_text(cluster):

@@ -12,7 +12,7 @@ async def pass_read_barrier(node: CloudNode, timeout_s: float = READ_BARRIER_TIM
     """Return False without a quorum; early if the node knows that, so that the client tries another."""
     outcome: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
     node.log.request_read_barrier(timeout_s, outcome.set_result)
-    while not outcome.done() and node.log.leader_index is not None and node.log.get_wait_reason() is None:
+    while not outcome.done() and node.log.has_read_quorum:
         await asyncio.wait([outcome], timeout=QUORUM_CHECK_INTERVAL_S)
     return outcome.done() and outcome.result()
 

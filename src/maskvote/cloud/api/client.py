@@ -288,11 +288,12 @@ def _is_serving(status: Status) -> bool:
     return status.is_from_leader and status.health != "stalled"
 
 
-def _rank_status(answer: tuple[Identity, Status]) -> tuple[bool, int, bool, bool]:
+def _rank_status(answer: tuple[Identity, Status]) -> tuple[bool, int, bool, bool, bool]:
     """A leader that is cut off may not know that it was replaced, so versions rank above roles."""
     identity, status = answer
     version = -1 if status.progress is None else status.progress.version
-    return (_is_serving(status), version, status.is_from_leader, identity.name == status.node)
+    has_peer = sum(row.state != "down" for row in status.clouds) > 1  # Alone, its alarms are not current.
+    return (_is_serving(status), version, has_peer, status.is_from_leader, identity.name == status.node)
 
 
 def _describe_failures(summary: str, reasons: Mapping[str, str]) -> str:
