@@ -30,7 +30,8 @@ class ServedDistrict:
             assignment.district.primary == gateway_index,
         )
         self._round_number = 0
-        self._wake_phases: tuple[CohortPlan, list[float]] | None = None
+        self._wake_phases: dict[CohortPlan, list[float]] = {}
+        self.review_invitations: RoundInvitations | None = None  # of the first review round, until it opens
         self.partner_record = assignment.partner
         partners = [index for index in assignment.district.get_gateways() if index != gateway_index]
         self.partner = get_gateway_name(partners[0]) if partners else None
@@ -47,8 +48,18 @@ class ServedDistrict:
                 RoundInvitations(cohort, self.roster, self.strata),
             )
 
-    def get_wake_phase(self, position: int) -> float:
-        plan = self.invitations.cohort.plan
-        if self._wake_phases is None or self._wake_phases[0] != plan:
-            self._wake_phases = plan, compute_wake_phases(plan, self.roster, self.strata)
-        return self._wake_phases[1][position]
+    def set_review_plan(self, plan: CohortPlan | None) -> None:
+        if plan is None or self.review_invitations is None or self.review_invitations.cohort.plan != plan:
+            self.review_invitations = (
+                None if plan is None else RoundInvitations(Cohort(plan), self.roster, self.strata)
+            )
+
+    def get_wake_phase(self, position: int, invitations: RoundInvitations | None = None) -> float:
+        """`invitations` default to those of the open round."""
+        current_plan, plan = self.invitations.cohort.plan, (invitations or self.invitations).cohort.plan
+        if (phases := self._wake_phases.get(plan)) is None:
+            self._wake_phases = {
+                key: value for key, value in self._wake_phases.items() if key == current_plan
+            }
+            phases = self._wake_phases[plan] = compute_wake_phases(plan, self.roster, self.strata)
+        return phases[position]

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from maskvote.gateway import storage
+from maskvote.gateway.review_service import ReviewService
 from maskvote.gateway.storage import ASSIGNMENT_TABLE, LEVELS_TABLE, RELEASE_TABLE, ROUND_TABLE, HeldRound
 from maskvote.protocol.backhaul_messages import Assignment, CohortPosition, RoundKey, RoundUpdate
 from maskvote.protocol.keys import TrustAnchor
@@ -25,6 +26,7 @@ class HeldVersion:
         self.assignment = storage.load_row(host, ASSIGNMENT_TABLE, Assignment)
         self.release = storage.load_row(host, RELEASE_TABLE, CertifiedRelease)
         self.deltas: dict[int, bytes] = {}
+        self.review = ReviewService(anchor)
         self._set_round(storage.load_row(host, ROUND_TABLE, HeldRound))
 
     @property

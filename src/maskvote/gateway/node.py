@@ -126,6 +126,9 @@ class GatewayNode:
             case messages.RoundPreparation():
                 self._reporter.handle_preparation(message)
                 self._finish_update()
+            case messages.SharedClipGroups():
+                if self._nonce is None and self._held.review.apply_clip_groups(message.groups):
+                    self._send_state(CLOUD_NAMES)
             case messages.SummaryRequest() | messages.TallyRequest():
                 self._handle_request(peer, message)
             case messages.UncountedVotesReceipt():
@@ -220,6 +223,10 @@ class GatewayNode:
             return
         if update.assignment is None and update.assignment_digest != self._held.assignment_digest:
             self.host.transport.disconnect(peer)  # The next session starts with this gateway's true digest.
+            return
+        if not self._held.review.apply_update(update):
+            self.host.counters["rejected_invalid_teacher"] += 1
+            self.host.transport.disconnect(peer)  # The next session starts with this gateway's true teacher.
             return
         previous_round, previous_digest = self._vote_log.round_number, self._held.assignment_digest
         if update.assignment is not None:
@@ -351,5 +358,6 @@ class GatewayNode:
             None if schedule is None else replace(schedule, remaining_s=self.intake.get_remaining_s()),
             self.intake.leader,
             position,
+            review_keys=self._held.review.keys,
         )
         self.host.broadcast(clouds, state)

@@ -27,7 +27,7 @@ from maskvote.protocol.backhaul_messages import (
     VoteCopiesReceipt,
     VoteInventory,
 )
-from maskvote.protocol.votes import VoteStatus
+from maskvote.protocol.votes import VoteStatus, is_payload_size_valid
 from maskvote.runtime.host import Host, Timer
 
 StatusCallback = Callable[[VoteStatus], None]
@@ -261,7 +261,9 @@ class Replicator:
     def _handle_copies(self, partner: str, copies: VoteCopies) -> None:
         stored = []
         for sensor_index, payload in copies.payloads.items():
-            if sensor_index not in self._district.positions or len(payload) != self._vote_size_bytes:
+            if sensor_index not in self._district.positions or not is_payload_size_valid(
+                len(payload), self._vote_size_bytes
+            ):
                 self._host.counters["rejected_malformed_copy"] += 1
             elif self._vote_log.add_vote(sensor_index, payload, is_copy=True):
                 stored.append(sensor_index)

@@ -3,6 +3,7 @@
 from collections.abc import Collection
 from dataclasses import dataclass, field, replace
 from itertools import islice
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -21,6 +22,7 @@ from maskvote.protocol.backhaul_messages import (
     TallyRequest,
 )
 from maskvote.protocol.bitmaps import decode_bitmap, encode_bitmap
+from maskvote.protocol.votes import split_payloads
 from maskvote.runtime.allocator import reserve_memory
 from maskvote.training.vote import get_layout
 
@@ -30,26 +32,45 @@ Report = SummaryReport | TallyReport
 PASS_MEMORY_BYTES = 4 * 2**20
 
 
+class _Result(NamedTuple):
+    """The fields of a report that depend on the votes."""
+
+    voters: bytes | None = b""
+    content: bytes | None = None
+    statistics: bytes = b""
+
+
+class _Selection(NamedTuple):
+    voters: bytes
+    votes: DistrictVotes
+    statistics: bytes
+
+
 @dataclass
 class _HeldTally:
-    """`result` is the bitmap and the tally that answered `request` when `stored_count` votes were stored."""
+    """`result` answered `request` when `stored_count` votes were stored."""
 
     request: TallyRequest
     partial: PartialTally = field(default_factory=PartialTally)
     stored_count: int = 0
-    result: tuple[bytes, bytes | None] = (b"", None)
+    result: _Result = field(default_factory=_Result)
 
 
 def _remove_delivery_options(request: TallyRequest) -> TallyRequest:
     return msgspec.structs.replace(request, delay_s=0.0, is_broadcast=False)
 
 
-def _build_report(
-    request: Request, voters: bytes | None, is_merged: bool, content: bytes | None, abstainers: bytes
-) -> Report:
+def _build_report(request: Request, result: _Result, is_merged: bool, abstainers: bytes) -> Report:
     report_type = SummaryReport if isinstance(request, SummaryRequest) else TallyReport
     return report_type(
-        request.key, request.collection_id, request.district, voters, is_merged, content, abstainers
+        request.key,
+        request.collection_id,
+        request.district,
+        result.voters,
+        is_merged,
+        result.content,
+        abstainers,
+        result.statistics,
     )
 
 
@@ -58,7 +79,7 @@ class Reporter:
         self._held, self._intake = held, intake
         self._preparation: RoundPreparation | None = None
         # By district, the last report's bitmap and votes. The second pass usually asks for the same.
-        self._selections: dict[int, tuple[bytes, DistrictVotes]] = {}
+        self._selections: dict[int, _Selection] = {}
         self._held_tallies: dict[int, _HeldTally] = {}  # by district
 
     def handle_preparation(self, preparation: RoundPreparation) -> None:
@@ -84,24 +105,26 @@ class Reporter:
             or preparation is None
             or not request.key == preparation.key == self._held.key
         ):
-            return _build_report(request, None, False, None, b"")
+            return _build_report(request, _Result(None), False, b"")
         is_merged = intake.districts.replicators[district.index].is_merged
-        voters, content = (
+        result = (
             self._summarize_votes(district, request, preparation)
             if isinstance(request, SummaryRequest)
             else self._tally_votes(district, request)
         )
-        return _build_report(request, voters, is_merged, content, self._encode_abstainers(district, request))
+        return _build_report(request, result, is_merged, self._encode_abstainers(district, request))
 
     def _summarize_votes(
         self, district: ServedDistrict, request: SummaryRequest, preparation: RoundPreparation
-    ) -> tuple[bytes, bytes | None]:
+    ) -> _Result:
         if (selection := self._select_votes(district, request)) is None:
-            return b"", None
+            return _Result()
         rule = get_rule(self._intake.parameters.settings)
-        return selection[0], rule.summarize_district(preparation.plan, selection[1])
+        return _Result(
+            selection.voters, rule.summarize_district(preparation.plan, selection.votes), selection.statistics
+        )
 
-    def _tally_votes(self, district: ServedDistrict, request: TallyRequest) -> tuple[bytes, bytes | None]:
+    def _tally_votes(self, district: ServedDistrict, request: TallyRequest) -> _Result:
         """A held tally stands unless the district has a new vote. A round's votes are only appended."""
         stored, held = self._intake.vote_log.payloads, self._held_tallies.get(district.index)
         if held is None or held.request != _remove_delivery_options(request):
@@ -110,11 +133,12 @@ class Reporter:
         if has_new_vote and (selection := self._select_votes(district, request)) is not None:
             rule, votes = (
                 get_rule(self._intake.parameters.settings),
-                replace(selection[1], partial_tally=held.partial),
+                replace(selection.votes, partial_tally=held.partial),
             )
-            held.result = (
-                selection[0],
+            held.result = _Result(
+                selection.voters,
                 rule.tally_district(request.shared_probes, request.district_probes, votes),
+                selection.statistics,
             )
         held.stored_count = len(stored)
         return held.result
@@ -126,7 +150,7 @@ class Reporter:
         positions = positions[district.invitations.mark_invited(request.attempt)[positions]]
         return encode_bitmap(positions, len(district.roster)) if len(positions) else b""
 
-    def _select_votes(self, district: ServedDistrict, request: Request) -> tuple[bytes, DistrictVotes] | None:
+    def _select_votes(self, district: ServedDistrict, request: Request) -> _Selection | None:
         """Return the stored votes that `request` allows, and their bitmap.
 
         A new leader's attempt can be lower than the one that admitted a vote, and a partner's copy is
@@ -144,12 +168,15 @@ class Reporter:
         if len(positions) == 0:
             return None
         sensor_indexes = district.roster[positions]
-        payloads = np.frombuffer(b"".join(map(stored.__getitem__, sensor_indexes.tolist())), np.uint8)
+        payloads = [stored[index] for index in sensor_indexes.tolist()]
+        bits, statistics = split_payloads(payloads, self._intake.vote_size_bytes)
         round_number = self._intake.vote_log.round_number
-        votes = DistrictVotes(
-            round_number, sensor_indexes, district.strata[positions], payloads.reshape(len(positions), -1)
+        votes = DistrictVotes(round_number, sensor_indexes, district.strata[positions], bits)
+        self._selections[district.index] = _Selection(
+            encode_bitmap(positions, len(district.roster)),
+            votes,
+            statistics if self._held.review.kind.needs_statistic else b"",
         )
-        self._selections[district.index] = encode_bitmap(positions, len(district.roster)), votes
         return self._selections[district.index]
 
 

@@ -73,7 +73,7 @@ class UpdateCache:
         has_certificate = request.needs_label_certificate and Section.LABELS in field_sections
         if has_certificate and request.key_generation < key_set.generation:
             field_sections[Section.KEY_SET] = updates.encode_key_set(key_set)
-        is_abstaining = request.is_abstaining and not field_sections.keys() & {
+        is_abstaining = intake.review.is_abstaining(request) and not field_sections.keys() & {
             Section.LABELS,
             Section.LABEL_PAGE,
         }  # They may suffice.
@@ -90,6 +90,8 @@ class UpdateCache:
         sections = (
             self.build_model_sections(request, includes_version, plan.includes_release) | field_sections
         )
+        if participation is Participation.VOTE_NEEDED:
+            sections |= self._build_review_sections(sensor_index, request)
         if request.needs_clock:
             sections = self._add_clock_sections(sections)
         if request.needs_usage:
@@ -159,14 +161,21 @@ class UpdateCache:
         if len(self._pinned) > MAX_PINNED_UPDATE_COUNT:
             self._pinned.popitem(last=False)
 
-    def find_update(self, request: FetchRequest, etag: bytes) -> Update | None:
-        """Versions and releases are the same at both gateways, so their download survives a failover."""
+    def find_update(self, sensor_index: int, request: FetchRequest, etag: bytes) -> Update | None:
+        """Models and shared clips are the same at both gateways, so their download survives a failover."""
         candidates = (
-            Update(messages.encode_sections(self.build_model_sections(request, *included)))
+            Update(messages.encode_sections(self.build_model_sections(request, *included) | review))
+            for review in ({}, self._build_review_sections(sensor_index, request))
             for included in ((True, True), (True, False), (False, True))
         )
         return self._pinned.get(etag) or next(
             (item for item in candidates if item.data and item.etag == etag), None
+        )
+
+    def _build_review_sections(self, sensor_index: int, request: FetchRequest) -> dict[Section, bytes]:
+        intake = self._intake
+        return intake.review.build_sections(
+            sensor_index, request, intake.parameters.settings, intake.get_levels(0)
         )
 
     def _encode_reply(

@@ -24,7 +24,7 @@ from maskvote.protocol.sensor_messages import (
     Vote,
 )
 from maskvote.protocol.versions import CertifiedVersion
-from maskvote.protocol.votes import Outcome, VoteStatus
+from maskvote.protocol.votes import Outcome, VoteStatus, is_payload_size_valid
 from maskvote.runtime.host import Host
 
 
@@ -37,7 +37,7 @@ class VoteIntake:
 
     def __init__(self, host: Host, config: GatewayConfig, identity: Identity, held: HeldVersion) -> None:
         self.host, self.generation, self._held = host, identity.generation, held
-        self.is_serving = False
+        self.is_serving, self.review = False, held.review
         self.attempt = 0
         self.schedule: RoundSchedule | None = None
         self._revoked_declarations: dict[int, set[int]] = {}  # the rounds, by sensor
@@ -60,6 +60,7 @@ class VoteIntake:
         self.vote_size_bytes = self.parameters.settings.vote_size_bytes
         for district in self.districts:
             district.set_cohort(self._held.key.round_number, update.cohorts[district.index])
+            district.set_review_plan(update.review_plans.get(district.index))
         self._revoked_declarations = {
             index: rounds for index, rounds in self._revoked_declarations.items() if self.is_revoked(index)
         }
@@ -212,7 +213,7 @@ class VoteIntake:
             or not self.certified.version.is_training
         ):
             status = VoteStatus.WRONG_ROUND
-        elif len(vote.payload) != self.vote_size_bytes:
+        elif not is_payload_size_valid(len(vote.payload), self.vote_size_bytes):
             status = VoteStatus.MALFORMED
         elif is_new and not self.is_invited(sensor_index):
             status = VoteStatus.NOT_INVITED

@@ -101,8 +101,15 @@ class WakePlanner:
         """Return the time until the sensor's next invitation, or None if it must poll first."""
         period_s, invitations = self._intake.parameters.round_period_s, district.invitations
         periods = invitations.count_sleep_periods(position, self._intake.attempt, is_voting)
+        if (review := district.review_invitations) is not None:
+            review_periods = self._count_later_rounds() - self._intake.parameters.settings.review_round_count
+            if not review.mark_invited(0).item(position):
+                review_periods += 1 + review.count_sleep_periods(position, 0, False)
+            # An earlier wake stays, since the last labelled round invites further sensors if it is delayed.
+            if review_periods <= periods:
+                periods, invitations = review_periods, review
         sleep_s = period_s * compute_vote_sleep(
-            periods, remaining_s / period_s, district.get_wake_phase(position)
+            periods, remaining_s / period_s, district.get_wake_phase(position, invitations)
         )
         if self._intake.schedule is not None and self._intake.schedule.is_paused:
             sleep_s = max(sleep_s, period_s * math.floor(BACKOFF_FACTOR * -remaining_s / period_s))

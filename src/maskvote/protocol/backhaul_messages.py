@@ -24,6 +24,7 @@ from maskvote.protocol.log_messages import (
 from maskvote.protocol.registry import ClusterParameters, District, NodeRecord
 from maskvote.protocol.releases import CertifiedRelease
 from maskvote.protocol.report_backhaul import CloudReportMessage, GatewayReportReply, GatewayReportRequest
+from maskvote.protocol.review_messages import CertifiedTeacher, RoundKind, SharedClips
 from maskvote.protocol.revocation_messages import (
     RevocationsReceipt,
     RevocationsRequest,
@@ -31,7 +32,7 @@ from maskvote.protocol.revocation_messages import (
 )
 from maskvote.protocol.versions import CertifiedVersion
 from maskvote.protocol.votes import UncountedVote
-from maskvote.training.cohort import RING_SIZE, Cohort
+from maskvote.training.cohort import RING_SIZE, Cohort, CohortPlan
 
 MAX_UNCOUNTED_BATCH_SIZE = 512  # A new leader decodes one batch from every gateway at once.
 MAX_CHANNEL_OCCUPANCY = 1e9
@@ -140,6 +141,19 @@ class CohortPosition(msgspec.Struct, frozen=True, array_like=True):
     voters: list[Count]
 
 
+class ReviewKeys(Message, frozen=True):
+    """The number and the key generation of each review input that a gateway holds."""
+
+    teacher: tuple[int, int] | None = None
+    shared_clips: tuple[int, int] | None = None
+
+
+class SharedClipGroups(Message, frozen=True, tag=120):
+    """Sensor i gets group i modulo their number."""
+
+    groups: list[SharedClips]
+
+
 class GatewayState(Message, frozen=True, tag=50):
     """Sent to every cloud node. `nonce` is set until a fresh quorum has confirmed this boot's version.
 
@@ -158,6 +172,7 @@ class GatewayState(Message, frozen=True, tag=50):
     schedule: "RoundSchedule | None" = None
     leader: Annotated[str, msgspec.Meta(max_length=16)] | None = None
     cohort_position: CohortPosition | None = None
+    review_keys: ReviewKeys = ReviewKeys()
 
 
 class ReleaseRequest(Message, frozen=True, tag=80):
@@ -202,6 +217,8 @@ class RoundUpdate(Message, frozen=True, tag=52):
     `counted_votes` has, by round, the gateway's sensors that recent rounds counted, as uint32[n].
     `release` is None if the gateway holds the latest one, or if there is none.
     Unless `base_number` is None, the version's levels are a level diff from that version's.
+    `teacher` is None if the gateway holds it or needs none. Its levels are a level diff from the version's.
+    `review_plans` has each district's plan for the review rounds, while those are still to come.
     """
 
     log_index: int
@@ -214,6 +231,9 @@ class RoundUpdate(Message, frozen=True, tag=52):
     base_number: int | None
     schedule: RoundSchedule
     release: CertifiedRelease | None = None
+    kind: RoundKind = msgspec.field(default_factory=RoundKind)
+    teacher: CertifiedTeacher | None = None
+    review_plans: dict[int, CohortPlan] = {}
 
 
 class RoundPreparation(Message, frozen=True, tag=53):
@@ -238,7 +258,8 @@ class SummaryReport(Message, frozen=True, tag=55):
     """First pass. `voters` is a roster bitmap: empty without votes, None if the gateway cannot report.
 
     `is_merged` says that the gateway has all the votes that its partner held for this round.
-    `abstainers` is a roster bitmap too, of the invited sensors that woke with too few labelled clips to vote.
+    `abstainers` is a roster bitmap too, of the invited sensors that woke with too few clips to vote.
+    `statistics` has each voter's threshold statistic, if the round asks for them.
     """
 
     key: RoundKey
@@ -248,6 +269,7 @@ class SummaryReport(Message, frozen=True, tag=55):
     is_merged: bool
     content: bytes | None
     abstainers: bytes = b""
+    statistics: bytes = b""
 
 
 class TallyRequest(Message, frozen=True, tag=56):
@@ -277,6 +299,7 @@ class TallyReport(Message, frozen=True, tag=57):
     is_merged: bool
     content: bytes | None
     abstainers: bytes = b""
+    statistics: bytes = b""
 
 
 class Heartbeat(Message, frozen=True, tag=70):
@@ -340,13 +363,14 @@ class UncountedVotesReceipt(Message, frozen=True, tag=59):
 
 
 class VersionSignature(Message, frozen=True, tag=60):
-    """One cloud node's signatures of a version, and of the latest release unless `release_number` is 0."""
+    """One cloud node's signatures of a version, of its teacher if any, and of the latest release if any."""
 
     version_number: int
     key_generation: int
     signature: bytes
     release_number: int = 0
     release_signature: bytes = b""
+    teacher_signature: bytes = b""
 
 
 class VoteInventory(Message, frozen=True, tag=61):
@@ -440,6 +464,7 @@ CloudToGatewayMessage = (
     | RevocationsRequest
     | RoundUpdate
     | RoundPreparation
+    | SharedClipGroups
     | SummaryRequest
     | TallyRequest
     | UncountedVotesReceipt

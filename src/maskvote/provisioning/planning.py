@@ -49,7 +49,12 @@ def plan_parameters(
         settings = create_pretrained_settings(trusted, seed, **model_options)
     settings = msgspec.structs.replace(settings, round_count=schedule.round_count)
     parameters = ClusterParameters(
-        settings, schedule.round_period_s, schedule.cohort_size, secrets.randbits(63), radio
+        settings,
+        schedule.round_period_s,
+        schedule.cohort_size,
+        secrets.randbits(63),
+        radio,
+        round_count is None,
     )
     return parameters, describe_plan(planner, schedule)
 

@@ -50,6 +50,15 @@ def split_votes(plan: RoundPlan, votes: RoundVotes) -> dict[int, DistrictVotes]:
     }
 
 
+def split_statistics(votes: RoundVotes, voters: Mapping[int, Indexes]) -> dict[int, NDArray[np.float16]]:
+    if (statistics := votes.statistics) is None:
+        return {}
+    return {
+        district: statistics[votes.sensor_indexes.searchsorted(indexes)]
+        for district, indexes in voters.items()
+    }
+
+
 def run_passes(
     settings: TrainingSettings,
     plan: RoundPlan,
@@ -83,8 +92,5 @@ def run_passes(
 def run_round(
     settings: TrainingSettings, state: LearningState, plan: RoundPlan, votes: RoundVotes
 ) -> tuple[LearningState, RoundDiagnostics]:
-    passes, statistics = run_passes(settings, plan, votes), {}
-    if votes.statistics is not None:
-        for district, voters in passes.voters.items():
-            statistics[district] = votes.statistics[np.searchsorted(votes.sensor_indexes, voters)]
-    return complete_round(settings, state, *passes, statistics)
+    passes = run_passes(settings, plan, votes)
+    return complete_round(settings, state, *passes, split_statistics(votes, passes.voters))

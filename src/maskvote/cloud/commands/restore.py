@@ -97,6 +97,9 @@ def _validate_training_state(
     current, velocity_size_bytes = state.learning.optimizer, 2 * state.parameters.settings.vote_bit_count
     _require_size(f"{name}.optimizer.levels", optimizer.levels, len(current.levels))
     _require_size(f"{name}.optimizer.positions", optimizer.positions, len(current.positions))
+    if optimizer.teacher is not None:
+        _validate_publication(state, f"{name}.optimizer.teacher", optimizer.teacher)
+        _require_in_range(f"{name}.optimizer.teacher.step", optimizer.teacher.step, optimizer.step)
     if optimizer.velocity:
         _require_size(f"{name}.optimizer.velocity", optimizer.velocity, velocity_size_bytes)
     _require_in_range(f"{name}.optimizer.step", optimizer.step, MAX_RESTORED_STEP)

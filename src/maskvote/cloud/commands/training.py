@@ -6,11 +6,13 @@ from dataclasses import astuple
 
 import msgspec
 
-from maskvote.aggregation.rounds import initialize_state, restart_schedule, roll_back_state
+from maskvote.aggregation.rounds import LearningState, initialize_state, restart_schedule, roll_back_state
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.commands import Configure
 from maskvote.cloud.state.operators import OPERATIONS_PART, Operations
 from maskvote.cloud.state.release_state import INITIAL_RELEASE_PART, Candidate, ReleaseJob
+from maskvote.cloud.state.review_state import ReviewState, fit_round_counts
+from maskvote.cloud.state.trusted_clips import get_shared_clip_groups
 from maskvote.cloud.state.version_archive import find_archived_version
 from maskvote.cloud.state.version_lookup import read_version_entry
 from maskvote.consensus.storage import DamagedEntryError
@@ -19,8 +21,11 @@ from maskvote.model.clips import LabelledClips
 from maskvote.model.mask import Publication
 from maskvote.protocol.cohorts import create_planner, get_schedule
 from maskvote.protocol.entries import EntryRecord, decode_record
+from maskvote.protocol.registry import ClusterParameters
 from maskvote.protocol.releases import Release
 from maskvote.protocol.versions import Version
+from maskvote.training.optimizer import is_schedule_finished
+from maskvote.training.plan import Planner
 from maskvote.training.plan_radio import RadioSettings
 
 Parts = dict[str, object]
@@ -108,6 +113,32 @@ def roll_back(state: ClusterState, version_number: int) -> Parts:
     }
 
 
+def create_next_planner(state: ClusterState, parameters: ClusterParameters) -> Planner:
+    """Its estimates include the shared clips once the enrollment's are outdated."""
+    clips_size_bytes = len(get_shared_clip_groups(state)[0]) if state.shared_clips_number else 0
+    return create_planner(
+        parameters.settings, parameters.radio, state.next_fleet, state.topology.districts, clips_size_bytes
+    )
+
+
+def fit_next_parameters(state: ClusterState, parameters: ClusterParameters) -> ClusterParameters:
+    """Return `parameters` with the round counts of the current schedule, or of the next if that one ends."""
+    learning, review = state.learning, state.review
+    is_shortened = not parameters.is_round_count_fitted and is_schedule_finished(
+        parameters.settings, learning.optimizer
+    )
+    if learning.is_finished or is_shortened:
+        learning, review = _restart_learning(state, learning.publication), ReviewState()
+    has_new_labels = state.next_fleet.strata != state.fleet.strata
+    return fit_round_counts(parameters, state.next_fleet, learning, review, has_new_labels).parameters
+
+
+def _restart_learning(state: ClusterState, start: Publication) -> LearningState:
+    """The result has no teacher, because the new schedule's round counts are not chosen yet."""
+    settings = msgspec.structs.replace(state.parameters.settings, review_round_count=0)
+    return restart_schedule(settings, state.learning, start)
+
+
 def configure_cluster(state: ClusterState, command: Configure) -> Parts:
     """The release settings apply at once, and the schedule with the next version."""
     values = {
@@ -126,9 +157,9 @@ def configure_cluster(state: ClusterState, command: Configure) -> Parts:
             bits_per_second=budget.bits_per_second, seconds_per_hour=budget.seconds_per_hour
         )
         parameters = msgspec.structs.replace(parameters, radio=radio)
-    planner = create_planner(parameters.settings, parameters.radio, fleet, state.topology.districts)
+    planner = create_next_planner(state, parameters)
     if command.is_fitted:
-        requested = astuple(planner.choose_valid_schedule(*requested))
+        requested = astuple(planner.choose_valid_schedule(*requested))[:3]
     round_count, round_period_s, cohort_size = requested
     parameters = msgspec.structs.replace(
         parameters,
@@ -137,7 +168,9 @@ def configure_cluster(state: ClusterState, command: Configure) -> Parts:
         ),
         round_period_s=round_period_s or parameters.round_period_s,
         cohort_size=cohort_size or parameters.cohort_size,
+        is_round_count_fitted=not command.rounds and (command.is_fitted or parameters.is_round_count_fitted),
     )
+    parameters = fit_next_parameters(state, parameters)
     planner.validate_schedule(get_schedule(parameters, fleet))
     return (
         parts
@@ -168,4 +201,4 @@ def start_schedule(state: ClusterState, trusted: LabelledClips) -> Parts:
     elif state.releases.note and settings.initial_levels:
         # Nothing is released, and the current version follows one that was withheld or not approved.
         start = initialize_state(settings, trusted).publication
-    return {"learning": restart_schedule(settings, state.learning, start)}
+    return {"learning": _restart_learning(state, start)}

@@ -1,15 +1,24 @@
-"""Collects the two signatures that let a version, and a release, leave the cloud."""
+"""Collects the two signatures that let a version with its teacher, and a release, leave the cloud."""
 
 from collections.abc import Sequence
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from maskvote.cloud.state.cluster_state import ClusterState
+from maskvote.cloud.state.review_state import SHARED_CLIPS_PART
+from maskvote.cloud.state.trusted_clips import get_shared_clip_groups
 from maskvote.protocol.backhaul_messages import VersionSignature, get_release_key
 from maskvote.protocol.entries import decode_record
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name, is_signature_valid
 from maskvote.protocol.log_messages import Entry
 from maskvote.protocol.releases import CertifiedRelease, Release, get_signed_release_content
+from maskvote.protocol.review_messages import (
+    CertifiedTeacher,
+    SharedClips,
+    Teacher,
+    get_signed_clips_content,
+    get_signed_teacher_content,
+)
 from maskvote.protocol.versions import (
     CERTIFICATE_SIGNER_COUNT,
     Certificate,
@@ -24,6 +33,7 @@ class Certifier:
     """Each node signs the latest version and release that it knows to be committed.
 
     `certified` and `certified_release` are None until two nodes have signed them under the current key set.
+    `certified_teacher` belongs to `certified`, and is None in a labelled round.
     """
 
     def __init__(
@@ -38,6 +48,7 @@ class Certifier:
         self._early_signatures: dict[int, VersionSignature] = {}
         self.certified: CertifiedVersion | None = None
         self.certified_release: CertifiedRelease | None = None
+        self.certified_teacher: CertifiedTeacher | None = None
 
     def sign_version(self) -> None:
         """Call after each commit; it acts if the version, the release or the key set has changed."""
@@ -54,7 +65,7 @@ class Certifier:
         if release_key != get_release_key(self.certified_release):
             self.certified_release = None
         self._version_key, self._release_key = version_key, release_key
-        self._signatures[self._index] = self._create_signature(version, release)
+        self._signatures[self._index] = self._create_signature(version, release, self._state.review.teacher)
         self._host.broadcast(self._peers, self._signatures[self._index])
         self._build_certificates()
 
@@ -65,9 +76,25 @@ class Certifier:
             and self._state.log.is_entry_accepted(entry)
             and (record := decode_record(entry.record)).version
         ):
-            self._host.send(
-                leader, self._create_signature(record.version, record.release or self._state.release)
+            release, teacher = (
+                record.release or self._state.release,
+                record.teacher or self._state.review.teacher,
             )
+            self._host.send(leader, self._create_signature(record.version, release, teacher))
+
+    def get_shared_clips(self) -> list[SharedClips]:
+        """Return the groups of the committed trusted clips, with this node's signature."""
+        state, number = self._state, self._state.shared_clips_number
+
+        def sign_group(clips: bytes) -> SharedClips:
+            signature = self._signing_key.sign(get_signed_clips_content(self._cluster_id, number, clips))
+            return SharedClips(number, clips, self._index, signature)
+
+        return state.compute_cached(
+            "signed_clip_groups",
+            [SHARED_CLIPS_PART, "trusted"],
+            lambda: list(map(sign_group, get_shared_clip_groups(state))),
+        )
 
     def handle_connect(self, peer: str) -> None:
         if self._index in self._signatures:
@@ -78,7 +105,9 @@ class Certifier:
         (self._early_signatures if is_early else self._signatures)[signer] = signature
         self._build_certificates()
 
-    def _create_signature(self, version: Version, release: Release | None) -> VersionSignature:
+    def _create_signature(
+        self, version: Version, release: Release | None, teacher: Teacher | None
+    ) -> VersionSignature:
         sign, cluster_id = self._signing_key.sign, self._cluster_id
         return VersionSignature(
             version.number,
@@ -86,20 +115,21 @@ class Certifier:
             sign(get_signed_content(cluster_id, version)),
             release.number if release else 0,
             sign(get_signed_release_content(cluster_id, release)) if release else b"",
+            sign(get_signed_teacher_content(cluster_id, teacher)) if teacher else b"",
         )
 
     def _build_certificates(self) -> None:
         version, release, key_set = self._state.version, self._state.release, self._state.topology.key_set
         received = [*self._signatures.items(), *self._early_signatures.items()]
         if self.certified is None:
-            signatures = [
-                (signer, entry.signature)
+            entries = [
+                (signer, entry)
                 for signer, entry in received
                 if (entry.version_number, entry.key_generation) == self._version_key
             ]
-            if certificate := self._combine_signatures(
-                get_signed_content(self._cluster_id, version), signatures
-            ):
+            signatures = [(signer, entry.signature) for signer, entry in entries]
+            certificate = self._combine_signatures(get_signed_content(self._cluster_id, version), signatures)
+            if certificate and self._certify_teacher(entries):
                 self.certified = CertifiedVersion(version, certificate, key_set)
                 base_hash = self._state.round_key.base_hash
                 self._host.record_event(
@@ -115,6 +145,24 @@ class Certifier:
             if certificate := self._combine_signatures(content, signatures):
                 self.certified_release = CertifiedRelease(release, certificate, key_set)
                 self._host.record_event("release_certified", release_number=release.number)
+
+    def _certify_teacher(self, entries: Sequence[tuple[int, VersionSignature]]) -> bool:
+        """Return False if the open round has a teacher that still lacks its certificate."""
+        teacher, held = self._state.review.teacher, self.certified_teacher
+        if held is not None and (held.teacher, held.certificate.key_generation) == (
+            teacher,
+            self._version_key[1],
+        ):
+            return True
+        self.certified_teacher = None
+        if teacher is None:
+            return True
+        signatures = [(signer, entry.teacher_signature) for signer, entry in entries]
+        if certificate := self._combine_signatures(
+            get_signed_teacher_content(self._cluster_id, teacher), signatures
+        ):
+            self.certified_teacher = CertifiedTeacher(teacher, certificate)
+        return certificate is not None
 
     def _combine_signatures(
         self, content: bytes, signatures: Sequence[tuple[int, bytes]]

@@ -36,6 +36,7 @@ class GatewaySession:
     sent_update: tuple[bytes, ...] | None = None
     sent_preparation: tuple[bytes, ...] | None = None
     sent_release: ReleaseView | None = None
+    sent_shared_clips: tuple[int, int] | None = None
     update_sent_s: float | None = None
     last_update: RoundUpdate | None = None
     measured_update: RoundUpdate | None = None

@@ -20,7 +20,11 @@ from maskvote.cloud.state.assignments import (
     list_gateway_districts,
 )
 from maskvote.cloud.state.cluster_state import ClusterState
-from maskvote.cloud.state.invitations import get_district_cohorts, get_invited_sensors
+from maskvote.cloud.state.invitations import (
+    get_district_cohorts,
+    get_district_review_plans,
+    get_invited_sensors,
+)
 from maskvote.cloud.state.pair_keys import PAIR_KEYS_PART
 from maskvote.protocol.backhaul_messages import (
     GatewayState,
@@ -28,12 +32,15 @@ from maskvote.protocol.backhaul_messages import (
     RoundPreparation,
     RoundSchedule,
     RoundUpdate,
+    SharedClipGroups,
     SummaryRequest,
     TallyRequest,
     get_release_key,
 )
-from maskvote.protocol.level_diffs import encode_level_diff, replace_levels
+from maskvote.protocol.level_diffs import encode_level_diff, replace_levels, replace_teacher_levels
 from maskvote.protocol.model_codec import encode_version_levels
+from maskvote.protocol.review_messages import CertifiedTeacher, RoundKind
+from maskvote.release.threshold import is_statistic_requested
 from maskvote.runtime.allocator import reserve_memory
 from maskvote.runtime.host import Host, Timer
 from maskvote.training.vote import get_layout
@@ -64,6 +71,12 @@ def get_round_plan(state: ClusterState) -> RoundPlan:
         )
 
     return state.compute_cached("round_plan", PLAN_PARTS, build_plan)
+
+
+def get_round_kind(state: ClusterState) -> RoundKind:
+    teacher = state.review.teacher
+    needs_statistic = is_statistic_requested(state.parameters.settings, state.version.publication.step)
+    return RoundKind(None if teacher is None else teacher.number, needs_statistic)
 
 
 def get_recent_levels(state: ClusterState) -> dict[int, bytes]:
@@ -227,6 +240,7 @@ class Publisher:
         for gateway, session in self.sessions.items():
             if session.sent_update == self._published:
                 self._send_preparation(gateway, has_deltas=True)
+                self._send_shared_clips(session)
         if self._measured_version != state.version.number:
             self._measured_version = state.version.number
             self._measure_lines(list(self.sessions))
@@ -261,6 +275,27 @@ class Publisher:
             deltas = get_sensor_deltas(state) if has_deltas else {}
             preparation = RoundPreparation(state.round_key, get_round_plan(state).message, deltas)
             self._fan_out.send_directly(session.name, preparation)
+
+    def _send_shared_clips(self, session: GatewaySession) -> None:
+        """They take a slow line many seconds, so they follow a version and precede the first review round."""
+        state = self._state
+        key = state.shared_clips_number, state.topology.key_set.generation
+        is_held = session.state is None or key in (
+            session.state.review_keys.shared_clips,
+            session.sent_shared_clips,
+        )
+        if state.shared_clips_number and state.parameters.settings.review_round_count and not is_held:
+            session.sent_shared_clips = key
+            self._fan_out.send_directly(session.name, SharedClipGroups(self._certifier.get_shared_clips()))
+
+    def _get_shortened_teacher(self) -> CertifiedTeacher | None:
+        """Return the teacher as a level diff from the version. Every sensor is enrolled with teacher 0."""
+        state, certified = self._state, self._certifier.certified_teacher
+        if certified is None or not certified.teacher.number:
+            return None
+        levels = certified.teacher.publication.levels, state.version.publication.levels
+        diff = state.compute_cached("teacher_diff", ["version"], partial(encode_level_diff, *levels))
+        return replace_teacher_levels(certified, diff)
 
     def _measure_lines(self, gateways: list[int]) -> None:
         """Repeat the update with its whole levels where a line's rate is in doubt.
@@ -297,7 +332,16 @@ class Publisher:
             return
         is_redundant = len(gateways) > 1 and not is_measurement and self.is_redundant()
         shared = RoundUpdate(
-            state.log.commit_index, None, certified, {}, b"", None, {}, None, self._get_schedule()
+            state.log.commit_index,
+            None,
+            certified,
+            {},
+            b"",
+            None,
+            {},
+            None,
+            self._get_schedule(),
+            kind=get_round_kind(state),
         )
         gateways = [gateway for gateway in gateways if gateway in self.sessions]
         nodes = [(gateway, self.sessions[gateway].generation) for gateway in gateways]
@@ -334,7 +378,8 @@ class Publisher:
             assignment = build_assignment(state, gateway, session.generation)
         release, nonce = self._certifier.certified_release, held.nonce
         known_round = held.version_number if nonce is None else 0
-        cohorts = get_district_cohorts(state)
+        cohorts, review_plans = get_district_cohorts(state), get_district_review_plans(state)
+        teacher_key = shared.kind.teacher_number, shared.certified.key_set.generation
         update = replace(
             shared,
             nonce=nonce,
@@ -343,6 +388,8 @@ class Publisher:
             assignment=assignment,
             counted_votes=get_counted_votes(state, gateway, known_round),
             release=None if held.release_key == get_release_key(release) else release,
+            teacher=None if held.review_keys.teacher == teacher_key else self._get_shortened_teacher(),
+            review_plans={index: review_plans[index] for index in districts if index < len(review_plans)},
         )
         # Only a new version for a gateway with no other update in transit may take another path.
         is_independent = nonce is None and assignment is None and session.update_sent_s is None

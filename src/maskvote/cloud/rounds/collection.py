@@ -14,7 +14,7 @@ from maskvote.aggregation.revealed_tallies import compute_revealed_tallies
 from maskvote.aggregation.rounds import complete_round, get_rule
 from maskvote.aggregation.rule import FirstPass
 from maskvote.aggregation.weights import concatenate_voters
-from maskvote.cloud.gateways.publisher import Publisher, get_round_plan
+from maskvote.cloud.gateways.publisher import Publisher, get_round_kind, get_round_plan
 from maskvote.cloud.gateways.transfer_estimator import TransferEstimator
 from maskvote.cloud.rounds.handover import Handover, compute_probes_hash
 from maskvote.cloud.rounds.report_pass import DistrictReport, ReportPass
@@ -22,6 +22,11 @@ from maskvote.cloud.state.assignments import get_district_gateways, get_spare_ga
 from maskvote.cloud.state.cluster_state import Change, ClusterState, build_version_change
 from maskvote.cloud.state.invitations import get_invited_sensors
 from maskvote.cloud.state.operators import OPERATIONS_PART
+from maskvote.cloud.state.review_state import (
+    estimate_local_label_share,
+    is_schedule_start,
+    lacks_imported_labels,
+)
 from maskvote.errors import StorageError
 from maskvote.protocol.backhaul_messages import (
     EarlySummaries,
@@ -35,6 +40,7 @@ from maskvote.protocol.config import CloudConfig
 from maskvote.protocol.entries import RoundRecord
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name
 from maskvote.protocol.round_quorum import Turnout, get_required_report_count, get_required_turnout
+from maskvote.protocol.votes import STATISTIC_SIZE_BYTES, decode_statistics
 from maskvote.runtime.host import Callback, Host
 
 COLLECTION_ID_SIZE_BYTES = 6
@@ -79,6 +85,7 @@ class Collection:
         self.is_complete = False
         self.failure: str | None = None
         self._rule = get_rule(state.parameters.settings)
+        self._needs_statistics = get_round_kind(state).needs_statistic
         self._first_pass: FirstPass | None = None
         self._is_broadcast = False
         self._received_tallies: dict[tuple[int, int], TallyReport] = {}
@@ -129,6 +136,10 @@ class Collection:
             if self._publisher.is_available(index) and self._publisher.is_responsive(index)
         )
         return len(self._responsive_idle_gateways)
+
+    def measures_local_labels(self) -> bool:
+        """Return whether this round's abstentions decide the kinds of the schedule's other rounds."""
+        return is_schedule_start(self._state.learning) and lacks_imported_labels(self._state.fleet)
 
     def has_omitted_district(self) -> bool:
         reports = self.current_pass.reports
@@ -207,8 +218,16 @@ class Collection:
         assert self.is_complete and self._first_pass is not None
         state, reports, turnout = self._state, self.current_pass.reports, self.measure_turnout()
         voters, first_voters = self._get_voters(reports), self._get_voters(self._summaries)
+        statistics = {
+            index: decode_statistics(reports[index].statistics) for index in voters if self._needs_statistics
+        }
         learning, diagnostics = complete_round(
-            state.parameters.settings, state.learning, self._first_pass, _get_contents(reports), voters
+            state.parameters.settings,
+            state.learning,
+            self._first_pass,
+            _get_contents(reports),
+            voters,
+            statistics,
         )
         # A sensor can give its two gateways different votes, so one's tally need not fit the other's summary.
         failed_districts = tuple(
@@ -235,9 +254,15 @@ class Collection:
             turnout.invited_count,
             turnout.abstention_count,
             tuple(sorted(self.current_pass.spare_signers)),
+            None if state.review.teacher is None else state.review.teacher.number,
         )
-        now_s = self._host.schedule_clock.get_time_s()
-        return replace(build_version_change(state, learning, now_s, closes_round=True), round=record)
+        now_s, label_share = self._host.schedule_clock.get_time_s(), None
+        if self.measures_local_labels():
+            label_share = estimate_local_label_share(turnout)
+        change = build_version_change(
+            state, learning, now_s, closes_round=True, local_label_share=label_share
+        )
+        return replace(change, round=record)
 
     def _create_pass(
         self, candidates: Mapping[int, Sequence[int]], on_stall: Callback, on_finish: Callback
@@ -291,6 +316,7 @@ class Collection:
             if current is None or (current.voters, current.content) != (message.voters, message.content):
                 self._validate_report(district, message.voters, message.content)
             self._validate_abstainers(district, message.abstainers)
+            self._validate_statistics(message.voters, message.statistics)
         except ValueError as error:
             self._host.counters["rejected_malformed_report"] += 1
             self._host.record_event("report_rejected", gateway=gateway, reason=str(error))
@@ -311,7 +337,9 @@ class Collection:
         if self._first_pass is not None and not self.is_early:
             is_merged = message.voters == self._summaries[district].voters
         is_merged = is_merged or not self._invited_counts[district]
-        report = DistrictReport(gateway, message.voters, voter_count, is_merged, message.content)
+        report = DistrictReport(
+            gateway, message.voters, voter_count, is_merged, message.content, statistics=message.statistics
+        )
         return self._count_abstentions(district, report)
 
     def _add_abstainers(self, district: int, bitmap: bytes) -> None:
@@ -338,6 +366,11 @@ class Collection:
             raise ValueError(f"abstainers is not a bitmap of a roster of {roster_size} sensors")
         if not self._invited.is_invited[self._decode_voters(district, bitmap)].all():
             raise ValueError("abstainers has a sensor without an invitation")
+
+    def _validate_statistics(self, bitmap: bytes, statistics: bytes) -> None:
+        expected_size = STATISTIC_SIZE_BYTES * int.from_bytes(bitmap).bit_count() * self._needs_statistics
+        if len(statistics) != expected_size:
+            raise ValueError(f"statistics has {len(statistics)} bytes, expected {expected_size}")
 
     def _validate_report(self, district: int, bitmap: bytes, content: bytes | None) -> None:
         """Raise ValueError for a report that claims a sensor or a weight that the registry does not allow."""

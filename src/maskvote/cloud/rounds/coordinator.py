@@ -18,9 +18,11 @@ from maskvote.cloud.rounds.heartbeats import WRITE_DELAY_S, HeartbeatSender
 from maskvote.cloud.rounds.stalls import StallRegister
 from maskvote.cloud.state.assignments import get_district_gateways, list_gateway_districts
 from maskvote.cloud.state.cluster_state import Change, ClusterState, build_version_change
+from maskvote.cloud.state.review_state import start_review
 from maskvote.protocol.backhaul_messages import EarlySummaries, RoundSchedule, SummaryReport, TallyReport
 from maskvote.protocol.config import CloudConfig
 from maskvote.protocol.log_messages import NULL_BALLOT
+from maskvote.protocol.round_quorum import get_required_turnout
 from maskvote.runtime.host import Callback, Host, Timer
 
 Phase = Literal["no_leader", "follower", "collect", "report", "commit", "delayed", "paused", "finished"]
@@ -35,6 +37,8 @@ EARLY_PASS_LEAD_S, EARLY_PASS_LEAD_PERIODS = 3.0, 0.15
 MIN_EARLY_PASS_LEAD_S = 0.25
 # From this attempt on, a change of sensors or plan ends a delayed round in which every district reported.
 MAX_PENDING_CHANGE_ATTEMPT = 2
+# A labelled round with only abstentions waits this long for the labelled sensors. Then the review starts.
+MAX_ABSTAINED_ATTEMPT = 8
 # Longer than a client retries a command, which may need the longer election timeout that its failures cause.
 BACKOFF_CHECK_INTERVAL_S = 30.0
 
@@ -70,7 +74,7 @@ class Coordinator:
         self._round_hashes: tuple[bytes, ...] | None = None
         self._round_number: int | None = None
         self._is_proposed = self._has_awaited_redial = False
-        self._needs_pending_change = self._has_no_votes = False
+        self._needs_pending_change = self._needs_review = self._has_no_votes = False
         self._redial_start_s = 0.0
         self._overrun_count = 0  # The deadlines of this round at which a collection was still in progress.
         self._deadline_timer: Timer | None = None
@@ -152,10 +156,12 @@ class Coordinator:
         if self.collection is not None and self.collection.is_complete:
             if change := self.collection.build_change(was_delayed=self.delay_reason is not None):
                 self._host.record_event("round_proposed", round_number=self._round_number)
-        elif self._needs_pending_change and self._has_pending_change():
+        elif self._needs_review or (self._needs_pending_change and self._has_pending_change()):
             # The change waits for the next version, and the round may wait for sensors that it removes.
-            now_s = self._host.schedule_clock.get_time_s()
-            change = build_version_change(self._state, self._state.learning, now_s)
+            now_s, learning = self._host.schedule_clock.get_time_s(), self._state.learning
+            if self._needs_review:
+                learning = start_review(self._state.parameters.settings, learning)
+            change = build_version_change(self._state, learning, now_s)
             self._host.record_event("round_abandoned", round_number=self._round_number)
         if change is not None:
             self._stop_attempt()
@@ -392,8 +398,20 @@ class Coordinator:
         self._stalls.record_delay(self.attempt, self.delay_reason)
         self._has_no_votes = self._lacks_any_vote(self.collection)
         self._needs_pending_change = self._has_pending_change() and self._should_end_round(self.collection)
-        if self._needs_pending_change:
+        self._needs_review = not self._needs_pending_change and self._lacks_labels(self.collection)
+        if self._needs_pending_change or self._needs_review:
             self._host.clock.call_later(0, self._on_result)
+
+    def _lacks_labels(self, collection: Collection) -> bool:
+        """Return whether a labelled round has the reports and answers that P4 requires, but no vote."""
+        turnout = collection.measure_turnout()
+        return (
+            self._has_no_votes
+            and self._state.review.teacher is None
+            and turnout.has_gateway_quorum()
+            and turnout.abstention_count >= max(1, get_required_turnout(turnout.invited_count))
+            and (self.attempt >= MAX_ABSTAINED_ATTEMPT or collection.measures_local_labels())
+        )
 
     def _lacks_any_vote(self, collection: Collection) -> bool:
         """An omitted district may hold votes, so it gets a second deadline."""
@@ -445,7 +463,7 @@ class Coordinator:
         return collection.measure_turnout().describe_shortfall(round_number, unavailable, awaited)
 
     def _stop_attempt(self) -> None:
-        self._needs_pending_change = False
+        self._needs_pending_change = self._needs_review = False
         self._heartbeats.stop()
         self._cancel_timers()
         if self.collection is not None:

@@ -48,6 +48,7 @@ class DistrictReport(Generic[ContentT]):
     content: ContentT | None
     is_excused: bool = False
     abstention_count: int = 0
+    statistics: bytes = b""
 
     @property
     def counts_toward_quorum(self) -> bool:

@@ -10,17 +10,26 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.aggregation.rounds import LearningState, initialize_state
+from maskvote.aggregation.rounds import LearningState, initialize_state, update_teacher
 from maskvote.cloud.state.cohort_parts import (
     PLAN_PART,
     PROGRESS_PART,
+    CohortInputs,
     StoredPlan,
-    compute_inputs_digest,
+    find_announced_cohort,
     plan_cohort_parts,
 )
 from maskvote.cloud.state.enrollments import ENROLLMENTS_PART
 from maskvote.cloud.state.migration import FORMATS_PART, PART_FORMATS, encode_part
 from maskvote.cloud.state.release_state import ReleaseJob, Releases
+from maskvote.cloud.state.review_state import (
+    REVIEW_PART,
+    SHARED_CLIPS_PART,
+    ReviewState,
+    adopt_round_counts,
+    fit_round_counts,
+    is_schedule_start,
+)
 from maskvote.cloud.state.version_lookup import CompactedVersionError, read_version_entry
 from maskvote.consensus.log import QuorumLog
 from maskvote.consensus.storage import DamagedEntryError
@@ -153,6 +162,15 @@ class ClusterState:
         return self.read_part("learning", LearningState)
 
     @property
+    def review(self) -> ReviewState:
+        return self.read_part(REVIEW_PART, ReviewState) if self.log.has_part(REVIEW_PART) else ReviewState()
+
+    @property
+    def shared_clips_number(self) -> int:
+        """0 while the sensors' enrollment has the current shared clips."""
+        return self.read_part(SHARED_CLIPS_PART, int) if self.log.has_part(SHARED_CLIPS_PART) else 0
+
+    @property
     def open_round(self) -> OpenRound:
         return self.read_part("open_round", OpenRound)
 
@@ -271,30 +289,47 @@ def _is_release_due(state: ClusterState, learning: LearningState) -> bool:
 def _estimate_added_missed_share(
     state: ClusterState,
     learning: LearningState,
-    parameters: ClusterParameters,
-    fleet: Fleet,
-    topology: Topology,
+    inputs: CohortInputs,
     planner: Planner,
     closes_round: bool,
 ) -> float:
     """Return `estimate_missed_share` for the plan that the next version adopts, or 0 if the plan stays."""
-    stored = state.read_part(PLAN_PART, StoredPlan)
-    if (
-        learning.is_finished
-        or not state.version.is_training
-        or planner.sensor_count < MIN_WAITING_FLEET_SIZE
-        or compute_inputs_digest(parameters, fleet, topology) == stored.inputs_digest
-    ):
+    stored, parameters = state.read_part(PLAN_PART, StoredPlan), inputs.parameters
+    if learning.is_finished or not state.version.is_training or planner.sensor_count < MIN_WAITING_FLEET_SIZE:
         return 0.0
-    plan = planner.build_cohort(get_schedule(parameters, fleet), stored.plan.key).plan
-    round_count = min(
-        max(1, parameters.settings.round_count - learning.publication.step),
-        math.ceil(stored.plan.max_sleep_s / parameters.round_period_s),
-    )
+    sleep_round_count = math.ceil(stored.plan.max_sleep_s / parameters.round_period_s)
     period_ratio = state.parameters.round_period_s / parameters.round_period_s
-    return estimate_missed_share(
-        state.cohort, state.sensor_cells, plan, fleet.get_cells(), round_count, closes_round, period_ratio
-    )
+    is_review_near = inputs.precedes_review and inputs.review_step - inputs.step < sleep_round_count
+    announced = find_announced_cohort(stored, inputs)
+    announced_count = stored.review_step - state.version.publication.step - closes_round
+    if (is_review_near or announced) and (
+        stored.review_plan is None or inputs.review_step - inputs.step < announced_count
+    ):
+        return 1.0  # The review starts sooner than the sensors were told.
+    if inputs.compute_digest() == stored.inputs_digest:
+        return 0.0
+
+    def compare_plans(previous: Cohort, is_review: bool, closes_round: bool) -> float:
+        plan = planner.build_cohort(get_schedule(parameters, inputs.fleet), previous.plan.key, is_review).plan
+        start_step = max(inputs.step, inputs.review_step * is_review)
+        end_step = parameters.settings.round_count if is_review else inputs.review_step
+        round_count = min(max(1, end_step - start_step), sleep_round_count)
+        return estimate_missed_share(
+            previous,
+            state.sensor_cells,
+            plan,
+            inputs.fleet.get_cells(),
+            round_count,
+            closes_round,
+            period_ratio,
+        )
+
+    if announced is not None:
+        return compare_plans(announced, True, False)
+    share = compare_plans(state.cohort, inputs.is_review, closes_round)
+    if is_review_near and stored.review_plan is not None:
+        share = max(share, compare_plans(Cohort(stored.review_plan), True, False))
+    return share
 
 
 def _plan_open_round(
@@ -344,6 +379,31 @@ def _plan_open_round(
     return OpenRound(wait_s > 0, wait_s, missed_share or msgspec.UNSET, keeps_deadline or msgspec.UNSET)
 
 
+def _fit_rounds(
+    state: ClusterState,
+    learning: LearningState,
+    parameters: ClusterParameters,
+    fleet: Fleet,
+    closes_round: bool,
+    local_label_share: float | None,
+) -> tuple[LearningState, ClusterParameters, ReviewState]:
+    """Choose the round counts again if anything that they depend on has changed."""
+    review, has_new_labels = state.review, fleet.strata != state.fleet.strata
+    if learning.is_finished:
+        return learning, parameters, review
+    is_replaced = not closes_round and learning != state.learning
+    if is_replaced and is_schedule_start(learning):
+        review = ReviewState()
+    if local_label_share is not None:
+        review = msgspec.structs.replace(review, local_label_share=local_label_share)
+    if is_replaced or has_new_labels or (parameters, review) != (state.parameters, state.review):
+        parameters, review = fit_round_counts(parameters, fleet, learning, review, has_new_labels)
+        learning = adopt_round_counts(
+            parameters.settings, state.learning if closes_round else learning, learning
+        )
+    return learning, parameters, review
+
+
 def build_version_change(
     state: ClusterState,
     learning: LearningState,
@@ -353,12 +413,14 @@ def build_version_change(
     parameters: ClusterParameters | None = None,
     topology: Topology | None = None,
     has_release: bool = False,
+    local_label_share: float | None = None,
 ) -> Change:
     """Return the change that ends the open round and publishes `learning`.
 
     `fleet` and `parameters` default to the state's next ones, and `topology` to its current one.
     With `closes_round`, `learning` is the result of the open round's votes. With `has_release`, another
     mask's release takes this version's number, so a plan that would end the schedule stays pending.
+    `local_label_share` is that of ReviewState, if the round has measured it.
     """
     parts: dict[str, object] = {} if fleet is None else {"next_fleet": fleet}
     fleet = state.next_fleet if fleet is None else fleet
@@ -367,13 +429,24 @@ def build_version_change(
         parts["next_parameters"] = parameters
     parameters, is_shortened = parameters or state.next_parameters, False
     is_training = state.version.is_training and not learning.is_finished
-    if has_release and is_training and is_schedule_finished(parameters.settings, learning.optimizer):
+    if (
+        is_pending := has_release
+        and is_training
+        and is_schedule_finished(parameters.settings, learning.optimizer)
+    ):
         parameters = state.parameters
-    if parameters != state.parameters:
+    if parameters != state.parameters and state.version.is_training:
+        is_shortened = is_schedule_finished(parameters.settings, learning.optimizer)
+        learning = msgspec.structs.replace(learning, is_finished=is_shortened)
+    learning, fitted, review = _fit_rounds(
+        state, learning, parameters, fleet, closes_round, local_label_share
+    )
+    if fitted != parameters and not is_pending:
+        parts["next_parameters"] = fitted
+    if (parameters := fitted) != state.parameters:
         parts["parameters"] = parameters
-        if state.version.is_training:
-            is_shortened = is_schedule_finished(parameters.settings, learning.optimizer)
-            learning = msgspec.structs.replace(learning, is_finished=is_shortened)
+    if (review := review.adopt_teacher(learning, number)) != state.review:
+        parts[REVIEW_PART] = review
     parts["learning"] = learning
     if fleet != state.fleet:
         parts["fleet"] = fleet
@@ -384,9 +457,8 @@ def build_version_change(
         planner = build_planner()
     else:
         planner = state.compute_cached("planner", ["parameters", "fleet", "topology"], build_planner)
-    missed_share = _estimate_added_missed_share(
-        state, learning, parameters, fleet, topology or state.topology, planner, closes_round
-    )
+    inputs = CohortInputs(parameters, fleet, topology or state.topology, learning.publication.step)
+    missed_share = _estimate_added_missed_share(state, learning, inputs, planner, closes_round)
     open_round, period_s = (
         _plan_open_round(state, learning, parameters, closes_round, missed_share, now_s),
         parameters.round_period_s,
@@ -415,7 +487,9 @@ def build_genesis_content(
     initial_state: LearningState | None = None,
 ) -> tuple[bytes, dict[str, bytes], Version]:
     """Return the record and the parts of entry 0, and version 0."""
-    learning = initial_state or initialize_state(parameters.settings, trusted)
+    learning = update_teacher(
+        parameters.settings, initial_state or initialize_state(parameters.settings, trusted)
+    )
     planner = create_planner(parameters.settings, parameters.radio, fleet, topology.districts)
     open_round = OpenRound(wait_s=math.floor(planner.first_contact_s))
     version = _build_version(0, learning, fleet, now_s + open_round.get_duration_s(parameters.round_period_s))
@@ -434,9 +508,11 @@ def build_genesis_content(
         "version": version,
         "learning": learning,
         "open_round": open_round,
-        **plan_cohort_parts(parameters, fleet, topology, 0),
+        **plan_cohort_parts(CohortInputs(parameters, fleet, topology, 0), 0).get_parts(),
         "control": Control(),
         "releases": Releases(),
         "release_jobs": [],
     }
+    if learning.optimizer.teacher is not None:
+        parts[REVIEW_PART] = ReviewState().adopt_teacher(learning, 0)
     return encode_record(EntryRecord(now_s, 0, version)), encode_parts(parts), version

@@ -11,15 +11,18 @@ from maskvote.cloud.state.cohort_parts import (
     COHORT_PARTS,
     PLAN_PART,
     PROGRESS_PART,
+    CohortInputs,
+    CohortParts,
     StoredPlan,
-    compute_inputs_digest,
     plan_cohort_parts,
+    update_cohort_parts,
 )
 from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.training.cohort import (
     STRATUM_COUNT,
     Cohort,
     CohortIndex,
+    CohortPlan,
     advance_cohort,
     count_extension_rounds,
     split_cohort,
@@ -68,6 +71,16 @@ def get_district_cohorts(state: ClusterState) -> list[Cohort]:
     return state.compute_cached("district_cohorts", _INVITATION_PARTS, split_districts)
 
 
+def get_district_review_plans(state: ClusterState) -> list[CohortPlan]:
+    """Return each district's part of the plan of the later review rounds. The list is empty without any."""
+
+    def split_districts() -> list[CohortPlan]:
+        plan = state.read_part(PLAN_PART, StoredPlan).review_plan
+        return [] if plan is None else [part.plan for part in split_cohort(Cohort(plan), state.sensor_cells)]
+
+    return state.compute_cached("district_review_plans", [PLAN_PART], split_districts)
+
+
 def build_cohort_parts(state: ClusterState, change: Change) -> dict[str, object]:
     """Return the cohort's parts after `change`. They change only together with the version."""
 
@@ -84,15 +97,15 @@ def build_cohort_parts(state: ClusterState, change: Change) -> dict[str, object]
     version = get_next_part("version", state.version)
     if change.round is not None:
         cohort = advance_cohort(cohort, state.sensor_cells, decode_bitmap(change.round.counted))
-    inputs = (
+    inputs = CohortInputs(
         get_next_part("parameters", state.parameters),
         get_next_part("fleet", state.fleet),
         get_next_part("topology", state.topology),
+        version.publication.step,
     )
     # Only a schedule that starts on an idle fleet gets a new order, since sleeping sensors follow the old
     # one.
     if version.is_training and not state.version.is_training:
-        return plan_cohort_parts(*inputs, version.number)
-    if compute_inputs_digest(*inputs) != stored.inputs_digest:
-        return plan_cohort_parts(*inputs, version.number, cohort)
-    return {PROGRESS_PART: cohort.progress}
+        return plan_cohort_parts(inputs, version.number).get_parts()
+    updated = update_cohort_parts(CohortParts(stored, cohort.progress), inputs)
+    return {PROGRESS_PART: cohort.progress} if updated.stored is stored else updated.get_parts()

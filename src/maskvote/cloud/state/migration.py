@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping
 
 import msgspec
 
-from maskvote.cloud.state.cohort_parts import PLAN_PART, PROGRESS_PART, plan_cohort_parts
+from maskvote.cloud.state.cohort_parts import PLAN_PART, PROGRESS_PART, CohortInputs, plan_cohort_parts
 from maskvote.cloud.state.enrollments import ENROLLMENTS_PART, derive_enrollments
 from maskvote.cloud.state.release_state import Candidate, Releases
 from maskvote.consensus.part_view import RecordReader
@@ -69,7 +69,7 @@ def _plan_cohort(parts: Parts, _: RecordReader) -> object:
     parameters = msgspec.msgpack.decode(parts["parameters"], type=ClusterParameters)
     fleet = msgspec.msgpack.decode(parts["fleet"], type=Fleet)
     topology = msgspec.msgpack.decode(parts["topology"], type=Topology)
-    return plan_cohort_parts(parameters, fleet, topology, 0)[PLAN_PART]
+    return plan_cohort_parts(CohortInputs(parameters, fleet, topology, 0), 0).stored
 
 
 def _add_wait_time(parts: Parts, _: RecordReader) -> object:

@@ -3,6 +3,7 @@
 from maskvote.cloud.state.cluster_state import Change, ClusterState, encode_parts
 from maskvote.cloud.state.invitations import build_cohort_parts
 from maskvote.cloud.state.release_state import Candidate, Releases
+from maskvote.cloud.state.review_state import REVIEW_PART, SHARED_CLIPS_PART, ReviewState
 from maskvote.model.mask import Publication
 from maskvote.protocol.entries import EntryRecord, encode_record
 from maskvote.protocol.versions import Version
@@ -27,6 +28,7 @@ def encode_change(
     deployed = releases.deployed if isinstance(releases, Releases) else None
     if deployed is not None and deployed.release == state.release:
         deployed = None
+    teacher = review.teacher if isinstance(review := change.parts.get(REVIEW_PART), ReviewState) else None
     record = EntryRecord(
         now_s,
         (version or state.version).number,
@@ -38,5 +40,9 @@ def encode_change(
         gate=change.gate,
         is_release_due=bool(change.parts.get("release_jobs")),
         release_source=_find_foreign_source(state, deployed, version) if deployed else None,
+        teacher=teacher if teacher != state.review.teacher else None,
     )
-    return encode_record(record), encode_parts({**change.parts, **build_cohort_parts(state, change)})
+    parts = {**change.parts, **build_cohort_parts(state, change)}
+    if "trusted" in parts and parts["trusted"] != state.log.get_part("trusted"):
+        parts[SHARED_CLIPS_PART] = state.log.next_index
+    return encode_record(record), encode_parts(parts)

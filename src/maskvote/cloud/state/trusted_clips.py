@@ -23,7 +23,9 @@ from maskvote.model.clips import (
     list_training_rows,
     subsample_clips,
 )
+from maskvote.model.settings import select_enrollment_clips
 from maskvote.release.gate import validate_trusted_labels
+from maskvote.training.shared_sounds import SOUND_GROUP_COUNT, select_shared_sounds
 
 # The fingerprints of the shared clips that are no longer trusted. Sensors may still hold them.
 RETIRED_PART = "retired_shared_clips"
@@ -100,6 +102,16 @@ def restore_trusted_clips(state: ClusterState, data: bytes, retired_part: bytes)
     exposed = np.concatenate([exposed, retired[~mark_known(retired, exposed)]])
     is_shared |= _mark_exposed(state, compute_fingerprints(saved), exposed)
     return _encode_parts(LabelledClips(saved.features, saved.labels, is_shared), exposed)
+
+
+def get_shared_clip_groups(state: ClusterState) -> list[bytes]:
+    """Return the shared clips of the first SOUND_GROUP_COUNT sensors, which the later sensors repeat."""
+
+    def build_groups() -> list[bytes]:
+        scaling, clips = state.parameters.settings.scaling, select_enrollment_clips(state.trusted)
+        return [select_shared_sounds(scaling, clips, index) for index in range(SOUND_GROUP_COUNT)]
+
+    return state.compute_cached("shared_clip_groups", ["trusted"], build_groups)
 
 
 def list_exposed_fingerprints(state: ClusterState) -> NDArray[np.float32]:

@@ -5,11 +5,14 @@ from itertools import product
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from maskvote.aggregation.rounds import LearningState
+from maskvote.cloud.state.review_state import adopt_round_counts
 from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.protocol.entries import EntryRecord
 from maskvote.protocol.log_messages import Entry
+from maskvote.protocol.registry import ClusterParameters
 from maskvote.simulation.deterministic.committed_log import CommittedLog, VoteKey
 from maskvote.simulation.history.recomputation import recompute_round
 from maskvote.simulation.history.round_checks import CommittedRound, decode_registry
@@ -37,15 +40,16 @@ def compare_round(
     )
     committed = CommittedRound(entry.index, record.version, record.round, registry, previous)
     states = (
-        recompute_round(
-            committed,
-            previous,
-            senders,
-            np.frombuffer(b"".join(votes), np.uint8).reshape(len(senders), -1),
-            {},
-        )
+        recompute_round(committed, previous, dict(zip(senders.tolist(), votes, strict=True)), {})
         for votes in product(*map(sorted, choices))
     )
+    # The entry may also adopt other round counts, and with them a teacher.
+    parameters = msgspec.msgpack.decode(log.parts[entry.part_hashes["parameters"]], type=ClusterParameters)
+    if parameters != registry.parameters and not actual.is_finished:
+        states = (
+            adopt_round_counts(parameters.settings, previous, replace(state, is_finished=False))
+            for state in states
+        )
     expected = actual.optimizer, record.version.publication
     is_equal = any((state.optimizer, state.publication) == expected for state in states)
     # The audit corrects a wrong tally, but a gateway of a schedule sends one only in those districts.

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from maskvote.errors import InputError
 from maskvote.protocol.entries import EntryRecord, decode_record
+from maskvote.protocol.votes import is_payload_size_valid
 from maskvote.simulation.history import files, records
 from maskvote.simulation.invariants import Violation as Violation
 
@@ -55,19 +56,18 @@ class History:
         return next((record for _, record in self.iterate_records(record_type)), None)
 
 
-def read_payloads(
-    locations: list[Location], vote_size_bytes: int
-) -> tuple[NDArray[np.int64], NDArray[np.uint8]]:
-    """Return the ascending sensors int[n] that sent a vote of the right size, and their first payloads."""
-    indexes, payloads = [np.empty(0, np.int64)], [np.empty((0, vote_size_bytes), np.uint8)]
+def read_payloads(locations: list[Location], vote_size_bytes: int) -> dict[int, bytes]:
+    """Return each sensor's first payload of a valid size."""
+    payloads: dict[int, bytes] = {}
     for path, offset in locations:
         record = files.read_record_at(path, offset)
         assert isinstance(record, records.VotePayloads)
-        if 4 * len(record.payloads) == len(record.sensor_indexes) * vote_size_bytes:
-            indexes.append(_decode_rows(path, record.sensor_indexes, np.dtype("<u4")))
-            payloads.append(np.frombuffer(record.payloads, np.uint8).reshape(-1, vote_size_bytes))
-    sensors, rows = np.unique(np.concatenate(indexes), return_index=True)
-    return sensors, np.concatenate(payloads)[rows]
+        sensors = _decode_rows(path, record.sensor_indexes, np.dtype("<u4")).tolist()
+        size_bytes, remainder = divmod(len(record.payloads), max(1, len(sensors)))
+        if not remainder and is_payload_size_valid(size_bytes, vote_size_bytes):
+            for row, sensor in enumerate(sensors):
+                payloads.setdefault(sensor, record.payloads[row * size_bytes : (row + 1) * size_bytes])
+    return payloads
 
 
 def get_vote_keys(rounds: NDArray[np.generic] | int, sensors: NDArray[np.generic]) -> Keys:

@@ -1,18 +1,19 @@
 """P3's "at most once": the votes of a round's bitmap, each counted once, must give the committed mask."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from maskvote.aggregation import rounds
 from maskvote.errors import InputError
 from maskvote.model.settings import TrainingSettings
 from maskvote.protocol.bitmaps import decode_bitmap
+from maskvote.protocol.votes import decode_statistics, split_payloads
+from maskvote.release.threshold import is_statistic_requested
 from maskvote.runtime.process_pool import map_in_processes
 from maskvote.simulation.history import records
 from maskvote.simulation.history.loading import (
@@ -24,7 +25,7 @@ from maskvote.simulation.history.loading import (
     read_payloads,
 )
 from maskvote.simulation.history.round_checks import CommittedRound
-from maskvote.simulation.round_runner import RoundVotes, run_passes
+from maskvote.simulation.round_runner import RoundVotes, run_passes, split_statistics
 from maskvote.training.vote import decode_votes
 
 MAX_WORKER_COUNT = 16
@@ -150,23 +151,22 @@ def _check_segment(is_exact: bool, segment: Segment) -> Violation | None:
     for position, (committed, locations, forgeries) in enumerate(segment.steps):
         version, record, registry = committed.version, committed.record, committed.registry
         number = version.number
-        senders, payloads = read_payloads(locations, registry.parameters.settings.vote_size_bytes)
+        payloads = read_payloads(locations, registry.parameters.settings.vote_size_bytes)
         used = np.concatenate([decode_bitmap(record.counted), decode_bitmap(record.summarized or b"")])
-        if len(unsent := used[~np.isin(used, senders)]):
+        if len(unsent := used[~np.isin(used, list(payloads))]):
             votes = describe_votes(get_vote_keys(number, unsent))
             return Violation("P3", f"a vote was counted that was never sent: {votes}")
         if position and not is_exact:
             continue
         before, settings = learning.publication.levels, registry.parameters.settings
-        learning = recompute_round(committed, learning, senders, payloads, forgeries)
+        learning = recompute_round(committed, learning, payloads, forgeries)
         levels = before, learning.publication.levels, version.publication.levels
         is_close = not is_exact and _is_within_rounding(*levels, settings.vote_bit_count)
         if learning.publication != version.publication and not is_close:
             votes = f"the votes that round {number} counted, each taken once,"
             return Violation("P3", f"{votes} do not give version {number}")
         if not is_exact and segment.end is not None and len(segment.steps) == 1:
-            indexes = decode_bitmap(record.counted)
-            counted = RoundVotes(indexes, payloads[np.searchsorted(senders, indexes)])
+            counted = _select_votes(committed, payloads, record.counted)
             velocities = learning.optimizer.velocity, segment.end.optimizer.velocity
             if (sensor := _find_miscounted_sensor(settings, number, counted, *velocities)) is not None:
                 return Violation("P3", f"round {number} did not count the vote of sensor {sensor} once")
@@ -175,11 +175,19 @@ def _check_segment(is_exact: bool, segment: Segment) -> Violation | None:
     return None
 
 
+def _select_votes(committed: CommittedRound, payloads: Mapping[int, bytes], bitmap: bytes) -> RoundVotes:
+    indexes, fleet = decode_bitmap(bitmap), committed.registry.fleet
+    indexes = indexes[indexes < fleet.sensor_count]
+    indexes = indexes[~fleet.get_revoked()[indexes]]
+    vote_size_bytes = committed.registry.parameters.settings.vote_size_bytes
+    bits, statistics = split_payloads([payloads[index] for index in indexes.tolist()], vote_size_bytes)
+    return RoundVotes(indexes, bits, statistics=decode_statistics(statistics))
+
+
 def recompute_round(
     committed: CommittedRound,
     state: rounds.LearningState,
-    senders: NDArray[np.int64],
-    payloads: NDArray[np.uint8],
+    payloads: Mapping[int, bytes],
     forgeries: Forgeries,
 ) -> rounds.LearningState:
     registry, record, number = committed.registry, committed.record, committed.version.number
@@ -187,17 +195,14 @@ def recompute_round(
     cells = registry.fleet.get_cells()
     plan = rounds.prepare_round(settings, state, registry.trusted, number, registry.cohort, cells)
 
-    def select_votes(bitmap: bytes) -> RoundVotes:
-        indexes = decode_bitmap(bitmap)
-        indexes = indexes[indexes < len(cells)]
-        indexes = indexes[cells[indexes] >= 0]
-        return RoundVotes(indexes, payloads[np.searchsorted(senders, indexes)])
-
     def apply_forgery(district: int, pass_number: int, honest: bytes) -> bytes:
         primary = districts[district].primary
         is_primary = record.reporters.get(district, primary) == primary
         return forgeries.get((district, pass_number), honest) if is_primary else honest
 
-    first_votes = None if record.summarized is None else select_votes(record.summarized)
-    passes = run_passes(settings, plan, select_votes(record.counted), first_votes, apply_forgery)
-    return rounds.complete_round(settings, state, *passes)[0]
+    first_votes = None if record.summarized is None else _select_votes(committed, payloads, record.summarized)
+    votes = _select_votes(committed, payloads, record.counted)
+    passes = run_passes(settings, plan, votes, first_votes, apply_forgery)
+    is_requested = is_statistic_requested(settings, state.publication.step)
+    statistics = split_statistics(votes, passes.voters) if is_requested else {}
+    return rounds.complete_round(settings, state, *passes, statistics)[0]

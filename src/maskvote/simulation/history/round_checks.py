@@ -8,11 +8,17 @@ import msgspec
 
 from maskvote.aggregation import rounds
 from maskvote.aggregation.config import RuleConfig
-from maskvote.cloud.state.cohort_parts import PLAN_PART, PROGRESS_PART, StoredPlan, compute_inputs_digest
+from maskvote.cloud.state.cohort_parts import (
+    PLAN_PART,
+    PROGRESS_PART,
+    CohortInputs,
+    CohortParts,
+    StoredPlan,
+    update_cohort_parts,
+)
 from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips, decode_clips
 from maskvote.protocol.bitmaps import decode_bitmap
-from maskvote.protocol.cohorts import plan_cohort
 from maskvote.protocol.entries import RoundRecord
 from maskvote.protocol.keys import get_gateway_name
 from maskvote.protocol.registry import ClusterParameters, Fleet, Topology
@@ -20,7 +26,7 @@ from maskvote.protocol.versions import Version
 from maskvote.simulation.history import records
 from maskvote.simulation.history.loading import History, Source, Violation
 from maskvote.simulation.invariants import check_round
-from maskvote.training.cohort import Cohort, CohortProgress, advance_cohort, continue_cohort
+from maskvote.training.cohort import Cohort, CohortProgress, advance_cohort
 
 
 @dataclass(frozen=True)
@@ -32,8 +38,11 @@ class Registry:
     topology: Topology
     fleet: Fleet
     next_fleet: Fleet
-    cohort: Cohort
-    cohort_inputs_digest: bytes
+    cohort_parts: CohortParts
+
+    @property
+    def cohort(self) -> Cohort:
+        return self.cohort_parts.cohort
 
 
 def decode_registry(get_part: Callable[[str], bytes]) -> Registry:
@@ -45,21 +54,19 @@ def decode_registry(get_part: Callable[[str], bytes]) -> Registry:
         decode(get_part("topology"), type=Topology),
         decode(get_part("fleet"), type=Fleet),
         decode(get_part("next_fleet"), type=Fleet),
-        Cohort(stored.plan, decode(get_part(PROGRESS_PART), type=CohortProgress)),
-        stored.inputs_digest,
+        CohortParts(stored, decode(get_part(PROGRESS_PART), type=CohortProgress)),
     )
 
 
-def _advance_registry(registry: Registry, version_number: int, record: RoundRecord) -> Registry:
+def _advance_registry(registry: Registry, version: Version, record: RoundRecord) -> Registry:
     """Return the registry of the next round. A bitmap with unknown sensors is reported by another check."""
     cells, counted = registry.fleet.get_cells(), decode_bitmap(record.counted)
     cohort = advance_cohort(registry.cohort, cells, counted[counted < len(cells)])
-    parameters, fleet, topology = registry.parameters, registry.next_fleet, registry.topology
-    if (digest := compute_inputs_digest(parameters, fleet, topology)) != registry.cohort_inputs_digest:
-        cohort = continue_cohort(
-            cohort, plan_cohort(parameters, fleet, topology.districts, version_number).plan
-        )
-    return replace(registry, fleet=fleet, cohort=cohort, cohort_inputs_digest=digest)
+    inputs = CohortInputs(
+        registry.parameters, registry.next_fleet, registry.topology, version.publication.step
+    )
+    parts = update_cohort_parts(registry.cohort_parts._replace(progress=cohort.progress), inputs)
+    return replace(registry, fleet=registry.next_fleet, cohort_parts=parts)
 
 
 @dataclass(frozen=True)
@@ -98,7 +105,7 @@ def list_committed_rounds(history: History) -> list[CommittedRound]:
                     f"{history.directory}: no cloud node's file has a checkpoint before index {index}"
                 )
             committed.append(CommittedRound(index, entry.version, entry.round, registry, learning))
-            registry, learning = _advance_registry(registry, entry.version.number, entry.round), None
+            registry, learning = _advance_registry(registry, entry.version, entry.round), None
         if index in checkpoints:
             registry, learning = _decode_checkpoint(*checkpoints[index])
     return committed
