@@ -3,7 +3,7 @@
 Usage: python -m benchmarks.field.operating_point [--seed 911] [--sensors 10000] [--family builtin]
 
 It trains a release, and scores 16 nights of history, 16 more, and 16 of a new season without retraining. A
-night's rule comes from the statuses of the night before. `--scores FILE` keeps the scores for further runs.
+night's rule comes from the histories of the night before. `--scores FILE` keeps the scores for further runs.
 """
 
 import argparse
@@ -19,15 +19,16 @@ import numpy as np
 from benchmarks.field import soundscape
 from benchmarks.recordings.robustness import train_release
 from maskvote.cloud.field.calibration import derive_policy
+from maskvote.cloud.field.summaries import HISTORY_ROW
 from maskvote.cloud.field.tables import AlarmPolicy
 from maskvote.field import nights
 from maskvote.field.background import compute_offsets
+from maskvote.field.nights import HISTORY_NIGHT_COUNT, AlarmState
 from maskvote.field.operating_point import TAIL_LENGTH
 from maskvote.model.clips import LabelledClips
 from maskvote.model.model_file import Model, predict_clips
 from maskvote.model.sound_history import mark_changed_clips
-from maskvote.protocol.field_backhaul import STATUS_ROW
-from maskvote.protocol.field_messages import LABEL_ROW, STATUS_NIGHT_COUNT, AlarmState
+from maskvote.protocol.field_messages import LABEL_ROW
 from maskvote.runtime.process_pool import map_in_processes
 from maskvote.simulation.scenario import BUILT_IN_SCENARIO, Scenario, SignalsTable
 from maskvote.simulation.training_setup import load_fleet_data
@@ -83,8 +84,8 @@ def select_liars(districts: np.ndarray, kind: str) -> np.ndarray:
     return np.flatnonzero(draws < LIAR_SHARE * (kind != "none"))
 
 
-def build_statuses(fleet: ScoredFleet, last_night: int, liar_kind: str) -> np.ndarray:
-    indexes = np.arange(last_night, max(-1, last_night - STATUS_NIGHT_COUNT), -1)
+def build_histories(fleet: ScoredFleet, last_night: int, liar_kind: str) -> np.ndarray:
+    indexes = np.arange(last_night, max(-1, last_night - HISTORY_NIGHT_COUNT), -1)
     bins, flags = fleet.quiet[:, 0, indexes], fleet.quiet[:, 1, indexes].astype(int)
     liars = select_liars(fleet.districts, liar_kind)
     if liar_kind == "mimic":
@@ -99,11 +100,11 @@ def build_statuses(fleet: ScoredFleet, last_night: int, liar_kind: str) -> np.nd
     else:
         forged = nights.compute_score_bins(soundscape.forge_margins(liars[:, None], indexes), 0)
         bins[liars] = forged if liar_kind == "loud" else 255
-    statuses, flags[liars] = np.zeros(len(bins), STATUS_ROW), 0
-    statuses["sensor"], statuses["night"] = np.arange(len(bins)), STATUS_NIGHT_COUNT + last_night
-    statuses["night_bins"][:, : len(indexes)] = bins
-    statuses["uncertain_nights"] = flags @ (1 << np.arange(len(indexes)))
-    return statuses
+    histories, flags[liars] = np.zeros(len(bins), HISTORY_ROW), 0
+    histories["sensor"], histories["night"] = np.arange(len(bins)), HISTORY_NIGHT_COUNT + last_night
+    histories["night_bins"][:, : len(indexes)] = bins
+    histories["uncertain_nights"] = flags @ (1 << np.arange(len(indexes)))
+    return histories
 
 
 def derive_rules(fleet: ScoredFleet, setting: float, liar_kind: str) -> dict[int, list]:
@@ -111,7 +112,7 @@ def derive_rules(fleet: ScoredFleet, setting: float, liar_kind: str) -> dict[int
     policy, rules, district_count = AlarmPolicy(setting), {}, int(fleet.districts.max()) + 1
     inputs = fleet.districts, district_count, np.zeros(0, LABEL_ROW), fleet.model, fleet.trusted
     for night in range(FIRST_NIGHT - 1, NIGHT_COUNT):
-        policy = derive_policy(policy, build_statuses(fleet, night - 1, liar_kind), *inputs)
+        policy = derive_policy(policy, build_histories(fleet, night - 1, liar_kind), *inputs)
         rules[night] = [nights.shift_rule(policy.rule, offset) for offset in policy.offsets.values()]
     return rules
 
@@ -122,7 +123,7 @@ def replay_rules(rules: dict[int, list], rows: np.ndarray, districts: np.ndarray
     for sensor, district in enumerate(districts.tolist()):
         state, history = AlarmState.CLEAR, [nights.Night(0, *pair) for pair in rows[sensor].T.tolist()]
         for night in range(max(start, min(rules)), NIGHT_COUNT):
-            window = history[max(start, night + 1 - STATUS_NIGHT_COUNT) : night + 1]
+            window = history[max(start, night + 1 - HISTORY_NIGHT_COUNT) : night + 1]
             if change := nights.find_alarm_change(state, window, rules[night][district]):
                 state = started[sensor, night] = change[0]
     return started

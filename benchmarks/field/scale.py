@@ -1,9 +1,9 @@
 """Times `labels import`, `alarms`, `evaluate` and the dashboard on a running cluster of the target size.
 
-Usage: python -m benchmarks.field.scale [--sensors 200000] [--districts 400] [--rows 100000]
+Usage: python -m benchmarks.field.scale [--sensors 1000000] [--districts 200] [--alarms 20000] [--rows 100000]
 
-All cloud nodes and gateways run as processes. Each gateway starts with a stored status for every sensor of
-its district, and an alarm for every tenth, which it then sends to the cloud as usual.
+All cloud nodes and gateways run as processes. Each cloud node starts with 90 nights of every sensor. It has
+the summaries of the quiet sensors, as after a restart, and derives the alarms of the others.
 """
 
 import argparse
@@ -11,26 +11,30 @@ import subprocess
 import sys
 import tempfile
 import time
+import zlib
 from contextlib import closing
 from pathlib import Path
-from types import SimpleNamespace
 
 import numpy as np
 
 from maskvote.cloud.api.client import ApiClient
 from maskvote.cloud.api.dashboard.relay import DashboardRelay
-from maskvote.cloud.field.views import Alarms, Evaluation
-from maskvote.field.nights import DEFAULT_RULE
-from maskvote.gateway.field_service import FieldService
-from maskvote.protocol.field_messages import AlarmEvent, AlarmMark, AlarmState, Status
-from maskvote.protocol.sensor_messages import FetchRequest
+from maskvote.cloud.field import summaries
+from maskvote.cloud.field.views import Alarms
+from maskvote.cloud.reports.admission import RECORD_TABLE
+from maskvote.cloud.reports.contacts import CONTACT_TABLE, SENSORS_PER_KEY
+from maskvote.cloud.reports.records import Record
+from maskvote.field.night_calendar import DAY_S, HOUR_S
+from maskvote.protocol.report_backhaul import CONTACT_ROW
+from maskvote.protocol.reports import Batch, BatchSource, HeldToken, Report, Stamp
 from maskvote.provisioning import local_cluster
 from maskvote.provisioning.incarnations import bootstrap_cluster
-from maskvote.runtime.host import Host
+from maskvote.runtime.migrations import migrate_table
+from maskvote.runtime.shell import PAGE_SIZES_BYTES
 from maskvote.runtime.store import SqliteStore
-from maskvote.simulation.fleet_data import draw_district_sizes
 
-ALARM_STRIDE, REPEAT_COUNT = 10, 5
+NIGHT_COUNT, LEAK_NIGHT_COUNT, REPEAT_COUNT = 90, 14, 5
+QUIET_BIN, LEAK_BIN = 100, 170
 
 
 def time_command(*arguments: object) -> float:
@@ -52,26 +56,45 @@ def time_dashboard(client: ApiClient) -> dict[str, float]:
     return {"dashboard": page_end_s - start_s, "alarms.csv download": time.perf_counter() - page_end_s}
 
 
-def store_statuses(state_directory: Path, sensors: list[int]) -> None:
-    clock, rng = (
-        SimpleNamespace(get_time_s=time.time, call_later=lambda *_: None),
-        np.random.default_rng(sensors[0]),
-    )
-    with closing(SqliteStore(state_directory)) as store:
-        service = FieldService(Host(store, None, clock, clock, print))
-        for sensor in sensors:
-            has_alarm = sensor % ALARM_STRIDE == 0
-            mark, bins = AlarmMark(has_alarm, AlarmState(has_alarm)), rng.normal(100 + 60 * has_alarm, 12, 16)
-            events = (AlarmEvent(AlarmMark(1, AlarmState.LEAK), 250_000, 150),) * has_alarm
-            status = Status(DEFAULT_RULE, mark, 0, bins.astype(np.uint8).tobytes(), 0, (9, 0, 1, 3), events)
-            service.handle_fetch(sensor, FetchRequest(0, held_release=1, status=status))
-            service.statuses.rewrite_row(sensor)
+def encode_record(last_night: int, has_leak: bool) -> bytes:
+    """A recorder writes four files at 02:00, and the sensor boots to report them at 04:00."""
+    record = Record()
+    for number, night in enumerate(range(last_night + 1 - NIGHT_COUNT, last_night + 1)):
+        start, end = (Stamp(boot, 1440 * boot) for boot in (number + 1, number + 2))
+        file_s, wake_s = night * DAY_S + 2 * HOUR_S, night * DAY_S + 4 * HOUR_S
+        scores = (LEAK_BIN, 4) if has_leak and night > last_night - LEAK_NIGHT_COUNT else (QUIET_BIN, 0)
+        batch = Batch(BatchSource.FILE_TIMES, start, end, 4, file_s, file_s + 900, *scores)
+        record.add_report(Report(b"jid", end, 0, number, (batch,), HeldToken(bytes(4), end)), wake_s, wake_s)
+    return record.encode()
+
+
+def store_reports(state_directory: Path, sensor_count: int, alarm_count: int) -> None:
+    last_night = int(time.time() - 5 * HOUR_S) // DAY_S
+    records = [encode_record(last_night, has_leak) for has_leak in (False, True)]
+    has_leak = np.arange(sensor_count) * alarm_count % sensor_count < alarm_count
+    rows, contacts = np.zeros(sensor_count, summaries.SUMMARY_ROW), np.zeros(sensor_count, CONTACT_ROW)
+    rows["sensor"] = contacts["sensor"] = np.arange(sensor_count)
+    rows["first_contact_s"] = contacts["contact_s"] = last_night * DAY_S + 4 * HOUR_S
+    rows["night"] = rows["last_night"] = rows["evaluated_night"] = last_night
+    rows["night_bins"] = rows["last_bin"] = rows["peak_bin"] = QUIET_BIN
+    rows["settings_id"], rows["due_s"] = zlib.crc32(b"UTC"), has_leak * summaries.OUTDATED
+    with closing(SqliteStore(state_directory, PAGE_SIZES_BYTES["cloud"])) as store:
+        migrate_table(store, RECORD_TABLE)
+        for sensor, flag in enumerate(has_leak.tolist()):
+            store.put(RECORD_TABLE, sensor, records[flag])
+        for table, values, count in (
+            (summaries.SUMMARY_TABLE, rows, summaries.CHUNK_ROW_COUNT),
+            (CONTACT_TABLE, contacts, SENSORS_PER_KEY),
+        ):
+            migrate_table(store, table)
+            for key, start in enumerate(range(0, sensor_count, count)):
+                store.put(table, key, values[start:][:count].tobytes().ljust(count * values.itemsize, b"\0"))
         store.sync()
 
 
 def write_labels(path: Path, row_count: int, sensor_count: int, seed: int) -> None:
     rng = np.random.default_rng(seed)
-    starts = np.datetime64("2026-01-01T00:00:00") + rng.integers(300 * 86400, size=row_count)
+    starts = np.datetime64("now") - rng.integers(14 * DAY_S, NIGHT_COUNT * DAY_S, row_count)
     ends, labels = starts + rng.integers(1, 14 * 86400, row_count), rng.choice(["leak", "no_leak"], row_count)
     rows = zip(rng.integers(sensor_count, size=row_count), starts, ends, labels, strict=True)
     path.write_text("sensor_id,start,end,label\n" + "".join("S{},{},{},{}\n".format(*row) for row in rows))
@@ -81,16 +104,15 @@ def count_elections(directory: Path) -> int:
     return sum(path.read_text().count("leader_ready") for path in directory.glob("run/cloud-*.log"))
 
 
-def measure_cluster(directory: Path, sensor_count: int, row_count: int) -> dict[str, list[float]]:
-    options = ("-c", directory, "--timeout-s", 300)
+def measure_cluster(
+    directory: Path, sensor_count: int, alarm_count: int, row_count: int
+) -> dict[str, list[float]]:
+    options, start_s = ("-c", directory, "--timeout-s", 300), time.perf_counter()
     client = ApiClient(directory / "operators/admin/operator.toml", 300)
     time_command("status", "--wait", *options)
-    time_command("rollback", 0, *options)  # This makes release 1.
-    while (
-        client.get_view("evaluation", Evaluation).fleet.reporting_count < sensor_count
-        or client.get_view("alarms", Alarms, {"limit": 1}).leak_count < sensor_count / ALARM_STRIDE
-    ):
+    while client.get_view("alarms", Alarms, {"limit": 1}).leak_count < alarm_count:
         time.sleep(1)
+    print(f"all alarms were listed {time.perf_counter() - start_s:.0f} s after the nodes' start", flush=True)
     timings: dict[str, list[float]] = {}
     election_count = count_elections(directory)
     for seed in range(REPEAT_COUNT):
@@ -109,27 +131,31 @@ def measure_cluster(directory: Path, sensor_count: int, row_count: int) -> dict[
 
 def run_benchmark() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    for name, default in {"sensors": 200_000, "districts": 400, "rows": 100_000}.items():
+    for name, default in {"sensors": 1_000_000, "districts": 200, "alarms": 20_000, "rows": 100_000}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()
-    districts = np.repeat(
-        np.arange(options.districts), draw_district_sizes(1, options.sensors, options.districts)
-    )
+    districts = np.arange(options.sensors) * options.districts // options.sensors
     with tempfile.TemporaryDirectory() as temporary_directory:
         example, cluster = Path(temporary_directory, "example"), Path(temporary_directory, "cluster")
         time_command("example", example, "--sensors", 20, "--districts", 3)
         rows = "".join(f"S{index},d{district}\n" for index, district in enumerate(districts))
         (example / "fleet.csv").write_text(f"sensor_id,district_id\n{rows}")
         time_command(
-            "init", example / "fleet.csv", example / "trusted/labels.csv", "-o", cluster, "--width", 8
+            "init",
+            example / "fleet.csv",
+            example / "trusted/labels.csv",
+            "-o",
+            cluster,
+            "--width",
+            8,
+            "--time-zone",
+            "UTC",
         )
-        for district in range(options.districts):
-            store_statuses(
-                cluster / f"nodes/gateway-{district}/state", np.flatnonzero(districts == district).tolist()
-            )
+        for index in range(3):
+            store_reports(cluster / f"nodes/cloud-{index}/state", options.sensors, options.alarms)
         with local_cluster.run_processes(local_cluster.list_node_jobs(cluster), cluster / "run"):
             bootstrap_cluster(cluster)
-            timings = measure_cluster(cluster, options.sensors, options.rows)
+            timings = measure_cluster(cluster, options.sensors, options.alarms, options.rows)
     for name, values in timings.items():
         print(f"{name}: median {np.median(values):.2f} s, worst {max(values):.2f} s")
 

@@ -4,8 +4,9 @@ import numpy as np
 import pytest
 
 from maskvote.field import drift, nights
+from maskvote.field.nights import AlarmRule, AlarmState
 from maskvote.field.operating_point import NightHistory, derive_operating_point
-from maskvote.protocol.field_messages import NIGHT_LENGTH_S, AlarmRule, AlarmState
+from maskvote.protocol.field_messages import NIGHT_LENGTH_S
 
 LEAK_BINS = np.arange(130, 200).astype(np.uint8)
 
@@ -46,11 +47,9 @@ def test_an_alarm_needs_consecutive_nights_and_ends_after_two_quiet_ones(heard, 
 def test_bins_agree_with_the_per_clip_label_and_a_night_with_most_of_its_clips():
     bins = nights.compute_score_bins(np.float32([0.25, 0.2501, 99, -99, 1.25]), 0.25)
     assert bins.tolist() == [128, 129, 255, 1, 136]
-    times_s, is_uncertain = np.array([9, 5, 86500, 86400, 86600]), np.array([1, 0, 1, 1, 0], bool)
-    assert nights.summarize_nights(times_s, bins, is_uncertain, 16) == [
-        nights.Night(5, 128, False),
-        nights.Night(86400, 136, True),
-    ]
+    assert nights.summarize_scores([(128, True, 1), (129, False, 1)]) == (128, False)
+    assert nights.summarize_scores([(255, True, 1), (1, True, 1), (136, False, 1)]) == (136, True)
+    assert nights.summarize_scores([(150, False, 4), (100, True, 1), (101, True, 2)]) == (150, False)
 
 
 @pytest.mark.parametrize("threshold_bin", [104, 112])

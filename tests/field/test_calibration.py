@@ -7,11 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from maskvote.cloud.field import calibration
+from maskvote.cloud.field.summaries import HISTORY_ROW
 from maskvote.cloud.field.tables import LABELS, AlarmPolicy
-from maskvote.field.nights import BINS_PER_SCORE_UNIT, THRESHOLD_BIN
+from maskvote.field.nights import BINS_PER_SCORE_UNIT, THRESHOLD_BIN, AlarmRule
 from maskvote.field.operating_point import get_threshold_limits
-from maskvote.protocol.field_backhaul import STATUS_ROW
-from maskvote.protocol.field_messages import AlarmRule
 from tests.field.test_alarm_rules import LEAK_BINS, draw_bins
 
 TRUSTED_BINS = np.append(LEAK_BINS, 103).astype(np.float32)
@@ -24,12 +23,12 @@ def patch_trusted_scores(monkeypatch):
 
 
 def derive_policy(policy, bins):
-    statuses = np.zeros(len(bins), STATUS_ROW)
-    statuses["sensor"], statuses["night"], statuses["night_bins"] = np.arange(len(bins)), 100, bins
+    histories = np.zeros(len(bins), HISTORY_ROW)
+    histories["sensor"], histories["night"], histories["night_bins"] = np.arange(len(bins)), 100, bins
     model = SimpleNamespace(publication=SimpleNamespace(threshold=0.0), version=1)
     trusted = SimpleNamespace(features=None, labels=TRUSTED_BINS > THRESHOLD_BIN)
     districts, labels = np.zeros(len(bins), np.int64), np.zeros(0, LABELS.row_type)
-    return calibration.derive_policy(policy, statuses, districts, 1, labels, model, trusted)
+    return calibration.derive_policy(policy, histories, districts, 1, labels, model, trusted)
 
 
 @pytest.mark.parametrize(("held_excess", "expected_excess"), [(-1, 0), (0, 0), (1, 1), (2, 0)])

@@ -1,47 +1,39 @@
-"""A wake ends with the sensor's labels, also while either side is replacing its copy."""
+"""A gateway has a sensor's labels after changes of the roster and of the nodes, and sends them only once."""
 
-from maskvote.cloud.field import distribution
+import pytest
+
 from maskvote.cloud.state import commands
-from maskvote.protocol.field_messages import decode_labels
-from maskvote.protocol.sensor_messages import FetchRequest, Section
-from tests.field.test_delivery import FieldCluster
+from maskvote.protocol.field_messages import LabelValue
+from tests.field.alarm_harness import AlarmCluster
+from tests.reports.report_harness import restart_machines
 
 
-def test_gateway_serves_its_labels_while_it_reloads_them_for_a_new_roster(monkeypatch):
-    monkeypatch.setattr(distribution, "PAGE_ROW_COUNT", 1)
-    field, cursors = FieldCluster(), []
-    for night in range(0, 8, 2):
-        field.import_labels((0, night, night, 2))
-    field.wait_until(lambda: field.get_labels(0) == [2, 0] * 4)
-    service, expected_cursor = (
-        field.cluster.gateways[0].node.intake.field,
-        field.sensors[0].node.field.label_cursor,
-    )
-    handle_update = service.handle_update
+def test_gateway_serves_its_labels_throughout_a_change_of_its_roster():
+    cluster, replies = AlarmCluster(3, 4), []
+    cluster.report_nights(0, "LLL")
+    cluster.import_labels((0, -2, 0, LabelValue.LEAK))
 
-    def fetch_after_update(peer, update):
-        handle_update(peer, update)
-        cursors.append(decode_labels(service.handle_fetch(0, FetchRequest(0))[Section.LABELS]).cursor)
+    def record_reply():
+        replies.append(cluster.get_label_section(0))
 
-    service.handle_update = fetch_after_update
-    field.run_command(commands.RevokeSensors([sensor.name for sensor in field.sensors[-1:]]))
-    field.wait_until(lambda: len(cursors) >= 4)
-    assert set(cursors) == {expected_cursor}
+    for index in range(1000):
+        cluster.gateways[0].host.clock.call_later(index / 200, record_reply)
+    cluster.run_command(commands.RevokeSensors([cluster.sensors[3].name]))
+    cluster.scheduler.run_for(5)
+    assert len(replies) == 1000 and all(replies)
 
 
-def test_wake_that_finds_a_replaced_gateway_fetches_the_labels_again():
-    field, held_labels = FieldCluster(), []
-    cluster, gateway = field.cluster, field.cluster.gateways[0]
-    field.import_labels((0, 0, 7, 2))
-    field.wait_until(lambda: field.get_labels(0) == [2] * 8)
-    field.replace_gateway(0)
-    field.wait_until(lambda: gateway.node.intake.is_serving and gateway.node.intake.field._labels)
-    cluster.gateways[cluster.log.topology.districts[0].standby].kill()
-    agent = field.sensors[0].node
-    fetch = agent.fetch
-    agent.fetch = lambda on_done: fetch(
-        lambda result: (held_labels.append(field.get_labels(0)), on_done(result))
-    )
-    delivery_count = len(field.list_events("labels_received"))
-    field.wait_until(lambda: len(field.list_events("labels_received")) > delivery_count)
-    assert held_labels and all(labels == [2] * 8 for labels in held_labels)
+@pytest.mark.parametrize("restarted", ["gateways", "clouds", "servers"])
+def test_undelivered_labels_outlast_a_restart_and_delivered_ones_are_not_repeated(restarted):
+    cluster = AlarmCluster()
+    cluster.report_nights(0, "LLL", last_day=-2)
+    cluster.import_labels((0, -3, -1, LabelValue.LEAK))
+    restart_machines(*getattr(cluster, restarted))
+    cluster.scheduler.run_for(20)
+    assert cluster.fetch_labels(0) == [0, 2, 2]
+    cluster.report_nights(0, "L", last_day=-1)
+    assert cluster.fetch_labels(0) == [0, 2, 2, 2]
+    restart_machines(*getattr(cluster, restarted))
+    cluster.scheduler.run_for(20)
+    cluster.report_nights(0, "L")
+    assert not cluster.get_label_section(0)

@@ -11,10 +11,8 @@ from maskvote.cloud.state import commands
 from maskvote.cloud.state.operators import Operator
 from maskvote.errors import InputError
 from maskvote.field.labels import resolve_labels
-from maskvote.gateway import field_service
-from maskvote.protocol.field_messages import LABEL_ROW, MAX_SENSOR_LABEL_COUNT, decode_labels
-from maskvote.protocol.sensor_messages import FetchRequest, Section
-from tests.field.test_delivery import FieldCluster
+from maskvote.protocol.field_messages import LABEL_ROW, MAX_SENSOR_LABEL_COUNT
+from tests.field.alarm_harness import AlarmCluster, create_batch, get_time_s
 from tests.provisioning.running_cluster import RunningCluster
 
 
@@ -61,32 +59,18 @@ def test_the_stored_rows_stay_bounded_at_the_limit(monkeypatch):
         assert len(held) <= 22
 
 
-def test_a_sensor_holds_as_many_ranges_as_the_cloud_accepts():
-    field, starts_s = FieldCluster(), np.arange(1, MAX_SENSOR_LABEL_COUNT // 2) * 10
-    for ranges in (([0], [10**6], [1]), (starts_s.tolist(), (starts_s + 5).tolist(), [2] * len(starts_s))):
-        names = [field.sensors[0].name] * len(ranges[0])
-        field.run_command(commands.ImportLabels(names, commands.LabelRanges(*ranges)))
-    agent = field.sensors[0].node
-    field.wait_until(lambda: agent.field.get_label_values(starts_s)[-1] == 2)
-    assert (agent.field.get_label_values(starts_s) == 2).all()
-    assert (agent.field.get_label_values(starts_s - 1) == 1).all()
-
-
-def test_a_sensor_that_was_off_gets_the_ranges_in_force_and_not_their_history():
-    field, starts_s = FieldCluster(), np.arange(1, 41) * 10
-    for count in range(12):
-        ranges = commands.LabelRanges(starts_s.tolist(), (starts_s + 5).tolist(), [1 + count % 2] * 40)
-        field.run_command(commands.ImportLabels([field.sensors[0].name] * 40, ranges))
-        if count == 0:
-            field.wait_until(lambda: field.list_events("labels_received"))
-            field.sensors[0].host.flush()
-            field.sensors[0].kill()
-    field.cluster.scheduler.run_for(5)
-    field.sensors[0].boot()
-    field.wait_until(lambda: (field.sensors[0].node.field.get_label_values(starts_s) == 2).all())
-    assert all(event["label_count"] <= 41 for event in field.list_events("labels_received"))
-    held = field.cluster.gateways[0].node.intake.field._labels[0]
-    assert len(held) // LABEL_ROW.itemsize <= 2 * field_service.MAX_UNCOMPACTED_ROW_COUNT
+def test_the_most_ranges_that_the_cloud_accepts_label_a_sensors_batches_in_several_pages():
+    cluster, starts_s = AlarmCluster(), get_time_s(-1) + np.arange(1, MAX_SENSOR_LABEL_COUNT // 2) * 10
+    times_s = [start_s + offset_s for start_s in starts_s[::-40].tolist() for offset_s in (-1, 0)]
+    cluster.report_batches(0, [create_batch("Q", time_s) for time_s in times_s])
+    for ranges in (
+        ([0], [get_time_s(0)], [1]),
+        (starts_s.tolist(), (starts_s + 5).tolist(), [2] * len(starts_s)),
+    ):
+        names = [cluster.sensors[0].name] * len(ranges[0])
+        cluster.run_command(commands.ImportLabels(names, commands.LabelRanges(*ranges)))
+    cluster.scheduler.run_for(1)
+    assert cluster.fetch_labels(0) == [1, 2] * (len(times_s) // 2)
 
 
 def test_the_audit_record_of_an_import_does_not_grow_with_its_rows():
@@ -111,33 +95,6 @@ def test_the_list_is_complete_across_pages(tmp_path, monkeypatch):
             rows = cluster.run_json("labels", "list", "--limit", limit)
             assert [row["sensor_id"] for row in rows] == names[:limit]
         assert len(cluster.run_json("labels", "list", "s0-1")) == 3
-
-
-def test_ranges_that_a_sensor_of_0_2_0_drops_never_count_as_delivered_and_return_below_its_limit():
-    field, held, cursor = FieldCluster(), build_rows(), 0
-    field.sensors[0].kill()
-    service = field.cluster.gateways[0].node.intake.field
-
-    def import_and_fetch(rows):
-        """Act as 0.2.0 does, and return how many ranges count as delivered."""
-        nonlocal held, cursor
-        ranges = commands.LabelRanges(*(rows[name].tolist() for name in ("start_s", "end_s", "value")))
-        field.run_command(commands.ImportLabels([field.sensors[0].name] * len(rows), ranges))
-        for _ in range(2):
-            field.cluster.scheduler.run_for(5)
-            if data := service.handle_fetch(0, FetchRequest(0, label_cursor=cursor)).get(Section.LABELS):
-                delivery = decode_labels(data)
-                added = build_rows(*((0, *label) for label in delivery.labels))
-                held = resolve_labels(added if delivery.is_reset else np.concatenate([held, added]))[-4096:]
-                cursor = delivery.cursor
-        field.cluster.scheduler.run_for(5)
-        return queries.count_labels(field.take_snapshot()).fleet.delivered_count
-
-    ranges = build_separate_ranges(4097)
-    assert import_and_fetch(ranges[:-1]) == 4096
-    assert import_and_fetch(ranges[-1:]) == 0 and held.tolist() == ranges[1:].tolist()
-    assert import_and_fetch(build_rows((0, 11, 15, 0))) == 4096
-    assert held.tolist() == np.delete(ranges, 1).tolist()
 
 
 def test_compaction_that_would_overfill_an_entry_waits_for_the_next_import(monkeypatch):

@@ -5,12 +5,12 @@ import numpy as np
 from maskvote.cloud.field import queries
 from maskvote.protocol.field_messages import LABEL_ROW, LabelValue
 from tests.cloud.dashboard.large_fleet import DISTRICT_SIZE, create_snapshot
-from tests.field.test_delivery import FieldCluster
+from tests.field.alarm_harness import AlarmCluster
 
 
 def test_figures_of_a_district_without_a_report_are_unknown():
     snapshot, labels = create_snapshot(), np.zeros(1, LABEL_ROW)
-    snapshot.statuses[:DISTRICT_SIZE], snapshot.reported_districts[0] = 0, False
+    snapshot.contacts[:DISTRICT_SIZE], snapshot.reported_districts[0] = 0, False
     labels["entry"], labels["end_s"], labels["value"] = 1, 100, LabelValue.LEAK
     overview = queries.build_field_overview(replace(snapshot, labels=labels), 1)
     assert [row.release_share for row in overview.evaluation.districts[:2]] == [None, 76]
@@ -18,11 +18,11 @@ def test_figures_of_a_district_without_a_report_are_unknown():
 
 
 def test_a_standby_does_not_report_for_its_primary():
-    field = FieldCluster()
-    field.cluster.gateways[0].cut_power()
-    for cloud in field.cluster.clouds:
+    cluster = AlarmCluster()
+    cluster.gateways[0].cut_power()
+    for cloud in cluster.clouds:
         cloud.cut_power()
         cloud.boot()
-    field.wait_until(lambda: field.take_snapshot().reported_districts[1:].all())
-    snapshot = field.take_snapshot()
+    cluster.wait_for(lambda: cluster.take_snapshot().reported_districts[1:].all())
+    snapshot = cluster.take_snapshot()
     assert snapshot.unreported_districts == snapshot.district_names[:1]

@@ -7,9 +7,13 @@ import typer
 from msgspec.structs import astuple
 
 from maskvote.cli.operator_options import CsvOption, LimitOption, Session
-from maskvote.cli.output import format_cell, print_rows, print_structs, print_table
+from maskvote.cli.output import format_cell, print_rows, print_table
 from maskvote.time_format import format_time
 
+_NOT_CURRENT_WARNING = (
+    "This list is not current: its cloud node may lack recent reports and commands; see `maskvote status`."
+)
+_EVENT_HEADER = ("sensor_id", "sequence", "state", "start", "logged", "alarm_id", "cause", "is_current")
 _EVALUATION_HEADER = (
     *(
         "district",
@@ -37,17 +41,17 @@ def run_alarms_command(
     from maskvote.cloud.field.views import ALARM_COLUMNS, AlarmEventRow, Alarms, list_alarm_cells
 
     if is_history:
-        events = [
-            (row.sensor_id, row.sequence, row.state, format_time(row.start_s), format_time(row.logged_s))
-            for row in session.client.get_view("alarm-events", list[AlarmEventRow], {"limit": limit})
-        ]
-        print_rows(("sensor_id", "sequence", "state", "start", "logged"), events, session.is_json, is_csv)
+        events = session.client.get_view("alarm-events", list[AlarmEventRow], {"limit": limit})
+        if events and not events[0].is_current:
+            print(_NOT_CURRENT_WARNING, file=sys.stderr)
+        cells = [(*row[:3], *map(format_time, row[3:5]), *row[5:]) for row in map(astuple, events)]
+        print_rows(_EVENT_HEADER, cells, session.is_json, is_csv)
         return
     view = session.client.get_view("alarms", Alarms, {"limit": limit})
+    if not view.is_current:
+        print(_NOT_CURRENT_WARNING, file=sys.stderr)
     if not view.has_release:
-        print(
-            "No version is released yet, so no sensor detects leaks; see `maskvote status`.", file=sys.stderr
-        )
+        print("No version is released yet, so the sensors detect leaks with version 0.", file=sys.stderr)
     if view.unreported_districts:
         print(
             f"{len(view.unreported_districts)} districts have not reported since this cloud node started, "
@@ -86,7 +90,13 @@ def run_evaluate_command(session: Session, is_csv: CsvOption = False) -> None:
             [(*astuple(row)[:-1], bool(row.drift)) for row in (*view.districts, view.fleet)],
         )
     else:
-        print_structs(EvaluationRow, view.districts, session.is_json, is_csv)
+        # Each row repeats what applies to the whole fleet, so the rows stay one per district.
+        names, shared = (
+            EvaluationRow.__struct_fields__,
+            (view.release, *astuple(point), *astuple(view.fleet)[1:]),
+        )
+        header = (*names, "release", *point.__struct_fields__, *(f"fleet_{name}" for name in names[1:]))
+        print_rows(header, [(*astuple(row), *shared) for row in view.districts], session.is_json, is_csv)
     alerts = [f"Drift in the whole fleet: {view.fleet.drift}."] * bool(view.fleet.drift)
     alerts += [
         f"Drift in {format_cell(row.district_id)}: {row.drift}." for row in view.districts if row.drift

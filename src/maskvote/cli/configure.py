@@ -32,8 +32,11 @@ def run_configure_command(
     false_alarms_per_1000: Annotated[
         float | None, typer.Option(help="False leak alarms per 1,000 sensors and night, 0.001 to 100.")
     ] = None,
+    time_zone: Annotated[
+        str | None, typer.Option(help="Of the nights and labels, such as Europe/Oslo.")
+    ] = None,
 ) -> None:
-    """Change the period, schedule, cohort, releases or false-alarm rate. Without options, show them."""
+    """Change the period, schedule, cohort, releases or alarms. Without options, show them."""
     from maskvote.cloud.api.views import Configuration
     from maskvote.cloud.state.commands import Configure
 
@@ -49,6 +52,7 @@ def run_configure_command(
         requires_approval,
         release_interval_rounds,
         false_alarms_per_1000,
+        time_zone,
     )
     if command != Configure():
         session.commit_command(command, "`maskvote configure` without options shows the new plan.")
@@ -66,6 +70,7 @@ def format_configuration(configuration: "Configuration") -> str:
         f"Releases: at the end of a schedule and every "
         f"{configuration.release_interval_rounds:,} rounds, {approval}",
         f"False alarms: {configuration.false_alarms_per_1000:g} per 1,000 sensors and night",
+        f"Time zone: {configuration.time_zone}",
         f"Trusted clips: {configuration.trusted_clips:,}, of which {configuration.secret_clips:,} are secret",
     ]
     return "\n".join(lines)

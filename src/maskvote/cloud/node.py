@@ -9,7 +9,6 @@ from typing import Any
 import msgspec
 
 from maskvote.cloud.field.service import FieldCoordinator
-from maskvote.cloud.field.status_cache import STATUS_CACHE_TABLE
 from maskvote.cloud.gateways.certifier import Certifier
 from maskvote.cloud.gateways.counted_votes import find_latest_round
 from maskvote.cloud.gateways.fan_out import FanOut
@@ -121,13 +120,7 @@ class CloudNode:
         )
         self._proposer: Proposer = Proposer(host, self.state, self._coordinator, self._publisher)
         self.reports = ReportService(host, self.state, credentials)
-        self.field = FieldCoordinator(
-            host,
-            self.state,
-            self._proposer,
-            credentials,
-            lambda: self._coordinator.get_phase() in ("report", "commit"),
-        )
+        self.field = FieldCoordinator(host, self.state, self._proposer, credentials, self.reports)
         self._heartbeats = HeartbeatMonitor(host.clock, self.log.suspect_peer)
         self.releaser = Releaser(host, self.state, self._proposer, self._stalls)
         self._adopter = ReleaseAdopter(
@@ -151,6 +144,7 @@ class CloudNode:
         self.log.start()
         self._watchdog.start()
         self.reports.start()
+        self.field.calibrator.run_check()
         start_scrubbing(self.host, self._repair_row)
         self._handle_log_change()
         self._apply_log_change()
@@ -158,12 +152,11 @@ class CloudNode:
     def _repair_row(self, table: str, key: int) -> None:
         if table in LOG_TABLES:
             self.log.repair_row(table, key)
-        elif table == STATUS_CACHE_TABLE:
-            self.field.statuses.cache.repair_row(key)
         elif table == STALL_TABLE:
             self._stalls.write_row()
         else:
             self.reports.repair_row(table, key)
+            self.field.repair_row(table, key)
 
     def _must_keep_record(self, data: bytes) -> bool:
         """The latest round stays too, since `districts list` shows its figures throughout a pause."""
@@ -193,6 +186,7 @@ class CloudNode:
         role, index = parse_node_name(identity.name)
         if role == "gateway":
             self._gateway_identities[identity] = None
+            self.field.calibrator.connected_gateways.add(index)
             self._publisher.sessions[index] = GatewaySession(identity.name, identity.generation)
             self.recoverer.request_peers.add(identity.name)
             self.recoverer.handle_connect(identity.name)
@@ -214,7 +208,7 @@ class CloudNode:
         role, index = parse_node_name(peer)
         if role == "gateway" and self._publisher.sessions.pop(index, None) is not None:
             self._coordinator.handle_disconnect(index)
-            self.field.handle_disconnect(index)
+            self.field.calibrator.connected_gateways.discard(index)
             self.recoverer.cohort_positions.pop(index, None)
             self.revocations.handle_disconnect(index)
 
@@ -264,7 +258,7 @@ class CloudNode:
                 if (session := self._publisher.sessions[index]).state is not None:
                     session.state = msgspec.structs.replace(session.state, radio_use=message.radio_use)
             case FieldRequest() | AlarmReport() | StatusReport():
-                self.field.handle_message(index, message)
+                pass
             case messages.UncountedVotes():
                 self._proposer.add_uncounted_votes(peer, message.votes)
             case messages.VersionSignature():
@@ -415,7 +409,7 @@ class CloudNode:
         self.releaser.update_job()
         self._adopter.request_releases(self._publisher.sessions.values())
         self.reports.handle_log_change()
-        self.field.handle_log_change()
+        self.field.monitor.handle_log_change()
         self._proposer.advance_log()
 
     def _announce_entry(self, index: int, record: bytes) -> None:

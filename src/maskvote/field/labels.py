@@ -21,13 +21,16 @@ def get_label_values(
 
 
 def get_night_labels(
-    rows: Rows, sensors: NDArray[np.integer], nights: NDArray[np.integer]
+    rows: Rows, sensors: NDArray[np.integer], nights: NDArray[np.integer], night_shift_s: int = 0
 ) -> NDArray[np.uint8]:
-    """Return the highest LabelValue that each of `sensors` has at any time of the corresponding night."""
+    """Return the highest LabelValue that each of `sensors` has at any time of the corresponding night.
+
+    A night starts `night_shift_s` before the UTC day of its number.
+    """
     resolved = resolve_labels(rows)
     resolved["start_s"], resolved["end_s"] = (
-        resolved["start_s"] // NIGHT_LENGTH_S,
-        (resolved["end_s"] - 1) // NIGHT_LENGTH_S + 1,
+        (resolved["start_s"].astype(np.int64) + night_shift_s) // NIGHT_LENGTH_S,
+        (resolved["end_s"].astype(np.int64) + night_shift_s - 1) // NIGHT_LENGTH_S + 1,
     )
     return get_label_values(resolved[np.argsort(resolved["value"])], sensors, nights)
 

@@ -1,4 +1,4 @@
-"""The utility's nights, from noon to noon. An index is the morning's date, in days since 1970."""
+"""The utility's nights, from noon to noon. A night's number is its morning's date, in days since 1970."""
 
 from datetime import datetime, timedelta
 from functools import cache, lru_cache
@@ -17,7 +17,7 @@ class NightCalendar:
         try:
             self.zone = ZoneInfo(time_zone)
         except (KeyError, ValueError, OSError) as error:
-            message = f"time zone {time_zone!r}: expected an IANA name such as Europe/Oslo or UTC"
+            message = f"--time-zone {time_zone!r}: expected an IANA name such as Europe/Oslo or UTC"
             raise InputError(message) from error
         self.get_time_s = lru_cache(1024)(self._compute_time_s)
 

@@ -12,8 +12,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.field.background import compute_offsets
-from maskvote.field.nights import BINS_PER_SCORE_UNIT, QUIET_NIGHT_COUNT, THRESHOLD_BIN
-from maskvote.protocol.field_messages import MAX_RULE_NIGHT_COUNT, STATUS_NIGHT_COUNT, AlarmRule, LabelValue
+from maskvote.field.nights import (
+    BINS_PER_SCORE_UNIT,
+    HISTORY_NIGHT_COUNT,
+    QUIET_NIGHT_COUNT,
+    RULE_NIGHT_COUNT,
+    THRESHOLD_BIN,
+    AlarmRule,
+)
+from maskvote.protocol.field_messages import LabelValue
 
 DEFAULT_FALSE_ALARMS_PER_1000 = 0.1  # sensors and night: 20 a night from 200,000 sensors
 BIN_COUNT = 256
@@ -26,7 +33,7 @@ MIN_SUPPORT_SHARE = 0.16
 # allows a slower decay, over TAIL_LENGTH, from each band of BAND_WIDTH bins to all higher ones.
 TAIL_LENGTH, BAND_WIDTH = 1.25 * BINS_PER_SCORE_UNIT, BINS_PER_SCORE_UNIT // 2
 MIN_EXPECTED_ALARM_COUNT = 5  # at the set rate, for the reports to tell one rule from another
-EDGE_NIGHT_COUNT = 2 * QUIET_NIGHT_COUNT + MAX_RULE_NIGHT_COUNT - 1  # of a status, on which no peak starts
+EDGE_NIGHT_COUNT = 2 * QUIET_NIGHT_COUNT + RULE_NIGHT_COUNT - 1  # of a history, on which no peak starts
 RATE_TOLERANCE = 2.0  # The operator is told if the reported rate exceeds the setting by this factor.
 
 Bins = NDArray[np.uint8]
@@ -64,7 +71,7 @@ class NightHistory:
         reference_bin = float(np.median(trusted_no_leak_bins)) if len(trusted_no_leak_bins) else THRESHOLD_BIN
         offsets = compute_offsets(self._bins, districts, district_count, reference_bin)
         self._levels = self._bins.astype(np.int16) - offsets[:, districts]
-        return list(offsets[-MAX_RULE_NIGHT_COUNT:].max(axis=0).tolist())
+        return list(offsets[-RULE_NIGHT_COUNT:].max(axis=0).tolist())
 
     def count_sensor_nights(self) -> int:
         """Return the nights on which an alarm can start after quiet nights, and still be seen to end."""
@@ -80,15 +87,15 @@ class NightHistory:
         """Return the number of sensors whose peak is in each bin."""
         is_clear = (self._bins > 0) & ~self._is_uncertain
         lows, highs = (np.where(is_clear, self._levels, np.int16(fill)) for fill in (0, 2 * BIN_COUNT))
-        held = _reduce_runs(np.minimum, lows, MAX_RULE_NIGHT_COUNT)
-        labels = _reduce_runs(np.maximum, self._labels.astype(np.int16), MAX_RULE_NIGHT_COUNT)
+        held = _reduce_runs(np.minimum, lows, RULE_NIGHT_COUNT)
+        labels = _reduce_runs(np.maximum, self._labels.astype(np.int16), RULE_NIGHT_COUNT)
         quiet, peaks = _reduce_runs(np.maximum, highs, QUIET_NIGHT_COUNT), np.zeros(held.shape[1], np.int16)
         # A sound has ended at a score that is no leak's, or that is usual in this fleet.
         usual_bin = max(THRESHOLD_BIN, int(np.quantile(lows[-1], 0.75))) if lows.size else THRESHOLD_BIN
         for start in range(QUIET_NIGHT_COUNT, len(held)):
             quiet_bins = np.minimum(held[start] - 1, usual_bin)
             has_started = (quiet[: start - QUIET_NIGHT_COUNT + 1] <= quiet_bins).any(axis=0)
-            has_ended = (quiet[start + MAX_RULE_NIGHT_COUNT :] <= quiet_bins).any(axis=0)
+            has_ended = (quiet[start + RULE_NIGHT_COUNT :] <= quiet_bins).any(axis=0)
             is_false = has_started & (has_ended | (labels[start] == LabelValue.NO_LEAK))
             peaks = np.maximum(peaks, held[start] * is_false)
         # A repair order may cover only a part of the leak's nights.
@@ -111,8 +118,8 @@ def limit_to_envelope(peak_counts: Counts) -> Counts:
 
 
 def can_resolve_rate(sensor_count: int, false_alarms_per_1000: float) -> bool:
-    """Whether full statuses of `sensor_count` sensors can tell one rule from another at this rate."""
-    sensor_nights = sensor_count * (STATUS_NIGHT_COUNT - EDGE_NIGHT_COUNT)
+    """Whether full histories of `sensor_count` sensors can tell one rule from another at this rate."""
+    sensor_nights = sensor_count * (HISTORY_NIGHT_COUNT - EDGE_NIGHT_COUNT)
     return false_alarms_per_1000 * sensor_nights / 1000 >= MIN_EXPECTED_ALARM_COUNT
 
 
@@ -144,7 +151,7 @@ def derive_operating_point(
         (index for index in range(lowest_bin, limit_bin) if alarm_counts[index] <= allowed_count), limit_bin
     )
     rate = 1000 * float(peak_counts[threshold_bin + 1 :].sum()) / max(1, sensor_nights)
-    rule = AlarmRule(threshold_bin, MAX_RULE_NIGHT_COUNT)
+    rule = AlarmRule(threshold_bin, RULE_NIGHT_COUNT)
     return OperatingPoint(rule, rate, rate > RATE_TOLERANCE * false_alarms_per_1000)
 
 

@@ -3,12 +3,16 @@
 import numpy as np
 
 from maskvote.cloud.api import views
-from maskvote.cloud.field.queries import FieldSnapshot, build_field_overview
+from maskvote.cloud.field.alarm_events import AlarmEvent, encode_events
+from maskvote.cloud.field.alarm_history import LATEST_EVENT_ROW
+from maskvote.cloud.field.queries import build_field_overview
+from maskvote.cloud.field.snapshot import FieldSnapshot
+from maskvote.cloud.field.summaries import SUMMARY_ROW
 from maskvote.cloud.field.tables import AlarmPolicy
 from maskvote.cloud.state.operators import RadioBudget
-from maskvote.field.nights import THRESHOLD_BIN
-from maskvote.protocol.field_backhaul import ALARM_ROW, STATUS_ROW
-from maskvote.protocol.field_messages import LABEL_ROW, NIGHT_LENGTH_S, AlarmState
+from maskvote.field.nights import THRESHOLD_BIN, AlarmState
+from maskvote.protocol.field_messages import LABEL_ROW, NIGHT_LENGTH_S
+from maskvote.protocol.report_backhaul import CONTACT_ROW
 from tests.cloud.dashboard.browser import HOSTILE_NAMES
 
 TIME_S, RELEASE_NUMBER, DISTRICT_SIZE = 1_900_000_000, 20, 50
@@ -19,27 +23,33 @@ DRIFT_INDEX, UNCOVERED_INDEX = 300, 399
 def create_snapshot():
     """200 sensors have a leak alarm, 20 an uncertain one, and 40 are silent."""
     districts = np.repeat(np.arange(len(DISTRICT_NAMES)), DISTRICT_SIZE)
-    statuses, alarms = np.zeros(len(districts), STATUS_ROW), np.zeros(len(districts), ALARM_ROW)
-    statuses["contact_s"] = statuses["status_s"] = TIME_S
-    statuses["release"] = statuses["status_release"] = RELEASE_NUMBER
-    statuses["night"], statuses["night_bins"] = TIME_S // NIGHT_LENGTH_S, THRESHOLD_BIN - 20
-    statuses["evaluation"], statuses["uncertain_nights"] = (9, 0, 1, 3), districts == DRIFT_INDEX
-    statuses["release"][::4] = 0
-    statuses["contact_s"][2::500] -= 5 * NIGHT_LENGTH_S
-    alarms["sensor"], alarms["score_bin"] = np.arange(len(districts)), THRESHOLD_BIN + 20
-    alarms["start_s"] = alarms["logged_s"] = TIME_S - 3 * NIGHT_LENGTH_S
+    summaries, contacts, alarms = (
+        np.zeros(len(districts), row) for row in (SUMMARY_ROW, CONTACT_ROW, LATEST_EVENT_ROW)
+    )
+    contacts["contact_s"], start_s = TIME_S, TIME_S - 3 * NIGHT_LENGTH_S
+    contacts["release"] = summaries["release"] = RELEASE_NUMBER
+    summaries["night"] = summaries["last_night"] = TIME_S // NIGHT_LENGTH_S
+    summaries["night_bins"], summaries["alarm_night_count"] = THRESHOLD_BIN - 20, 3
+    summaries["evaluation"], summaries["uncertain_nights"] = (9, 0, 1, 3), districts == DRIFT_INDEX
+    contacts["release"][::4] = 0
+    contacts["contact_s"][2::500] -= 5 * NIGHT_LENGTH_S
+    alarms["number"], alarms["score_bin"], alarms["start_s"] = 1, THRESHOLD_BIN + 20, start_s
     alarms["state"][::100], alarms["state"][1::1000] = AlarmState.LEAK, AlarmState.UNCERTAIN
+    alarms["state"][2::500] = AlarmState.SILENT
+    leak_events = encode_events([AlarmEvent(False, 1, 1, start_s, 1, AlarmState.LEAK)])
     return FieldSnapshot(
         time_s=TIME_S,
-        cluster_age_s=30 * NIGHT_LENGTH_S,
+        genesis_s=TIME_S - 30 * NIGHT_LENGTH_S,
         sensor_names=[f"sensor-{index}" for index in range(len(districts))],
         district_names=DISTRICT_NAMES,
         rosters=list(np.arange(len(districts)).reshape(-1, DISTRICT_SIZE)),
         districts=districts,
         strata=np.zeros(len(districts), np.uint8),
-        statuses=statuses,
-        latest_alarms=alarms,
-        alarms=alarms[alarms["state"] > 0],
+        summaries=summaries,
+        contacts=contacts,
+        latest_events=alarms,
+        label_entries=np.zeros(len(districts), np.uint32),
+        encoded_events=dict.fromkeys(range(0, len(districts), 100), leak_events),
         labels=np.zeros(0, LABEL_ROW),
         reported_districts=np.ones(len(DISTRICT_NAMES), np.bool_),
         release_number=RELEASE_NUMBER,

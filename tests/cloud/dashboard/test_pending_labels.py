@@ -6,22 +6,31 @@ from maskvote.cloud.api.dashboard.page import render_dashboard
 from maskvote.cloud.field import queries
 from maskvote.protocol.field_messages import LabelValue
 from tests.cloud.dashboard.large_fleet import create_overview
-from tests.field.test_delivery import FieldCluster
-from tests.field.test_label_progress import deliver_label
+from tests.field.alarm_harness import AlarmCluster
 
 
-def render_label_section(field):
-    overview, progress = create_overview(), queries.count_labels(field.take_snapshot())
-    page = render_dashboard(replace(overview, field=replace(overview.field, labels=progress)))
-    return page.split('<section id="labels">')[1].partition("</section>")[0]
+def render_page(cluster):
+    overview, field = create_overview(), queries.build_field_overview(cluster.take_snapshot(), 9)
+    field = replace(overview.field, alarms=field.alarms, labels=field.labels)
+    return render_dashboard(replace(overview, field=field))
 
 
 def test_dashboard_shows_an_undelivered_withdrawal():
-    field = FieldCluster()
-    deliver_label(field, LabelValue.LEAK)
-    field.sensors[0].kill()
-    field.import_labels((0, 0, 7, int(LabelValue.UNKNOWN)))
-    pending_section = render_label_section(field)
-    field.sensors[0].boot()
-    field.wait_until(lambda: not queries.count_labels(field.take_snapshot()).fleet.pending_sensor_count)
-    assert render_label_section(field) != pending_section
+    cluster = AlarmCluster()
+    cluster.report_nights(0, "LLL")
+    cluster.deliver_labels(0, LabelValue.LEAK)
+    cluster.import_labels((0, -9, 0, LabelValue.UNKNOWN))
+    assert "yet to confirm" in render_page(cluster)
+    cluster.fetch_labels(0)
+    assert "yet to confirm" not in render_page(cluster)
+
+
+def test_dashboard_asks_to_inspect_only_the_alarms_without_a_label():
+    cluster = AlarmCluster()
+    for sensor in (0, 1):
+        cluster.report_nights(sensor, "LLL")
+    assert "Inspect them, and import" in render_page(cluster)
+    cluster.import_labels((0, -2, 0, LabelValue.LEAK))
+    assert "Inspect the 1 without a label" in render_page(cluster)
+    cluster.import_labels((1, -2, 0, LabelValue.NO_LEAK))
+    assert "import the results" not in render_page(cluster)

@@ -38,13 +38,12 @@ class ExpiredCredentialError(ForbiddenError):
 
 
 def _require_unexpired(node: CloudNode, certificate: x509.Certificate) -> None:
-    """Both this node's clock and the gateways' must have passed the expiry, since either may be wrong.
+    """Both this node's clock and the cluster's must have passed the expiry, since either may be wrong.
 
     TLS ignores the validity period, since a clock that is behind must lock out nobody.
     """
     expiry, now = certificate.not_valid_after_utc, datetime.now(UTC)
-    clock = node.field.statuses.clock
-    if expiry < now and (not clock.reading_count or expiry.timestamp() < clock.get_time_s()):
+    if expiry < now and expiry.timestamp() < node.reports.clock.get_time_s():
         raise ExpiredCredentialError(
             f"the credential expired on {expiry:%Y-%m-%d}, and the date of {get_cloud_name(node.index)} is "
             f"{now:%Y-%m-%d}; run `maskvote renew`, or correct the node's clock"

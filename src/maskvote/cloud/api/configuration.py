@@ -22,6 +22,7 @@ def describe_configuration(state: ClusterState) -> views.Configuration:
         requires_approval=state.control.requires_approval,
         release_interval_rounds=state.control.get_release_interval(schedule.round_period_s),
         false_alarms_per_1000=get_alarm_policy(state).false_alarms_per_1000,
+        time_zone=get_alarm_policy(state).time_zone,
         specification_hash=compute_specification_hash(parameters.settings).hex(),
         feature_version=state.parameters.settings.scaling.feature_version,
         trusted_clips=len(trusted),

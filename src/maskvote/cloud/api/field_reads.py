@@ -10,11 +10,13 @@ from maskvote.cloud.api.authorization import authorize_request
 from maskvote.cloud.api.barrier import OPTIONAL_BARRIER_TIMEOUT_S, pass_read_barrier
 from maskvote.cloud.api.parameters import MAX_ROW_COUNT, parse_limit
 from maskvote.cloud.commands.fleet import find_sensors, prepare_sensor_indexes
-from maskvote.cloud.field import queries, views
+from maskvote.cloud.field import alarm_queries, queries, views
+from maskvote.cloud.field.snapshot import FieldSnapshot
 from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.errors import InputError
 
 GAUGE_LIFETIME_S = 10.0
+DERIVATION_TIMEOUT_S, DERIVATION_POLL_INTERVAL_S = 0.25, 0.005
 
 
 class FieldReader:
@@ -25,20 +27,20 @@ class FieldReader:
         self._gauge_expiry_s = -math.inf
 
     async def get_alarms(self, request: web.Request) -> views.Alarms:
-        await self._authorize_alarm_read(request)
+        snapshot = await self._wait_for_snapshot(await self._authorize_alarm_read(request))
         limit = parse_limit(request, MAX_ROW_COUNT)
-        return await asyncio.to_thread(queries.list_alarms, self.take_snapshot(), limit)
+        return await asyncio.to_thread(alarm_queries.list_alarms, snapshot, limit)
 
     async def get_alarm_events(self, request: web.Request) -> Iterator[views.AlarmEventRow]:
-        await self._authorize_alarm_read(request)
+        snapshot = await self._wait_for_snapshot(await self._authorize_alarm_read(request))
         limit = parse_limit(request, MAX_ROW_COUNT)
-        return await asyncio.to_thread(queries.list_alarm_events, self.take_snapshot(), limit)
+        return await asyncio.to_thread(alarm_queries.list_alarm_events, snapshot, limit)
 
     async def get_evaluation(self, _: web.Request) -> views.Evaluation:
-        return await asyncio.to_thread(queries.evaluate_release, self.take_snapshot())
+        return await asyncio.to_thread(queries.evaluate_release, await self._wait_for_snapshot())
 
     async def get_label_progress(self, _: web.Request) -> views.LabelProgress:
-        return await asyncio.to_thread(queries.count_labels, self.take_snapshot())
+        return await asyncio.to_thread(queries.count_labels, await self._wait_for_snapshot())
 
     async def get_labels(self, request: web.Request) -> Iterator[views.LabelRow]:
         """Without `limit` the answer is complete. `first_sensor` omits the sensors enrolled before it."""
@@ -55,14 +57,23 @@ class FieldReader:
     def get_gauges(self) -> dict[str, float]:
         """The values may be one scrape old, so that no scrape waits for them."""
         now_s = self._node.host.clock.get_time_s()
-        if now_s >= self._gauge_expiry_s and self._node.log.is_caught_up:
+        if now_s >= self._gauge_expiry_s and self._node.reports.is_synchronized:
             self._gauge_expiry_s = now_s + GAUGE_LIFETIME_S
             self._gauge_task = asyncio.create_task(self._refresh_gauges())
         return self._gauges
 
-    def take_snapshot(self) -> queries.FieldSnapshot:
+    def take_snapshot(self) -> FieldSnapshot:
+        return self._node.field.take_snapshot()
+
+    async def _wait_for_snapshot(self, is_current: bool = True) -> FieldSnapshot:
+        """Let the derivation finish, unless it has a backlog, so that a read shows the preceding command."""
         node = self._node
-        return queries.take_snapshot(node.state, node.field.statuses, node.field.statuses.clock.get_time_s())
+        deadline_s = node.host.clock.get_time_s() + DERIVATION_TIMEOUT_S
+        while not node.field.monitor.is_idle and node.host.clock.get_time_s() < deadline_s:
+            await asyncio.sleep(DERIVATION_POLL_INTERVAL_S)
+        if not node.reports.is_synchronized:
+            raise NotLeaderError("this cloud node is still copying the other nodes' reports")
+        return node.field.take_snapshot(is_current)
 
     async def _refresh_gauges(self) -> None:
         self._gauges = await asyncio.to_thread(queries.build_field_gauges, self.take_snapshot())

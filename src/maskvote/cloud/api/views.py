@@ -109,6 +109,7 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
     requires_approval: bool
     release_interval_rounds: int
     false_alarms_per_1000: float
+    time_zone: str
     specification_hash: str
     feature_version: int
     trusted_clips: int

@@ -12,7 +12,7 @@ from maskvote.cloud.commands import nodes as nodes_commands
 from maskvote.cloud.commands import training as training_commands
 from maskvote.cloud.commands.label_import import import_labels
 from maskvote.cloud.commands.restore import restore_training
-from maskvote.cloud.field.tables import set_false_alarm_rate
+from maskvote.cloud.field.tables import configure_alarms
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import Change, ClusterState, build_version_change
 from maskvote.cloud.state.former_assignments import record_former_assignments, removes_vote_holders
@@ -177,8 +177,8 @@ def build_command_parts(state: ClusterState, anchor: TrustAnchor, command: comma
         case commands.AddTrusted():
             return change_trusted_clips(state, command.trusted, True, command.are_labels_confirmed)[1]
         case commands.Configure():
-            return training_commands.configure_cluster(state, command) | set_false_alarm_rate(
-                state, command.false_alarms_per_1000
+            return training_commands.configure_cluster(state, command) | configure_alarms(
+                state, command.false_alarms_per_1000, command.time_zone
             )
         case commands.Restore():
             return restore_training(state, command)

@@ -1,1 +1,1 @@
-"""Labels, alarms, statuses and the operating point in the cloud (docs/field.md)."""
+"""What each cloud node derives from the reports: alarms, their rule, and labels (docs/field.md)."""

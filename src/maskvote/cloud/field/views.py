@@ -6,14 +6,17 @@ import msgspec
 
 from maskvote.time_format import format_time
 
-ALARM_COLUMNS = ("sensor_id", "district_id", "state", "start", "nights", "score", "label", "note")
+ALARM_COLUMNS = (
+    *("sensor_id", "district_id", "state", "start", "nights", "score", "label", "note"),
+    *("alarm_id", "is_current"),
+)
 
 
 class AlarmRow(msgspec.Struct, frozen=True, gc=False):
     """`start_s` is None for a sensor that was never heard.
 
-    `score` is the latest night's margin over the release's per-clip threshold. `label` is the latest imported
-    label since the start: what a crew has found.
+    `score` is the latest night's margin over the release's per-clip threshold. `label` is what a crew has
+    found since the start. `night_count` nights since then have clips, or for a silent sensor lack them.
     """
 
     sensor_id: str
@@ -24,13 +27,15 @@ class AlarmRow(msgspec.Struct, frozen=True, gc=False):
     score: float | None
     label: str | None
     note: str
+    alarm_id: str
+    is_current: bool
 
 
 class Alarms(msgspec.Struct, frozen=True):
     """The counts cover all alarms, also those beyond the request's limit.
 
-    Sensors raise no leak alarm until `has_release` is true. No gateway of `unreported_districts` has sent
-    its statuses since this node started, so their silent sensors may be missing or outdated.
+    Sensors detect with version 0 until `has_release` is true. No gateway of `unreported_districts` has sent
+    its reports since this node started. Unless `is_current`, this node may lack reports or commands.
     """
 
     time_s: float
@@ -40,6 +45,8 @@ class Alarms(msgspec.Struct, frozen=True):
     alarms: list[AlarmRow]
     has_release: bool
     unreported_districts: list[str] = []
+    unlabelled_leak_count: int = 0
+    is_current: bool = True
 
 
 def list_alarm_cells(view: Alarms) -> list[tuple[object, ...]]:
@@ -49,18 +56,23 @@ def list_alarm_cells(view: Alarms) -> list[tuple[object, ...]]:
 
 
 class AlarmEventRow(msgspec.Struct, frozen=True, gc=False):
+    """The alarm has had `state` since `start_s`. `sequence` counts the sensor's events."""
+
     sensor_id: str
     sequence: int
     state: str
     start_s: int
     logged_s: int
+    alarm_id: str
+    cause: str
+    is_current: bool
 
 
 class EvaluationRow(msgspec.Struct, frozen=True):
     """`reporting_count` sensors have recent nights that the current release has scored.
 
-    The accuracy is on their `clip_count` labelled clips that no vote has used. `alarm_rate` is the share of
-    sensors with an open leak alarm, and `new_alarms_per_1000` the last week's new ones per night, true or
+    The accuracy is on their `clip_count` labelled clips that no vote can have used. `alarm_rate` is the share
+    of sensors with an open leak alarm, and `new_alarms_per_1000` the last week's new ones per night, true or
     false. `uncertain_rate` is the share of reporting sensors whose latest night is uncertain.
     """
 
@@ -96,7 +108,7 @@ class OperatingPointView(msgspec.Struct, frozen=True):
 
 
 class Evaluation(msgspec.Struct, frozen=True):
-    """`fleet` covers all districts. `unreported_districts` have sent no statuses since this node started."""
+    """`fleet` covers all districts. `unreported_districts` have sent no reports since this node started."""
 
     time_s: float
     release: int | None

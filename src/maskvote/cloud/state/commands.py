@@ -77,6 +77,7 @@ class Configure(BaseCommand, frozen=True, tag="configure"):
     requires_approval: bool | None = None
     release_interval_rounds: RoundCount | None = None
     false_alarms_per_1000: Annotated[float, msgspec.Meta(ge=0.001, le=100)] | None = None
+    time_zone: Annotated[str, msgspec.Meta(max_length=64)] | None = None
 
 
 class Restore(BaseCommand, frozen=True, tag="restore"):

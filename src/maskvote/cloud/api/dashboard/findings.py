@@ -38,12 +38,13 @@ def iterate_findings(overview: Overview) -> Iterator[Finding]:
     if field is None or suspects is None or progress is None:
         return
     if count := field.alarms.leak_count:
-        yield Finding(
-            "critical",
-            format_count(count, "leak alarm"),
-            "alarms",
-            "Inspect them, and import the results as labels.",
-        )
+        detail = "Inspect them, and import the results as labels."
+        if not (unlabelled_count := field.alarms.unlabelled_leak_count):
+            detail = "Each has a label. An alarm ends after two quiet nights."
+        elif unlabelled_count < count:
+            detail = f"Inspect the {unlabelled_count:,} without a label, and import the results as labels."
+        severity: Severity = "critical" if unlabelled_count else "warning"
+        yield Finding(severity, format_count(count, "leak alarm"), "alarms", detail)
     if overview.release is None:
         yield Finding("warning", "No release", "release", "Sensors detect leaks with version 0.")
     if advice := describe_missing_clips((progress.missing_no_leak_clips, progress.missing_leak_clips)):

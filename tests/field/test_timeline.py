@@ -1,0 +1,107 @@
+"""The bounds and estimates of stamps, and the nights and label ranges of batches."""
+
+import random
+
+import pytest
+
+from maskvote.field.dating import date_batches
+from maskvote.field.night_calendar import DAY_S, HOUR_S, load_calendar
+from maskvote.field.timeline import Timeline
+from maskvote.protocol.reports import UNKNOWN_STAMP, Batch, BatchSource, Stamp
+
+FIRST_DAY = 20_000
+ORIGIN_S = FIRST_DAY * DAY_S
+
+
+@pytest.mark.parametrize("seed", range(100))
+def test_bounds_contain_the_true_time_under_drift_early_wakes_old_tokens_and_delays(seed):
+    rng = random.Random(seed)
+    rate, boot, elapsed_s, time_s, samples = 1 + rng.uniform(-4e-4, 4e-4), 1, 0.0, ORIGIN_S, []
+    for _ in range(60):
+        duration_s, is_boot = rng.choice([90, 700, 9000, 80_000]), rng.random() < 0.3
+        elapsed_s += duration_s * (rng.uniform(0, 3) if is_boot else rate)
+        boot, time_s = boot + is_boot, time_s + duration_s
+        samples.append((Stamp(boot, int(elapsed_s // 60)), time_s))
+    tokens, arrivals = (
+        [
+            (stamp, true_s + sign * rng.choice([0, 0, 10**5]))
+            for stamp, true_s in samples
+            if rng.random() < 0.4
+        ]
+        for sign in (-1, 1)
+    )
+    timeline = Timeline(tokens, arrivals, time_s)
+    for stamp, true_s in samples:
+        earliest_s, estimate_s, latest_s = timeline.date_stamp(stamp)
+        assert earliest_s <= true_s <= latest_s and earliest_s <= estimate_s <= latest_s
+        if (stamp, true_s) in tokens and (stamp, true_s) in arrivals:
+            assert latest_s - earliest_s <= 300
+
+
+def test_reports_that_a_gateway_has_queued_are_spread_by_the_planned_sleeps():
+    stamps = [Stamp(1 + day, 1440 * day) for day in range(5)]
+    end_s = ORIGIN_S + 4 * DAY_S
+    timeline = Timeline([(stamps[0], ORIGIN_S)], [(stamp, end_s) for stamp in stamps], end_s)
+    assert [timeline.date_stamp(stamp)[1] for stamp in stamps] == list(range(ORIGIN_S, end_s + 1, DAY_S))
+
+
+def date_scans(scans):
+    """Each scan is (hour, its batches' hours by their files). Each is a boot, with a token and a report."""
+    anchors, batches, start = [], [], UNKNOWN_STAMP
+    for boot, (hour, file_hours) in enumerate(scans, 1):
+        anchors.append((end := Stamp(boot, round(60 * hour)), ORIGIN_S + round(hour * HOUR_S)))
+        for file_hour in file_hours:
+            batches.append(
+                Batch(BatchSource.FILE_TIMES, start, end, 1, *[ORIGIN_S + round(file_hour * HOUR_S)] * 2)
+            )
+        start = end
+    return date_batches(Timeline(anchors, anchors, anchors[-1][1]), batches, load_calendar())
+
+
+@pytest.mark.parametrize("jitter_hours", [0, 1.5])
+def test_right_file_times_are_the_label_ranges(jitter_hours):
+    hours = [24 * day + 2 + random.Random(day).uniform(0, jitter_hours) for day in range(30)]
+    dates = date_scans([(hour // 24 * 24 + 16, [hour]) for hour in hours])
+    assert [date.night for date in dates] == list(range(FIRST_DAY, FIRST_DAY + 30))
+    assert all(
+        date[1:4] == (ORIGIN_S + round(hour * HOUR_S),) * 3 for date, hour in zip(dates, hours, strict=True)
+    )
+
+
+@pytest.mark.parametrize("wake_hour", [6, 16, 23])
+@pytest.mark.parametrize("step_hours", [-9600, -72, -30, -24, -13, -5, 5, 13, 24, 30, 72, 9600])
+def test_a_step_of_the_recorder_gives_no_clip_a_range_without_its_time(wake_hour, step_hours):
+    dates = date_scans([(24 * day + wake_hour, [24 * day + 2 + step_hours * (day > 3)]) for day in range(10)])
+    for day, date in enumerate(dates):
+        assert date.earliest_s <= ORIGIN_S + day * DAY_S + 2 * HOUR_S <= date.latest_s
+    assert len({date.night for date in dates}) == 10
+
+
+def test_files_that_come_late_keep_their_nights():
+    dates = date_scans([(255, []), (255.1, [122, 146]), (255.2, [170]), (255.3, [194])])
+    assert [date.night - FIRST_DAY for date in dates] == [5, 6, 7, 8]
+
+
+def test_copied_old_clips_are_outliers_without_the_label_of_their_arrival():
+    dates = date_scans([(246, [242]), (270, [26, 50, 266]), (275, [74]), (294, [290])])
+    assert [date.is_outlier for date in dates] == [False, True, True, False, True, False]
+    assert all(date.earliest_s <= ORIGIN_S + 74 * HOUR_S for date in dates if date.is_outlier)
+
+
+@pytest.mark.parametrize("seed", range(100))
+def test_arbitrary_stamps_and_file_times_get_valid_dates(seed):
+    rng = random.Random(seed)
+
+    def draw_stamps(count):
+        return sorted(Stamp(rng.randrange(4), rng.choice([0, 5, 2000, 2**31 - 1])) for _ in range(count))
+
+    tokens, arrivals = (
+        [(stamp, ORIGIN_S - rng.randrange(10**6)) for stamp in draw_stamps(4)] for _ in range(2)
+    )
+    times_s = [0, 9, ORIGIN_S - DAY_S, ORIGIN_S, 2**32 - 1]
+    batches = [
+        Batch(BatchSource(rng.randrange(4)), *draw_stamps(2), 1, *sorted(rng.choices(times_s, k=2)))
+        for _ in range(30)
+    ]
+    dates = date_batches(Timeline(tokens, arrivals, ORIGIN_S), batches, load_calendar())
+    assert len(dates) == 30 and all(0 <= date.time_s < 2**32 and date.night < 2**16 for date in dates)
