@@ -1,7 +1,7 @@
-"""Runs seeded histories of clock faults through the production sensor, to compare two versions of the code.
+"""Runs seeded histories of clock faults through the production sensor, gateways and cloud nodes.
 
-python -m tests.field.random_histories run FIRST_SEED END_SEED > results.jsonl
-python -m tests.field.random_histories compare before.jsonl after.jsonl
+python -m tests.field.random_histories run {generated,stamps,stamps_once} FIRST_SEED END_SEED > results.jsonl
+python -m tests.field.random_histories summarize results.jsonl...
 """
 
 import json
@@ -11,19 +11,17 @@ import random
 import sys
 import tempfile
 import traceback
-from collections import defaultdict
+from collections import Counter, defaultdict
+from itertools import product
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
 from maskvote.cloud.state import commands
-from maskvote.sensor.field_state import FieldState
-from tests.field.recording_sensor import FIRST_DAY_S, HOUR_S, LEAK, QUIET
-from tests.field.test_clock_resets import migrate_nights
-from tests.field.test_forged_time import shift_time
-from tests.field.test_sensor_nights import list_states
-from tests.field.test_separate_clocks import TwoClockSensor
+from maskvote.sensor.clip_import import import_clips
+from tests.field.recording_sensor import HOUR_S, INSTALLATION_HOUR, RecordingSensor
+from tests.field.test_forged_time import start_lying
 
 FAULT_KINDS = ("mixed", "upgrade", "no_contact", "outage", "liar")
 STEP_HOURS = (5, 13, 24, 30, 48, 52, 72, 76, 100, 240, 340, 360, 384, 720, 727, 9600)
@@ -83,90 +81,91 @@ def get_error_hours(history, hour):
     return sum(step_hours for start_hour, step_hours in history.steps if hour >= start_hour)
 
 
-def run_wake(sensor, history, hour):
-    sensor.clock_error_s = get_error_hours(history, hour) * HOUR_S * (history.stepped_clock != "recorder")
-    sensor.cluster.radio.loss_rate = float(history.no_contact[0] <= hour < history.no_contact[1])
-    shift_time(sensor, 0, history.lie[2] * HOUR_S * (history.lie[0] <= hour < history.lie[1]))
-    time_s = FIRST_DAY_S + int(hour * HOUR_S)
-    skipped_s = time_s - sensor.cluster.clouds[0].host.schedule_clock.get_time_s()
-    sensor.set_time(time_s, includes_servers=True)
-    if sensor.machine.node is not None:
-        field = sensor.machine.node.field  # The simulated monotonic clock has not counted `skipped_s`.
-        field._wake_clock_base_s += skipped_s
-        if sampled_s := field.cloud_time._sampled_s:
-            field.cloud_time._sampled_s = sampled_s[0], sampled_s[1] - skipped_s
-        sensor.run_wake(is_single=False)
-        sensor.machine.node.timing.advance_wake(0)
-        sensor.process._scheduler.restart_timer()
-    sensor.cluster.scheduler.run_for(0.5)
-    sensor.run_wake(history.is_single)
+def plan_next_wake(history, hour):
+    """An outage is not planned."""
+    return hour + min((other - hour - 0.001) % 24 + 0.001 for other in history.wakes[:2])
 
 
-def run_history(sensor, history):
-    """Return whether the list of alarms, the alarm's start and every `silent` state are right."""
+def run_history(sensor, history, mode, rng):
+    """A recorder that stamps its clips has power whenever it records, and imports old clips."""
+    sensor.mode = mode if mode != "generated" else "once" if history.is_single else "scans"
     if history.is_gateway_down:
         sensor.cluster.gateways[1].kill()
-    clip_count, last_clip_hour, is_silent_right, statuses = 0, None, True, []
-    record_delivery, start_hours = FieldState.record_delivery, []
-
-    def record_status(*arguments):
-        statuses.extend(arguments[-1:] * bool(arguments[-1].night_bins))
-        start_hours.extend(hour - event.age_s / HOUR_S for event in arguments[-1].events)
-        record_delivery(*arguments)
-
-    FieldState.record_delivery = record_status  # Each history has its own process.
+    sensor.run_wake(INSTALLATION_HOUR, history.wakes[0])
+    clip_count, previous_hour, stop_lying = 0, INSTALLATION_HOUR, None
     for hour in sorted({*history.clips, *history.wakes}):
+        is_upgraded = history.upgrade_hour is not None and previous_hour < history.upgrade_hour <= hour
+        last_wake_hour = max((other for other in history.wakes if other < hour), default=hour)
+        if is_upgraded or hour - (last_wake_hour if mode == "generated" else previous_hour) > 26:
+            sensor.power_off()
+        previous_hour, error_s = hour, get_error_hours(history, hour) * HOUR_S
+        sensor.clock_error_s = error_s * (history.stepped_clock != "recorder")
+        sensor.cluster.radio.loss_rate = float(history.no_contact[0] <= hour < history.no_contact[1])
+        if history.lie[0] <= hour < history.lie[1]:
+            is_dropped = lambda: not history.is_gateway_down and rng.random() < 0.5  # noqa: E731
+            stop_lying = stop_lying or start_lying(sensor, 0, is_dropped=is_dropped)
+        elif stop_lying:
+            stop_lying()
         if hour in history.clips:
-            margin, *other_values = LEAK if history.clips[hour] == "L" else QUIET
-            wall_hour = hour + get_error_hours(history, hour) * (history.stepped_clock != "sensor")
             name = f"{clip_count % 12 if history.storage == 'ring' else clip_count}.wav"
-            sensor.add_clip(FIRST_DAY_S + int(wall_hour * HOUR_S), (margin + hour / 1e4, *other_values), name)
-            clip_count, last_clip_hour = clip_count + 1, hour
+            error_s, clip_count = error_s * (history.stepped_clock != "sensor"), clip_count + 1
+            sensor.record_clip(hour, history.clips[hour], error_s, name, plan_next_wake(history, hour))
             continue
         while history.late_clips and hour >= history.lie[0]:
-            sensor.add_clip(FIRST_DAY_S + int(history.late_clips.pop() * HOUR_S), LEAK)
+            path = sensor.write_clip(history.late_clips.pop() + 0.001, "L", name="old{hour:g}.wav")
+            if mode != "generated":
+                import_clips([path], sensor.directory, False)
         if history.release_hour is not None and hour >= history.release_hour:
             history.release_hour = None
-            sensor.field.run_command(commands.RollBack(1))
-            sensor.cluster.scheduler.run_for(10)
-        run_wake(sensor, history, hour)
-        if last_clip_hour and hour - last_clip_hour < 24 and not sensor.cluster.radio.loss_rate:
-            is_silent_right &= all(status.night_age <= 3 for status in statuses[-1:])
+            sensor.run_command(commands.RollBack(1))
+        sensor.run_wake(hour, plan_next_wake(history, hour))
         for path in list(sensor.directory.iterdir()) * (history.storage == "delete"):
             path.unlink()
-        if history.upgrade_hour is not None and hour >= history.upgrade_hour:
-            history.upgrade_hour = None
-            if sensor.machine.node is not None:
-                sensor.process.stop()
-                sensor.machine.kill()
-            migrate_nights(sensor)
-            if clip_count % 4:
-                run_wake(sensor, history, hour + 0.005)
-    leak_hours = sorted(hour for hour, letter in history.clips.items() if letter == "L")
-    states = list_states(sensor)
-    is_right = states == ["LEAK", "CLEAR"] * history.has_leak
-    errors_s = [abs(start_hour - leak_hours[0]) * HOUR_S for start_hour in start_hours[:1]]
-    is_start_right = is_right and max(errors_s, default=0) < 3 * HOUR_S
-    return {
-        "alarms": is_right,
-        "start": is_start_right,
-        "silent": is_silent_right,
-        "errors_s": errors_s,
-        "states": states,
-    }
 
 
-def run_seeds(seeds):
-    """Fork for each seed, so that the cluster starts only once."""
+def count_labels(sensor, hour, days_per_range):
+    """Count all new clips, also deleted ones. A clip's margin encodes its true hour."""
+    sensor.import_labels(int(hour) // 24 + 2, days_per_range)
+    sensor.fetch_labels(hour)
+    history, counts = sensor.process._history, Counter()
+    history.is_listed[:] = True
+    margins = history.clips.analysis.features[:, 0, -1].astype(float)
+    for name, margin, value in zip(history.clips.names, margins, history.get_label_values(), strict=True):
+        if not name.startswith("old"):
+            expected = 1 + int((margin - round(margin)) * 1e5 + 0.02) // (24 * days_per_range) % 2
+            result = "right" if value == expected else "wrong" if value else "missing"
+            counts[f"{result}_labels_of_{days_per_range}_days"] += 1
+    return counts
+
+
+def check_history(sensor, seed, mode, is_leak_continued):
+    history, rng = generate_history(seed), random.Random(seed)
+    if is_leak_continued:
+        first_hour = min(hour for hour, letter in history.clips.items() if letter == "L")
+        history.clips = {hour: "QL"[hour >= first_hour] for hour in history.clips}
+    run_history(sensor, history, mode, rng)
+    states = sensor.list_states()
+    if is_leak_continued:
+        return {"missed_leaks": states[-1:] != ["LEAK"]}
+    result = {"histories": 1, "wrong_lists": states != ["LEAK", "CLEAR"] * history.has_leak, "states": states}
+    return (
+        result
+        | count_labels(sensor, history.wakes[-1] + 1, 7)
+        | count_labels(sensor, history.wakes[-1] + 4, 1)
+    )
+
+
+def run_seeds(mode, seeds):
+    """Fork for each run, so that the cluster starts only once."""
     logging.disable()
     with tempfile.TemporaryDirectory() as directory:
-        sensor = TwoClockSensor(Path(directory), pytest.MonkeyPatch())
-        for seed in seeds:
+        sensor = RecordingSensor(Path(directory), pytest.MonkeyPatch())
+        for seed, is_leak_continued in product(seeds, (False, True)):
             if not (process_id := os.fork()):
                 try:
-                    result = run_history(sensor, generate_history(seed))
+                    result = check_history(sensor, seed, mode, is_leak_continued)
                 except Exception:
-                    result = {"error": traceback.format_exc()}
+                    result = {"errors": 1, "states": traceback.format_exc()}
                 os.write(1, json.dumps({"seed": seed, **result}).encode() + b"\n")
                 os._exit(0)
             os.waitpid(process_id, 0)
@@ -174,22 +173,18 @@ def run_seeds(seeds):
                 path.unlink()
 
 
-def compare_results(*paths):
-    before, after = (
-        {row["seed"]: row for row in map(json.loads, Path(path).read_text().splitlines())} for path in paths
-    )
-    seeds = sorted(before.keys() & after.keys())
-    print(len(seeds), "histories; errors:", [seed for seed in seeds if "error" in before[seed] | after[seed]])
-    for check in ("alarms", "start", "silent"):
-        groups = defaultdict(list)
-        for seed in seeds:
-            groups[before[seed].get(check, False), after[seed].get(check, False)].append(seed)
-        print(f"{check}: {len(groups[False, False])} stay wrong, {len(groups[False, True])} repaired")
-        print("  worse:", groups[True, False])
+def summarize_results(paths):
+    totals, seeds = Counter(), defaultdict(list)
+    for row in (json.loads(line) for path in paths for line in Path(path).read_text().splitlines()):
+        for name in row.keys() - {"seed", "states"}:
+            totals[name] += row[name]
+            seeds[name] += [row["seed"]] * bool(row[name] and name.startswith(("wrong", "missed", "error")))
+    for name, total in sorted(totals.items()):
+        print(name, total, *seeds[name][:40])
 
 
 if __name__ == "__main__":
     if sys.argv[1] == "run":
-        run_seeds(range(*map(int, sys.argv[2:])))
+        run_seeds(sys.argv[2], range(*map(int, sys.argv[3:])))
     else:
-        compare_results(*sys.argv[2:])
+        summarize_results(sys.argv[2:])

@@ -90,3 +90,25 @@ def test_digits_that_are_no_time_do_not_displace_the_date_of_a_copied_clip(name)
 def test_a_counter_leaves_the_time_of_day_to_the_modification_time():
     write_time_s = int(datetime(2027, 1, 5, 2, 15).timestamp())
     assert get_clip_time_s("20270105_0099.wav", write_time_s) == write_time_s
+
+
+@pytest.mark.parametrize(
+    "date", ["%d-%m-%Y", "%m-%d-%Y", "%d.%m.%Y", "%d_%m_%Y", "%d%m%Y", "%-m-%-d-%Y", "%d-%b-%Y", "%B %d, %Y"]
+)
+@pytest.mark.parametrize("time", ["-%H-%M-%S", "_%H%M%S", " %H.%M", "_%H_%M"])
+def test_a_name_may_have_the_year_last(date, time):
+    for day_count in range(365):
+        value = LOCAL_TIME + timedelta(days=day_count, hours=2)
+        name, time_s = value.strftime(f"unit7_{date}{time}.wav"), int(value.timestamp())
+        assert get_clip_time_s(name, time_s + 60) == time_s
+        copy_s = time_s + 400 * 86400
+        is_ambiguous = value.month != value.day <= 12 and not {*date} & {*".bB"}
+        assert get_clip_time_s(name, copy_s) == (copy_s if is_ambiguous else time_s)
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["01_02_2031-03-02_0215", "01-02-2031-03-02-02-15-00", "1_2_20310302_0215", "01022019_20310302_0215"],
+)
+def test_numbers_before_a_date_with_the_year_first_are_no_day_and_month(name):
+    assert get_clip_time_s(f"{name}.wav", 2**31) == LOCAL_TIME.timestamp()

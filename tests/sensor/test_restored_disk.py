@@ -2,8 +2,7 @@
 
 import pytest
 
-from maskvote.protocol import sensor_messages
-from maskvote.protocol.sensor_messages import Section, decode_fetch_request, encode_sections, encode_usage
+from maskvote.protocol.sensor_messages import Section, encode_sections, encode_usage
 from maskvote.sensor.agent import WakeResult
 from tests.sensor.radio_harness import MemoryStore, RadioNetwork
 from tests.sensor.test_reconnection import create_header, replace_replies
@@ -58,14 +57,6 @@ def test_a_gateway_that_forges_the_usage_at_every_start_is_checked_at_the_next_c
     agent.stop()
     agent.host.flush()
     assert network.run_operation(network.boot_sensor().fetch) is WakeResult.VOTE_NEEDED
-
-
-def test_a_gateway_of_0_2_0_that_refuses_the_usage_flag_is_asked_without_it(monkeypatch):
-    monkeypatch.setattr(sensor_messages, "_REQUEST_FLAG_COUNT", 10)
-    monkeypatch.setattr(sensor_messages, "decode_fetch_request", decode_fetch_request.__wrapped__)
-    agent = boot_restored_sensor(network := RadioNetwork(1), {})
-    assert [network.run_wake(agent) for _ in range(2)] == [WakeResult.VOTE_SAVED] * 2
-    assert network.gateways[0].host.counters["rejected_malformed_request"] == 1
 
 
 def test_a_forged_usage_costs_one_hour_and_counts_once_per_boot():

@@ -77,7 +77,12 @@ def run_cli() -> None:
         sys.stdout.reconfigure(errors="backslashreplace")
     try:
         try:
-            create_app(*sys.argv[1:2])(prog_name="maskvote")
+            if sys.argv[1:3] == ["sensor", "import"]:
+                from maskvote.cli.sensor import create_import_app
+
+                create_import_app()(sys.argv[3:], prog_name="maskvote sensor import")
+            else:
+                create_app(*sys.argv[1:2])(prog_name="maskvote")
         finally:
             sys.stdout.flush()
     except BrokenPipeError:

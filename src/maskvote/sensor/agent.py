@@ -1,7 +1,6 @@
 """The sensor's state machine, without I/O or a clock of its own: it fetches updates and submits votes."""
 
 from collections.abc import Callable
-from contextlib import suppress
 from enum import Enum
 from functools import partial
 
@@ -9,7 +8,6 @@ from msgspec.structs import replace
 
 from maskvote.protocol import coap
 from maskvote.protocol import sensor_messages as messages
-from maskvote.protocol.field_messages import Status, decode_labels, is_time_only
 from maskvote.protocol.keys import is_key_set_valid
 from maskvote.protocol.label_pages import decode_label_page
 from maskvote.protocol.releases import Release
@@ -21,13 +19,10 @@ from maskvote.runtime.host import Host
 from maskvote.sensor.budget import CHARGE_LIFETIME_S, AirtimeBudget
 from maskvote.sensor.charges import BUCKET_LENGTH_S
 from maskvote.sensor.client import MAX_SHORT_REPLY_BYTES, GatewayClient
-from maskvote.sensor.cloud_time import MAX_SAMPLE_DELAY_S
 from maskvote.sensor.config import Enrollment, SensorConfig
 from maskvote.sensor.datagram_limits import DatagramLimits
-from maskvote.sensor.field_state import FieldState
 from maskvote.sensor.held_models import HeldModels
 from maskvote.sensor.journal import Journal
-from maskvote.sensor.label_verifier import LabelVerifier
 from maskvote.sensor.link import Failure, Operation, RadioLink
 from maskvote.sensor.persistent_clock import PersistentClock
 from maskvote.sensor.report_queries import ReportQueries
@@ -37,8 +32,7 @@ from maskvote.sensor.state import VOTE_TABLE, SensorStore, VoteRecord
 from maskvote.sensor.update_checks import UpdateChecks
 from maskvote.sensor.wake_timing import WakeTiming
 
-# Fetches in one wake after the first: one in a confirmed session, and one with the event that a reply caused.
-MAX_REPEAT_COUNT = 2
+MAX_LABEL_PAGE_COUNT = 32  # per wake
 # Bounds the airtime of a version and a release, also if each small block needs a session of its own.
 MAX_DOWNLOAD_BYTES_PER_WEIGHT = 4
 CHECK_DELAY_S = 1.0  # after an update check's deadline, so that the next wake finds it due
@@ -70,12 +64,9 @@ DoneCallback = Callable[[WakeResult], None]
 class SensorAgent:
     """`host.clock` times replies, and `host.duration_clock` the budget and the wakes.
 
-    Its owner sets `is_abstaining` while there are too few labelled clips to vote, and passes the scores of
-    the clips to `field`. Results are delivered after the store is synced. All that a later wake depends on is
-    stored, so a restart between two wakes changes only the sessions.
-
-    The owner's `recount_evaluation` returns Status.evaluation for labels that have arrived since it passed
-    the scores, or None if none have.
+    Its owner sets `is_abstaining` while there are too few labelled clips to vote, and adds their batches to
+    `journal`. Results are delivered after the store is synced. All that a later wake depends on is stored, so
+    a restart between two wakes changes only the sessions and the boot count.
     """
 
     def __init__(
@@ -89,14 +80,11 @@ class SensorAgent:
         parameters = enrollment.parameters
         self.host, self.sensor_index, self.settings = host, config.sensor_index, parameters.settings
         self.has_standby, self.is_abstaining = len(config.gateways) > 1, False
-        self.recount_evaluation: Callable[[], tuple[int, ...] | None] | None = None
         self._store = store = SensorStore(host, config.sensor_index)
         self.models = HeldModels(store, config, enrollment)
         self.review = ReviewInputs(store, enrollment, self.models)
         self.clock = PersistentClock(store)
         self.timing = WakeTiming(store, self.clock, parameters.round_period_s, self.version)
-        self.field = FieldState(store, tuple(gateway.index for gateway in config.gateways))
-        self._label_verifier = LabelVerifier(store, enrollment.anchor, self.field)
         self._anchor, self.journal = enrollment.anchor, Journal(store)
         self.reporter = Reporter(store, config, self.journal)
         self.budget = AirtimeBudget(store, config, self.clock)
@@ -111,7 +99,6 @@ class SensorAgent:
         self._record = store.load_row(VOTE_TABLE, VoteRecord) or VoteRecord()
         self._last_client: GatewayClient | None = None
         self._is_stopped = self._has_more_labels = self._is_usage_raised = self._has_rejected_labels = False
-        self._drop_untrusted_labels()
 
     @property
     def version(self) -> Version:
@@ -152,9 +139,8 @@ class SensorAgent:
         for part in (
             self.models,
             self.timing,
-            self.field,
-            self._label_verifier,
             self.journal,
+            self.review,
             self.reporter,
             self._checks,
             self._link,
@@ -164,17 +150,15 @@ class SensorAgent:
         self._save_record()
 
     def fetch(self, on_done: DoneCallback) -> None:
-        """Send the status, learn what is new and the last vote's outcome, and resend an unsaved vote."""
+        """Send the report, learn what is new and the last vote's outcome, and resend an unsaved vote."""
         self.timing.start_cross_check(self._link.gateway_in_use)
-        suspected, uninformed = self.timing.suspected_gateway, self.field.uninformed_gateways
+        suspected = self.timing.suspected_gateway
         clients, confirming = self._link.list_clients(), self.budget.take_confirming_gateway()
         clients.sort(key=lambda client: client.gateway_index != confirming)
-        clients.sort(key=lambda client: client.gateway_index not in uninformed)
         clients.sort(key=lambda client: client.gateway_index == suspected)
         resuming = self.timing.resuming_gateway
         clients.sort(key=lambda client: client.gateway_index != resuming)
         is_cross_check = (suspected, resuming, confirming) != (None, None, None)
-        is_cross_check |= clients[0].gateway_index in uninformed
         self._wake_start_s = self.host.duration_clock.get_time_s()
         self._checks.start_wake()
         run_fetch = partial(self._run_fetch, clients, on_done, 0, is_cross_check)
@@ -185,11 +169,13 @@ class SensorAgent:
             partial(self._check_updates, clients[1:], run_fetch),
         )
 
+    def send_reports(self, on_done: Callable[[], None]) -> None:
+        """Send the due batches to the gateway in use, outside a wake."""
+        self._reports.send_backlogs(self._link.list_clients()[:1], on_done)
+
     def schedule_alarm_report(self) -> None:
         """Advance the next wake if a gateway lacks a batch that could start an alarm."""
-        if (
-            self.field.uninformed_gateways or self.reporter.list_urgent_gateways()
-        ) and not self.timing.is_in_outage:
+        if self.reporter.list_urgent_gateways() and not self.timing.is_in_outage:
             self.timing.advance_wake(self.timing.draw_report_delay_s())
 
     def submit_vote(self, payload: bytes, on_done: DoneCallback) -> None:
@@ -215,58 +201,40 @@ class SensorAgent:
         wake_s, is_resumed, first_client = clock.get_time_s(), False, clients[0]
         added_bytes, contacted = budget.added_bytes, dict[int, GatewayClient]()
 
-        statuses = list[tuple[Status | None, bool]]()
-
         def start_fetch(client: GatewayClient) -> None:
             nonlocal is_resumed, request
             is_resumed, request = self._link.download is not None, self._build_request(client)
-            status = request.status or self._build_status(client.gateway_index, b"")
             extend_request = partial(self.reporter.extend_request, client.gateway_index)
-            client.start_fetch(request, self._link.download, status, extend_request)
+            client.start_fetch(request, self._link.download, extend_request)
             contacted[client.gateway_index] = client
 
         def handle_reply(client: GatewayClient, reply: FetchReply | VoteStatus) -> bool:
             assert isinstance(reply, FetchReply)
-            self._drop_untrusted_labels()
-            needs_labels = request.label_cursor != self.field.label_cursor and not self.journal.entries
-            if needs_labels:  # The reply continues the dropped labels.
-                reply.sections.pop(Section.LABELS, None)
             for section in (Section.VERSION, Section.RELEASE, Section.TEACHER) * (
                 is_resumed and self._checks.is_download_outdated
             ):
                 reply.sections.pop(section, None)
             self._checks.is_download_outdated = False
             age_s = None if is_resumed else clock.get_time_s() - wake_s
-            sample_count = self.field.cloud_time.sample_count
             if reply.sections and (reason := self._apply_sections(client, reply.sections, age_s)):
                 self.host.counters[f"rejected_{reason}"] += 1
                 return False
             if client is not first_client:
-                self.field.skip_gateway(first_client.gateway_index)
                 self._checks.record_contact(first_client.gateway_index, has_failed=True)
             if not is_resumed:  # A resumed reply may be old.
                 self._checks.record_contact(client.gateway_index)
-            next_step = partial(continue_wake, client, reply, needs_labels)
-            if self.field.cloud_time.sample_count > sample_count:
-                next_step = partial(self._compare_time, client, next_step)
-            status = client.sent_status, client.has_status
-            statuses.append(status)
-            self._reports.finish_fetch(contacted.values(), {client: reply.sections}, next_step)
+            self._reports.finish_fetch(
+                contacted.values(), {client: reply.sections}, partial(continue_wake, client, reply)
+            )
             return True
 
-        def continue_wake(client: GatewayClient, reply: FetchReply, needs_labels: bool) -> None:
+        def continue_wake(client: GatewayClient, reply: FetchReply) -> None:
             has_more_labels, self._has_more_labels = self._has_more_labels, False
-            if (
-                is_resumed or has_more_labels
-            ):  # A resumed reply's header is old, and a newer version may exist.
-                self._run_fetch(self._link.list_clients(client), on_done, repeat_count)
-            elif (
-                self._confirm_status(client, request, reply, *statuses[-1]) and not needs_labels
-            ) or repeat_count == MAX_REPEAT_COUNT:
-                self.field.skip_gateway(client.gateway_index)
-                self._handle_round_state(client, reply, on_done)
-            else:
+            # A resumed reply's header is old, and a newer version may exist.
+            if is_resumed or (has_more_labels and repeat_count < MAX_LABEL_PAGE_COUNT):
                 self._run_fetch(self._link.list_clients(client), on_done, repeat_count + 1)
+            else:
+                self._handle_round_state(client, reply, on_done)
 
         def handle_failure(failure: Failure) -> None:
             if failure is Failure.OVER_BUDGET and budget.added_bytes > added_bytes:
@@ -287,7 +255,7 @@ class SensorAgent:
         operation = Operation(clients, start_fetch, handle_reply, handle_failure, spare_bytes)
         operation.is_cross_check = is_cross_check
         is_invited = self.version.invites_everyone and self.version.is_training
-        operation.is_vote_due = is_cross_check and is_invited and not self.field.uninformed_gateways
+        operation.is_vote_due = is_cross_check and is_invited and not self.reporter.list_urgent_gateways()
         self._link.run_operation(operation)
 
     def _check_updates(self, clients: list[GatewayClient], on_done: Callable[[], None]) -> None:
@@ -320,27 +288,6 @@ class SensorAgent:
 
         self._run_query([client], request, handle_result)
 
-    def _compare_time(self, source: GatewayClient, on_done: Callable[[], None]) -> None:
-        """The time is unsigned, so a changed offset labels no clip until the other gateway is asked."""
-        cloud_time, others = self.field.cloud_time, self._link.list_clients(source)[1:]
-        if not cloud_time.start_comparison():
-            on_done()
-            return
-
-        def handle_result(result: FetchReply | Failure) -> None:
-            data = b"" if isinstance(result, Failure) else result.sections.get(Section.LABELS, b"")
-            if result is Failure.OVER_BUDGET:  # `source` may have used up the budget on purpose.
-                cloud_time.postpone_comparison()
-            else:
-                cloud_time.finish_comparison(decode_labels(data).time_s if is_time_only(data) else None)
-            if isinstance(result, FetchReply) and Section.CLOCK in result.sections:
-                with suppress(ValueError):  # A malformed reading counts as none.
-                    reading = messages.decode_clock_reading(result.sections[Section.CLOCK])
-                    cloud_time.detect_cloud_step(reading)
-            on_done()
-
-        self._run_query(others, FetchRequest(0, needs_clock=True), handle_result)
-
     def _run_query(
         self,
         clients: list[GatewayClient],
@@ -349,7 +296,7 @@ class SensorAgent:
     ) -> None:
         """Ask at most one gateway, without an effect on the round, the schedule or a partial download."""
         specification = messages.get_specification_prefix(self.settings)
-        request = replace(request, specification=specification, needs_label_certificate=True, is_query=True)
+        request = replace(request, specification=specification, supports_sections=True, is_query=True)
 
         def handle_reply(_: GatewayClient, reply: FetchReply | VoteStatus) -> bool:
             assert isinstance(reply, FetchReply)
@@ -360,26 +307,6 @@ class SensorAgent:
         self._link.run_operation(
             Operation(clients, start_query, handle_reply, on_result, is_optional=True, is_query=True)
         )
-
-    def _confirm_status(
-        self,
-        client: GatewayClient,
-        request: FetchRequest,
-        reply: FetchReply,
-        status: Status | None,
-        has_status: bool,
-    ) -> bool:
-        """Return False if the gateway lacks the fetch's status, or its alarm or night age after the reply."""
-        gateway_index, session_id, field = client.gateway_index, client.id_context, self.field
-        if status is not None:
-            field.record_delivery(gateway_index, session_id, request.held_release, status)
-        elif has_status:
-            return False
-        if Section.ALARM_RECEIPT in reply.sections:
-            field.repeat_alarm(gateway_index)
-        if status is not None and field.is_night_age_too_high(status, gateway_index, request.held_release):
-            return False
-        return gateway_index not in field.uninformed_gateways
 
     def _select_resuming_gateway(self, client: GatewayClient, spent_bytes: int) -> None:
         """Stay with the gateway at which the budget ran out, since only it may hold the partial download.
@@ -393,7 +320,6 @@ class SensorAgent:
             self.timing.resume_at_gateway(client.gateway_index)
         else:
             self.timing.suspect_gateway(client.gateway_index)
-            self.field.skip_gateway(client.gateway_index)
             self.reporter.skip_gateway(client.gateway_index)
 
     def _record_refusals(self) -> bool:
@@ -438,41 +364,23 @@ class SensorAgent:
         self.budget.save_ledger()
         self._finish_wake(on_done, WakeResult[failure.name], is_paced)
 
-    def _drop_untrusted_labels(self) -> None:
-        if self.field.retain_label_sources([client.gateway_key for client in self._link.list_clients()]):
-            self._link.download = None  # It may continue the dropped labels.
-            self._link.save_rows()
-
     def _build_request(self, client: GatewayClient) -> FetchRequest:
         models, record = self.models, self._record
-        is_cross_check = self.timing.suspected_gateway not in (None, client.gateway_index)
         return FetchRequest(
             held_version=models.base.number,
             acknowledged_round=record.acknowledged_round,
             key_generation=models.key_set.generation,
             unlogged_round=next(iter(record.unlogged_rounds), 0),
             held_release=models.verified_release_number,
-            label_cursor=(self.journal if self.journal.entries else self.field).label_cursor,
+            label_cursor=self.journal.label_cursor,
             is_abstaining=self.is_abstaining,
-            needs_clock=self.budget.needs_clock or self.field.needs_time(client.gateway_key, is_cross_check),
+            needs_clock=self.budget.needs_clock,
             needs_version=self.timing.needs_version,
             sections=self.review.build_request_sections(self.is_abstaining),
-            needs_usage=self.budget.needs_usage and not client.is_usage_refused,
-            needs_label_certificate=True,
+            needs_usage=self.budget.needs_usage,
             supports_sections=True,
             specification=messages.get_specification_prefix(self.settings),
-            status=self._build_status(client.gateway_index, client.id_context),
         )
-
-    def _build_status(self, gateway_index: int, session_id: bytes) -> Status | None:
-        """The cloud assumes that the evaluation uses the labels up to the request's `label_cursor`."""
-        build_status = partial(self.field.build_status, gateway_index)
-        release_number = self.models.verified_release_number
-        if self.recount_evaluation and (full_status := build_status(b"", release_number)):
-            evaluation = self.recount_evaluation() if full_status.night_bins else None
-            if evaluation is not None and evaluation != full_status.evaluation:
-                return replace(full_status, evaluation=evaluation)
-        return build_status(session_id, release_number)
 
     def _apply_sections(
         self, client: GatewayClient, sections: dict[Section, bytes], max_age_s: float | None
@@ -480,12 +388,9 @@ class SensorAgent:
         """Return why the reply was refused, or None. `max_age_s` is None if the reply's age is unknown."""
         if reason := self.models.apply_sections(sections) or self.review.apply_sections(sections):
             return reason
-        self._verify_labels(sections)
         if Section.LABEL_PAGE in sections:
             self._apply_label_page(sections)
         try:
-            is_time_current = max_age_s is not None and max_age_s < MAX_SAMPLE_DELAY_S
-            self.field.apply_sections(sections, is_time_current, client.gateway_key)
             if Section.CLOCK in sections and max_age_s is not None:
                 reading = messages.decode_clock_reading(sections[Section.CLOCK])
                 self.budget.apply_clock_reading(reading, max_age_s, client.gateway_index)
@@ -499,17 +404,6 @@ class SensorAgent:
         except ValueError:
             return "malformed_update"
         return None
-
-    def _verify_labels(self, sections: dict[Section, bytes]) -> None:
-        """Remove the certificate, or else the section. The rest of the reply stays valid either way."""
-        try:
-            if Section.LABELS in sections:
-                sections[Section.LABELS] = self._label_verifier.verify_section(sections, self.models.key_set)
-        except ValueError as error:
-            del sections[Section.LABELS]
-            self._has_rejected_labels = True
-            self.host.counters["rejected_labels"] += 1
-            self._store.record_event("labels_rejected", reason=str(error))
 
     def _apply_label_page(self, sections: dict[Section, bytes]) -> None:
         """The rest of the reply stays valid if the page is refused."""

@@ -29,6 +29,17 @@ _TIME_IN_NAME = re.compile(
     )?(?!\d))""",
     re.ASCII | re.VERBOSE,
 )
+_MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
+# Without a month's name, it is no such date if a month and a day follow the year as well.
+_YEAR_LAST_DATE = re.compile(
+    rf"""(?<!\d)(?:(?P<first>\d\d?)(?P<separator>[-_. ])(?P<second>\d\d?)(?P=separator)
+            (?!20\d\d(?:(?:[-_.T ]\d\d){{4}}(?!\d)|(?!(?P=separator))-\d\d-\d\d(?![-\d])))
+        |(?P<compact>\d{{4}})
+        |(?P<day>\d\d?)[-_. ]?(?P<month>{"|".join(_MONTHS)})[a-z]{{0,6}}[-_. ]?
+        |(?<![a-z])(?P<leading_month>{"|".join(_MONTHS)})[a-z]{{0,6}}[-_. ]?(?P<later_day>\d\d?),?[-_. ]
+    )(?P<year>20\d\d)(?=\D|$|(?:\d\d){{2,3}}(?!\d)(?(separator)(?!)))""",
+    re.ASCII | re.VERBOSE | re.IGNORECASE,
+)
 _YEAR_S = 365 * 86400
 MAX_WRITE_DELAY_S = 1800  # from the time in a name to the modification time that confirms it
 
@@ -61,10 +72,52 @@ def iterate_clip_files(root: Path, on_error: Callable[[str, OSError], None]) -> 
 
 
 def get_clip_time_s(name: str, modification_time_s: int) -> int:
-    """A date in the file's name wins, since copying changes the other. It is local time unless it has an
-    offset, and at noon by default."""
+    """A date in the file's name wins, since copying changes the other, unless that date is ambiguous."""
+    times_s = list_clip_times_s(name, modification_time_s)
+    if len(times_s) > 1:
+        _report_ambiguous_order()
+    return times_s[0] if len(times_s) == 1 else modification_time_s
+
+
+def list_clip_times_s(name: str, modification_time_s: int) -> list[int]:
+    """Return the times that the name can mean, by the order of its day, month and year.
+
+    The modification time excludes the others if one is within a day of it, and else those that are later.
+    """
+    name = name.rpartition("/")[2]
+    readings = (
+        _parse_name(spelling, modification_time_s) for spelling in _list_iso_spellings(name) or [name]
+    )
+    times_s = sorted({time_s for time_s in readings if time_s is not None})
+    earlier_s = [time_s for time_s in times_s if time_s < modification_time_s + 86400]
+    return [time_s for time_s in earlier_s if time_s > modification_time_s - 86400] or earlier_s or times_s
+
+
+def _list_iso_spellings(name: str) -> list[str]:
+    """Rewrite the first date that has the year last, in each possible order. Dots imply the day first."""
+    for match in _YEAR_LAST_DATE.finditer(name):
+        if month_name := match["month"] or match["leading_month"]:
+            orders = [(int(match["day"] or match["later_day"]), _MONTHS.index(month_name.lower()) + 1)]
+        else:
+            numbers = (
+                divmod(int(match["compact"]), 100) if match["compact"] else match.group("first", "second")
+            )
+            first, second = map(int, numbers)
+            orders = [(first, second)] + [(second, first)] * (match["separator"] != "." or second > 12)
+        dates = [
+            f"{match['year']}-{month:02}-{day:02}"
+            for day, month in orders
+            if 0 < day <= 31 and 0 < month <= 12
+        ]
+        if dates and not (match["compact"] and _parse_name(name, 0) is not None):  # or a serial number
+            return [date + name[match.end() :] for date in dates]
+    return []
+
+
+def _parse_name(name: str, modification_time_s: int) -> int | None:
+    """Find a date with the year first. It is local time unless it has an offset, and at noon by default."""
     candidates = []
-    for match in _TIME_IN_NAME.finditer(name.rpartition("/")[2]):
+    for match in _TIME_IN_NAME.finditer(name):
         with suppress(ValueError):
             try:
                 time_s, has_time = _convert_time(match, modification_time_s), match["hour"] is not None
@@ -73,17 +126,7 @@ def get_clip_time_s(name: str, modification_time_s: int) -> int:
             # A serial number has no time of day, or is years off. Of a start and an end, the first counts.
             distance = abs(time_s - modification_time_s) // _YEAR_S
             candidates.append((not has_time, distance, match.start(), time_s))
-    return min(candidates)[-1] if candidates else modification_time_s
-
-
-def has_only_date(name: str) -> bool:
-    """Whether the file's name has a date, but no time of day."""
-    hours = set()
-    for match in _TIME_IN_NAME.finditer(name.rpartition("/")[2]):
-        with suppress(ValueError):  # The digits are a serial number, such as 20481234.
-            _convert_date(match, 0)
-            hours.add(match["hour"])
-    return hours == {None}
+    return min(candidates)[-1] if candidates else None
 
 
 def _convert_date(match: re.Match[str], modification_time_s: int) -> int:
@@ -128,6 +171,13 @@ def _report_ambiguous_suffix(suffix: str) -> None:
         "write UTC%s for a UTC offset",
         suffix,
         suffix,
+    )
+
+
+@cache
+def _report_ambiguous_order() -> None:
+    logger.warning(
+        "clips whose names allow two dates are dated by their modification times; write YYYY-MM-DD"
     )
 
 

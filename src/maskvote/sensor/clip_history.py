@@ -1,12 +1,12 @@
-"""What a sensor remembers of each clip: when it was first scanned, and the features of recent deleted ones.
+"""What a sensor remembers of each clip: its arrival, its batch, and the features of recent deleted ones.
 
-A recorder may delete a clip at any time. Its night, and what the sensor usually hears, must not change then,
+A recorder may delete a clip at any time. Its batch, and what the sensor usually hears, must not change then,
 also when a later release scores them again.
 """
 
 from collections import defaultdict
-from collections.abc import Hashable, Iterator
-from itertools import groupby
+from collections.abc import Hashable, Iterator, Sequence
+from pathlib import Path
 from zlib import crc32
 
 import msgspec
@@ -14,72 +14,52 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from maskvote.field.clip_order import (
-    MIN_STEP_DURATION_S,
-    ClipPosition,
-    Order,
-    add_positions,
-    assign_nights,
-    is_clock_stalled,
-    is_date_repeated,
-    is_night_restarted,
-    rebase_positions,
-    select_counted_clips,
-)
-from maskvote.field.clock_offsets import (
-    CLOCK_TOLERANCE_S,
-    compute_ambiguous_steps,
-    select_nearby_samples,
-    select_offsets,
-    select_outvoted_clips,
-)
-from maskvote.field.clock_steps import MAX_SCAN_DELAY_S, align_positions
-from maskvote.field.nights import NO_NIGHT
 from maskvote.model.sound_history import HISTORY_LENGTH
-from maskvote.protocol.field_messages import NIGHT_LENGTH_S, STATUS_NIGHT_COUNT, LabelValue
+from maskvote.protocol.field_messages import LabelValue
+from maskvote.protocol.reports import UNKNOWN_STAMP, BatchSource, Stamp
 from maskvote.runtime.host import Host
-from maskvote.runtime.migrations import migrate_table
 from maskvote.runtime.store import scan_intact_rows
-from maskvote.sensor.clip_files import has_only_date
-from maskvote.sensor.cloud_time import CloudTime
+from maskvote.sensor import batching
+from maskvote.sensor.batching import Arrival
+from maskvote.sensor.journal import DAY_MINUTES, FIRST_STAMP, Journal
 from maskvote.sensor.local_clips import ClipFile, ListedClip, build_clip_set, compute_row_key
+from maskvote.sensor.reporter import URGENT_BATCH_COUNT, Reporter, is_suspect
+from maskvote.sensor.stamp_files import IMPORT_STAMPS, compute_capture_age_s, read_stamp
 
 HISTORY_TABLE = "clip_history"
-# Deleted clips are kept by whole nights, until there are enough nights and enough clips, or too many clips.
-KEPT_NIGHT_COUNT, KEPT_CLIP_COUNT = STATUS_NIGHT_COUNT + 2, 8 * HISTORY_LENGTH
-MIN_KEPT_NIGHT_COUNT, MAX_DELETED_CLIP_COUNT = 3, 32768
-MAX_WRITE_PAUSE_S = 600  # A file that grows within this time is still the same recording.
-MIGRATED_NIGHT_KEY = -1  # No record has a negative key.
+# A new release scores the batches of the alarm rule's nights again, and those that `evaluate` uses.
+RESCORED_NIGHT_COUNT, EVALUATED_NIGHT_COUNT, MAX_RESCORED_BATCH_COUNT = 16, 90, 256
+# Deleted clips are kept while their batch would be scored again, within these counts.
+MIN_KEPT_CLIP_COUNT, MAX_KEPT_CLIP_COUNT = 8 * HISTORY_LENGTH, 32768
+MAX_WRITE_PAUSE_S = 600  # A file that changes within this time is still the same recording.
 
 
-class _ClipRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The clip was first scanned after `sample_count` time samples. `offset_s` is None until settled.
-
-    The clip may also be from before its clock stepped by `ambiguous_step_s`.
-    """
+class ClipRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """`stamp` is the content of its stamp file. `batch_number` is None while its batch is open."""
 
     file: ClipFile
-    position: ClipPosition
-    sample_count: int
-    offset_s: int | None = None
-    ambiguous_step_s: int = 0
+    arrival: Arrival
+    stamp: bytes = b""
+    journal_id: bytes = b""
+    batch_number: int | None = None
 
 
 class ClipHistory:
-    """`clips` has the listed and the kept deleted clips, and the other arrays follow its order.
+    """`clips` has the listed and the kept deleted clips, and all other sequences follow its order.
 
-    `night_times_s` puts each clip in its night. That is NO_NIGHT if the clip has a wrong date, or its night
-    has been recorded again in `epoch`. `time_corrections_s` has each ClipPosition.correction_s by that time.
+    If `import_offset_s` is set, a journal's first scan imports its clips, whose clock was that far ahead.
     """
 
-    def __init__(self, host: Host, cloud_time: CloudTime, feature_version: int) -> None:
-        self._host, self._cloud_time, self._feature_version = host, cloud_time, feature_version
-        migrate_table(host.store, HISTORY_TABLE)
-        decode = msgspec.msgpack.Decoder(_ClipRecord).decode
+    def __init__(
+        self, host: Host, journal: Journal, reporter: Reporter, directory: Path, feature_version: int
+    ) -> None:
+        self._host, self._journal, self._reporter = host, journal, reporter
+        self._directory, self._feature_version = directory, feature_version
+        decode = msgspec.msgpack.Decoder(ClipRecord).decode
         self._records = {key: decode(value) for key, value in scan_intact_rows(host.store, HISTORY_TABLE)[0]}
         self._listing: list[ListedClip] | None = None
-        self._aligned_state: object = None
-        self._build_arrays([], {})
+        self.import_offset_s: int | None = None
+        self._build_arrays({})
 
     def apply_listing(self, listing: list[ListedClip]) -> Iterator[None]:
         """Record the result of a scan. It yields only before its first change."""
@@ -87,235 +67,151 @@ class ClipHistory:
             return
         listed = {}
         for file, value in listing:
-            listed[compute_row_key(f"{file.name}/{file.time_s}/{file.stamp}/{crc32(file.clip.features)}")] = (
-                file,
-                value,
-            )
+            key = compute_row_key(f"{file.name}/{file.time_s}/{file.stamp}/{crc32(file.clip.features)}")
+            listed[key] = file, value
             yield
-        self._listing, self._aligned_state = listing, None
+        self._listing = listing
         self._add_records(listed)
         self._prune_records(listed)
-        keys = sorted(
-            self._records, key=lambda key: (self._records[key].file.time_s, self._records[key].file.name)
+        self._build_arrays(listed)
+
+    def get_label_values(self) -> NDArray[np.uint8]:
+        """An imported label overrides labels.csv, which the operator cannot correct from afar."""
+        numbers = (self._get_batch_number(self._records[key]) for key in self._keys)
+        imported = np.array(
+            [0 if number is None else self._journal.get_label(number) for number in numbers], np.uint8
         )
-        self._build_arrays(keys, listed)
+        return np.where(self.is_listed & (imported != LabelValue.UNKNOWN), imported, self.clips.label_values)
 
-    def align_nights(self) -> None:
-        """Move the earlier nights by each step of the clips' clock that the samples have measured."""
-        cloud_time = self._cloud_time
-        samples, agreed_offsets_s = cloud_time.list_verified_samples(), cloud_time.list_agreed_offsets()
-        if self._aligned_state == (state := (samples, agreed_offsets_s)):
-            return
-        self._aligned_state = state
-        clips = {
-            key: (_estimate_recording_time_s(record.file), record.position)
-            for key, record in self._records.items()
-            if record.position.sample_count >= cloud_time.cloud_step_number
-        }
-        has_first_scan = any(position.scan_number == 1 for _, position in clips.values())
-        if has_first_scan and not cloud_time.cloud_step_number and (night := cloud_time.get_migrated_night()):
-            time_s, offset_s = (
-                night  # maskvote 0.2 kept no history, so its last night precedes the first scan.
+    def update_journal(self, release: int, scores: Sequence[tuple[int, bool]]) -> None:
+        """Add the batches that are due, and score recent ones again. `scores` are (bin, is_uncertain)."""
+        journal, open_rows = self._journal, list[tuple[Arrival, int]]()
+        batch_scores = defaultdict[int, list[tuple[int, bool]]](list)
+        for row, key in enumerate(self._keys):
+            if (number := self._get_batch_number(record := self._records[key])) is None:
+                open_rows.append((self._get_arrival(record), row))
+            else:
+                batch_scores[number].append(scores[row])
+        for number in range(self._find_first_rescored_number(), journal.next_number):
+            if (entry := journal.get_entry(number)) and entry.release != release and number in batch_scores:
+                journal.rescore_batch(
+                    number, batching.score_batch(entry.batch, batch_scores[number]), release
+                )
+                self._reporter.resend_batches(number)
+        open_rows.sort()
+        arrivals, rows = [arrival for arrival, _ in open_rows], [row for _, row in open_rows]
+        for part in batching.split_arrivals(arrivals):
+            batch = batching.score_batch(
+                batching.build_batch(arrivals[part]), [scores[row] for row in rows[part]]
             )
-            position = ClipPosition(time_s // NIGHT_LENGTH_S, scanned_s=time_s, offset_s=offset_s)
-            clips[MIGRATED_NIGHT_KEY] = time_s, position
-        positions = align_positions(clips, cloud_time.extend_samples(samples), agreed_offsets_s)
-        for key, position in positions.items():
-            self._save_record(key, replace(self._records[key], position=position))
-        if positions:
-            self._build_nights()
-
-    def resolve_offsets(self) -> NDArray[np.int64]:
-        """Return how far each clip's time is ahead of the cloud's clock, and store the settled offsets.
-
-        The result is [2, clip]. Its rows differ where the samples allow two offsets.
-        """
-        cloud_time, unsettled = self._cloud_time, defaultdict[int, list[int]](list)
-        for key in self._keys:
-            record = self._records[key]
-            is_untrusted = record.sample_count < cloud_time.untrusted_count and not cloud_time.is_trusted(
-                record.offset_s
-            )
-            # The second condition holds if the samples were lost with a damaged row.
-            if is_untrusted or (record.offset_s is None and record.sample_count > cloud_time.sample_count):
-                record = _ClipRecord(record.file, record.position, cloud_time.untrusted_count)
-                self._save_record(key, record)
-            if record.offset_s is None:
-                unsettled[record.sample_count].append(key)
-        estimates: dict[int, _ClipRecord] = {}
-        for sample_count, keys in sorted(unsettled.items()):
-            estimates |= self._estimate_offsets(sample_count, keys)
-        records = (estimates.get(key) or self._records[key] for key in self._keys)
-        rows = [(record.offset_s or 0, record.ambiguous_step_s) for record in records]
-        offsets_s, steps_s = np.array(rows, np.int64).reshape(-1, 2).T
-        return cloud_time.correct_offsets(np.stack([offsets_s, offsets_s - steps_s]))
-
-    def compute_label_times(self, offsets_s: NDArray[np.int64]) -> NDArray[np.int64]:
-        """Return the times from which to subtract `offsets_s`, the result of resolve_offsets.
-
-        A name with only a date stands for noon. If the file was written on that day, the result is such that
-        the subtraction gives noon of the day on which it was written, on the cloud's clock.
-        """
-        times_s = np.tile(self.clips.times_s, (len(offsets_s), 1))
-        for index in np.flatnonzero(offsets_s.any(axis=0)).tolist():
-            file = self._records[self._keys[index]].file
-            time_of_day_s = file.clip.modification_time_ns // 10**9 - file.time_s + NIGHT_LENGTH_S // 2
-            if 0 <= time_of_day_s < NIGHT_LENGTH_S and has_only_date(file.name):
-                step_days = (time_of_day_s - offsets_s[:, index]) // NIGHT_LENGTH_S
-                times_s[:, index] += offsets_s[:, index] + step_days * NIGHT_LENGTH_S
-        return times_s
+            if part.stop == len(rows) and not self._is_batch_due(
+                arrivals[part.start], is_suspect(batch.score_bin, batch.is_uncertain)
+            ):
+                break
+            number = journal.add_batch(batch, release, arrivals[part.start].label)
+            for key in (self._keys[row] for row in rows[part]):
+                record = self._records[key]
+                arrival = replace(record.arrival, label=LabelValue.UNKNOWN)
+                self._save_record(
+                    key, ClipRecord(record.file, arrival, record.stamp, journal.journal_id, number)
+                )
 
     def repair_row(self, key: int) -> None:
         self._save_record(key, self._records.get(key))
 
-    def _estimate_offsets(self, sample_count: int, keys: list[int]) -> dict[int, _ClipRecord]:
-        """Return the records with an offset, by key, or store them if enough samples have settled it."""
-        samples, records = self._cloud_time.samples, [self._records[key] for key in keys]
-        times_s = np.array([_estimate_recording_time_s(record.file) for record in records], np.int64)
-        is_first_scan = any(record.position.scan_number == 1 for record in records)
-        earlier_offset_s = self._cloud_time.migrated_offset_s if is_first_scan else None
-        offsets_s = select_offsets(times_s, sample_count, samples, earlier_offset_s)
-        steps_s = compute_ambiguous_steps(times_s, sample_count, samples)
-        nearby = [sample.offset_s for sample in samples if sample.number >= sample_count]
-        if steps_s.any():
-            offsets_s[steps_s != 0] = nearby[1]
-        for sample in self._cloud_time.list_unverified_samples():
-            rows, offset_s = select_outvoted_clips(times_s, sample_count, samples, sample)
-            rows &= (offsets_s == sample.offset_s) | (offsets_s - steps_s == sample.offset_s)
-            offsets_s[rows], steps_s[rows] = offset_s, 0
-        estimates = {
-            key: replace(record, offset_s=offset_s, ambiguous_step_s=step_s)
-            for key, record, offset_s, step_s in zip(
-                keys, records, offsets_s.tolist(), steps_s.tolist(), strict=True
+    def _get_batch_number(self, record: ClipRecord) -> int | None:
+        return record.batch_number if record.journal_id == self._journal.journal_id else None
+
+    def _get_arrival(self, record: ClipRecord) -> Arrival:
+        """The stamps of an earlier journal date nothing in this one."""
+        if record.journal_id == self._journal.journal_id or record.arrival.source >= BatchSource.IMPORT:
+            return record.arrival
+        return Arrival(BatchSource.FILE_TIMES, FIRST_STAMP, UNKNOWN_STAMP, record.arrival.time_s)
+
+    def _is_batch_due(self, first: Arrival, is_batch_suspect: bool) -> bool:
+        """A batch that could start an alarm closes at once, unless another has closed recently."""
+        now, reporter = self._journal.get_stamp(), self._reporter
+        return (
+            reporter.is_commissioning
+            or not batching.is_batch_open(first, now)
+            or (
+                is_batch_suspect
+                and reporter.count_suspect_batches() >= URGENT_BATCH_COUNT - 1
+                and now.minutes - self._journal.entries[-1].added_minutes >= batching.OPEN_BATCH_MINUTES
             )
-        }
-        if not select_nearby_samples(sample_count, samples)[1]:
-            return estimates
-        if nearby[0] == nearby[1] != 0 and not offsets_s.any():
-            estimates |= self._revise_first_scan(records[0].position, nearby[0])
-        for key, record in estimates.items():
-            self._save_record(key, record)
-        return {}
-
-    def _revise_first_scan(self, position: ClipPosition, offset_s: int) -> dict[int, _ClipRecord]:
-        """The clip at `position` has the right time, although the sensor's clock is `offset_s` ahead.
-
-        If it continues the first scan, which had no earlier sample to show that, return that scan's records
-        with an offset of 0, unless they would then have been scanned before they were recorded.
-        """
-        first = {
-            key: item
-            for key, item in self._records.items()
-            if (item.position.scan_number, item.offset_s) == (1, offset_s)
-        }
-        is_future = any(
-            _estimate_recording_time_s(item.file) > item.position.scanned_s - offset_s + CLOCK_TOLERANCE_S
-            for item in first.values()
         )
-        if is_future or (position.scan_number, position.order) != (2, Order.IN_SERIES):
-            return {}
-        return {key: replace(item, offset_s=0) for key, item in first.items()}
+
+    def _find_first_rescored_number(self) -> int:
+        journal, now_minutes = self._journal, self._journal.get_stamp().minutes
+        entries = journal.entries[-MAX_RESCORED_BATCH_COUNT:]
+        for index, entry in enumerate(entries):
+            night_count = EVALUATED_NIGHT_COUNT if entry.label else RESCORED_NIGHT_COUNT
+            if (
+                now_minutes - entry.added_minutes < night_count * DAY_MINUTES
+                or len(entries) - index <= RESCORED_NIGHT_COUNT
+            ):
+                return journal.next_number - len(entries) + index
+        return journal.next_number
 
     def _add_records(self, listed: dict[int, ListedClip]) -> None:
-        added = {key: file for key, (file, _) in listed.items() if key not in self._records}
-        if not added:
-            return
-        now_s, cloud_time = int(self._host.schedule_clock.get_time_s()), self._cloud_time
-        deleted = {  # A reused name stands for its latest clip.
-            identity: key
-            for key, record in sorted(self._records.items(), key=lambda item: item[1].file.stamp)
-            if key not in listed
-            for identity in _list_identities(record.file)
-        }
-        originals = {(item.file.time_s, item.file.clip.features): item for item in self._records.values()}
-        known = [(self._records[key].file.time_s, item) for key, item in self._get_positions().items()]
-        records = {}
-        is_stalled = cloud_time.is_wall_clock_behind and is_clock_stalled(known, now_s, cloud_time.offset_s)
-        is_repeated = is_date_repeated(
-            known, [file.time_s for file in added.values()], now_s, cloud_time.offset_s
-        )
-        for key, file in added.items():
-            record = _ClipRecord(file, ClipPosition(file.time_s // NIGHT_LENGTH_S), cloud_time.sample_count)
-            if cloud_time.is_confirmed and -CLOCK_TOLERANCE_S <= now_s - file.time_s <= MAX_SCAN_DELAY_S:
-                record = replace(record, sample_count=record.sample_count - 1, offset_s=cloud_time.offset_s)
-            records[key] = record
-            for earlier_key in {deleted[item] for item in _list_identities(file) if item in deleted}:
-                if (earlier := self._records.get(earlier_key)) and _is_same_recording(earlier.file, file):
-                    is_old = now_s - earlier.position.scanned_s >= MIN_STEP_DURATION_S
-                    if (earlier.file.time_s, earlier.file.clip.features) == (file.time_s, file.clip.features):
-                        self._save_record(earlier_key, None)
-                        self._save_record(key, replace(earlier, file=file))
-                    elif not (
-                        is_stalled or (is_repeated and is_old)
-                    ):  # Or a later night has its name and time.
-                        self._save_record(earlier_key, None)
-            # A copy of a known clip is no evidence of a step of the recorder's date.
-            original = originals.get((file.time_s, file.clip.features))
-            if key not in self._records and original and _is_copy(original.file, file, now_s):
-                self._save_record(key, replace(original, file=file))
-        times_s = {key: file.time_s for key, file in added.items() if key not in self._records}
-        # align_nights has already begun a night for the time that was lost before a measured clip.
-        agreed_s = cloud_time.list_agreed_offsets()
-        known = [
-            (
-                time_s,
-                replace(item, clock_offset_s=item.offset_s)
-                if item.step_s and item.offset_s in agreed_s
-                else item,
+        known = defaultdict[Hashable, list[int]](list)
+        for key, record in self._records.items():
+            for identity in _list_identities(record.file):
+                known[identity].append(key)
+        now, uptime_s = self._journal.get_stamp(), self._host.duration_clock.get_time_s()
+        for key, (file, _) in listed.items():
+            if key in self._records and self._records[key].file == file:
+                continue
+            keys = [
+                other for item in _list_identities(file) for other in known[item] if other in self._records
+            ]
+            stamp, original = read_stamp(self._directory / file.name), self._records.get(key)
+            is_stale = stamp not in IMPORT_STAMPS and any(
+                self._records[other].stamp == stamp for other in keys
             )
-            for time_s, item in known
-        ]
-        is_stalled = is_stalled and is_clock_stalled(known, now_s, cloud_time.offset_s)
-        nights = assign_nights(known, times_s, now_s, is_stalled)
-        if is_repeated and is_night_restarted(known, times_s.values(), now_s):
-            nights = {key: night + 1 for key, night in nights.items()}
-        positions = add_positions(
-            self._get_positions(),
-            nights,
-            now_s,
-            cloud_time.latest_time_s,
-            cloud_time.offset_s,
-            cloud_time.sample_count,
-        )
-        for key, position in positions.items():
-            self._save_record(key, replace(self._records.get(key) or records[key], position=position))
+            for other in keys:
+                if original is None and _is_same_recording(self._records[other].file, file, other in listed):
+                    original = self._records[other]
+                    if other not in listed:
+                        self._save_record(other, None)
+            if original is not None and (stamp == original.stamp or stamp not in IMPORT_STAMPS):
+                self._save_record(key, replace(original, file=file))
+            else:
+                arrival = self._date_clip(file, b"" if is_stale else stamp, now, uptime_s)
+                self._save_record(key, ClipRecord(file, arrival, stamp, self._journal.journal_id))
 
-    def _get_positions(self) -> dict[int, ClipPosition]:
-        return rebase_positions({key: record.position for key, record in self._records.items()})
+    def _date_clip(self, file: ClipFile, stamp: bytes, now: Stamp, uptime_s: float) -> Arrival:
+        journal = self._journal
+        if stamp in IMPORT_STAMPS:
+            return Arrival(IMPORT_STAMPS[stamp], UNKNOWN_STAMP, UNKNOWN_STAMP, file.time_s)
+        age_s = compute_capture_age_s(stamp, uptime_s)
+        if age_s is not None and (capture := journal.get_stamp(age_s)).minutes >= 0:
+            return Arrival(BatchSource.STAMPS, capture, capture, file.time_s)
+        if journal.last_scan == UNKNOWN_STAMP and self.import_offset_s is not None:
+            time_s = file.time_s - self.import_offset_s
+            return Arrival(BatchSource.IMPORT_WITH_ALARMS, UNKNOWN_STAMP, UNKNOWN_STAMP, time_s)
+        return Arrival(BatchSource.FILE_TIMES, now, journal.last_scan, file.time_s)
 
     def _prune_records(self, listed: dict[int, ListedClip]) -> None:
-        def get_night(key: int) -> tuple[int, int]:
-            return self._records[key].position.epoch, self._records[key].position.night
+        numbers = {key: self._get_batch_number(record) for key, record in self._records.items()}
+        latest = sorted(
+            ((number, key) for key, number in numbers.items() if number is not None), reverse=True
+        )
+        first_number = self._find_first_rescored_number()
+        for count, (number, key) in enumerate(latest):
+            if key not in listed and count >= (
+                MIN_KEPT_CLIP_COUNT if number < first_number else MAX_KEPT_CLIP_COUNT
+            ):
+                self._save_record(key, None)
 
-        clip_count = deleted_count = 0
-        nights = [list(keys) for _, keys in groupby(sorted(self._records, key=get_night), get_night)]
-        for night_count, keys in enumerate(reversed(nights)):
-            deleted_keys = [key for key in keys if key not in listed]
-            has_enough = night_count >= KEPT_NIGHT_COUNT and clip_count >= KEPT_CLIP_COUNT
-            clip_count, deleted_count = clip_count + len(keys), deleted_count + len(deleted_keys)
-            if has_enough or (night_count >= MIN_KEPT_NIGHT_COUNT and deleted_count > MAX_DELETED_CLIP_COUNT):
-                for key in deleted_keys:
-                    self._save_record(key, None)
-
-    def _build_arrays(self, keys: list[int], listed: dict[int, ListedClip]) -> None:
-        self._keys = keys
-        clips = [listed.get(key) or (self._records[key].file, LabelValue.UNKNOWN) for key in keys]
+    def _build_arrays(self, listed: dict[int, ListedClip]) -> None:
+        records = self._records
+        self._keys = sorted(records, key=lambda key: (records[key].file.time_s, records[key].file.name))
+        clips = [listed.get(key) or (records[key].file, LabelValue.UNKNOWN) for key in self._keys]
         self.clips = build_clip_set(clips, self._feature_version)
-        self.is_listed = np.array([key in listed for key in keys], np.bool_)
-        self._build_nights()
+        self.is_listed = np.array([key in listed for key in self._keys], np.bool_)
 
-    def _build_nights(self) -> None:
-        keys, positions = self._keys, self._get_positions()
-        counted_nights, self.epoch = select_counted_clips(positions)
-        nights = np.array([counted_nights.get(key, NO_NIGHT) for key in keys], np.int64)
-        self.night_times_s = nights * NIGHT_LENGTH_S + self.clips.times_s % NIGHT_LENGTH_S
-        self.time_corrections_s = {
-            time_s: positions[key].correction_s
-            for key, time_s in zip(keys, self.night_times_s.tolist(), strict=True)
-            if positions[key].correction_s
-        }
-
-    def _save_record(self, key: int, record: _ClipRecord | None) -> None:
+    def _save_record(self, key: int, record: ClipRecord | None) -> None:
         if record is None:
             self._records.pop(key, None)
             self._host.store.delete(HISTORY_TABLE, key, key + 1)
@@ -324,30 +220,17 @@ class ClipHistory:
             self._host.store.put(HISTORY_TABLE, key, msgspec.msgpack.encode(record))
 
 
-def _get_base_name(file: ClipFile) -> str:
-    return file.name.rpartition("/")[2]
-
-
-def _estimate_recording_time_s(file: ClipFile) -> int:
-    """A name with only a date stands for noon, which can be after the file was written."""
-    written_s = file.clip.modification_time_ns // 10**9
-    return written_s if 0 < file.time_s - written_s <= NIGHT_LENGTH_S // 2 else file.time_s
-
-
 def _list_identities(file: ClipFile) -> list[Hashable]:
     """Two files can be the same recording only if they share one of these."""
-    return [file.name, (_get_base_name(file), file.time_s), (file.time_s, file.stamp)]
+    return [file.name, (file.time_s, file.clip.features), (file.stamp, file.clip.features)]
 
 
-def _is_copy(original: ClipFile, file: ClipFile, now_s: int) -> bool:
-    """Both have one time and sound. Only with today's time and another name can `file` be a new clip."""
-    return abs(now_s - file.time_s) > NIGHT_LENGTH_S or _get_base_name(file) == _get_base_name(original)
-
-
-def _is_same_recording(earlier: ClipFile, file: ClipFile) -> bool:
-    """A file may be moved, rewritten or completed, but a ring buffer also reuses a name for a new clip."""
-    if earlier.name != file.name:
-        return earlier.clip.features == file.clip.features
+def _is_same_recording(earlier: ClipFile, file: ClipFile, is_earlier_listed: bool) -> bool:
+    """A file may be copied, moved or completed, but a ring buffer also reuses a name for a new clip."""
+    if earlier.clip.features == file.clip.features:
+        return earlier.time_s == file.time_s or (earlier.stamp == file.stamp and not is_earlier_listed)
     pause_s = (file.clip.modification_time_ns - earlier.clip.modification_time_ns) / 10**9
-    has_grown = file.clip.size_bytes > earlier.clip.size_bytes and 0 <= pause_s <= MAX_WRITE_PAUSE_S
-    return earlier.time_s == file.time_s or earlier.stamp == file.stamp or has_grown
+    is_continued = file.clip.size_bytes > earlier.clip.size_bytes or (
+        pause_s > 0 and file.time_s == earlier.time_s
+    )
+    return is_continued and 0 <= pause_s <= MAX_WRITE_PAUSE_S

@@ -11,6 +11,7 @@ from maskvote.sensor.state import BATCH_TABLE, JOURNAL_TABLE, SensorStore, decod
 
 HOUR_MINUTES, DAY_MINUTES = 60, 1440
 MAX_ENTRY_COUNT = 2**16
+FIRST_STAMP = Stamp(1, 7 * DAY_MINUTES)  # A clip may be stamped before the sensor first starts.
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -27,7 +28,7 @@ class _JournalRow(msgspec.Struct, array_like=True, gc=False):
 
     journal_id: bytes
     boot: int = 0
-    elapsed_s: int = 0
+    elapsed_s: int = 60 * FIRST_STAMP.minutes
     clock_s: int = 2**62
     sleep_s: int = 0
     last_scan: Stamp = UNKNOWN_STAMP
@@ -78,7 +79,7 @@ class Journal:
         self._start_boot(_JournalRow(host.get_random_bytes(JOURNAL_ID_SIZE_BYTES)))
 
     def get_stamp(self, age_s: int = 0) -> Stamp:
-        """Return the stamp of `age_s` ago. Its minutes are negative if that precedes the journal."""
+        """Return the stamp of `age_s` ago. Its minutes may be negative."""
         return Stamp(self._row.boot, (self._read_clock_s() + self._offset_s - age_s) // 60)
 
     def get_entry(self, number: int) -> Entry | None:

@@ -10,9 +10,8 @@ from maskvote.protocol.releases import Release
 from maskvote.runtime.migrations import migrate_table
 from maskvote.runtime.store import Store
 from maskvote.sensor import state
-from maskvote.sensor.cloud_time import TIME_SAMPLE_TABLE, encode_migrated_offset
+from maskvote.sensor.clip_migration import migrate_clips
 from maskvote.sensor.config import Enrollment, SensorConfig, require_same_cluster
-from maskvote.sensor.field_state import convert_alarm_row, drop_shifted_labels
 from maskvote.sensor.state import decode_row, encode_row
 
 
@@ -64,25 +63,20 @@ def migrate_state(store: Store, config: SensorConfig, enrollment: Enrollment) ->
             msgspec.structs.replace(decode_row(value, state.VoteRecord), vote=None, status=None)
         )
 
-    def convert_labels(sensor_index: int, value: bytes) -> bytes:
-        cursor, offset_s = decode_row(value, list[Any])[:2]
-        if cursor:
-            store.put(TIME_SAMPLE_TABLE, sensor_index, encode_migrated_offset(offset_s))
-        return drop_shifted_labels(sensor_index, value)
-
     migrate_table(store, state.RELEASE_TABLE, [convert_release])
     migrate_table(store, state.VERSION_TABLE, [convert_version, _keep_row])
     migrate_table(store, state.VOTE_TABLE, [drop_kept_vote])
     migrate_table(store, state.DOWNLOAD_TABLE, [lambda _, __: None])
     migrate_table(store, state.LEDGER_TABLE, [_drop_wall_clock_fields, _keep_row])
     migrate_table(store, state.WAKE_TABLE, [_keep_row])
-    migrate_table(store, state.LABEL_TABLE, [convert_labels])
-    migrate_table(store, state.ALARM_TABLE, [convert_alarm_row])
+    migrate_clips(store, config.sensor_index)
     for table in (
         state.GENERATION_TABLE,
-        state.INFORMED_TABLE,
         state.CLOCK_TABLE,
         state.ADDRESS_TABLE,
-        TIME_SAMPLE_TABLE,
+        state.JOURNAL_TABLE,
+        state.BATCH_TABLE,
+        state.REPORT_TABLE,
+        state.DATAGRAM_LIMIT_TABLE,
     ):
         migrate_table(store, table)

@@ -8,11 +8,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.errors import InputError, StorageError
-from maskvote.field.nights import THRESHOLD_BIN, compute_score_bins
+from maskvote.field.nights import compute_score_bins
 from maskvote.model.assessment import Assessment
 from maskvote.model.model_file import Model
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.releases import Release
+from maskvote.protocol.reports import NO_SCORE_BIN
 from maskvote.protocol.versions import Version
 from maskvote.runtime.host import Host
 from maskvote.runtime.logs import log_event
@@ -32,7 +33,7 @@ from maskvote.sensor.local_clips import (
 from maskvote.sensor.migration import migrate_state
 from maskvote.sensor.schedule import WakeScheduler
 from maskvote.sensor.start_marker import StartMarker
-from maskvote.sensor.state import ADDRESS_TABLE, SensorStore
+from maskvote.sensor.state import ADDRESS_TABLE, IMPORT_OFFSET_TABLE, SensorStore
 from maskvote.sensor.votes import VoteComputer
 from maskvote.training.review_votes import NO_LABEL
 
@@ -49,6 +50,7 @@ class SensorProcess:
     """`on_idle` gets the time to the next wake whenever neither a wake nor a scan is in progress.
 
     The device may then power off for that time. `start_s` is the process's start on the `duration_clock`.
+    With `imports_first_scan`, a new journal imports the clips on disk, and they may raise alarms.
     """
 
     def __init__(
@@ -58,6 +60,7 @@ class SensorProcess:
         enrollment: Enrollment,
         on_idle: Callable[[float], None] | None = None,
         start_s: float | None = None,
+        imports_first_scan: bool = False,
     ) -> None:
         self._host, self._config, self._settings = host, config, enrollment.parameters.settings
         self._votes = VoteComputer(enrollment)
@@ -85,14 +88,18 @@ class SensorProcess:
         self._scheduler = WakeScheduler(agent, self._compute_vote, self._handle_wake_end)
         feature_version = self._settings.scaling.feature_version
         self._files = LocalClips(config.recordings_directory, feature_version, host.store)
-        self._history = ClipHistory(host, agent.field.cloud_time, feature_version)
+        self._history = ClipHistory(
+            host, agent.journal, agent.reporter, config.recordings_directory, feature_version
+        )
+        offset_s = self._store.load_row(IMPORT_OFFSET_TABLE, int)
+        self._history.import_offset_s = 0 if offset_s is None and imports_first_scan else offset_s
         self._scored: tuple[Release, ClipSet, Assessment] | None = None
-        self._evaluated_label_cursor = agent.field.label_cursor
-        agent.recount_evaluation = self._recount_evaluation
+        self._batch_scores: list[tuple[int, bool]] = []
         self._scan: Iterator[None] | None = None
         self._on_idle = on_idle
         self._is_scheduler_started = self._is_stopped = self._is_over_budget = False
-        agent.field.has_clips, self._scheduler.can_vote = True, False  # until the first scan has ended
+        agent.reporter.has_recorder = True
+        self._scheduler.can_vote = False  # until the first scan has ended
 
     def start(self) -> None:
         self._scan_periodically()
@@ -137,28 +144,8 @@ class SensorProcess:
             self._agent.save_rows()
             self._save_addresses()
 
-    def _get_label_values(self) -> NDArray[np.uint8]:
-        """An imported label overrides labels.csv, which the operator cannot correct from afar."""
-        history, clips = self._history, self._history.clips
-        offsets_s = history.resolve_offsets()
-        imported = self._agent.field.get_label_values(history.compute_label_times(offsets_s), offsets_s)
-        return np.where(history.is_listed & (imported != LabelValue.UNKNOWN), imported, clips.label_values)
-
-    def _recount_evaluation(self) -> tuple[int, ...] | None:
-        """Count no clip while a scan is scoring them. Nights are updated only by scans."""
-        field = self._agent.field
-        # After a gateway's replacement, this fetch's reply restores the dropped labels.
-        if field.label_cursor == self._evaluated_label_cursor or not field.has_label_sources:
-            return None
-        if self._scored is None or self._scored[1] is not self._history.clips:
-            return 0, 0, 0, 0
-        release, clips, result = self._scored
-        is_leak = compute_score_bins(result.scores, release.publication.threshold) > THRESHOLD_BIN
-        offsets_s = self._history.resolve_offsets()
-        return field._count_outcomes(clips.times_s, offsets_s, is_leak, self._get_label_values())
-
     def _get_vote_labels(self) -> NDArray[np.int8]:
-        values = self._get_label_values()
+        values = self._history.get_label_values()
         return np.where(values == LabelValue.UNKNOWN, NO_LABEL, values == LabelValue.LEAK).astype(np.int8)
 
     def _compute_vote(self, version: Version) -> bytes | None:
@@ -168,7 +155,6 @@ class SensorProcess:
         vote = self._votes.compute_vote(
             agent.sensor_index, version, agent.review, clips.analysis.features, labels
         )
-        agent.field.record_voted_clips(clips.times_s[vote.rows[labels[vote.rows] != NO_LABEL]])
         self._host.record_event("vote_computed", round_number=version.number + 1, clip_count=len(vote.rows))
         return self._votes.encode_payload(agent.sensor_index, version, vote)
 
@@ -179,7 +165,6 @@ class SensorProcess:
             fields | {"is_abstaining": self._agent.is_abstaining, "counters": self._host.counters},
         )
         self._start_marker.record_progress(self._agent)
-        self._agent.field.record_wake_end()
         self._is_over_budget = result is WakeResult.OVER_BUDGET
         self._start_scan()
 
@@ -225,9 +210,14 @@ class SensorProcess:
 
     def _update_clips(self) -> Iterator[None]:
         agent, history = self._agent, self._history
-        scanned_s = int(self._host.schedule_clock.get_time_s())
+        journal_id, scan_start = agent.journal.journal_id, agent.journal.get_stamp()
         yield from self._files.scan_directory()
         yield from history.apply_listing(self._files.listing)
+        if agent.journal.journal_id == journal_id:
+            agent.journal.record_scan(scan_start)
+        if history.import_offset_s is not None:
+            history.import_offset_s = None
+            self._store.save_row(IMPORT_OFFSET_TABLE, None)
         clips = history.clips
         labels = self._get_vote_labels()
         agent.is_abstaining = not self._votes.has_enough_clips(labels, is_review=False)
@@ -250,23 +240,13 @@ class SensorProcess:
             except InputError as error:
                 raise StorageError(str(error)) from error
             self._scored = release, clips, result
-        if self._scored is not None and agent.release:
-            release, _, result = self._scored
-            uninformed_gateways = agent.field.uninformed_gateways
-            history.align_nights()
-            agent.field.time_corrections_s = history.time_corrections_s
-            agent.field.record_scores(
-                release,
-                clips.times_s,
-                result.scores,
-                result.is_uncertain,
-                self._get_label_values(),
-                scanned_s,
-                history.epoch,
-                history.night_times_s,
-                history.resolve_offsets(),
-            )
-            self._evaluated_label_cursor = agent.field.label_cursor
-            if agent.field.uninformed_gateways != uninformed_gateways:
-                self._scheduler.report_alarm()
+            bins = compute_score_bins(result.scores, release.publication.threshold)
+            self._batch_scores = list(zip(bins.tolist(), result.is_uncertain.tolist(), strict=True))
+        urgent_gateways = agent.reporter.list_urgent_gateways()
+        if release is None:
+            history.update_journal(0, [(NO_SCORE_BIN, False)] * len(clips.names))
+        else:
+            history.update_journal(release.number, self._batch_scores)
+        if agent.reporter.list_urgent_gateways() != urgent_gateways:
+            self._scheduler.report_alarm()
         self._start_scheduler()

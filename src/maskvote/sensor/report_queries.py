@@ -69,8 +69,11 @@ class ReportQueries:
             handle_sections(reply.sections)
             return True
 
-        def handle_failure(_: Failure) -> None:
-            handle_sections(client.refusal_sections)
+        def handle_failure(failure: Failure) -> None:
+            if failure is Failure.OVER_BUDGET:
+                send_to_others()
+            else:
+                handle_sections(client.refusal_sections)
 
         extend_request = partial(reporter.extend_request, client.gateway_index)
         start_query = partial(GatewayClient.start_fetch, request=REPORT_QUERY, extend_request=extend_request)

@@ -9,7 +9,7 @@ from maskvote.protocol import reports
 from maskvote.protocol.reports import HeldToken, Report, Stamp
 from maskvote.protocol.sensor_messages import FetchRequest, RequestSection, Section, encode_fetch_request
 from maskvote.sensor.config import SensorConfig
-from maskvote.sensor.journal import DAY_MINUTES, HOUR_MINUTES, Entry, Journal
+from maskvote.sensor.journal import DAY_MINUTES, FIRST_STAMP, HOUR_MINUTES, Entry, Journal
 from maskvote.sensor.state import REPORT_TABLE, SensorStore
 
 # A new journal defers nothing, so that an installer sees results at once.
@@ -66,7 +66,7 @@ class Reporter:
 
     @property
     def is_commissioning(self) -> bool:
-        is_new = self._journal.get_stamp().minutes < COMMISSIONING_MINUTES
+        is_new = self._journal.get_stamp().minutes < FIRST_STAMP.minutes + COMMISSIONING_MINUTES
         return is_new and self._journal.next_number < COMMISSIONING_BATCH_COUNT
 
     def count_suspect_batches(self) -> int:
@@ -102,10 +102,14 @@ class Reporter:
             cursor.attempted_number = cursor.copy_due_minutes = 0
         self.save_rows()
 
+    def has_new_batches(self) -> bool:
+        """Whether no gateway has acknowledged the latest batch."""
+        return all(cursor.next_number < self._journal.next_number for cursor in self._row.cursors.values())
+
     def is_report_due(self, gateway_index: int) -> bool:
         cursor, journal = self._row.cursors[gateway_index], self._journal
         if cursor.next_number < journal.next_number:
-            if self._has_new_batches() or any(map(_is_entry_suspect, self._list_entries(cursor.next_number))):
+            if self.has_new_batches() or any(map(_is_entry_suspect, self._list_entries(cursor.next_number))):
                 return True
             due_minutes = cursor.copy_due_minutes
         elif cursor.token and cursor.is_token_pending:
@@ -179,7 +183,9 @@ class Reporter:
     def replace_journal(self, reason: str) -> None:
         self._journal.reset_journal()
         cursors = {index: _Cursor() for index in self._row.cursors}
-        self._row = _ReportRow(self._journal.journal_id, cursors, CONFLICT_INTERVAL_MINUTES)
+        self._row = _ReportRow(
+            self._journal.journal_id, cursors, FIRST_STAMP.minutes + CONFLICT_INTERVAL_MINUTES
+        )
         self.save_rows()
         self._store.record_event("journal_replaced", reason=reason)
 
@@ -221,10 +227,7 @@ class Reporter:
             return self.has_recorder
         age_minutes = now.minutes - cursor.token.stamp.minutes
         is_outdated = cursor.token.stamp.boot != now.boot or age_minutes >= TOKEN_INTERVAL_MINUTES
-        return age_minutes >= MAX_TOKEN_INTERVAL_MINUTES or (is_outdated and self._has_new_batches())
-
-    def _has_new_batches(self) -> bool:
-        return all(cursor.next_number < self._journal.next_number for cursor in self._row.cursors.values())
+        return age_minutes >= MAX_TOKEN_INTERVAL_MINUTES or (is_outdated and self.has_new_batches())
 
     def _list_entries(self, first_number: int) -> list[Entry]:
         return self._journal.entries[max(0, first_number - self._journal.first_number) :]

@@ -36,7 +36,7 @@ class WakeScheduler:
         self._agent.stop()
 
     def report_alarm(self) -> None:
-        """Call this after the alarm state has changed outside a wake."""
+        """Call this after a batch was added or scored outside a wake."""
         self._agent.schedule_alarm_report()
         self.restart_timer()
 

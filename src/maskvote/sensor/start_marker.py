@@ -19,7 +19,7 @@ from maskvote.sensor.agent import SensorAgent
 from maskvote.sensor.budget import AirtimeBudget
 from maskvote.sensor.config import SensorConfig
 from maskvote.sensor.persistent_clock import PersistentClock
-from maskvote.sensor.state import SensorStore
+from maskvote.sensor.state import JOURNAL_TABLE, SensorStore
 
 # The file is a format byte, the fields and, in format 2, a CRC-32. It is overwritten within one disk sector.
 _FIELDS, _FORMAT_1_FIELDS = struct.Struct(">Q16sII"), struct.Struct(">Q")
@@ -54,6 +54,7 @@ class StartMarker:
             budget.reservation_count = marks.reservation_count
             kind = "ledger_outdated" if budget.was_stored else "ledger_lost"
             self._store.host.record_event(kind, silence_s=budget.reserve_capacity())
+            self._store.save_row(JOURNAL_TABLE, None)  # Its later boots and batch numbers may have been sent.
         budget.save_ledger()
         self._store.host.store.sync()
         if marks is not None and marks.cluster_id == self._marks.cluster_id:

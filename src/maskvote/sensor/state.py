@@ -14,11 +14,9 @@ from maskvote.runtime.host import Host
 
 VERSION_TABLE, RELEASE_TABLE, VOTE_TABLE = "version", "release", "vote"
 DOWNLOAD_TABLE, GENERATION_TABLE, LEDGER_TABLE = "download", "generations", "ledger"
-WAKE_TABLE, LABEL_TABLE, ALARM_TABLE = "wakes", "labels", "alarms"
-INFORMED_TABLE, CLOCK_TABLE, ADDRESS_TABLE = "informed_gateways", "clock", "addresses"
-LABEL_CERTIFICATE_TABLE, UPDATE_CHECK_TABLE = "label_certificate", "update_checks"
+WAKE_TABLE, CLOCK_TABLE, ADDRESS_TABLE, UPDATE_CHECK_TABLE = "wakes", "clock", "addresses", "update_checks"
 JOURNAL_TABLE, BATCH_TABLE, REPORT_TABLE = "journal", "batches", "report_cursors"
-DATAGRAM_LIMIT_TABLE = "datagram_limits"
+DATAGRAM_LIMIT_TABLE, IMPORT_OFFSET_TABLE = "datagram_limits", "import_offset"
 
 _ROW_FORMAT = b"\x01"
 

@@ -64,8 +64,6 @@ class WakeTiming:
         self._store, self._host, self._clock = store, store.host, clock
         self._enrolled_period_s, now_s = enrolled_period_s, clock.get_time_s()
         self._row = store.load_row(WAKE_TABLE, _WakeRow) or _WakeRow(enrolled_period_s, now_s)
-        if self._row.current_until_s is None:
-            self._update_row(current_until_s=now_s)
         if self._row.checked_deadline_s is None:
             self._update_row(checked_deadline_s=version.deadline_s)
         if self._row.silent_gateway is not None:  # The power was cut before the failover.
@@ -132,8 +130,8 @@ class WakeTiming:
         if is_forged:
             self._host.counters["rejected_sleep_time"] += 1
         row, is_lagging = self._row, False
-        assert row.current_until_s is not None and row.checked_deadline_s is not None
-        monitor = VersionLagMonitor(version, row.current_until_s)
+        assert row.checked_deadline_s is not None
+        monitor = VersionLagMonitor(version, now_s if row.current_until_s is None else row.current_until_s)
         monitor.deadline_s = row.checked_deadline_s
         if is_invited or (version.invites_everyone and version.is_training):
             is_lagging = monitor.check_lag(version, now_s, period_s)

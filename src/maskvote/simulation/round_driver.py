@@ -69,7 +69,15 @@ class RoundDriver:
             return
         plan, cluster, held_indexes = self._plan, self._cluster, self._observed.label_indexes
         client = ApiClient(cluster.provisioned.operator_config_file, cluster.timeouts.stall_timeout_s)
-        districts = cluster.provisioned.topology.districts
+        districts, report_count = cluster.provisioned.topology.districts, await self._sensors.send_reports()
+        limit_s = time.monotonic() + cluster.timeouts.stall_timeout_s
+        while any(
+            status.counters.get("stored_reports", 0) < report_count
+            for status in (await cluster.fetch_statuses(cluster.clouds)).values()
+        ):
+            if time.monotonic() > limit_s:
+                raise StalledError(f"the cloud nodes wait for {report_count} reports")
+            await self._clock.sleep(POLL_INTERVAL_S)
 
         def has_labels(gateway: int, entry_index: int) -> bool:
             return held_indexes.get(gateway, 0) >= entry_index

@@ -50,11 +50,20 @@ class SensorDriver:
         self._forgeries: set[tuple[int, int]] = set()  # (round number, district)
         self._finish_times_s: list[float] = []
         self.periods: list[Period] = []
+        self._first_period_index = 0  # of a period with wakes
 
     def get_training_duration_s(self) -> float | None:
         """Return the simulated time until ROLLOUT_SHARE of all sensors had the release, if they got it."""
         rank = math.ceil(ROLLOUT_SHARE * len(self._plan.sensor_names)) - 1
         return sorted(self._finish_times_s)[rank] - START_TIME_S if rank < len(self._finish_times_s) else None
+
+    async def send_reports(self) -> int:
+        """Run the time before the first wakes, whose airtime counts for round 1. Return the report count."""
+        end_s = self._cluster.time_s
+        self.periods.append(Period(1, end_s - self._sensors.report_lead_s, end_s))
+        self._first_period_index = 1
+        await self._run_until(end_s, np.zeros(len(self._plan.sensor_names), int))
+        return self._sensors.counters["reporting_sensors"]
 
     async def run_attempt(
         self,
@@ -102,7 +111,9 @@ class SensorDriver:
         max_gap_s = min(max(MAX_ROLLOUT_GAP_S, 30 * period_s), MAX_ROLLOUT_GAP_PERIODS * period_s)
         start_s = progress_s = cluster.time_s
         while cluster.time_s < progress_s + max_gap_s:
-            is_polling = draw_polling_sensors(self._plan.availability, len(self.periods))
+            is_polling = draw_polling_sensors(
+                self._plan.availability, len(self.periods) - self._first_period_index
+            )
             # Misses would prolong the last sensors' wait, and add the others' idle polls to the job's cost.
             is_polling |= (self._plan.availability.miss_rates == 1) | (
                 len(self._finish_times_s) >= ROLLOUT_SHARE * len(is_polling)
@@ -126,7 +137,7 @@ class SensorDriver:
     def _open_period(self, round_number: int, end_s: float) -> int:
         """Return the period's index."""
         self.periods.append(Period(round_number, self._cluster.time_s, end_s))
-        return len(self.periods) - 1
+        return len(self.periods) - 1 - self._first_period_index
 
     async def _run_until(
         self, end_s: float, flags: NDArray[np.int_], target: messages.RolloutTarget | None = None

@@ -4,11 +4,15 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
+import numpy as np
+from numpy.typing import NDArray
+
 from maskvote.protocol.versions import Version
 from maskvote.runtime.host import Host
 from maskvote.sensor.agent import DoneCallback, SensorAgent, WakeResult
 from maskvote.sensor.config import Enrollment, SensorConfig
 from maskvote.sensor.schedule import WakeScheduler
+from maskvote.simulation.labels import add_labelled_batches
 from maskvote.simulation.radio.event_queue import SensorClock
 from maskvote.simulation.radio.medium import Lane
 from maskvote.simulation.radio.transceiver import Transceiver
@@ -17,6 +21,7 @@ from maskvote.simulation.sensors.trainer import VoteTrainer
 
 MAX_CLOCK_DRIFT = 20e-6
 MAX_REBOOTS_PER_WAKE = 20
+REPORT_RETRY_INTERVAL_S = 10
 # A vote leaves this long after its fetch, or after this share of a period if that is shorter.
 VOTE_COMPUTATION_S, VOTE_COMPUTATION_SHARE = 1.0, 0.01
 
@@ -52,6 +57,7 @@ class SimulatedSensor:
 
     __slots__ = (
         "_context",
+        "_is_reporting",
         "_lane",
         "_reboot_count",
         "_scheduler",
@@ -70,10 +76,18 @@ class SimulatedSensor:
         self.clock = SensorClock(lane.queue, 1 + lane.medium.rng.uniform(-MAX_CLOCK_DRIFT, MAX_CLOCK_DRIFT))
         self._transceiver = Transceiver(index, lane, self.clock)
         self.payload, self._reboot_count = b"", 0
+        self._is_reporting = False
         self.clock.call_at(boot_time_s, self._boot_agent)
 
     def has_flag(self, flag: int) -> bool:
         return bool(self._context.period.flags[self.position] & flag)
+
+    def report_clips(self, label_counts: NDArray[np.int64]) -> None:
+        """Boot early and report the clips, since the cloud labels only batches that it has."""
+        self._create_agent()
+        self._is_reporting = True
+        add_labelled_batches(self.agent.journal, label_counts)
+        self._send_reports()
 
     def start_fetch(self, on_done: DoneCallback) -> None:
         """A sensor that misses a wake sends nothing, and wakes one period later."""
@@ -103,7 +117,16 @@ class SimulatedSensor:
         payload, self.payload = self.payload, b""
         SensorAgent.submit_vote(self.agent, payload, on_done)
 
-    def _boot_agent(self) -> None:
+    def _send_reports(self) -> None:
+        if not self.agent.reporter.has_new_batches():
+            self.agent.host.counters["reporting_sensors"] += 1
+        elif self._is_reporting:
+            self.agent.send_reports(self._schedule_reports)
+
+    def _schedule_reports(self) -> None:
+        self.clock.call_later(REPORT_RETRY_INTERVAL_S, self._send_reports)
+
+    def _create_agent(self) -> None:
         context = self._context
         host, config = (
             context.create_host(self.clock, self._lane),
@@ -111,6 +134,11 @@ class SimulatedSensor:
         )
         self.agent = _InterceptedAgent(host, config, context.enrollment, self._transceiver.send_datagram)
         self.agent.sensor, self._transceiver.receiver = self, self.agent
+
+    def _boot_agent(self) -> None:
+        if not self._is_reporting:
+            self._create_agent()
+        self._is_reporting = False
         self._scheduler = WakeScheduler(self.agent, self._compute_vote, self._handle_wake_end)
         self._scheduler.start()
 

@@ -27,7 +27,7 @@ class VoteTrainer:
         elif launch.label_counts is None:
             clip_count = len(launch.clips[int(launch.clip_indexes[position])])
         else:
-            clip_count = count_labelled_clips(agent.field, launch.label_counts[position])
+            clip_count = count_labelled_clips(agent.journal, launch.label_counts[position])
         return clip_count >= self._settings.min_vote_clip_count
 
     def compute_vote(self, position: int, version: Version, agent: SensorAgent) -> bytes:
@@ -47,7 +47,9 @@ class VoteTrainer:
     ) -> tuple[NDArray[np.float32], NDArray[np.int8]]:
         """Return the features of all of a sensor's clips, and the labels that it has received."""
         clips, unlabelled = self._launch.clips[clip_index], self._launch.unlabelled[clip_index]
-        labelled = clips if self._launch.label_counts is None else apply_delivered_labels(agent.field, clips)
+        labelled = (
+            clips if self._launch.label_counts is None else apply_delivered_labels(agent.journal, clips)
+        )
         if len(clips) and not len(labelled):
             unlabelled = np.concatenate([part for part in (unlabelled, clips.features) if len(part)])
         if not len(unlabelled):

@@ -1,0 +1,64 @@
+"""`maskvote sensor import`: adds old clips, which the cloud dates by their files instead of their arrival."""
+
+import filecmp
+import os
+import shutil
+from collections.abc import Sequence
+from itertools import count
+from pathlib import Path
+
+from maskvote.atomic_files import sync_path, write_file
+from maskvote.errors import InputError
+from maskvote.protocol.reports import BatchSource
+from maskvote.sensor.clip_files import CLIP_SUFFIXES, iterate_clip_files, list_clip_times_s
+from maskvote.sensor.stamp_files import IMPORT_STAMPS, STAMP_SUFFIX
+
+IMPORT_DIRECTORY_NAME = "imported"
+
+
+def import_clips(paths: Sequence[Path], recordings_directory: Path, raises_alarms: bool) -> int:
+    """Return the number of clips in `paths`. Those outside `recordings_directory` are copied into it."""
+    source = BatchSource.IMPORT_WITH_ALARMS if raises_alarms else BatchSource.IMPORT
+    stamp = next(content for content, value in IMPORT_STAMPS.items() if value is source)
+    clips, root = [clip for path in paths for clip in _list_clips(path)], recordings_directory.resolve()
+    try:
+        for path, name in clips:
+            is_inside = path.parent.resolve().is_relative_to(root)
+            target = path if is_inside else _select_target(path, root, name)
+            target.parent.mkdir(parents=True, exist_ok=True)
+            write_file(Path(f"{target}{STAMP_SUFFIX}"), stamp)
+            if target.exists():  # A new change time makes the sensor read the stamp of a clip that it knows.
+                os.utime(target, ns=(target.stat().st_atime_ns, target.stat().st_mtime_ns))
+            else:
+                sync_path(copy := Path(shutil.copy2(path, f"{target}.part")))
+                sync_path(copy.rename(target).parent)
+    except OSError as error:
+        raise InputError(f"cannot import {path} into {root}: {error.strerror}") from error
+    return len(clips)
+
+
+def _list_clips(path: Path) -> list[tuple[Path, str]]:
+    def raise_error(directory: str, error: OSError) -> None:
+        raise InputError(f"cannot list {directory}: {error.strerror}")
+
+    clips = [(path, path.name)] * path.name.lower().endswith(CLIP_SUFFIXES)
+    if path.is_dir():
+        clips = [(path / name, name) for _, name in iterate_clip_files(path.resolve(), raise_error)]
+    if not clips:
+        raise InputError(f"{path} is no WAV or FLAC file, and no directory that has one")
+    for clip, name in clips:
+        if not clip.is_file():
+            raise InputError(f"{clip} does not exist, or is no regular file")
+        if len(list_clip_times_s(name, int(clip.stat().st_mtime))) > 1:
+            raise InputError(
+                f"{clip}: the order of day, month and year is ambiguous; rename it to YYYY-MM-DD"
+            )
+    return clips
+
+
+def _select_target(path: Path, root: Path, name: str) -> Path:
+    """Never overwrite another clip of that name."""
+    targets = (root / (IMPORT_DIRECTORY_NAME + f"-{number}" * (number > 1)) / name for number in count(1))
+    return next(
+        target for target in targets if not target.exists() or filecmp.cmp(path, target, shallow=False)
+    )
