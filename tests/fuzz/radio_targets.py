@@ -3,14 +3,17 @@
 import random
 from contextlib import suppress
 
-from maskvote.protocol import coap, field_messages, keys, oscore, updates
+from maskvote.protocol import coap, keys, label_pages, oscore, reports, updates
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.mask_codec import decode_levels, encode_levels
 from maskvote.protocol.releases import Release, is_release_certificate_valid
 from maskvote.protocol.versions import compute_version_hash, is_certificate_valid
+from maskvote.sensor.clip_files import get_clip_time_s
+from maskvote.sensor.stamp_files import BOOT_ID_PATH, compute_capture_age_s
 from tests.fuzz.target import Target
 from tests.protocol.test_updates import SETTINGS, draw_levels, draw_mask
 from tests.sensor import radio_harness
+from tests.sensor.device_harness import record_nights
 from tests.sensor.radio_harness import ANCHOR, RadioNetwork
 
 BASE_LEVELS = bytes(index * 5 % 8 for index in range(64))
@@ -19,16 +22,23 @@ KEY_SET = radio_harness.create_key_set(0)
 *MODEL_BASES, MODEL_LEVELS = draw_levels(0)
 NEW_VERSION = radio_harness.Version(1, 0, 9, radio_harness.Publication(MODEL_LEVELS, 1, 0.5), True)
 NEW_RELEASE = Release(1, radio_harness.Publication(draw_mask(MODEL_LEVELS), 1, 0.5), b"novelty")
-MARK = field_messages.AlarmMark(3, field_messages.AlarmState.LEAK)
-RULE = field_messages.AlarmRule(128, 3)
-STATUS = field_messages.Status(
-    RULE, MARK, 1, b"\x90\0\x70", 4, (9, 0, 1, 3), (field_messages.AlarmEvent(MARK, 9, 140),)
+STAMP, EARLIER_STAMP = reports.Stamp(3, 20_000), reports.Stamp(2, 19_000)
+BATCHES = (
+    reports.Batch(reports.BatchSource.STAMPS, STAMP, STAMP, 1, score_bin=90),
+    reports.Batch(reports.BatchSource.FILE_TIMES, EARLIER_STAMP, STAMP, 3, 9000, 9900, 150, 2, True),
+    reports.Batch(reports.BatchSource.IMPORT, reports.UNKNOWN_STAMP, reports.UNKNOWN_STAMP, 2, 7, 8),
+)
+REPORT = reports.encode_report(
+    reports.Report(b"abc", STAMP, 4, 9, BATCHES, reports.HeldToken(b"time", EARLIER_STAMP)), b"", 0
 )
 FETCH_REQUEST = messages.encode_fetch_request(
-    messages.FetchRequest(0, 1, label_cursor=2, needs_clock=True, status=STATUS)
+    messages.FetchRequest(
+        0, 1, label_cursor=2, needs_clock=True, sections={messages.RequestSection.REPORT: REPORT}
+    )
 )
 SEPARATOR, LEADING_SEPARATOR = b"\xfe\xfe", b"\xfd\xfd"
 MAX_DATAGRAM_BYTES = 128
+SECTION_KINDS = (0, 1, 2, 3, 13, 8, 9, 7)
 # The delay of each copy of a datagram; None is a loss. 3 s and 50 s are past the first and the last retry.
 DELAYS_S = ([0.01], [0.01], [0.01], [None], [0.02], [3.0], [50.0], [0.01, 0.015], [0.01, 3.0], [None, 700.0])
 LINK_BUDGET_S = 8
@@ -64,10 +74,9 @@ def check_sensor_messages(data):
         (messages.decode_clock_reading, messages.encode_clock_reading),
         (messages.decode_usage, messages.encode_usage),
         (updates.decode_key_set, updates.encode_key_set),
-        (field_messages.decode_labels, field_messages.encode_labels),
-        (field_messages.decode_mark, field_messages.encode_mark),
-        (field_messages.decode_rule, field_messages.encode_rule),
-        (field_messages.decode_status, field_messages.encode_status),
+        (label_pages.decode_label_page, label_pages.encode_label_page),
+        (reports.decode_receipt, reports.encode_receipt),
+        (lambda data: reports.decode_report(data, 0), lambda report: reports.encode_report(report, b"", 0)),
     ):
         try:
             value = decode(data)
@@ -83,7 +92,7 @@ def check_sensor_messages(data):
 
 
 def build_section_seeds():
-    """Return one section of each kind below 8, in order."""
+    """Return one section of each of SECTION_KINDS."""
     return [
         updates.encode_key_set(KEY_SET),
         updates.encode_version(
@@ -93,9 +102,9 @@ def build_section_seeds():
             radio_harness.certify_release(NEW_RELEASE, KEY_SET), SETTINGS, tuple(MODEL_BASES)
         ),
         messages.encode_clock_reading(messages.ClockReading(b"boot", 900)),
-        field_messages.encode_labels(field_messages.LabelDelivery(4, False, 900, [(5, 70, 2), (9, 20, 0)])),
-        field_messages.encode_rule(RULE),
-        field_messages.encode_mark(MARK),
+        label_pages.encode_label_page(label_pages.LabelPage(4, 9, 0, ((1, 2), (2, 0)), True, 1, bytes(64))),
+        reports.encode_receipt(reports.Receipt(2, True)),
+        b"time",
         messages.encode_usage(70_000),
     ]
 
@@ -165,6 +174,7 @@ def check_sensor(data):
     """
     network = RadioNetwork(max_datagram_bytes=1024 // select_burst_length(data))
     agent, parts = network.boot_sensor(), data.split(SEPARATOR)
+    record_nights(agent, [3] * (len(data) % 5))
     pair_key = keys.derive_pair_key(radio_harness.get_secret(0), 0, 0)
     deliver_datagram, contexts = network.deliver_datagram, []
 
@@ -195,7 +205,7 @@ def check_sensor(data):
 
 def build_reply_seeds():
     header = messages.FETCH_HEADER.pack(0, 100, 600, 1, b"\1\0\0")
-    sections = list(enumerate(build_section_seeds()))
+    sections = list(zip(SECTION_KINDS, build_section_seeds(), strict=True))
     first_block = {coap.ETAG: b"etag", coap.BLOCK2: coap.encode_block(coap.Block(0, coap.BYTE_RANGE, True))}
     replies = (
         [coap.Message(coap.CONTENT, {}, header), coap.Message(coap.CHANGED)],
@@ -237,10 +247,21 @@ def check_link(data):
     assert network.get_worst_hour_s() <= LINK_BUDGET_S
 
 
+def check_clip_dates(data):
+    """`data` is a clip's name, and what follows the boot ID in its stamp file."""
+    assert 0 < get_clip_time_s(data.decode(errors="surrogateescape"), 1_800_000_000) < 2**33
+    assert 0 <= (compute_capture_age_s(BOOT_ID_PATH.read_bytes() + data, 1000.5) or 0) <= 1000
+
+
 TARGETS = {
+    "clip_dates": Target(
+        check_clip_dates, lambda: [b"05-01-2027-02-15-00.wav", b"5 Jan 2027 2.15 PM", b"12.5 9"], 128
+    ),
     "coap": Target(check_coap, lambda: [b"\x51\x02\0\1t\xb2v1\x01a\xc1\x0e\xdb\xd8" + bytes(11) + b"\xff\1"]),
     "oscore_option": Target(check_oscore_option, lambda: [b"\x19\x01\x02ab\x07", b"\x0a\x01\x02\x07"], 300),
-    "sensor_messages": Target(check_sensor_messages, lambda: [*build_section_seeds(), FETCH_REQUEST], 512),
+    "sensor_messages": Target(
+        check_sensor_messages, lambda: [*build_section_seeds(), FETCH_REQUEST, REPORT], 512
+    ),
     "mask_codec": Target(
         check_mask_codec, lambda: [encode_levels(NEW_LEVELS, base) for base in (None, BASE_LEVELS)], 256
     ),

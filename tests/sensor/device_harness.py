@@ -1,55 +1,45 @@
-"""A sensor that follows its schedule, with or without a restart between wakes, and a scripted alarm log."""
+"""A sensor that follows its schedule, with or without a restart between wakes, and its gateways' reports."""
 
-import numpy as np
-
-from maskvote.protocol import field_messages
-from maskvote.protocol.field_messages import NIGHT_LENGTH_S, AlarmMark, LabelDelivery
-from maskvote.protocol.sensor_messages import Section
+from maskvote.protocol.label_pages import LabelPage
+from maskvote.protocol.reports import Batch, BatchSource, derive_report_key, verify_report
+from maskvote.protocol.sensor_messages import RequestSection
+from maskvote.sensor.batching import score_batch
 from maskvote.sensor.schedule import WakeScheduler
-from tests.sensor.radio_harness import RadioNetwork, encode_signed_labels
+from tests.sensor.radio_harness import RadioNetwork, encode_signed_page, get_secret
 
 
 class FieldNetwork(RadioNetwork):
-    """Both gateways log each alarm event at once, and deliver `labels`, which are (start_s, end_s, value)."""
+    """`batches` are what each gateway has received, by number. Both deliver `labels`, a value per batch."""
 
     def __init__(self, **options):
-        self.alarm_log, self.labels, self.status_recipients = [], [], []
+        self.batches, self.labels = ({}, {}), []
         super().__init__(1, **options)
-
-    @property
-    def logged_mark(self):
-        return self.alarm_log[-1] if self.alarm_log else AlarmMark()
 
     def start_gateway(self, index, store=None):
         super().start_gateway(index, store)
-        self.gateways[index].node.intake.field.handle_fetch = lambda _, request, *__: self._handle_fetch(
-            index, request
-        )
+        relay = self.gateways[index].node.intake.reports
+        handle_fetch = relay.handle_fetch
 
-    def _handle_fetch(self, gateway_index, request):
-        sections = {}
-        if request.label_cursor < len(self.labels):
-            labels = self.labels[request.label_cursor :]
-            delivery = LabelDelivery(len(self.labels), False, int(self.clock.time_s), labels)
-            sections[Section.LABELS] = encode_signed_labels(delivery, self.labels)
-        if (status := request.status) is not None:
-            self.status_recipients.append((gateway_index, status.mark))
-            for event in status.events:
-                if event.mark.is_after(self.logged_mark):
-                    self.alarm_log.append(event.mark)
-            if status.events or status.mark != self.logged_mark:
-                sections[Section.ALARM_RECEIPT] = field_messages.encode_mark(self.logged_mark)
-        return sections
+        def record_fetch(sensor, request):
+            if data := request.sections.get(RequestSection.REPORT):
+                report = verify_report(data, request.held_release, derive_report_key(get_secret(sensor)))
+                self.batches[index].update(enumerate(report.batches, report.first_number))
+            return handle_fetch(sensor, request)
+
+        relay.handle_fetch, relay.find_label_page, relay._token = record_fetch, self._find_label_page, b"time"
+
+    def _find_label_page(self, _, cursor, __):
+        runs = tuple((1, value) for value in self.labels[cursor : cursor + 64])
+        page = LabelPage(cursor + len(runs), 1, cursor, runs, cursor + len(runs) < len(self.labels))
+        return encode_signed_page(page, self.agents[0].journal) if runs else None
 
 
 def record_nights(agent, margins):
-    """Score one clip in each of the latest nights that have ended, `margins` above the threshold."""
-    now_s, count = int(agent.host.schedule_clock.get_time_s()), len(margins)
-    times_s = now_s + NIGHT_LENGTH_S * np.arange(-count - 1, -1)
-    scores = agent.release.publication.threshold + np.float32(margins)
-    agent.field.record_scores(
-        agent.release, times_s, scores, np.zeros(count, bool), np.zeros(count, np.uint8)
-    )
+    """Add a batch of one clip for each of the `margins` above the threshold."""
+    for margin in margins:
+        stamp = agent.journal.get_stamp()
+        batch = score_batch(Batch(BatchSource.STAMPS, stamp, stamp, 1), [(128 + 8 * margin, False)])
+        agent.journal.add_batch(batch, agent.models.verified_release_number)
 
 
 class Device:

@@ -14,7 +14,6 @@ import tomli_w
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from maskvote.field.labels import resolve_labels
 from maskvote.gateway.coap_endpoint import start_coap_endpoint
 from maskvote.gateway.node import GatewayNode
 from maskvote.gateway.sensor_service import SensorService
@@ -26,12 +25,7 @@ from maskvote.protocol import backhaul_messages as backhaul
 from maskvote.protocol import keys
 from maskvote.protocol.cohorts import add_sleep_limit, create_planner, plan_cohort
 from maskvote.protocol.config import GatewayConfig
-from maskvote.protocol.field_messages import LABEL_ROW, encode_labels
-from maskvote.protocol.label_certificates import (
-    LabelCertificate,
-    encode_label_certificate,
-    get_signed_label_content,
-)
+from maskvote.protocol.label_pages import compute_batch_checksum, encode_label_page, get_signed_page_content
 from maskvote.protocol.registry import ClusterParameters, District, NodeRecord, create_fleet
 from maskvote.protocol.releases import CertifiedRelease, Release, get_signed_release_content
 from maskvote.protocol.sealed_keys import SealedKeys, compute_key_ids, seal_keys
@@ -95,13 +89,12 @@ def certify_release(release, key_set):
     return CertifiedRelease(release, sign_content(content, release.number, key_set), key_set)
 
 
-def encode_signed_labels(delivery, labels, log_index=None, sensor_index=0, signing_key=CLOUD_KEYS[0]):
-    """Return a LABELS section, whose certificate is for all of the sensor's `labels`."""
-    resolved = resolve_labels(np.array([(0, 0, *label) for label in labels], LABEL_ROW))
-    log_index = delivery.cursor if log_index is None else log_index
-    content = get_signed_label_content(ANCHOR.cluster_id, sensor_index, delivery.cursor, log_index, resolved)
-    certificate = LabelCertificate(delivery.cursor, log_index, 0, 0, signing_key.sign(content))
-    return encode_labels(delivery) + encode_label_certificate(certificate)
+def encode_signed_page(page, journal, sensor_index=0, signing_key=CLOUD_KEYS[0], journal_id=None, batch=None):
+    checksum = compute_batch_checksum(batch or journal.get_entry(page.last_number).batch)
+    content = get_signed_page_content(
+        ANCHOR.cluster_id, sensor_index, journal_id or journal.journal_id, checksum, page
+    )
+    return encode_label_page(replace(page, signature=signing_key.sign(content)))
 
 
 def get_secret(sensor_index, key_generation=0):

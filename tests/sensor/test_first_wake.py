@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from maskvote.model.clips import encode_clips
 from maskvote.runtime.store import SqliteStore
 from maskvote.sensor import local_clips, process
-from maskvote.sensor.agent import SensorAgent
 from maskvote.sensor.config import GatewayAddress, SensorConfig
 from maskvote.sensor.main import create_process_host
+from maskvote.sensor.reporter import Reporter
 from tests.provisioning.running_cluster import create_trusted_clips
 from tests.recordings.clip_files import create_model, generate_samples, write_clip
 from tests.sensor.radio_harness import RadioNetwork, get_secret, serve_udp
@@ -35,30 +35,32 @@ async def run_single_wake(network, directory, port):
         await asyncio.sleep(0)
 
 
-def test_first_wake_has_the_status_although_the_scan_takes_many_slices(monkeypatch, tmp_path):
+def test_first_wake_has_the_report_although_the_scan_takes_many_slices(monkeypatch, tmp_path):
     monkeypatch.setattr(process, "SCAN_SLICE_S", 0)
     monkeypatch.setattr(process, "MAX_FIRST_SCAN_WAIT_S", 120)
     monkeypatch.setattr(local_clips, "SCORING_BATCH_SIZE", 1)
-    network, requests = RadioNetwork(settings=replace(create_model().settings, voted_layers=())), []
+    network, reports = RadioNetwork(settings=replace(create_model().settings, voted_layers=())), []
     network.commit_round()
     network.publish_release()
     for index in range(3):
         write_clip(tmp_path / "recordings" / f"{index}.wav", generate_samples(index))
-    build_request = SensorAgent._build_request
+    extend_request = Reporter.extend_request
 
-    def record_request(agent, client):
-        requests.append(build_request(agent, client))
-        return requests[-1]
+    def record_report(*arguments):
+        request, report = extend_request(*arguments)
+        reports.append(report)
+        return request, report
 
     async def boot_twice():
         async with serve_udp(network) as ports:
-            for _ in range(2):
-                requests.clear()
+            for index in (3, 4):
+                reports.clear()
+                write_clip(tmp_path / "recordings" / f"{index}.wav", generate_samples(index))
                 await run_single_wake(network, tmp_path, ports[0])
 
-    monkeypatch.setattr(SensorAgent, "_build_request", record_request)
+    monkeypatch.setattr(Reporter, "extend_request", record_report)
     asyncio.run(boot_twice())
-    assert requests[0].status is not None and requests[0].status.night_bins
+    assert (reports[0].release, sum(batch.clip_count for batch in reports[0].batches)) == (1, 5)
 
 
 def test_an_invitation_waits_for_a_first_scan_that_outlasts_the_wake(monkeypatch, tmp_path):

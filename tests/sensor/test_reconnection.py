@@ -5,10 +5,10 @@ import random
 import pytest
 
 from maskvote.gateway.sensor_updates import Update
-from maskvote.protocol import coap, field_messages
+from maskvote.protocol import coap
 from maskvote.protocol import sensor_messages as messages
-from maskvote.protocol.field_messages import AlarmMark, AlarmRule, AlarmState
 from maskvote.protocol.sensor_messages import ClockReading, FetchReply, Participation, Section
+from maskvote.protocol.varints import encode_varint
 from maskvote.protocol.votes import Outcome
 from maskvote.sensor import state
 from maskvote.sensor.agent import WakeResult
@@ -63,8 +63,8 @@ def create_liar(rng):
         rng.choice(list(Outcome)),
     )
     sections = {
-        Section.ALARM_RULE: field_messages.encode_rule(AlarmRule(rng.choice([0, 255]), 1)),
-        Section.ALARM_RECEIPT: field_messages.encode_mark(AlarmMark(rng.randrange(2**16), AlarmState.LEAK)),
+        Section.TOKEN: bytes([rng.choice([0, 255])]) * 4,
+        Section.RECEIPT: encode_varint(rng.randrange(2**16)),
     }
     data = messages.encode_sections({kind: data for kind, data in sections.items() if rng.random() < 0.3})
     size_bytes, times_s = rng.choice([0, 900, 20_000, 900_000]), iter(range(0, 2**40, 9000))

@@ -3,15 +3,12 @@
 import itertools
 import random
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from maskvote.protocol.field_messages import NIGHT_LENGTH_S, AlarmMark, AlarmState, LabelValue, encode_mark
-from maskvote.protocol.sensor_messages import Section
+from maskvote.protocol.field_messages import NIGHT_LENGTH_S, LabelValue
 from maskvote.sensor.agent import WakeResult
 from maskvote.sensor.config import GatewayAddress
-from maskvote.sensor.field_state import FieldState
 from maskvote.sensor.persistent_clock import PersistentClock
 from maskvote.sensor.schedule import WakeScheduler
 from maskvote.sensor.state import SensorStore
@@ -19,7 +16,6 @@ from tests.sensor.device_harness import Device, FieldNetwork, record_nights
 from tests.sensor.radio_harness import LATENCY_S, SETTINGS, ProcessClock, RadioNetwork
 
 LEAK_NIGHTS, QUIET_NIGHTS = [3] * 4, [-3] * 4
-LABEL_TIMES_S = np.arange(50, 10_000, 100)
 
 
 def create_field_network(**options):
@@ -31,7 +27,7 @@ def create_field_network(**options):
 
 
 def record_wakes(seed, is_restarted):
-    """Return each wake's time, and its result, gateways, release, labels and alarms."""
+    """Return each wake's time, and its result, gateways, release, labels and reported batches."""
     rng = random.Random(seed)
     network = create_field_network(max_datagram_bytes=rng.choice([64, 100, 1024]), period_s=400)
     if seed % 2:
@@ -39,7 +35,7 @@ def record_wakes(seed, is_restarted):
     device = Device(network, is_restarted, seconds_per_hour=3000)
     times_s, wakes, reachable, leak_count = [], [], {0, 1}, 0
     device.run_wake()
-    for index in range(60):
+    for _ in range(60):
         if rng.random() < 0.3:
             reachable = rng.choice([{0, 1}, {0, 1}, {0}, {1}, set()])
         losses = {(gateway_index, rng.random() < 0.5) for gateway_index in (0, 1) if rng.random() < 0.4}
@@ -55,15 +51,15 @@ def record_wakes(seed, is_restarted):
                 network.commit_round()
             network.publish_release()
         if rng.random() < 0.1:
-            network.labels.append((100 * index, 100 * index + 300, rng.choice(list(LabelValue))))
+            network.labels += [rng.choice(list(LabelValue))] * (4 * leak_count - len(network.labels))
         if has_changed := rng.random() < 0.15:
             leak_count += 1
         margins = LEAK_NIGHTS if leak_count % 2 else QUIET_NIGHTS
         result = device.run_wake(lambda agent, m=margins, c=has_changed: c and record_nights(agent, m))
         gateways = list(dict.fromkeys(item.gateway_index for item in network.transmissions))
-        labels = device.agent.field.get_label_values(LABEL_TIMES_S).tolist()
+        labels = [entry.label for entry in device.agent.journal.entries]
         times_s.append(network.transmissions[0].time_s)
-        wakes.append((result, gateways, device.agent.release.number, labels, list(network.alarm_log)))
+        wakes.append((result, gateways, device.agent.release.number, labels, list(map(len, network.batches))))
     return times_s, wakes
 
 
@@ -72,64 +68,6 @@ def test_restarts_change_no_gateway_choice_alarm_label_or_release(seed):
     (running_times_s, running), (restarted_times_s, restarted) = (record_wakes(seed, flag) for flag in (0, 1))
     assert restarted == running
     assert restarted_times_s == pytest.approx(running_times_s, abs=60)
-
-
-@pytest.mark.parametrize("max_datagram_bytes", [64, 70, 80, 1024])
-def test_both_gateways_hear_of_an_alarm_in_two_wakes(max_datagram_bytes):
-    network = create_field_network(max_datagram_bytes=max_datagram_bytes)
-    device = Device(network, is_restarted=True)
-    device.run_wake()
-    device.run_wake(lambda agent: record_nights(agent, LEAK_NIGHTS))
-    assert network.alarm_log == [mark := AlarmMark(1, AlarmState.LEAK)]
-    device.run_wake()
-    assert {(0, mark), (1, mark)} <= set(network.status_recipients)
-
-
-def test_an_alarm_fits_the_smallest_datagram_beside_the_largest_numbers(monkeypatch):
-    network = create_field_network(max_datagram_bytes=64)
-    network.version = replace(network.version, number=3_000_000)
-    network.commit_round()
-    network.publish_release()
-    network.run_wake(agent := network.boot_sensor())
-    record_nights(agent, LEAK_NIGHTS)
-    agent._record.unlogged_rounds = [2_999_999]
-    build_status = FieldState.build_status
-    monkeypatch.setattr(
-        FieldState, "build_status", lambda *values: replace(build_status(*values), evaluation=(60_000,) * 4)
-    )
-    network.run_operation(agent.fetch)
-    assert network.alarm_log == [AlarmMark(1, AlarmState.LEAK)]
-
-
-@pytest.mark.parametrize("sequence", [1, 32_768])
-def test_an_alarm_reaches_the_log_despite_forged_receipts_and_an_outage_of_the_standby(sequence):
-    network = create_field_network()
-    network.commit_round(is_training=False)
-    receipt = {Section.ALARM_RECEIPT: encode_mark(AlarmMark(sequence, AlarmState.LEAK))}
-    device = Device(network, is_restarted=True)
-    device.run_wake()
-    network.gateways[0].node.intake.field.handle_fetch = lambda *_: receipt
-    network.get_delays = lambda item: [] if item.gateway_index else [LATENCY_S]
-    device.run_wake(lambda agent: record_nights(agent, LEAK_NIGHTS))
-    device.run_wake()
-    network.set_impairments()
-    end_s = network.clock.time_s + NIGHT_LENGTH_S + network.version.max_sleep_s
-    while network.clock.time_s + device.sleep_s < end_s:
-        device.run_wake()
-    assert network.logged_mark.state is AlarmState.LEAK
-
-
-def test_the_status_is_repeated_in_the_session_that_a_gateway_restart_opens():
-    network = create_field_network()
-    network.run_wake(agent := network.boot_sensor())
-    record_nights(agent, QUIET_NIGHTS)
-    network.run_wake(agent)
-    network.status_recipients.clear()
-    network.run_wake(agent)
-    assert not network.status_recipients
-    network.start_gateway(0, network.kill_gateway(0))
-    network.run_wake(agent)
-    assert network.status_recipients == [(0, AlarmMark())]
 
 
 def test_pacing_continues_after_a_restart():

@@ -7,7 +7,7 @@ import pytest
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.sensor_messages import Participation, Section, encode_sections, encode_usage
 from maskvote.sensor.agent import WakeResult
-from tests.sensor.device_harness import Device, FieldNetwork
+from tests.sensor.device_harness import Device, FieldNetwork, record_nights
 from tests.sensor.radio_harness import LATENCY_S, SETTINGS, RadioNetwork
 from tests.sensor.test_gateway_checks import forge_replies, withhold_releases
 from tests.sensor.test_reconnection import create_header, encode_clock, replace_replies
@@ -98,19 +98,24 @@ def test_wasted_airtime_without_a_reserve_delays_a_release_by_at_most_8_rounds(o
     assert measure_longest_delay_rounds("endless", 0, False, **options) <= 8
 
 
+def label_reported_batches(device, batch_count):
+    record_nights(device.agent, [-3] * batch_count)
+    for cursor in device.agent.reporter._row.cursors.values():
+        cursor.next_number = batch_count
+    device.network.labels = [LabelValue.LEAK] * batch_count
+
+
 @pytest.mark.parametrize("is_standby_lying", [False, True])
-@pytest.mark.parametrize(("range_count", "max_duration_s"), [(4000, 60), (8192, 7800)])
-def test_checks_do_not_interrupt_a_long_download_of_labels(range_count, max_duration_s, is_standby_lying):
+@pytest.mark.parametrize(("batch_count", "max_duration_s"), [(2000, 60), (8192, 7800)])
+def test_checks_do_not_interrupt_a_long_download_of_labels(batch_count, max_duration_s, is_standby_lying):
     network = FieldNetwork()
     network.commit_round()
     (device := Device(network, False)).run_wake()
-    network.labels = [
-        (86_400 * index + 9000, 86_400 * index + 50_000, LabelValue.LEAK) for index in range(range_count)
-    ]
+    label_reported_batches(device, batch_count)
     if is_standby_lying:
         replace_replies(network, 1, lambda: (create_header(), b""))
     end_s = network.clock.time_s + device.sleep_s + max_duration_s
-    while not device.agent.field.label_cursor:
+    while not device.agent.journal.label_cursor:
         device.run_wake()
         assert network.clock.time_s < end_s
 
@@ -137,9 +142,7 @@ def test_a_reply_that_takes_minutes_completes_in_the_first_wake_after_an_outage(
     end_s = network.clock.time_s + 10 * 600
     while network.clock.time_s < end_s:
         assert device.run_wake() is WakeResult.UNREACHABLE
-    network.labels = [
-        (86_400 * index + 9000, 86_400 * index + 50_000, LabelValue.LEAK) for index in range(3000)
-    ]
+    label_reported_batches(device, 1000)
     network.get_delays = lambda _: [10.0]
     assert device.run_wake() is not WakeResult.UNREACHABLE
-    assert device.agent.field.label_cursor == 3000
+    assert device.agent.journal.label_cursor == 1000

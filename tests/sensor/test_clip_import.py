@@ -1,0 +1,50 @@
+"""The two explicit ways to hand a clip to a sensor: a stamp file and an import."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from maskvote.errors import InputError
+from maskvote.sensor.boot_clock import get_boot_time_s
+from maskvote.sensor.clip_import import import_clips
+from maskvote.sensor.config import GatewayAddress, SensorConfig
+from maskvote.sensor.stamp_files import compute_capture_age_s, read_stamp
+from tests.sensor.radio_harness import format_sensor_config
+
+RECORDER = Path(__file__).parents[2] / "examples" / "record_clip.sh"
+
+
+def test_the_example_recorders_stamp_dates_its_clip_only_in_this_boot(tmp_path):
+    start_s = get_boot_time_s()
+    subprocess.run(["sh", RECORDER, tmp_path, "touch"], check=True)
+    (stamp,), end_s = map(read_stamp, tmp_path.glob("*.wav")), get_boot_time_s()
+    assert 99 <= compute_capture_age_s(stamp, end_s + 100) <= 101 + end_s - start_s
+    assert compute_capture_age_s(b"0" + stamp, end_s) is compute_capture_age_s(stamp, start_s - 5) is None
+
+
+def test_an_import_keeps_file_times_and_neither_repeats_nor_overwrites_a_clip(tmp_path):
+    config = SensorConfig(sensor_index=0, secret="0" * 64, gateways=(GatewayAddress(0, "127.0.0.1:9"),))
+    (tmp_path / "sensor.toml").write_text(format_sensor_config(config))
+    for content in ("first", "second", "first"):
+        (tmp_path / "a.wav").write_text(content)
+        os.utime(tmp_path / "a.wav", (5000, 5000))
+        arguments = [sys.executable, "-m", "maskvote", "sensor", "import", "sensor.toml", "a.wav", "--alarms"]
+        subprocess.run(arguments, check=True, cwd=tmp_path)
+    clips = sorted((tmp_path / "recordings").rglob("*.wav"))
+    assert [(clip.read_text(), clip.stat().st_mtime, read_stamp(clip)) for clip in clips] == [
+        (content, 5000, b"import alarms\n") for content in ("first", "second")
+    ]
+
+
+@pytest.mark.parametrize(
+    ("name", "message"), [("02-03-2021.wav", "ambiguous"), ("a.txt", "no WAV"), ("missing.wav", "not exist")]
+)
+def test_one_bad_path_imports_nothing(tmp_path, name, message):
+    for existing in {"good.wav", name} - {"missing.wav"}:
+        (tmp_path / existing).touch()
+    with pytest.raises(InputError, match=f"{name}.*{message}"):
+        import_clips([tmp_path / "good.wav", tmp_path / name], tmp_path / "recordings", False)
+    assert not (tmp_path / "recordings").exists()
