@@ -10,8 +10,9 @@ from msgspec.structs import replace
 from maskvote.aggregation.rule import DistrictVotes
 from maskvote.cloud import node as cloud_node
 from maskvote.cloud.commands import apply as commands_apply
-from maskvote.cloud.field.distribution import Distributor
-from maskvote.cloud.field.tables import LABELS
+from maskvote.cloud.reports.anti_entropy import AntiEntropy
+from maskvote.cloud.reports.label_pages import PageDistributor
+from maskvote.cloud.reports.service import ReportService
 from maskvote.cloud.rounds import collection
 from maskvote.cloud.rounds import proposer as cloud_proposer
 from maskvote.cloud.rounds.coordinator import Coordinator
@@ -28,6 +29,7 @@ from maskvote.consensus.restore import RestoreProposer
 from maskvote.consensus.transfer import Fetcher
 from maskvote.consensus.witness import Witness
 from maskvote.gateway import held_version, reporter
+from maskvote.gateway.report_queue import ReportQueue
 from maskvote.gateway.vote_log import VoteLog
 from maskvote.protocol import round_quorum
 from maskvote.protocol.entries import EntryRecord, encode_record
@@ -36,7 +38,6 @@ from maskvote.protocol.log_messages import Ballot
 from maskvote.runtime.host import Host
 from maskvote.sensor import held_models
 from maskvote.sensor.budget import AirtimeBudget
-from maskvote.sensor.field_state import FieldState
 from maskvote.simulation.deterministic.backhaul import SimulatedTransport
 
 
@@ -250,19 +251,21 @@ def reuse_version_after_restore(monkeypatch):
 
 
 def remove_label_distribution(monkeypatch):
-    read_page = Distributor._read_page
-
-    def read_without_labels(distributor, table, gateway, key):
-        return (0, 0, b"", False) if table is LABELS else read_page(distributor, table, gateway, key)
-
-    monkeypatch.setattr(Distributor, "_read_page", read_without_labels)
+    monkeypatch.setattr(PageDistributor, "set_pages", lambda *_: None)
 
 
-def acknowledge_unlogged_alarms(monkeypatch):
-    """A sensor takes any gateway's reply for the log's receipt."""
-    monkeypatch.setattr(
-        FieldState, "record_delivery", lambda field, *arguments: field._handle_receipt(arguments[-1].mark)
-    )
+def confirm_unforwarded_reports(monkeypatch):
+    monkeypatch.setattr(ReportQueue, "_get_stored_sequence", lambda queue, _: queue.end_sequence)
+
+
+def remove_report_backlog(monkeypatch):
+    """A cloud node gets only the reports that arrive during its session, from gateways and peers."""
+    monkeypatch.setattr(ReportQueue, "find_sequence", lambda queue, _: queue.end_sequence)
+    monkeypatch.setattr(AntiEntropy, "_request_buckets", lambda *_: None)
+
+
+def remove_alarm_derivation(monkeypatch):
+    monkeypatch.setattr(ReportService, "read_journals", lambda *_: [])
 
 
 def remove_release_computation(monkeypatch):

@@ -1,46 +1,55 @@
-"""Labels and alarms: none that was acknowledged is lost, and each sensor ends in agreement with the log."""
-
-from typing import Any
+"""Labels and alarms: a continuing leak raises its alarm, and each sensor ends with the log's labels."""
 
 import numpy as np
 
-from maskvote.cloud.field.tables import ALARMS
 from maskvote.cloud.state import commands
-from maskvote.protocol.field_messages import NIGHT_LENGTH_S, AlarmState, LabelValue
-from maskvote.protocol.log_messages import Entry
-from maskvote.protocol.releases import Release
-from maskvote.sensor.agent import SensorAgent
-from maskvote.simulation.deterministic.checker import require
+from maskvote.protocol.field_messages import NIGHT_LENGTH_S, LabelValue
+from maskvote.protocol.reports import UNKNOWN_STAMP, Batch, BatchSource
 from maskvote.simulation.deterministic.cluster import SimulatedCluster
-from maskvote.simulation.deterministic.machine import START_TIME_S, Machine
+from maskvote.simulation.deterministic.machine import START_TIME_S
 from maskvote.simulation.deterministic.operator_client import OperatorClient
+from maskvote.simulation.deterministic.report_checks import ReportChecker
 
-# Each label covers more than the largest clock step, by which a sensor may rightly shift it.
-LABEL_TIMES_S = int(START_TIME_S) + 10 * NIGHT_LENGTH_S * np.arange(-4, 0)
-LABEL_MARGIN_S = 3 * NIGHT_LENGTH_S
-NIGHT_TIMES_S = int(START_TIME_S) + NIGHT_LENGTH_S * np.arange(-3, 1)
-MAX_IMPORT_COUNT, MAX_NIGHT_CHANGE_COUNT = 2, 4
+LABEL_TIMES_S = int(START_TIME_S) + 10 * NIGHT_LENGTH_S * np.arange(-7, -3)
+LABEL_MARGIN_S = 600
+MAX_IMPORT_COUNT, MAX_LEAK_CHANGE_COUNT, NIGHTS_PER_CHANGE = 2, 4, 4
+# A schedule lasts seconds, so its nights are imported. The last one precedes even a wrong clock's time.
+FIRST_NIGHT_S = int(START_TIME_S) - (NIGHTS_PER_CHANGE * (MAX_LEAK_CHANGE_COUNT + 1) + 2) * NIGHT_LENGTH_S
+QUIET_BIN, LEAK_BIN = 104, 152
 
 
 class FieldActivity:
     """It uses the first two sensors, which no command revokes or moves."""
 
     def __init__(self, cluster: SimulatedCluster, operator: OperatorClient) -> None:
-        self._cluster, self._log, self._random, self._operator = (
-            cluster,
-            cluster.log,
-            cluster.random,
-            operator,
-        )
-        self._sensors = cluster.sensors[:2]
-        self._leaking_sensors: set[str] = set()
-        cluster.event_sinks.append(self._check_event)
+        self._cluster, self._random, self._operator = cluster, cluster.random, operator
+        self._sensors, self._report_checker = cluster.sensors[:2], ReportChecker(cluster)
+        labelled = [_create_batch(BatchSource.IMPORT, time_s, QUIET_BIN) for time_s in LABEL_TIMES_S.tolist()]
+        self._batches = [list(labelled) for _ in self._sensors]  # of the clips on each recorder
+        self._is_healed = False
+        cluster.event_sinks.append(lambda name, kind, _: self._handle_event(name, kind))
 
     def schedule_actions(self, duration_s: float) -> None:
         random = self._random
         imports = [self._import_labels] * random.randint(0, MAX_IMPORT_COUNT)
-        for action in imports + [self._toggle_leak] * random.randint(0, MAX_NIGHT_CHANGE_COUNT):
+        for action in imports + [self._toggle_leak] * random.randint(0, MAX_LEAK_CHANGE_COUNT):
             self._cluster.scheduler.call_later(random.uniform(0, duration_s), action)
+
+    def find_blocker(self) -> str | None:
+        """Its first call continues each sensor's latest nights."""
+        for index in range(len(self._sensors)):
+            if not self._is_healed:
+                self._record_nights(index, self._is_leaking(index))
+            self._add_missing_batches(index)
+        self._is_healed = True
+        checks = (self._find_wrong_alarm, self._find_wrong_labels)
+        blockers = (check(index) for check in checks for index in range(len(self._sensors)))
+        return self._report_checker.find_blocker() or next(filter(None, blockers), None)
+
+    def _handle_event(self, name: str, kind: str) -> None:
+        for index, sensor in enumerate(self._sensors) if kind == "booted" else ():
+            if sensor.name == name:
+                self._add_missing_batches(index)
 
     def _import_labels(self) -> None:
         first_s, last_s = sorted(self._random.choices(LABEL_TIMES_S.tolist(), k=2))
@@ -51,62 +60,65 @@ class FieldActivity:
             commands.ImportLabels([self._random.choice(self._sensors).name], ranges)
         )
 
+    def _is_leaking(self, index: int) -> bool:
+        return self._batches[index][-1].score_bin == LEAK_BIN
+
     def _toggle_leak(self) -> None:
-        sensor = self._random.choice(self._sensors)
-        self._leaking_sensors ^= {sensor.name}
-        self._score_nights(sensor)
+        index = self._random.randrange(len(self._sensors))
+        self._record_nights(index, not self._is_leaking(index))
+        self._add_missing_batches(index)
 
-    def _score_nights(self, sensor: Machine[SensorAgent]) -> None:
-        """Unlike a real sensor it also scores before its first release, so that every schedule has alarms."""
+    def _record_nights(self, index: int, is_leak: bool) -> None:
+        batches = self._batches[index]
+        for _ in range(NIGHTS_PER_CHANGE):
+            time_s = FIRST_NIGHT_S + (len(batches) - len(LABEL_TIMES_S)) * NIGHT_LENGTH_S
+            batches.append(
+                _create_batch(BatchSource.IMPORT_WITH_ALARMS, time_s, LEAK_BIN if is_leak else QUIET_BIN)
+            )
+
+    def _add_missing_batches(self, index: int) -> None:
+        """As a real sensor does, one with an old or empty disk finds its clips again."""
+        sensor = self._sensors[index]
         if (agent := sensor.node) is not None and sensor.is_running:
-            release = agent.release or Release(0, agent.version.publication)
-            score = release.publication.threshold + (3 if sensor.name in self._leaking_sensors else -3)
-            zeros = np.zeros(len(NIGHT_TIMES_S), np.uint8)
-            agent.field.record_scores(
-                release, NIGHT_TIMES_S, np.full(len(zeros), score, np.float32), zeros > 0, zeros
-            )
+            for batch in self._batches[index][agent.journal.next_number :]:
+                agent.journal.add_batch(batch, 0 if agent.release is None else agent.release.number)
 
-    def _list_alarms(self, entry: Entry, sensor_index: int) -> list[tuple[int, int]]:
-        """Return the sensor's (sequence, state) pairs as of `entry`, oldest first."""
-        chunks = [
-            self._log.parts[value]
-            for name, value in sorted(entry.part_hashes.items())
-            if name.startswith(ALARMS.name)
-        ]
-        rows = np.frombuffer(b"".join(chunks), ALARMS.row_type)
-        return list(rows[rows["sensor"] == sensor_index][["sequence", "state"]].tolist())
-
-    def _check_event(self, name: str, kind: str, fields: dict[str, Any]) -> None:
-        """A sensor that lost its disk may reuse a sequence number, and then sends its state again."""
-        if kind == "alarm_acknowledged" and name not in self._cluster.checker.restore_counts:
-            alarm, sensor_index = (fields["sequence"], fields["state"]), self._cluster.sensor_indexes[name]
-            require(
-                any(alarm in self._list_alarms(entry, sensor_index) for entry in self._log.entries.values()),
-                lambda: f"alarms: {alarm} of {name} was acknowledged before the log had it",
-            )
-
-    def find_blocker(self) -> str | None:
-        sent = {pending.request.command_id: pending.request.command for pending in self._operator.history}
-        audit_trail = [
-            self._log.records[index].command for index in self._log.list_chain(self._log.last.index)
-        ]
-        applied = [sent.get(record.command_id) for record in audit_trail if record is not None]
-        for index, sensor in enumerate(self._sensors):
-            assert sensor.node is not None
-            expected = np.zeros(len(LABEL_TIMES_S), np.uint8)
-            for command in applied:
-                if isinstance(command, commands.ImportLabels) and command.sensors == [sensor.name]:
-                    first, stop = np.searchsorted(
-                        LABEL_TIMES_S, [*command.ranges.starts_s, *command.ranges.ends_s]
-                    )
-                    expected[first:stop] = command.ranges.values[0]
-            if ((actual := sensor.node.field.get_label_values(LABEL_TIMES_S)) != expected).any():
-                return f"{sensor.name} has the labels {actual}, expected {expected}"
-            self._score_nights(sensor)
-            has_lost_state = self._log.restore_hashes or sensor.name in self._cluster.checker.restore_counts
-            if has_lost_state and sensor.node.release is None:  # It sends no regular status yet.
-                continue
-            logged = [(0, AlarmState.CLEAR), *self._list_alarms(self._log.last, index)][-1]
-            if logged[1] != (state := sensor.node.field.alarm_state):
-                return f"{sensor.name} has the alarm state {state.name}, but the log has {logged}"
+    def _find_wrong_alarm(self, index: int) -> str | None:
+        expected = "LEAK" if self._is_leaking(index) else "CLEAR"
+        for cloud in self._cluster.clouds:
+            assert cloud.node is not None
+            events = cloud.node.field.monitor.read_events(index)
+            states = ["CLEAR", *(event.state.name for event in events if not event.is_silence)]
+            if states[-1] != expected:
+                return (
+                    f"P12: {cloud.name} has the alarm states {states} of sensor {index}, expected {expected}"
+                )
         return None
+
+    def _find_wrong_labels(self, index: int) -> str | None:
+        sensor, log, expected = (
+            self._sensors[index],
+            self._cluster.log,
+            np.zeros(len(LABEL_TIMES_S), np.uint8),
+        )
+        sent = {pending.request.command_id: pending.request.command for pending in self._operator.history}
+        audit_trail = [log.records[entry].command for entry in log.list_chain(log.last.index)]
+        for command in (sent.get(record.command_id) for record in audit_trail if record is not None):
+            if isinstance(command, commands.ImportLabels) and command.sensors == [sensor.name]:
+                first, stop = np.searchsorted(
+                    LABEL_TIMES_S, [*command.ranges.starts_s, *command.ranges.ends_s]
+                )
+                expected[first:stop] = command.ranges.values[0]
+        assert sensor.node is not None
+        actual = [int(sensor.node.journal.get_label(number)) for number in range(len(expected))]
+        return (
+            None
+            if actual == expected.tolist()
+            else f"{sensor.name} has the labels {actual}, expected {expected}"
+        )
+
+
+def _create_batch(source: BatchSource, time_s: int, score_bin: int) -> Batch:
+    return Batch(
+        source, UNKNOWN_STAMP, UNKNOWN_STAMP, 1, time_s, time_s, score_bin, int(score_bin == LEAK_BIN)
+    )

@@ -186,7 +186,7 @@ class Schedule:
                     "vote_conflict",
                     "entry_repaired",
                     "labels_received",
-                    "alarm_acknowledged",
+                    "report_acknowledged",
                 )
             }
         )
