@@ -73,7 +73,7 @@ class RecordingSensor:
         self.wait_until(lambda: self.machine.node.release)
         self.run_command(commands.Pause())
         # A simulated agent stores rows of the current formats, but not their format numbers.
-        migrate_state(store := SimulatedDisk(), cluster._build_sensor_config(self.machine.name), None)
+        migrate_state(store := SimulatedDisk(), None, None)
         for key, value in store.scan(FORMAT_TABLE):
             self.machine.disk.put(FORMAT_TABLE, key, value)
         for machine in cluster.sensors:

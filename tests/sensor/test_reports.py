@@ -31,11 +31,8 @@ def count_batches(network):
 @pytest.mark.parametrize("is_refused", [False, True])
 def test_both_gateways_get_a_leaks_batches_in_one_wake(max_datagram_bytes, is_refused):
     network = create_field_network(max_datagram_bytes=max_datagram_bytes)
-    if is_refused:
-        settings = replace(network.parameters.settings, seed=99)
-        network.enrollment = replace(
-            network.enrollment, parameters=replace(network.parameters, settings=settings)
-        )
+    if is_refused:  # Both gateways are behind the sensor.
+        network.enrollment = replace(network.enrollment, genesis=replace(network.version, number=99))
     result = Device(network, is_restarted=True).run_wake(lambda agent: record_nights(agent, LEAK_NIGHTS))
     assert (result is WakeResult.UNREACHABLE, count_batches(network)) == (is_refused, [4, 4])
 

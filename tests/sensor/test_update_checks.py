@@ -102,6 +102,8 @@ def label_reported_batches(device, batch_count):
     record_nights(device.agent, [-3] * batch_count)
     for cursor in device.agent.reporter._row.cursors.values():
         cursor.next_number = batch_count
+    device.agent.reporter.save_rows()
+    device.agent.host.flush()
     device.network.labels = [LabelValue.LEAK] * batch_count
 
 

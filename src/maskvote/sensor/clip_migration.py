@@ -41,14 +41,14 @@ class _SampleRow(msgspec.Struct, array_like=True):
     unverified_offsets_s: list[int] = []
 
 
-def migrate_clips(store: Store, sensor_index: int) -> None:
+def migrate_clips(store: Store) -> None:
     def load_row(table: str, row_type: type[Any]) -> Any:
-        rows = scan_intact_rows(store, table, sensor_index, sensor_index + 1)[0]
+        rows = scan_intact_rows(store, table)[0]
         return decode_row(rows[0][1], row_type) if rows else row_type()
 
     labels = (load_row(LABEL_TABLE, list) or [0, b""])[1]
     if isinstance(labels, int):  # 0.2.0 had its clock's error here, and no history of its clips.
-        store.put(IMPORT_OFFSET_TABLE, sensor_index, encode_row(labels))
+        store.put(IMPORT_OFFSET_TABLE, store.scan(LABEL_TABLE)[0][0], encode_row(labels))
         labels = b""
     label_rows, samples = np.frombuffer(labels, LABEL_ROW), load_row(SAMPLE_TABLE, _SampleRow)
     current_offset_s: int | None = None
@@ -68,7 +68,7 @@ def migrate_clips(store: Store, sensor_index: int) -> None:
 
     migrate_table(store, HISTORY_TABLE, [convert_record])
     for table in OBSOLETE_TABLES:
-        store.delete(table, sensor_index, sensor_index + 1)
+        store.delete(table)
 
 
 def _estimate_current_offset_s(store: Store, row: _SampleRow) -> int:

@@ -69,7 +69,7 @@ def migrate_state(store: Store, config: SensorConfig, enrollment: Enrollment) ->
     migrate_table(store, state.DOWNLOAD_TABLE, [lambda _, __: None])
     migrate_table(store, state.LEDGER_TABLE, [_drop_wall_clock_fields, _keep_row])
     migrate_table(store, state.WAKE_TABLE, [_keep_row])
-    migrate_clips(store, config.sensor_index)
+    migrate_clips(store)
     for table in (
         state.GENERATION_TABLE,
         state.CLOCK_TABLE,
