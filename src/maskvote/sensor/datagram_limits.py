@@ -8,6 +8,7 @@ from maskvote.sensor.state import DATAGRAM_LIMIT_TABLE, SensorStore
 
 # Timeouts within sessions that halve the limit; half as many do so again. A dead gateway opens no session.
 MAX_TIMEOUT_COUNT = 8
+MAX_LOSSY_TIMEOUT_COUNT = 24  # once a retry has succeeded, which shows random loss
 LIMIT_LIFETIME_MINUTES = 7 * DAY_MINUTES
 
 
@@ -17,6 +18,7 @@ class _Path(msgspec.Struct, array_like=True, gc=False):
     timeout_counts: list[int]
     limit_bytes: int = 0
     expiry_minutes: int = 0
+    max_timeout_count: int = MAX_TIMEOUT_COUNT
 
 
 class DatagramLimits:
@@ -35,7 +37,7 @@ class DatagramLimits:
     def record_success(self, gateway_index: int, is_vote: bool) -> None:
         """Call this after a whole fetch or vote, or one of its large datagrams."""
         if (path := self._paths.get(gateway_index)) and path.timeout_counts[is_vote]:
-            path.timeout_counts[is_vote] = 0
+            path.timeout_counts[is_vote], path.max_timeout_count = 0, MAX_LOSSY_TIMEOUT_COUNT
             self.save_rows()
 
     def record_timeout(self, gateway_index: int, is_vote: bool, has_reply: bool) -> bool:
@@ -47,13 +49,13 @@ class DatagramLimits:
         path.timeout_counts[is_vote] += 1 + (limit_bytes < self._max_bytes)
         is_lowered = (
             has_reply
-            and path.timeout_counts[is_vote] >= MAX_TIMEOUT_COUNT
+            and path.timeout_counts[is_vote] >= path.max_timeout_count
             and limit_bytes > MIN_DATAGRAM_BYTES
         )
         if is_lowered:
             limit_bytes = max(MIN_DATAGRAM_BYTES, limit_bytes // 2)
             expiry_minutes = self._journal.get_stamp().minutes + LIMIT_LIFETIME_MINUTES
-            self._paths[gateway_index] = _Path([0, 0], limit_bytes, expiry_minutes)
+            self._paths[gateway_index] = _Path([0, 0], limit_bytes, expiry_minutes, path.max_timeout_count)
             self._store.record_event(
                 "datagram_limit_lowered", gateway_index=gateway_index, max_datagram_bytes=limit_bytes
             )
