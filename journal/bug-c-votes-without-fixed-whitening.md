@@ -1,4 +1,4 @@
-# Open: the C export's votes differ in a cluster that 0.1.0 created
+# The C export's votes differed in a cluster that 0.1.0 created
 
 ## Found
 
@@ -11,9 +11,12 @@ code to fit others.
 
 ## Fix
 
-None yet. Fixing the whitening at the upgrade would change a running cluster's settings and every sensor's enrollment. Fitting on
-the device needs the calibration clips and a matrix factorization in the firmware. Scores are not affected.
+The export of such a model holds the 32 calibration clips in place of the matrices, and the firmware fits each matrix in turn. One-sided Jacobi rotations
+need one matrix of RAM, where a Newton-Schulz iteration needs three. For a 3-bit network, a vote then takes 55 kB of RAM and 305 million instructions on a
+Cortex-M4F, instead of 34 kB and 37 million. Other models compile none of it.
+
+Fixing the whitening at the upgrade instead would change a running cluster's settings, and every sensor's enrollment.
 
 ## Test
 
-`test_vote_on_a_later_version_matches_in_a_cluster_without_fixed_whitening` in `tests/export/test_c_vote.py` is expected to fail.
+`test_vote_on_a_later_version_matches_in_a_cluster_without_fixed_whitening`.

@@ -28,6 +28,9 @@ and the example's 400 trusted clips:
 | -80 dB | 0.0011 | 0.0016 |
 | -50 dB | 0.00017 | 0.049 |
 
+`predict` does not agree with itself either. With `OPENBLAS_CORETYPE` set to `Haswell` and to `Nehalem`, its scores of a 1 kHz tone differ by 0.0004, and by 0.0005
+with a noise of 1, against 0.000004 with a noise of 10. So this is a [limit](../docs/fault-model.md#files) of both feature specifications. The next one should have a relative floor.
+
 ## Test
 
-`test_exports_agree_with_predict_on_a_noiseless_tone` is expected to fail.
+`test_a_noiseless_tone_is_uncertain_everywhere`.

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from maskvote.export.files import export_model
 from maskvote.model.features import FEATURE_COUNT
@@ -37,6 +38,11 @@ def run_example(program, directory, sample_rate_hz, clips):
 
 class Result(ctypes.Structure):
     _fields_ = ("score", ctypes.c_float), ("is_leak", ctypes.c_bool), ("causes", ctypes.c_uint8)
+
+
+def fix_whitening(model):
+    """Return `model` with its whitening fixed, as `init` creates it."""
+    return replace(model, settings=replace(model.settings, initial_levels=model.publication.levels))
 
 
 class Firmware:

@@ -129,17 +129,17 @@ def test_onnx_marks_a_sample_rate_that_predict_refuses_as_uncertain(reference, r
     assert causes[0] & Cause.INCOMPLETE
 
 
-@pytest.mark.xfail(strict=True, reason="the empty bands of a pure tone hold only float32 rounding errors")
 @pytest.mark.parametrize("export", ["onnx", "c"])
-def test_exports_agree_with_predict_on_a_noiseless_tone(reference, tmp_path, export):
+def test_a_noiseless_tone_is_uncertain_everywhere(reference, tmp_path, export):
+    """Its score depends on rounding errors (docs/fault-model.md)."""
     rate, frequency_hz = 8000, 1000
     samples = np.rint(10_000 * np.sin(2 * np.pi * frequency_hz / rate * np.arange(rate))).astype(np.int16)
     path = write_clip(tmp_path / "tone.wav", samples, rate)
-    expected = assess_files(load_model(reference.directory.parent / "model.maskvote"), [path]).scores
+    expected = assess_files(load_model(reference.directory.parent / "model.maskvote"), [path]).is_uncertain
     if export == "onnx":
         session = open_onnx_session(reference.directory / "model.onnx")
-        scores = run_onnx(session, samples[None] / np.float32(32768), rate)[0]
+        is_uncertain = run_onnx(session, samples[None] / np.float32(32768), rate)[2]
     else:
         program = compile_sources(reference.directory.glob("c/*.c"), tmp_path / "example")
-        scores = run_example(program, tmp_path, rate, [samples])[0]
-    np.testing.assert_allclose(scores, expected, rtol=0, atol=1e-4)
+        is_uncertain = run_example(program, tmp_path, rate, [samples])[2]
+    assert expected[0] and is_uncertain[0]

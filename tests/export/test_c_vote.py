@@ -25,7 +25,7 @@ from maskvote.protocol.sensor_messages import (
 from maskvote.protocol.versions import Version, compute_version_hash
 from maskvote.sensor.client import GatewayClient, Progress
 from maskvote.training.pretraining import create_pretrained_settings
-from tests.export.runners import INVALID_CLIPS, OK, TOO_FEW_CLIPS, Firmware
+from tests.export.runners import INVALID_CLIPS, OK, TOO_FEW_CLIPS, Firmware, fix_whitening
 from tests.provisioning import running_cluster
 from tests.provisioning.running_cluster import RunningCluster, wait_until
 from tests.recordings.clip_files import create_model, generate_samples
@@ -39,7 +39,7 @@ NETWORKS = {
 
 @pytest.fixture(scope="module", params=NETWORKS)
 def firmware(request, tmp_path_factory):
-    firmware = Firmware(create_model(**NETWORKS[request.param]), tmp_path_factory.mktemp("c"))
+    firmware = Firmware(fix_whitening(create_model(**NETWORKS[request.param])), tmp_path_factory.mktemp("c"))
     firmware.vectors = build_test_vectors(firmware.model)
     return firmware
 
@@ -167,13 +167,13 @@ def test_votes_computed_in_c_count_on_a_running_cluster(tmp_path, monkeypatch):
     assert np.corrcoef(changes, sum(votes[name].expected_vote for name in voters))[0, 1] > 0.3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the C export cannot whiten each version anew")
-def test_vote_on_a_later_version_matches_in_a_cluster_without_fixed_whitening(tmp_path):
-    model = create_model(**NETWORKS["stored_three_bit"])
+@pytest.mark.parametrize("network", NETWORKS)
+def test_vote_on_a_later_version_matches_in_a_cluster_without_fixed_whitening(tmp_path, network):
+    model = create_model(**NETWORKS[network])
     model = msgspec.structs.replace(
         model, settings=msgspec.structs.replace(model.settings, initial_levels=b"")
     )
-    publication = create_model(seed=4, **NETWORKS["stored_three_bit"]).publication
+    publication = create_model(seed=4, **NETWORKS[network]).publication
     vectors = build_test_vectors(msgspec.structs.replace(model, publication=publication))["training"]
     vote = Firmware(model, tmp_path).compute_vote(**list_arguments(vectors, vectors["cases"][0]))
     expected = parse_floats(vectors["cases"][0]["expected_vote"])

@@ -14,6 +14,7 @@ from maskvote.model.model_file import predict_clips
 from maskvote.model.public_random import generate_words
 from maskvote.training.local_training import compute_expected_vote
 from maskvote.training.vote import encode_vote
+from tests.export.runners import fix_whitening
 from tests.recordings.clip_files import create_model, generate_samples
 
 FLASH_LIMIT_BYTES = 256_000
@@ -81,7 +82,7 @@ def test_inference_fits_and_agrees(tmp_path, processor, feature_version, sample_
 
 @pytest.mark.parametrize("overrides", [{}, {"voted_layers": ()}, {"mask_bits_per_weight": 3}], ids=str)
 def test_vote_fits_and_agrees(tmp_path, overrides):
-    model = create_model(width=None, **overrides)
+    model = fix_whitening(create_model(width=None, **overrides))
     features = extract_features([generate_samples(seed, 8000, 0.6) for seed in range(VOTE_CLIP_COUNT)], 8000)
     clips = LabelledClips(features, np.zeros(VOTE_CLIP_COUNT, np.bool_))
     shared = LabelledClips(features[:1], np.array([True]))

@@ -25,8 +25,7 @@ from maskvote.model.settings import TrainingSettings
 from maskvote.model.specification import compute_specification_hash, get_recorded_specification
 from maskvote.model.views import FEATURE_VERSION, VIEW_COUNTS
 from maskvote.recordings import audio, decoding
-from maskvote.training import local_training, vote
-from maskvote.training.whitening import get_whiteners
+from maskvote.training import local_training, vote, whitening
 
 Tables = dict[str, NDArray[np.generic]]
 
@@ -45,6 +44,7 @@ _MODULE_CONSTANTS = {
     "BROAD_RISE_DEVIATIONS MIN_BROAD_RISE MIN_BROAD_CLIP_COUNT",
     texture: "TEXTURE_COUNT MAX_REMOVED_LEVEL ROUGHNESS_START",
     vote: "DITHER_ROW_COUNT VALUE_SCALE",
+    whitening: "WHITENING_DAMPING",
 }
 
 
@@ -130,6 +130,7 @@ def _list_constants(model: Model) -> dict[str, object]:
         "ACTIVATION_COUNT": layout.size + scratch_size,
         "VOTE_BIT_COUNT": settings.vote_bit_count,
         "VOTE_SIZE_BYTES": settings.vote_size_bytes,
+        "FITTED_MATRIX_ORDER": 0 if settings.initial_levels else max(map(max, settings.layer_shapes)),
         "VOTE_RMS": float(settings.vote_rms),
         "MIN_VOTE_CLIP_COUNT": settings.min_vote_clip_count,
         "MIN_DURATION_MS": round(1000 * audio.MIN_DURATION_S),
@@ -171,13 +172,17 @@ def _list_inference_tables(model: Model) -> Tables:
 
 
 def _list_vote_tables(model: Model) -> Tables:
-    settings, whiteners = model.settings, get_whiteners(model.settings, model.publication.levels)
-    sizes = [
-        size * (index in settings.voted_layer_indexes) for index, size in enumerate(settings.layer_sizes)
-    ]
+    settings = model.settings
+    shapes = np.array(settings.layer_shapes)
+    shapes[~np.isin(np.arange(len(shapes)), settings.voted_layer_indexes)] = 0
+    tables: Tables = {"vote_starts": np.cumsum([0, *shapes.prod(1)], dtype=np.uint32)}
+    if not settings.initial_levels:  # The firmware fits each version's whitening.
+        views = np.frombuffer(settings.calibration_features, "<f2").astype(np.float32)
+        return tables | {"calibration_views": views}
+    whiteners = whitening.get_whiteners(settings, settings.initial_levels)
     matrices = [matrix for whitener in whiteners for matrix in (whitener.left, whitener.right)]
-    return {
-        "vote_starts": np.cumsum([0, *sizes], dtype=np.uint32),
+    return tables | {
+        "whitening_starts": np.cumsum([0, *(shapes * (shapes + 1) // 2).sum(1)], dtype=np.uint32),
         "whitening_triangles": np.concatenate([matrix[np.tril_indices(len(matrix))] for matrix in matrices]),
     }
 

@@ -35,32 +35,31 @@ static void shift_frequencies(const float *view, int shift, float *shifted)
     }
 }
 
-static void add_multiple(float *targets, uint32_t stride, const float *values, float factor, uint32_t count)
-{
-    for (uint32_t index = 0; count--; index += stride)
-        targets[index] += factor * *values++;
-}
-
 static float *locate_error(maskvote_vote *vote, uint32_t activation_index)
 {
     return vote->errors + (activation_index - MASKVOTE_FIRST_ERROR);
 }
 
+float maskvote_get_output_error(const maskvote_vote *vote, int layer, uint32_t output)
+{
+    const uint32_t index = maskvote_layer_outputs[layer] + output;
+    const bool is_active = layer == MASKVOTE_LAYER_COUNT - 1 || vote->activations[index] > maskvote_get_inactive_output(layer);
+    return is_active ? vote->errors[index - MASKVOTE_FIRST_ERROR] : 0.0f;
+}
+
 /* Add the layer's gradient to the vote if it is voted, and pass the errors of its outputs to its inputs. */
-static void propagate_layer(maskvote_vote *vote, int layer)
+static void propagate_layer(maskvote_vote *vote, int layer, bool adds_gradient)
 {
     const uint32_t input_count = maskvote_layer_rows[layer] - MASKVOTE_BIAS_ROW_COUNT;
     const uint32_t column_count = maskvote_layer_columns[layer];
-    const bool is_voted = maskvote_vote_starts[layer] < maskvote_vote_starts[layer + 1];
-    const float inactive_output = layer == MASKVOTE_LAYER_COUNT - 1 ? -INFINITY : maskvote_get_inactive_output(layer);
-    const float *outputs = vote->activations + maskvote_layer_outputs[layer];
-    const float *errors = locate_error(vote, maskvote_layer_outputs[layer]);
+    const bool is_voted = adds_gradient && maskvote_vote_starts[layer] < maskvote_vote_starts[layer + 1];
     float *weights = vote->activations + MASKVOTE_SCRATCH_START;
     for (uint32_t column = 0; column < column_count; column++) {
         bool has_weights = false;
         for (uint32_t position = 0; position < maskvote_layer_positions[layer]; position++) {
             const uint32_t output = position * column_count + column;
-            if (errors[output] == 0.0f || !(outputs[output] > inactive_output))
+            const float error = maskvote_get_output_error(vote, layer, output);
+            if (error == 0.0f)
                 continue;
             uint32_t input = maskvote_layer_inputs[layer] + position * maskvote_layer_strides[layer];
             if (layer == 0) {
@@ -69,13 +68,13 @@ static void propagate_layer(maskvote_vote *vote, int layer)
                 if (!has_weights)
                     maskvote_generate_column(vote->levels, layer, column, weights);
                 has_weights = true;
-                add_multiple(locate_error(vote, input), 1, weights, errors[output], input_count);
+                maskvote_add_multiple(locate_error(vote, input), 1, weights, error, input_count);
             }
             if (is_voted) {
                 float *gradient = vote->values + maskvote_vote_starts[layer] + column;
-                add_multiple(gradient, column_count, vote->activations + input, errors[output], input_count);
+                maskvote_add_multiple(gradient, column_count, vote->activations + input, error, input_count);
                 for (uint32_t row = input_count; row < maskvote_layer_rows[layer]; row++)
-                    gradient[row * column_count] += errors[output];
+                    gradient[row * column_count] += error;
             }
         }
     }
@@ -92,6 +91,18 @@ static void propagate_pooling(maskvote_vote *vote)
         for (uint32_t index = highest; index < end; index += channel_count)
             highest = vote->activations[index] > vote->activations[highest] ? index : highest;
         *locate_error(vote, highest) = *locate_error(vote, maskvote_layer_inputs[MASKVOTE_HIDDEN_LAYER] + channel);
+    }
+}
+
+void maskvote_run_backward(maskvote_vote *vote, float logit_error, bool adds_gradient)
+{
+    for (uint32_t index = 0; index < MASKVOTE_ERROR_COUNT; index++)
+        vote->errors[index] = 0.0f;
+    *locate_error(vote, maskvote_layer_outputs[MASKVOTE_LAYER_COUNT - 1]) = logit_error;
+    for (int layer = MASKVOTE_LAYER_COUNT - 1; layer >= 0; layer--) {
+        propagate_layer(vote, layer, adds_gradient);
+        if (layer == MASKVOTE_HIDDEN_LAYER)
+            propagate_pooling(vote);
     }
 }
 
@@ -120,14 +131,7 @@ float maskvote_add_vote_clip(maskvote_vote *vote, const float features[MASKVOTE_
         run_view(vote, features + highest_view * MASKVOTE_VIEW_SIZE, shift);
 
     const float error = 0.5f * tanhf(0.5f * logit) + (is_leak ? -0.5f : 0.5f);
-    for (uint32_t index = 0; index < MASKVOTE_ERROR_COUNT; index++)
-        vote->errors[index] = 0.0f;
-    *locate_error(vote, maskvote_layer_outputs[MASKVOTE_LAYER_COUNT - 1]) = error;
-    for (int layer = MASKVOTE_LAYER_COUNT - 1; layer >= 0; layer--) {
-        propagate_layer(vote, layer);
-        if (layer == MASKVOTE_HIDDEN_LAYER)
-            propagate_pooling(vote);
-    }
+    maskvote_run_backward(vote, error, true);
     vote->squared_errors += error * error;
     vote->clip_count++;
     vote->leak_count += is_leak;
@@ -166,33 +170,17 @@ static bool are_clips_valid(const uint8_t *clips, size_t size_bytes)
            size_bytes - CLIPS_HEADER_SIZE_BYTES == (uint64_t)read_little_endian(clips + 8) * (CLIP_SIZE_BYTES + 1);
 }
 
-/* Multiply `count` strided values by a symmetric matrix, of which `triangle` holds each row up to the diagonal. */
-static void multiply_symmetric(const float *triangle, float *values, uint32_t stride, uint32_t count, float *copy)
+/* Turn one layer's gradient into its expected vote. */
+static void finish_layer(maskvote_vote *vote, int layer, float vote_rms)
 {
-    for (uint32_t row = 0; row < count; triangle += ++row) {
-        copy[row] = values[row * stride];
-        values[row * stride] = maskvote_compute_dot_product(triangle, copy, row + 1);
-        add_multiple(values, stride, triangle, copy[row], row);
-    }
-}
-
-/* Turn one layer's gradient into its expected vote, and return the next voted layer's whitening matrices. */
-static const float *whiten_layer(maskvote_vote *vote, int layer, const float *left, float vote_rms)
-{
-    const uint32_t row_count = maskvote_layer_rows[layer], column_count = maskvote_layer_columns[layer];
-    const uint32_t size = row_count * column_count;
-    const float *right = left + row_count * (row_count + 1) / 2;
+    const uint32_t size = maskvote_layer_rows[layer] * maskvote_layer_columns[layer];
     float *values = vote->values + maskvote_vote_starts[layer];
-    for (uint32_t column = 0; column < column_count; column++)
-        multiply_symmetric(left, values + column, column_count, row_count, vote->activations);
-    for (uint32_t row = 0; row < row_count; row++)
-        multiply_symmetric(right, values + row * column_count, 1, column_count, vote->activations);
+    maskvote_whiten_gradient(vote, layer);
     const float gain = vote_rms / (sqrtf(maskvote_compute_dot_product(values, values, size) / (float)size) + 1e-12f);
     for (uint32_t index = 0; index < size; index++) {
         const float descent_gain = MASKVOTE_IS_WEIGHT_POSITIVE(maskvote_layer_starts[layer] + index) ? -gain : gain;
         values[index] = clamp_value(descent_gain * values[index], -1.0f, 1.0f);
     }
-    return right + column_count * (column_count + 1) / 2;
 }
 
 maskvote_status maskvote_finish_vote(maskvote_vote *vote, const uint8_t *shared_clips, size_t shared_size_bytes,
@@ -207,10 +195,9 @@ maskvote_status maskvote_finish_vote(maskvote_vote *vote, const uint8_t *shared_
     if (vote->has_invalid_clip)
         return MASKVOTE_INVALID_CLIPS;
     const float strength = sqrtf(vote->squared_errors / (float)vote->clip_count) / MASKVOTE_FULL_VOTE_ERROR;
-    const float *matrices = maskvote_whitening_triangles;
     for (int layer = 0; layer < MASKVOTE_LAYER_COUNT; layer++) {
         if (maskvote_vote_starts[layer] < maskvote_vote_starts[layer + 1])
-            matrices = whiten_layer(vote, layer, matrices, MASKVOTE_VOTE_RMS * clamp_value(strength, 0.0f, 1.0f));
+            finish_layer(vote, layer, MASKVOTE_VOTE_RMS * clamp_value(strength, 0.0f, 1.0f));
     }
     return MASKVOTE_OK;
 }

@@ -29,6 +29,9 @@ typedef struct {
     float activations[MASKVOTE_ACTIVATION_COUNT];
     float errors[MASKVOTE_ERROR_COUNT > MASKVOTE_VIEW_SIZE ? MASKVOTE_ERROR_COUNT : MASKVOTE_VIEW_SIZE];
     bool is_odd_larger[MASKVOTE_PAIR_OUTPUT_COUNT], has_invalid_clip;
+#if MASKVOTE_FITTED_MATRIX_ORDER /* The model whitens each version anew. */
+    float matrix[MASKVOTE_FITTED_MATRIX_ORDER * MASKVOTE_FITTED_MATRIX_ORDER];
+#endif
 } maskvote_vote;
 
 /* `levels` and `step` are those of the round's version. `levels` must stay valid until the vote is finished. */
@@ -43,6 +46,17 @@ maskvote_status maskvote_finish_vote(maskvote_vote *vote, const uint8_t *shared_
 
 void maskvote_encode_vote(const float expected_vote[MASKVOTE_VOTE_BIT_COUNT], uint32_t round_number,
                           uint32_t sensor_index, uint8_t payload[MASKVOTE_VOTE_SIZE_BYTES]);
+
+/* The rest is private to maskvote_vote*.c. */
+void maskvote_run_backward(maskvote_vote *vote, float logit_error, bool adds_gradient);
+float maskvote_get_output_error(const maskvote_vote *vote, int layer, uint32_t output);
+void maskvote_whiten_gradient(maskvote_vote *vote, int layer);
+
+static inline void maskvote_add_multiple(float *targets, uint32_t stride, const float *values, float factor, uint32_t count)
+{
+    for (uint32_t index = 0; count--; index += stride)
+        targets[index] += factor * *values++;
+}
 
 #ifdef __cplusplus
 }

@@ -1,0 +1,135 @@
+/* Multiplies a layer's gradient by its two whitening matrices; the reference is maskvote.training.whitening. */
+#include "maskvote_vote.h"
+
+#include "maskvote_internal.h"
+
+#if MASKVOTE_FITTED_MATRIX_ORDER
+
+#define MAX_SWEEP_COUNT 12
+#define MAX_COSINE 1e-6f /* of two rows that count as orthogonal */
+
+static void add_outer_product(float *matrix, const float *values, uint32_t order)
+{
+    for (uint32_t row = 0; row < order; row++)
+        maskvote_add_multiple(matrix + row * order, 1, values, values[row], order);
+}
+
+/* Layer 0 has two positions per output, of which only the larger one has an error. */
+static void add_covariance(maskvote_vote *vote, int layer, bool is_input, uint32_t order)
+{
+    const uint32_t input_count = maskvote_layer_rows[layer] - MASKVOTE_BIAS_ROW_COUNT;
+    float *values = vote->activations + MASKVOTE_SCRATCH_START;
+    for (uint32_t position = 0; position < maskvote_layer_positions[layer]; position++) {
+        const float *inputs = vote->activations + maskvote_layer_inputs[layer] + position * maskvote_layer_strides[layer];
+        for (uint32_t half = 0; half < (layer == 0 ? 2u : 1u); half++) {
+            for (uint32_t index = 0; index < order; index++) {
+                const uint32_t output = position * order + index;
+                if (is_input)
+                    values[index] = index < input_count ? inputs[half * input_count + index] : 1.0f;
+                else if (layer == 0 && vote->is_odd_larger[output] != (half == 1))
+                    values[index] = 0.0f;
+                else
+                    values[index] = maskvote_get_output_error(vote, layer, output);
+            }
+            add_outer_product(vote->matrix, values, order);
+        }
+    }
+}
+
+/* Rotate two rows until they are orthogonal, and return whether they were not. */
+static bool rotate_rows(float *first, float *second, uint32_t order)
+{
+    const float first_square = maskvote_compute_dot_product(first, first, order);
+    const float second_square = maskvote_compute_dot_product(second, second, order);
+    const float product = maskvote_compute_dot_product(first, second, order);
+    if (!(fabsf(product) > MAX_COSINE * sqrtf(first_square * second_square)))
+        return false;
+    const float ratio = (second_square - first_square) / (2.0f * product);
+    const float tangent = (ratio < 0.0f ? -1.0f : 1.0f) / (fabsf(ratio) + sqrtf(1.0f + ratio * ratio));
+    const float cosine = 1.0f / sqrtf(1.0f + tangent * tangent);
+    for (uint32_t index = 0; index < order; index++) {
+        const float value = first[index];
+        first[index] = cosine * (value - tangent * second[index]);
+        second[index] = cosine * (second[index] + tangent * value);
+    }
+    return true;
+}
+
+/* Leave each eigenvector of the damped covariance, times its eigenvalue, in a row of vote->matrix.
+ * The one-sided Jacobi method (Hestenes, 1958) needs no second matrix. */
+static void fit_matrix(maskvote_vote *vote, int layer, bool is_input, uint32_t order)
+{
+    float *matrix = vote->matrix, trace = 1e-30f;
+    memset(matrix, 0, sizeof vote->matrix);
+    for (size_t start = 0; start < sizeof maskvote_calibration_views / sizeof(float); start += MASKVOTE_VIEW_SIZE) {
+        const float logit =
+            maskvote_run_forward(vote->levels, maskvote_calibration_views + start, vote->activations, vote->is_odd_larger);
+        const float probability = 0.5f + 0.5f * tanhf(0.5f * logit);
+        if (!is_input)
+            maskvote_run_backward(vote, sqrtf(probability * (1.0f - probability)), false);
+        add_covariance(vote, layer, is_input, order);
+    }
+    for (uint32_t row = 0; row < order; row++)
+        trace += matrix[row * (order + 1)];
+    for (uint32_t index = 0; index < order * order; index++)
+        matrix[index] = matrix[index] / trace * (float)order + (index % (order + 1) ? 0.0f : MASKVOTE_WHITENING_DAMPING);
+    bool has_rotated = true;
+    for (int sweep = 0; sweep < MAX_SWEEP_COUNT && has_rotated; sweep++) {
+        has_rotated = false;
+        for (uint32_t row = 1; row < order; row++) {
+            for (uint32_t other = 0; other < row; other++)
+                has_rotated |= rotate_rows(matrix + other * order, matrix + row * order, order);
+        }
+    }
+}
+
+static void multiply_inverse_root(const float *matrix, float *values, uint32_t stride, uint32_t order, float *copy)
+{
+    for (uint32_t index = 0; index < order; index++) {
+        copy[index] = values[index * stride];
+        values[index * stride] = 0.0f;
+    }
+    for (const float *row = matrix; row < matrix + order * order; row += order) {
+        const float square = maskvote_compute_dot_product(row, row, order);
+        const float factor = maskvote_compute_dot_product(row, copy, order) / (square * sqrtf(sqrtf(square)));
+        maskvote_add_multiple(values, stride, row, factor, order);
+    }
+}
+
+void maskvote_whiten_gradient(maskvote_vote *vote, int layer)
+{
+    const uint32_t row_count = maskvote_layer_rows[layer], column_count = maskvote_layer_columns[layer];
+    float *values = vote->values + maskvote_vote_starts[layer];
+    fit_matrix(vote, layer, true, row_count);
+    for (uint32_t column = 0; column < column_count; column++)
+        multiply_inverse_root(vote->matrix, values + column, column_count, row_count, vote->activations);
+    fit_matrix(vote, layer, false, column_count);
+    for (uint32_t row = 0; row < row_count; row++)
+        multiply_inverse_root(vote->matrix, values + row * column_count, 1, column_count, vote->activations);
+}
+
+#else
+
+/* Multiply `count` strided values by a symmetric matrix, of which `triangle` holds each row up to the diagonal. */
+static void multiply_symmetric(const float *triangle, float *values, uint32_t stride, uint32_t count, float *copy)
+{
+    for (uint32_t row = 0; row < count; triangle += ++row) {
+        copy[row] = values[row * stride];
+        values[row * stride] = maskvote_compute_dot_product(triangle, copy, row + 1);
+        maskvote_add_multiple(values, stride, triangle, copy[row], row);
+    }
+}
+
+void maskvote_whiten_gradient(maskvote_vote *vote, int layer)
+{
+    const uint32_t row_count = maskvote_layer_rows[layer], column_count = maskvote_layer_columns[layer];
+    const float *left = maskvote_whitening_triangles + maskvote_whitening_starts[layer];
+    const float *right = left + row_count * (row_count + 1) / 2;
+    float *values = vote->values + maskvote_vote_starts[layer];
+    for (uint32_t column = 0; column < column_count; column++)
+        multiply_symmetric(left, values + column, column_count, row_count, vote->activations);
+    for (uint32_t row = 0; row < row_count; row++)
+        multiply_symmetric(right, values + row * column_count, 1, column_count, vote->activations);
+}
+
+#endif
