@@ -84,6 +84,8 @@ def format_status(status: "Status") -> str:
         lines["Action"] = status.advice
     if (progress := status.progress) is not None:
         schedule = f"step {progress.schedule_step} of {progress.schedule_length}"
+        if progress.phase in ("finished", "release"):  # After a rollback, the step is that of its target.
+            schedule = "training finished"
         lines["Version"] = f"{progress.version}, {schedule}"
         release = "none yet" if progress.released_version is None else f"version {progress.released_version}"
         lines["Release"] = "; ".join(filter(None, (release, progress.release_note)))

@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator
 from itertools import islice
 
 import numpy as np
+from msgspec.structs import replace
 
 from maskvote.aggregation.rounds import get_rule
 from maskvote.cloud.api import views
@@ -28,6 +29,7 @@ from maskvote.protocol.versions import Version
 # Commands may follow the last round; the district figures of an older round would mislead.
 MAX_VERSIONS_SINCE_ROUND = 100
 REPAIR_TIMEOUT_S, REPAIR_POLL_INTERVAL_S = 2.0, 0.05
+RELEASING_COMMANDS = ("rollback", "restore")
 
 
 async def read_record(state: ClusterState, index: int) -> EntryRecord | None:
@@ -66,6 +68,7 @@ async def list_versions(state: ClusterState, limit: int) -> list[views.VersionRo
     rows: list[views.VersionRow] = []
     deployments: dict[int, EntryRecord] = {}
     verdicts: dict[int, GateRecord] = {}
+    pending, successor = {job.version_number for job in state.release_jobs}, None
     async for record in scan_records(state):  # A release is recorded with or after its version.
         if record.release is not None:
             deployments[record.release.number] = record
@@ -73,7 +76,14 @@ async def list_versions(state: ClusterState, limit: int) -> list[views.VersionRo
             verdicts[record.gate.version_number] = record.gate
         if (version := record.version) is not None:
             deployment, verdict = deployments.pop(version.number, None), verdicts.pop(version.number, None)
-            rows.append(_describe_version(record, version, deployment, verdict))
+            row = _describe_version(record, version, deployment, verdict)
+            if record.is_release_due or row.source in RELEASING_COMMANDS:
+                if not (deployment or verdict):
+                    row = replace(
+                        row, note=_explain_missing_release(record, row.version in pending, successor)
+                    )
+                successor = row
+            rows.append(row)
             if len(rows) == limit:
                 break
     oldest_number = rows[-1].version if len(rows) == limit else 0
@@ -87,7 +97,23 @@ async def list_versions(state: ClusterState, limit: int) -> list[views.VersionRo
             compute_mask_hash(item.version.publication),
         )
         by_number.setdefault(number, views.VersionRow(number, item.time_s, source, False, mask_hash))
+    deployed = None if state.release is None else by_number.get(state.release.number)
+    if deployed and deployed.trusted_accuracy is None and (release := await evaluate_deployed_release(state)):
+        by_number[deployed.version] = replace(deployed, trusted_accuracy=release.trusted_accuracy)
     return [by_number[number] for number in sorted(by_number)[-limit:]]
+
+
+def _explain_missing_release(
+    record: EntryRecord, is_pending: bool, successor: views.VersionRow | None
+) -> str:
+    """`successor` is the next version that asked for a release."""
+    if is_pending:
+        return "its release is being computed"
+    if not record.is_release_due:
+        return "the backup has no release"
+    if successor is None:
+        return "it continues the release of an earlier version"
+    return f"version {successor.version} ({successor.source}) superseded it before its release was computed"
 
 
 def _describe_version(

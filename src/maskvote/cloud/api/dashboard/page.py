@@ -54,7 +54,6 @@ def _load_environment() -> jinja2.Environment:
     )
     environment.globals.update(
         plot=charts,
-        get_trusted_accuracies=get_trusted_accuracies,
         content_security_policy=CONTENT_SECURITY_POLICY,
     )
     return environment
@@ -66,24 +65,14 @@ def compile_dashboard_templates() -> None:
         _load_environment().get_template(f"{name}.html")
 
 
-def get_trusted_accuracies(overview: Overview | None) -> dict[int, float | None]:
-    """A version that a command created has no stored accuracy, but the deployed release is evaluated."""
-    if overview is None:
-        return {}
-    accuracies = {row.version: row.trusted_accuracy for row in overview.versions}
-    if (release := overview.release) is not None and accuracies.get(release.number, 0) is None:
-        accuracies[release.number] = release.trusted_accuracy
-    return accuracies
-
-
 def list_trusted_accuracies(overview: Overview | None) -> list[charts.Point]:
     """Return the chart's points: those after the last gap of over MAX_CHART_VERSION_GAP versions."""
     points: list[charts.Point] = []
-    for version, accuracy in get_trusted_accuracies(overview).items():
-        if accuracy is not None:
-            if points and version - points[-1][0] > MAX_CHART_VERSION_GAP:
+    for row in overview.versions if overview else ():
+        if row.trusted_accuracy is not None:
+            if points and row.version - points[-1][0] > MAX_CHART_VERSION_GAP:
                 points.clear()
-            points.append((version, accuracy))
+            points.append((row.version, row.trusted_accuracy))
     return points
 
 
