@@ -224,3 +224,24 @@ def test_rollback_releases_version_0_before_any_training(tmp_path):
         load_model(tmp_path / "released.maskvote"),
     )
     assert released.publication.levels == round_to_release(initial.settings, initial.publication.levels)
+
+
+def test_revoked_rows_stay_revoked_and_an_id_without_its_zeros_is_not_enrolled(example, tmp_path):
+    fleet, directory = tmp_path / "fleet.csv", tmp_path / "cluster"
+    fleet.write_text(
+        "sensor_id,district_id,is_revoked\n00101,a,False\n00102,a,True\n00103,b,True\n00104,c,False\n"
+    )
+    initialize_cluster(example, directory, fleet=fleet)
+    assert sorted(path.stem for path in directory.glob("sensors/*.toml")) == ["00101", "00104"]
+    assert load_config(directory / "sensors/00104.toml", SensorConfig).sensor_index == 3
+    options = "-c", directory, "--timeout-s", 120
+    with subprocess.Popen([sys.executable, "-m", "maskvote", "start", directory]) as nodes:
+        try:
+            rows = json.loads(run_cli("sensors", "list", "--revoked", "--json", *options))
+            assert [row["sensor_id"] for row in rows] == ["00102", "00103"]
+            for row, message in (("101,a,", "'101' differs from sensor '00101'"), ("7,a,True", "is_revoked")):
+                fleet.write_text(f"sensor_id,district_id,is_revoked\n{row}\n")
+                with pytest.raises(InputError, match=message):
+                    run_cli("sensors", "enroll", fleet, "-o", tmp_path / "bundles", *options)
+        finally:
+            nodes.terminate()

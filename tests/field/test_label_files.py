@@ -119,6 +119,7 @@ def test_times_within_one_hour_match_the_standard_library(tmp_path, time_format)
     rng, zone = random.Random(1), ZoneInfo("Australia/Lord_Howe")  # Its clocks change by 30 minutes.
     transition_days = [datetime(2031, 4, 6), datetime(2031, 10, 5)]
     times = [rng.choice(transition_days) + timedelta(seconds=rng.randrange(86400)) for _ in range(1000)]
+    times = [value for value in times if zone.utcoffset(value) == zone.utcoffset(value.replace(fold=1))]
     cells = [value.strftime(time_format) for value in times]
     rows = "".join(f"S1;{cell};{cell};leak\n" for cell in cells)
     (tmp_path / "labels.csv").write_text(f"sensor_id;start;end;label\n{rows}")
@@ -229,3 +230,52 @@ def test_a_clip_at_midnight_among_per_clip_rows_does_not_label_its_day(tmp_path,
         "2031-03-02 06:00:00 to 2031-03-02 06:00:01",
         "2031-03-04 00:00:00 to 2031-03-05 00:00:00",
     ]
+
+
+@pytest.mark.parametrize(
+    "start", ["1970-01-01", "01.01.1970 01:00", "1980-01-06", "1/1/00", "2001-01-01T00:00:00Z", "0000000000"]
+)
+def test_a_placeholder_start_is_refused(tmp_path, start):
+    with pytest.raises(InputError, match=rf"line 2: column 'start': value '{start}' .* missing date"):
+        read_ranges(tmp_path, (start, "2025-10-24"))
+
+
+def test_a_withdrawal_may_cover_all_time(tmp_path):
+    (tmp_path / "labels.csv").write_text("sensor_id,start,end,label\nS1,1970-01-01,2100-01-01,unknown\n")
+    assert read_label_file(tmp_path / "labels.csv", 5).starts_s == [0]
+
+
+def read_oslo_range(tmp_path, day, start, end):
+    """Return the UTC times of day, and the notes."""
+    (tmp_path / "labels.csv").write_text(f"sensor_id,start,end,label\nS1,{day} {start},{day} {end},leak\n")
+    rows = read_label_file(tmp_path / "labels.csv", 5, zone=ZoneInfo("Europe/Oslo"))
+    return [f"{datetime.fromtimestamp(time_s, UTC):%R}" for time_s in rows.starts_s + rows.ends_s], rows.notes
+
+
+@pytest.mark.parametrize(
+    ("cells", "expected", "has_note"),
+    [
+        (("2025-10-26", "02:45", "02:15"), ["00:45", "01:15"], False),
+        (("2025-10-26", "02:30", "04:00"), ["01:30", "03:00"], True),
+        (("2025-10-26", "01:00", "02:30"), ["23:00", "00:30"], True),
+        (("2025-03-30", "02:00", "04:00"), ["01:00", "02:00"], False),
+        (("2025-03-30", "01:00", "02:00"), ["00:00", "01:00"], False),
+    ],
+)
+def test_ranges_around_a_change_of_the_clocks(tmp_path, cells, expected, has_note):
+    times, notes = read_oslo_range(tmp_path, *cells)
+    assert (times, bool(notes)) == (expected, has_note)
+
+
+@pytest.mark.parametrize(
+    ("cells", "message"),
+    [
+        (("2025-03-30", "02:30", "03:15"), "'start'.* does not exist in Europe/Oslo"),
+        (("2025-03-30", "01:30", "02:15"), "'end'.* does not exist"),
+        (("2025-10-26", "02:15", "02:45"), "occurs twice in Europe/Oslo"),
+        (("2025-10-26", "02:15", "01:45"), "is before the start"),
+    ],
+)
+def test_skipped_and_repeated_times_are_named(tmp_path, cells, message):
+    with pytest.raises(InputError, match=message):
+        read_oslo_range(tmp_path, *cells)

@@ -213,3 +213,24 @@ def test_a_count_in_the_sensor_column_is_not_enrolled(tmp_path, line):
 def test_numbered_sensors_may_each_have_their_own_district(tmp_path):
     text = "sensor_id,district_id\n" + "".join(f"{index},d{index}\n" for index in range(5))
     assert read_fleet_file(write_file(tmp_path, text)).sensors == list("01234")
+
+
+@pytest.mark.parametrize("names", [("00101", "101"), ("S101", "s0101"), ("d1-007", "d1-7"), ("0", "00")])
+def test_sensors_that_differ_in_leading_zeros_are_refused(tmp_path, names):
+    with pytest.raises(InputError, match=rf"line 3: .*'{names[1]}' differs from .* leading zeros"):
+        read_fleet_file(write_file(tmp_path, "sensor_id,district_id\n{},d\n{},d\n".format(*names)))
+
+
+def test_similar_sensor_ids_stay_distinct(tmp_path):
+    names = ["1", "10", "100", "0a01", "a001", "1a01", "1a1", "1.01", "1.1", "S1", "T01"]
+    text = "sensor_id,district_id\n" + "".join(f"{name},d\n" for name in names)
+    assert read_fleet_file(write_file(tmp_path, text)).sensors == names
+
+
+def test_revocations_are_read_and_other_columns_are_named(tmp_path):
+    text = "sensor_id,district_id,Is Revoked,state\na,d,TRUE,scrapped\nb,d,{},\n"
+    fleet = read_fleet_file(write_file(tmp_path, text.format("")))
+    assert fleet.revoked == b"\1\0" and "'state'" in fleet.notes[1]
+    for value, message in (("maybe", "line 3: column 'is_revoked'"), ("1", "true in every row")):
+        with pytest.raises(InputError, match=message):
+            read_fleet_file(write_file(tmp_path, text.format(value)))

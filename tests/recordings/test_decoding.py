@@ -464,8 +464,10 @@ def test_8_bit_audio_with_a_dc_offset_and_a_stale_header_is_complete(
     np.testing.assert_array_equal(actual, expected)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="audio after a stale header has such bytes")
-def test_digits_after_audio_with_their_values_are_not_scored(tmp_path):
-    content = encode_samples("WAV", "PCM_U8", np.random.default_rng(0).integers(-90, -66, 8000) / 128)
-    actual = read_complete_samples(tmp_path / "clip", content + b"3.61,12.5,1799470000," * 9)
-    assert actual is None or len(actual) == 8000
+def test_digits_after_audio_are_the_same_file_as_audio_after_a_stale_header(tmp_path):
+    """The limit in docs/fault-model.md."""
+    digits, samples = b"3.61,12.5,1799470000," * 10, np.random.default_rng(0).integers(-90, -66, 8000) / 128
+    longer = np.concatenate([samples, np.frombuffer(digits, np.uint8) / 128 - 1])
+    content = encode_samples("WAV", "PCM_U8", samples)
+    assert content + digits == content[:44] + encode_samples("WAV", "PCM_U8", longer)[44:]
+    np.testing.assert_array_equal(read_complete_samples(tmp_path / "clip", content + digits), longer)

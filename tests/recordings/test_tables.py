@@ -375,18 +375,15 @@ def test_stray_quote_that_ends_a_short_row_drops_no_hexadecimal_id(tmp_path):
         read_bytes(tmp_path, content)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="stray quotes in short rows give the same bytes")
 def test_a_note_in_a_small_table_may_resemble_a_row(tmp_path):
     content = 'sensor_id,district_id,diameter,note\nS1,d1,150,"Valve pit\nDN150, cast iron"\n'
     assert read_bytes(tmp_path, content).columns["sensor_id"] == ["S1"]
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="stray quotes in short rows give the same bytes")
 def test_a_note_may_start_a_line_with_another_id(tmp_path):
     assert len(read_bytes(tmp_path, create_export('S0010,d1,150,"Replaces\nS0077, stolen",PVC'))) == 11
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="stray quotes in short rows give the same bytes")
 def test_a_note_may_end_like_a_complete_row(tmp_path):
     assert len(read_bytes(tmp_path, create_export('S0010,d1,150,"Depths\n1,2,3,4",PVC'))) == 11
 
@@ -407,3 +404,18 @@ def test_a_number_with_a_comma_in_a_manifests_note_is_not_a_path(tmp_path, heade
 def test_stray_quotes_drop_no_path_with_another_suffix(tmp_path):
     with pytest.raises(InputError, match=r"line 12: .*whole rows"):
         read_bytes(tmp_path, create_export('a/7b.wav,d1,150,"loud\nb/e23.opus,d1,150,pipe 6",PVC'))
+
+
+@pytest.mark.parametrize(
+    ("content", "required"),
+    [
+        (
+            'sensor_id, district_id, note\ndc6c950f, Dam, "loud\n28fd7f8e, Hill, 6"\n',
+            ["sensor_id", "district_id"],
+        ),
+        ('path,note,remark\n3XB.wav,,"loud\nA0C7.wav,pipe 6"\n', ["path"]),
+    ],
+)
+def test_stray_quotes_drop_no_row_with_spaces_or_omitted_cells(tmp_path, content, required):
+    with pytest.raises(InputError, match=r"line 2: .*whole rows"):
+        read_bytes(tmp_path, content, required)

@@ -68,6 +68,13 @@ def run_enroll_command(
     from maskvote.provisioning.fleet_files import read_fleet_file
 
     file = read_fleet_file(fleet, [entry.name for entry in session.get_registry().topology.districts])
+    if file.revoked:
+        raise InputError(
+            f"{fleet}: column 'is_revoked' is true for sensor {file.sensors[file.revoked.index(1)]!r}; "
+            "delete the revoked rows, or clear the cell to enroll the sensor as active"
+        )
+    for note in file.notes:
+        print(note, file=sys.stderr)
     districts = tuple(DistrictAssignment(name, *gateways) for name, gateways in file.gateways.items())
     command = EnrollSensors(file.sensors, file.districts, districts)
     _commit_with_bundles(session, command, "Sensors enrolled", authority, output_directory, f"{fleet}: ")

@@ -100,7 +100,7 @@ def run_init_command(
             retired_fingerprints=encode_fingerprints(retired),
         )
     provision_deployment(plan, output_directory)
-    for note in notes:
+    for note in (*fleet_file.notes, *notes):
         print(note)
     print(
         f"Created a cluster of {len(plan.sensor_names):,} sensors, {len(plan.districts):,} districts and "

@@ -1,5 +1,6 @@
 """`maskvote labels`."""
 
+import sys
 from datetime import tzinfo
 from pathlib import Path
 from typing import Annotated
@@ -33,6 +34,8 @@ def run_import_command(
     from maskvote.recordings.label_files import read_label_file
 
     rows = read_label_file(file, MAX_IMPORTED_LABEL_COUNT, date_order, _load_time_zone(time_zone))
+    for note in rows.notes:
+        print(note, file=sys.stderr)
     try:
         session.commit_command(
             ImportLabels(rows.sensors, LabelRanges(rows.starts_s, rows.ends_s, list(map(int, rows.values)))),

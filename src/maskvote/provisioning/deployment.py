@@ -2,6 +2,7 @@
 
 import dataclasses
 import time
+from itertools import compress
 from pathlib import Path
 
 import numpy as np
@@ -62,6 +63,7 @@ def build_cluster_plan(
         trusted=trusted,
         sensor_districts=np.array([district_indexes[name] for name in fleet.districts]),
         sensor_names=fleet.sensors,
+        revoked=fleet.revoked,
         districts=districts,
         clouds=clouds,
         gateways=gateways,
@@ -89,5 +91,8 @@ def provision_deployment(plan: ClusterPlan, output_directory: Path) -> Provision
         sensors = SensorColumns(
             plan.sensor_names, range(sensor_count), plan.sensor_districts.tolist(), [0] * sensor_count
         )
+        if plan.revoked:
+            is_active = [not flag for flag in plan.revoked]
+            sensors = SensorColumns._make(list(compress(column, is_active)) for column in sensors)
         write_sensor_bundles(authority, cluster.topology, plan.radio_budget, sensors, directory / "sensors")
     return dataclasses.replace(cluster, directory=output_directory)

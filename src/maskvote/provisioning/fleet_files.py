@@ -11,12 +11,17 @@ from maskvote.cloud.state.commands import MAX_DISTRICT_COUNT, MAX_GATEWAY_COUNT,
 from maskvote.errors import InputError
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name, get_gateway_name
 from maskvote.provisioning.addresses import NodeAddresses, find_address_problem
-from maskvote.recordings.tables import Table, find_annotation_row, read_table, sort_naturally
+from maskvote.recordings.hidden_rows import SHAPE_ROW_COUNT, get_shape
+from maskvote.recordings.sensor_ids import find_respelled_sensor
+from maskvote.recordings.tables import Table, read_table, sort_naturally
 
 GATEWAY_COLUMNS = ("primary_gateway", "standby_gateway")
 BIND_COLUMNS = ("bind_address", "client_bind_address", "metrics_bind_address")
 
 _PLACEHOLDER_CHARACTERS = "-\u2013\u2014?. "
+_BOOLEANS = {"true": True, "false": False, "yes": True, "no": False, "1": True, "0": False, "": False}
+_PHRASE = re.compile(r"[^\W\d_]+:?( .*)?")
+_MIN_PATTERN_ROW_COUNT = 4
 _GATEWAY = re.compile(r"(?:gateway[\s_-]*)?([0-9]{1,9})(?:[.,]00?)?", re.IGNORECASE)
 _NODE = re.compile(r"(cloud|gateway)[\s_-]*([0-9]{1,9})", re.IGNORECASE)
 
@@ -29,6 +34,8 @@ class FleetFile:
     sensors: list[str]
     districts: list[str]
     gateways: dict[str, tuple[int, int | None]]
+    revoked: bytes = b""  # bool by sensor, or empty if none is
+    notes: tuple[str, ...] = ()  # for the user
 
     def list_districts(self) -> list[str]:
         return sort_naturally(set(self.districts))
@@ -36,11 +43,14 @@ class FleetFile:
 
 def read_fleet_file(path: Path, existing_districts: Collection[str] = ()) -> FleetFile:
     """A district in `existing_districts` need not name its gateways, even if other districts do."""
-    table = read_table(path, ("sensor_id", "district_id"), GATEWAY_COLUMNS, category="district_id")
+    table = read_table(path, ("sensor_id", "district_id"), (*GATEWAY_COLUMNS, "is_revoked"))
+    _refuse_omitted_cells(table)
     if len(table) > MAX_SENSOR_COUNT:
         raise InputError(f"{path}: {len(table)} sensors exceed the limit of {MAX_SENSOR_COUNT}")
     sensors, districts = table.parse_identifiers("sensor_id"), table.parse_identifiers("district_id")
     table.require_unique("sensor_id", sensors)
+    if respelled := find_respelled_sensor((), sensors):
+        raise table.create_error(sensors.index(respelled[0]), "sensor_id", respelled[1])
     existing = {name.casefold() for name in existing_districts}
     _refuse_annotations(table, sensors, districts, existing)
     _refuse_count_rows(table, sensors, districts, existing)
@@ -48,9 +58,24 @@ def read_fleet_file(path: Path, existing_districts: Collection[str] = ()) -> Fle
         raise InputError(f"{path}: {district_count} districts exceed the limit of {MAX_DISTRICT_COUNT}")
     if respelled := find_respelled_district(existing_districts, dict.fromkeys(districts)):
         raise table.create_error(districts.index(respelled[0]), "district_id", respelled[1])
+    revoked, notes = b"", []
+    if "is_revoked" in table.columns and any(flags := table.parse_choices("is_revoked", _BOOLEANS)):
+        if all(flags):
+            raise InputError(f"{path}: column 'is_revoked' is true in every row; expected an active sensor")
+        revoked = bytes(flags)
+        notes.append(f"Sensors that stay revoked, and get no bundle: {sum(flags):,}.")
+    if ignored := [name for name in table.ignored_columns if name not in ("index", "key_generation")]:
+        notes.append(f"Ignoring these columns of {path}: {', '.join(map(repr, ignored[:20]))}.")
+    gateways = _read_gateways(table, districts, existing)
+    return FleetFile(path, sensors, districts, gateways, revoked, tuple(notes))
+
+
+def _read_gateways(
+    table: Table, districts: list[str], existing: set[str]
+) -> dict[str, tuple[int, int | None]]:
     primaries, standbys = (_read_gateway_column(table, column, districts) for column in GATEWAY_COLUMNS)
     if not primaries and not standbys:
-        return FleetFile(path, sensors, districts, {})
+        return {}
     for district in dict.fromkeys(districts):
         if district not in primaries:
             if district.casefold() in existing and district not in standbys:
@@ -59,8 +84,38 @@ def read_fleet_file(path: Path, existing_districts: Collection[str] = ()) -> Fle
         if primaries[district] == standbys.get(district):
             problem = f"has gateway {primaries[district]} as both primary_gateway and standby_gateway"
             raise table.create_error(districts.index(district), "district_id", problem)
-    gateways = {district: (primary, standbys.get(district)) for district, primary in primaries.items()}
-    return FleetFile(path, sensors, districts, gateways)
+    return {district: (primary, standbys.get(district)) for district, primary in primaries.items()}
+
+
+def _refuse_omitted_cells(table: Table) -> None:
+    """A short row may just omit its last cells, unless it has a known district only in another column."""
+    if not table.short_rows:
+        return
+    rows = list(zip(table.line_numbers, map(str.casefold, table.columns["district_id"]), strict=True))
+    known = {district for line_number, district in rows if line_number not in table.short_rows}
+    names = {district for district in known if "a" in get_shape(district)}
+    for row_index, (line_number, district) in enumerate(rows):
+        if district not in known and any(
+            cell.strip().casefold() in names for cell in table.short_rows[line_number]
+        ):
+            problem = "may belong to the next column, since the row has too few cells; add the missing ones"
+            raise table.create_error(row_index, "district_id", problem)
+
+
+def _find_annotation_row(sensors: list[str], is_last_isolated: bool, has_count: bool) -> int | None:
+    """Return the index of a comment or a footer.
+
+    `is_last_isolated` says that no other cell of the last row has a value that the table's other rows have.
+    `has_count` says that such a cell is the number of the other rows, in a column of names.
+    """
+    shapes = set(map(get_shape, sensors[-SHAPE_ROW_COUNT:-1]))
+    comments = [index for index, name in enumerate(sensors) if name[0] == "#"]
+    for index in comments if 2 * len(comments) < len(sensors) else ():
+        if sensors[index][1:2] == " " or get_shape(sensors[index][1:]) in shapes:
+            return index
+    has_pattern = len(sensors) > _MIN_PATTERN_ROW_COUNT and all("0" in shape for shape in shapes)
+    is_footer = has_count or (has_pattern and get_shape(sensors[-1]) not in shapes)
+    return len(sensors) - 1 if is_last_isolated and is_footer and _PHRASE.fullmatch(sensors[-1]) else None
 
 
 def _refuse_annotations(table: Table, sensors: list[str], districts: list[str], existing: set[str]) -> None:
@@ -74,7 +129,7 @@ def _refuse_annotations(table: Table, sensors: list[str], districts: list[str], 
     )
     *others, last = districts
     has_count = bool(others) and last == str(len(others)) and not any(map(str.isdigit, others))
-    if (row_index := find_annotation_row(sensors, is_last_isolated, has_count)) is not None:
+    if (row_index := _find_annotation_row(sensors, is_last_isolated, has_count)) is not None:
         problem = (
             "starts a comment; delete that row"
             if sensors[row_index][0] == "#"

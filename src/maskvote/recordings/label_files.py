@@ -1,6 +1,7 @@
 """Label files: repair orders and surveys as rows of a sensor, a time range and a label (docs/field.md)."""
 
 from datetime import UTC, date, datetime, time, timedelta, tzinfo
+from itertools import product
 from pathlib import Path
 from typing import NamedTuple
 
@@ -10,6 +11,8 @@ from maskvote.recordings.dates import SERIAL_DAY, DateOrder, parse_dates
 from maskvote.recordings.tables import Table, read_table
 
 LABEL_CHOICES = {value.name.lower(): value for value in reversed(LabelValue)}
+# Exports write a missing date as their epoch: 1970-01-01, 1980-01-01, 2000-01-01 or 2001-01-01, in any zone.
+MIN_START = datetime(2002, 1, 1, tzinfo=UTC)
 _EPOCH, _SECOND, _DAY = datetime(1970, 1, 1), timedelta(seconds=1), timedelta(days=1)
 
 
@@ -20,6 +23,7 @@ class LabelFile(NamedTuple):
     starts_s: list[int]
     ends_s: list[int]
     values: list[LabelValue]
+    notes: list[str]  # for the user
 
 
 def read_label_file(
@@ -42,7 +46,8 @@ def read_label_file(
         start == end and isinstance(end, datetime) and end.time() != time.min
         for start, end in zip(starts, ends, strict=True)
     )
-    result = LabelFile(sensors, [], [], values)
+    result, min_start_s = LabelFile(sensors, [], [], values, []), MIN_START.timestamp()
+    has_transitions, narrowed_rows = zone.utcoffset(None) is None, []
     for row_index, (start, end) in enumerate(zip(starts, ends, strict=True)):
         if has_instants and start == end and _is_midnight(end):
             raise _create_instant_error(table, row_index, end)
@@ -50,6 +55,15 @@ def read_label_file(
             _is_midnight(end) and _is_end_date(table, row_index, start, end, has_times)
         )
         start_s, end_s = _convert_time(start, zone), _convert_time(end + _DAY if is_date else end, zone)
+        if start_s < min_start_s and values[row_index] is not LabelValue.UNKNOWN:
+            problem = f"is before {MIN_START.year}, so it stands for a missing date; write the real one"
+            raise table.create_error(row_index, "start", problem)
+        if has_transitions and (_is_in_transition(start, zone) or _is_in_transition(end, zone)):
+            starts_s = _list_readings(table, row_index, "start", start, zone) or [start_s]
+            ends_s = _list_readings(table, row_index, "end", end, zone) or [end_s]
+            if ranges := [pair for pair in product(starts_s, ends_s) if pair[0] <= pair[1]]:
+                start_s, end_s = _intersect_ranges(table, row_index, ranges, zone)
+                narrowed_rows += [row_index] * (len(ranges) > 1)
         if end_s <= start_s:
             if _convert_time(end, zone) != start_s:
                 problem = f"is before the start, {table.columns['start'][row_index]!r}"
@@ -59,7 +73,46 @@ def read_label_file(
             end_s = start_s + 1
         result.starts_s.append(start_s)
         result.ends_s.append(end_s)
+    if narrowed_rows:
+        result.notes.append(
+            f"{path}: {len(narrowed_rows):,} rows, the first on line {table.line_numbers[narrowed_rows[0]]}, "
+            f"have an ambiguous time, which occurs twice in {zone}. They label only the time that both "
+            "readings cover; add a UTC offset to choose one."
+        )
     return result
+
+
+def _is_in_transition(value: date, zone: tzinfo) -> bool:
+    """Whether a change of the clocks skips or repeats this time. Midnight is always the start of its day."""
+    return (
+        isinstance(value, datetime)
+        and value.tzinfo is None
+        and zone.utcoffset(value) != zone.utcoffset(value.replace(fold=1))
+        and not _is_midnight(value)
+    )
+
+
+def _list_readings(table: Table, row_index: int, column: str, value: date, zone: tzinfo) -> list[int]:
+    """Return the Unix times that `value` can mean if it is in a transition, and else none."""
+    if not (isinstance(value, datetime) and _is_in_transition(value, zone)):
+        return []
+    first_s, second_s = _convert_time(value, zone), _convert_time(value.replace(fold=1), zone)
+    if first_s < second_s:
+        return [first_s, second_s]
+    if _is_in_transition(value - _SECOND, zone):  # The gap's first second is the moment of the change.
+        problem = f"does not exist in {zone}, whose clocks skip it; correct it, or --time-zone"
+        raise table.create_error(row_index, column, problem)
+    return [first_s]
+
+
+def _intersect_ranges(
+    table: Table, row_index: int, ranges: list[tuple[int, int]], zone: tzinfo
+) -> tuple[int, int]:
+    starts_s, ends_s = zip(*ranges, strict=True)
+    if len(ranges) > 1 and max(starts_s) >= min(ends_s):
+        problem = f"is ambiguous, since the whole range occurs twice in {zone}; add a UTC offset to its times"
+        raise table.create_error(row_index, "start", problem)
+    return max(starts_s), min(ends_s)
 
 
 def _create_instant_error(table: Table, row_index: int, end: date) -> InputError:

@@ -16,6 +16,7 @@ from maskvote.cloud.state.revocation_list import INHERITED_PART, get_enrollments
 from maskvote.errors import InputError
 from maskvote.protocol.cohorts import create_planner
 from maskvote.protocol.registry import Fleet, Topology
+from maskvote.recordings.sensor_ids import find_respelled_sensor
 
 MAX_KEY_GENERATION = 2**16 - 1
 NAMES_PER_STEP = 20_000
@@ -63,6 +64,8 @@ def enroll_sensors(state: ClusterState, command: commands.EnrollSensors) -> dict
     enrollment = build_enrollment(fleet.sensor_count, command.sensors)
     # A restore applies `nodes revoke` before the enrollments that preceded it are repeated.
     is_repeated = enrollment in inherited.enrollments
+    if not is_repeated and (respelled := find_respelled_sensor(known, command.sensors)):
+        raise InputError(f"sensor {respelled[0]!r} {respelled[1]}")
     topology = assign_districts(
         state.topology, command.new_districts, may_reassign=False, may_name_revoked=is_repeated
     )
