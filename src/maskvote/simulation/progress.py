@@ -11,6 +11,49 @@ from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.protocol.entries import EntryRecord
 
 
+def _describe_accuracy(summary: Mapping[str, Any]) -> dict[str, str]:
+    """With recordings, the first line counts only the sensors that did not train."""
+    overall = (
+        "{balanced_accuracy:.1f}% balanced, {leak_recall:.1f}% of leaks found, "
+        "{false_positive_rate:.1f}% false positives (version 0: {initial_balanced_accuracy:.1f}%)"
+    ).format_map(summary)
+    if (held_out := summary.get("held_out")) is None:
+        return {"Test accuracy": overall}
+    lines = {
+        "Test accuracy": "unknown: it needs test clips with both labels from sensors that did not train; "
+        "remove the manifest's split column to split by sensor"
+    }
+    if held_out["intervals"]:
+        figures = {
+            name: f"{held_out[name]:.1f}% ({low:.1f} to {high:.1f})"
+            for name, (low, high) in held_out["intervals"].items()
+        }
+        lines["Test accuracy"] = (
+            "{balanced_accuracy} balanced, {leak_recall} of leaks found, "
+            "{false_positive_rate} false positives"
+        ).format_map(figures)
+        unnamed_count = held_out["unnamed_clip_count"]
+        sources = {
+            f"of {held_out['sensor_count']:,} sensors that did not train": held_out["clip_count"]
+            - unnamed_count,
+            "without a sensor_id, each assumed to be from a new sensor": unnamed_count,
+        }
+        parts = [f"{count:,} test clips {source}" for source, count in sources.items() if count]
+        lines["Measured on"] = f"{' and '.join(parts)}; with 95% confidence intervals"
+    if count := held_out["excluded_clip_count"]:
+        overall += f"; optimistic, since {count:,} clips are from sensors that trained"
+    return lines | {"All test clips": overall}
+
+
+def _describe_attacks(summary: Mapping[str, Any]) -> str:
+    parts = [
+        f"{row['kind']} by {row['sensors']:,} of {summary['sensors']:,} sensors"
+        + f" and {row['lying_gateways']:,} gateways" * bool(row["lying_gateways"])
+        for row in summary["attacks"]
+    ]
+    return f"{', '.join(parts)}; a scenario file without [[attack]] adds no attackers"
+
+
 class ProgressDisplay:
     """It starts no thread, so the process can still fork."""
 
@@ -54,10 +97,9 @@ class ProgressDisplay:
         latency = summary["commit_latency_s"]
         lines = {"Rounds": f"{summary['committed_rounds']} committed, {summary['delayed_rounds']} delayed"}
         if summary.get("balanced_accuracy") is not None:
-            lines["Test accuracy"] = (
-                "{balanced_accuracy:.1f}% balanced, {leak_recall:.1f}% of leaks found, "
-                "{false_positive_rate:.1f}% false positives (version 0: {initial_balanced_accuracy:.1f}%)"
-            ).format_map(summary)
+            lines |= _describe_accuracy(summary)
+        if summary["attacks"]:
+            lines["Simulated attack"] = _describe_attacks(summary)
         if summary["release_note"]:
             kept = f"release {summary['release_number']}" if summary["release_number"] else "version 0"
             lines["Not released"] = f"{summary['release_note']}; the results are of {kept}"

@@ -31,9 +31,11 @@ from maskvote.recordings.manifests import (
     select_trusted_rows,
     sort_rows_by_path,
 )
+from maskvote.recordings.sensor_ids import find_respelled_sensor
 from maskvote.recordings.tables import Table, sort_naturally
 from maskvote.simulation.copied_clips import find_copies, find_overlaps, read_duration_s
 from maskvote.simulation.fleet_data import FleetData
+from maskvote.simulation.held_out_sensors import number_held_out_sensors, split_by_sensor
 
 # With fewer train clips than this, withholding takes half of them instead of MAX_TRUSTED_CLIP_COUNT.
 MIN_TRAIN_COUNT_FOR_FULL_WITHHOLDING = 500
@@ -49,6 +51,7 @@ class RecordedFleet:
     district_sizes: tuple[int, ...]
     sensor_names: tuple[str, ...]
     notes: tuple[str, ...]  # for the user
+    test_sensors: dict[str, int]  # number_held_out_sensors, by the cell of `path`
     labels: NDArray[np.bool_]  # by row; False for a row without a label
     row_sensors: NDArray[np.int64]  # by row; -1 if the row names no sensor of the fleet
     row_districts: NDArray[np.int64]  # by row; -1 if the row names no district of the fleet
@@ -66,12 +69,10 @@ def _identify_file(path: Path) -> Hashable:
     return (status.st_dev, status.st_ino) if status.st_ino else os.path.realpath(path)
 
 
-def _parse_optional_labels(table: Table, splits: NDArray[np.str_]) -> NDArray[np.int8]:
-    """Return 1 for a leak, 0 for none, and UNLABELLED for an empty cell, which only a train row may have."""
+def _parse_optional_labels(table: Table) -> NDArray[np.int8]:
+    """Return 1 for a leak, 0 for none, and UNLABELLED for an empty cell."""
     cells = table.columns["label"]
     is_empty = np.array([not cell for cell in cells], np.bool_)
-    for row in np.flatnonzero(is_empty & (splits != "train"))[:1].tolist():
-        raise table.create_error(row, "label", f"is empty in a {splits[row]} row")
     filled = replace(table, columns={"label": [cell or "no_leak" for cell in cells]})
     return np.where(is_empty, UNLABELLED, parse_labels(filled)).astype(np.int8)
 
@@ -147,15 +148,43 @@ def _withhold_trusted_rows(
     return rows, [note + "."]
 
 
+def _assign_splits(
+    table: Table, sensors: list[str], districts: list[str], codes: NDArray[np.int8], seed: int
+) -> tuple[NDArray[np.str_], list[str]]:
+    """Return each row's split, and notes for the user."""
+    if any(table.columns.get("split", ())):
+        splits = np.array(parse_splits(table))
+        for row in np.flatnonzero((codes == UNLABELLED) & (splits != "train"))[:1].tolist():
+            raise table.create_error(row, "label", f"is empty in a {splits[row]} row")
+        return splits, []
+    splits = split_by_sensor(sensors, districts, codes == 1, codes != UNLABELLED, seed)
+    for row in np.flatnonzero((splits == "validation") & (codes == UNLABELLED))[:1].tolist():
+        raise table.create_error(row, "label", "is empty, and so is the row's sensor_id")
+    if not (test_sensors := {sensors[row] for row in np.flatnonzero(splits == "test")}):
+        raise InputError(
+            f"{table.path}: column 'sensor_id': too few sensors have labels to test on some of them; "
+            "add labelled sensors, or a 'split' column"
+        )
+    note = (
+        f"The manifest has no split: {len(test_sensors)} of its {len(set(sensors) - {''})} sensors, drawn by "
+        "the seed, do not train, and supply the test clips."
+    )
+    return splits, [note]
+
+
 def read_recorded_fleet(manifest_path: Path, seed: int) -> RecordedFleet:
     """Validate a manifest and assign its rows to sensors and splits, without reading any clip."""
     id_columns = ["sensor_id", "district_id"]
-    manifest = read_manifest(manifest_path, [*id_columns, "label", "split"], nullable=[*id_columns, "label"])
+    manifest = read_manifest(
+        manifest_path, [*id_columns, "label"], ["split"], nullable=[*id_columns, "label"]
+    )
     table = manifest.table
-    splits = np.array(parse_splits(table))
-    label_codes = _parse_optional_labels(table, splits)
-    labels, is_labelled = label_codes == 1, label_codes != UNLABELLED
     sensors, districts = table.parse_identifiers("sensor_id"), table.parse_identifiers("district_id")
+    if respelled := find_respelled_sensor((), list(dict.fromkeys(sensors))):
+        raise table.create_error(sensors.index(respelled[0]), "sensor_id", respelled[1])
+    label_codes = _parse_optional_labels(table)
+    splits, split_notes = _assign_splits(table, sensors, districts, label_codes, seed)
+    labels, is_labelled = label_codes == 1, label_codes != UNLABELLED
     sensor_districts = _map_sensors_to_districts(table, sensors, districts, splits)
     is_distinct = _find_distinct_rows(manifest, label_codes, splits, sensors)
     rows = {
@@ -191,7 +220,8 @@ def read_recorded_fleet(manifest_path: Path, seed: int) -> RecordedFleet:
         tuple(district_names),
         tuple(sizes[name] for name in district_names),
         tuple(sensor_names),
-        tuple(notes),
+        (*split_notes, *notes),
+        dict(zip(table.columns["path"], number_held_out_sensors(sensors, splits == "test"), strict=True)),
         labels,
         row_sensors,
         np.array(row_districts, np.int64),
@@ -206,7 +236,7 @@ def compute_recordings_hash(fleet: RecordedFleet) -> str:
     digest = hashlib.sha256()
     table = fleet.manifest.table
     digest.update(
-        repr([table.columns[name] for name in ("sensor_id", "district_id", "label", "split")]).encode()
+        repr([table.columns.get(name) for name in ("sensor_id", "district_id", "label", "split")]).encode()
     )
     for path in fleet.manifest.paths:
         with contextlib.suppress(OSError):  # load_fleet_data reports an unreadable clip if it is in use.

@@ -43,6 +43,7 @@ class RunPlan:
     district_names: Sequence[str]
     is_load_test: bool
     notes: tuple[str, ...] = ()  # for the user
+    test_sensors: NDArray[np.int64] | None = None  # for recordings: number_held_out_sensors by test clip
 
     @property
     def has_test_clips(self) -> bool:
@@ -95,6 +96,7 @@ def _plan_recorded_run(scenario: Scenario, source: str, recordings: recorded_fle
         sensor_names=recordings.sensor_names,
         district_names=recordings.district_names,
         notes=(*recordings.notes, *notes, *plan.notes),
+        test_sensors=np.array([recordings.test_sensors[name] for name in fleet.test_names or ()], np.int64),
     )
 
 

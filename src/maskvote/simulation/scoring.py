@@ -15,6 +15,7 @@ from maskvote.recordings.manifests import LABEL_NAMES
 from maskvote.recordings.prediction import format_columns
 from maskvote.recordings.tables import write_table
 from maskvote.simulation.fleet_data import describe_test_clips
+from maskvote.simulation.held_out_sensors import TRAINED_SENSOR, UNNAMED_SENSOR, compute_intervals
 from maskvote.simulation.run_plan import RunPlan
 from maskvote.simulation.signals.family import ClipContents
 
@@ -65,6 +66,21 @@ def _compute_alarm_rates(is_leak: evaluation.Flags, names: NDArray[np.str_]) -> 
     return {str(name): 100 * float(is_leak[names == name].mean()) for name in np.unique(names)}
 
 
+def _summarize_held_out_sensors(
+    is_leak: evaluation.Flags, labels: evaluation.Flags, sensors: NDArray[np.int64]
+) -> dict[str, Any]:
+    is_held_out = sensors != TRAINED_SENSOR
+    is_leak, labels, sensors = is_leak[is_held_out], labels[is_held_out], sensors[is_held_out]
+    result = _summarize_rows(is_leak, labels)
+    return result | {
+        "intervals": None if None in result.values() else compute_intervals(is_leak, labels, sensors),
+        "sensor_count": len(np.unique(sensors[sensors != UNNAMED_SENSOR])),
+        "clip_count": len(sensors),
+        "unnamed_clip_count": int(np.count_nonzero(sensors == UNNAMED_SENSOR)),
+        "excluded_clip_count": int(np.count_nonzero(~is_held_out)),
+    }
+
+
 def summarize_scores(plan: RunPlan, scored: ScoredClips | None) -> dict[str, Any]:
     if scored is None or not plan.has_test_clips:
         return dict.fromkeys(ACCURACY_KEYS)
@@ -90,6 +106,8 @@ def summarize_scores(plan: RunPlan, scored: ScoredClips | None) -> dict[str, Any
         ],
         "district_results": district_results,
     }
+    if plan.test_sensors is not None:
+        result["held_out"] = _summarize_held_out_sensors(is_leak, labels, plan.test_sensors)
     if (contents := scored.contents) is not None:
         result["leak_recall_by_kind"] = _compute_alarm_rates(is_leak[labels], contents.leak_kinds[labels])
         result["false_positive_rate_by_sound"] = _compute_alarm_rates(
