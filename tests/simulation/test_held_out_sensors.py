@@ -76,7 +76,9 @@ def test_the_headline_never_comes_from_sensors_that_trained(tmp_path, has_split)
     for sensor in range(12):
         denominator = [1, -1.9 * np.cos(rng.uniform(0.2, 2.4)), 0.9]
         for clip, split in enumerate(["train", "train", "validation", "test"] * 3):
-            write_clip(tmp_path / f"{sensor}-{clip}.wav", lfilter([0.005], denominator, rng.normal(size=8000)))
+            write_clip(
+                tmp_path / f"{sensor}-{clip}.wav", lfilter([0.005], denominator, rng.normal(size=8000))
+            )
             lines.append(f"{sensor}-{clip}.wav,s{sensor},d{sensor % 3},{LABELS[sensor % 2]}")
             lines[-1] += f",{split}" * has_split
     (tmp_path / "clips.csv").write_text("\n".join(lines))
