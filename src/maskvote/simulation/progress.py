@@ -90,6 +90,7 @@ class ProgressDisplay:
             f"districts, {diagnostics.distrusted_vote_count:>4,} distrusted"
         )
         line += "" if accuracy is None else f", test accuracy {accuracy:.1f}%"
+        line += "" if entry.round.teacher_number is None else " (review)"
         self.print_message(line + (" (delayed)" if entry.round.was_delayed else ""))
         self._bar.update(self._bar.task_ids[0], completed=entry.version_number, refresh=True)
 

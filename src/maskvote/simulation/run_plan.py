@@ -27,6 +27,7 @@ from maskvote.training.plan import describe_plan
 
 # A load test's clients borrow their expected votes from this many trained sensors.
 TEMPLATE_DISTRICT_COUNT, TEMPLATES_PER_DISTRICT = 12, 20
+_UNLABELLED_STREAM = 0x1AB
 
 
 @dataclass(frozen=True)
@@ -113,10 +114,16 @@ def plan_load_test(scenario: Scenario, source: str) -> RunPlan:
     districts = np.repeat(np.arange(len(sizes)), sizes)
     template_indexes = districts % len(template_sizes) * template_count
     template_indexes += np.arange(len(districts)) % template_count
-    materials = templates.district_materials
+    draws = np.random.default_rng([scenario.seed % 2**64, _UNLABELLED_STREAM]).random(len(districts))
+    is_unlabelled, materials = draws < scenario.signals.unlabelled_share, templates.district_materials
+    template_indexes += is_unlabelled * len(templates.train)  # Each template has a twin without labels.
+    no_clips = templates.train[0].select_rows(slice(0))
+    labelled = [*templates.train, *[no_clips] * len(templates.train)]
+    unlabelled = [no_clips.features] * len(templates.train) + [clips.features for clips in templates.train]
     fleet = replace(
         templates,
-        train=[templates.train[index] for index in template_indexes.tolist()],
+        train=[labelled[index] for index in template_indexes.tolist()],
+        unlabelled_features=[unlabelled[index] for index in template_indexes.tolist()],
         sensor_districts=districts,
         district_materials=tuple(materials[district % len(materials)] for district in range(len(sizes))),
         source=None,

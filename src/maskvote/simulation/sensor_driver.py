@@ -10,7 +10,10 @@ from numpy.typing import NDArray
 
 from maskvote.aggregation.rounds import LearningState
 from maskvote.cloud.rounds.coordinator import get_early_pass_lead_s
+from maskvote.protocol.votes import append_statistic
+from maskvote.release.threshold import is_statistic_requested
 from maskvote.simulation.attacks.crafting import craft_round_attack
+from maskvote.simulation.attacks.statistics import forge_statistics
 from maskvote.simulation.availability import (
     draw_late_sensors,
     draw_online_sensors,
@@ -195,7 +198,15 @@ class SensorDriver:
         self._forgeries.update((round_number, district) for district in attack.forgeries)
         await self._cluster.fetch_statuses(liars)
         payloads = encode_votes(settings, round_number, attack.sensor_indexes, attack.expected)
-        return dict(zip(attack.sensor_indexes.tolist(), map(bytes, payloads), strict=True))
+        statistics = np.full(len(payloads), np.nan, np.float16)
+        if is_statistic_requested(settings, publication.step):
+            statistics = forge_statistics(self._adversary, round_number, attack.sensor_indexes, statistics)
+        return {
+            index: append_statistic(bytes(bits), None if math.isnan(statistic) else statistic)
+            for index, bits, statistic in zip(
+                attack.sensor_indexes.tolist(), payloads, statistics.tolist(), strict=True
+            )
+        }
 
     async def _fetch_learning_state(self) -> LearningState | None:
         if not self._adversary.needs_state:
