@@ -201,7 +201,7 @@ def test_restore_needs_a_listed_credential_or_the_root_key_and_names_a_newer_gat
         cluster.start_node(name)
     arguments = ("restore", tmp_path / "backup", "--after-disk-loss")
     for bundle in (revoked, later):
-        with pytest.raises(InputError, match="no cloud node's log lists this credential"):
+        with pytest.raises(InputError, match="this command needs the root key"):
             wait_until(partial(cluster.run, *arguments, credentials=bundle), "a refusal")
         with pytest.raises(StalledError):
             request = Request("POST", "/v1/recovery", body=(tmp_path / "backup").read_bytes())

@@ -104,6 +104,8 @@ def test_restore_overrides_a_lost_cloud_node_whose_key_is_newer_than_the_backup(
             "restore",
             tmp_path / "backup",
             "--after-disk-loss",
+            "--authority",
+            cluster.directory / "authority",
             timeout_s=8,
             credentials=None if is_operator_informed else uninformed,
         )
@@ -219,3 +221,24 @@ def test_restore_names_a_refused_gateway_and_remedies_that_work(tmp_path, is_ove
         assert [row["sensor_id"] for row in cluster.run_json("sensors", "list", "--revoked")] == ["s0-0"]
         cluster.start_sensors()
         cluster.wait_for_round(counted_votes=5)
+
+
+def test_repeated_enrollment_after_the_loss_of_all_disks_keeps_only_the_same_sensors_keys(tmp_path):
+    def enroll_sensors(names):
+        (tmp_path / "fleet.csv").write_text(
+            "sensor_id,district_id\n" + "".join(f"{name},d0\n" for name in names)
+        )
+        cluster.run("sensors", "enroll", tmp_path / "fleet.csv", "-o", tmp_path / names, "--now")
+
+    with RunningCluster(tmp_path / "cluster") as cluster:
+        cluster.run("backup", tmp_path / "backup")
+        enroll_sensors("abc")
+        lose_all_disks(cluster)
+        cluster.run("restore", tmp_path / "backup", "--after-disk-loss")
+        enroll_sensors("acb")
+        cluster.run("nodes", "replace", "gateway-0")
+        cluster.stop_nodes("gateway-0")
+        cluster.start_node("gateway-0")
+        for bundle in ("abc/a.toml", "acb/b.toml", "acb/c.toml"):
+            wait_until(partial(cluster.is_sensor_served, tmp_path / bundle), bundle)
+        assert not any(cluster.is_sensor_served(tmp_path / f"abc/{name}.toml") for name in "bc")

@@ -4,6 +4,9 @@ import pytest
 
 from maskvote.cloud.commands import fleet as fleet_commands
 from maskvote.cloud.state import commands
+from maskvote.cloud.state.revocation_list import RevocationList, get_secret_ids
+from maskvote.protocol.keys import derive_sensor_secret
+from maskvote.simulation.deterministic.deployment import FLEET_SECRET
 from tests.cloud.cluster_harness import Cluster
 from tests.cloud.test_restored_revocations import enroll_sensors, wait_for_receipts
 
@@ -38,7 +41,32 @@ def test_sensors_that_are_enrolled_in_the_same_order_keep_their_keys(monkeypatch
     assert repeat_enrollments(monkeypatch, "b", "abcd") == {name: (name == "b", 0) for name in "abcd"}
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-many-enrollments-undo-revocation.md")
-def test_swapped_sensors_of_unlisted_enrollments_get_new_keys(monkeypatch):
-    states = repeat_enrollments(monkeypatch, "d", "acbd")
-    assert states["b"] == states["c"] == (False, 1)
+def list_secrets(state):
+    secret_ids, generations = get_secret_ids(state), state.next_fleet.get_key_generations().tolist()
+    return {
+        name: derive_sensor_secret(FLEET_SECRET, index, generations[index], secret_ids.get(index, ""))
+        for index, name in enumerate(state.sensor_names)
+    }
+
+
+@pytest.mark.parametrize("are_gateways_wiped", [False, True])
+def test_swapped_sensors_of_unlisted_enrollments_get_new_keys(monkeypatch, are_gateways_wiped):
+    monkeypatch.setattr(fleet_commands, "MAX_ENROLLMENT_COUNT", 1)
+    cluster = Cluster()
+    backup, initial = cluster.take_backup(), list_secrets(cluster.state)
+    for name in "abcd":
+        enroll_sensors(cluster, name)
+    wait_for_receipts(cluster)
+    lost = list_secrets(cluster.state)
+    for machine in cluster.servers if are_gateways_wiped else ():
+        machine.restore_disk({})
+    cluster.restore_after_disk_loss(backup)
+    for name in "acbd":
+        enroll_sensors(cluster, name)
+    secrets = list_secrets(cluster.state)
+    assert {secrets.pop("b"), secrets.pop("c")}.isdisjoint(lost.values())
+    assert secrets == initial | {name: lost[name] for name in "ad"}
+
+
+def test_lost_enrollment_of_an_earlier_release_keeps_its_secrets():
+    assert RevocationList(key_generations=bytes(10)).start_named_secrets(3).first_named_index == 5

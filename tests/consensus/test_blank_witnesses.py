@@ -59,14 +59,31 @@ def test_log_forks_if_a_wiped_gateway_counts_at_once(monkeypatch):
         cluster.run_for(1)
 
 
-@pytest.mark.xfail(strict=True, reason="a gateway with an old disk looks like one that was down")
-def test_old_cloud_disk_and_old_gateway_disk_wait_for_the_lost_entry():
-    cluster = LogCluster()
-    cluster.commit(b"earlier")
-    cluster.run_for(1)
-    gateway_snapshot = cluster.gateways[2].disk.take_snapshot()
-    lose_entry_2(cluster, commit_on_a_bare_quorum(cluster), gateway_snapshot)
-    assert cluster.find_leader() is None
+def test_old_cloud_disk_and_old_gateway_disk_look_like_a_restart():
+    """The limit of docs/fault-model.md: the running nodes' disks are the same with and without entry 2."""
+
+    def run_history(has_entry_2):
+        cluster = LogCluster()
+        cluster.commit(b"first")
+        cluster.run_for(1)
+        returning = [cluster.clouds[1], cluster.gateways[2]]
+        disks = [machine.disk.take_snapshot() for machine in returning]
+        for machine in (cluster.clouds[2], *cluster.gateways[3:]):
+            machine.kill()
+        if has_entry_2:
+            cluster.commit(b"second")
+            for machine, disk in zip(returning, disks, strict=True):
+                machine.restore_disk(disk)
+        for machine in cluster.machines:
+            machine.kill()
+        running = [*cluster.clouds[1:], *cluster.gateways[2:]]
+        return cluster, running, [machine.disk.take_snapshot() for machine in running]
+
+    cluster, running, disks = run_history(has_entry_2=False)
+    assert disks == run_history(has_entry_2=True)[2]
+    for machine in running:
+        machine.boot()
+    assert cluster.commit(b"second") == 2
 
 
 def wipe_gateways(cluster, gateways):
@@ -245,7 +262,7 @@ def test_restore_reuses_no_index_that_only_wiped_and_stopped_gateways_saw(is_ove
         assert cluster.run_recovery(cluster.clouds[0], b"restored", {0, 1}, backup) == 2**24
     else:
         cluster.run_only_gateways(range(1, 5))
-        assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) == 4
+        assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) == 2**24
 
 
 def test_override_of_a_lost_cloud_node_completes_a_restore():
@@ -255,9 +272,9 @@ def test_override_of_a_lost_cloud_node_completes_a_restore():
     cluster.wipe_clouds()
     cluster.clouds[2].kill()
     assert isinstance(cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup), StalledError)
-    assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup, lost_cloud=2) == 3
+    assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup, lost_cloud=2) == 2**24
     cluster.commit(b"after")
-    assert cluster.wait_for_agreement() == [b"first", None, b"restored", b"after"]
+    assert cluster.wait_for_agreement() == [b"first", b"restored", b"after"]
 
 
 def run_slow_candidate():

@@ -268,4 +268,5 @@ def _write_bundles(session: Session, authority: "Authority", names: list[str], d
         SensorColumns(*zip(*entries, strict=True)),
         directory,
         shared_clips,
+        first_named_index=registry.first_named_index,
     )

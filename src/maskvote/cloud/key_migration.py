@@ -11,6 +11,7 @@ import msgspec
 from maskvote.atomic_files import sync_path, write_file
 from maskvote.cloud.node import CloudNode
 from maskvote.cloud.state import pair_keys
+from maskvote.cloud.state.revocation_list import get_secret_ids
 from maskvote.errors import InputError
 from maskvote.file_format import FileFormat
 from maskvote.protocol.keys import get_gateway_name
@@ -72,7 +73,7 @@ class KeyMigration:
         state, peer = self._node.state, self._node.get_peer_identity(get_gateway_name(gateway))
         request = pair_keys.get_required_keys(state)[gateway]
         if self._secret is not None and peer is not None and peer.generation == request.generation:
-            return seal_keys(self._secret, request, peer.public_key)
+            return seal_keys(self._secret, request, peer.public_key, get_secret_ids(state))
         copied, held = (
             self._copy.table.get(gateway),
             pair_keys.get_sealed_keys(state, gateway, request.generation),

@@ -3,6 +3,7 @@
 import hmac
 import re
 import struct
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 from typing import Literal
@@ -148,9 +149,25 @@ def derive_key(secret: bytes, label: bytes, index: int, generation: int) -> byte
     return hmac.digest(secret, label + struct.pack(">IIB", index, generation, 1), "sha256")
 
 
-def derive_sensor_secret(fleet_secret: bytes, sensor_index: int, key_generation: int) -> bytes:
-    """Return the 32-byte secret that one sensor is enrolled with. Only the authority holds `fleet_secret`."""
-    return derive_key(fleet_secret, b"maskvote sensor 1", sensor_index, key_generation)
+def derive_sensor_secret(
+    fleet_secret: bytes, sensor_index: int, key_generation: int, sensor_id: str = ""
+) -> bytes:
+    """Return the 32-byte secret that one sensor is enrolled with. Only the authority holds `fleet_secret`.
+
+    `sensor_id` is given if a restore could pass the index to another sensor.
+    """
+    secret = derive_key(fleet_secret, b"maskvote sensor 1", sensor_index, key_generation)
+    return (
+        derive_key(secret, b"maskvote sensor ID 1" + sensor_id.casefold().encode(), 0, 0)
+        if sensor_id
+        else secret
+    )
+
+
+def select_secret_ids(names: Sequence[str], first_named_index: int | None) -> dict[int, str]:
+    """Return, by index, the ID of each sensor whose secret derives from it."""
+    start = len(names) if first_named_index is None else first_named_index
+    return dict(enumerate(names[start:], start))
 
 
 def derive_pair_key(sensor_secret: bytes, gateway_index: int, gateway_generation: int) -> bytes:

@@ -6,6 +6,7 @@ journal/key-custody.md. Report keys reach the cloud nodes in the same way, under
 """
 
 import hashlib
+from collections.abc import Mapping
 
 import msgspec
 import numpy as np
@@ -70,14 +71,20 @@ def compute_key_ids(sensor_indexes: NDArray[np.integer], key_generations: NDArra
     return key_ids
 
 
-def seal_keys(fleet_secret: bytes, request: SealedKeys, public_key: bytes = b"") -> SealedKeys:
+def seal_keys(
+    fleet_secret: bytes, request: SealedKeys, public_key: bytes = b"", secret_ids: Mapping[int, str] = {}
+) -> SealedKeys:
     """Return the requested keys, and with the gateway's Ed25519 `public_key` also its sealed wrapping key.
 
-    For CLOUD_RECIPIENT, `public_key` is the concatenation of the cloud nodes' keys.
+    For CLOUD_RECIPIENT, `public_key` is the concatenation of the cloud nodes' keys. `secret_ids` is the
+    result of `select_secret_ids`.
     """
     gateway, generation, key_ids = request.gateway, request.generation, request.get_key_ids()
     sensors = (divmod(key_id, KEY_GENERATION_COUNT) for key_id in key_ids.tolist())
-    secrets = (derive_sensor_secret(fleet_secret, *sensor) for sensor in sensors)
+    secrets = (
+        derive_sensor_secret(fleet_secret, index, key_generation, secret_ids.get(index, ""))
+        for index, key_generation in sensors
+    )
     if gateway == CLOUD_RECIPIENT:
         keys = b"".join(map(derive_report_key, secrets))
         wrapping_key = derive_key(fleet_secret, b"maskvote report wrapping 1", 0, 0)
@@ -92,8 +99,7 @@ def seal_keys(fleet_secret: bytes, request: SealedKeys, public_key: bytes = b"")
 
 
 def apply_key_stream(wrapping_key: bytes, key_ids: KeyIds, keys: bytes) -> bytes:
-    """Encrypt or decrypt. One wrapping key and ID always go with the same pair key, so a counter may
-    recur."""
+    """Encrypt or decrypt. A counter recurs only with the same key, or if a restore passes its index on."""
     counters = np.zeros((len(key_ids), 2), KEY_ID_TYPE)
     counters[:, 0] = key_ids
     stream = Cipher(algorithms.AES(wrapping_key), modes.ECB()).encryptor().update(counters.tobytes())

@@ -4,11 +4,17 @@ import msgspec
 
 from maskvote.cloud.api.client import ApiClient, Request
 from maskvote.cloud.api.registry_view import Registry
-from maskvote.protocol.keys import Identity, parse_node_name
+from maskvote.cloud.api.views import SensorTable
+from maskvote.protocol.keys import Identity, parse_node_name, select_secret_ids
 from maskvote.protocol.sealed_keys import CLOUD_RECIPIENT, SealedKeys, seal_keys
 from maskvote.provisioning.authority import Authority
 
 UPLOAD_KEY_COUNT = 500_000  # 16 MB of JSON
+
+
+def _fetch_secret_ids(client: ApiClient, registry: Registry) -> dict[int, str]:
+    names = [] if registry.first_named_index is None else client.get_view("sensors", SensorTable).names
+    return select_secret_ids(names, registry.first_named_index)
 
 
 def seal_gateway_keys(authority: Authority, client: ApiClient, identity: Identity) -> SealedKeys:
@@ -16,7 +22,8 @@ def seal_gateway_keys(authority: Authority, client: ApiClient, identity: Identit
     gateway = parse_node_name(identity.name)[1]
     required = client.get_view("pair-keys", list[SealedKeys], {"gateway": gateway})
     request = SealedKeys(gateway, identity.generation, required[0].key_ids if required else b"")
-    return seal_keys(authority.fleet_secret, request, identity.public_key)
+    secret_ids = _fetch_secret_ids(client, client.get_view("registry", Registry))
+    return seal_keys(authority.fleet_secret, request, identity.public_key, secret_ids)
 
 
 def upload_missing_keys(authority: Authority, client: ApiClient) -> None:
@@ -24,7 +31,8 @@ def upload_missing_keys(authority: Authority, client: ApiClient) -> None:
     requests = client.get_view("pair-keys", list[SealedKeys])
     if not requests:
         return
-    topology = client.get_view("registry", Registry).topology
+    registry = client.get_view("registry", Registry)
+    topology, secret_ids = registry.topology, _fetch_secret_ids(client, registry)
     while requests:
         additions, key_count = [], 0
         while requests and key_count < UPLOAD_KEY_COUNT:
@@ -34,6 +42,6 @@ def upload_missing_keys(authority: Authority, client: ApiClient) -> None:
             else:  # A gateway that was replaced after a restored backup also lacks its sealed wrapping key.
                 record = topology.gateways[request.gateway]
                 public_key = record.public_key if record.generation == request.generation else b""
-            additions.append(seal_keys(authority.fleet_secret, request, public_key))
+            additions.append(seal_keys(authority.fleet_secret, request, public_key, secret_ids))
             key_count += len(additions[-1].get_key_ids())
         client.send_request(Request("POST", "/v1/pair-keys", body=msgspec.json.encode(additions)))

@@ -57,10 +57,11 @@ def write_sensor_bundles(
     sensors: SensorColumns,
     directory: Path,
     shared_clips: bytes | None = None,
+    first_named_index: int | None = None,
 ) -> None:
     """Write STEM.toml for each sensor, the enrollment file, and an index from names to files.
 
-    `shared_clips` replace those that the cluster was created with.
+    `shared_clips` replace those that the cluster was created with. `first_named_index` is that of Registry.
     """
     create_private_directory(directory)
     enrollment = load_enrollment(authority.directory / ENROLLMENT_FILE_NAME)
@@ -70,7 +71,7 @@ def write_sensor_bundles(
     write_enrollment(directory / ENROLLMENT_FILE_NAME, enrollment)
     districts = [_format_district(topology, district, budget) for district in topology.districts]
     if len(sensors.names) <= MAX_SEPARATE_FILE_COUNT:
-        files, index = _format_bundles(authority.fleet_secret, districts, sensors)
+        files, index = _format_bundles(authority.fleet_secret, first_named_index, districts, sensors)
         for file_name, content in files:
             write_private_file(directory / file_name.decode(), content)
         (directory / INDEX_FILE_NAME).write_bytes(index)
@@ -79,7 +80,9 @@ def write_sensor_bundles(
     jobs = [sensors.select_rows(slice(start, start + SENSORS_PER_CHUNK)) for start in starts]
     with (
         start_jobs(
-            partial(_encode_bundles, authority.fleet_secret, districts), jobs, MAX_PROCESS_COUNT
+            partial(_encode_bundles, authority.fleet_secret, first_named_index, districts),
+            jobs,
+            MAX_PROCESS_COUNT,
         ) as results,
         open_private_file(directory / ARCHIVE_FILE_NAME) as archive_file,
         (directory / INDEX_FILE_NAME).open("wb") as index_file,
@@ -94,20 +97,27 @@ def write_sensor_bundles(
 
 
 def _encode_bundles(
-    fleet_secret: bytes, districts: Sequence[_DistrictTexts], sensors: SensorColumns
+    fleet_secret: bytes,
+    first_named_index: int | None,
+    districts: Sequence[_DistrictTexts],
+    sensors: SensorColumns,
 ) -> tuple[Chunk, bytes]:
-    files, index = _format_bundles(fleet_secret, districts, sensors)
+    files, index = _format_bundles(fleet_secret, first_named_index, districts, sensors)
     return encode_chunk(files), index
 
 
 def _format_bundles(
-    fleet_secret: bytes, districts: Sequence[_DistrictTexts], sensors: SensorColumns
+    fleet_secret: bytes,
+    first_named_index: int | None,
+    districts: Sequence[_DistrictTexts],
+    sensors: SensorColumns,
 ) -> tuple[list[tuple[bytes, bytes]], bytes]:
     """Return (file name, TOML of a SensorConfig) for each sensor, and their index as CSV."""
     files, rows, index_file = [], [], io.StringIO()
     for name, index, district, key_generation in zip(*sensors, strict=True):
         stem = name if _PORTABLE_NAME.fullmatch(name) else f"_{index}"  # It needs no escaping.
-        secret = derive_sensor_secret(fleet_secret, index, key_generation).hex()
+        is_named = first_named_index is not None and index >= first_named_index
+        secret = derive_sensor_secret(fleet_secret, index, key_generation, name if is_named else "").hex()
         text = (
             f'format = 1\nsensor_index = {index}\nsecret = "{secret}"\nstate_directory = "state/{stem}"\n'
             f"{_format_recordings_key(name, stem)}{districts[district].shared_keys}"

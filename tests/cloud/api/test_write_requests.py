@@ -67,7 +67,7 @@ def test_interrupted_recovery_names_its_command_id():
 
     client = SimpleNamespace(select_node=lambda: None, timeout_s=1, addresses=["a"], send_to_node=interrupt)
     with pytest.raises(StalledError, match="may still commit; repeat it with --command-id ticket-4711"):
-        run_recovery(client, OverrideRequest(gateways=(1,), command_id="ticket-4711"))
+        run_recovery(client, OverrideRequest(gateways=(1,), command_id="ticket-4711"), None)
 
 
 def test_ballot_of_a_restore_has_time_to_replicate_a_large_backup():
@@ -78,7 +78,7 @@ def test_ballot_of_a_restore_has_time_to_replicate_a_large_backup():
     client = SimpleNamespace(
         select_node=lambda: None, timeout_s=20, addresses=list("abc"), send_to_node=reply_to_restore
     )
-    assert run_recovery(client, RestoreOptions(), bytes(345_000_000)).version == 7
+    assert run_recovery(client, RestoreOptions(), None, bytes(345_000_000)).version == 7
 
 
 @pytest.mark.parametrize("name", ["7.0", "S9 ", "A\u030a1", "a  b"])

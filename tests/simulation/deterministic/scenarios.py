@@ -97,8 +97,9 @@ def run_repeated_ballot_counter(is_relayed, seed=0):
     """A leader proposes, loses its disk, and starts the same ballot counter with a peer that never saw it."""
     cluster = create_cluster(seed=seed, round_period_s=20.0, is_relayed=is_relayed)
     leader, follower, third = cluster.clouds
-    for machine in (leader, follower, *cluster.gateways):
+    for machine in cluster.servers:
         machine.boot()
+    third.kill()  # It ran only for the bootstrap.
     wait_until(cluster, cluster.find_leader, "a leader")
     cut_links(cluster, leader, cluster.gateways)
     if is_relayed:  # No witness may get the header, which the follower would relay.

@@ -32,6 +32,7 @@ from maskvote.cloud.state.pair_keys import (
     list_missing_keys,
 )
 from maskvote.cloud.state.report_keys import list_missing_report_keys
+from maskvote.cloud.state.revocation_list import get_inherited_revocations
 from maskvote.cloud.state.trusted_clips import list_exposed_fingerprints
 from maskvote.errors import InputError
 from maskvote.model.clip_copies import encode_fingerprints
@@ -180,7 +181,8 @@ class Reader:
     async def get_registry(self, _: web.Request) -> object:
         budget = get_operations(self._state).radio_budget
         topology = add_session_keys(self._state, self._node.get_peer_identity)
-        return Registry(self._node.anchor.cluster_id.hex(), topology, budget)
+        first_named_index = get_inherited_revocations(self._state).first_named_index
+        return Registry(self._node.anchor.cluster_id.hex(), topology, budget, first_named_index)
 
     async def get_model(self, request: web.Request) -> object:
         """A version's model is its release if it has one. A release that is being computed is awaited."""

@@ -7,8 +7,12 @@ from maskvote.protocol.registry import Topology
 
 
 class Registry(msgspec.Struct, frozen=True):
-    """What the authority needs to issue a bundle."""
+    """What the authority needs to issue a bundle.
+
+    From `first_named_index` on, a sensor's secret also derives from its ID.
+    """
 
     cluster_id: str
     topology: Topology
     radio_budget: RadioBudget
+    first_named_index: int | None = None

@@ -85,8 +85,10 @@ def enroll_sensors(state: ClusterState, command: commands.EnrollSensors) -> dict
         # The first one marks where the sensors of `init` end.
         ENROLLMENTS_PART: [first_enrollment, *later_enrollments[-MAX_ENROLLMENT_COUNT:]],
     }
-    if inherited.revoked_name_hashes:
-        parts[INHERITED_PART] = inherited.remove_names(command.sensors)
+    if (
+        updated := inherited.remove_names(command.sensors).start_named_secrets(fleet.sensor_count)
+    ) != inherited:
+        parts[INHERITED_PART] = updated
     return parts if topology == state.topology else parts | {"topology": topology}
 
 

@@ -65,6 +65,7 @@ def build_revocations(state: ClusterState) -> RevocationList:
         first_hashed_index=first_hashed_index,
         unknown_indexes=inherited.unknown_indexes,
         reinstated_name_hashes=inherited.reinstated_name_hashes,
+        first_named_index=inherited.first_named_index,
     )
 
 

@@ -103,7 +103,7 @@ def adopt_revocations(
                 for name, record in later.operators.items()
             }
             parts["next_fleet"] = _merge_fleet(state.next_fleet, state.sensor_names, later)
-            parts[INHERITED_PART] = later.remove_names(state.sensor_names)
+            parts[INHERITED_PART] = _inherit_list(state, later)
             parts |= restore_trusted_clips(amend_state(state, parts), state.log.get_part("trusted"), b"")
     if is_quorum_partial:
         inherited = get_inherited_revocations(amend_state(state, parts))
@@ -129,6 +129,14 @@ def adopt_revocations(
             raise InputError(f"the credential of operator {caller.name!r} is revoked in the backup")
         parts |= _keep_saved_revocations(amend_state(state, parts), state)
     return parts
+
+
+def _inherit_list(state: ClusterState, later: RevocationList) -> RevocationList:
+    """The backup's sensors keep their secrets, even if the list descends from an older backup."""
+    index = get_inherited_revocations(state).first_named_index
+    if index is None and later.first_named_index is not None:
+        index = max(later.first_named_index, state.next_fleet.sensor_count)
+    return msgspec.structs.replace(later.remove_names(state.sensor_names), first_named_index=index)
 
 
 def _require_unrevoked(state: ClusterState, listed: RevocationList, caller: Operator) -> None:

@@ -16,6 +16,7 @@ from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.enrollments import ENROLLMENTS_PART, Enrollment, build_enrollment, compute_name_hash
 from maskvote.cloud.state.operators import Operator
 from maskvote.model.clip_copies import FINGERPRINT_SIZE, FINGERPRINT_TOLERANCE, Fingerprints, mark_known
+from maskvote.protocol.keys import select_secret_ids
 from maskvote.protocol.registry import NodeRecord
 from maskvote.protocol.revocation_messages import MAX_CONTENT_SIZE_BYTES
 
@@ -35,6 +36,8 @@ class RevocationList(msgspec.Struct, frozen=True):
     `first_hashed_index` on, so that they stay revoked at any other index. Restores without a full quorum
     may have lost the revocations of the entries between each pair of `unknown_indexes`.
     `reinstated_name_hashes` identify the latest reinstated sensors, which a backup may have at other indexes.
+    From `first_named_index` on, a secret also derives from the sensor's ID, so another sensor that gets the
+    index after a restore has another secret. It is None until `sensors enroll` of release 0.4.0 or later.
     """
 
     format: Literal[1] = 1
@@ -48,6 +51,7 @@ class RevocationList(msgspec.Struct, frozen=True):
     first_hashed_index: int = 0
     unknown_indexes: list[tuple[int, int]] = []
     reinstated_name_hashes: list[bytes] = []
+    first_named_index: int | None = None
 
     def get_key_generations(self) -> NDArray[np.uint16]:
         return np.frombuffer(self.key_generations, "<u2")
@@ -82,6 +86,14 @@ class RevocationList(msgspec.Struct, frozen=True):
         enrolled = set(map(compute_name_hash, names)) if self.revoked_name_hashes else set()
         hashes = [value for value in self.revoked_name_hashes if value not in enrolled]
         return msgspec.structs.replace(self, revoked_name_hashes=hashes)
+
+    def start_named_secrets(self, sensor_count: int) -> "RevocationList":
+        """Call at each enrollment. A lost one of an earlier release keeps its secrets if it is repeated."""
+        if self.first_named_index is not None:
+            return self
+        return msgspec.structs.replace(
+            self, first_named_index=max(sensor_count, len(self.get_key_generations()))
+        )
 
     def build_sensor_keys(
         self, start: int, names: Sequence[str]
@@ -131,6 +143,10 @@ def decode_revocations(content: bytes) -> RevocationList:
 def get_inherited_revocations(state: ClusterState) -> RevocationList:
     is_restored = state.log.has_part(INHERITED_PART)
     return state.read_part(INHERITED_PART, RevocationList) if is_restored else RevocationList()
+
+
+def get_secret_ids(state: ClusterState) -> dict[int, str]:
+    return select_secret_ids(state.sensor_names, get_inherited_revocations(state).first_named_index)
 
 
 def get_enrollments(state: ClusterState) -> list[Enrollment]:

@@ -5,13 +5,21 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from maskvote.cloud.node import CloudNode
+from maskvote.cloud.state.revocation_list import INHERITED_PART, RevocationList
 from maskvote.gateway.node import GatewayNode
 from maskvote.gateway.sensor_service import SensorService
 from maskvote.gateway.vote_intake import VoteIntake
-from maskvote.protocol.keys import Identity, derive_sensor_secret, get_gateway_name, parse_node_name
+from maskvote.protocol.keys import (
+    Identity,
+    derive_sensor_secret,
+    get_gateway_name,
+    parse_node_name,
+    select_secret_ids,
+)
 from maskvote.runtime.credentials import Credentials
 from maskvote.runtime.host import Host
 from maskvote.sensor.agent import SensorAgent
@@ -175,13 +183,23 @@ class SimulatedCluster:
         self.serve_sensors(machine, node.intake)
         return node
 
+    def _derive_secret(self, index: int) -> bytes:
+        log, secret_ids = self.log, {}
+        if INHERITED_PART in log.last.part_hashes:
+            inherited = msgpack.decode(log.get_part(INHERITED_PART), type=RevocationList)
+            secret_ids = select_secret_ids(
+                msgpack.decode(log.get_part("sensor_names")), inherited.first_named_index
+            )
+        generation = int(log.fleet.get_key_generations()[index])
+        return derive_sensor_secret(FLEET_SECRET, index, generation, secret_ids.get(index, ""))
+
     def _build_sensor_config(self, name: str) -> SensorConfig:
         index, fleet = self.sensor_indexes[name], self.log.fleet
         district = self.log.topology.districts[fleet.get_districts()[index]]
         return SensorConfig(
             format=1,
             sensor_index=index,
-            secret=derive_sensor_secret(FLEET_SECRET, index, int(fleet.get_key_generations()[index])).hex(),
+            secret=self._derive_secret(index).hex(),
             gateways=tuple(GatewayAddress(gateway, "simulated:2") for gateway in district.get_gateways()),
             bits_per_second=RADIO_BITS_PER_SECOND,
             seconds_per_hour=self.airtime_limits_s.get(name, UNLIMITED_AIRTIME_S),

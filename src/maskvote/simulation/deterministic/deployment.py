@@ -1,6 +1,7 @@
 """The keys, genesis and configuration of a small cluster. They are public test values, fixed for speed."""
 
 import hashlib
+from collections.abc import Mapping
 from dataclasses import dataclass
 from functools import cache
 
@@ -79,13 +80,13 @@ def create_identity(name: str, generation: int) -> Identity:
     return Identity(name, generation, derive_key(name, generation).public_key().public_bytes_raw())
 
 
-def seal_gateway_keys(request: SealedKeys) -> SealedKeys:
+def seal_gateway_keys(request: SealedKeys, secret_ids: Mapping[int, str] = {}) -> SealedKeys:
     identity = create_identity(get_gateway_name(request.gateway), request.generation)
-    return seal_keys(FLEET_SECRET, request, identity.public_key)
+    return seal_keys(FLEET_SECRET, request, identity.public_key, secret_ids)
 
 
-def seal_report_keys(request: SealedKeys, key_set: KeySet) -> SealedKeys:
-    return seal_keys(FLEET_SECRET, request, b"".join(key_set.public_keys))
+def seal_report_keys(request: SealedKeys, key_set: KeySet, secret_ids: Mapping[int, str] = {}) -> SealedKeys:
+    return seal_keys(FLEET_SECRET, request, b"".join(key_set.public_keys), secret_ids)
 
 
 def create_node_record(name: str) -> NodeRecord:
