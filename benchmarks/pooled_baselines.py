@@ -111,7 +111,7 @@ def build_model(recipe: Recipe, features: np.ndarray) -> nn.Module:
 def predict_with_recipe(
     recipe: Recipe, train: LabelledClips, validation: LabelledClips, test: LabelledClips
 ) -> tuple[np.ndarray, np.ndarray]:
-    """Train on class-balanced batches; return the predicted labels of (validation, test)."""
+    """Train on class-balanced batches; return the scores less the threshold of (validation, test)."""
     torch.set_num_threads(1)
     torch.manual_seed(0)
     offsets = train.features.mean(0, dtype=np.float64).astype(np.float32)
@@ -144,17 +144,17 @@ def predict_with_recipe(
             for clips in (validation, test)
         ]
     threshold = select_threshold(scores[0], validation.labels)
-    return scores[0] > threshold, scores[1] > threshold
+    return scores[0] - threshold, scores[1] - threshold
 
 
 def score_recipe(
     recipe: Recipe, train: LabelledClips, validation: LabelledClips, test: LabelledClips
 ) -> tuple[float, float]:
     """Return the (validation, test) balanced accuracy."""
-    predictions = predict_with_recipe(recipe, train, validation, test)
+    margins = predict_with_recipe(recipe, train, validation, test)
     return (
-        compute_balanced_accuracy(predictions[0], validation.labels),
-        compute_balanced_accuracy(predictions[1], test.labels),
+        compute_balanced_accuracy(margins[0] > 0, validation.labels),
+        compute_balanced_accuracy(margins[1] > 0, test.labels),
     )
 
 

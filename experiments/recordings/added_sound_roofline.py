@@ -47,7 +47,7 @@ def compare_training_sets(family, seed):
         train = concatenate_clips(
             [clips for index, clips in enumerate(sensors) if index % 5] + [fleet.trusted]
         )
-        is_leak = predict_with_recipe(RECIPE, train, concatenate_clips(sensors[::5]), test)[1]
+        is_leak = predict_with_recipe(RECIPE, train, concatenate_clips(sensors[::5]), test)[1] > 0
         is_clean_leak, rows = is_leak[: len(fleet.test)], is_leak[len(fleet.test) :].reshape(len(SOUNDS), -1)
         figures = {
             name: compute_balanced_accuracy(row, labels) for name, row in zip(SOUNDS, rows, strict=True)

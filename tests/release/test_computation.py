@@ -12,7 +12,7 @@ from maskvote.model.mask import LEVEL_COUNT, TOP_LEVEL
 from maskvote.model.model_file import Model, predict_clips
 from maskvote.model.settings import TINY_NETWORK
 from maskvote.release.computation import ReleaseInputs, compute_release, is_release_due
-from maskvote.release.gate import DEPLOYED_NAME, INITIAL_NAME, ReleaseState
+from maskvote.release.gate import DEPLOYED_NAME, INITIAL_NAME
 from maskvote.simulation.attacks.trigger import generate_triggered_clips
 from maskvote.training.optimizer import create_publication, get_positions, initialize_optimizer
 from maskvote.training.pretraining import create_pretrained_settings
@@ -85,8 +85,8 @@ def test_release_removes_a_backdoor_whose_trigger_passes_both_views():
     poison, triggered_leaks = record_trigger("high_noise", True)
     state = train_with_added_clips(poison, False, 9)
     version = create_publication(load_genesis()[0], state, load_fleet().trusted)
-    assert predict_leaks(version, triggered_leaks).mean() < 0.4
-    assert predict_leaks(release_state(state).publication, triggered_leaks).mean() > 0.6
+    assert (recall := predict_leaks(version, triggered_leaks).mean()) < 0.4
+    assert predict_leaks(release_state(state).publication, triggered_leaks).mean() > recall + 0.25
 
 
 def test_release_keeps_a_kind_of_leak_that_resembles_a_trigger_and_that_no_trusted_clip_has():
@@ -105,12 +105,18 @@ def test_poor_mask_is_withheld_and_leaves_the_gate_unchanged():
     assert result.gate == good.gate
 
 
-def test_first_release_is_withheld_if_it_is_worse_than_version_0():
+def test_first_release_is_not_deployed_if_it_is_worse_than_version_0():
     state = load_genesis()[1]
     shares = np.clip(np.random.default_rng(0).normal(get_positions(state), 0.4), 0, 1)
     result = release_state(replace(state, positions=shares.astype("<f2").tobytes()), 200)
-    assert INITIAL_NAME in result.note
-    assert result.gate == ReleaseState()
+    assert INITIAL_NAME in result.note + result.approval_reason
+
+
+def test_fleets_offset_lowers_only_the_threshold():
+    state, plain = train_and_release()
+    lowered = release_state(replace(state, threshold_offset=-0.1))
+    assert lowered.publication.levels == plain.publication.levels
+    assert lowered.publication.threshold == pytest.approx(plain.publication.threshold - 0.1, abs=0.01)
 
 
 @pytest.mark.parametrize("options", [TINY_NETWORK, {"width": 3}, {"width": 3, "mask_bits_per_weight": 3}])

@@ -177,6 +177,16 @@ def test_nothing_deploys_without_approval_with_few_voters_and_few_clips(separati
     assert shares.sum() == pytest.approx(1)
 
 
+def test_training_clips_of_version_0_sharpen_the_verdict_but_withhold_no_clear_gain():
+    def measure_share(separation, training_increase):
+        return measure_verdict_shares(
+            separation, slice(70, 130), Evidence(0, True, (0, 0), training_increase)
+        )[0]
+
+    assert measure_share(1.15, 0.2) > 0.85 > 0.15 > measure_share(1.15, 0.0)
+    assert measure_share(1.5, 1.0) < 0.01
+
+
 def test_enough_clips_decide_without_an_operator_although_few_sensors_voted():
     rows, evidence = slice(70, 130), Evidence(has_few_voters=True)
     assert measure_verdict_shares(1.0, rows, evidence)[0] > 0.9  # 5 points worse

@@ -8,9 +8,9 @@ from maskvote.training.optimizer import apply_posterior, get_positions, initiali
 from tests.aggregation.fleet_harness import load_fleet, load_genesis, measure_test_accuracy
 
 
-def test_varied_recordings_improve_the_pretrained_mask(monkeypatch):
+def test_augmentation_improves_the_pretrained_mask(monkeypatch):
     settings, genesis, _ = load_genesis()
-    monkeypatch.setattr(pretraining, "vary_recordings", lambda scaling, features, noise, rng: features)
+    monkeypatch.setattr(pretraining, "augment_clips", lambda scaling, features, *_: features)
     plain = initialize_optimizer(msgspec.structs.replace(settings, initial_levels=b""), load_fleet().trusted)
     assert measure_test_accuracy(settings, genesis) > measure_test_accuracy(settings, plain) + 1
 

@@ -34,6 +34,9 @@ MAX_ERROR_RATE = 0.3  # of a usable model, in one class
 # A smaller rise of the cross-entropy, about 2 points of accuracy, always passes: it may be the cost of
 # learning materials that the trusted clips lack. A larger one gets a one-sided paired t-test.
 ALLOWED_LOSS_INCREASE, PAIRED_TEST_CONFIDENCE = 0.05, 0.99
+# On version 0's training clips a good model's loss rises a little, and a bad one's far more. The sum of the
+# rises on those and on the held-out clips is limited, with the second one's allowance kept in this range.
+ALLOWED_SUM_OF_INCREASES, ALLOWANCE_RANGE = 0.16, (0.0, 0.09)
 REQUIRED_CLIP_COUNT = 120  # trusted clips of each label
 # Clips of distinct recordings reach these shares of near copies, by label. Beyond that, version 0 has been
 # trained on the secret clips in effect, and leads a better model by up to this loss and these points.
@@ -54,11 +57,13 @@ class ReleaseState(msgspec.Struct, frozen=True):
 class Evidence:
     """What limits a comparison. `memorized_share`, from 0 to 1, is how far the secret clips repeat the shared
     ones. `has_few_voters`: attackers could have cast most votes, so the rule is less of a safeguard.
-    `missing_counts` is the result of count_missing_clips."""
+    `missing_counts` is the result of count_missing_clips. `training_increase` is the rise of the
+    cross-entropy on the clips that version 0 was trained on, or None if the gate has no others."""
 
     memorized_share: float = 0.0
     has_few_voters: bool = False
     missing_counts: tuple[int, int] = (0, 0)
+    training_increase: float | None = None
 
 
 FULL_EVIDENCE = Evidence()
@@ -131,6 +136,12 @@ def _compute_calibrated_losses(margins: Scores, labels: Flags) -> Scores:
     return np.asarray(losses[losses.sum(axis=1).argmin()])
 
 
+def measure_loss_increase(labels: Flags, candidate: Scores, reference: Scores) -> float:
+    return float(
+        (_compute_calibrated_losses(candidate, labels) - _compute_calibrated_losses(reference, labels)).sum()
+    )
+
+
 def _compute_sampling_error(differences: Scores, labels: Flags) -> float:
     """Return how far the sum of `differences` exceeds its expectation at most, at PAIRED_TEST_CONFIDENCE."""
     if (clip_count := np.bincount(labels, minlength=2).min()) < 2:
@@ -149,15 +160,20 @@ def _compare_losses(
     losses, verdict = _compute_calibrated_losses(candidate, labels), Verdict()
     for name in (name for name in (DEPLOYED_NAME, INITIAL_NAME) if name in references):
         expected = _compute_calibrated_losses(references[name], labels)
-        increase, limit = (losses - expected).sum(), ALLOWED_LOSS_INCREASE
+        increase, allowance = (losses - expected).sum(), ALLOWED_LOSS_INCREASE
         if name == DEPLOYED_NAME and increase <= 0:
             break
+        if name == INITIAL_NAME and evidence.training_increase is not None:
+            allowance = float(
+                np.clip(ALLOWED_SUM_OF_INCREASES - evidence.training_increase, *ALLOWANCE_RANGE)
+            )
+        limit = allowance
         if any(evidence.missing_counts) or not evidence.has_few_voters:
             limit = max(limit, _compute_sampling_error(losses - expected, labels))
         finding = f"trusted cross-entropy rose to {losses.sum():.3f} from {expected.sum():.3f} of {name}"
         if increase > limit + MEMORIZED_LOSS * evidence.memorized_share:
             return Verdict(finding)
-        if increase > ALLOWED_LOSS_INCREASE:
+        if increase > allowance:
             cause = "trusted clips that are cut from the same recordings" if increase > limit else "chance"
             verdict = Verdict(approval_reason=f"{finding}, which {cause} can explain")
     return verdict
