@@ -23,7 +23,7 @@ from unittest.mock import Mock
 
 import numpy as np
 
-from benchmarks.field.scale import ALARM_STRIDE, count_elections, store_statuses, write_labels
+from benchmarks.field.scale import count_elections, store_reports, write_labels
 from benchmarks.loop_stalls import Stall, read_stalls, start_recording
 from maskvote.cloud.api.client import ApiClient, Request
 from maskvote.cloud.api.server import list_routes
@@ -37,6 +37,7 @@ from maskvote.simulation.fleet_data import draw_district_sizes
 TIMEOUT_S = 300
 CLUSTER, STALLS_FILE = Path("cluster"), Path("stalls.jsonl")
 OFFLINE_COMMANDS = ("example", "init", "renew", "operators recover")
+ALARM_STRIDE = 10
 COMMANDS = """
 labels import labels.csv; labels import more-labels.csv; labels status; labels list --csv; status; configure;
 alarms; alarms --csv; evaluate; rounds; suspects; votes S0; audit; sensors list --csv; districts list;
@@ -120,9 +121,8 @@ def create_cluster(benchmark: Benchmark, sensor_count: int, district_count: int,
     benchmark.measure_command(
         f"init fleet.csv example/trusted/labels.csv -o {CLUSTER} --radio-channel-count {channel_count}"
     )
-    for gateway in range(gateway_count):
-        sensors = np.flatnonzero(districts % gateway_count == gateway).tolist()
-        store_statuses(CLUSTER / f"nodes/gateway-{gateway}/state", sensors)
+    for index in range(3):
+        store_reports(CLUSTER / f"nodes/cloud-{index}/state", initial_count, initial_count // ALARM_STRIDE)
     return initial_count
 
 
@@ -130,7 +130,7 @@ def measure_operations(benchmark: Benchmark, sensor_count: int) -> None:
     client = ApiClient(CLUSTER / "operators/admin/operator.toml", TIMEOUT_S)
 
     def wait_for_alarms() -> None:
-        while client.get_view("alarms", Alarms, {"limit": 1}).leak_count < sensor_count / ALARM_STRIDE:
+        while client.get_view("alarms", Alarms, {"limit": 1}).leak_count < sensor_count // ALARM_STRIDE:
             time.sleep(1)
 
     for command in ("status --wait", "rollback 0", "download first-release.maskvote"):

@@ -10,10 +10,9 @@ import numpy as np
 
 from benchmarks.field.operating_point import measure_case, run_benchmark
 from maskvote.field import operating_point
-from maskvote.field.nights import BINS_PER_SCORE_UNIT, compute_score_bins
+from maskvote.field.nights import BINS_PER_SCORE_UNIT, AlarmRule, compute_score_bins
 from maskvote.field.operating_point import OperatingPoint, derive_operating_point
 from maskvote.model.model_file import predict_clips
-from maskvote.protocol.field_messages import AlarmRule
 
 
 def get_reached_bin(history, share):

@@ -13,6 +13,7 @@ import json
 import tempfile
 import time
 from pathlib import Path
+from unittest.mock import patch
 
 import numpy as np
 
@@ -75,7 +76,7 @@ class Month:
             NIGHT_LENGTH_S * (today + 1 + np.arange(night_count) - HISTORY_NIGHT_COUNT) + 7200
         )
         self._labels = np.zeros((options.sensors, night_count), np.uint8)
-        self._stored_row_count = 0
+        self._listed_ids: set[str] = set()
         self._repair_nights = np.full(options.sensors, night_count)
         self._alarm_nights: dict[tuple[int, int], int] = {}  # by sensor and first night: when it was listed
         self._uncertain_alarms: dict[tuple[int, int], int] = {}
@@ -138,7 +139,7 @@ class Month:
         nodes.start_stopped_nodes()
         nodes.run_command("status", "--wait")
         self._advance_time(start_s + NIGHT_LENGTH_S)
-        time.sleep(self._options.pause_s)  # Statuses and the alarm rule follow real timers of a few seconds.
+        time.sleep(self._options.pause_s)  # Reports and the alarm rule follow real timers of a few seconds.
         if not has_fault and not (sensors.counts - start_counts).keys() & {"vote_sent", "release_accepted"}:
             self._idle_bytes.append(sensors.metered_bytes - start_bytes)
         self._read_views(night)
@@ -149,6 +150,7 @@ class Month:
             self._nodes.client.get_view("evaluation", Evaluation),
         )
         for row in alarms.alarms:
+            self._listed_ids.add(row.alarm_id)
             if row.state != "silent":
                 key = int(row.sensor_id[1:]), round((row.start_s - self._clip_times_s[0]) / NIGHT_LENGTH_S)
                 (self._alarm_nights if row.state == "leak" else self._uncertain_alarms).setdefault(key, night)
@@ -178,17 +180,14 @@ class Month:
 
     def _import_labels(self, rows: list[tuple[int, int, int, LabelValue]]) -> None:
         lines, path = ["sensor_id,start,end,label"], self._directory / "orders.csv"
-        previous_labels = self._labels.copy()
         for sensor, first, last, value in rows:
             self._labels[sensor, first : last + 1] = value
             start, end = (format_time(self._clip_times_s[night])[:10] for night in (first, last))
             lines.append(f"{self._names[sensor]},{start},{end},{value.name}")
-        # The log stores one row for each run of changed nights with one value.
-        changes = np.where(self._labels != previous_labels, self._labels.astype(np.int8), -1)
-        self._stored_row_count += int(((np.diff(changes, prepend=-1) != 0) & (changes >= 0)).sum())
         if rows:
             path.write_text("\n".join(lines))
-            self._nodes.run_command("labels", "import", path, "--time-zone", "UTC")
+            with patch("time.time", lambda: self._nodes.time_s[0]):  # The command ends rows with its today.
+                self._nodes.run_command("labels", "import", path)
 
     def _kill_node(self, role: str, is_disk_lost: bool) -> None:
         leader = self._nodes.client.get_status().node
@@ -236,8 +235,9 @@ class Month:
         false_count = int(false_counts[nights].sum())
         leaks = [sensor for sensor in honest.tolist() if onsets[sensor] in nights[:-2]]
         history = nodes.run_command("alarms", "--history")
-        logged = {(int(row["sensor_id"][1:]), row["sequence"], row["state"]) for row in history}
-        held = np.array([agent.field.get_label_values(self._clip_times_s) for agent in sensors.agents])
+        held = np.array(
+            [list(map(agent.journal.get_label, range(sensors.night_count))) for agent in sensors.agents]
+        )
         time.sleep(self._options.pause_s)
         progress, alarms = nodes.run_command("labels", "status")["fleet"], nodes.run_command("alarms")
         idle_s = np.mean(self._idle_bytes, axis=0) * 8 / RadioSettings().bits_per_second
@@ -255,18 +255,18 @@ class Month:
             "drift_alert_nights": [night - HISTORY_NIGHT_COUNT + 1 for night in self._drift_nights],
             "accuracy_by_release": self._measure_releases(),
             "faults": self._faults,
-            "acknowledged_alarms": len(sensors.acknowledged_alarms),
-            "lost_alarms": len(sensors.acknowledged_alarms - logged),
-            "stored_labels": self._stored_row_count,
+            "listed_alarms": len(self._listed_ids),
+            "lost_alarms": len(self._listed_ids - {row["alarm_id"] for row in history}),
+            "labels": progress["label_count"],
             "confirmed_labels": progress["delivered_count"],
-            "received_labels": sensors.counts["labels_received"],
+            "label_pages": sensors.counts["labels_received"],
             "sensors_with_wrong_labels": len(
-                set(np.flatnonzero((held != self._labels).any(axis=1))) - sensors.muted
+                set(np.flatnonzero((held != self._labels).any(axis=1))) - sensors.muted - sensors.unreporting
             ),
             "are_muted_sensors_listed": {int(row["sensor_id"][1:]) for row in alarms if row["note"]}
-            == sensors.muted,
+            == sensors.muted | sensors.unreporting,
             "idle_radio_s_per_day": round(idle_s[honest].mean(), 3),
-            "without_status": round(idle_s[list(sensors.unreporting)].mean(), 3),
+            "without_reports": round(idle_s[list(sensors.unreporting)].mean(), 3),
         }
 
     def _measure_releases(self) -> dict[int, list[float]]:

@@ -10,22 +10,23 @@ import msgspec
 import numpy as np
 
 from benchmarks.field.soundscape import Soundscape, assess_features, forge_margins
+from maskvote.field.nights import HISTORY_NIGHT_COUNT, compute_score_bins
 from maskvote.model.assessment import Assessment
-from maskvote.model.clips import LabelledClips, decode_clips
 from maskvote.model.model_file import Model
-from maskvote.model.settings import select_substitute_clips
 from maskvote.model.sound_history import mark_changed_clips
 from maskvote.protocol.coap import DATAGRAM_OVERHEAD_BYTES
 from maskvote.protocol.config import load_config
-from maskvote.protocol.field_messages import NIGHT_LENGTH_S, LabelValue
+from maskvote.protocol.field_messages import LabelValue
+from maskvote.protocol.reports import Batch, BatchSource
 from maskvote.runtime.shell import LoopClock
 from maskvote.sensor.agent import SensorAgent, WakeResult
+from maskvote.sensor.batching import score_batch
 from maskvote.sensor.config import SensorConfig, load_enrollment
 from maskvote.sensor.gateway_socket import GatewaySocket
 from maskvote.sensor.main import create_sensor_host
+from maskvote.sensor.votes import VoteComputer
 from maskvote.simulation.sensors.stores import DiscardingStore
-from maskvote.training.local_training import can_vote, compute_expected_vote
-from maskvote.training.vote import encode_vote
+from maskvote.training.review_votes import NO_LABEL
 
 CONCURRENT_WAKE_COUNT = 128
 MISS_RATE = 0.4
@@ -33,7 +34,7 @@ REPLY_TIMEOUT_S = 0.3
 
 
 class Sensors:
-    """`metered_bytes` has each sensor's traffic. A sensor in `unreporting` sends no status: the control."""
+    """`metered_bytes` has each sensor's traffic. A sensor in `unreporting` has no batches: the control."""
 
     def __init__(
         self,
@@ -45,17 +46,14 @@ class Sensors:
     ) -> None:
         self._time_s, self._soundscape, self._clip_times_s = time_s, soundscape, clip_times_s
         self._enrollment = load_enrollment(files[0].with_name("enrollment.bin"))
-        self._settings, self._shared = (
-            self._enrollment.parameters.settings,
-            decode_clips(self._enrollment.shared_clips),
-        )
+        self._settings, self._votes = self._enrollment.parameters.settings, VoteComputer(self._enrollment)
         self._host = create_sensor_host(
             DiscardingStore(), LoopClock(time.monotonic), LoopClock(lambda: time_s[0]), self._record_event
         )
         self._rng, self._scored, self._reported = np.random.default_rng(seed), {}, {}
-        self.features, self.night_count, self._scanned_day = soundscape.quiet.copy(), 0, 0
+        self.features, self.night_count = soundscape.quiet.copy(), 0
         self.liars, self.unreporting, self.muted = set(), set(), set()
-        self.metered_bytes, self.acknowledged_alarms, self.counts = np.zeros(len(files)), set(), Counter()
+        self.metered_bytes, self.counts = np.zeros(len(files)), Counter()
         self.agents = [self._create_agent(load_config(file, SensorConfig)) for file in files]
 
     async def record_night(self, leaking: list[int]) -> None:
@@ -63,15 +61,11 @@ class Sensors:
             self.features[sensor, self.night_count] = self._soundscape.leaks[sensor][self.night_count]
         self.night_count += 1
         for agent in self.agents:
-            self._update_field_state(agent)
+            self._update_journal(agent)
 
     async def run_due_wakes(self) -> int:
         """Return the number of wakes. A sensor that misses one tries again a period later."""
         now_s, awake = self._time_s[0], []
-        if self._scanned_day != self._get_day():  # A running sensor judges its night after midnight.
-            self._scanned_day = self._get_day()
-            for agent in self.agents:
-                self._update_field_state(agent)
         for agent in self.agents:
             if agent.next_wake_s <= now_s and agent.sensor_index not in self.muted:
                 agent.next_wake_s += agent.timing.round_period_s
@@ -92,55 +86,60 @@ class Sensors:
             return await result
 
         if await run_operation(agent.fetch) is WakeResult.VOTE_NEEDED:
-            clips, times_s = self._select_labelled_clips(agent)
-            agent.is_abstaining = not can_vote(self._settings, clips)
-            if agent.is_abstaining:
-                await run_operation(agent.fetch)
-            else:
-                agent.field.record_voted_clips(times_s)
-                shared = select_substitute_clips(self._shared, agent.sensor_index)
-                expected = compute_expected_vote(self._settings, agent.version.publication, clips, shared)
+            sensor, labels = agent.sensor_index, self._get_vote_labels(agent)
+            if self._votes.has_enough_clips(labels, agent.review.get_teachers() is not None):
+                features = self.features[sensor, : len(labels)].astype(np.float32)
+                vote = self._votes.compute_vote(sensor, agent.version, agent.review, features, labels)
                 await run_operation(
-                    agent.submit_vote,
-                    encode_vote(self._settings, agent.version.number + 1, agent.sensor_index, expected),
+                    agent.submit_vote, self._votes.encode_payload(sensor, agent.version, vote)
                 )
-        self._update_field_state(agent)
+            else:
+                agent.is_abstaining = True
+                await run_operation(agent.fetch)
+        self._update_journal(agent)
 
-    def _get_day(self) -> int:
-        return int(self._time_s[0]) // NIGHT_LENGTH_S
+    def _get_vote_labels(self, agent: SensorAgent) -> np.ndarray:
+        values = np.array([entry.label for entry in agent.journal.entries])
+        return np.where(values == LabelValue.UNKNOWN, NO_LABEL, values == LabelValue.LEAK).astype(np.int8)
 
-    def _select_labelled_clips(self, agent: SensorAgent) -> tuple[LabelledClips, np.ndarray]:
-        values = agent.field.get_label_values(self._clip_times_s[: self.night_count])
-        nights = np.flatnonzero(values)
-        features = self.features[agent.sensor_index, nights].astype(np.float32)
-        return LabelledClips(features, values[nights] == LabelValue.LEAK), self._clip_times_s[nights]
-
-    def _update_field_state(self, agent: SensorAgent) -> None:
-        sensor, release, times_s = agent.sensor_index, agent.release, self._clip_times_s[: self.night_count]
-        inputs = release and release.number, self.night_count, agent.field.label_cursor, self._get_day()
+    def _update_journal(self, agent: SensorAgent) -> None:
+        """Batch n has the clip of night n, which a scan has found."""
+        sensor, release, journal = agent.sensor_index, agent.models.get_scoring_model(), agent.journal
+        inputs = release and release.number, self.night_count, journal.label_cursor
         if self._reported.get(sensor) == inputs:
             return
         self._reported[sensor] = inputs
-        agent.is_abstaining = not (
-            inputs[2] and can_vote(self._settings, self._select_labelled_clips(agent)[0])
-        )
-        if release is None or sensor in self.unreporting:
-            return
-        result = self._assess_nights(
-            sensor, Model(self._settings, release.publication, release.number, release.novelty)
-        )
+        if sensor not in self.unreporting:
+            for time_s in self._clip_times_s[journal.next_number : self.night_count].tolist():
+                stamps = journal.last_scan, journal.get_stamp()
+                journal.add_batch(Batch(BatchSource.FILE_TIMES, *stamps, 1, time_s, time_s), 0)
+            journal.record_scan(journal.get_stamp())
+            agent.reporter.has_recorder = True
+            if release is not None:
+                self._score_batches(
+                    agent, Model(self._settings, release.publication, release.number, release.novelty)
+                )
+        labels = self._get_vote_labels(agent)
+        agent.is_abstaining = not self._votes.has_enough_clips(labels, is_review=False)
+        agent.review.has_clips = self._votes.has_enough_clips(labels, is_review=True)
+
+    def _score_batches(self, agent: SensorAgent, model: Model) -> None:
+        sensor, threshold = agent.sensor_index, model.publication.threshold
+        result = self._assess_nights(sensor, model)
         scores, is_uncertain = result.scores, result.is_uncertain
         if sensor in self.liars:
-            scores = release.publication.threshold + forge_margins(sensor, np.arange(self.night_count))
+            scores = threshold + forge_margins(sensor, np.arange(self.night_count))
             is_uncertain = np.zeros_like(is_uncertain)
-        agent.field.record_scores(
-            release,
-            times_s,
-            scores,
-            is_uncertain,
-            agent.field.get_label_values(times_s),
-            int(self._time_s[0]),
+        clip_scores = list(
+            zip(compute_score_bins(scores, threshold).tolist(), is_uncertain.tolist(), strict=True)
         )
+        for number, entry in list(enumerate(agent.journal.entries))[-HISTORY_NIGHT_COUNT:]:
+            if entry.release != model.version or not entry.batch.score_bin:
+                agent.journal.rescore_batch(
+                    number, score_batch(entry.batch, [clip_scores[number]]), model.version
+                )
+                if entry.batch.score_bin:
+                    agent.reporter.resend_batches(number)
         agent.schedule_alarm_report()
 
     def _assess_nights(self, sensor: int, model: Model) -> Assessment:
@@ -180,8 +179,4 @@ class Sensors:
         return agent
 
     def _record_event(self, kind: str, fields: dict) -> None:
-        if kind == "alarm_acknowledged":
-            self.acknowledged_alarms.add(
-                (fields["sensor_index"], fields["sequence"], fields["state"].name.lower())
-            )
-        self.counts[kind] += fields.get("label_count", 1)
+        self.counts[kind] += 1

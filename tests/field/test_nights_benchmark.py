@@ -9,7 +9,7 @@ def test_a_week_on_real_nodes_that_fail_loses_nothing_and_notices_the_season(tmp
     options = nights.parse_options(f"{arguments} --rounds 2 --width 4 --test-clips 50 --step-s 10800".split())
     result = nights.Month(options, tmp_path).run_nights()
     assert result["faults"] == ["leader killed", "gateway wiped"]
-    assert result["acknowledged_alarms"] > 0 == result["lost_alarms"] == result["sensors_with_wrong_labels"]
-    assert result["stored_labels"] >= result["received_labels"] >= result["confirmed_labels"] > 0
+    assert result["listed_alarms"] > 0 == result["lost_alarms"] == result["sensors_with_wrong_labels"]
+    assert result["labels"] >= result["confirmed_labels"] > 0
     assert result["drift_alert_nights"][0] == 2 and len(result["accuracy_by_release"]) == 2
     assert result["are_muted_sensors_listed"]

@@ -40,6 +40,9 @@ class UpgradedCluster(RunningCluster):
         history = self.run_json("alarms", "--history")
         for expected in self.expected.get("alarms", []):
             assert sum(expected.items() <= row.items() for row in history) == 1
+            (alarm,) = (row for row in self.run_json("alarms") if row["sensor_id"] == expected["sensor_id"])
+            assert (alarm["state"], alarm["start"]) == (expected["state"], expected["start"])
+            assert alarm["alarm_id"] == f"{expected['sensor_id']}-1"
 
     def assert_history_is_kept(self):
         def select_expected(view, rows):

@@ -76,6 +76,7 @@ def test_backup_of_an_earlier_release_returns_after_the_loss_of_all_disks(cluste
     lose_all_disks(cluster)
     cluster.run("restore", fixture_directory / "cluster.backup", "--after-disk-loss")
     assert cluster.run_json("sensors", "list") == cluster.expected["sensors"]
+    cluster.assert_field_data_is_kept()
     expected = [row["command_id"] for row in cluster.expected["audit"]]
     assert [row["command_id"] for row in cluster.run_json("audit")][:-1] == expected
     cluster.start_sensors()

@@ -9,6 +9,7 @@ import typer
 
 from maskvote.atomic_files import create_directory, require_empty_directory
 from maskvote.errors import InputError
+from maskvote.field.night_calendar import DEFAULT_TIME_ZONE, load_calendar
 
 
 def run_init_command(
@@ -45,6 +46,10 @@ def run_init_command(
     radio_bits_per_second: Annotated[float, typer.Option(min=1, max=1e12)] = 20000.0,
     radio_seconds_per_hour: Annotated[float, typer.Option(min=0.1, max=3600, help="Per sensor.")] = 30.0,
     radio_channel_count: Annotated[int, typer.Option(min=1, max=10**6, help="Per gateway.")] = 1,
+    time_zone: Annotated[
+        str | None,
+        typer.Option(envvar="MASKVOTE_TIME_ZONE", help="Such as Europe/Oslo. Default: this machine's."),
+    ] = None,
     seed: Annotated[int, typer.Option(min=0, help="Of the frozen network. No key depends on it.")] = 1,
 ) -> None:
     """Create a cluster: keys, certificates, the genesis entry, and a bundle for each node and sensor."""
@@ -65,6 +70,7 @@ def run_init_command(
     if math.isnan((round_period_s or 0) + radio_bits_per_second + radio_seconds_per_hour):
         raise InputError("--round-period-s and the --radio options must be numbers, not nan")
     require_empty_directory(output_directory)
+    time_zone = load_calendar(_get_local_time_zone() if time_zone is None else time_zone).zone.key
     start_model, feature_version = None if model is None else load_model(model), FEATURE_VERSION
     if start_model is not None:
         if (mask_bits_per_weight, width) != (None, None):
@@ -99,7 +105,7 @@ def run_init_command(
             initial_release=find_initial_release(start_model),
             retired_fingerprints=encode_fingerprints(retired),
         )
-    provision_deployment(plan, output_directory)
+    provision_deployment(dataclasses.replace(plan, time_zone=time_zone), output_directory)
     for note in (*fleet_file.notes, *notes):
         print(note)
     print(
@@ -112,6 +118,7 @@ def run_init_command(
         "  operators/admin/  the first administrator's credential"
     )
     print(description)
+    print(f"Time zone: {time_zone}")
     if advice := describe_missing_clips(count_missing_clips(clips)):
         print(
             f"The trusted clips are too few to resist attackers; {advice}, or better repeat `init` "
@@ -124,6 +131,16 @@ def run_init_command(
         )
     if nodes is None:
         print(f"Run it on this machine with: maskvote start {output_directory}")
+
+
+def _get_local_time_zone() -> str:
+    """Return DEFAULT_TIME_ZONE if this machine's has no IANA name."""
+    import tzlocal
+
+    try:
+        return load_calendar(tzlocal.get_localzone_name() or DEFAULT_TIME_ZONE).zone.key
+    except (KeyError, InputError):
+        return DEFAULT_TIME_ZONE
 
 
 def run_example_command(

@@ -1,18 +1,21 @@
 """`maskvote labels`."""
 
 import sys
-from datetime import tzinfo
+import time
 from pathlib import Path
-from typing import Annotated
-from zoneinfo import ZoneInfo
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from maskvote.cli.operator_options import ChangeSession, CsvOption, Session
 from maskvote.cli.output import print_json, print_rows, print_structs
 from maskvote.errors import InputError
+from maskvote.field.night_calendar import NightCalendar, load_calendar
 from maskvote.recordings.dates import DateOrder
 from maskvote.time_format import format_times
+
+if TYPE_CHECKING:
+    from maskvote.recordings.label_files import LabelFile
 
 LABEL_PAGE_SIZE = 500_000  # above MAX_SENSOR_LABEL_COUNT, so that each page advances
 
@@ -24,16 +27,21 @@ def run_import_command(
         DateOrder | None, typer.Option(help="How to read 03/04/2031, if no date in the file settles it.")
     ] = None,
     time_zone: Annotated[
-        str,
-        typer.Option(envvar="MASKVOTE_TIME_ZONE", help="Of times without an offset, such as Europe/Oslo."),
-    ] = "UTC",
+        str | None,
+        typer.Option(envvar="MASKVOTE_TIME_ZONE", help="Of times without an offset. Default: the cluster's."),
+    ] = None,
 ) -> None:
     """Import repair orders and surveys. A later row or import overrides an earlier one; `unknown`
     withdraws."""
+    from maskvote.cloud.api.views import Configuration
     from maskvote.cloud.state.commands import MAX_IMPORTED_LABEL_COUNT, ImportLabels, LabelRanges
     from maskvote.recordings.label_files import read_label_file
 
-    rows = read_label_file(file, MAX_IMPORTED_LABEL_COUNT, date_order, _load_time_zone(time_zone))
+    if time_zone is None:
+        time_zone = session.client.get_view("configuration", Configuration).time_zone
+    calendar = load_calendar(time_zone)
+    rows = read_label_file(file, MAX_IMPORTED_LABEL_COUNT, date_order, calendar.zone)
+    _end_open_ranges(rows, calendar)
     for note in rows.notes:
         print(note, file=sys.stderr)
     try:
@@ -92,8 +100,15 @@ def run_list_command(
     print_rows(("sensor_id", "start", "end", "label"), rows, session.is_json, is_csv)
 
 
-def _load_time_zone(name: str) -> tzinfo:
-    try:
-        return ZoneInfo(name)
-    except (KeyError, ValueError, OSError) as error:
-        raise InputError(f"--time-zone {name!r}: expected an IANA name such as Europe/Oslo or UTC") from error
+def _end_open_ranges(rows: "LabelFile", calendar: NightCalendar) -> None:
+    """No crew knows tomorrow's leaks, so an end such as 2099-12-31 must not label later clips."""
+    end_s = calendar.get_time_s(calendar.get_day(time.time()) + 1, 0)
+    indexes = [index for index, row_end_s in enumerate(rows.ends_s) if row_end_s > end_s]
+    open_indexes = [index for index in indexes if rows.starts_s[index] < end_s and rows.values[index]]
+    for index in open_indexes:
+        rows.ends_s[index] = end_s
+    if open_indexes:
+        message = "end in the future, and apply only up to today. A later import of them extends them."
+        rows.notes.append(f"{len(open_indexes):,} rows {message}")
+    if future_count := sum(rows.starts_s[index] >= end_s for index in indexes):
+        rows.notes.append(f"{future_count:,} rows start in the future; check their dates.")

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from maskvote.aggregation.rounds import LearningState
 from maskvote.atomic_files import PRIVATE_DIRECTORY_MODE
+from maskvote.cloud.field.tables import POLICY_PART, AlarmPolicy
 from maskvote.cloud.state.cluster_state import build_genesis_content
 from maskvote.cloud.state.operators import OPERATIONS_PART, Operations, Operator, RadioBudget
 from maskvote.cloud.state.pair_keys import PAIR_KEYS_PART, list_key_requests
@@ -21,6 +22,7 @@ from maskvote.cloud.state.release_state import INITIAL_RELEASE_PART
 from maskvote.cloud.state.report_keys import REPORT_KEYS_PART, ReportKeyTable, build_report_key_request
 from maskvote.cloud.state.trusted_clips import RETIRED_PART
 from maskvote.consensus.genesis import create_genesis
+from maskvote.field.night_calendar import DEFAULT_TIME_ZONE
 from maskvote.model.clips import LabelledClips
 from maskvote.protocol.keys import Identity, TrustAnchor, get_cloud_name, get_gateway_name, sign_key_set
 from maskvote.protocol.registry import ClusterParameters, District, NodeRecord, Topology, create_fleet
@@ -60,6 +62,7 @@ class ClusterPlan:
     initial_state: LearningState | None = None  # None pretrains on `trusted`.
     initial_release: Release | None = None
     retired_fingerprints: bytes = b""  # of an adopted model's training clips that `trusted` lacks
+    time_zone: str = DEFAULT_TIME_ZONE
     cloud_overrides: Mapping[str, Any] = field(default_factory=dict)
     gateway_overrides: Mapping[str, Any] = field(default_factory=dict)
     radio_budget: RadioBudget = field(default_factory=RadioBudget)
@@ -143,6 +146,7 @@ def provision_cluster(plan: ClusterPlan, output_directory: Path) -> ProvisionedC
     )
     parts[PAIR_KEYS_PART] = msgspec.msgpack.encode(dict(enumerate(sealed_keys)))
     parts[REPORT_KEYS_PART] = msgspec.msgpack.encode(ReportKeyTable(report_keys))
+    parts[POLICY_PART] = msgspec.msgpack.encode(AlarmPolicy(time_zone=plan.time_zone))
     parts[RETIRED_PART] = plan.retired_fingerprints
     if plan.initial_release is not None:
         parts[INITIAL_RELEASE_PART] = msgspec.msgpack.encode(plan.initial_release)

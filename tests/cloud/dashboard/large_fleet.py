@@ -64,6 +64,7 @@ def create_overview(withheld_reason=""):
         node="cloud-0",
         is_from_leader=True,
         is_caught_up=True,
+        is_current=True,
         health="healthy",
         reason="round 31 collects votes",
         leader="cloud-0",
