@@ -19,5 +19,5 @@ the old roles are known. Otherwise it refuses, and names the remedies.
 **Tests.** `test_clips_that_an_adopted_model_was_trained_on_stay_shared`, `test_training_clips_that_the_manifest_omits_are_still_listed_and_return_as_shared`,
 `test_manifest_with_only_training_clips_of_the_model_is_refused` and `tests/upgrade/test_adopted_models.py`.
 
-**Open.** An older file has no trace of its other training clips. In a manifest without any of the 32, they can still become secret: `unlisted_training_clips` is expected to fail.
+**Later.** An older file has no trace of its other training clips, so `init` holds out no clip of a manifest without any of the 32.
 No file lists the sensors' own clips, which the cloud never sees.

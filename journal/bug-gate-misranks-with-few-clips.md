@@ -1,4 +1,4 @@
-# With few secret clips, the gate misranks a release and version 0 (open)
+# With few secret clips, the gate misranks a release and version 0
 
 **Found by** an independent test of poisoning.
 
@@ -43,4 +43,4 @@ On tuning seeds it also gained nothing with 4 secret leaks. With 30 trusted leak
 - With 30 trusted leaks and 200 other clips, noise-padded votes cost up to 13.5 points on 12 tuning seeds. On `field`, the gate measured a memorized share of 0.53 to 0.83 there, and so passed a release 5.7 points below version 0.
 - Single runs differ from those that were first documented, also on the commit that documented them. The five that we reran repeated exactly. We did not trace the cause; [a position's last bit](bug-noise-padded-votes.md) can change a verdict.
 
-**Tests.** `test_better_release_passes_with_few_voters_and_few_secret_clips` and `test_noise_padded_votes_of_most_voters_cost_at_most_3_points` are expected failures.
+**End.** Such a release now [awaits approval](release-gate.md#three-verdicts).

@@ -56,3 +56,22 @@ runs with 40 sensors and narrow networks, a margin of 0.03 withheld one more tha
 
 The paired test does not use the other references. A release always trails its version slightly, and a model that is retrained for a new season may trail the
 deployed release on the old season's clips. A candidate below version 0 still replaces a deployed release that is worse.
+
+## Three verdicts
+
+[No limit ranks two models on a few dozen clips](bug-gate-misranks-with-few-clips.md), and a jury of unlabelled sensors withheld 26 of 54 good models in a prototype. So where the clips cannot decide,
+the gate now asks the operator. That includes a rise that near copies among the trusted clips can explain. The comparison with the unrounded version is gone: sensors never detect with that one.
+
+On 60 clips, the Brier score and two smoothed error counts caught 77, 81 and 73% of the models that were over 5 points worse, the cross-entropy 79%, and the error count 61%, each with 1% false verdicts. We kept the cross-entropy.
+
+With only [a quarter held out](version-0.md), one unlucky sample misjudges all versions of a fleet. We had assumed that version 0's training clips were useless here, because it has memorized them.
+But a good model loses little on them, and a bad one much. Percent of versions withheld, on four families and tuning seeds (`benchmarks/learning/gate.py`):
+
+| Trusted clips | Rule | Over 5 points worse | 3 to 5 worse | 1 to 3 better | Over 3 better |
+|---|---|---|---|---|---|
+| 240 | The held-out rise exceeds 0.05 | 77 | 73 | 16 | 21 |
+| | **It exceeds 0.16 less the training clips' rise, kept within 0 to 0.09** | 95 | 82 | 13 | 2 |
+| 400 | The first | 92 | 74 | 3 | 6 |
+| | **The second** | 95 | 82 | 1 | 4 |
+
+A floor of -0.05 caught 97 to 99%, but would withhold a better model whenever version 0 has memorized wrong labels.

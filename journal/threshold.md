@@ -1,0 +1,36 @@
+# The threshold follows the fleet's background
+
+## Problem
+
+Crews record loud leaks, so a threshold between the trusted classes misses faint ones. On `utility`, the last version of 300 sensors had 76.7 with 400 clips and 72.5 with 60, and 81.1 and 80.6 at the best threshold.
+That one has 12 to 13% false positives. Where the trusted leaks are representative, it has about 6%.
+
+## Options
+
+| Option | Result |
+|---|---|
+| The 85th percentile of all sensors' scores | Gained 3.6 to 4.6 in a prototype, but assumes rare leaks. 28% of `builtin`'s clips are leaks |
+| The best threshold for the labelled sensors' clips | Gained 1.7 to 5.9 there, but attackers can own most of those sensors |
+| The median of the sensors' translations of the teacher's threshold | Keeps the teacher's bias toward loud leaks. Without a cap per district, two gateways cost it 43 points |
+| The median of each site's median or 75th percentile | The second gained 4.7 on `utility`, but lost up to 1.6 elsewhere: it does not show how wide a background is |
+| **The median of each site's 90th percentile, only ever lowering the threshold** | Chosen. Where leaks are common and unlabelled, that median is a leak's score, and nothing changes |
+
+The offset is `a * median + b`. Gains in points, rescored offline on seeds 1 to 3 with 60 to 400 clips. *Loud trusted* is `utility` with only loud trusted leaks, and *all loud* has no other leaks at all:
+
+| `a`, `b`, limit on trusted false positives | `utility` | Loud trusted | All loud | Worst of four other families |
+|---|---|---|---|---|
+| 0.8, 0.7, 10% | 2.7 | 4.8 | -1.5 | -0.2 |
+| 0.8, 0.7, 3% | 1.1 | 4.3 | -1.5 | 0.0 |
+| 0.6, 0.35, 10% | 2.5 | 4.4 | -1.1 | -0.2 |
+| 0.6, 0.7, 10% | 1.8 | 3.6 | -0.5 | 0.0 |
+| 0.6, 0.7, 5% | 1.3 | 3.6 | -0.5 | 0.0 |
+
+We took 0.6, 0.5 and 8%. With a quarter of the numbers forged in either direction, the rows with 0.6 moved by at most 0.7 points.
+
+## What failed
+
+*Loud trusted* and *all loud* have the same trusted clips and backgrounds, and differ only at the 15% of sites with a leak. We looked for evidence of faint leaks there, to spare the second its loss.
+The share of sites between the background and the loud leaks was 7 to 8% against 4 to 6%, too close for a cohort. The median score of the alarming sites does separate them,
+but a tenth of the sensors can set it, and would then cost the first fleet 5 points.
+
+Capping each district at the median district's weight would let attackers in many small districts dominate, so the cap is the third largest.

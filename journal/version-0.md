@@ -1,0 +1,39 @@
+# Which clips train version 0
+
+## Problem
+
+Where few sensors have labels, attackers can withhold what those would teach. They cannot touch version 0, but it trained on only half of the trusted clips.
+
+## What each change gains alone
+
+Accuracy / recall at 1% false positives of version 0, as means of `builtin`, `field` and `independent_a` on seeds 1 and 2:
+
+| Training clips | 30 | 60 | 120 | 200 | 280 | 400 |
+|---|---|---|---|---|---|---|
+| Random materials as before: 30% up to 50 clips, none from 100 | 80.4 / 31 | 85.2 / 46 | 87.9 / 53 | 89.3 / 60 | 89.8 / 64 | 90.6 / 64 |
+| Half of each batch on them, also while rounding | 80.3 / 31 | 85.8 / 47 | 86.9 / 51 | 88.9 / 55 | 89.6 / 60 | 89.7 / 59 |
+
+Doubling the clips gains 4.8 points from 30, and 1.3 from 200. In a prototype, materials gained 9 points where the trusted clips lacked one, and ensembles, mixup and added noise gained nothing.
+We expected materials to be free, but with many clips they cost half a point. The share is therefore 50% up to 50 clips, and 20% from 100. With 400 trusted clips of five families,
+20% gave version 0 a recall 4 higher than 50%, and the last version 1.5.
+
+## What stays held out
+
+We hoped that 30 to 50 rounds and a distillation would make a release forget version 0's clips, so that all could be trained on and still be scored. They do not.
+With 400 sensors and 400 trusted clips, on seed 1 with all or a tenth labelled:
+
+| Release's accuracy on | Secret clips that version 0 trained on | Held-out clips | Test clips |
+|---|---|---|---|
+| `field` | 99.0 | 91.0 | 89.2 |
+| `builtin` | 94.5 | 92.5 | 91.9 |
+
+With 60 clips, the first column was 10 and 11 points above the last.
+
+| Option | Result |
+|---|---|
+| Train on all; the gate's reference is a second version 0 without the secret clips | The reference is unbiased, but the release gains 3 to 11 points, and no accuracy can be reported. Chosen under 80 clips of a label: a quarter would cost most there, and measure nothing |
+| Hold out half, as before | Version 0 is about 0.6 points worse with 400 clips, and 1 with 240 |
+| **Hold out a quarter** | Chosen from 80 clips of a label. [The gate](release-gate.md#three-verdicts) makes up for the smaller sample |
+
+The settings identify the secret training clips by 16 bytes each: level differences of adjacent bands, which are mostly sampling noise. Model files and backups carry the settings,
+so no stored format changed, and a cluster of an earlier release holds out all its secret clips as before. A third role in the clips' flags would have been lost whenever a clip left the set and returned.
