@@ -73,6 +73,7 @@ def check_sensor_messages(data):
         (messages.decode_sensor_id, oscore.encode_integer),
         (messages.decode_clock_reading, messages.encode_clock_reading),
         (messages.decode_usage, messages.encode_usage),
+        (messages.decode_unanswered, messages.encode_unanswered),
         (updates.decode_key_set, updates.encode_key_set),
         (label_pages.decode_label_page, label_pages.encode_label_page),
         (reports.decode_receipt, reports.encode_receipt),

@@ -1,5 +1,6 @@
 from collections import Counter
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -8,6 +9,7 @@ from maskvote.cloud.api.status import build_status
 from maskvote.gateway.radio_meter import BUCKET_DURATION_S, WINDOW_S, RadioMeter
 from maskvote.protocol import coap
 from maskvote.protocol.backhaul_messages import MAX_CHANNEL_OCCUPANCY, RadioUse
+from maskvote.protocol.sensor_messages import Unanswered, decode_unanswered, encode_unanswered
 from tests.cloud.cluster_harness import Cluster
 from tests.sensor.radio_harness import RadioNetwork
 from tests.simulation.deterministic.scenarios import commit_rounds
@@ -15,7 +17,9 @@ from tests.simulation.deterministic.scenarios import commit_rounds
 
 def create_meter(bits_per_second=8000):
     clock = SimpleNamespace(time_s=0.0)
-    return RadioMeter(bits_per_second, lambda: clock.time_s), clock
+    meter = RadioMeter(bits_per_second, lambda: clock.time_s)
+    meter.set_sensors(dict.fromkeys(range(5), Mock(is_primary=True)))
+    return meter, clock
 
 
 def test_a_round_that_a_command_ends_keeps_the_figures():
@@ -24,7 +28,7 @@ def test_a_round_that_a_command_ends_keeps_the_figures():
     meter.add_bytes(1, 3000)
     for clock.time_s in (60.0, 61.0):
         meter.update_use(round_period_s=60, channel_count=2)
-        assert meter.use == RadioUse(2, 12_000, 9000, 0.1, 12_050, 9050, {0: 9050, 1: 3000}, 2)
+        assert meter.use == RadioUse(2, 12_000, 9000, 0.1, 12_050, 9050, {0: 9050, 1: 3000})
 
 
 def test_hourly_figures_match_a_sum_over_every_datagram():
@@ -75,12 +79,11 @@ def test_hourly_figure_matches_the_transmitted_datagrams(monkeypatch, loss_rate,
 
 
 def test_status_adds_the_use_of_a_sensor_at_both_of_its_gateways():
-    cluster = Cluster()
+    cluster = Cluster(sensor_count=60)
     primary, standby = (gateway.node.intake.radio_meter for gateway in cluster.gateways[:2])
     primary.add_bytes(0, 7_000_000)
     standby.add_bytes(0, 4_000_000)
-    standby.standby_sensors.add(0)
-    for sensor_index in range(10, 30):
+    for sensor_index in range(1, 60, 3):
         standby.add_bytes(sensor_index, 5_000_000)
     commit_rounds(cluster, 2)
     radio = build_status(cluster.leader).radio
@@ -97,18 +100,26 @@ def test_status_says_that_the_hour_is_partial_after_a_restart():
     assert build_status(cluster.leader).radio.partial_gateway_count == 1
 
 
-def test_mean_sensor_is_at_most_the_busiest_one_after_revocations():
-    cluster = Cluster()
-    for sensor_index in range(50):  # more than are active
-        cluster.gateways[0].node.intake.radio_meter.add_bytes(1000 + sensor_index, 1_000_000)
-    commit_rounds(cluster, 2)
-    radio = build_status(cluster.leader).radio
-    assert 0 < radio.hourly_mean_s <= radio.hourly_max_s
+def test_repeated_unanswered_airtime_counts_once_and_expires_by_its_age():
+    meter, clock = create_meter()
+    for fields in ((7, 50, 300), (7, 50, 300), (7, 50, 400), (8, 0, 400), (9, 60, 1)):
+        meter.add_unanswered(0, decode_unanswered(encode_unanswered(Unanswered(*fields))))
+    assert meter.get_hourly_bytes(0) == 800
+    clock.time_s = 600
+    assert meter.get_hourly_bytes(0) == 400
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nothing reveals the attempts before a failover"
-)
+def test_an_unanswered_wake_is_reported_once_after_a_power_off():
+    network = RadioNetwork(1)
+    for delays in ([], [0.01], [0.01]):
+        network.get_delays = lambda _, delays=delays: delays
+        network.run_wake(network.boot_sensor())
+    shown_bytes = sum(item.node.intake.radio_meter.get_hourly_bytes(0) for item in network.gateways.values())
+    lost_count = sum(1 if item.is_uplink else -1 for item in network.transmissions)
+    assert lost_count >= 2  # Each costs 0.02 s more listening than the harness charges.
+    assert 8 * shown_bytes / 20000 == pytest.approx(network.get_worst_hour_s() + 0.02 * lost_count, rel=0.01)
+
+
 def test_hourly_figure_includes_requests_that_no_gateway_heard():
     network = RadioNetwork(1)
     network.get_delays = lambda item: [0.01] * item.gateway_index

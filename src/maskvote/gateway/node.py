@@ -170,6 +170,9 @@ class GatewayNode:
         if district is None or district.partner != peer or is_revoked:
             self.host.counters["rejected_foreign_district"] += 1
             return
+        if isinstance(message, messages.StandbyRadioUse):
+            self.intake.radio_meter.add_standby_use(message)
+            return
         self._districts.replicators[district.index].handle_message(peer, message)
         self._check_catch_up()
 
@@ -277,6 +280,7 @@ class GatewayNode:
             self._cloud_directory.update_addresses(assignment.clouds)
             self._send_cloud_records(CLOUD_NAMES)
             self._districts.apply_assignment(assignment)
+            self.intake.radio_meter.set_sensors(self._districts.sensor_districts)
             self.intake.reports.contacts.retain_sensors(self._districts.sensor_districts)
             self.intake.field.retain_sensors(self._districts.sensor_districts)
         self._set_dial_targets()
@@ -341,6 +345,10 @@ class GatewayNode:
     def _report_radio_use(self) -> None:
         self.host.clock.call_later(RADIO_REPORT_INTERVAL_S, self._report_radio_use)
         if self.is_serving:
+            for district in self._districts:
+                peer, meter = district.partner, self.intake.radio_meter
+                if peer and peer in self._peers and (message := meter.take_standby_use(district.index)):
+                    self.host.send(peer, message)
             previous_use = self.intake.radio_meter.use
             self.intake.update_radio_use()
             if (use := self.intake.radio_meter.use) != previous_use:

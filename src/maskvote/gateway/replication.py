@@ -21,8 +21,8 @@ from maskvote.gateway.copy_queue import CopyQueue
 from maskvote.gateway.districts import ServedDistrict
 from maskvote.gateway.vote_log import VoteLog
 from maskvote.protocol.backhaul_messages import (
-    GatewayToGatewayMessage,
     HeldVotes,
+    ReplicationMessage,
     VoteCopies,
     VoteCopiesReceipt,
     VoteInventory,
@@ -163,7 +163,7 @@ class Replicator:
         delay_s = self._resume_s - self._host.clock.get_time_s()
         self._resume_timer = self._host.clock.call_later(delay_s, self._resume_backlog)
 
-    def handle_message(self, partner: str, message: GatewayToGatewayMessage) -> None:
+    def handle_message(self, partner: str, message: ReplicationMessage) -> None:
         if isinstance(message, VoteInventory):
             self._handle_inventory(partner, message)
         elif message.round_number != self._vote_log.round_number:

@@ -109,6 +109,7 @@ class RadioUse(Message, frozen=True):
     """A gateway's radio traffic during about one round period and the last hour, in bytes with headers.
 
     `hourly_top_bytes` has the busiest sensors by index, so that the cloud can add a sensor's two gateways.
+    `hourly_max_sensor_bytes` includes each StandbyRadioUse.
     """
 
     sensor_count: Count = 0
@@ -118,14 +119,20 @@ class RadioUse(Message, frozen=True):
     hourly_bytes: Count = 0
     hourly_max_sensor_bytes: Count = 0
     hourly_top_bytes: Annotated[dict[int, Count], msgspec.Meta(max_length=64)] = {}
-    hourly_sensor_count: Count = 0  # of those whose primary this gateway is
-    is_hour_complete: bool = False  # False within an hour of the gateway's start
+    is_hour_complete: bool = False  # False within an hour of a start, or a change of a district's gateways
 
 
 class RadioReport(Message, frozen=True, tag=69):
     """Updates `GatewayState.radio_use` between versions, as during a rollout."""
 
     radio_use: RadioUse
+
+
+class StandbyRadioUse(Message, frozen=True, tag=79):
+    """What a standby has metered since its last such message: bytes by age in minutes, and by sensor."""
+
+    district: int
+    sizes_bytes: dict[Count, dict[int, Count]]
 
 
 class CohortPosition(msgspec.Struct, frozen=True, array_like=True):
@@ -490,7 +497,8 @@ GatewayToCloudMessage = (
     | StatusReport
     | GatewayReportReply
 )
-GatewayToGatewayMessage = VoteInventory | VoteCopies | VoteCopiesReceipt | HeldVotes
+ReplicationMessage = VoteInventory | VoteCopies | VoteCopiesReceipt | HeldVotes
+GatewayToGatewayMessage = ReplicationMessage | StandbyRadioUse
 
 # By (sender role, receiver role). Any other type fails to decode, so a gateway cannot speak as a cloud node.
 DECODERS: dict[tuple[Role, Role], msgspec.msgpack.Decoder[Any]] = {

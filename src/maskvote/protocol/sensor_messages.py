@@ -36,6 +36,7 @@ MAX_SLEEP_S = 86400
 MIN_PERIOD_S, MAX_PERIOD_S = 2**-7, 65504  # as a reply states it; the maximum is that of float16
 MAX_UNLOGGED_VOTE_COUNT = 8  # per sensor
 MAX_VOTE_HEADER_BYTES = 10 + HASH_PREFIX_SIZE_BYTES
+_UNANSWERED_SIZE_BITS = 21
 FETCH_HEADER = struct.Struct(">BBeB3s")
 
 VOTE_STATUS_CODES = {
@@ -94,6 +95,7 @@ class RequestSection(IntEnum):
     TOKEN_REQUEST = 1
     REVIEW_INPUTS = 2
     REPLY_LIMIT = 3
+    UNANSWERED = 7
     STATUS = 15  # until reports have replaced statuses
 
 
@@ -151,6 +153,14 @@ class ClockReading(msgspec.Struct, frozen=True, array_like=True):
 
     clock_id: bytes
     time_s: int
+
+
+class Unanswered(msgspec.Struct, frozen=True):
+    """Airtime without an answer, and its mean age. `serial` changes once a gateway has accepted it."""
+
+    serial: int
+    age_minutes: int
+    size_bytes: int
 
 
 class Vote(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -348,6 +358,18 @@ def decode_reply_limit(data: bytes) -> int:
     if (limit_bytes := PayloadReader(data).read_varint()) < MIN_REPLY_LIMIT_BYTES:
         raise ValueError(f"the reply limit is {limit_bytes}, expected at least {MIN_REPLY_LIMIT_BYTES}")
     return limit_bytes
+
+
+def encode_unanswered(airtime: Unanswered) -> bytes:
+    size_bytes = min(airtime.size_bytes, 2**_UNANSWERED_SIZE_BITS - 1)
+    return bytes([airtime.serial, airtime.age_minutes]) + encode_varint(size_bytes)
+
+
+def decode_unanswered(data: bytes) -> Unanswered:
+    reader = PayloadReader(data)
+    (serial, age_minutes), size_bytes = reader.read_bytes(2), reader.read_varint(_UNANSWERED_SIZE_BITS)
+    reader.check_end()
+    return Unanswered(serial, age_minutes, size_bytes)
 
 
 def encode_vote_request(vote: Vote) -> bytes:

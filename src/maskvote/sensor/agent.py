@@ -11,6 +11,7 @@ from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.keys import is_key_set_valid
 from maskvote.protocol.label_pages import decode_label_page
 from maskvote.protocol.releases import Release
+from maskvote.protocol.reports import Report
 from maskvote.protocol.sensor_messages import FetchReply, FetchRequest, Participation, Section, Vote
 from maskvote.protocol.updates import decode_key_set
 from maskvote.protocol.versions import Version, compute_version_hash
@@ -29,6 +30,7 @@ from maskvote.sensor.report_queries import ReportQueries
 from maskvote.sensor.reporter import Reporter
 from maskvote.sensor.review_inputs import ReviewInputs
 from maskvote.sensor.state import VOTE_TABLE, SensorStore, VoteRecord
+from maskvote.sensor.unanswered_airtime import UnansweredAirtime
 from maskvote.sensor.update_checks import UpdateChecks
 from maskvote.sensor.wake_timing import WakeTiming
 
@@ -92,7 +94,15 @@ class SensorAgent:
         self._checks = UpdateChecks(store, config, self.settings, self.models, self.budget, self.clock)
         limits = DatagramLimits(store, self.journal, self.budget.max_datagram_bytes)
         self._link = RadioLink(
-            store, config, self.budget, self.timing, self._checks, limits, send_datagram, count_addresses
+            store,
+            config,
+            self.budget,
+            self.timing,
+            self._checks,
+            limits,
+            UnansweredAirtime(store, self.clock),
+            send_datagram,
+            count_addresses,
         )
         self._reports = ReportQueries(self._link, self.reporter)
         self._wake_start_s = host.duration_clock.get_time_s()
@@ -204,12 +214,13 @@ class SensorAgent:
         def start_fetch(client: GatewayClient) -> None:
             nonlocal is_resumed, request
             is_resumed, request = self._link.download is not None, self._build_request(client)
-            extend_request = partial(self.reporter.extend_request, client.gateway_index)
+            extend_request = partial(self._extend_request, client.gateway_index)
             client.start_fetch(request, self._link.download, extend_request)
             contacted[client.gateway_index] = client
 
         def handle_reply(client: GatewayClient, reply: FetchReply | VoteStatus) -> bool:
             assert isinstance(reply, FetchReply)
+            self._link.unanswered.confirm_request()
             for section in (Section.VERSION, Section.RELEASE, Section.TEACHER) * (
                 is_resumed and self._checks.is_download_outdated
             ):
@@ -257,6 +268,12 @@ class SensorAgent:
         is_invited = self.version.invites_everyone and self.version.is_training
         operation.is_vote_due = is_cross_check and is_invited and not self.reporter.list_urgent_gateways()
         self._link.run_operation(operation)
+
+    def _extend_request(
+        self, gateway_index: int, request: FetchRequest, max_size_bytes: int
+    ) -> tuple[FetchRequest, Report | None]:
+        request, report = self.reporter.extend_request(gateway_index, request, max_size_bytes)
+        return self._link.unanswered.extend_request(request, max_size_bytes), report
 
     def _check_updates(self, clients: list[GatewayClient], on_done: Callable[[], None]) -> None:
         """Query the one in `clients`, if any, for a version and a release, if its update check is due."""

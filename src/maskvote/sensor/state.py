@@ -16,6 +16,7 @@ VERSION_TABLE, RELEASE_TABLE, VOTE_TABLE = "version", "release", "vote"
 DOWNLOAD_TABLE, GENERATION_TABLE, LEDGER_TABLE = "download", "generations", "ledger"
 WAKE_TABLE, CLOCK_TABLE, ADDRESS_TABLE, UPDATE_CHECK_TABLE = "wakes", "clock", "addresses", "update_checks"
 JOURNAL_TABLE, BATCH_TABLE, REPORT_TABLE = "journal", "batches", "report_cursors"
+UNANSWERED_TABLE = "unanswered_airtime"
 DATAGRAM_LIMIT_TABLE, IMPORT_OFFSET_TABLE = "datagram_limits", "import_offset"
 
 _ROW_FORMAT = b"\x01"

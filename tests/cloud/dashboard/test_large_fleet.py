@@ -197,7 +197,7 @@ def test_versions_keep_their_accuracy_and_the_chart_ends_on_a_rollback(relay, pa
     release, versions = relay.overview.release, relay.overview.versions
     show_overview(relay, page, release=replace(release, trusted_accuracy=70))
     assert read_table(page, "versions")[10][-2:] == ["85.0%", "deployed"]
-    rollback = VersionRow(31, TIME_S, "rollback", True, "", source_version=20)
+    rollback = VersionRow(31, TIME_S, "rollback", True, "", trusted_accuracy=85, source_version=20)
     show_overview(relay, page, release=replace(release, number=31), versions=[*versions, rollback])
     points = page.get_attribute("#accuracy polyline", "points").split()
     assert len(points) == 31 and points[-1].split(",")[1] == points[19].split(",")[1]

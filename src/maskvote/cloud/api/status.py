@@ -1,14 +1,14 @@
 """One node's assessment of the cluster: its health, the reason, and the figures behind both."""
 
 import bisect
-from collections import Counter
 
 import numpy as np
 
 from maskvote.cloud.api.advice import find_advice
-from maskvote.cloud.api.views import Health, NodeRow, NodeState, RadioSummary, RoundProgress, Status
+from maskvote.cloud.api.radio_summary import summarize_radio
+from maskvote.cloud.api.views import Health, NodeRow, NodeState, RoundProgress, Status
 from maskvote.cloud.node import CloudNode, RoundStatus
-from maskvote.cloud.state.operators import OPERATIONS_PART, CloudRecord, CloudRegistry, Operations
+from maskvote.cloud.state.operators import CloudRecord, CloudRegistry
 from maskvote.cloud.state.report_keys import list_missing_report_keys
 from maskvote.protocol.entries import decode_record
 from maskvote.protocol.keys import get_cloud_name, get_gateway_name
@@ -58,7 +58,7 @@ def build_status(node: CloudNode) -> Status:
         clouds=clouds,
         gateways=gateways,
         progress=progress,
-        radio=_summarize_radio(node, round_status, progress.active_sensors) if progress else None,
+        radio=summarize_radio(node.state, round_status.radio_use) if progress else None,
         cloud_registry=_build_cloud_registry(node.state.topology),
         delayed_round=delayed_round,
         commit_index=log.commit_index,
@@ -248,25 +248,4 @@ def _build_progress(node: CloudNode, status: RoundStatus) -> RoundProgress:
         release_note=note,
         missing_leak_clips=missing_leak_count,
         missing_no_leak_clips=missing_no_leak_count,
-    )
-
-
-def _summarize_radio(node: CloudNode, status: RoundStatus, active_sensor_count: int) -> RadioSummary:
-    budget = node.state.read_part(OPERATIONS_PART, Operations).radio_budget
-    uses, seconds_per_byte = status.radio_use.values(), 8 / budget.bits_per_second
-    heard_count = sum(use.sensor_count for use in uses)
-    hourly_bytes: Counter[int] = Counter()
-    for use in uses:
-        hourly_bytes.update(use.hourly_top_bytes)
-    hourly_max_bytes = max([0, *hourly_bytes.values(), *(use.hourly_max_sensor_bytes for use in uses)])
-    hourly_sensor_count = max(1, active_sensor_count, sum(use.hourly_sensor_count for use in uses))
-    complete_gateways = {index for index, use in status.radio_use.items() if use.is_hour_complete}
-    return RadioSummary(
-        budget,
-        mean_s=seconds_per_byte * sum(use.total_bytes for use in uses) / max(1, heard_count),
-        max_s=seconds_per_byte * max((use.max_sensor_bytes for use in uses), default=0),
-        hourly_mean_s=seconds_per_byte * sum(use.hourly_bytes for use in uses) / hourly_sensor_count,
-        hourly_max_s=seconds_per_byte * hourly_max_bytes,
-        channel_occupancy={index: use.channel_occupancy for index, use in status.radio_use.items()},
-        partial_gateway_count=len(set(node.state.topology.list_enrolled_gateways()) - complete_gateways),
     )

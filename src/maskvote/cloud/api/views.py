@@ -60,8 +60,8 @@ class RadioSummary(msgspec.Struct, frozen=True):
     """The airtime that the gateways have counted.
 
     `mean_s` and `max_s` cover the sensors that they heard in about one round period. The hourly figures cover
-    all active sensors in the last hour, and any revoked in it. They lack some traffic of
-    `partial_gateway_count` gateways, which are down or started within that hour.
+    the active sensors of the connected gateways in the last hour. They lack some traffic of
+    `partial_gateway_count` gateways, which are down or lost, or started or changed within that hour.
     """
 
     budget: RadioBudget
