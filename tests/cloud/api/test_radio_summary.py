@@ -86,6 +86,7 @@ def test_count_is_partial_after_an_override(monkeypatch):
     cluster.scheduler.run_for(15)
     radio = build_status(cluster.leader).radio
     assert radio.partial_gateway_count == 3
-    # Gateways 0 and 1 serve the 6 sensors of districts 0, 1 and 4, and have heard those of the first two.
-    heard_bytes = sum(cluster.radio.metered_bytes[cluster.sensors[index].name] for index in (0, 1, 5, 6))
-    assert radio.hourly_mean_s == pytest.approx(8 * heard_bytes / 6 / radio.budget.bits_per_second, rel=0.1)
+    served = (0, 1, 4, 5, 6, 9)  # The other districts have no gateway left, so their use is unknown.
+    meters = [gateway.node.intake.radio_meter for gateway in cluster.gateways[:2]]
+    mean_bytes = np.mean([sum(meter.get_hourly_bytes(index) for meter in meters) for index in served])
+    assert radio.hourly_mean_s == pytest.approx(8 * mean_bytes / radio.budget.bits_per_second)
