@@ -4,15 +4,24 @@ import json
 import subprocess
 import sys
 
+import pytest
+
 from maskvote.model.model_file import load_model
 from tests.cli.test_initial_release import InitializedCluster
-from tests.provisioning.running_cluster import run_cli
-from tests.upgrade.clips import SENSOR_NAMES, write_clips, write_sensor_clips, write_trusted_clips
+from tests.provisioning.running_cluster import run_cli, wait_until
+from tests.upgrade.clips import (
+    SENSOR_NAMES,
+    write_clips,
+    write_leak_nights,
+    write_sensor_clips,
+    write_trusted_clips,
+)
 
 ADVICE = "add 100 leak and 100 no_leak clips"
 
 
-def test_release_awaits_approval_until_enough_clips_are_added(tmp_path):
+@pytest.fixture
+def cluster(tmp_path):
     fleet_file, directory = tmp_path / "fleet.csv", tmp_path / "cluster"
     fleet_file.write_text("sensor_id,district_id\n" + "".join(f"{name},D0\n" for name in SENSOR_NAMES))
     options = ("--width", 8, "--rounds", 2, "--round-period-s", 1, "--radio-bits-per-second", 10**8)
@@ -24,20 +33,27 @@ def test_release_awaits_approval_until_enough_clips_are_added(tmp_path):
     (tmp_path / "orders.csv").write_text("sensor_id,start,end,label\nS0,2026-01-01,2026-01-20,leak\n")
     with InitializedCluster(directory) as cluster:
         cluster.run("labels", "import", tmp_path / "orders.csv")
-        cluster.start_sensors()
-        progress = cluster.wait_for_status(lambda status: status.progress.unapproved_version).progress
-        assert progress.released_version is None and ADVICE in progress.release_note
-        assert f"too few clips; {ADVICE}" in cluster.run("status")
-        assert {row["trusted_accuracy"] for row in cluster.list_versions()} == {None}
+        yield cluster
 
-        cluster.run("approve", number := progress.unapproved_version)
-        assert cluster.client.get_status().progress.released_version == number
 
-        cluster.run("trusted", "add", write_clips(tmp_path / "more", 7, [8000] * 200))
-        assert "trusted add" not in cluster.run("status")
-        cluster.run("retrain")
-        cluster.wait_for_status(lambda status: status.progress.released_version > number)
-        assert max(row["trusted_accuracy"] or 0 for row in cluster.list_versions()) > 80
+def test_version_0_raises_alarms_while_the_release_awaits_approval(cluster):
+    write_leak_nights(cluster.directory / "recordings")
+    cluster.start_sensors()
+    progress = cluster.wait_for_status(lambda status: status.progress.unapproved_version).progress
+    assert progress.released_version is None and ADVICE in progress.release_note
+    assert f"too few clips; {ADVICE}" in cluster.run("status")
+    assert {row["trusted_accuracy"] for row in cluster.list_versions()} == {None}
+    wait_until(lambda: f"{SENSOR_NAMES[-1]},D0,leak" in cluster.run("alarms", "--csv"), "the leak's alarm")
+    cluster.run("approve", progress.unapproved_version)
+    assert cluster.client.get_status().progress.released_version == progress.unapproved_version
+
+
+def test_release_needs_no_approval_once_enough_clips_are_added(cluster, tmp_path):
+    cluster.run("trusted", "add", write_clips(tmp_path / "more", 7, [8000] * 200))
+    assert "trusted add" not in cluster.run("status")
+    cluster.start_sensors()
+    cluster.wait_for_status(lambda status: status.progress.released_version)
+    assert max(row["trusted_accuracy"] or 0 for row in cluster.list_versions()) > 80
 
 
 def test_simulate_approves_and_says_so(tmp_path):
