@@ -113,7 +113,8 @@ class Sensors:
             for time_s in self._clip_times_s[journal.next_number : self.night_count].tolist():
                 stamps = journal.last_scan, journal.get_stamp()
                 journal.add_batch(Batch(BatchSource.FILE_TIMES, *stamps, 1, time_s, time_s), 0)
-            journal.record_scan(journal.get_stamp())
+            if self.night_count >= HISTORY_NIGHT_COUNT:  # The first scan finds the earlier nights.
+                journal.record_scan(journal.get_stamp())
             agent.reporter.has_recorder = True
             if release is not None:
                 self._score_batches(

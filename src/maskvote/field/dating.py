@@ -87,7 +87,11 @@ def _build_scan(timeline: Timeline, batches: list[Batch]) -> _Scan:
 
 def _date_scans(scans: list[_Scan], schedule_times_s: set[int], calendar: NightCalendar) -> list[BatchDate]:
     offsets, dates = [scan.get_offsets() for scan in scans], list[BatchDate]()
-    is_late = [0 not in offsets[index] and _is_backlog(scans, index) for index in range(len(scans))]
+    is_late: list[bool] = []
+    for index, scan in enumerate(scans):
+        is_continued = any(is_late[-1:]) and scan.end_s - scans[index - 1].end_s < FILE_TIME_TOLERANCE_S
+        is_past = 0 not in offsets[index] and scan.last_file_s < scan.latest_s + FILE_TIME_TOLERANCE_S
+        is_late.append(is_past and (is_continued or _is_backlog(scans, index)))
     errors = [range(0) if 0 in own or late else own for own, late in zip(offsets, is_late, strict=True)]
     offset_s = previous_s = 0  # of the latest batch that is no outlier
     for index, scan in enumerate(scans):
@@ -122,7 +126,7 @@ def _is_backlog(scans: list[_Scan], index: int) -> bool:
     """Whether the files of this scan, or of two adjacent ones, appeared faster than they were recorded."""
     scan = scans[index]
     pairs = [(scan, scan), *pairwise(scans[max(0, index - 1) : index + 2])]
-    return scan.last_file_s < scan.latest_s + FILE_TIME_TOLERANCE_S and any(
+    return any(
         last.last_file_s - first.first_file_s > last.end_s - first.start_s + MIN_BACKLOG_S
         if first is last
         else last.last_file_s - first.last_file_s > MIN_BACKLOG_S > last.end_s - first.end_s
