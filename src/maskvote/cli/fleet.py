@@ -99,11 +99,10 @@ def _report_open_alarms(session: Session, names: list[str]) -> None:
         print(f"Cannot check these sensors for open alarms: {error}", file=sys.stderr)
         return
     revoked = {name.casefold() for name in names}
-    for name, state in {event.sensor_id: event.state for event in events}.items():
-        if state != "clear" and name.casefold() in revoked:
-            message = (
-                f"{format_cell(name)} has an open {state} alarm, which `maskvote alarms` will no longer list."
-            )
+    states = {event.sensor_id: event.state for event in events if event.cause != "revocation"}
+    for name, state in states.items():
+        if state in ("leak", "uncertain") and name.casefold() in revoked:
+            message = f"{format_cell(name)} has an open {state} alarm, which ends with the revocation."
             print(message, file=sys.stderr)
 
 

@@ -35,7 +35,7 @@ def create_snapshot():
     contacts["contact_s"][2::500] -= 5 * NIGHT_LENGTH_S
     alarms["number"], alarms["score_bin"], alarms["start_s"] = 1, THRESHOLD_BIN + 20, start_s
     alarms["state"][::100], alarms["state"][1::1000] = AlarmState.LEAK, AlarmState.UNCERTAIN
-    alarms["state"][2::500] = AlarmState.SILENT
+    alarms["state"][2::500], alarms["start_s"][2::500] = AlarmState.SILENT, contacts["contact_s"][2::500]
     leak_events = encode_events([AlarmEvent(False, 1, 1, start_s, 1, AlarmState.LEAK)])
     return FieldSnapshot(
         time_s=TIME_S,

@@ -12,11 +12,10 @@ from maskvote.cloud.api.dashboard.page import render_dashboard
 from maskvote.cloud.api.views import VersionRow
 from maskvote.cloud.field.queries import build_field_overview
 from maskvote.errors import InputError, StalledError
-from maskvote.protocol.field_messages import NIGHT_LENGTH_S
 from tests.cloud.dashboard import browser
 from tests.cloud.dashboard.browser import read_figures, read_table, wait_for_banner
 from tests.cloud.dashboard.large_fleet import DISTRICT_NAMES, TIME_S, create_overview, create_snapshot
-from tests.field.test_delivery import FieldCluster
+from tests.field.alarm_harness import AlarmCluster
 
 pytestmark = browser.needs_chromium
 
@@ -166,7 +165,7 @@ def test_the_page_warns_before_the_first_release(relay, page):
         field=replace(field, alarms=replace(field.alarms, alarms=[], has_release=False)),
         release=None,
     )
-    assert "no sensor detects leaks" in page.inner_text("#health.warning")
+    assert "detect leaks with version 0" in text
     assert "No release" in page.locator("#findings a").all_text_contents()
     assert (
         "no sensor detects leaks" in (text := page.inner_text("#alarms")) and "No sensor reports" not in text
@@ -185,8 +184,9 @@ def test_the_radio_bar_warns_near_the_budget_and_of_a_partial_count(relay, page,
 
 def test_a_district_shows_the_figures_that_are_known_and_no_others(relay, page):
     snapshot = create_snapshot()
-    snapshot.statuses[snapshot.districts == 200], snapshot.reported_districts[200] = 0, False
-    snapshot.statuses["evaluation"][snapshot.districts == 201] = (2, 0, 2, 0)
+    snapshot.summaries[snapshot.districts == 200] = 0
+    snapshot.contacts[snapshot.districts == 200], snapshot.reported_districts[200] = 0, False
+    snapshot.summaries["evaluation"][snapshot.districts == 201] = (2, 0, 2, 0)
     show_overview(relay, page, field=build_field_overview(snapshot, 100))
     rows = {row[0]: row for row in read_table(page, "districts")}
     assert (rows["district-200"][1], rows["district-200"][6]) == ("no report", "n/a")
@@ -226,20 +226,16 @@ def test_each_failure_names_its_cause(relay, page):
 
 
 def test_a_clusters_alarm_and_silence_follow_the_time(relay, page):
-    field = FieldCluster()
-    field.hear_nights(0, is_leak=True)
-    field.wait_until(
-        lambda: any(field.list_alarm_states()) and field.take_snapshot().statuses["contact_s"].all()
-    )
+    cluster = AlarmCluster()
+    for sensor, letters in enumerate(("LLLL", "Q", "Q")):
+        cluster.report_nights(sensor, letters)
 
-    def show_snapshot(delay_s):
-        show_overview(relay, page, field=build_field_overview(field.take_snapshot(delay_s), 100))
+    def show_snapshot(day):
+        cluster.set_time(day, 8.5)
+        show_overview(relay, page, field=build_field_overview(cluster.take_snapshot(), 100))
         ((name, _, _, _, night_count, *_),) = read_table(page, "alarms")
-        assert name == field.sensors[0].name
+        assert name == cluster.sensors[0].name
         return int(night_count), [row[-1] for row in read_table(page, "silent")].count("no radio contact")
 
-    night_count, silent_count = show_snapshot(0)
-    assert silent_count == 0
-    assert show_snapshot(NIGHT_LENGTH_S) == (night_count + 1, 0)
-    assert show_snapshot(2 * NIGHT_LENGTH_S + 60)[1] == len(field.sensors) - 1
+    assert list(map(show_snapshot, range(3))) == [(4, 0), (4, 0), (4, 2)]
     assert read_table(page, "alarms")[0][2] == "leak, no radio contact"
