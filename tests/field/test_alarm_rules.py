@@ -129,6 +129,19 @@ def test_lying_sensors_cannot_raise_the_threshold_above_most_trusted_leaks():
     assert point.is_limited and np.mean(point.rule.threshold_bin < LEAK_BINS) >= 0.85
 
 
+def test_no_threshold_suits_both_a_noisy_tenth_of_the_fleet_and_liars_who_send_the_same_reports():
+    """The limit in docs/fault-model.md. The rule lies between both answers, and says that it is limited."""
+    bins = draw_bins(4, 10_000)
+    bin_without_liars = derive_threshold(bins, 0.2, 255)
+    bins[:1000, 4:10] = 129 + np.random.default_rng(4).exponential(10, (1000, 1))
+    history = create_history(bins)
+    rates = 1000 * history.count_peaks()[::-1].cumsum()[::-1] / history.count_sensor_nights()
+    bin_for_noise = np.argmax(rates[1:] <= 2 * 0.2)
+    assert np.mean(bin_without_liars < LEAK_BINS) - np.mean(bin_for_noise < LEAK_BINS) > 0.3
+    point = derive_operating_point(history, LEAK_BINS, 0.2, nights.DEFAULT_RULE)
+    assert point.is_limited and bin_without_liars < point.rule.threshold_bin < bin_for_noise
+
+
 def test_a_fleet_that_is_noisy_throughout_may_raise_it_further():
     point = derive_operating_point(create_history(draw_bins(4, 5000) + 30), LEAK_BINS, 1, nights.DEFAULT_RULE)
     assert 0.7 <= np.mean(point.rule.threshold_bin < LEAK_BINS) < 0.75

@@ -165,11 +165,9 @@ def test_the_page_warns_before_the_first_release(relay, page):
         field=replace(field, alarms=replace(field.alarms, alarms=[], has_release=False)),
         release=None,
     )
-    assert "detect leaks with version 0" in text
+    assert "version 0" in page.inner_text("#health.warning")
     assert "No release" in page.locator("#findings a").all_text_contents()
-    assert (
-        "no sensor detects leaks" in (text := page.inner_text("#alarms")) and "No sensor reports" not in text
-    )
+    assert "detect leaks with version 0" in page.inner_text("#alarms")
 
 
 @pytest.mark.parametrize(("airtime_s", "state"), [(23, "bar "), (25, "bar warning"), (31, "bar critical")])
