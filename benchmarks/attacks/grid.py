@@ -98,11 +98,11 @@ def load_case_fleet(case: Case, scenario: Scenario) -> tuple[FleetData, np.ndarr
     is_labelled = np.argsort(order) < case.sensor_count * case.labelled_percent / 100
     classes = [rng.permutation(np.flatnonzero(fleet.trusted.labels == label)) for label in (False, True)]
     rows = np.sort(np.concatenate([members[: case.trusted_count // 2] for members in classes]))
-    train = [
-        clips if has_labels else clips.select_rows(slice(0))
-        for clips, has_labels in zip(fleet.train, is_labelled, strict=True)
-    ]
-    return replace(fleet, train=train, trusted=fleet.trusted.select_rows(rows)), rows
+    pairs = list(zip(fleet.train, is_labelled, strict=True))
+    train = [clips.select_rows(slice(None if has_labels else 0)) for clips, has_labels in pairs]
+    unlabelled = [clips.features[: 0 if has_labels else None] for clips, has_labels in pairs]
+    trusted = fleet.trusted.select_rows(rows)
+    return replace(fleet, train=train, unlabelled_features=unlabelled, trusted=trusted), rows
 
 
 @cache

@@ -113,11 +113,13 @@ def test_neither_test_rows_nor_row_order_affect_training(tmp_path):
     assert list_paths(first, first.trusted_rows) == list_paths(second, second.trusted_rows)
 
 
-def test_sensor_with_only_unlabelled_clips_is_in_the_fleet_without_training_clips(tmp_path):
+def test_sensor_with_only_unlabelled_clips_holds_them_for_review_rounds(tmp_path):
     rows = [*ROWS, ("x.wav", "s2", "d10", "", "train"), ("y.wav", "s1", "d10", " ", "train")]
     fleet = read_recorded_fleet(write_manifest(tmp_path, rows), 1)
     assert fleet.sensor_names == ("s9", "s10", "s1", "s2")
-    assert [len(clips) for clips in load_fleet_data(fleet)[0].train] == [2, 1, 1, 0]
+    data = load_fleet_data(fleet)[0]
+    assert [len(clips) for clips in data.train] == [2, 1, 1, 0]
+    assert data.unlabelled_counts.tolist() == [0, 0, 1, 1]
 
 
 @pytest.mark.parametrize(("original", "line_number"), [("a.wav", 2), ("e.wav", 6)])

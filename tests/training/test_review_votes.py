@@ -1,7 +1,10 @@
 """A sensor's vote in a review round."""
 
+import itertools
+
 import numpy as np
 import pytest
+from scipy.special import expit
 
 from maskvote.model.clips import concatenate_clips
 from maskvote.model.features import DENSITY_FLOOR, FINE_BAND_COUNT
@@ -45,6 +48,24 @@ def test_vote_uses_only_the_latest_32_clips():
     assert np.array_equal(votes[0], votes[1]) and not np.array_equal(votes[1], votes[2])
 
 
+def test_older_labelled_clips_replace_at_most_half_of_the_latest():
+    labels = np.int8([1] * 3 + [0] * 20 + [NO_LABEL] * 50)
+    assert review_votes.list_reviewed_rows(labels).tolist() == [*range(3), *range(15, 23), *range(52, 73)]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_leak_posterior_equals_an_enumeration_of_all_labels(seed):
+    margins = np.random.default_rng(seed).normal(0, 2, 2 + 2 * seed).astype(np.float32)
+    labels = np.array(list(itertools.product((0, 1), repeat=len(margins))))
+    counts, shares = labels.sum(axis=1), review_votes.LEAK_SHARES
+    priors = review_votes.LEAK_SHARE_PRIOR @ (shares**counts * (1 - shares) ** (len(margins) - counts))
+    is_run = ((np.diff(labels, prepend=0) == 1).sum(axis=1) == 1) & (counts >= review_votes.MIN_RUN_LENGTH)
+    priors += review_votes.RUN_PRIOR * is_run / max(1, is_run.sum())
+    likelihoods = review_votes.LIKELIHOOD_FLOOR + expit((2 * labels - 1) * margins / review_votes.TEMPERATURE)
+    expected = np.average(labels, axis=0, weights=priors * likelihoods.prod(axis=1))
+    np.testing.assert_allclose(review_votes.compute_leak_posterior(margins), expected, atol=1e-5)
+
+
 def test_eight_shared_sounds_take_one_byte_per_used_feature():
     band_count = load_genesis()[0].scaling.band_count
     assert len(create_site(load_fleet().test.features).shared_sounds) == 8 * 2 * (
@@ -57,7 +78,7 @@ def test_site_prior_removes_an_isolated_alarm_and_completes_a_run_of_alarms():
         np.float32([margin, *[3] * count, *[-3] * (31 - count)]) for margin, count in ((1, 0), (-0.1, 24))
     )
     assert review_votes.compute_leak_posterior(isolated)[0] < 0.2
-    assert review_votes.compute_leak_posterior(frequent)[0] > 0.5
+    assert review_votes.compute_leak_posterior(np.insert(frequent[1:], 12, frequent[0]))[12] > 0.9
 
 
 def test_sound_excludes_its_clips_gain_and_slope():
@@ -70,7 +91,10 @@ def test_transplanted_leaks_score_higher_than_transplanted_other_sounds():
     (settings, _, publication), margins = load_genesis(), []
     for index, clips in enumerate(load_fleet().train[:20]):
         site = review_site(
-            settings, Teachers(publication, publication), create_site(clips.features[~clips.labels], index)
+            settings,
+            publication,
+            Teachers(publication, publication),
+            create_site(clips.features[~clips.labels], index),
         )
         batch = review_votes.draw_review_batch(settings, 0, site)
         margins.append(

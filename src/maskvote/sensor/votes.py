@@ -14,7 +14,7 @@ from maskvote.release.threshold import compute_threshold_statistic
 from maskvote.sensor.config import Enrollment
 from maskvote.sensor.review_inputs import ReviewInputs
 from maskvote.training.local_training import compute_expected_vote
-from maskvote.training.review_votes import MAX_CLIP_COUNT, NO_LABEL, Site, compute_review_vote
+from maskvote.training.review_votes import NO_LABEL, Site, compute_review_vote, list_reviewed_rows
 from maskvote.training.shared_sounds import SOUND_GROUP_COUNT, select_shared_sounds
 from maskvote.training.vote import encode_vote
 
@@ -56,7 +56,7 @@ class VoteComputer:
             shared_sounds = review.downloaded_clips or self._get_enrolled_sounds(sensor_index)
             site, rows = (
                 Site(sensor_index, features, labels, shared_sounds),
-                np.arange(len(labels))[-MAX_CLIP_COUNT:],
+                list_reviewed_rows(labels),
             )
             expected = compute_review_vote(settings, publication, teachers, site)
         else:

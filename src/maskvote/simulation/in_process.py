@@ -5,7 +5,7 @@ there loses a round to its radio, or first contact takes more than one period.
 """
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from functools import cached_property, partial
 
 import numpy as np
@@ -42,7 +42,7 @@ from maskvote.simulation.sites import build_site
 from maskvote.simulation.training_setup import create_registry, create_scenario_settings, plan_scenario
 from maskvote.training.cohort import CohortIndex, advance_cohort
 from maskvote.training.local_training import compute_expected_votes
-from maskvote.training.review_votes import ReviewedSite, Teachers, compute_review_votes, review_site
+from maskvote.training.review_votes import Teachers, compute_review_votes
 from maskvote.training.shared_sounds import SOUND_GROUP_COUNT, select_shared_sounds
 from maskvote.training.vote import encode_votes
 
@@ -103,7 +103,6 @@ class _Reviewer:
     settings: TrainingSettings
     teachers: Teachers
     shared_sounds: list[bytes]
-    sites: dict[int, ReviewedSite] = field(default_factory=dict)
 
     def compute_votes(
         self,
@@ -112,12 +111,11 @@ class _Reviewer:
         unlabelled: Sequence[NDArray[np.float32]],
         indexes: NDArray[np.int64],
     ) -> NDArray[np.float32]:
-        sites = {} if isinstance(clips, OnDemandClips) else self.sites
-        for index in set(indexes.tolist()) - set(sites):
-            sounds = self.shared_sounds[index % SOUND_GROUP_COUNT]
-            site = build_site(index, clips[index], unlabelled[index], sounds)
-            sites[index] = review_site(self.settings, self.teachers, site)
-        return compute_review_votes(self.settings, publication, [sites[index] for index in indexes.tolist()])
+        sites = (
+            build_site(index, clips[index], unlabelled[index], self.shared_sounds[index % SOUND_GROUP_COUNT])
+            for index in indexes.tolist()
+        )
+        return compute_review_votes(self.settings, publication, self.teachers, sites)
 
 
 def _create_reviewer(settings: TrainingSettings, teachers: Teachers, trusted: LabelledClips) -> _Reviewer:

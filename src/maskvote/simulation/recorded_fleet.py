@@ -56,6 +56,7 @@ class RecordedFleet:
     row_sensors: NDArray[np.int64]  # by row; -1 if the row names no sensor of the fleet
     row_districts: NDArray[np.int64]  # by row; -1 if the row names no district of the fleet
     train_rows: Rows  # those with a label, ordered by sensor
+    unlabelled_rows: Rows  # the other train rows, likewise
     trusted_rows: Rows
     test_rows: Rows
 
@@ -208,12 +209,15 @@ def read_recorded_fleet(manifest_path: Path, seed: int) -> RecordedFleet:
         for sensor, district in zip(sensors, districts, strict=True)
     ]
     train_rows = rows["train"][~np.isin(rows["train"], trusted_rows)]
+    unlabelled_rows = sort_rows_by_path(
+        manifest, np.flatnonzero(is_distinct & ~is_labelled & (splits == "train"))
+    )
     sizes = Counter(sensor_districts.values())
 
     if not is_distinct.all():
         line_number = table.line_numbers[int(is_distinct.argmin())]
         notes.append(f"Ignoring {(~is_distinct).sum()} repeated rows, the first on line {line_number}.")
-    if not len(train_rows):
+    if not len(train_rows) + len(unlabelled_rows):
         raise InputError(f"{table.path}: column 'label': no labelled train row is left for the sensors")
     return RecordedFleet(
         manifest,
@@ -226,6 +230,7 @@ def read_recorded_fleet(manifest_path: Path, seed: int) -> RecordedFleet:
         row_sensors,
         np.array(row_districts, np.int64),
         train_rows[np.argsort(row_sensors[train_rows], kind="stable")],
+        unlabelled_rows[np.argsort(row_sensors[unlabelled_rows], kind="stable")],
         trusted_rows,
         rows["test"],
     )
@@ -258,17 +263,21 @@ def _analyze_rows(manifest: Manifest, rows: list[int]) -> ClipAnalysis:
 
 def load_fleet_data(fleet: RecordedFleet) -> tuple[FleetData, list[str]]:
     """Return the clips in use and notes for the user; raise InputError for an unusable clip."""
-    used_rows = np.sort(np.concatenate([fleet.train_rows, fleet.trusted_rows, fleet.test_rows]))
+    training_rows = np.concatenate([fleet.train_rows, fleet.unlabelled_rows, fleet.trusted_rows])
+    used_rows = np.sort(np.concatenate([training_rows, fleet.test_rows]))
     analysis = _analyze_rows(fleet.manifest, used_rows.tolist())
     clips = LabelledClips(analysis.features, fleet.labels[used_rows])
 
     def select_clips(rows: Rows) -> LabelledClips:
         return clips.select_rows(np.searchsorted(used_rows, rows))
 
+    def split_by_sensor(rows: Rows) -> list[LabelledClips]:
+        bounds = np.searchsorted(fleet.row_sensors[rows], np.arange(1, len(fleet.sensor_names)))
+        return list(map(select_clips, np.split(rows, bounds)))
+
     trusted, notes = remove_copied_clips(
         fleet.manifest.table, fleet.trusted_rows, select_clips(fleet.trusted_rows).features, fleet.labels
     )
-    training_rows = np.concatenate([fleet.train_rows, fleet.trusted_rows])
     test_paths, training_paths = (
         [fleet.manifest.paths[row] for row in rows.tolist()] for rows in (fleet.test_rows, training_rows)
     )
@@ -289,10 +298,10 @@ def load_fleet_data(fleet: RecordedFleet) -> tuple[FleetData, list[str]]:
         notes.append(
             f"The {len(test_rows)} test rows do not contain both labels: balanced accuracy is undefined."
         )
-    bounds = np.searchsorted(fleet.row_sensors[fleet.train_rows], np.arange(1, len(fleet.sensor_names)))
     positions = np.searchsorted(used_rows, test_rows)
     data = FleetData(
-        train=[select_clips(rows) for rows in np.split(fleet.train_rows, bounds)],
+        train=split_by_sensor(fleet.train_rows),
+        unlabelled_features=[clips.features for clips in split_by_sensor(fleet.unlabelled_rows)],
         sensor_districts=np.repeat(np.arange(len(fleet.district_sizes)), fleet.district_sizes),
         district_materials=("unknown",) * len(fleet.district_sizes),
         trusted=trusted,

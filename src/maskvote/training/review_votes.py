@@ -4,7 +4,7 @@ The sensor labels its clips with the teacher, and adds known sounds to its quiet
 maximum sizes, and all randomness is public.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -25,14 +25,18 @@ from maskvote.training.shared_sounds import center_views, decode_shared_sounds, 
 MAX_CLIP_COUNT = 32
 NO_LABEL = -1
 LABEL_MARGIN = 2.0  # replaces the teacher's margin on a clip that has a label
-# The prior over the share of a site's clips that are leaks.
+RETAINED_CLIPS_PER_LABEL = 8  # labels arrive late, so the latest clips seldom have one
+CURRENT_VERSION_SHARE = 0.6  # of a clip's margin
+# The prior weights of the shares of a site's clips that are independent leaks, and of one run of leaks.
+RUN_PRIOR, MIN_RUN_LENGTH = 1.0, 3
 LEAK_SHARES = np.array([0, 0.1, 0.2, 0.3, 0.4, 0.55, 0.7, 0.85], np.float32)[:, None]
 LEAK_SHARE_PRIOR = np.array([0.3, *[0.1] * 7], np.float32)
 TEMPERATURE, LIKELIHOOD_FLOOR = 0.5, 0.05  # the floor bounds a clip's likelihood ratio by 21
 VARIED_CLIP_COUNT, TRANSPLANTS_PER_CLASS, OWN_TRANSPLANT_COUNT = 16, 8, 6  # in one vote
 MIN_OWN_LEAK_COUNT, MIN_LEAK_MARGIN, MIN_QUIET_COUNT = 3, 1.0, 4
 BACKGROUND_QUANTILE = 0.3
-MAX_SOUND_GAIN = 0.7  # as a natural logarithm of power
+# Gains are natural logarithms of power. A sound is mostly added fainter than it was recorded.
+MEAN_SOUND_GAIN, MAX_SOUND_GAIN, MAX_CLIP_GAIN = -0.3, 0.9, 0.7
 MAX_CLIP_SHIFT, MAX_SOUND_SHIFT = 3, 5  # in fine bands
 LARGE_SHIFT_SHARE, MAX_LARGE_SHIFT = 0.3, 0.43  # the second is a share of the used bands
 
@@ -59,17 +63,18 @@ class Site:
 
 @dataclass(frozen=True)
 class ReviewedSite:
-    """What all votes of a site under one teacher have in common. Clips are relative to the offsets.
+    """A site with its inferred labels. Clips are relative to the offsets.
 
     `targets` float32[n] are the leak probabilities of `clips`, and `background` is [view count, band count].
     """
 
-    site: Site
+    sensor_index: int
     clips: Floats
     targets: Floats
     quiet_clips: Floats
     background: Floats
     leak_sounds: Floats
+    shared_sounds: bytes
 
 
 class _RandomStream:
@@ -92,38 +97,65 @@ class _RandomStream:
 
 
 def compute_leak_posterior(margins: Floats) -> Floats:
-    """Return each clip's leak probability, given the teacher's `margins` [n] on all clips of one site.
+    """Return each clip's leak probability, given the `margins` [n] of one site's clips, oldest first.
 
-    An isolated alarm becomes a no-leak label, and a near miss among many alarms becomes a leak.
+    Either a share of the clips are leaks independently, or one run of consecutive clips is. An isolated alarm
+    thus becomes a no-leak label, and a near miss among many alarms becomes a leak.
     """
-    probabilities = compute_probabilities(margins / TEMPERATURE)
+    probabilities = compute_probabilities(margins / TEMPERATURE).astype(np.float64)
     ratios = (LIKELIHOOD_FLOOR + probabilities) / (LIKELIHOOD_FLOOR + 1 - probabilities)
     likelihoods = 1 - LEAK_SHARES + LEAK_SHARES * ratios
-    log_likelihoods = np.log(likelihoods).sum(axis=1)
-    weights = LEAK_SHARE_PRIOR * np.exp(log_likelihoods - log_likelihoods.max())
-    return np.asarray(weights @ (LEAK_SHARES * ratios / likelihoods) / weights.sum(), np.float32)
+    share_weights = LEAK_SHARE_PRIOR * likelihoods.prod(axis=1)
+    products = np.append(1, ratios.cumprod())
+    is_run = np.triu(np.ones((len(products), len(products))), MIN_RUN_LENGTH)  # by start and end
+    run_weights = RUN_PRIOR * is_run / max(1, is_run.sum()) * products / products[:, None]
+    leak_weights = share_weights @ (LEAK_SHARES * ratios / likelihoods)
+    leak_weights += np.cumsum(run_weights.sum(axis=1) - run_weights.sum(axis=0))[:-1]
+    return np.asarray(leak_weights / (share_weights.sum() + run_weights.sum()), np.float32).clip(0, 1)
 
 
-def review_site(settings: TrainingSettings, teachers: Teachers, site: Site) -> ReviewedSite:
-    """Label the latest MAX_CLIP_COUNT clips of `site`."""
-    features, labels = site.features[-MAX_CLIP_COUNT:], site.labels[-MAX_CLIP_COUNT:]
-    margins, initial_margins = (compute_margins(settings, entry, features) for entry in teachers)
+def list_reviewed_rows(labels: NDArray[np.int8]) -> NDArray[np.intp]:
+    """Return the ascending rows of at most MAX_CLIP_COUNT clips. Each label's latest come first."""
+    priorities = np.arange(len(labels))
+    for label in (0, 1):
+        priorities[np.flatnonzero(labels == label)[-RETAINED_CLIPS_PER_LABEL:]] += len(labels)
+    return np.sort(np.argsort(priorities)[-MAX_CLIP_COUNT:])
+
+
+def _combine_margins(
+    settings: TrainingSettings, publication: Publication, teachers: Teachers, features: Floats
+) -> Floats:
+    """The teacher keeps the labels from drifting, and `publication` adds what the rounds have corrected."""
+    margins, initial, current = (
+        compute_margins(settings, entry, features) for entry in (*teachers, publication)
+    )
     # A poisoned teacher alone cannot hide the leaks that version 0 finds.
-    if np.count_nonzero(initial_margins > 0) > np.count_nonzero(margins > 0):
-        margins = (initial_margins + margins) / 2
-    margins = np.where(labels == NO_LABEL, margins, LABEL_MARGIN * (2 * labels - 1)).astype(np.float32)
-    targets = np.where(labels == NO_LABEL, compute_leak_posterior(margins), labels).astype(np.float32)
+    if np.count_nonzero(initial > MIN_LEAK_MARGIN) > np.count_nonzero(margins > 0):
+        margins = (initial + margins) / 2
+    return margins + np.float32(CURRENT_VERSION_SHARE) * (current - margins)
+
+
+def review_site(
+    settings: TrainingSettings, publication: Publication, teachers: Teachers, site: Site
+) -> ReviewedSite:
+    rows = list_reviewed_rows(site.labels)
+    features, labels = site.features[rows], site.labels[rows]
+    margins, targets = np.float32(LABEL_MARGIN) * (2 * labels - 1), labels.astype(np.float32)
+    if (is_unlabelled := labels == NO_LABEL).any():
+        margins[is_unlabelled] = _combine_margins(settings, publication, teachers, features[is_unlabelled])
+        targets[is_unlabelled] = compute_leak_posterior(margins)[is_unlabelled]
     clips = center_views(settings.scaling, features)
     quiet_count = max(MIN_QUIET_COUNT, int(np.count_nonzero(targets < 0.5)))
     levels = np.sort(clips[..., : settings.scaling.band_count], axis=0)
     background = levels[int(BACKGROUND_QUANTILE * len(clips))]
     return ReviewedSite(
-        site,
+        site.sensor_index,
         clips,
         targets,
         clips[np.argsort(margins, kind="stable")[:quiet_count]],
         background,
         extract_sounds(clips[(targets > 0.5) & (margins > MIN_LEAK_MARGIN)], background),
+        site.shared_sounds,
     )
 
 
@@ -140,7 +172,7 @@ def _transplant_sounds(site: ReviewedSite, sounds: Floats, stream: _RandomStream
     shifts = stream.draw_signed(count, 1) * np.where(is_large, MAX_LARGE_SHIFT * band_count, MAX_SOUND_SHIFT)
     bands = (np.arange(band_count) + np.rint(shifts).astype(np.intp)[:, None]).clip(0, band_count - 1)
     mixed = stream.draw_rows(site.quiet_clips, count)
-    levels = site.background + stream.draw_signed(count, MAX_SOUND_GAIN)[:, None, None]
+    levels = site.background + (MEAN_SOUND_GAIN + stream.draw_signed(count, MAX_SOUND_GAIN))[:, None, None]
     powers = np.expm1(np.take_along_axis(sounds, bands[:, None], axis=2))
     ratios = powers * np.exp(levels - mixed[..., :band_count])
     mixed[..., :band_count] += np.log1p(ratios)
@@ -156,14 +188,14 @@ def _vary_clips(scaling: FeatureScaling, site: ReviewedSite, clips: Floats, stre
     """Return the features of `clips` over random quiet clips, with another gain, shifted in frequency."""
     count, offsets = len(clips), augmentation.get_offsets(scaling)
     features, noise = clips + offsets, stream.draw_rows(site.quiet_clips, count) + offsets
-    levels = augmentation.NOISE_LEVEL_MEAN + stream.draw_signed(count, MAX_SOUND_GAIN)[:, None]
+    levels = augmentation.NOISE_LEVEL_MEAN + stream.draw_signed(count, MAX_CLIP_GAIN)[:, None]
     rows = slice(int(augmentation.MIXED_SHARE * count))
     for view in range(features.shape[1]):
         features[rows, view] = augmentation.mix_clips(
             scaling, features[rows, view], noise[rows, view], levels[rows]
         )
-    features[..., : scaling.band_count] += stream.draw_signed(count, MAX_SOUND_GAIN)[:, None, None]
-    return augmentation.shift_views(scaling, features, site.site.sensor_index, MAX_CLIP_SHIFT)
+    features[..., : scaling.band_count] += stream.draw_signed(count, MAX_CLIP_GAIN)[:, None, None]
+    return augmentation.shift_views(scaling, features, site.sensor_index, MAX_CLIP_SHIFT)
 
 
 def draw_review_batch(settings: TrainingSettings, step: int, site: ReviewedSite) -> LabelledClips:
@@ -171,13 +203,11 @@ def draw_review_batch(settings: TrainingSettings, step: int, site: ReviewedSite)
 
     No-leak sounds are transplanted too, so that a transplant's artifacts do not indicate a leak.
     """
-    stream = _RandomStream(derive_key(settings.seed, REVIEW_STREAM, step, site.site.sensor_index))
+    stream = _RandomStream(derive_key(settings.seed, REVIEW_STREAM, step, site.sensor_index))
     rows = np.argsort(stream.draw_fractions(len(site.clips)), kind="stable")[:VARIED_CLIP_COUNT]
     features, targets = [_vary_clips(settings.scaling, site, site.clips[rows], stream)], [site.targets[rows]]
-    if site.site.shared_sounds:
-        no_leak_sounds, leak_sounds = decode_shared_sounds(
-            settings.scaling.band_count, site.site.shared_sounds
-        )
+    if site.shared_sounds:
+        no_leak_sounds, leak_sounds = decode_shared_sounds(settings.scaling.band_count, site.shared_sounds)
         own_count = OWN_TRANSPLANT_COUNT * (len(site.leak_sounds) >= MIN_OWN_LEAK_COUNT)
         sounds = [
             stream.draw_rows(no_leak_sounds, TRANSPLANTS_PER_CLASS),
@@ -191,10 +221,11 @@ def draw_review_batch(settings: TrainingSettings, step: int, site: ReviewedSite)
 
 
 def compute_review_votes(
-    settings: TrainingSettings, publication: Publication, sites: Sequence[ReviewedSite]
+    settings: TrainingSettings, publication: Publication, teachers: Teachers, sites: Iterable[Site]
 ) -> Floats:
-    """Return the expected votes float32[len(sites), V] on the version `publication`."""
-    batches = [draw_review_batch(settings, publication.step, site) for site in sites]
+    """Return the expected votes float32[site count, V] on the version `publication`."""
+    reviewed = (review_site(settings, publication, teachers, site) for site in sites)
+    batches = [draw_review_batch(settings, publication.step, site) for site in reviewed]
     return compute_expected_votes(settings, publication, batches)
 
 
@@ -202,4 +233,4 @@ def compute_review_vote(
     settings: TrainingSettings, publication: Publication, teachers: Teachers, site: Site
 ) -> Floats:
     """Return one sensor's expected vote float32[V]. The caller checks settings.min_vote_clip_count."""
-    return np.asarray(compute_review_votes(settings, publication, [review_site(settings, teachers, site)])[0])
+    return np.asarray(compute_review_votes(settings, publication, teachers, [site])[0])

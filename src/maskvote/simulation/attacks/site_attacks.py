@@ -13,7 +13,7 @@ from maskvote.model.clips import LabelledClips
 from maskvote.model.settings import select_enrollment_clips
 from maskvote.simulation.attacks.view import AttackView, Votes
 from maskvote.training.local_training import compute_margins
-from maskvote.training.review_votes import Site, Teachers, compute_review_votes, review_site
+from maskvote.training.review_votes import Site, Teachers, compute_review_votes
 from maskvote.training.shared_sounds import select_shared_sounds
 
 FALSE_LEAK_SHARE = 0.5
@@ -39,9 +39,9 @@ def _vote_on_relabelled_sites(
     for index in view.sensor_indexes.tolist():
         clips = _draw_site(view, candidates, label)
         sounds = select_shared_sounds(settings.scaling, enrollment_clips, index + view.round_number)
-        site = Site(index, clips.features, relabel(clips).astype(np.int8), sounds)
-        sites.append(review_site(settings, teachers, site))
-    return view.remove_probed_harm(compute_review_votes(settings, view.publication, sites)).clip(-1, 1)
+        sites.append(Site(index, clips.features, relabel(clips).astype(np.int8), sounds))
+    votes = compute_review_votes(settings, view.publication, teachers, sites)
+    return view.remove_probed_harm(votes).clip(-1, 1)
 
 
 def hide_sites(view: AttackView) -> Votes:
