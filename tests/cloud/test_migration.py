@@ -8,6 +8,7 @@ from hypothesis import strategies as st
 
 from maskvote.aggregation.round_state import RoundDiagnostics
 from maskvote.cloud.state.migration import FORMATS_PART, PART_FORMATS, upgrade_parts
+from maskvote.cloud.state.report_keys import REPORT_KEYS_PART
 from maskvote.errors import InputError
 from maskvote.protocol.bitmaps import encode_bitmap
 from maskvote.protocol.entries import RECORD_FORMAT, EntryRecord, RoundRecord, decode_record, encode_record
@@ -17,7 +18,7 @@ from maskvote.simulation.deterministic.deployment import create_deployment
 
 def test_genesis_has_exactly_the_versioned_parts():
     parts = msgspec.msgpack.decode(create_deployment(3, (0, 1, 2), 2.0).genesis)["parts"]
-    assert parts.keys() == {FORMATS_PART, *PART_FORMATS}
+    assert parts.keys() == {FORMATS_PART, REPORT_KEYS_PART, *PART_FORMATS}  # That name has its format.
     assert upgrade_parts(parts, lambda: iter(())) is parts
 
 

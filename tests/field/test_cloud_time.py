@@ -1,151 +1,109 @@
-"""One cloud node's wrong clock or old registry changes no status, alarm or rule."""
+"""One wrong clock or old registry among the servers changes no contact, alarm or rule."""
 
 import pytest
 
-from maskvote.cloud.api.field_reads import FieldReader
-from maskvote.cloud.field import queries, tables
 from maskvote.cloud.state import commands
 from maskvote.field import operating_point
-from maskvote.field.nights import DEFAULT_RULE
-from maskvote.protocol.field_backhaul import StatusReport
-from maskvote.protocol.field_messages import NIGHT_LENGTH_S, AlarmEvent, AlarmMark, AlarmState, Status
+from maskvote.field.night_calendar import DAY_S
+from maskvote.field.nights import DEFERRING_RULE
+from maskvote.protocol.report_backhaul import ReportUpload
+from maskvote.protocol.reports import Batch, BatchSource, Report, Stamp
 from maskvote.protocol.sensor_messages import FetchRequest
-from tests.field.test_delivery import CLIP_TIMES_S, FieldCluster
+from tests.field.alarm_harness import AlarmCluster, get_time_s
+from tests.reports.report_harness import create_report, restart_machines
 from tests.simulation.deterministic.scenarios import cut_links
 
 
-def find_follower(field):
-    return next(cloud for cloud in field.cluster.clouds if cloud is not field.cluster.find_leader())
+def find_follower(cluster):
+    return next(cloud for cloud in cluster.clouds if cloud is not cluster.find_leader())
+
+
+def step_clocks(machines, day_count):
+    for machine in machines:
+        machine.set_clock_offset(machine.clock_offset_s + day_count * DAY_S)
 
 
 @pytest.mark.parametrize("error_days", [-3, 3])
 def test_a_node_that_starts_with_a_wrong_clock_lists_no_sensor_as_silent(error_days):
-    field = FieldCluster()
-    cloud = find_follower(field)
-    cloud.restore_disk({})
-    for offset_s in (error_days * NIGHT_LENGTH_S, 0):
-        cloud.set_clock_offset(offset_s)
+    cluster = AlarmCluster()
+    (cloud := find_follower(cluster)).restore_disk({})
+    for day_count in (error_days, -error_days):
+        step_clocks([cloud], day_count)
         cloud.boot()
-        field.cluster.scheduler.run_for(15)
-        snapshot = FieldReader(cloud.node).take_snapshot()
-        assert snapshot.statuses["contact_s"].all() and not snapshot.is_silent.any()
+        cluster.scheduler.run_for(15)
+        snapshot = cloud.node.field.take_snapshot()
+        assert snapshot.contacts["contact_s"].all() and not snapshot.encoded_events
 
 
 def test_a_leader_whose_clock_is_behind_does_not_backdate_an_alarm():
-    field = FieldCluster()
-    field.cluster.find_leader().set_clock_offset(-10 * NIGHT_LENGTH_S)
-    field.hear_nights(0, is_leak=True)
-    field.wait_until(lambda: field.list_alarm_states()[0])
-    (event,) = field.take_snapshot().alarms
-    assert event["start_s"] == pytest.approx(CLIP_TIMES_S[4], abs=3) and event["logged_s"] >= CLIP_TIMES_S[7]
+    cluster = AlarmCluster()
+    step_clocks([cluster.find_leader()], -10)
+    cluster.report_nights(0, "LLL")
+    (event,) = cluster.leader.field.monitor.read_events(0)
+    assert event.start_s == get_time_s(-2) and event.logged_s >= get_time_s(0, 8)
 
 
-def test_a_leader_whose_clock_is_ahead_does_not_end_the_wait_after_a_release(monkeypatch):
-    field = FieldCluster()
-    for sensor in range(4):
-        field.hear_nights(sensor, is_leak=False)
-    field.cluster.scheduler.run_for(10)
-    monkeypatch.setattr(operating_point, "MIN_EXPECTED_ALARM_COUNT", 0.003)
-    field.run_command(commands.RollBack(1))
-    field.cluster.find_leader().set_clock_offset(5 * NIGHT_LENGTH_S)
-    field.cluster.scheduler.run_for(20)
-    assert field.take_snapshot().policy.note == tables.ROLLOUT_NOTE
+@pytest.mark.parametrize("stepped", ["leader", "all", "all, and the leader fails"])
+def test_a_step_of_clocks_does_not_end_the_wait_after_a_release(monkeypatch, stepped):
+    monkeypatch.setattr(operating_point, "MIN_EXPECTED_ALARM_COUNT", 0.002)
+    cluster = AlarmCluster()
+    cluster.deploy_release()
+    cluster.scheduler.run_for(100)
+    step_clocks([cluster.find_leader()] if stepped == "leader" else cluster.servers, 4)
+    for sensor in range(3):
+        cluster.scheduler.run_for(2)
+        cluster.fetch_token(sensor, sensor)
+    if stepped.endswith("fails"):
+        cluster.find_leader().kill()
+    cluster.scheduler.run_for(70)
+    cluster.report_nights(0, "Q")
+    cluster.rescore_nights(0, "Q")
+    cluster.scheduler.run_for(20)
+    assert cluster.take_snapshot().policy.rule == DEFERRING_RULE
 
 
-def test_the_agreed_time_follows_a_step_of_all_cloud_clocks():
-    field = FieldCluster()
-    field.cluster.scheduler.run_for(10)
-    for cloud in field.cluster.clouds:
-        cloud.set_clock_offset(NIGHT_LENGTH_S)
-    reader = FieldReader(field.cluster.clouds[0].node)
-    field.wait_until(lambda: reader.take_snapshot().time_s >= CLIP_TIMES_S[-1] + NIGHT_LENGTH_S)
+@pytest.mark.parametrize("error_days", [-3, 10, 30])
+def test_a_contact_while_the_cloud_clocks_were_wrong_gets_its_true_time(error_days):
+    cluster = AlarmCluster()
+    contact_s = cluster.take_snapshot().time_s + 35
+    for release, day_count in ((7, error_days), (None, -error_days), (8, 0)):
+        step_clocks(cluster.clouds, day_count)
+        cluster.scheduler.run_for(35)
+        if release is None:
+            assert cluster.take_snapshot().contacts["contact_s"][0] == pytest.approx(contact_s, abs=3)
+            continue
+        cluster.get_relay(0).handle_fetch(0, FetchRequest(0, held_release=release))
+        cluster.scheduler.run_for(3)
+        assert cluster.take_snapshot().contacts["release"][0] == release
 
 
-def step_cloud_clocks(field, error_days):
-    for cloud in field.cluster.clouds:
-        cloud.set_clock_offset(error_days * NIGHT_LENGTH_S)
-    field.cluster.scheduler.run_for(35)
-
-
-def report_fetch(field, request):
-    """Return the cloud's row of sensor 0."""
-    field.cluster.gateways[0].node.intake.field.handle_fetch(0, request)
-    field.cluster.scheduler.run_for(3)
-    return field.take_snapshot().statuses[0]
-
-
-def test_a_status_replaces_one_that_was_dated_while_the_cloud_clocks_were_ahead():
-    field, status = FieldCluster(), Status(DEFAULT_RULE, AlarmMark(), 1, b"\x70", 0, (0, 0, 0, 0), ())
-    for sensor in field.sensors:
-        sensor.kill()
-    for release_number, error_days in ((7, 10), (8, 0)):
-        step_cloud_clocks(field, error_days)
-        row = report_fetch(field, FetchRequest(0, held_release=release_number, status=status))
-        assert row["release"] == row["status_release"] == release_number
-        assert row["night"] == field.take_snapshot().time_s // NIGHT_LENGTH_S - 1
-
-
-def test_a_contact_while_the_cloud_clocks_were_behind_does_not_make_the_sensor_silent():
-    field = FieldCluster()
-    for sensor in field.sensors:
-        sensor.kill()
-    report_fetch(field, FetchRequest(0, held_release=7))
-    step_cloud_clocks(field, -3)
-    assert report_fetch(field, FetchRequest(0, held_release=8))["release"] == 8
-    step_cloud_clocks(field, 0)
-    assert not field.take_snapshot().is_silent[0]
-
-
-def test_a_contact_while_the_cloud_clocks_were_ahead_does_not_delay_silent(monkeypatch):
-    monkeypatch.setattr(queries, "SILENCE_TIMEOUT_S", 120)
-    field = FieldCluster()
-    for sensor in field.sensors:
-        sensor.kill()
-    step_cloud_clocks(field, 30)
-    report_fetch(field, FetchRequest(0, held_release=7))
-    step_cloud_clocks(field, 0)
-    field.cluster.scheduler.run_for(40)
-    report_fetch(field, FetchRequest(0, held_release=8))
-    field.cluster.scheduler.run_for(100)
-    assert not field.take_snapshot().is_unreachable[0]
-    field.cluster.scheduler.run_for(25)
-    snapshot = field.take_snapshot()
-    assert snapshot.is_unreachable[0]
-    assert snapshot.time_s - snapshot.statuses["contact_s"][0] == pytest.approx(128, abs=3)
-
-
-def test_a_node_that_lags_during_an_enrollment_gets_the_new_sensors_status():
-    field = FieldCluster()
-    cluster, follower = field.cluster, find_follower(field)
-    cluster.scheduler.run_for(5)
+def test_a_node_that_lags_during_an_enrollment_gets_the_new_sensors_report():
+    cluster = AlarmCluster()
+    follower = find_follower(cluster)
     cut_links(cluster, follower, [cloud for cloud in cluster.clouds if cloud is not follower])
-    field.operator.submit_command(commands.EnrollSensors(["sensor-new"], ["district-0"]), is_immediate=True)
-    field.wait_until(lambda: not field.operator.pending)
+    cluster.run_command(commands.EnrollSensors(["sensor-new"], ["district-0"]), is_immediate=True)
     cluster.reconfigure_sensors()
-    cluster.add_sensor(4, "sensor-new").boot()
-    field.wait_until(lambda: field.take_snapshot().statuses["contact_s"][4])
-    cluster.scheduler.run_for(3)
-    cluster.sensors[4].kill()
-    cluster.scheduler.run_for(3)
+    (sensor := cluster.add_sensor(3, "sensor-new")).boot()
+    sensor.node.journal.add_batch(create_report(0).batches[0], 0)
+    cluster.wait_for(lambda: cluster.leader.reports.read_journals(3))
+    sensor.kill()
     cluster.backhaul.unblock_links(list(cluster.backhaul.blocked))
-    field.wait_until(lambda: follower.node.field.statuses.get_rows()["contact_s"][4:].any())
+    cluster.wait_for_numbers([0], 3)
+    cluster.wait_for(lambda: follower.node.reports.contacts.get_rows()["contact_s"][3:].any())
 
 
-def test_the_status_of_a_revoked_sensor_is_not_repeated():
-    field, sent = FieldCluster(), []
-    field.operator.submit_command(commands.RevokeSensors([field.sensors[3].name]), is_immediate=True)
-    field.cluster.scheduler.run_for(5)
-    (cloud := find_follower(field)).kill()
+def test_the_report_of_a_revoked_sensor_is_not_repeated():
+    cluster, sent = AlarmCluster(), []
+    (cloud := find_follower(cluster)).kill()
+    cluster.report_nights(2, "Q")
+    cluster.run_command(commands.RevokeSensors([cluster.sensors[2].name]), is_immediate=True)
     cloud.boot()
-    field.cluster.scheduler.run_for(15)
-    observe_message = field.cluster.backhaul.on_send
-    field.cluster.backhaul.on_send = lambda name, message: (
-        observe_message(name, message),
-        sent.append(message),
-    )
-    field.cluster.scheduler.run_for(10)
-    assert not [message for message in sent if isinstance(message, StatusReport) and message.statuses]
-    assert cloud.node.field.statuses.list_reported_districts().all()
+    cluster.scheduler.run_for(15)
+    observe_message = cluster.backhaul.on_send
+    cluster.backhaul.on_send = lambda name, message: (observe_message(name, message), sent.append(message))
+    cluster.scheduler.run_for(10)
+    assert sent and not [message for message in sent if isinstance(message, ReportUpload)]
+    assert cloud.node.reports.list_reported_districts().all()
 
 
 @pytest.mark.parametrize(
@@ -155,25 +113,15 @@ def test_the_status_of_a_revoked_sensor_is_not_repeated():
 def test_one_wrong_clock_does_not_misdate_an_alarm_at_a_restarted_gateway(
     is_leader_wrong, error_days, is_cut_from_followers
 ):
-    field = FieldCluster()
-    cluster, mark = field.cluster, AlarmMark(1, AlarmState.LEAK)
-    leader, gateway = cluster.find_leader(), cluster.gateways[0]
-    start_s = leader.host.schedule_clock.get_time_s() - 2 * NIGHT_LENGTH_S
-    for machine in [*field.sensors, *cluster.gateways]:
-        machine.kill()
-    (leader if is_leader_wrong else gateway).set_clock_offset(error_days * NIGHT_LENGTH_S)
-    for machine in cluster.gateways:
-        cut_links(
-            cluster,
-            machine,
-            [cloud for cloud in cluster.clouds if is_cut_from_followers and cloud is not leader],
-        )
-        machine.boot()
-    service = gateway.node.intake.field
-    while not service._cloud_clock.reading_count:
-        cluster.scheduler.run_for(0.01)
-    assert service._cloud_clock.reading_count == 1
-    status = Status(DEFAULT_RULE, mark, 0, b"", 0, (0, 0, 0, 0), (AlarmEvent(mark, 2 * NIGHT_LENGTH_S, 150),))
-    service.handle_fetch(0, FetchRequest(0, status=status))
-    field.wait_until(lambda: field.list_alarm_states()[0])
-    assert field.take_snapshot().alarms[0]["start_s"] == pytest.approx(start_s, abs=60)
+    cluster = AlarmCluster()
+    leader, start_s = cluster.find_leader(), cluster.take_snapshot().time_s - 2 * DAY_S
+    step_clocks([leader if is_leader_wrong else cluster.gateways[0]], error_days)
+    for gateway in cluster.gateways if is_cut_from_followers else ():
+        cut_links(cluster, gateway, [cloud for cloud in cluster.clouds if cloud is not leader])
+    restart_machines(*cluster.gateways)
+    stamps = [Stamp(1, 1440 * day) for day in range(3)]
+    batches = tuple(Batch(BatchSource.STAMPS, stamp, stamp, 1, 0, 0, 150, 1) for stamp in stamps)
+    cluster.submit_report(Report(b"one", stamps[-1], 0, 0, batches))
+    cluster.scheduler.run_for(10)
+    for cloud in range(3):
+        assert cluster.get_alarm(cloud=cloud).start_s == pytest.approx(start_s, abs=60)

@@ -2,31 +2,29 @@
 
 import pytest
 
-from maskvote.cloud.field.tables import ALARMS
 from maskvote.cloud.state import commands
-from maskvote.cloud.state.pair_keys import add_keys, get_missing_keys
-from maskvote.gateway.field_service import _PendingAlarm
-from maskvote.protocol.field_messages import AlarmMark, AlarmState
-from maskvote.simulation.deterministic.deployment import seal_gateway_keys
-from tests.cloud.cluster_harness import Cluster
+from maskvote.protocol.reports import derive_report_key
+from maskvote.simulation.deterministic.authority import upload_missing_keys
 from tests.cloud.test_restored_revocations import wait_for_receipts
+from tests.reports.report_harness import ReportCluster, create_report
 
 
 def change_sensors(cluster, command):
     cluster.run_command(command, is_immediate=True)
-    keys = list(map(seal_gateway_keys, get_missing_keys(cluster.state)))
-    cluster.leader.submit_change(lambda state: add_keys(state, keys), lambda _: None)
+    upload_missing_keys(cluster.find_leader())
     cluster.scheduler.run_for(2)
     wait_for_receipts(cluster)
 
 
 @pytest.mark.parametrize("change", ["other_sensor", "same_sensor", "rotation"])
-def test_alarm_of_a_gateway_that_was_down_is_logged_only_for_its_own_sensor(change):
-    cluster = Cluster()
+def test_report_of_a_gateway_that_was_down_is_stored_only_for_its_own_sensor(change):
+    cluster = ReportCluster()
     backup, gateway = cluster.take_backup(), cluster.gateways[0]
     change_sensors(cluster, commands.EnrollSensors(["first"], ["district-0"]))
-    gateway.node.intake.field._store_alarms(3, [_PendingAlarm(AlarmMark(1, AlarmState.LEAK), 0, 1)])
-    gateway.node.host.call_after_sync(lambda: cluster.scheduler.call_later(0, gateway.kill))
+    sensor = cluster.add_sensor(3, "first")
+    key = derive_report_key(bytes.fromhex(cluster._build_sensor_config(sensor.name).secret))
+    cluster.submit_report(create_report(0), 3, key=key)
+    gateway.kill()
     cluster.scheduler.run_for(1)
     if change == "rotation":
         change_sensors(cluster, commands.RotateSensorKeys(["first"]))
@@ -40,4 +38,4 @@ def test_alarm_of_a_gateway_that_was_down_is_logged_only_for_its_own_sensor(chan
         )
     gateway.boot()
     cluster.scheduler.run_for(20)
-    assert ALARMS.read_rows(cluster.state)["sensor"].tolist() == ([] if change == "other_sensor" else [3])
+    assert cluster.leader.reports.records.list_keys().tolist() == ([] if change == "other_sensor" else [3])

@@ -1,81 +1,81 @@
-"""Fuzz targets for labels, alarms and statuses, from the first parser to the operator's views."""
+"""Fuzz targets for reports, contacts and labels, from the first parser to the operator's views."""
 
 import struct
 from contextlib import suppress
-from dataclasses import replace
 from functools import cache
 
 import msgspec
 import numpy as np
 
 from maskvote.cloud.commands import label_import
-from maskvote.cloud.field import alarm_log, calibration, queries, tables
-from maskvote.cloud.field.status_cache import STATUS_CACHE_TABLE
-from maskvote.cloud.field.statuses import StatusTable
+from maskvote.cloud.field import alarm_queries, queries
 from maskvote.cloud.field.views import list_alarm_cells
 from maskvote.cloud.state import commands
+from maskvote.cloud.state.cluster_state import Change
+from maskvote.cloud.state.report_keys import REPORT_KEYS_PART, ReportKeyTable
 from maskvote.errors import InputError
 from maskvote.field.labels import compact_labels, get_label_values
-from maskvote.gateway.field_service import FieldService
-from maskvote.model.model_file import Model
-from maskvote.protocol import field_messages
-from maskvote.protocol import sensor_messages as messages
-from maskvote.protocol.field_backhaul import ALARM_ROW, STATUS_ROW, StatusReport, decode_rows
+from maskvote.gateway.report_relay import ReportRelay
+from maskvote.protocol import field_messages, reports
+from maskvote.protocol import report_backhaul as backhaul
+from maskvote.protocol.sealed_keys import CLOUD_RECIPIENT, SealedKeys
+from maskvote.protocol.sensor_messages import FetchRequest, RequestSection, Section
 from maskvote.sensor.clip_files import get_clip_time_s
-from tests.field.test_delivery import FieldCluster
-from tests.fuzz.radio_targets import FETCH_REQUEST, SEPARATOR, build_section_seeds
+from tests.field.alarm_harness import AlarmCluster, create_batch, get_time_s
+from tests.fuzz.radio_targets import SEPARATOR
 from tests.fuzz.target import Target
+from tests.reports.report_harness import create_report
 from tests.sensor.radio_harness import RadioNetwork
 
 LABEL_FIELDS = struct.Struct("4B")  # sensor, start, end and value
-FIELD_SECTIONS = (messages.Section.LABELS, messages.Section.ALARM_RULE, messages.Section.ALARM_RECEIPT)
 
 
 @cache
-def get_field_cluster():
-    field = FieldCluster()
-    field.import_labels((0, 0, 3, 2), (1, 0, 7, 1))
-    field.hear_nights(0, is_leak=True)
-    field.wait_until(lambda: field.list_alarm_states()[0] and field.take_snapshot().statuses["night"][0])
-    field.cluster.find_leader().host.send = lambda *_: None
-    return field
+def get_upgraded_cluster():
+    """It has no report keys, so a mutation needs no valid MAC."""
+    cluster, table = AlarmCluster(), ReportKeyTable(SealedKeys(CLOUD_RECIPIENT, 0, b""), True)
+    cluster.leader.submit_change(lambda _: Change({REPORT_KEYS_PART: table}), lambda _: None)
+    cluster.deploy_release()
+    cluster.import_labels((0, -3, 0, 2))
+    return cluster
 
 
 def check_field_reports(data):
-    """A gateway sends `data` as its status rows and as its alarm rows."""
-    field = get_field_cluster()
-    node, snapshot = field.cluster.find_leader().node, field.take_snapshot()
-    node.host.store.delete(STATUS_CACHE_TABLE)
-    state, table = node.state, StatusTable(node.host, node.state)
-    table.handle_report(0, StatusReport(data, True, b"", int(snapshot.time_s)))
-    snapshot = replace(snapshot, statuses=table.get_rows())
-    with suppress(alarm_log.NoChangeError):
-        change = alarm_log.build_alarm_change(state, {0: decode_rows(data, ALARM_ROW)}, snapshot.time_s)
-        rows, latest = decode_rows(b"".join(change.parts.values()), ALARM_ROW), snapshot.latest_alarms.copy()
-        assert set(rows["sensor"].tolist()) <= {0, 3} and (rows["start_s"] <= snapshot.time_s).all()
-        latest[rows["sensor"]] = rows
-        snapshot = replace(snapshot, alarms=rows, latest_alarms=latest)
-    assert not snapshot.statuses["contact_s"][1:3].any()
+    """A gateway sends each part of `data` as a migrated state and as a report, and the first as contacts."""
+    cluster, parts = get_upgraded_cluster(), data.split(SEPARATOR)[: backhaul.MAX_UPLOAD_REPORT_COUNT // 2]
+    for cloud in cluster.clouds:
+        for table in cloud.node.reports.tables.values():
+            table.delete_row(0)
+    foreign_contact = cluster.take_snapshot().contacts[1].copy()
+    forwarded = [backhaul.ForwardedReport(0, 0, 0, part, flag) for flag in (True, False) for part in parts]
+    upload = backhaul.ReportUpload(0, backhaul.QueueCursor(), forwarded, parts[0], True)
+    cluster.leader.reports._uploads._store_upload(0, upload)
+    cluster.scheduler.run_for(0.1)
+    snapshot = cluster.take_snapshot()
+    assert snapshot.contacts[1] == foreign_contact
     overview = queries.build_field_overview(snapshot, 10)
     assert msgspec.json.decode(msgspec.json.encode(overview), type=type(overview)) == overview
     list_alarm_cells(overview.alarms)
-    list(queries.list_alarm_events(snapshot, 10))
-    model = Model(state.parameters.settings, state.release.publication, state.release.number)
-    calibration.derive_policy(
-        tables.AlarmPolicy(100),
-        snapshot.statuses,
-        snapshot.districts,
-        len(state.rosters),
-        snapshot.labels,
-        model,
-        state.trusted,
-    )
+    list(alarm_queries.list_alarm_events(snapshot, 10))
+
+
+def build_exchange_seeds():
+    stamped = create_report(0, 3, 150, token=reports.HeldToken(b"1234", reports.Stamp(1, 0)))
+    imported = [create_batch("L", get_time_s(day)) for day in (-2, -1, 0)]
+    scanned = [
+        msgspec.structs.replace(batch, source=reports.BatchSource.FILE_TIMES, end=stamped.stamp)
+        for batch in imported
+    ]
+    others = (msgspec.structs.replace(stamped, batches=tuple(batches)) for batches in (imported, scanned))
+    encoded = [reports.encode_report(report, bytes(16), 0) for report in (stamped, *others)]
+    return [*encoded, SEPARATOR.join(encoded)]
 
 
 def build_report_seeds():
-    snapshot = get_field_cluster().take_snapshot()
-    alarms = np.array([(0, 3, 1, 1, 140, 9, 0), (0, 0, 2, 0, 90, 9, 0)], ALARM_ROW)
-    return [snapshot.statuses.tobytes(), alarms.tobytes()]
+    time_s = get_time_s(0)
+    status = struct.pack("<6I2H8x16s", 0, time_s, 1, 0, time_s, 1, time_s // 86400 - 1, 0, b"\x98" * 3)
+    migrated = msgspec.msgpack.encode(backhaul.MigratedState(status, [(1, 1, 150, time_s - 9)]))
+    return [*build_exchange_seeds(), status, migrated]
 
 
 def check_label_imports(data):
@@ -104,27 +104,18 @@ def check_label_imports(data):
 
 
 def check_field_exchange(data):
-    """Each part of `data` is a forged section for a sensor, and a forged request for its gateway."""
-    network = RadioNetwork()
-    field, service = network.boot_sensor().field, FieldService(network.gateways[0].service._host)
-    for part in filter(None, data.split(SEPARATOR)):
+    """Each part of `data` is a sensor's report. A restarted gateway forwards each acknowledged one."""
+    host, acknowledged = RadioNetwork().gateways[0].service._host, set()
+    relay = ReportRelay(host, lambda _: 0)
+    for part in data.split(SEPARATOR)[: backhaul.MAX_UPLOAD_REPORT_COUNT]:
         with suppress(ValueError):
-            field.apply_sections({FIELD_SECTIONS[part[0] % 3]: part[1:]}, part[0] < 128, (0, 0))
-        honest = messages.FetchRequest(
-            0, label_cursor=field.label_cursor, status=field.build_status(0, b"", 0)
-        )
-        requests = [messages.decode_fetch_request(messages.encode_fetch_request(honest))]
-        assert requests == [honest]
-        with suppress(ValueError):
-            requests.append(messages.decode_fetch_request(part))
-        for request in requests:
-            field.apply_sections(service.handle_fetch(0, request), True, (0, 0))
-    assert len(service.statuses._rows.get(0, bytes(STATUS_ROW.itemsize))) == STATUS_ROW.itemsize
-
-
-def build_exchange_seeds():
-    sections = [bytes([index]) + section for index, section in enumerate(build_section_seeds()[-3:])]
-    return [SEPARATOR.join([*sections, FETCH_REQUEST, b"\2\x10"])]
+            sections = relay.handle_fetch(0, FetchRequest(0, sections={RequestSection.REPORT: part}))
+            acknowledged.add(part)
+        if part in acknowledged:
+            reports.decode_receipt(sections[Section.RECEIPT])
+    forwarded = ReportRelay(host, lambda _: 0).queue.read_reports(0, len(data))[0]
+    decoded = msgspec.msgpack.decode(msgspec.msgpack.encode(forwarded), type=list[backhaul.ForwardedReport])
+    assert {report.data for report in decoded} == acknowledged
 
 
 def check_clip_name(data):
@@ -133,7 +124,7 @@ def check_clip_name(data):
 
 
 TARGETS = {
-    "field_reports": Target(check_field_reports, build_report_seeds, 4 * STATUS_ROW.itemsize),
+    "field_reports": Target(check_field_reports, build_report_seeds, 512),
     "label_imports": Target(
         check_label_imports, lambda: [b"\0\1\x09\2\1\3\4\1" + SEPARATOR + b"\0\2\5\0"], 128
     ),

@@ -39,7 +39,6 @@ from maskvote.protocol import backhaul_messages as messages
 from maskvote.protocol.attestations import CloudKeyAttestations
 from maskvote.protocol.config import CloudConfig
 from maskvote.protocol.entries import decode_record
-from maskvote.protocol.field_backhaul import AlarmReport, FieldRequest, StatusReport
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Identity, get_cloud_name, parse_node_name
 from maskvote.protocol.log_messages import Accept, WitnessAccepted
 from maskvote.protocol.registry import CloudDirectory, NodeRecord
@@ -257,8 +256,6 @@ class CloudNode:
             case messages.RadioReport():
                 if (session := self._publisher.sessions[index]).state is not None:
                     session.state = msgspec.structs.replace(session.state, radio_use=message.radio_use)
-            case FieldRequest() | AlarmReport() | StatusReport():
-                pass
             case messages.UncountedVotes():
                 self._proposer.add_uncounted_votes(peer, message.votes)
             case messages.VersionSignature():

@@ -24,18 +24,24 @@ class ContactLog:
         self.rows = dict(scan_intact_rows(host.store, CONTACT_TABLE)[0])
         self._unsaved: set[int] = set()
         self._offset_s = host.schedule_clock.get_time_s() - host.duration_clock.get_time_s()
-        self._undated: set[int] | None = set()  # by this gateway's wall clock, until the first token
+        self._last_step_s: int | None = None  # of the cloud's time; None before the first token
+        self._recent_sensors: set[int] = set()  # with a contact since that step
 
     def get_time_s(self) -> int:
         return limit_time_s(self._offset_s + self._host.duration_clock.get_time_s())
 
     def set_cloud_time(self, time_s: int) -> None:
-        step_s, undated, self._undated = time_s - self.get_time_s(), self._undated, None
-        if abs(step_s) > MAX_CLOCK_DIFFERENCE_S / 2:
-            self._offset_s += step_s
-            for sensor in sorted(self.rows.keys() & (undated or ())):
-                _, contact_s, *progress = _CONTACT.unpack(self.rows[sensor])
-                self.set_row(sensor, _CONTACT.pack(sensor, limit_time_s(contact_s + step_s), *progress))
+        """Correct the contacts that this gateway's own clock has dated, or a step that is now undone."""
+        step_s, last_step_s = time_s - self.get_time_s(), self._last_step_s
+        if abs(step_s) <= MAX_CLOCK_DIFFERENCE_S / 2:
+            self._last_step_s = last_step_s or 0
+            return
+        self._offset_s += step_s
+        is_correction = last_step_s is None or abs(last_step_s + step_s) <= MAX_CLOCK_DIFFERENCE_S
+        for sensor in sorted(self.rows.keys() & self._recent_sensors) if is_correction else ():
+            _, contact_s, *progress = _CONTACT.unpack(self.rows[sensor])
+            self._set_row(sensor, _CONTACT.pack(sensor, limit_time_s(contact_s + step_s), *progress))
+        self._last_step_s, self._recent_sensors = 0 if is_correction else step_s, set()
 
     def record_fetch(self, sensor: int, held_release: int, label_cursor: int) -> None:
         now_s = max(self.get_time_s(), 1)
@@ -43,12 +49,11 @@ class ContactLog:
         is_recent = contact_s > 0 and -MAX_CLOCK_DIFFERENCE_S < now_s - contact_s < CONTACT_RESOLUTION_S
         if is_recent and progress == [held_release, label_cursor]:
             return
-        if self._undated is not None:
-            self._undated.add(sensor)
+        self._recent_sensors.add(sensor)
         contact_s = max(now_s, contact_s + 1) if is_recent else now_s  # The cloud keeps the later row.
-        self.set_row(sensor, _CONTACT.pack(sensor, contact_s, held_release, label_cursor))
+        self._set_row(sensor, _CONTACT.pack(sensor, contact_s, held_release, label_cursor))
 
-    def set_row(self, sensor: int, row: bytes) -> None:
+    def _set_row(self, sensor: int, row: bytes) -> None:
         self.rows[sensor] = row
         if not self._unsaved:
             self._host.clock.call_later(WRITE_DELAY_S, self.write_rows)

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from maskvote.consensus.witness import WITNESS_TABLE, Witness
 from maskvote.gateway import storage
-from maskvote.gateway.field_service import FIELD_TABLES
 from maskvote.gateway.held_version import HeldVersion
 from maskvote.gateway.pair_keys import decrypt_assignment, list_replaced_sensors
 from maskvote.gateway.report_relay import RELAY_TABLES
@@ -18,7 +17,6 @@ from maskvote.gateway.vote_intake import VoteIntake
 from maskvote.protocol import backhaul_messages as messages
 from maskvote.protocol.attestations import CloudKeyAttestations
 from maskvote.protocol.config import GatewayConfig
-from maskvote.protocol.field_backhaul import FieldUpdate, StatusReceipt
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Identity, TrustAnchor, get_cloud_name, parse_node_name
 from maskvote.protocol.log_messages import WitnessAccept
 from maskvote.protocol.registry import CloudDirectory
@@ -84,7 +82,6 @@ class GatewayNode:
         if identity.name in CLOUD_NAMES:
             self._revocations.send_receipt((identity.name,))
             self._send_state((identity.name,), self._held.build_cohort_position(self._vote_log.payloads))
-            self.intake.field.statuses.handle_connect(identity.name)
             self._send_cloud_records((identity.name,))
             self.intake.reports.handle_session_change(identity.name)
         self._districts.start_exchanges(identity.name, is_new_session=True)
@@ -92,7 +89,6 @@ class GatewayNode:
     def handle_disconnect(self, peer: str) -> None:
         self._peers.pop(peer, None)
         self._forget_leader(peer)
-        self.intake.field.statuses.handle_disconnect(peer)
         self.intake.reports.handle_session_change(peer)
         self._districts.stop_exchanges(peer)
         self._check_catch_up()
@@ -133,10 +129,6 @@ class GatewayNode:
                 self._handle_request(peer, message)
             case messages.UncountedVotesReceipt():
                 self.intake.outcomes.handle_receipt(message.votes)
-            case FieldUpdate():
-                self.intake.field.handle_update(peer, message)
-            case StatusReceipt():
-                self.intake.field.statuses.handle_receipt(peer, message)
             case messages.RelayedRequest():
                 self._handle_relayed_request(peer, message.leader, message.request)
             case _ if isinstance(message, GatewayReportRequest):
@@ -238,7 +230,6 @@ class GatewayNode:
             )
             update = replace(update, assignment=assignment)
             if replaced := list_replaced_sensors(self._held.assignment, assignment):
-                self.intake.field.retain_sensors(self._districts.sensor_districts.keys() - replaced)
                 self.intake.reports.contacts.retain_sensors(
                     self._districts.sensor_districts.keys() - replaced
                 )
@@ -282,7 +273,6 @@ class GatewayNode:
             self._districts.apply_assignment(assignment)
             self.intake.radio_meter.set_sensors(self._districts.sensor_districts)
             self.intake.reports.contacts.retain_sensors(self._districts.sensor_districts)
-            self.intake.field.retain_sensors(self._districts.sensor_districts)
         self._set_dial_targets()
         for name, identity in self._peers.items():
             if self.is_authorized(identity):
@@ -311,8 +301,6 @@ class GatewayNode:
                 self.intake.outcomes.rewrite_rows()
             case _ if table in RELAY_TABLES:
                 self.intake.reports.repair_row(table, key)
-            case _ if table in FIELD_TABLES:
-                self.intake.field.repair_row(table, key)
             case _ if table == REVOCATION_TABLE:
                 self._revocations.write_row()
             case _ if table == WITNESS_TABLE:

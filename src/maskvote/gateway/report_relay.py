@@ -8,6 +8,7 @@ from collections.abc import Callable
 from maskvote.gateway.contacts import CONTACT_TABLE, ContactLog
 from maskvote.gateway.report_queue import HEADER_TABLE, REPORT_TABLE, ReportQueue
 from maskvote.gateway.report_uploader import ReportUploader
+from maskvote.gateway.status_migration import migrate_statuses
 from maskvote.protocol import report_backhaul as messages
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name
 from maskvote.protocol.reports import decode_report, encode_receipt
@@ -21,6 +22,7 @@ class ReportRelay:
     def __init__(self, host: Host, get_key_generation: Callable[[int], int]) -> None:
         self._host, self._get_key_generation = host, get_key_generation
         self.queue, self.contacts = ReportQueue(host), ContactLog(host, self._forward_contact)
+        migrate_statuses(host, self.queue, self.contacts)
         self._uploaders = {
             cloud: ReportUploader(host, cloud, self.queue, self.contacts)
             for cloud in map(get_cloud_name, range(CLOUD_NODE_COUNT))

@@ -66,20 +66,9 @@ class UpdateCache:
             return self._build_query_reply(request, report_sections)
         intake, version = self._intake, self._intake.certified.version
         lacks_release = intake.release is not None and intake.release.release.number > request.held_release
-        district = intake.districts.sensor_districts[sensor_index]
-        key_set = intake.certified.key_set
-        field_sections = intake.field.handle_fetch(sensor_index, request, district.index, key_set.generation)
-        field_sections |= report_sections | self._build_label_sections(sensor_index, request)
-        has_certificate = request.needs_label_certificate and Section.LABELS in field_sections
-        if has_certificate and request.key_generation < key_set.generation:
-            field_sections[Section.KEY_SET] = updates.encode_key_set(key_set)
-        is_abstaining = intake.review.is_abstaining(request) and not field_sections.keys() & {
-            Section.LABELS,
-            Section.LABEL_PAGE,
-        }  # They may suffice.
+        label_sections = self._build_label_sections(sensor_index, request)
+        is_abstaining = intake.review.is_abstaining(request) and not label_sections  # They may suffice.
         plan = self._planner.plan_wake(sensor_index, is_abstaining, lacks_release)
-        if lacks_release and not plan.includes_release:  # The rule does not fit the held release's scores.
-            field_sections.pop(Section.ALARM_RULE, None)
         is_invited = plan.participation is not Participation.NOT_INVITED
         # A sensor that is ahead would take the status of this gateway's round for that of its own.
         is_behind = request.held_version > version.number
@@ -87,9 +76,8 @@ class UpdateCache:
         # The last version of such a schedule raises the limit on the sleep.
         has_new_limit = version.invites_everyone and not version.is_training
         includes_version = is_invited or request.needs_version or has_new_limit
-        sections = (
-            self.build_model_sections(request, includes_version, plan.includes_release) | field_sections
-        )
+        sections = self.build_model_sections(request, includes_version, plan.includes_release)
+        sections |= report_sections | label_sections
         if participation is Participation.VOTE_NEEDED:
             sections |= self._build_review_sections(sensor_index, request)
         if request.needs_clock:
@@ -117,12 +105,6 @@ class UpdateCache:
         plan = self._planner.plan_wake(sensor_index, False, True)
         if not plan.includes_release:
             return None
-        district = intake.districts.sensor_districts[sensor_index]
-        field_sections = intake.field.handle_fetch(
-            sensor_index, request, district.index, intake.certified.key_set.generation
-        )
-        if Section.ALARM_RULE in field_sections:  # The held rule does not fit the new release's scores.
-            sections[Section.ALARM_RULE] = field_sections[Section.ALARM_RULE]
         sections |= intake.reports.handle_fetch(sensor_index, request)
         sleep_s = MIN_OVERDUE_SLEEP * period_s
         reply = FetchReply(
@@ -216,7 +198,7 @@ class UpdateCache:
     def _add_clock_sections(self, sections: dict[Section, bytes]) -> dict[Section, bytes]:
         time_s = int(self._intake.host.duration_clock.get_time_s()) % 2**32
         reading = messages.encode_clock_reading(messages.ClockReading(self._clock_id, time_s))
-        return self._intake.field.build_time_section() | sections | {Section.CLOCK: reading}
+        return sections | {Section.CLOCK: reading}
 
     def _encode_version(self, base_number: int) -> bytes:
         intake = self._intake

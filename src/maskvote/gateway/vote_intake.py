@@ -3,7 +3,6 @@
 from functools import partial
 
 from maskvote.gateway.district_set import DistrictSet
-from maskvote.gateway.field_service import FieldService
 from maskvote.gateway.held_version import HeldVersion
 from maskvote.gateway.outcomes import OutcomeLedger
 from maskvote.gateway.radio_meter import RadioMeter
@@ -43,7 +42,7 @@ class VoteIntake:
         self._revoked_declarations: dict[int, set[int]] = {}  # the rounds, by sensor
         self.leader: str | None = None
         self.vote_log = VoteLog(host, held.key.round_number)
-        self.outcomes, self.field = OutcomeLedger(host), FieldService(host)
+        self.outcomes = OutcomeLedger(host)
         gateway_index = parse_node_name(identity.name)[1]
         self.districts = DistrictSet(host, gateway_index, self.vote_log, config.replication_timeout_s)
         self.reports = ReportRelay(host, self._get_key_generation)
@@ -100,7 +99,6 @@ class VoteIntake:
         if leader != self.leader:
             self.leader, self._leader_change_s = leader, self.host.duration_clock.get_time_s()
         self.outcomes.set_leader(leader)
-        self.field.set_leader(leader)
         self.reports.set_leader(leader)
 
     # Requests from sensors

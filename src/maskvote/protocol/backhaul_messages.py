@@ -4,13 +4,6 @@ from typing import Annotated, Any
 
 import msgspec
 
-from maskvote.protocol.field_backhaul import (
-    AlarmReport,
-    FieldRequest,
-    FieldUpdate,
-    StatusReceipt,
-    StatusReport,
-)
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Role
 from maskvote.protocol.log_messages import (
     NULL_BALLOT,
@@ -476,8 +469,6 @@ CloudToGatewayMessage = (
     | TallyRequest
     | UncountedVotesReceipt
     | RelayedRequest
-    | FieldUpdate
-    | StatusReceipt
     | GatewayReportRequest
 )
 GatewayToCloudMessage = (
@@ -492,9 +483,6 @@ GatewayToCloudMessage = (
     | SummaryReport
     | TallyReport
     | UncountedVotes
-    | FieldRequest
-    | AlarmReport
-    | StatusReport
     | GatewayReportReply
 )
 ReplicationMessage = VoteInventory | VoteCopies | VoteCopiesReceipt | HeldVotes

@@ -9,12 +9,15 @@ from maskvote.protocol.reports import TOKEN_SIZE_BYTES
 
 MAX_UPLOAD_REPORT_COUNT, MAX_UPLOAD_CONTACT_COUNT = 32, 512
 MAX_REPORT_SIZE_BYTES = 4096
+STATUS_SIZE_BYTES = 52
 MAX_TIME_S = 2**32 - 61  # so that a time that is rounded up to a minute has 32 bits
 MAX_CLOCK_DIFFERENCE_S = 60  # of two clocks that agree
 
 # A sensor's last fetch. `contact_s` is 0 if it has made none.
 CONTACT_ROW = np.dtype([("sensor", "<u4"), ("contact_s", "<u4"), ("release", "<u4"), ("label_cursor", "<u4")])
 
+_Uint8 = Annotated[int, msgspec.Meta(ge=0, lt=2**8)]
+_Uint16 = Annotated[int, msgspec.Meta(ge=0, lt=2**16)]
 _Uint32 = Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
 _Sequence = Annotated[int, msgspec.Meta(ge=0, lt=2**62)]
 _Identifier = Annotated[bytes, msgspec.Meta(max_length=32)]
@@ -61,7 +64,7 @@ class ForwardedReport(_Message, frozen=True):
     """A report as its sensor sent it. With `is_migrated`, `data` is an encoded MigratedState instead."""
 
     sensor: _Uint32
-    key_generation: Annotated[int, msgspec.Meta(ge=0, lt=2**16)]
+    key_generation: _Uint16
     held_release: _Uint32
     data: Annotated[bytes, msgspec.Meta(max_length=MAX_REPORT_SIZE_BYTES)]
     is_migrated: bool = False
@@ -73,8 +76,12 @@ class MigratedState(_Message, frozen=True):
     `status` is its packed status row. `alarms` are the unlogged (sequence, state, score_bin, start_s).
     """
 
-    status: Annotated[bytes, msgspec.Meta(max_length=64)] = b""
-    alarms: list[tuple[_Uint32, _Uint32, _Uint32, _Uint32]] = []
+    status: bytes = b""
+    alarms: list[tuple[_Uint16, _Uint8, _Uint8, _Uint32]] = []
+
+    def __post_init__(self) -> None:
+        if len(self.status) not in (0, STATUS_SIZE_BYTES):
+            raise ValueError(f"status has {len(self.status)} bytes, expected 0 or {STATUS_SIZE_BYTES}")
 
 
 class UploadRequest(_Message, frozen=True, tag=104):

@@ -20,10 +20,9 @@ def test_every_truncated_or_changed_backup_is_refused(is_truncated):
                 BACKUP_FORMAT.decode_body(DATA[:index] + suffix, "file")
 
 
-def test_streamed_backup_has_the_announced_size_and_decodes():
-    size_bytes, pieces = encode_backup(
-        Backup(b"cluster", 1.5, 2, b"a", b"b", b""), [b"first", b"", bytes(70_000)]
+def test_streamed_backup_decodes():
+    pieces = encode_backup(
+        Backup(b"cluster", 1.5, 2, b"a", b"b", b""), [b"first", b"", bytes(70_000)], 2, iter([b"one", b"two"])
     )
-    data = b"".join(pieces)
-    assert len(data) == size_bytes
-    assert data == BACKUP_FORMAT.encode_body(Backup(b"cluster", 1.5, 2, b"a", b"b", b"first" + bytes(70_000)))
+    expected = Backup(b"cluster", 1.5, 2, b"a", b"b", b"first" + bytes(70_000), [b"one", b"two"])
+    assert BACKUP_FORMAT.decode_body(b"".join(pieces), "file") == expected

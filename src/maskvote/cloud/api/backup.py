@@ -2,15 +2,20 @@
 
 import hashlib
 from collections.abc import Iterator, Sequence
+from itertools import chain
 
 import msgspec
 
 from maskvote.errors import InputError
 from maskvote.file_format import FileFormat, Migration
 
+MAX_LOG_SIZE_BYTES = 2 * 2**30
+
+_encode = msgspec.msgpack.encode
+
 
 class Backup(msgspec.Struct, frozen=True):
-    """`log` rebuilds a lost cluster; `learning` and `trusted` are the parts that a running one adopts."""
+    """`log` and `reports` rebuild a lost cluster; a running one adopts `learning` and `trusted`."""
 
     cluster_id: bytes
     time_s: float
@@ -18,31 +23,37 @@ class Backup(msgspec.Struct, frozen=True):
     learning: bytes
     trusted: bytes
     log: bytes
+    reports: list[bytes] = []  # see cloud/reports/backup_pages.py
 
 
-# Format 1 has the same fields. Its log is never compacted, and its parts are upgraded when they are used.
+# Formats 1 and 2 have no reports. The log of format 1 is never compacted, and has old parts.
 BACKUP_FORMAT = FileFormat(
-    "backup", b"MVBACKUP", 2, Backup, 2 * 2**30, {1: Migration(Backup, lambda body: body)}
+    "backup", b"MVBACKUP", 3, Backup, 16 * 2**30, dict.fromkeys((1, 2), Migration(Backup, lambda body: body))
 )
 
 
-def encode_backup(backup: Backup, log_pieces: Sequence[bytes]) -> tuple[int, Iterator[bytes]]:
-    """Return the size and the pieces of the file whose `log` is `log_pieces`, without copying them.
+def encode_backup(
+    backup: Backup, log_pieces: Sequence[bytes], page_count: int, report_pages: Iterator[bytes]
+) -> Iterator[bytes]:
+    """Return the pieces of the file whose `log` is `log_pieces`, and whose `reports` are `report_pages`.
 
-    `BACKUP_FORMAT.encode_body` would hold the GIL while it copies the whole log.
+    `BACKUP_FORMAT.encode_body` would need all pages in memory, and hold the GIL while it copies them.
     """
-    log_size_bytes, empty_log = sum(map(len, log_pieces)), msgspec.msgpack.encode(b"")
-    fields = msgspec.msgpack.encode(msgspec.structs.replace(backup, log=b"")).removesuffix(empty_log)
-    prefix = BACKUP_FORMAT.magic + bytes([BACKUP_FORMAT.version]) + fields + b"\xc6"  # MessagePack's bin 32
-    digest = hashlib.sha256()
-    size_bytes = len(prefix) + 4 + log_size_bytes + digest.digest_size
-    if size_bytes > BACKUP_FORMAT.max_size_bytes:
-        raise InputError(f"the backup has {size_bytes} bytes; the limit is {BACKUP_FORMAT.max_size_bytes}")
+    if (log_size_bytes := sum(map(len, log_pieces))) > MAX_LOG_SIZE_BYTES:
+        raise InputError(f"the backup's log has {log_size_bytes} bytes; the limit is {MAX_LOG_SIZE_BYTES}")
+    fields = _encode(msgspec.structs.replace(backup, log=b"", reports=[]))
+    fields = fields.removesuffix(_encode(b"") + _encode("reports") + _encode([]))
+    # 0xc6 starts MessagePack's bin 32, and 0xdd its array 32.
+    prefix = (
+        BACKUP_FORMAT.magic + bytes([BACKUP_FORMAT.version]) + fields + b"\xc6" + log_size_bytes.to_bytes(4)
+    )
+    reports_prefix = _encode("reports") + b"\xdd" + page_count.to_bytes(4)
 
     def iterate_pieces() -> Iterator[bytes]:
-        for piece in (prefix, log_size_bytes.to_bytes(4), *log_pieces):
+        digest = hashlib.sha256()
+        for piece in chain((prefix, *log_pieces, reports_prefix), map(_encode, report_pages)):
             digest.update(piece)
             yield piece
         yield digest.digest()
 
-    return size_bytes, iterate_pieces()
+    return iterate_pieces()

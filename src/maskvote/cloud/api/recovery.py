@@ -7,6 +7,7 @@ import msgspec
 from aiohttp import web
 
 from maskvote.cloud.api.backup import BACKUP_FORMAT, Backup, encode_backup
+from maskvote.cloud.api.barrier import QUORUM_CHECK_INTERVAL_S, READ_BARRIER_TIMEOUT_S
 from maskvote.cloud.api.recovery_client import (
     BootstrapRequest,
     BootstrapResult,
@@ -19,7 +20,8 @@ from maskvote.cloud.api.streaming import create_streamed_response, iterate_in_sl
 from maskvote.cloud.api.writes import decode_body, read_body, wait_for_revocations
 from maskvote.cloud.commands.apply import build_command_record
 from maskvote.cloud.commands.nodes import adopt_cloud_registry
-from maskvote.cloud.node import CloudNode
+from maskvote.cloud.node import CloudNode, NotLeaderError
+from maskvote.cloud.reports.backup_pages import export_pages, merge_pages
 from maskvote.cloud.restore.recovery import (
     PARTIAL_QUORUM_ARGUMENT,
     RESTORED_VERSION_ARGUMENT,
@@ -37,13 +39,17 @@ MAX_REQUEST_SIZE_BYTES = 2**20
 
 
 async def get_backup(node: CloudNode, _: web.Request) -> web.Response:
+    deadline_s = node.host.clock.get_time_s() + READ_BARRIER_TIMEOUT_S
+    while not node.reports.is_synchronized:
+        if node.host.clock.get_time_s() > deadline_s:
+            raise NotLeaderError("this cloud node is still copying the sensors' reports from the others")
+        await asyncio.sleep(QUORUM_CHECK_INTERVAL_S)
     state, time_s = node.state, node.host.schedule_clock.get_time_s()
     learning, trusted = msgspec.msgpack.encode(state.learning), node.log.get_part("trusted")
     backup = Backup(node.anchor.cluster_id, time_s, state.version.number, learning, trusted, b"")
-    size_bytes, pieces = encode_backup(
-        backup, [piece async for piece in iterate_in_slices(node.log.export_snapshot())]
-    )
-    return create_streamed_response(pieces, size_bytes, "application/octet-stream")
+    log_pieces = [piece async for piece in iterate_in_slices(node.log.export_snapshot())]
+    pieces = encode_backup(backup, log_pieces, *export_pages(node.reports))
+    return create_streamed_response(pieces, None, "application/octet-stream")
 
 
 async def bootstrap_log(node: CloudNode, request: web.Request, _: Operator) -> BootstrapResult:
@@ -95,7 +101,10 @@ async def _read_backup(node: CloudNode, request: web.Request, head_hash: bytes |
         raise InputError(
             f"the backup is of cluster {backup.cluster_id.hex()}, not {node.anchor.cluster_id.hex()}"
         )
-    return await asyncio.to_thread(decode_snapshot, backup.log)
+    snapshot = await asyncio.to_thread(decode_snapshot, backup.log)
+    async for _ in iterate_in_slices(merge_pages(node.reports, backup.reports)):
+        pass
+    return snapshot
 
 
 async def _commit_command(

@@ -48,12 +48,16 @@ def encode_json_pieces(value: object) -> Iterator[bytes]:
         yield msgspec.json.encode(value)
 
 
-def create_streamed_response(pieces: Iterable[bytes], size_bytes: int, content_type: str) -> web.Response:
+def create_streamed_response(
+    pieces: Iterable[bytes], size_bytes: int | None, content_type: str
+) -> web.Response:
     writes = (
         piece[start : start + WRITE_SIZE_BYTES]
         for piece in pieces
         for start in range(0, len(piece), WRITE_SIZE_BYTES)
     )
+    if size_bytes is None:
+        return web.Response(body=iterate_in_slices(writes), headers={"Content-Type": content_type})
     body = b"".join(writes) if size_bytes <= WRITE_SIZE_BYTES else iterate_in_slices(writes)
     return web.Response(body=body, headers={"Content-Length": str(size_bytes), "Content-Type": content_type})
 

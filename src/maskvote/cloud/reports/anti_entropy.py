@@ -50,13 +50,13 @@ class AntiEntropy:
     def handle_disconnect(self, peer: str) -> None:
         self._exchanges = {key: exchange for key, exchange in self._exchanges.items() if key[0] != peer}
 
-    def update_exchanges(self) -> None:
+    def update_exchanges(self, is_urgent: bool = False) -> None:
         """Announce changed digests, and pull again after a deletion or a change of `sensor_count`."""
         now_s = self._host.clock.get_time_s()
         for (peer, name), exchange in self._exchanges.items():
             if not (table := self._tables[name]).is_loaded:
                 continue
-            if exchange.announced is None or now_s >= exchange.next_announcement_s:
+            if is_urgent or exchange.announced is None or now_s >= exchange.next_announcement_s:
                 digests = table.compute_bucket_digests().tobytes()
                 exchange.next_announcement_s = now_s + len(digests) / DIGEST_BYTES_PER_SECOND
                 if digests != exchange.announced:

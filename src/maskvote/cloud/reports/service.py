@@ -83,6 +83,10 @@ class ReportService:
         )
         return np.array([is_overdue or index in self._uploads.complete_gateways for index in first_gateways])
 
+    def announce_digests(self) -> None:
+        """Tell the peers of new rows at once, so that none of them becomes synchronized without those."""
+        self._anti_entropy.update_exchanges(is_urgent=True)
+
     def start(self) -> None:
         self._load_tables()
         self._run_tick()

@@ -8,7 +8,7 @@ from typing import Any
 
 from maskvote.cloud.state.cluster_state import Change
 from maskvote.consensus.storage import ENTRY_TABLE
-from maskvote.gateway.field_clock import MAX_AGREEING_DIFFERENCE_S
+from maskvote.protocol.report_backhaul import MAX_CLOCK_DIFFERENCE_S
 from maskvote.runtime.host import Callback
 from maskvote.runtime.migrations import FORMAT_COPY_COUNT, FORMAT_TABLE
 from maskvote.sensor.state import LEDGER_TABLE
@@ -113,7 +113,7 @@ class FaultInjector:
         clouds = self._cluster.clouds
         for gateway in self._cluster.gateways:
             pairs = combinations([gateway.clock_offset_s, *(cloud.clock_offset_s for cloud in clouds)], 2)
-            if all(abs(first_s - second_s) > MAX_AGREEING_DIFFERENCE_S for first_s, second_s in pairs):
+            if all(abs(first_s - second_s) > MAX_CLOCK_DIFFERENCE_S for first_s, second_s in pairs):
                 for cloud in clouds:
                     cloud.set_clock_offset(0.0)
 
