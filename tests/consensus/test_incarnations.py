@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from maskvote.consensus.backup import decode_snapshot
 from maskvote.consensus.recovery import Recovery
+from maskvote.consensus.storage import BOOTSTRAP_KEY, STATE_TABLE
 from maskvote.errors import InputError, StalledError
 from maskvote.protocol.incarnations import (
     Incarnation,
@@ -78,6 +79,17 @@ def test_bootstrap_before_the_gateways_start_survives_a_power_cut():
     for machine in cluster.machines:
         machine.cut_power()
         machine.boot()
+    assert cluster.commit(b"first") == 1
+
+
+def test_running_log_of_an_earlier_release_without_an_entry_needs_no_bootstrap():
+    cluster = LogCluster()
+    cluster.run_for(1)
+    for cloud in cluster.clouds:
+        cloud.kill()
+        del cloud.disk.durable[STATE_TABLE][BOOTSTRAP_KEY]
+    for cloud in cluster.clouds:
+        cloud.boot()
     assert cluster.commit(b"first") == 1
 
 

@@ -14,9 +14,11 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from maskvote.errors import InputError, StorageError
 from maskvote.protocol.config import NodeConfig
+from maskvote.protocol.incarnations import Incarnation
 from maskvote.protocol.keys import Identity
 from maskvote.provisioning import authority as authorities
 from maskvote.provisioning.bundles import NODE_CONFIG_FILE_NAME
+from maskvote.provisioning.incarnations import issue_incarnation, read_incarnation_record
 from maskvote.provisioning.local_cluster import list_node_jobs
 from maskvote.runtime.credentials import create_tls_context, find_validity_problem, load_credentials
 from maskvote.runtime.store import (
@@ -99,6 +101,21 @@ def check_certificates(data):
 
 
 @cache
+def create_incarnation_record():
+    authority = authorities.create_authority(Path(get_scratch_directory().name, "counting-authority"), {}, {})
+    signed = issue_incarnation(authority, Incarnation(17, bytes(32), (bytes(8),)))
+    return authority, authority.incarnation_file.read_bytes(), signed
+
+
+def check_incarnation_record(data):
+    """Damage never changes the count."""
+    authority, content, expected = create_incarnation_record()
+    authority.incarnation_file.write_bytes(apply_edits(content, data[1:]))
+    with suppress(InputError):
+        assert read_incarnation_record(authority).last == expected
+
+
+@cache
 def create_store_files():
     """Return the files after a clean close, the files after a kill, and the rows after each commit."""
     directory, states = Path(get_scratch_directory().name, "intact-store"), [{}]
@@ -153,5 +170,6 @@ def build_edit_seeds():
 
 TARGETS = {
     "certificates": Target(check_certificates, build_edit_seeds, 1 + 8 * EDIT.size),
+    "incarnation_record": Target(check_incarnation_record, build_edit_seeds, 1 + 4 * EDIT.size),
     "store": Target(check_store, build_edit_seeds, 1 + 4 * EDIT.size),
 }

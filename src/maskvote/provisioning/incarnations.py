@@ -10,7 +10,12 @@ from maskvote.atomic_files import write_file
 from maskvote.cloud.api.client import ApiClient
 from maskvote.cloud.api.recovery_client import run_bootstrap
 from maskvote.errors import InputError
-from maskvote.protocol.incarnations import FIRST_INCARNATION, Incarnation, sign_incarnation
+from maskvote.protocol.incarnations import (
+    FIRST_INCARNATION,
+    Incarnation,
+    sign_incarnation,
+    verify_incarnation,
+)
 from maskvote.provisioning.authority import Authority, IncarnationRecord, load_authority
 
 BOOTSTRAP_TIMEOUT_S = 120.0
@@ -19,10 +24,13 @@ BOOTSTRAP_TIMEOUT_S = 120.0
 def read_incarnation_record(authority: Authority) -> IncarnationRecord | None:
     """Return None for an authority of release 0.3.0 or earlier, until it signs an incarnation."""
     try:
-        return msgspec.json.decode(authority.incarnation_file.read_bytes(), type=IncarnationRecord)
+        record = msgspec.json.decode(authority.incarnation_file.read_bytes(), type=IncarnationRecord)
+        if record.last is not None:
+            verify_incarnation(authority.anchor, record.last, record.last)
+        return record
     except FileNotFoundError:
         return None
-    except (OSError, ValueError, RecursionError) as error:
+    except (InputError, OSError, ValueError, RecursionError) as error:
         raise InputError(
             f"{authority.incarnation_file}: {error}; copy it from the authority's latest backup"
         ) from error
