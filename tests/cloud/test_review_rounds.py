@@ -4,6 +4,10 @@ import msgspec
 import numpy as np
 import pytest
 
+from maskvote.aggregation.config import RuleConfig
+from maskvote.aggregation.rule_state import decode_rule_state
+from maskvote.aggregation.weights import compute_vote_weights, count_invited_votes
+from maskvote.cloud.gateways.publisher import get_round_plan
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.trusted_clips import get_shared_clip_groups
 from maskvote.gateway.reporter import Reporter
@@ -116,6 +120,22 @@ def test_a_review_round_needs_a_third_of_its_invited_sensors():
     cluster.scheduler.run_for(40)
     assert cluster.state.version == version
     assert "2 of 9 invited sensors answered" in cluster.leader.get_status().wait_reason
+
+
+def test_a_rarely_online_district_keeps_its_weight_in_a_review_round():
+    """P7. Two of district 2's three sensors stop; it has no labelled one."""
+    cluster = start_review()
+    cluster.stop_sensors((2, 5))
+    commit_rounds(cluster, 12)
+    context = get_round_plan(cluster.state).context
+    records = decode_rule_state(
+        context.rule_state, cluster.state.parameters.settings.vote_bit_count
+    ).districts
+    voters = {0: np.array([0, 3, 6]), 1: np.array([1, 4, 7]), 2: np.array([8])}
+    weights = compute_vote_weights(RuleConfig(), context, count_invited_votes(context), records, voters)
+    sensor_weights = weights.cells.ravel()[context.sensor_cells]
+    assert weights.masses[2] > 0.8 * weights.masses[0]
+    assert sensor_weights[0] == sensor_weights[3]
 
 
 def test_sensors_without_clips_abstain_in_a_review_round():

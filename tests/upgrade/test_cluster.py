@@ -6,6 +6,7 @@ import json
 import os
 import shutil
 import tempfile
+from contextlib import closing
 from functools import partial
 from pathlib import Path
 
@@ -13,9 +14,11 @@ import pytest
 
 from maskvote.api import load_model
 from maskvote.cloud.api.client import ApiClient
+from maskvote.cloud.state.commands import ImportLabels, LabelRanges
 from maskvote.errors import InputError
 from maskvote.provisioning import local_cluster
 from maskvote.runtime.store import SqliteStore
+from maskvote.sensor.review_inputs import REVIEW_TABLE
 from tests.provisioning.running_cluster import CLOUDS, WAIT_TIMEOUT_S, RunningCluster, wait_until
 from tests.upgrade import clips
 
@@ -132,6 +135,20 @@ def test_training_goes_on_after_a_crash_at_each_step_of_the_migrations(cluster):
     for name in jobs:
         cluster.start_node(name)
     wait_until(lambda: cluster.is_sensor_served(cluster.directory / "sensors/S4.toml"), "the sealed keys")
+
+
+def test_the_schedule_ends_with_review_rounds_once_one_sensor_has_labels(cluster):
+    cluster.start_sensors()
+    for name in local_cluster.list_node_jobs(cluster.directory):
+        cluster.start_node(name)
+    cluster.wait_for_round(counted_votes=ACTIVE_SENSOR_COUNT, round_kind="labelled")
+    cluster.client.run_command(ImportLabels(["S0"], LabelRanges([1_700_000_000], [1_700_086_400], [1])))
+    step = cluster.client.get_status().progress.schedule_step
+    cluster.run("configure", "--rounds", step + 16)
+    cluster.wait_for_round(counted_votes=ACTIVE_SENSOR_COUNT, round_kind="review")
+    cluster.stop_nodes("sensors-sensors")
+    with closing(SqliteStore(cluster.directory / "sensors/state/S0")) as store:
+        assert store.scan(REVIEW_TABLE)
 
 
 def test_training_goes_on_and_the_backup_restores(cluster, fixture_directory):

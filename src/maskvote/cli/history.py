@@ -32,7 +32,8 @@ def run_rounds_command(session: Session, limit: LimitOption = 20, is_csv: CsvOpt
         (
             row.version,
             format_time(row.time_s),
-            row.source + (", delayed" if row.was_delayed else ""),
+            ("review round" if row.round_kind == "review" else row.source)
+            + (", delayed" if row.was_delayed else ""),
             row.counted_votes,
             row.distrusted_votes,
             row.reporting_gateways,

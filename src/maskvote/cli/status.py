@@ -86,6 +86,10 @@ def format_status(status: "Status") -> str:
         schedule = f"step {progress.schedule_step} of {progress.schedule_length}"
         if progress.phase in ("finished", "release"):  # After a rollback, the step is that of its target.
             schedule = "training finished"
+        if progress.teacher_version is not None:
+            schedule += f"; review rounds with teacher {progress.teacher_version}"
+        elif progress.review_rounds and progress.schedule_step < progress.schedule_length:
+            schedule += f"; review rounds from step {progress.schedule_length - progress.review_rounds}"
         lines["Version"] = f"{progress.version}, {schedule}"
         release = "none yet" if progress.released_version is None else f"version {progress.released_version}"
         lines["Release"] = "; ".join(filter(None, (release, progress.release_note)))

@@ -25,7 +25,7 @@ def get_required_report_count(gateway_count: int, idle_count: int, responsive_id
 
 @dataclass(frozen=True)
 class Turnout:
-    """The result of one pass. An abstention is an invited sensor that woke with too few labelled clips.
+    """The result of one pass. An abstention is an invited sensor that woke with too few clips to vote.
 
     `gateway_count` excludes the idle gateways. Those have no district, and report only their version.
     """
@@ -83,7 +83,7 @@ class Turnout:
             return f"round {round_number} invites no sensor that has a gateway{absence}"
         return (
             f"no sensor voted in round {round_number}; {self.abstention_count} of the {self.invited_count} "
-            f"invited have too few labelled clips{absence}"
+            f"invited have too few clips for it{absence}"
         )
 
 

@@ -69,9 +69,11 @@ class WakeScheduler:
         self._has_deferred_vote = result is WakeResult.VOTE_NEEDED and not self.can_vote
         if result is WakeResult.VOTE_NEEDED and self.can_vote and not self._has_abstained:
             payload = self._compute_vote(agent.version)
-            self._has_abstained, agent.review.has_clips = payload is None, payload is not None
-            if payload is None or agent.review.get_teachers() is None:  # A review vote shows no labels.
+            self._has_abstained = payload is None
+            if agent.review.get_teachers() is None:
                 agent.is_abstaining = payload is None
+            elif payload is None:
+                agent.is_abstaining, agent.review.has_clips = True, False
             if payload is None:  # The round would otherwise wait for this invitation.
                 agent.fetch(self._handle_result)
             else:

@@ -34,6 +34,11 @@ def test_gateway_with_an_old_disk_takes_no_older_release():
     assert run_schedule(13014019)["rounds"] > 0
 
 
+@pytest.mark.parametrize("seed", range(24))
+def test_schedule_with_review_rounds_keeps_every_promise_and_converges(seed):
+    assert run_schedule(seed, has_review=True)["rounds"] > 0
+
+
 def test_one_seed_gives_one_trace_in_any_process():
     traces = [
         subprocess.run(

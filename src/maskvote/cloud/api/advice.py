@@ -33,7 +33,10 @@ _ADVICE_BY_PATTERN = {
         "The round keeps its votes and retries. If enrolled sensors are not installed, run "
         "`maskvote sensors revoke` for them."
     ),
-    r"no sensor voted": "Sensors need labelled clips to vote: run `maskvote labels import FILE`.",
+    r"no sensor voted": (
+        "Check that the sensors have recordings. Without labels, review rounds start by themselves; "
+        "`maskvote labels import FILE` adds labels."
+    ),
     r"cannot aggregate|release of version \d+ failed": (
         "The leader logs the traceback and retries. If the error persists, try `maskvote rollback VERSION`."
     ),

@@ -1,21 +1,24 @@
 """The settings that an operator can change, as the API reports them."""
 
 from maskvote.cloud.api import views
+from maskvote.cloud.commands.training import create_next_planner, fit_next_parameters
 from maskvote.cloud.field.tables import get_alarm_policy
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.model.clips import list_training_rows
 from maskvote.model.specification import compute_specification_hash
-from maskvote.protocol.cohorts import create_planner, get_schedule
+from maskvote.protocol.cohorts import get_schedule
 from maskvote.training.plan import describe_plan
 
 
 def describe_configuration(state: ClusterState) -> views.Configuration:
     parameters, fleet, trusted = state.next_parameters, state.next_fleet, state.trusted
-    planner = create_planner(parameters.settings, parameters.radio, fleet, state.topology.districts)
-    schedule = get_schedule(parameters, fleet)
+    planner = create_next_planner(state, parameters)
+    is_fit_pending = fleet.strata != state.fleet.strata or not state.version.is_training
+    schedule = get_schedule(fit_next_parameters(state, parameters) if is_fit_pending else parameters, fleet)
     return views.Configuration(
         round_period_s=schedule.round_period_s,
         rounds=schedule.round_count,
+        review_rounds=schedule.review_round_count,
         cohort_size=schedule.cohort_size,
         has_pending_change=parameters != state.parameters or fleet.epoch != state.fleet.epoch,
         plan=describe_plan(planner, schedule),

@@ -121,6 +121,7 @@ def _describe_version(
 ) -> views.VersionRow:
     release, release_source = (deployment.release, deployment.release_source) if deployment else (None, None)
     source = "round" if record.round else "recovery" if record.gate else "pending_change"
+    source = "no_labels" if source == "pending_change" and record.teacher else source
     fields = (
         version.number,
         record.time_s,
@@ -156,6 +157,7 @@ def _describe_version(
         failed_audit_gateways=" ".join(map(get_gateway_name, sorted(audited))),
         invited_sensors=record.round.invited_count or None,
         release_sha256=release_hash,
+        round_kind="labelled" if record.round.teacher_number is None else "review",
     )
 
 

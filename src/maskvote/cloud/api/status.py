@@ -246,6 +246,8 @@ def _build_progress(node: CloudNode, status: RoundStatus) -> RoundProgress:
         released_version=released_version,
         unapproved_version=None if releases.unapproved is None else releases.unapproved.release.number,
         release_note=note,
+        review_rounds=state.parameters.settings.review_round_count,
+        teacher_version=None if state.review.teacher is None else state.review.teacher.number,
         missing_leak_clips=missing_leak_count,
         missing_no_leak_clips=missing_no_leak_count,
     )

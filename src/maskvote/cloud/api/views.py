@@ -35,6 +35,7 @@ class RoundProgress(msgspec.Struct, frozen=True):
     """`remaining_s` is the time to the deadline, negative if it has passed.
 
     Sensors detect with `released_version`. `release_note` says why a later candidate is not released yet.
+    The schedule ends with its `review_rounds`. `teacher_version` is None unless the open round is one.
     While trusted clips are missing, a release from few labelled voters awaits approval.
     """
 
@@ -54,6 +55,8 @@ class RoundProgress(msgspec.Struct, frozen=True):
     release_note: str = ""
     missing_leak_clips: int = 0
     missing_no_leak_clips: int = 0
+    review_rounds: int = 0
+    teacher_version: int | None = None
 
 
 class RadioSummary(msgspec.Struct, frozen=True):
@@ -114,12 +117,13 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
     feature_version: int
     trusted_clips: int
     secret_clips: int
+    review_rounds: int = 0
 
 
 class VersionRow(msgspec.Struct, frozen=True):
-    """`source` is "round", "genesis", "recovery", "pending_change" or a command's action.
+    """`source` is "round", "genesis", "recovery", "pending_change", "no_labels" or a command's action.
 
-    Only the rounds whose entries compaction has kept have the counts.
+    Only the rounds that compaction has kept have the counts, and `round_kind`: "labelled" or "review".
     `note` says why the version is not released. `failed_audit_gateways` names, separated by spaces, the
     gateways whose tally contradicted their own first pass. `release_sha256` is the hash of the version's
     release, if it has one. `source_version` is the target of a rollback. `release_source_sha256` is the
@@ -142,6 +146,7 @@ class VersionRow(msgspec.Struct, frozen=True):
     release_sha256: str = ""
     source_version: int | None = None
     release_source_sha256: str = ""
+    round_kind: str = ""
 
 
 class DistrictRow(msgspec.Struct, frozen=True):

@@ -15,14 +15,15 @@ def run_simulation(
     seed: Annotated[int, typer.Option(min=0, help="The first seed.")] = 0,
     count: Annotated[int, typer.Option(min=1, help="Schedules to run. One schedule prints its trace.")] = 1,
     processes: Annotated[int | None, typer.Option(min=1, help="Default: one per core.")] = None,
+    review: Annotated[bool, typer.Option("--review", help="Start review rounds during the faults.")] = False,
 ) -> None:
     """Run seeded fault schedules; exit with status 1 if any breaks a promise or does not converge."""
     if count == 1:
-        print(dict(run_schedule(seed, print)))
+        print(dict(run_schedule(seed, print, has_review=review)))
         return
     start_s, failure_count = time.monotonic(), 0
     totals: Counter[str] = Counter()
-    for result in sweep_seeds(range(seed, seed + count), processes or os.cpu_count() or 1):
+    for result in sweep_seeds(range(seed, seed + count), processes or os.cpu_count() or 1, review):
         totals += result.counts
         if result.failure is not None:
             failure_count += 1

@@ -20,6 +20,7 @@ from maskvote.protocol.keys import (
     parse_node_name,
     select_secret_ids,
 )
+from maskvote.protocol.votes import STATISTIC_SIZE_BYTES
 from maskvote.runtime.credentials import Credentials
 from maskvote.runtime.host import Host
 from maskvote.sensor.agent import SensorAgent
@@ -66,6 +67,7 @@ class SimulatedCluster:
         self.gateways: list[Machine[GatewayNode]] = []
         self.sensors: list[Machine[SensorAgent]] = []
         self.sensor_indexes: dict[str, int] = {}
+        self.unlabelled_sensors: set[int] = set()
         self.airtime_limits_s: dict[str, float] = {}
         self._sensor_configs: dict[str, SensorConfig] = {}
         for _ in range(deployment.gateway_count):
@@ -223,6 +225,13 @@ class SimulatedCluster:
             machine.process,
             lambda data, sender: agent.handle_datagram(parse_node_name(sender)[1], data),
         )
-        vote_size_bytes = enrollment.parameters.settings.vote_size_bytes
-        WakeScheduler(agent, lambda version: self.random.randbytes(vote_size_bytes)).start()
+        agent.is_abstaining, agent.review.has_clips = agent.sensor_index in self.unlabelled_sensors, True
+        WakeScheduler(agent, lambda _: self._draw_vote(agent)).start()
         return agent
+
+    def _draw_vote(self, agent: SensorAgent) -> bytes | None:
+        """The statistic repeats the first random bits, so it can be any binary16 number."""
+        if agent.sensor_index in self.unlabelled_sensors and agent.review.get_teachers() is None:
+            return None
+        bits = self.random.randbytes(agent.settings.vote_size_bytes)
+        return bits + bits[: STATISTIC_SIZE_BYTES * agent.review.kind.needs_statistic]

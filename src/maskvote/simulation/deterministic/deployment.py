@@ -32,6 +32,7 @@ from maskvote.protocol.sealed_keys import SealedKeys, seal_keys
 from maskvote.provisioning.cluster import FIRST_OPERATOR, create_ring_districts
 from maskvote.sensor.config import Enrollment, create_enrollment
 from maskvote.simulation.deterministic.machine import START_TIME_S
+from maskvote.training.cohort import NO_LEAK_STRATUM
 
 CLUSTER_ID = b"deterministic-01"
 FLEET_SECRET = hashlib.sha256(b"fleet secret").digest()
@@ -107,22 +108,27 @@ class Deployment:
 
 @cache
 def create_deployment(
-    gateway_count: int, sensor_districts: tuple[int, ...], round_period_s: float
+    gateway_count: int, sensor_districts: tuple[int, ...], round_period_s: float, review_step: int = 0
 ) -> Deployment:
-    """District d has primary gateway d and the next gateway as its standby."""
+    """District d has primary gateway d and the next gateway as its standby.
+
+    With a positive `review_step`, sensor 0 has an imported label, and review rounds start at that step.
+    """
     labels = np.arange(TRUSTED_CLIP_COUNT) % 2 == 0
     features = np.random.default_rng(0).normal(size=(TRUSTED_CLIP_COUNT, FEATURE_COUNT)) + labels[:, None]
     trusted = LabelledClips(features.astype(np.float32), labels)
-    parameters = ClusterParameters(
-        create_settings(trusted, 0, ROUND_COUNT, stops_on_convergence=False, **TINY_NETWORK), round_period_s
+    review_count = ROUND_COUNT - review_step if review_step else 0
+    settings = create_settings(
+        trusted, 0, ROUND_COUNT, stops_on_convergence=False, review_round_count=review_count, **TINY_NETWORK
     )
+    parameters = ClusterParameters(settings, round_period_s)
     topology = Topology(
         tuple(map(create_node_record, CLOUD_NAMES)),
         tuple(create_node_record(get_gateway_name(index)) for index in range(gateway_count)),
         create_ring_districts([f"district-{index}" for index in range(gateway_count)]),
         create_key_set((0, 0, 0)),
     )
-    fleet = create_fleet(np.array(sensor_districts))
+    fleet = create_fleet(np.array(sensor_districts), bytes([NO_LEAK_STRATUM]) if review_step else b"")
     names = [get_sensor_name(index) for index in range(fleet.sensor_count)]
     record, parts, version = build_genesis_content(parameters, trusted, topology, fleet, names, START_TIME_S)
     sealed_keys = map(seal_gateway_keys, list_key_requests(topology, [fleet]))

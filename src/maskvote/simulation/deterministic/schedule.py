@@ -31,16 +31,20 @@ SNAPSHOT_COUNT, READ_COUNT = 3, 12
 RETAINED_ENTRY_COUNTS = (2, 5, RETAINED_ENTRY_COUNT)
 MAX_WORKER_DELAY_S = 1.5
 MAX_CLOCK_DRIFT = 0.01
+REVIEW_STEP_COUNT = 4
 
 
 def run_schedule(
-    seed: int, write_trace: Callable[[str], None] | None = None, is_relayed: bool | None = None
+    seed: int,
+    write_trace: Callable[[str], None] | None = None,
+    is_relayed: bool | None = None,
+    has_review: bool = False,
 ) -> Counter[str]:
     """Return counts of what the schedule covered. Raise ViolationError, or whatever a node raises."""
     logger, handler = logging.getLogger("maskvote"), _FailureHandler(logging.ERROR)
     logger.addHandler(handler)
     try:
-        return Schedule(seed, write_trace, is_relayed).run_phases()
+        return Schedule(seed, write_trace, is_relayed, has_review).run_phases()
     finally:
         logger.removeHandler(handler)
 
@@ -58,12 +62,25 @@ def compute_witness_tolerance(gateway_count: int) -> int:
 
 
 class Schedule:
-    """Each district has one sensor that is never revoked, moved or over budget, so a quorum is possible."""
+    """Each district has one sensor that is never revoked, moved or over budget, so a quorum is possible.
 
-    def __init__(self, seed: int, write_trace: Callable[[str], None] | None, is_relayed: bool | None) -> None:
+    With `has_review`, review rounds start during the faults. They follow up to REVIEW_STEP_COUNT - 1 labelled
+    rounds, in which the extra sensors abstain; without such a round, no sensor has labels.
+    """
+
+    def __init__(
+        self,
+        seed: int,
+        write_trace: Callable[[str], None] | None,
+        is_relayed: bool | None,
+        has_review: bool = False,
+    ) -> None:
         self._gateway_count = count = GATEWAY_COUNTS[seed % len(GATEWAY_COUNTS)]
-        deployment = create_deployment(count, (*range(count), *range(EXTRA_SENSOR_COUNT)), ROUND_PERIOD_S)
+        districts, review_step = (*range(count), *range(EXTRA_SENSOR_COUNT)), seed // 2 % REVIEW_STEP_COUNT
+        deployment = create_deployment(count, districts, ROUND_PERIOD_S, review_step * has_review)
         self.cluster = cluster = SimulatedCluster(deployment, seed, (0.002, 0.02, 0.06)[seed % 3], is_relayed)
+        if has_review:
+            cluster.unlabelled_sensors.update(range(count if review_step else 0, len(districts)))
         self._random, self._write_trace = cluster.random, write_trace
         self._disaster = self._random.choice(["override", "restore", *[None] * 4])
         self._retained_count = self._random.choice(RETAINED_ENTRY_COUNTS)
@@ -183,6 +200,7 @@ class Schedule:
                     "ballot_started",
                     "round_delayed",
                     "round_abandoned",
+                    "teacher_accepted",
                     "vote_conflict",
                     "entry_repaired",
                     "labels_received",

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 from threadpoolctl import threadpool_limits
 
@@ -22,18 +23,20 @@ class ScheduleResult:
     failure: str | None
 
 
-def check_seed(seed: int) -> ScheduleResult:
+def check_seed(seed: int, has_review: bool = False) -> ScheduleResult:
     try:
-        return ScheduleResult(seed, run_schedule(seed), None)
+        return ScheduleResult(seed, run_schedule(seed, has_review=has_review), None)
     except (ViolationError, Exception) as error:
         return ScheduleResult(seed, Counter(), f"{type(error).__name__}: {error}")
 
 
-def _check_seed_in_worker(seed: int) -> ScheduleResult:
+def _check_seed_in_worker(has_review: bool, seed: int) -> ScheduleResult:
     with threadpool_limits(1):
-        return check_seed(seed)
+        return check_seed(seed, has_review)
 
 
-def sweep_seeds(seeds: Sequence[int], process_count: int) -> Iterator[ScheduleResult]:
+def sweep_seeds(
+    seeds: Sequence[int], process_count: int, has_review: bool = False
+) -> Iterator[ScheduleResult]:
     with open_pool(process_count, "spawn") as pool:
-        yield from pool.map(_check_seed_in_worker, seeds, chunksize=SEEDS_PER_TASK)
+        yield from pool.map(partial(_check_seed_in_worker, has_review), seeds, chunksize=SEEDS_PER_TASK)
