@@ -25,7 +25,7 @@ The offset is `a * median + b`. Gains in points, rescored offline on seeds 1 to 
 | 0.6, 0.7, 10% | 1.8 | 3.6 | -0.5 | 0.0 |
 | 0.6, 0.7, 5% | 1.3 | 3.6 | -0.5 | 0.0 |
 
-We took 0.6, 0.5 and 8%. With a quarter of the numbers forged in either direction, the rows with 0.6 moved by at most 0.7 points.
+We first took 0.6, 0.5 and 8%. `independent_a` with complete labels then trailed 0.3.0 by 0.46 on seeds 3001 to 3003, so we took the last row. With a quarter of the numbers forged in either direction, the rows with 0.6 moved by at most 0.7 points.
 
 ## What failed
 

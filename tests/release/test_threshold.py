@@ -36,7 +36,7 @@ def test_any_bit_patterns_leave_the_threshold_between_its_limits(seed):
     assert offset == update_threshold_offset(0.0, dict(reversed(statistics.items())), 0.0)
     for threshold in (select_fleet_threshold(scores, labels, value) for value in (offset, -1e4)):
         assert threshold <= select_threshold(scores, labels)
-        assert np.mean(scores[~labels] > threshold) <= 0.08
+        assert np.mean(scores[~labels] > threshold) <= 0.05
 
 
 def test_round_that_attackers_could_dominate_leaves_the_offset():

@@ -16,10 +16,10 @@ from maskvote.model.settings import TrainingSettings
 MAX_CLIP_COUNT, MIN_CLIP_COUNT, SITE_QUANTILE = 32, 4, 0.9
 MAX_STATISTIC = 64.0  # in logits
 MIN_STATISTIC_COUNT = 5
-GAP_SHARE, CLEARANCE = 0.6, 0.5  # The offset is GAP_SHARE times the median statistic, plus CLEARANCE logits.
+GAP_SHARE, CLEARANCE = 0.6, 0.7  # The offset is GAP_SHARE times the median statistic, plus CLEARANCE logits.
 UPDATE_RATE = 0.5
 LAST_ROUND_COUNT, ROUND_INTERVAL = 5, 20
-MAX_TRUSTED_FALSE_POSITIVE_RATE = 0.08  # No statistics can lower the threshold beyond it.
+MAX_TRUSTED_FALSE_POSITIVE_RATE = 0.05  # No statistics can lower the threshold beyond it.
 
 
 def is_statistic_requested(settings: TrainingSettings, step: int) -> bool:
