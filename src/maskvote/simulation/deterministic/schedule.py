@@ -216,7 +216,7 @@ class Schedule:
             overrides=sum(command.arguments.get("is_override") is True for command in audit_trail),
             restores=sum(command.action == "recovery" for command in audit_trail),
             releases=len(log.release_hashes),
-            entries=log.last.index,
+            entries=len(log.entries) - 1,
             rounds=log.count_rounds(),
             rounds_recomputed=cluster.checker.recomputed_round_count,
             votes_acknowledged=len(cluster.checker.acknowledged),
