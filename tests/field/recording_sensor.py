@@ -122,19 +122,22 @@ class RecordingSensor:
             path.with_suffix(".wav.stamp").write_text(f"{self._boot_count}\n{uptime_s}.00 0.00\n")
         self._run_scan()
         if self.machine.node is not None and self.process._scheduler.get_sleep_s() < 100:
-            self.run_wake(hour, next_wake_hour)  # after a boot, or for an urgent batch
+            self.run_wake(
+                hour, next_wake_hour, self.mode == "stamps_once"
+            )  # after a boot, or for an urgent batch
         return path
 
-    def run_wake(self, hour, next_hour=None):
+    def run_wake(self, hour, next_hour=None, is_scheduled=False):
         """Scan and wake, and plan the next wake for `next_hour`, by default a day later."""
         self.machine.pause()
         self.skip_to(hour)
         self.cluster.scheduler.run_for(1.2)  # until the gateways have a current token
+        was_running = self.machine.node is not None
         self.machine.resume()
         self.machine.boot()
         self._run_scan()
         agent, scheduler, clock = self.machine.node, self.process._scheduler, self.machine.host.clock
-        if scheduler.get_sleep_s() > 100:
+        if was_running and not is_scheduled:
             agent.timing.advance_wake(0)
             scheduler.restart_timer()
         self.cluster.scheduler.run_for(0.01)
@@ -144,7 +147,7 @@ class RecordingSensor:
         scheduler.restart_timer()
         if self.mode.endswith("once"):
             self.power_off()
-        self.cluster.scheduler.run_for(0.3)  # until the cloud has the reports
+        self.cluster.scheduler.run_for(1.5)  # until the cloud has the reports
 
     def run_schedule(
         self, clips, wake_hours, get_error_s=lambda hour: 0, name="{hour:g}.wav", kept_count=999

@@ -61,7 +61,7 @@ def test_a_release_scores_deleted_clips_too(sensor):
 
 
 def test_a_sensor_that_keeps_few_clips_notices_a_masking_sound(sensor):
-    sensor.run_nights(["QQQ"] * 5 + [*"MMM"], kept_count=3)
+    sensor.run_nights(["QQQ"] * 5 + ["MMM"] * 3, kept_count=3)
     assert sensor.list_states() == ["UNCERTAIN"]
 
 

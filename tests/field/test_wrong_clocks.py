@@ -46,7 +46,7 @@ def test_a_leak_of_three_nights_has_one_alarm_and_no_clip_a_wrong_label(sensor, 
     assert [event.state.name for event in events] == ["LEAK", "CLEAR"]
     is_exact = sensor.mode != "once" or error == "right"
     assert events[0].start_s == pytest.approx(convert_hour(50), abs=300 if is_exact else DAY_S)
-    assert_labels(sensor, 8, is_exact)
+    assert_labels(sensor, 8, sensor.mode.startswith("stamps") or error == "right")
 
 
 @pytest.mark.parametrize("mode", ["stamps", "once"])

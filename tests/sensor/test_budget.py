@@ -42,16 +42,18 @@ def test_the_meter_catches_a_sensor_without_a_budget(monkeypatch):
 
 def test_default_budget_attends_nearly_every_round_at_30_percent_loss(monkeypatch):
     monkeypatch.undo()  # with pacing, as in production
-    network = RadioNetwork()
-    network.set_impairments(0.3, 0.1)
-    run_fleet(network, 8)
-    assert network.get_worst_hour_s() <= 30
-    assert len(set(network.list_event_values("vote_acknowledged", "round_number"))) >= 45
+    round_counts = []
+    for seed in range(8):  # One seed's count varies from 40 to 48.
+        network = RadioNetwork(seed=seed)
+        network.set_impairments(0.3, 0.1)
+        run_fleet(network, 8)
+        assert network.get_worst_hour_s() <= 30
+        round_counts.append(len(set(network.list_event_values("vote_acknowledged", "round_number"))))
+    assert sum(round_counts) >= 45 * len(round_counts)
 
 
-@pytest.mark.parametrize("uptime_s", [0.015, 0.05, 1.0, 45.0])
-def test_budget_holds_in_a_reboot_loop(uptime_s):
-    network = RadioNetwork()
+def measure_reboot_loop_s(uptime_s, seed):
+    network = RadioNetwork(seed=seed)
     network.set_impairments(0.1)
     while network.clock.time_s < 2 * 3600:
         # Each boot has another clock origin, and loses its unsynced writes.
@@ -64,7 +66,12 @@ def test_budget_holds_in_a_reboot_loop(uptime_s):
         network.clock.advance_time(20)
         if network.clock.time_s > network.version.deadline_s:
             network.commit_round()
-    assert 1 < network.get_worst_hour_s() <= 4
+    return network.get_worst_hour_s()
+
+
+@pytest.mark.parametrize("uptime_s", [0.015, 0.05, 1.0, 45.0])
+def test_budget_holds_in_a_reboot_loop(uptime_s):
+    assert 1 < max(measure_reboot_loop_s(uptime_s, seed) for seed in range(3)) <= 4
 
 
 def test_downtime_does_not_refill_the_budget_but_uptime_does():

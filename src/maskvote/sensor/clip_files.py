@@ -119,10 +119,10 @@ def _parse_name(name: str, modification_time_s: int) -> int | None:
     candidates = []
     for match in _TIME_IN_NAME.finditer(name):
         with suppress(ValueError):
-            try:
-                time_s, has_time = _convert_time(match, modification_time_s), match["hour"] is not None
-            except ValueError:  # The digits after the date are a counter, such as _0099.
-                time_s, has_time = _convert_date(match, modification_time_s), False
+            time_s, has_time = _convert_date(match, modification_time_s), False
+            with suppress(ValueError):  # The digits after the date may be a counter, such as _0099.
+                if match["hour"]:
+                    time_s, has_time = _convert_time(match, modification_time_s), True
             # A serial number has no time of day, or is years off. Of a start and an end, the first counts.
             distance = abs(time_s - modification_time_s) // _YEAR_S
             candidates.append((not has_time, distance, match.start(), time_s))

@@ -31,6 +31,7 @@ HISTORY_TABLE = "clip_history"
 RESCORED_NIGHT_COUNT, EVALUATED_NIGHT_COUNT, MAX_RESCORED_BATCH_COUNT = 16, 90, 256
 # Deleted clips are kept while their batch would be scored again, within these counts.
 MIN_KEPT_CLIP_COUNT, MAX_KEPT_CLIP_COUNT = 8 * HISTORY_LENGTH, 32768
+MAX_EARLY_BATCH_COUNT, EARLY_BATCH_WINDOW_MINUTES = 4, 720
 MAX_WRITE_PAUSE_S = 600  # A file that changes within this time is still the same recording.
 
 
@@ -48,6 +49,7 @@ class ClipHistory:
     """`clips` has the listed and the kept deleted clips, and all other sequences follow its order.
 
     If `import_offset_s` is set, a journal's first scan imports its clips, whose clock was that far ahead.
+    With `can_power_off`, a stamped clip is reported at once, since only a token of its own boot dates it.
     """
 
     def __init__(
@@ -59,6 +61,7 @@ class ClipHistory:
         self._records = {key: decode(value) for key, value in scan_intact_rows(host.store, HISTORY_TABLE)[0]}
         self._listing: list[ListedClip] | None = None
         self.import_offset_s: int | None = None
+        self.can_power_off = False
         self._build_arrays({})
 
     def apply_listing(self, listing: list[ListedClip]) -> Iterator[None]:
@@ -129,16 +132,17 @@ class ClipHistory:
         return Arrival(BatchSource.FILE_TIMES, FIRST_STAMP, UNKNOWN_STAMP, record.arrival.time_s)
 
     def _is_batch_due(self, first: Arrival, is_batch_suspect: bool) -> bool:
-        """A batch that could start an alarm closes at once, unless another has closed recently."""
+        """A batch that could start an alarm closes at once, unless many have closed recently."""
+        if self.can_power_off and first.source == BatchSource.STAMPS:
+            return True
         now, reporter = self._journal.get_stamp(), self._reporter
+        is_urgent = reporter.count_suspect_batches() + is_batch_suspect >= URGENT_BATCH_COUNT
+        earlier = self._journal.get_entry(self._journal.next_number - MAX_EARLY_BATCH_COUNT)
+        is_limited = earlier is not None and now.minutes - earlier.added_minutes < EARLY_BATCH_WINDOW_MINUTES
         return (
             reporter.is_commissioning
             or not batching.is_batch_open(first, now)
-            or (
-                is_batch_suspect
-                and reporter.count_suspect_batches() >= URGENT_BATCH_COUNT - 1
-                and now.minutes - self._journal.entries[-1].added_minutes >= batching.OPEN_BATCH_MINUTES
-            )
+            or (is_urgent and not is_limited)
         )
 
     def _find_first_rescored_number(self) -> int:

@@ -91,6 +91,7 @@ class SensorProcess:
         self._history = ClipHistory(
             host, agent.journal, agent.reporter, config.recordings_directory, feature_version
         )
+        self._history.can_power_off = agent.clock.can_power_off
         offset_s = self._store.load_row(IMPORT_OFFSET_TABLE, int)
         self._history.import_offset_s = 0 if offset_s is None and imports_first_scan else offset_s
         self._scored: tuple[Release, ClipSet, Assessment] | None = None

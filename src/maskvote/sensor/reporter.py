@@ -18,7 +18,7 @@ COMMISSIONING_MINUTES, COMMISSIONING_BATCH_COUNT = 6 * HOUR_MINUTES, 128
 COPY_INTERVAL_MINUTES = 40 * HOUR_MINUTES
 MAX_TOKEN_DELAY_MINUTES = 26 * HOUR_MINUTES  # until a token is repeated without a batch
 TOKEN_INTERVAL_MINUTES, MAX_TOKEN_INTERVAL_MINUTES = 3 * DAY_MINUTES, 7 * DAY_MINUTES
-# A batch is urgent if it is suspect, like two others that precede it directly or by at most this time.
+# Batches are urgent if the last three are suspect, or three within this time.
 URGENT_BATCH_COUNT, URGENT_WINDOW_MINUTES = 3, 60 * HOUR_MINUTES
 # A lying gateway can claim a gap or a conflict in every receipt.
 MAX_GAP_BATCH_COUNT, GAP_INTERVAL_MINUTES, CONFLICT_INTERVAL_MINUTES = 128, DAY_MINUTES, 30 * DAY_MINUTES
@@ -81,12 +81,9 @@ class Reporter:
 
     def list_urgent_gateways(self) -> list[int]:
         """Return the gateways that lack a batch which could start an alarm, and have not been tried since."""
+        cursors, end = self._row.cursors.items(), self._journal.next_number
         indexes = [
-            index
-            for index, cursor in self._row.cursors.items()
-            if any(
-                map(_is_entry_suspect, self._list_entries(max(cursor.next_number, cursor.attempted_number)))
-            )
+            index for index, cursor in cursors if max(cursor.next_number, cursor.attempted_number) < end
         ]
         return indexes if indexes and self.count_suspect_batches() >= URGENT_BATCH_COUNT else []
 
