@@ -29,6 +29,7 @@ FIRST_DAY_S = (int(START_TIME_S) // DAY_S + 2) * DAY_S
 # margin, level, usable share: a leak, a quiet clip, an uncertain one, and a quiet one under a loud sound
 SOUNDS = {"L": (3, 0, 1), "Q": (-3, 0, 1), "U": (-3, 0, 0), "M": (-3, 9, 1)}
 INSTALLATION_HOUR = -12
+TOKEN_DELAY_S = 1.2  # from a skip of the clocks until the gateways have a current token
 
 
 def analyze_file(path, feature_version):
@@ -61,6 +62,7 @@ class RecordingSensor:
     def __init__(self, directory, monkeypatch, mode="once", seed=0, **options):
         monkeypatch.setattr(local_clips, "analyze_file", analyze_file)
         monkeypatch.setattr(local_clips, "assess_clips", assess_clips)
+        monkeypatch.setattr(os, "fsync", lambda _: None)
         monkeypatch.setattr(process, "SCAN_SLICE_S", np.inf)
         monkeypatch.setattr(process, "GatewaySocket", self._create_socket)
         monkeypatch.setattr(stamp_files, "BOOT_ID_PATH", directory / "boot_id")
@@ -117,6 +119,7 @@ class RecordingSensor:
         self.skip_to(hour)
         path = self.write_clip(hour, letter, error_s, name)
         if self.mode.startswith("stamps"):
+            self.cluster.scheduler.run_for(TOKEN_DELAY_S * (self.machine.node is None))
             self.machine.boot()
             uptime_s = int(self.machine.host.clock.get_time_s())
             path.with_suffix(".wav.stamp").write_text(f"{self._boot_count}\n{uptime_s}.00 0.00\n")
@@ -131,7 +134,7 @@ class RecordingSensor:
         """Scan and wake, and plan the next wake for `next_hour`, by default a day later."""
         self.machine.pause()
         self.skip_to(hour)
-        self.cluster.scheduler.run_for(1.2)  # until the gateways have a current token
+        self.cluster.scheduler.run_for(TOKEN_DELAY_S)
         was_running = self.machine.node is not None
         self.machine.resume()
         self.machine.boot()
@@ -193,7 +196,6 @@ class RecordingSensor:
         """Wake three times from `hour` on, and return the label of each listed clip, by name."""
         for index in range(3):
             self.run_wake(hour + index, hour + index + 1)
-            self.cluster.scheduler.run_for(6)
         history = self.process._history
         rows = zip(history.clips.names, history.get_label_values(), history.is_listed, strict=True)
         return {name: int(value) for name, value, is_listed in rows if is_listed}

@@ -32,7 +32,8 @@ def sensor(request, tmp_path, monkeypatch):
 
 
 def assert_labels(sensor, day_count, is_complete=True):
-    expected, labels = sensor.import_labels(day_count), sensor.fetch_labels(24 * day_count - 12)
+    sensor.run_wake(24 * day_count + 24)  # The other gateway's token waits for its next contact.
+    expected, labels = sensor.import_labels(day_count), sensor.fetch_labels(24 * day_count + 48)
     assert labels and all(
         value in (expected[name], expected[name] * is_complete) for name, value in labels.items()
     )

@@ -9,13 +9,14 @@ from dataclasses import dataclass
 from itertools import groupby, pairwise
 from typing import NamedTuple
 
-from maskvote.field.night_calendar import DAY_S, HOUR_S, NightCalendar
+from maskvote.field.night_calendar import DAY_S, HOUR_S, NIGHT_END_HOUR, NightCalendar
 from maskvote.field.timeline import Timeline
 from maskvote.protocol.reports import UNKNOWN_STAMP, Batch, BatchSource
 
 FILE_TIME_TOLERANCE_S = 600  # A file appears after the time in its name.
 MIN_BACKLOG_S = 6 * HOUR_S  # by which file times must outrun the stamps to show that the files came late
 SCHEDULE_JITTER_S = 2 * HOUR_S  # of a recorder that starts at the same time each day
+MAX_ESTIMATE_ERROR_S = HOUR_S
 USUAL_RECORDING_HOUR = 1
 NEIGHBOR_SCAN_COUNT = 3  # on each side, whose offsets may also be a scan's own
 
@@ -140,8 +141,13 @@ def _select_offset(
     """Return the offset that puts most batches within the bounds and after `previous_s`, and which ones."""
 
     def match_batches(offset_s: int) -> list[bool]:
+        first_s = previous_s
+        if (
+            offset_s and scan.end_s - scan.start_s > DAY_S - SCHEDULE_JITTER_S
+        ):  # A guess must merge no nights.
+            first_s = calendar.get_time_s(calendar.get_night(previous_s), NIGHT_END_HOUR)
         return [
-            scan.contains_batch(batch, offset_s) and batch.declared_start_s + offset_s >= previous_s
+            scan.contains_batch(batch, offset_s) and batch.declared_start_s + offset_s >= first_s
             for batch in scan.batches
         ]
 
@@ -190,6 +196,13 @@ def _get_label_range(
     start_s, end_s = batch.declared_start_s, batch.declared_end_s
     if not scan.contains_batch(batch, 0):
         return scan.earliest_s if shared_errors_s else min(scan.earliest_s, start_s), scan.latest_s
+    is_expected = (
+        scan.start_s - MAX_ESTIMATE_ERROR_S <= start_s and end_s <= scan.end_s + MAX_ESTIMATE_ERROR_S
+    )
+    if (
+        not is_expected and batch.start != UNKNOWN_STAMP
+    ):  # The bounds are wide, and the planned sleeps disagree.
+        return min(start_s, scan.start_s), max(end_s, scan.end_s)
     # A schedule that has moved within the bounds may be a clock that has stepped.
     steps_s = [(time_s - start_s) % DAY_S - day_s for time_s in schedule_times_s for day_s in (0, DAY_S)]
     offsets_s = [0, *shared_errors_s]

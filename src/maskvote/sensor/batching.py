@@ -54,6 +54,9 @@ def split_arrivals(arrivals: Sequence[Arrival]) -> list[slice]:
 
 
 def is_batch_open(first: Arrival, now: Stamp) -> bool:
+    """Days may pass between two boots, which only file times would show."""
+    if first.source == BatchSource.STAMPS and now.boot != first.start.boot:
+        return False
     return first.start != UNKNOWN_STAMP and 0 <= now.minutes - first.start.minutes < OPEN_BATCH_MINUTES
 
 
