@@ -92,7 +92,7 @@ def test_pages_give_a_batch_the_label_of_every_second_in_its_range(monkeypatch, 
         [(1, 0, start_s, start_s + rng.randint(1, 30), rng.randrange(3)) for start_s in starts_s], LABEL_ROW
     )
     for number in sorted(rng.sample(range(40), 30)):
-        times_s = np.arange(start_s := rng.randrange(70), start_s + rng.randint(1, 5))
+        times_s = np.arange(start_s := rng.randrange(1, 70), start_s + rng.randint(1, 5))
         values = set(get_label_values(rows, np.zeros_like(times_s), times_s).tolist())
         expected[number] = values.pop() if len(values) == 1 else 0
         batches.append((StoredBatch(number, 0, 0, None), BatchDate(1, 0, times_s[0], times_s[-1])))
@@ -104,6 +104,19 @@ def test_pages_give_a_batch_the_label_of_every_second_in_its_range(monkeypatch, 
     assert held == dict.fromkeys(range(min(expected), max(expected)), 0) | expected
     assert [page.has_more for page in pages] == [True] * (len(pages) - 1) + [False]
     assert len({page.cursor for page in pages} - {0}) == len(pages)
+
+
+def test_the_expiry_of_a_batch_or_its_token_changes_no_label_and_no_cursor():
+    rows, cursors = np.array([(1, 0, 5, 50, LEAK)], LABEL_ROW), set()
+    for earliest_times_s in ({0: 10, 1: 20, 2: 30}, {1: 0, 2: 30}, {2: 30}):
+        batches = [
+            (StoredBatch(number, 0, 0, None), BatchDate(1, 0, time_s, 40))
+            for number, time_s in earliest_times_s.items()
+        ]
+        (page,) = batch_labels.build_label_pages(DatedJournal(b"jid", batches, 0), rows)
+        assert [value for _, value in page.runs] == [LEAK]
+        cursors.add(page.cursor)
+    assert len(cursors) == 1
 
 
 def test_counted_ranges_are_the_listed_ones_with_their_latest_overlapping_entry(monkeypatch):

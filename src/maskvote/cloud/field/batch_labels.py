@@ -2,7 +2,7 @@
 
 import hashlib
 from collections.abc import Sequence
-from itertools import groupby
+from itertools import dropwhile, groupby
 
 import numpy as np
 
@@ -31,8 +31,10 @@ def build_label_pages(journal: DatedJournal, rows: Rows) -> list[LabelPage]:
     A cursor hashes where the labels change, so neither a new batch without a label, nor the expiry of an old
     one within a run, makes the sensor fetch the pages again.
     """
-    numbers = (stored.number for stored, _ in journal.batches)
-    values = dict(zip(numbers, find_batch_labels(rows, journal.batches), strict=True))
+    # The oldest batches keep their labels when the token that bounded them has expired.
+    batches = [*dropwhile(lambda pair: not pair[1].earliest_s, journal.batches[:-1]), *journal.batches[-1:]]
+    numbers = (stored.number for stored, _ in batches)
+    values = dict(zip(numbers, find_batch_labels(rows, batches), strict=True))
     # A number that this node lacks has no label, and the last one of a gap stands for all of them.
     gap_ends = {number - 1: 0 for number in list(values)[1:] if number - 1 not in values}
     groups = groupby(sorted((values | gap_ends).items()), lambda item: item[1])
