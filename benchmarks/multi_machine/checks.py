@@ -290,7 +290,7 @@ CHECKS = {
     "field": [
         delivery_checks.check_labels_reach_sensors,
         delivery_checks.check_wakes_deliver_labels,
-        delivery_checks.check_alarms_reach_log,
+        delivery_checks.check_alarms_reach_cloud,
         delivery_checks.check_alarms_arrive_in_two_wakes,
     ],
     "nonces": [check_nonces_are_unique],

@@ -1,4 +1,4 @@
-"""Checks of P10 and of the field: releases and labels reach the sensors, and alarms reach the log."""
+"""Checks of P10 and P12: releases and labels reach the sensors, and alarms reach every cloud node."""
 
 from collections import Counter, defaultdict
 from itertools import pairwise
@@ -7,7 +7,6 @@ import numpy as np
 
 from benchmarks.multi_machine.log_model import NO_LABELS, parse_index
 from benchmarks.multi_machine.run_record import compute_specified_release_hash
-from benchmarks.multi_machine.vote_checks import CLOCK_MARGIN_S
 
 MAX_SLEEP_PERIODS = 48
 SLEEP_ROUNDING_FACTOR = 1.01
@@ -15,7 +14,6 @@ SLEEP_ROUNDING_FACTOR = 1.01
 LINK_TIMEOUT_S, MAX_STALE_PERIODS = 10, 2
 MAX_WITHHOLDING_PERIODS = 8  # by a lying gateway
 MAX_ALARM_WAKE_COUNT = 2
-CLOCK_CONFLICT_MARGIN_S = 1.0  # A wake with a retry lasts about that long.
 
 
 def check_releases_are_committed(record):
@@ -164,20 +162,15 @@ def check_labels_reach_sensors(record):
 def check_wakes_deliver_labels(record):
     """An answered wake ends with every import that is older than a gateway can be stale.
 
-    Labels may wait while a gateway of the sensor knows a wrong clock, and lacks a cloud node to outvote it.
+    The first answered wake only reports the batches, and its gateway may need as long to forward them.
     """
-    conflicts_s = defaultdict(list)
-    for name, event in record.list_events("gateway", "clock_conflict"):
-        conflicts_s[parse_index(name)].append(event["time_s"])
     deliveries, delays_s = group_sensor_events(record, "labels_received"), list_delivery_delays_s(record)
     commit_times_s, violations = record.list_commit_times_s(), []
     for sensor in sorted({sensor for state in record.states for sensor in state.labels}):
         last_indexes = {state.labels.get(sensor, NO_LABELS): i for i, state in enumerate(record.states)}
-        excused_s = np.concatenate(
-            [conflicts_s[index] for index in np.unique(record.sensor_gateways[:, sensor])]
-        )
-        for wake_s, next_wake_s in pairwise([*list_wake_times_s(record, sensor), np.inf]):
-            if (abs(excused_s - wake_s) <= CLOCK_CONFLICT_MARGIN_S).any():
+        wakes_s = list_wake_times_s(record, sensor)
+        for wake_s, next_wake_s in pairwise([*wakes_s, np.inf]):
+            if wake_s < wakes_s[0] + delays_s[sensor]:
                 continue
             held = [event["labels"] for event in deliveries[sensor] if event["time_s"] < next_wake_s]
             min_index = np.searchsorted(commit_times_s, wake_s - delays_s[sensor]) - 1
@@ -186,25 +179,22 @@ def check_wakes_deliver_labels(record):
     return violations
 
 
-def check_alarms_reach_log(record):
-    """An acknowledged event is stored once, unless a restore discarded it, and the final states agree."""
+def check_alarms_reach_cloud(record):
+    """An acknowledged event is stored once, also after a restore, and the final states agree."""
 
     def list_alarms(kind):
         events = (event for _, event in record.list_events("sensors", kind))
         return [((event["sensor_index"], event["sequence"], event["state"]), event) for event in events]
 
     raised, violations = [alarm for alarm, _ in list_alarms("alarm_changed")], []
-    start_s = end_s = 0
-    if indexes := record.discarded_indexes:
-        start_s, end_s = record.list_second_copy_times_s()[[indexes.start - 1, indexes.stop]]
     for name, event in dict(record.list_events("cloud", "alarms_stored")).items():
         stored, final_states = Counter(map(tuple, event["rows"])), defaultdict(int)
         final_states.update((sensor, state) for sensor, _, state in event["rows"])
         violations += [f"{name} has an extra alarm event {alarm}" for alarm in stored - Counter(set(raised))]
         violations += [
             f"{name} lacks the acknowledged alarm event {alarm}"
-            for alarm, receipt in list_alarms("alarm_acknowledged")
-            if alarm not in stored and not start_s < receipt["time_s"] < end_s + CLOCK_MARGIN_S
+            for alarm, _ in list_alarms("alarm_acknowledged")
+            if alarm not in stored
         ]
         violations += [
             f"{name} has the alarm state {final_states[sensor]} for sensor {sensor}, expected {state}"
@@ -215,9 +205,10 @@ def check_alarms_reach_log(record):
 
 
 def check_alarms_arrive_in_two_wakes(record):
-    """A sensor's latest alarm event is in the log soon after its second answered wake.
+    """A sensor's latest alarm event is in the cloud soon after its second answered wake.
 
-    The count starts at the event, and again at a restore and at each fault of the sensor's gateways.
+    The count starts at the event, and again at a restore, at each fault of the sensor's gateways, and
+    while a new release defers all alarms.
     """
     logged_s, violations = defaultdict(list), []
     for _, event in record.list_events("cloud", "alarms_logged"):
@@ -227,6 +218,7 @@ def check_alarms_arrive_in_two_wakes(record):
     for _, fault in record.list_events("supervisor", "fault"):
         if "clock_offsets_s" not in fault:
             fault_times_s[fault["node"]].append(fault["time_s"])
+    deferrals_s = [event["time_s"] for _, event in record.list_events("cloud", "alarms_deferred")]
     commit_times_s, discarded = record.list_commit_times_s(), record.discarded_indexes
     lost_s, restored_s = commit_times_s[[discarded.start, discarded.stop]] if discarded else (np.inf, np.inf)
     delays_s = list_delivery_delays_s(record)
@@ -241,7 +233,9 @@ def check_alarms_arrive_in_two_wakes(record):
             )
             is_restored = discarded and arrived_s >= lost_s
             start_s = max(event["time_s"], restored_s) if is_restored else event["time_s"]
-            bounds_s = sorted(time_s for time_s in (start_s, *faults_s, np.inf) if time_s >= start_s)
+            bounds_s = sorted(
+                time_s for time_s in (start_s, *faults_s, *deferrals_s, np.inf) if time_s >= start_s
+            )
             for first_s, stop_s in pairwise(bounds_s):
                 due_s = wakes_s[wakes_s > first_s][MAX_ALARM_WAKE_COUNT - 1 :] + delays_s[sensor]
                 if len(due_s) and due_s[0] < min(arrived_s, stop_s):

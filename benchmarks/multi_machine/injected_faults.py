@@ -82,12 +82,6 @@ class FaultInjector:
             index for index, pair in pairs.items() if self._faults.cut_links.isdisjoint((pair, pair[::-1]))
         ]
 
-    def has_unresolved_wrong_clock(self, connected_clouds):
-        """Return whether this gateway knows a wrong clock, and reaches no two cloud nodes with right ones."""
-        names = [f"cloud-{index}" for index in self.select_reachable("cloud", connected_clouds)]
-        wrong_names = self._faults.clock_offsets_s.keys()
-        return len(set(names) - wrong_names) < 2 and not wrong_names.isdisjoint([self._name, *names])
-
     def _load_faults(self):
         return msgspec.json.decode(self._path.read_bytes(), type=InjectedFaults)
 

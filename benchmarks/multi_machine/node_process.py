@@ -10,10 +10,10 @@ import msgspec
 
 from benchmarks.multi_machine.deployment import list_bundles
 from benchmarks.multi_machine.event_log import EventLog
-from benchmarks.multi_machine.injected_faults import KINDS, POLL_INTERVAL_S, FaultInjector
+from benchmarks.multi_machine.injected_faults import KINDS, FaultInjector
 from benchmarks.multi_machine.lying_gateway import forge_sensor_updates, invert_tally
-from maskvote.cloud.field.tables import ALARMS
 from maskvote.cloud.main import run_cloud
+from maskvote.field.nights import DEFERRING_RULE
 from maskvote.gateway.main import run_gateway
 from maskvote.protocol.backhaul_messages import RelayRequests, RoundUpdate, SummaryRequest, TallyRequest
 from maskvote.protocol.config import CloudConfig, GatewayConfig, load_config
@@ -71,7 +71,7 @@ class NodeProcess:
         self._events = EventLog(arguments.records, name)
         self._faults = [fault for fault in arguments.peak_fault if fnmatch(name, fault.pattern)]
         self._node = self._struck_round = self._leader_since_s = None
-        self._logged_alarms, self._injector = set(), FaultInjector(arguments.state, name)
+        self._injector = FaultInjector(arguments.state, name)
         self._has_injected_faults = any(getattr(arguments, f"{action}_gap_s") for action in KINDS)
         self._relayed_request_count, self._is_lying = 0, name in arguments.lying_gateway
 
@@ -95,7 +95,8 @@ class NodeProcess:
             records = [log.get_record(index) for index in range(log.commit_index + 1)]
             path = self._arguments.records / f"{self._name}{FINAL_LOG_SUFFIX}"
             path.write_bytes(msgspec.msgpack.encode(records))
-            rows = ALARMS.read_rows(self._node.state)[["sensor", "sequence", "state"]].tolist()
+            sensors = self._node.field.deriver.history.table.list_keys().tolist()
+            rows = [row for sensor in sensors for row in self._list_alarm_events(sensor)]
             self._events.append_event("alarms_stored", rows=rows)
 
     def _attach_node(self, node):
@@ -109,15 +110,8 @@ class NodeProcess:
         if self._is_cloud:
             node.log.retained_entry_count = self._arguments.retained_entries
             node.handle_message = partial(self._handle_cloud_message, node.handle_message)
+            node.field.deriver.history.table.add_listener(self._record_alarms)
             self._record_connectivity()
-        elif self._arguments.wrong_clock_gap_s is not None:
-            self._record_clock_conflict()
-
-    def _record_clock_conflict(self):
-        sessions = self._node.host.transport._sessions
-        if self._injector.has_unresolved_wrong_clock([i for i in range(3) if f"cloud-{i}" in sessions]):
-            self._events.append_event("clock_conflict")
-        self._node.host.clock.call_later(POLL_INTERVAL_S, self._record_clock_conflict)
 
     def _handle_cloud_message(self, handle_message, peer, message, **options):
         handle_message(peer, message, **options)
@@ -144,6 +138,11 @@ class NodeProcess:
             relayed_request_count=self._relayed_request_count,
             relay_fallback_count=self._node.host.counters["relay_fallbacks"],
         )
+        if (
+            self._node.log.is_leader
+            and self._node.field.calibrator.get_served_policy().rule == DEFERRING_RULE
+        ):
+            self._events.append_event("alarms_deferred")
         self._node.host.clock.call_later(CONNECTIVITY_INTERVAL_S, self._record_connectivity)
 
     def _handle_event(self, kind, fields):
@@ -153,8 +152,6 @@ class NodeProcess:
         elif kind in LOGGED_KINDS:
             self._events.append_event(kind, **fields)
         self._recorder.record_event(kind, fields)
-        if kind == "entry_committed" and self._node is not None:
-            self._record_new_alarms()
         if kind == "leader_ready":
             self._leader_since_s = self._events.get_time_s()
         if kind in ("entry_committed", "version_held") and self._faults and self._node is not None:
@@ -163,11 +160,14 @@ class NodeProcess:
                 self._node.host.clock.call_later(delay_s, partial(self._handle_deadline, version.number + 1))
         self._apply_matching_faults(kind, fields.get("round_number"))
 
-    def _record_new_alarms(self):
-        alarms = set(ALARMS.read_rows(self._node.state)[["sensor", "sequence"]].tolist())
-        if rows := sorted(alarms - self._logged_alarms):
-            self._events.append_event("alarms_logged", rows=rows)
-        self._logged_alarms = alarms
+    def _list_alarm_events(self, sensor):
+        """Return (sensor, sequence, state) of each event, apart from those of silence."""
+        events = [event for event in self._node.field.monitor.read_events(sensor) if not event.is_silence]
+        return [(sensor, sequence, int(event.state)) for sequence, event in enumerate(events, 1)]
+
+    def _record_alarms(self, sensor):
+        if rows := self._list_alarm_events(sensor):
+            self._events.append_event("alarms_logged", rows=[rows[-1][:2]])
 
     def _handle_deadline(self, round_number):
         if not self._is_cloud or self._node.log.is_leader:

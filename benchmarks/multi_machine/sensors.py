@@ -24,8 +24,8 @@ from benchmarks.multi_machine.deployment import (
     open_own_clips,
 )
 from benchmarks.multi_machine.event_log import EventLog
+from benchmarks.multi_machine.field_load import FIELD_SENSOR_STRIDE, FieldLoad, format_labels
 from benchmarks.multi_machine.injected_faults import CLOCK_UNIT_S
-from benchmarks.multi_machine.log_model import DAY_S, FIRST_LABEL_DAY, LABEL_DAY_COUNT
 from benchmarks.multi_machine.run_record import LEDGER_KINDS
 from benchmarks.multi_machine.supervisor import copy_state_directory
 from maskvote.model.clips import decode_clips
@@ -57,10 +57,6 @@ ATTACKER_STRIDE = 100  # Of each 100 consecutive sensors, the first --attacker-p
 ATTACK_TEMPLATE_STRIDE = 5
 DEADLINE_BURST_S = (-0.3, 0.2)
 START_MARKER_DIRECTORY_NAME = "started"
-MAX_ALARM_EVENT_COUNT = 6  # per sensor; the log takes 8 a day
-ALARM_NIGHT_COUNT, ALARM_SCORE = 3, 100.0
-ALARM_SENSOR_STRIDE = 10
-FIELD_KINDS = ("alarm_changed", "alarm_acknowledged")
 
 
 class SharedRadio:
@@ -127,16 +123,10 @@ class UnreliableSensor(SensorAgent):
         return self.host.clock.call_later(delay_s, submit)
 
 
-def format_labels(agent, clock_offset_s):
-    """Return the sensor's label at noon of each day, as log_model.py writes them."""
-    times_s = (FIRST_LABEL_DAY + np.arange(LABEL_DAY_COUNT)) * DAY_S + DAY_S // 2 + clock_offset_s
-    return "".join(map(str, agent.field.get_label_values(times_s)))
-
-
 class SensorWorker:
     def __init__(self, deployment, arguments, sensors, template_fleet):
         self._deployment, self._arguments, self._sensors = deployment, arguments, sensors
-        self._template_fleet, self._max_sleep_s, self._alarm_counts = template_fleet, 0.0, Counter()
+        self._template_fleet, self._max_sleep_s = template_fleet, 0.0
         self._settings = deployment.enrollment.parameters.settings
         self._enrollment_clips = decode_clips(deployment.enrollment.shared_clips)
         self._templates = [decode_clips(clips) for clips in deployment.templates]
@@ -151,6 +141,7 @@ class SensorWorker:
             budget_s=arguments.seconds_per_hour,
             max_datagram_bytes=arguments.max_datagram_bytes,
         )
+        self._field = FieldLoad(self._events, arguments.records / f"{name}.leaks")
         self._recorder = SensorRecorder(arguments.records, name)
         store = DiscardingStore() if arguments.state is None else self._open_store(arguments.state / name)
         clock, self._clock_offset_s = LoopClock(time.monotonic), CLOCK_UNIT_S * arguments.clock_offset_h
@@ -194,7 +185,7 @@ class SensorWorker:
                 first=self._sensors.start,
                 max_sleep_s=self._max_sleep_s,
                 releases=[agent.models.verified_release_number for agent in self._agents.values()],
-                labels=[format_labels(agent, self._clock_offset_s) for agent in self._agents.values()],
+                labels=[format_labels(agent) for agent in self._agents.values()],
             )
 
     def _install_bundles(self):
@@ -217,26 +208,27 @@ class SensorWorker:
 
     def _add_sensor(self, sensor, gateways):
         agent = self._agents[sensor] = self._create_agent(sensor, gateways)
+        self._update_journal(sensor, agent)
         self._schedulers[sensor] = WakeScheduler(
             agent, partial(self._compute_vote, sensor), partial(self._handle_wake_end, sensor)
         )
+
+    def _update_journal(self, sensor, agent):
+        if self._arguments.alarm_gap_s is not None or sensor % FIELD_SENSOR_STRIDE == 0:
+            self._field.update_journal(sensor, agent)
 
     def _change_alarm(self):
         """Give a random sensor the nights that start its alarm, or that end it."""
         if self._undrained is not None:
             return
         self._host.clock.call_later(random.expovariate(1 / self._arguments.alarm_gap_s), self._change_alarm)
-        agent = self._agents[sensor := random.choice(self._sensors[::ALARM_SENSOR_STRIDE])]
-        if agent.release is not None and self._alarm_counts[sensor] < MAX_ALARM_EVENT_COUNT:
-            self._alarm_counts[sensor] += 1
-            self._score_nights(agent, is_leak=not agent.field.alarm_state)
-            self._schedulers[sensor].report_alarm()
-
-    def _score_nights(self, agent, is_leak):
-        times_s = int(self._host.schedule_clock.get_time_s()) - DAY_S * (1 + np.arange(ALARM_NIGHT_COUNT))
-        scores = np.full(len(times_s), ALARM_SCORE if is_leak else -ALARM_SCORE)
-        zeros = np.zeros(len(times_s), np.uint8)
-        agent.field.record_scores(agent.release, times_s, scores, zeros.astype(bool), zeros)
+        agent = self._agents[
+            sensor := random.choice(
+                self._sensors[-self._sensors.start % FIELD_SENSOR_STRIDE :: FIELD_SENSOR_STRIDE]
+            )
+        ]
+        self._field.change_alarm(sensor, agent)
+        self._schedulers[sensor].report_alarm()
 
     def _open_store(self, directory):
         """Apply --disk-fault, or keep a copy of `directory` for a later start to restore."""
@@ -346,19 +338,18 @@ class SensorWorker:
                 (sensor, agent.wake_s, agent.models.verified_release_number)
             )
             self._max_sleep_s = max(self._max_sleep_s, self._schedulers[sensor].get_sleep_s())
-        if self._arguments.alarm_gap_s and agent.release and sensor in self._sensors[::ALARM_SENSOR_STRIDE]:
-            self._score_nights(agent, is_leak=bool(agent.field.alarm_state))  # with the latest release
+        self._update_journal(sensor, agent)
         if self._undrained is not None and result is not WakeResult.UNREACHABLE:
             (self._undrained.add if self._pending[sensor] else self._undrained.discard)(sensor)
 
     def _record_event(self, kind, fields):
         if kind == "labels_received":
-            self._events.append_event(
-                kind,
-                labels=format_labels(self._agents[fields["sensor_index"]], self._clock_offset_s),
-                **fields,
-            )
-        if kind in LEDGER_KINDS + FIELD_KINDS:
+            agent = self._agents[fields["sensor_index"]]
+            cursor = agent.journal._row.label_log_index  # A page's own cursor is a hash.
+            self._events.append_event(kind, **fields | {"cursor": cursor, "labels": format_labels(agent)})
+        elif kind == "report_acknowledged":
+            self._field.record_receipt(**fields)
+        if kind in LEDGER_KINDS:
             self._events.append_event(kind, **fields)
             return
         self._recorder.record_event(kind, fields)

@@ -55,19 +55,3 @@ def test_full_disk_fails_a_write_only_while_it_lasts(node):
     node.apply_faults(full_disk_node="cloud-0")
     with pytest.raises(StorageError, match="full"):
         node.store.put("rows", 1, bytes(100_000))
-
-
-@pytest.mark.parametrize(
-    ("wrong_node", "connected_clouds", "expected"),
-    [
-        ("cloud-1", [1, 2], True),
-        ("cloud-1", [0, 1, 2], False),
-        ("cloud-1", [2], False),
-        ("gateway-1", [1], False),
-    ],
-)
-def test_wrong_clock_is_unresolved_only_if_it_is_known_and_a_cloud_node_is_missing(
-    node, wrong_node, connected_clouds, expected
-):
-    node.apply_faults(clock_offsets_s={wrong_node: 3600})
-    assert node.injector.has_unresolved_wrong_clock(connected_clouds) == expected

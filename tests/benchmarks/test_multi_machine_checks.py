@@ -378,10 +378,10 @@ MUTATIONS = [
         "check_labels_reach_sensors",
         add_events("sensors-0", create_event("labels_received", 25, sensor_index=0, cursor=3, labels=LABELS)),
     ),
-    ("check_alarms_reach_log", set_event("alarms_stored", rows=[[0, 1, 1], [0, 1, 1]])),
-    ("check_alarms_reach_log", set_event("alarm_acknowledged", sequence=2)),
+    ("check_alarms_reach_cloud", set_event("alarms_stored", rows=[[0, 1, 1], [0, 1, 1]])),
+    ("check_alarms_reach_cloud", set_event("alarm_acknowledged", sequence=2)),
     (
-        "check_alarms_reach_log",
+        "check_alarms_reach_cloud",
         add_events("sensors-0", create_event("alarm_changed", 45, sensor_index=0, sequence=2, state=0)),
     ),
     (
@@ -413,7 +413,7 @@ MUTATIONS = [
         combine_mutations(ADD_LATE_WAKES, set_event("labels_received", time_s=200.5)),
     ),
     (
-        "check_alarms_reach_log",
+        "check_alarms_reach_cloud",
         combine_mutations(commit_restore, set_event("alarm_acknowledged", sequence=2, time_s=31)),
     ),
     (
@@ -585,14 +585,6 @@ def test_stall_starts_with_the_first_datagram(first_datagram_s, is_stall):
     record.tables["datagrams"]["time_s"][-1] = first_datagram_s
     record.events["cloud-0"] += STALL_EVENTS
     assert bool(checks.check_progress(record)) == is_stall
-
-
-@pytest.mark.parametrize(("gateway", "time_s"), [(1, 60), (2, 60), (1, 58)])
-def test_labels_may_wait_only_during_a_clock_conflict_of_the_sensors_gateway(gateway, time_s):
-    record = create_record()
-    combine_mutations(ADD_LATE_WAKES, set_event("labels_received", time_s=200.5))(record)
-    record.events[f"gateway-{gateway}"].append(create_event("clock_conflict", time_s))
-    assert bool(list_failed_checks(record)) == ((gateway, time_s) != (1, 60))
 
 
 @pytest.mark.parametrize("clock_offset_h", [-13, 26])

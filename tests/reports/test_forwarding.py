@@ -55,8 +55,8 @@ def test_a_gateway_with_an_old_disk_forwards_the_reports_whose_sequence_numbers_
     cluster.wait_for_numbers(range(3))
     cluster.gateways[0].restore_disk(snapshot)
     cluster.gateways[0].boot()
-    gaps = [cluster.submit_report(create_report(number)).gap for number in (3, 3, 4, 5, 6)]
-    assert gaps == [3, 3, 0, 0, 0]
+    gaps = [cluster.submit_report(create_report(number)).gap for number in (3, 3, 4, 3, 5, 6)]
+    assert gaps == [3, 3, 4, 0, 0, 0]
     cluster.wait_for_numbers(range(7))
 
 

@@ -50,11 +50,12 @@ def test_any_order_and_repetition_of_merges_gives_the_same_bytes_and_every_batch
     rng = random.Random(seed)
     arrivals = [generate_arrival(rng) for _ in range(20)]
     parts = [encode_arrivals([arrival]) for arrival in arrivals] * 2
+    merged = reduce(merge_records, parts[: len(arrivals)])
     rng.shuffle(parts)
-    assert reduce(merge_records, parts) == encode_arrivals(arrivals)
+    assert reduce(merge_records, parts) == merged
     stored = {
         (journal.journal_id, number, release, batch)
-        for journal in Record(encode_arrivals(arrivals)).list_journals()
+        for journal in Record(merged).list_journals()
         for number, release, _, batch in journal.batches
     }
     assert stored == {
@@ -80,6 +81,13 @@ def test_a_record_keeps_91_days_also_if_the_clocks_jump_ahead(last_day):
     arrivals = [(create_report(number), START_S + 86400 * day, None) for number, day in enumerate(days)]
     (journal,) = Record(encode_arrivals(arrivals)).list_journals()
     assert [stored.number for stored in journal.batches] == list(range(30, 121))
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_the_later_journal_of_one_minute_is_last_although_a_gateway_repeats_the_earlier(order):
+    old, new = [create_report(0, journal_id=journal_id) for journal_id in (b"one", b"two")][::order]
+    data = encode_arrivals((report, START_S, None) for report in (old, new, old))
+    assert Record(data).list_journals()[-1].journal_id == new.journal_id
 
 
 def test_a_tampered_sensor_cannot_grow_its_record_without_limit():

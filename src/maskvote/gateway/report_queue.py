@@ -43,23 +43,24 @@ _decode_row = msgspec.msgpack.Decoder(_Row).decode
 
 @dataclass(slots=True)
 class _SensorState:
-    """The sensor's latest journal. The `gap` batches before `gap_end` are missing."""
+    """The sensor's latest journal. Receipts name the `gap` until the sensor has gone back to it."""
 
     sequences: "array[int]" = field(default_factory=lambda: array("q"))
     journal_id: bytes = b""
     next_number: int = 0
     boot: int = 0
-    gap: int = 0
-    gap_end: int = 0
+    last_first_number: int = 0
+    gap: range = range(0)
 
     def add_row(self, sequence: int, row: _Row) -> None:
         self.sequences.append(sequence)
         if row.journal_id != self.journal_id:
-            self.journal_id, self.next_number, self.boot, self.gap = row.journal_id, 0, 0, 0
+            self.journal_id, self.next_number, self.boot, self.gap = row.journal_id, 0, 0, range(0)
         if row.first_number > self.next_number:
-            self.gap, self.gap_end = row.first_number - self.next_number, row.first_number
-        elif row.first_number != self.gap_end:  # An equal one is a retry, whose receipt was lost.
-            self.gap = 0
+            self.gap = range(self.gap.start if self.gap else self.next_number, row.first_number)
+        elif row.first_number < self.last_first_number:
+            self.gap = range(0)
+        self.last_first_number = row.first_number
         self.next_number, self.boot = max(self.next_number, row.end_number), max(self.boot, row.boot)
 
 
@@ -98,7 +99,8 @@ class ReportQueue:
                 _Row(forwarded, now_s, report.journal_id, report.first_number, end_number, report.stamp.boot)
             )
         is_forwarded = len(state.sequences) == 1 or state.sequences[-2] < self._get_stored_sequence(1)
-        return Receipt(state.gap, is_forwarded and not state.gap, is_conflict)
+        gap = report.first_number - state.gap.start if state.gap else 0
+        return Receipt(gap, is_forwarded and not gap, is_conflict)
 
     def add_migrated_state(self, sensor: int, data: bytes, now_s: int) -> None:
         self._append_row(_Row(ForwardedReport(sensor, 0, 0, data, is_migrated=True), now_s))

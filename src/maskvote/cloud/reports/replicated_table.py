@@ -12,8 +12,8 @@ from maskvote.runtime.migrations import migrate_table
 from maskvote.runtime.scrubbing import record_damage
 from maskvote.runtime.store import MAX_KEY, scan_intact_rows
 
-BUCKET_KEY_COUNT = 32  # Merging that many full records takes about 30 ms.
-LOADED_KEYS_PER_STEP = 2048
+BUCKET_KEY_COUNT = 32  # One event merges at most this many records.
+LOADED_KEYS_PER_STEP = 1024
 DIGEST_TYPE = np.dtype("<u8")
 
 Digests = NDArray[np.uint64]

@@ -8,7 +8,7 @@ from maskvote.protocol.reports import UNKNOWN_STAMP, Batch, BatchSource
 from maskvote.simulation.deterministic.cluster import SimulatedCluster
 from maskvote.simulation.deterministic.machine import START_TIME_S
 from maskvote.simulation.deterministic.operator_client import OperatorClient
-from maskvote.simulation.deterministic.report_checks import ReportChecker
+from maskvote.simulation.deterministic.report_checks import ReportChecker, has_batch
 
 LABEL_TIMES_S = int(START_TIME_S) + 10 * NIGHT_LENGTH_S * np.arange(-7, -3)
 LABEL_MARGIN_S = 600
@@ -111,6 +111,9 @@ class FieldActivity:
                 expected[first:stop] = command.ranges.values[0]
         assert sensor.node is not None
         actual = [int(sensor.node.journal.get_label(number)) for number in range(len(expected))]
+        for number in range(len(expected)):  # ReportChecker decides whether a batch may be missing.
+            if not has_batch(self._cluster.clouds[0], (index, sensor.node.journal.journal_id.hex(), number)):
+                expected[number] = actual[number]
         return (
             None
             if actual == expected.tolist()

@@ -1,4 +1,4 @@
-"""No acknowledged report is lost, unless every node that was said to have it loses its disk."""
+"""No acknowledged report is lost, unless every node that was said to have it is lost or revoked."""
 
 from typing import Any
 
@@ -23,11 +23,12 @@ class ReportChecker:
         cluster.event_sinks.append(self._observe_event)
 
     def find_blocker(self) -> str | None:
+        enrolled = set(map(get_gateway_name, self._cluster.log.topology.list_enrolled_gateways()))
         for (batch, gateway), time_s in self._receipt_times_s.items():
             is_in_cloud = (batch, gateway) in self._saved and not self._has_lost_disk(CLOUD_NAMES, time_s)
-            holders = [cloud.name for cloud in self._cluster.clouds if _has_batch(cloud, batch)]
-            must_survive = holders or is_in_cloud or not self._has_lost_disk((gateway,), time_s)
-            if must_survive and len(holders) < len(CLOUD_NAMES):
+            holders = [cloud.name for cloud in self._cluster.clouds if has_batch(cloud, batch)]
+            is_at_gateway = gateway in enrolled and not self._has_lost_disk((gateway,), time_s)
+            if (holders or is_in_cloud or is_at_gateway) and len(holders) < len(CLOUD_NAMES):
                 return f"reports: {gateway} has acknowledged batch {batch}, and only {holders} have it"
         return None
 
@@ -52,7 +53,7 @@ class ReportChecker:
             self._receipt_times_s.setdefault(((*journal, fields["first_number"] + offset), gateway), now_s)
 
     def _check_saved_batch(self, batch: _BatchId, gateway: str, receipt_s: float) -> None:
-        if any(_has_batch(cloud, batch) for cloud in self._cluster.clouds):
+        if any(has_batch(cloud, batch) for cloud in self._cluster.clouds):
             self._saved.add((batch, gateway))
         else:
             require(
@@ -61,7 +62,7 @@ class ReportChecker:
             )
 
 
-def _has_batch(cloud: Machine[Any], batch: _BatchId) -> bool:
+def has_batch(cloud: Machine[Any], batch: _BatchId) -> bool:
     journals = Record(cloud.disk.durable.get(RECORD_TABLE, {}).get(batch[0], b"")).list_journals()
     return any(
         (journal.journal_id.hex(), stored.number) == batch[1:]

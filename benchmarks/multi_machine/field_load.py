@@ -1,0 +1,68 @@
+"""The batches of one worker's sensors: a clip for each day that can get a label, and nights with leaks."""
+
+import json
+from collections import Counter, defaultdict
+
+from benchmarks.multi_machine.log_model import DAY_S, FIRST_LABEL_DAY, LABEL_DAY_COUNT
+from maskvote.atomic_files import write_file
+from maskvote.protocol.reports import UNKNOWN_STAMP, Batch, BatchSource
+
+FIELD_SENSOR_STRIDE = 10  # Every labelled sensor is among these, which also have the alarms.
+MAX_ALARM_EVENT_COUNT, NIGHTS_PER_EVENT = 6, 3
+QUIET_BIN, LEAK_BIN = 100, 255
+
+
+def create_batch(day, score_bin):
+    time_s = (FIRST_LABEL_DAY + day) * DAY_S + DAY_S // 12
+    stamps = UNKNOWN_STAMP, UNKNOWN_STAMP
+    return Batch(
+        BatchSource.IMPORT_WITH_ALARMS, *stamps, 1, time_s, time_s, score_bin, int(score_bin == LEAK_BIN)
+    )
+
+
+def format_labels(agent):
+    """Return the sensor's label of each day, as log_model.py writes them."""
+    return "".join(str(int(agent.journal.get_label(day))) for day in range(LABEL_DAY_COUNT))
+
+
+class FieldLoad:
+    """A sensor's odd events start an alarm, and its even ones end it. Like clips, they outlast its disk."""
+
+    def __init__(self, events, counts_file):
+        self._events, self._counts_file = events, counts_file
+        self._event_counts = Counter(
+            dict(json.loads(counts_file.read_text())) if counts_file.exists() else {}
+        )
+        self._saved_counts, self._acknowledged = Counter(), defaultdict(dict)
+
+    def change_alarm(self, sensor, agent):
+        if (sequence := self._event_counts[sensor] + 1) <= MAX_ALARM_EVENT_COUNT:
+            self._event_counts[sensor] = sequence
+            write_file(self._counts_file, json.dumps(list(self._event_counts.items())).encode())
+            self._events.append_event(
+                "alarm_changed", sensor_index=sensor, sequence=sequence, state=sequence % 2
+            )
+            self.update_journal(sensor, agent)
+
+    def update_journal(self, sensor, agent):
+        """Add the missing batches, and score the last one with each release, for which all alarms wait."""
+        journal, release = agent.journal, 0 if agent.release is None else agent.release.number
+        score_bins = [QUIET_BIN] * (1 if sensor % FIELD_SENSOR_STRIDE else LABEL_DAY_COUNT)
+        for index in range(self._event_counts[sensor]):
+            score_bins += [QUIET_BIN if index % 2 else LEAK_BIN] * NIGHTS_PER_EVENT
+        for day in range(journal.next_number, len(score_bins)):
+            journal.add_batch(create_batch(day, score_bins[day]), release)
+        if (last := journal.entries[-1]).release != release:
+            journal.rescore_batch(journal.next_number - 1, last.batch, release)
+            agent.reporter.resend_batches(journal.next_number - 1)
+
+    def record_receipt(self, sensor_index, gateway_index, first_number, batch_count, is_saved, **_):
+        """An event is acknowledged once its batches are saved: at both gateways, or as a receipt says."""
+        ends = self._acknowledged[sensor_index]
+        ends[gateway_index] = first_number + batch_count
+        saved_end = max(sorted([0, *ends.values()])[-2], first_number * is_saved)
+        while self._saved_counts[sensor_index] < (saved_end - LABEL_DAY_COUNT) // NIGHTS_PER_EVENT:
+            sequence = self._saved_counts[sensor_index] = self._saved_counts[sensor_index] + 1
+            self._events.append_event(
+                "alarm_acknowledged", sensor_index=sensor_index, sequence=sequence, state=sequence % 2
+            )
