@@ -310,3 +310,15 @@ def test_sleeping_sensors_wake_for_the_first_review_round():
         np.concatenate([decode_bitmap(record.counted) for record in reviews]), minlength=120
     )
     assert vote_counts.max() - vote_counts.min() <= 1 and vote_counts.sum() > 80
+
+
+def test_a_round_waits_for_sleeping_sensors_if_the_review_starts_sooner_than_they_were_told():
+    cluster = ReviewCluster(labelled=range(12), rounds=40, sensor_count=120, cohort_size=16)
+    cluster.import_labels(range(12), is_immediate=True)
+    cluster.wait_until(lambda: None if cluster.list_rounds() else "the first round waits", 200)
+    cluster.run_command(commands.Configure(rounds=14))
+    commit_rounds(cluster, 1)
+    assert cluster.state.open_round.wait_s >= cluster.state.cohort.plan.max_sleep_s
+    cluster.finish_schedule()
+    reviews = [record for record in cluster.list_rounds() if record.teacher_number is not None]
+    assert reviews and all(len(decode_bitmap(record.counted)) == record.invited_count for record in reviews)
