@@ -13,7 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 from maskvote.model.mask import Publication
-from maskvote.protocol import coap, field_messages, oscore, updates
+from maskvote.protocol import coap, label_pages, oscore, reports, updates
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.keys import derive_pair_key
 from maskvote.protocol.releases import Release
@@ -22,6 +22,7 @@ from maskvote.protocol.votes import Outcome, VoteStatus
 from maskvote.sensor.client import GatewayClient, Progress
 from tests.sensor.radio_harness import (
     ANCHOR,
+    CLOUD_KEYS,
     SETTINGS,
     RadioNetwork,
     certify_release,
@@ -70,7 +71,7 @@ def compute_vectors():
     base_levels, levels = bytes([0, 1, 3, 4, 4, 5, 6, 7]), bytes([0, 1, 2, 4, 5, 5, 6, 7])
     version = Version(5, 2, 1_800_000_000, Publication(levels, 5, 0.25), True, 1200, True)
     release = Release(5, Publication(bytes([0, 0, 7, 0, 7, 7, 7, 7]), 5, 0.25))
-    settings, mark = EightWeights(), field_messages.AlarmMark(1, field_messages.AlarmState.LEAK)
+    settings = EightWeights()
     update = updates.encode_version(certify_version(version, key_set), settings, (None, base_levels))
     fetch_reply = messages.FetchReply(
         Outcome.COUNTED,
@@ -80,11 +81,14 @@ def compute_vectors():
         660.5,
         sections={messages.Section.VERSION: update},
     )
-    event = field_messages.AlarmEvent(mark, 180_000, 149)
-    status = field_messages.Status(
-        field_messages.AlarmRule(128, 3), mark, 0, bytes([150, 152, 149]), 0, (9, 0, 1, 3), (event,)
+    start, end = reports.Stamp(6, 18_560), reports.Stamp(7, 20_000)
+    batch = reports.Batch(reports.BatchSource.FILE_TIMES, start, end, 3, 1_799_990_000, 1_799_997_200, 150, 2)
+    report = reports.Report(b"jid", end, 5, 5, (batch,), reports.HeldToken(b"time", start))
+    page, checksum = (
+        label_pages.LabelPage(7, 90, 0, ((4, 1), (2, 2))),
+        label_pages.compute_batch_checksum(batch),
     )
-    labels = field_messages.LabelDelivery(7, False, 1_800_000_000, [(1_799_000_000, 1_799_500_000, 2)])
+    signed = label_pages.get_signed_page_content(ANCHOR.cluster_id, 300, report.journal_id, checksum, page)
     vote = messages.Vote(6, compute_version_hash(version)[:2], 2, b"\xa5")
     pair_key, challenge = derive_pair_key(secret, 7, 1), messages.Challenge(b"\x11" * 8, 1024, 1)
     client = GatewayClient(300, secret, 7, get_random_bytes=lambda size: b"\x22" * size)
@@ -123,8 +127,8 @@ def compute_vectors():
         "release_section": updates.encode_release(
             certify_release(release, key_set), settings, (None, levels)
         ),
-        "labels_section": field_messages.encode_labels(labels),
-        "status": field_messages.encode_status(status),
+        "report_section": reports.encode_report(report, reports.derive_report_key(secret), 0),
+        "labels_section": label_pages.encode_label_page(replace(page, signature=CLOUD_KEYS[0].sign(signed))),
         "fetch_payload": messages.encode_fetch_request(messages.FetchRequest(4, 5)),
         "fetch_reply_payload": content.payload,
         "vote_payload": messages.encode_vote_request(vote),

@@ -4,41 +4,16 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from maskvote.protocol import field_messages
 from maskvote.protocol import sensor_messages as messages
-from maskvote.protocol.field_messages import (
-    AlarmEvent,
-    AlarmMark,
-    AlarmRule,
-    AlarmState,
-    LabelDelivery,
-    Status,
-)
 from maskvote.protocol.varints import PayloadReader
 from maskvote.protocol.votes import Outcome
 
 SEEDED = settings(derandomize=True, deadline=None, max_examples=100)
-UINT8, UINT16 = st.integers(0, 255), st.integers(0, 2**16 - 1)
 UINT32 = st.integers(0, 2**32 - 1) | st.sampled_from([0, 127, 128])
-MARKS = st.builds(AlarmMark, UINT16, st.sampled_from(AlarmState))
-STATUSES = st.builds(
-    Status,
-    st.builds(AlarmRule, UINT8, st.integers(1, 3)),
-    MARKS,
-    UINT16,
-    st.binary(max_size=16),
-    UINT16,
-    st.tuples(*[UINT16] * 4),
-    st.lists(st.builds(AlarmEvent, MARKS, UINT32, UINT8), max_size=8).map(tuple),
-)
 
 
 @SEEDED
-@given(
-    st.tuples(
-        *[UINT32] * 6, st.booleans(), st.booleans(), st.sampled_from([b"", b"\0bc\0"]), st.none() | STATUSES
-    )
-)
+@given(st.tuples(*[UINT32] * 6, st.booleans(), st.booleans(), st.sampled_from([b"", b"\0bc\0"])))
 def test_fetch_requests_round_trip(fields):
     request = messages.FetchRequest(*fields)
     assert messages.decode_fetch_request(messages.encode_fetch_request(request)) == request
@@ -77,38 +52,6 @@ def test_a_reply_never_wakes_a_sensor_early(period_s, remaining_share, sleep_s, 
     assert (decoded.participation, decoded.retry_periods, decoded.sections) == (participation, 7, sections)
 
 
-@SEEDED
-@given(
-    UINT32,
-    st.booleans(),
-    UINT32,
-    st.lists(st.tuples(st.sets(UINT32, min_size=2, max_size=2), st.integers(0, 2))),
-)
-def test_labels_round_trip(cursor, is_reset, time_s, ranges):
-    delivery = LabelDelivery(cursor, is_reset, time_s, [(*sorted(bounds), value) for bounds, value in ranges])
-    assert field_messages.decode_labels(field_messages.encode_labels(delivery)) == delivery
-
-
-@SEEDED
-@given(STATUSES, st.integers(0, 120))
-def test_a_truncated_status_fits_and_keeps_its_oldest_event_and_latest_night(status, max_size_bytes):
-    truncated = field_messages.truncate_status(status, max_size_bytes)
-    if truncated is None:
-        assert max_size_bytes < 35
-    else:
-        assert len(field_messages.encode_status(truncated)) <= max_size_bytes
-        assert (truncated.events[:1], truncated.night_bins[:1]) == (status.events[:1], status.night_bins[:1])
-
-
-@SEEDED
-@given(UINT16, UINT16 | st.sampled_from([0, 32767, 32768, 32769, 65535]))
-def test_of_two_sequence_numbers_exactly_one_is_later(first, second):
-    assert AlarmMark(first).is_after(AlarmMark(second)) + AlarmMark(second).is_after(AlarmMark(first)) == (
-        first != second
-    )
-    assert AlarmMark(second % field_messages.SEQUENCE_MODULUS + 1).is_after(AlarmMark(second))
-
-
 @pytest.mark.parametrize("text", ["", "80", "8080808010", "808080808000"])
 def test_truncated_and_oversized_varints_are_refused(text):
     with pytest.raises(ValueError, match="varint"):
@@ -141,3 +84,8 @@ def test_sections_of_an_unknown_kind_are_ignored(unknown_kind):
     known = {messages.RequestSection.TOKEN_REQUEST: b""}
     request = messages.FetchRequest(3, sections={unknown_kind: bytes(9), **known})
     assert messages.decode_fetch_request(messages.encode_fetch_request(request)).sections == known
+
+
+def test_the_status_and_the_certificate_flag_of_a_sensor_of_0_3_0_are_ignored():
+    data = bytes.fromhex("8110 04 8003050900010300000396989505a0fe0a95")
+    assert messages.decode_fetch_request(data) == messages.FetchRequest(4)

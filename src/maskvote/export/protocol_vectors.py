@@ -14,9 +14,11 @@ from maskvote.gateway.sensor_service import SensorService
 from maskvote.gateway.sensor_updates import Update, UpdateCache
 from maskvote.model.mask import round_to_release
 from maskvote.model.model_file import Model
-from maskvote.protocol import coap, field_messages, keys, oscore, releases, versions
+from maskvote.protocol import coap, keys, label_pages, oscore, releases, reports, versions
 from maskvote.protocol import sensor_messages as messages
+from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.registry import ClusterParameters
+from maskvote.protocol.reports import Batch, BatchSource, Stamp
 from maskvote.protocol.varints import encode_varint
 from maskvote.protocol.votes import Outcome, VoteStatus
 from maskvote.sensor.client import GatewayClient, Progress
@@ -24,15 +26,11 @@ from maskvote.sensor.client import GatewayClient, Progress
 SENSOR_INDEX, GATEWAY_INDEX, EPOCH = 300, 2, 1
 _DEADLINE_S, _ROUND_PERIOD_S, _REMAINING_S = 1_800_000_000, 600.0, 450.0
 _DATAGRAM_LIMITS_BYTES = (1024, 96)
-_MARK = field_messages.AlarmMark(3, field_messages.AlarmState.LEAK)
-_STATUS = field_messages.Status(
-    field_messages.AlarmRule(128, 3),
-    _MARK,
-    0,
-    bytes([150, 152, 149, 0, 101]),
-    0b10000,
-    (9, 0, 1, 3),
-    (field_messages.AlarmEvent(_MARK, 180000, 149),),
+_BATCH = Batch(
+    BatchSource.FILE_TIMES, Stamp(6, 18_560), Stamp(7, 19_999), 3, 1_799_990_000, 1_799_997_200, 150, 2
+)
+_REPORT = reports.Report(
+    b"jid", Stamp(7, 20_000), 0, 5, (_BATCH,), reports.HeldToken(b"old!", Stamp(6, 18_561))
 )
 
 
@@ -75,18 +73,27 @@ def _certify_version(
     )
 
 
+def _build_label_page(cluster_id: bytes) -> bytes:
+    page = label_pages.LabelPage(7, 90, 0, ((4, LabelValue.NO_LEAK), (2, LabelValue.LEAK)))
+    checksum = label_pages.compute_batch_checksum(_BATCH)
+    content = label_pages.get_signed_page_content(
+        cluster_id, SENSOR_INDEX, _REPORT.journal_id, checksum, page
+    )
+    signature = Ed25519PrivateKey.from_private_bytes(_derive_bytes("key 1")).sign(content)
+    return label_pages.encode_label_page(replace(page, signature=signature))
+
+
 class _FixedReplies(UpdateCache):
-    """Invites the sensor, and sends it every kind of section."""
+    """Invites the sensor, and sends it models, a clock reading, a receipt, a token and labels."""
 
     def build_fetch_reply(self, sensor_index: int, request: messages.FetchRequest) -> tuple[bytes, Update]:
-        labels = [(_DEADLINE_S - 864000, _DEADLINE_S - 259200, 2), (_DEADLINE_S - 259200, _DEADLINE_S, 1)]
         sections = self.build_model_sections(request, True, True) | {
             messages.Section.CLOCK: messages.encode_clock_reading(messages.ClockReading(b"boot", 86400)),
-            messages.Section.LABELS: field_messages.encode_labels(
-                field_messages.LabelDelivery(7, False, _DEADLINE_S, labels)
+            messages.Section.RECEIPT: reports.encode_receipt(reports.Receipt(is_saved=True)),
+            messages.Section.TOKEN: b"new!",
+            messages.Section.LABEL_PAGE: _build_label_page(
+                _derive_bytes("cluster", keys.CLUSTER_ID_SIZE_BYTES)
             ),
-            messages.Section.ALARM_RULE: field_messages.encode_rule(field_messages.AlarmRule(136, 2)),
-            messages.Section.ALARM_RECEIPT: field_messages.encode_mark(_STATUS.mark),
         }
         reply = messages.FetchReply(
             Outcome.COUNTED,
@@ -159,7 +166,13 @@ def _record_session(
         return result
 
     fetch_request = messages.FetchRequest(
-        0, specification=messages.get_specification_prefix(gateway.parameters.settings), status=_STATUS
+        0,
+        specification=messages.get_specification_prefix(gateway.parameters.settings),
+        sections={
+            messages.RequestSection.REPORT: reports.encode_report(
+                _REPORT, reports.derive_report_key(secret), 0
+            )
+        },
     )
     client.start_fetch(fetch_request)
     fetch_reply = run_operation("fetch")
@@ -190,6 +203,8 @@ def build_protocol_vectors(model: Model) -> dict[str, Any]:
         "gateway_generation": 0,
         "sensor_secret": secret,
         "pair_key": pair_key,
+        "report_key": reports.derive_report_key(secret),
+        "report": _REPORT,
         "anchor": anchor,
         "certified_version": certified,
         "version_hash": version_hash,

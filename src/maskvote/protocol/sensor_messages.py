@@ -13,7 +13,6 @@ import msgspec
 from maskvote.model.settings import TrainingSettings
 from maskvote.model.specification import compute_specification_hash
 from maskvote.protocol import coap
-from maskvote.protocol.field_messages import Status, decode_status, encode_status
 from maskvote.protocol.oscore import SecurityContext, encode_integer
 from maskvote.protocol.varints import PayloadReader, encode_varint, encode_varints
 from maskvote.protocol.votes import Outcome, VoteStatus
@@ -52,7 +51,7 @@ VOTE_STATUS_CODES = {
 # The flags of a fetch request. Those that few requests have are in the varint's second byte.
 _INTEGER_FLAGS = (0x01, 0x02, 0x40, 0x80, 0x04, 0x08)  # in the order of FetchRequest's integers
 _ABSTENTION_FLAG, _SPECIFICATION_FLAG, _CLOCK_FLAG, _VERSION_FLAG = 0x10, 0x20, 0x100, 0x200
-_USAGE_FLAG, _LABEL_CERTIFICATE_FLAG, _QUERY_FLAG = 0x400, 0x800, 0x1000
+_USAGE_FLAG, _QUERY_FLAG = 0x400, 0x1000
 _SECTIONS_FLAG, _REQUEST_FLAG_COUNT = 0x2000, 14
 _KINDS_PER_GROUP = 8  # A zero byte starts the next group of section kinds.
 
@@ -69,15 +68,12 @@ class Participation(IntEnum):
 
 
 class Section(IntEnum):
-    """The optional parts of a fetch reply. updates.py and field_messages.py have their codecs."""
+    """The optional parts of a fetch reply."""
 
     KEY_SET = 0
     VERSION = 1
     RELEASE = 2
     CLOCK = 3
-    LABELS = 4
-    ALARM_RULE = 5
-    ALARM_RECEIPT = 6
     USAGE = 7
     RECEIPT = 8
     TOKEN = 9
@@ -96,7 +92,6 @@ class RequestSection(IntEnum):
     REVIEW_INPUTS = 2
     REPLY_LIMIT = 3
     UNANSWERED = 7
-    STATUS = 15  # until reports have replaced statuses
 
 
 class Challenge(msgspec.Struct, frozen=True):
@@ -123,10 +118,8 @@ class FetchRequest(msgspec.Struct, frozen=True, gc=False):
     is_abstaining: bool = False
     needs_clock: bool = False
     specification: bytes = b""
-    status: Status | None = None
     needs_version: bool = False  # also without an invitation
     needs_usage: bool = False  # the sensor's bytes in the last hour, as the gateway has metered them
-    needs_label_certificate: bool = False  # for the rest of the session
     is_query: bool = False  # changes nothing, and gets only what `needs_clock` and `needs_version` ask for
     supports_sections: bool = False  # of kind 8 or higher, for the rest of the session; `sections` implies it
     sections: dict[RequestSection, bytes] = {}
@@ -241,16 +234,11 @@ def encode_fetch_request(request: FetchRequest) -> bytes:
         | request.needs_version * _VERSION_FLAG
         | request.needs_usage * _USAGE_FLAG
         | request.is_query * _QUERY_FLAG
-        | request.needs_label_certificate * _LABEL_CERTIFICATE_FLAG
         | bool(request.specification) * _SPECIFICATION_FLAG
         | bool(request.supports_sections or request.sections) * _SECTIONS_FLAG
     )
-    status = b"" if request.status is None else encode_status(request.status)
-    if flags & _SECTIONS_FLAG:
-        status = encode_sections(request.sections | ({RequestSection.STATUS: status} if status else {}))
-    if not flags and not status:
-        return b""
-    return encode_varints(flags, *filter(None, integers)) + request.specification + status
+    fields = encode_varints(flags, *filter(None, integers)) if flags else b""
+    return fields + request.specification + encode_sections(request.sections)
 
 
 @lru_cache(maxsize=64)  # Most sensors of a round send one of a few requests.
@@ -262,7 +250,6 @@ def decode_fetch_request(data: bytes) -> FetchRequest:
     )
     specification = reader.read_bytes(SPECIFICATION_PREFIX_SIZE_BYTES * bool(flags & _SPECIFICATION_FLAG))
     sections = decode_sections(reader.read_rest(), RequestSection) if flags & _SECTIONS_FLAG else {}
-    status = sections.pop(RequestSection.STATUS, b"") or reader.read_rest()
     return FetchRequest(
         *(version, acknowledged, generation, unlogged, release, cursor),
         is_abstaining=bool(flags & _ABSTENTION_FLAG),
@@ -270,9 +257,7 @@ def decode_fetch_request(data: bytes) -> FetchRequest:
         needs_version=bool(flags & _VERSION_FLAG),
         needs_usage=bool(flags & _USAGE_FLAG),
         is_query=bool(flags & _QUERY_FLAG),
-        needs_label_certificate=bool(flags & _LABEL_CERTIFICATE_FLAG),
         specification=specification,
-        status=decode_status(status) if status else None,
         supports_sections=bool(flags & _SECTIONS_FLAG),
         sections=sections,
     )
