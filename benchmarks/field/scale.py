@@ -52,7 +52,7 @@ def time_dashboard(client: ApiClient) -> dict[str, float]:
         page_end_s = time.perf_counter()
         relay.fetch_download("alarms")
     if b'id="alarm-table"' not in page:
-        raise RuntimeError("the dashboard lacks the alarm table")
+        return {"dashboard that lacks the alarms": page_end_s - start_s}
     return {"dashboard": page_end_s - start_s, "alarms.csv download": time.perf_counter() - page_end_s}
 
 
@@ -75,7 +75,7 @@ def store_reports(state_directory: Path, sensor_count: int, alarm_count: int) ->
     rows, contacts = np.zeros(sensor_count, summaries.SUMMARY_ROW), np.zeros(sensor_count, CONTACT_ROW)
     rows["sensor"] = contacts["sensor"] = np.arange(sensor_count)
     rows["first_contact_s"] = contacts["contact_s"] = last_night * DAY_S + 4 * HOUR_S
-    rows["night"] = rows["last_night"] = rows["evaluated_night"] = last_night
+    rows["night"] = rows["evaluated_night"] = last_night
     rows["night_bins"] = rows["last_bin"] = rows["peak_bin"] = QUIET_BIN
     rows["settings_id"], rows["due_s"] = zlib.crc32(b"UTC"), has_leak * summaries.OUTDATED
     with closing(SqliteStore(state_directory, PAGE_SIZES_BYTES["cloud"])) as store:

@@ -4,6 +4,7 @@ from datetime import date, datetime
 
 import pytest
 
+from maskvote.cloud.field import monitor
 from maskvote.cloud.state import commands
 from maskvote.errors import InputError
 from maskvote.field.night_calendar import DAY_S, HOUR_S, NIGHT_END_HOUR, load_calendar
@@ -68,6 +69,18 @@ def test_a_short_night_counts_once_its_missing_clips_cannot_matter(clip_count):
     cluster.set_time(0, 13)
     cluster.run_fetch(0)
     assert cluster.list_history() == ["1 leak"]
+
+
+def test_a_backlog_of_quiet_sensors_delays_no_alarm(monkeypatch):
+    cluster = AlarmCluster(3, 12)
+    for sensor in range(12):
+        cluster.report_nights(sensor, "Q" if sensor else "LL", -1)
+    monkeypatch.setattr(monitor, "UPDATES_PER_STEP", 1)
+    monkeypatch.setattr(monitor, "STEP_DELAY_S", 9)
+    for sensor in reversed(range(12)):
+        cluster.report_nights(sensor, "Q" if sensor else "L")
+    cluster.scheduler.run_for(9)
+    assert cluster.get_alarm() and not cluster.find_leader().node.field.monitor.is_idle
 
 
 def test_an_import_without_alarms_is_evaluated_and_raises_none():

@@ -28,7 +28,7 @@ def create_snapshot():
     )
     contacts["contact_s"], start_s = TIME_S, TIME_S - 3 * NIGHT_LENGTH_S
     contacts["release"] = summaries["release"] = RELEASE_NUMBER
-    summaries["night"] = summaries["last_night"] = TIME_S // NIGHT_LENGTH_S
+    summaries["night"] = TIME_S // NIGHT_LENGTH_S
     summaries["night_bins"], summaries["alarm_night_count"] = THRESHOLD_BIN - 20, 3
     summaries["evaluation"], summaries["uncertain_nights"] = (9, 0, 1, 3), districts == DRIFT_INDEX
     contacts["release"][::4] = 0

@@ -27,7 +27,7 @@ def compute_silence(
     summaries: Rows, contacts: Rows, calendar: NightCalendar, now_s: int, genesis_s: int
 ) -> Silence:
     """A sensor without contact counts from `genesis_s`, and one without a night from its first contact."""
-    today, nights = calendar.get_day(now_s), summaries["last_night"].astype(np.int64)
+    today, nights = calendar.get_day(now_s), summaries["night"].astype(np.int64)
     contacts_s, first_contacts_s = contacts["contact_s"].astype(np.int64), summaries["first_contact_s"]
     day_ends_s = calendar.get_time_s(today, 0) + (nights + 1 - today) * DAY_S
     scores_s = np.where(nights > 0, day_ends_s, np.where(first_contacts_s > 0, first_contacts_s, now_s))

@@ -17,7 +17,7 @@ OUTDATED = 1  # as `due_s`
 
 _HISTORY_FIELDS = [
     ("sensor", "<u4"),
-    ("night", "<u2"),  # the latest one that counts, or 0
+    ("night", "<u2"),  # the latest one with a score, or 0
     ("uncertain_nights", "<u2"),  # Bit i belongs to night_bins[i].
     ("night_bins", f"{HISTORY_NIGHT_COUNT}u1"),  # back from `night`; 0 unless `release` has scored it
 ]
@@ -33,12 +33,12 @@ SUMMARY_ROW = np.dtype(
         ("label_cursor", "<u4"),  # of a sensor that holds all of its labels
         ("confirmed_entry", "<u4"),  # the latest import that the sensor was seen to hold
         ("evaluation", "4<u2"),  # true and false negatives, false and true positives
-        ("last_night", "<u2"),  # the latest one with a score, whether or not it counts yet
         ("evaluated_night", "<u2"),  # No earlier night can change an alarm.
         ("alarm_night_count", "<u2"),
-        ("last_bin", "u1"),  # of `last_night`
+        ("last_bin", "u1"),  # of `night`, by any release
         ("rule_bin", "u1"),  # the threshold with which the nights were evaluated
         ("peak_bin", "u1"),  # No threshold from this on can change the alarm.
+        ("is_suspect", "?"),  # It has an alarm, or one of its latest nights is not quiet.
         ("lacks_scores", "?"),  # for its latest batch
     ],
     align=True,
@@ -63,9 +63,12 @@ class SummaryTable:
         self._get_chunk(sensor_count // CHUNK_ROW_COUNT)
         return self._rows[:sensor_count]
 
-    def mark_outdated(self, sensor: int) -> None:
-        self._get_chunk(sensor // CHUNK_ROW_COUNT)["due_s"][sensor % CHUNK_ROW_COUNT] = OUTDATED
+    def mark_outdated(self, sensor: int) -> Rows:
+        """Return the sensor's row."""
+        rows = self._get_chunk(sensor // CHUNK_ROW_COUNT)[sensor % CHUNK_ROW_COUNT :][:1]
+        rows["due_s"] = OUTDATED
         self.save_row(sensor)
+        return rows
 
     def clear_row(self, sensor: int) -> None:
         self._get_chunk(sensor // CHUNK_ROW_COUNT)[sensor % CHUNK_ROW_COUNT] = 0
