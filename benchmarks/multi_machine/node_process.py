@@ -12,6 +12,7 @@ from benchmarks.multi_machine.deployment import list_bundles
 from benchmarks.multi_machine.event_log import EventLog
 from benchmarks.multi_machine.injected_faults import KINDS, FaultInjector
 from benchmarks.multi_machine.lying_gateway import forge_sensor_updates, invert_tally
+from maskvote.cloud.field.alarm_events import Cause
 from maskvote.cloud.main import run_cloud
 from maskvote.field.nights import DEFERRING_RULE
 from maskvote.gateway.main import run_gateway
@@ -161,8 +162,15 @@ class NodeProcess:
         self._apply_matching_faults(kind, fields.get("round_number"))
 
     def _list_alarm_events(self, sensor):
-        """Return (sensor, sequence, state) of each event, apart from those of silence."""
-        events = [event for event in self._node.field.monitor.read_events(sensor) if not event.is_silence]
+        """Return (sensor, sequence, state) of each event, without silence and undone revocations."""
+        events = []
+        for event in self._node.field.monitor.read_events(sensor):
+            if event.is_silence:
+                continue
+            if events and (events[-1].cause, events[-1].number) == (Cause.REVOCATION, event.number):
+                events.pop()
+            else:
+                events.append(event)
         return [(sensor, sequence, int(event.state)) for sequence, event in enumerate(events, 1)]
 
     def _record_alarms(self, sensor):
