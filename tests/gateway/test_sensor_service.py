@@ -76,7 +76,7 @@ def mutate_bytes(data, generator):
         (Message(coap.FETCH, {coap.IF_MATCH: b"etag"}), coap.BAD_OPTION),
         (Message(coap.FETCH, {60: b"\x01"}), coap.CONTENT),
         (Message(coap.FETCH, {}, b"\x01\x01"), coap.SERVICE_UNAVAILABLE),
-        (Message(coap.FETCH, {}, bytes(5)), coap.BAD_REQUEST),
+        (Message(coap.FETCH, {}, b"\x80\x40\x10a"), coap.BAD_REQUEST),
         (Message(coap.FETCH, {coap.BLOCK2: b"\x07"}), coap.BAD_REQUEST),
         (Message(coap.POST, {coap.BLOCK2: b"\x10"}), coap.BAD_REQUEST),
         (Message(coap.POST, {coap.BLOCK2: b"\x97"}), coap.PRECONDITION_FAILED),

@@ -159,7 +159,7 @@ def measure_daily_bytes(is_restarted, source, clip_count, period_s):
 @pytest.mark.parametrize("is_restarted", [False, True])
 @pytest.mark.parametrize("source", [BatchSource.STAMPS, BatchSource.FILE_TIMES])
 def test_reports_cost_a_nightly_recorder_at_most_30_ms_a_day(is_restarted, source):
-    with_reports, without = (measure_daily_bytes(is_restarted, value, 1, 600) for value in (source, None))
+    with_reports, without = (measure_daily_bytes(is_restarted, value, 3, 600) for value in (source, None))
     assert 0.01 < (with_reports - without) * 8 / 20000 <= 0.03
 
 

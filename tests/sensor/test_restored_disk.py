@@ -28,24 +28,23 @@ def test_the_gateways_meter_keeps_a_restored_sensor_within_its_budget(restore_co
     assert 25 < spend_budget_after_each_restore(restore_count) <= 30
 
 
-@pytest.mark.xfail(strict=True, reason="each restored boot makes one exchange before it learns of its usage")
-def test_the_budget_holds_if_every_boot_restores_the_disk():
-    assert spend_budget_after_each_restore(20) <= 30
+def test_each_further_restore_exceeds_the_budget_by_at_most_one_contact():
+    """A restored sensor cannot learn of its usage without transmitting (docs/fault-model.md)."""
+    assert spend_budget_after_each_restore(23) <= 30 + 20 * 0.16
 
 
-@pytest.mark.xfail(
-    strict=True, reason="neither the restored sensor nor a lagging gateway knows the later version"
-)
-def test_a_restored_sensor_accepts_no_version_before_one_that_it_has_seen():
+def test_a_restored_sensor_leaves_an_earlier_version_at_its_first_cross_check():
+    """Until then, neither it nor the lagging gateway knows the later one (docs/fault-model.md)."""
     network = RadioNetwork(1)
     network.commit_round()
     lagging = network.gateways.pop(0)
     network.commit_round()
     network.run_operation(boot_restored_sensor(network, {}).fetch)
     network.gateways[0] = lagging
-    network.run_operation(boot_restored_sensor(network, {}).fetch)
-    numbers = network.list_event_values("version_accepted", "version_number")
-    assert numbers == sorted(numbers)
+    network.run_operation((agent := boot_restored_sensor(network, {})).fetch)
+    network.clock.advance_time(86400)
+    network.run_operation(agent.fetch)
+    assert network.list_event_values("version_accepted", "version_number") == [2, 1, 2]
 
 
 def test_a_gateway_that_forges_the_usage_at_every_start_is_checked_at_the_next_contact():

@@ -142,10 +142,12 @@ def _select_offset(
 
     def match_batches(offset_s: int) -> list[bool]:
         first_s = previous_s
+        if scan.earliest_s == 0 and scan.batches[0].start != UNKNOWN_STAMP:  # No token bounds it.
+            first_s = max(first_s, scan.start_s - 2 * DAY_S)
         if (
             offset_s and scan.end_s - scan.start_s > DAY_S - SCHEDULE_JITTER_S
         ):  # A guess must merge no nights.
-            first_s = calendar.get_time_s(calendar.get_night(previous_s), NIGHT_END_HOUR)
+            first_s = max(first_s, calendar.get_time_s(calendar.get_night(previous_s), NIGHT_END_HOUR))
         return [
             scan.contains_batch(batch, offset_s) and batch.declared_start_s + offset_s >= first_s
             for batch in scan.batches

@@ -163,18 +163,19 @@ def _read_offset(reader: PayloadReader, base: Stamp) -> Stamp:
 
 
 def _encode_batch(batch: Batch, stamp: Stamp) -> bytes:
-    data = encode_varint(8 * batch.clip_count + 2 * batch.source + batch.is_uncertain)
+    has_count = batch.positive_count != batch.clip_count * (batch.score_bin > THRESHOLD_BIN)
+    data = encode_varint(16 * batch.clip_count + 8 * has_count + 2 * batch.source + batch.is_uncertain)
     if not batch.is_imported:
         data += _encode_offset(stamp, batch.end) + _encode_offset(batch.end, batch.start)
     if batch.source != BatchSource.STAMPS:
         data += batch.declared_start_s.to_bytes(4)
         data += encode_varint(batch.declared_end_s - batch.declared_start_s)
-    return data + batch.score_bin.to_bytes() + encode_varint(batch.positive_count) * (batch.clip_count > 1)
+    return data + batch.score_bin.to_bytes() + encode_varint(batch.positive_count) * has_count
 
 
 def _read_batch(reader: PayloadReader, stamp: Stamp) -> Batch:
-    clip_count, flags = divmod(reader.read_varint(3 + MAX_BATCH_CLIP_COUNT.bit_length()), 8)
-    source, start, end, first_s, last_s = BatchSource(flags >> 1), UNKNOWN_STAMP, UNKNOWN_STAMP, 0, 0
+    clip_count, flags = divmod(reader.read_varint(4 + MAX_BATCH_CLIP_COUNT.bit_length()), 16)
+    source, start, end, first_s, last_s = BatchSource(flags >> 1 & 3), UNKNOWN_STAMP, UNKNOWN_STAMP, 0, 0
     if source < BatchSource.IMPORT:
         end = _read_offset(reader, stamp)
         start = _read_offset(reader, end)
@@ -182,7 +183,7 @@ def _read_batch(reader: PayloadReader, stamp: Stamp) -> Batch:
         first_s = int.from_bytes(reader.read_bytes(4))
         last_s = first_s + reader.read_varint()
     score_bin = reader.read_byte()
-    positive_count = reader.read_varint() if clip_count > 1 else int(score_bin > THRESHOLD_BIN)
+    positive_count = reader.read_varint() if flags & 8 else clip_count * (score_bin > THRESHOLD_BIN)
     if not clip_count or positive_count > clip_count or last_s >> 32:
         raise ValueError(f"one of a batch's {clip_count=}, {positive_count=} and {last_s=} is out of range")
     return Batch(source, start, end, clip_count, first_s, last_s, score_bin, positive_count, bool(flags & 1))
