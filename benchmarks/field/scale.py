@@ -109,7 +109,6 @@ def measure_cluster(
 ) -> dict[str, list[float]]:
     options, start_s = ("-c", directory, "--timeout-s", 300), time.perf_counter()
     client = ApiClient(directory / "operators/admin/operator.toml", 300)
-    time_command("status", "--wait", *options)
     while client.get_view("alarms", Alarms, {"limit": 1}).leak_count < alarm_count:
         time.sleep(1)
     print(f"all alarms were listed {time.perf_counter() - start_s:.0f} s after the nodes' start", flush=True)
@@ -125,6 +124,7 @@ def measure_cluster(
             timings.setdefault(command, []).append(time_command(*command.split(), *options))
         for name, duration_s in time_dashboard(client).items():
             timings.setdefault(name, []).append(duration_s)
+        print({name: round(values[-1], 2) for name, values in timings.items()}, flush=True)
     print("elections meanwhile:", count_elections(directory) - election_count)
     return timings
 
