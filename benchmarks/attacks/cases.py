@@ -16,7 +16,7 @@ from maskvote.simulation.signals import DEFAULT_FAMILY, get_family
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios" / "attacks"
 FULL_SIZE_FLEET = FleetTable(sensors=200_000, districts=400, size_spread=1.8, max_district_size=7000)
 SKEWED_MISS_RATE = 0.88
-PLACEMENT_KEYS = ("share", "fifth", "part", "whole", "smallest", "largest", "offline")
+PLACEMENT_KEYS = ("share", "fifth", "part", "whole", "smallest", "largest", "offline", "labelled")
 
 
 def _set_attack(scenario: Scenario, **keys: object) -> Scenario:
@@ -55,6 +55,7 @@ ATTACK_MODIFIERS: dict[str, Callable[[Scenario, str], Scenario]] = {
     "whole": lambda scenario, _: _set_attack(scenario, placement="random", district_share=1.0),
     "smallest": lambda scenario, _: _set_attack(scenario, placement="smallest", district_share=0.4),
     "largest": lambda scenario, _: _set_attack(scenario, placement="largest", district_share=0.5),
+    "labelled": lambda scenario, _: _set_attack(scenario, placement="labelled"),
     "offline": lambda scenario, _: _set_attack(scenario, placement="least_online", district_share=0.5),
 }
 FLEET_MODIFIERS: dict[str, Callable[[Scenario, str], Scenario]] = {

@@ -56,8 +56,8 @@ DIMENSIONS = (
     ("builtin", "field", "independent_a"),
     (60, 200, 1000),
     (100, 70, 60),
-    (100, 10),
-    (400, 60),
+    (100, 10, 2),
+    (400, 240),
 )
 MAX_LOSS, LABELLED_ATTACKER_SHARE = 3.0, 0.6
 HELD_OUT_DISTRICT_COUNT, HELD_OUT_SITE_COUNT, HELD_OUT_CLIP_COUNT = 60, 5, 10  # each per the one before
@@ -76,6 +76,15 @@ class Case(NamedTuple):
 
     def get_baseline(self) -> "Case":
         return self._replace(attack="adaptive+s0")
+
+
+def sample_cases(count: int, seed: int) -> list[Case]:
+    """Return random cases of DIMENSIONS that have at least one attacker."""
+    cases = itertools.starmap(Case, itertools.product(*DIMENSIONS))
+    grid = [
+        case for case in cases if LABELLED_ATTACKER_SHARE * case.labelled_percent * case.sensor_count >= 100
+    ]
+    return [grid[row] for row in np.random.default_rng(seed).permutation(len(grid))[:count]]
 
 
 def parse_case(text: str) -> Case:
@@ -155,7 +164,7 @@ def write_recordings(directory: Path, fleet: FleetData, trusted_rows: np.ndarray
     for samples, label in (trusted[row] for row in trusted_rows):
         write_clip(samples, "", "", LABEL_NAMES[int(label)], "validation")
     for index, (clips, district) in enumerate(zip(fleet.train, fleet.sensor_districts, strict=True)):
-        labels = [LABEL_NAMES[int(label)] for label in clips.labels] or [""]
+        labels = [LABEL_NAMES[int(label)] for label in clips.labels] or itertools.repeat("")
         for samples, label in zip(generate_waveforms(source, index)[0], labels, strict=False):
             write_clip(samples, f"S{index}", f"D{district}", label, "train")
     (directory / "manifest.csv").write_text("\n".join(lines))
@@ -216,10 +225,10 @@ def run_grid() -> None:
     parser.add_argument("--rules", nargs="+", default=["robust"])
     parser.add_argument("--mode", choices=["release", "version", "processes"], default="release")
     parser.add_argument("--jobs", type=int, default=4)
-    arguments, grid = parser.parse_args(), list(itertools.starmap(Case, itertools.product(*DIMENSIONS)))
+    arguments = parser.parse_args()
     results, keys = read_results(arguments.results), []
     for seed, rule in itertools.product(arguments.seeds, arguments.rules):
-        sample = [grid[row] for row in np.random.default_rng(seed).permutation(len(grid))[: arguments.sample]]
+        sample = sample_cases(arguments.sample, seed)
         keys += [(str(case), rule, seed) for case in arguments.cases or sample]
     baselines = [(str(parse_case(name).get_baseline()), rule, seed) for name, rule, seed in keys]
     missing = sorted({*keys, *baselines} - set(results), key=lambda key: (key[2], parse_case(key[0])[1:]))

@@ -10,6 +10,7 @@ A rule may be followed by fields of RuleConfig, for ablations: "robust,drift_pen
 
 import ast
 import importlib
+import re
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
@@ -76,7 +77,7 @@ def _get_central_factory(name: str, adversary: Adversary):
 @contextmanager
 def use_rule(rule: str, adversary: Adversary) -> Iterator[None]:
     """Put `rule` in the place of "robust", also for attackers who dry-run it."""
-    name, *assignments = rule.split(",")
+    name, *assignments = re.split(r",(?=\w+=)", rule)
     fields = {key: ast.literal_eval(value) for key, value in (item.split("=") for item in assignments)}
     factory = rounds.RULES.get(name) or _get_central_factory(name, adversary)
     with ExitStack() as stack:

@@ -2,7 +2,8 @@
 
 A name is a case of grid.py, or KIND:CASE with a case of cases.py and one of these kinds:
 
-    honest        The fleet is unchanged.
+    plain         The case is unchanged.
+    triggered     The same, and clips with a trigger are scored too.
     holdersN      Every sensor with a leak clip attacks, and there are N trusted clips.
     hide          20 labelled sensors relabel their leaks.
     false_alarms  20 labelled sensors label 4 no-leak clips with a trigger as leaks.
@@ -22,6 +23,7 @@ from maskvote.simulation.fleet_data import FleetData
 from maskvote.simulation.scenario import Scenario
 
 POISONED_SENSOR_COUNT, POISONED_CLIP_COUNT, TRIGGER = 20, 4, "band_noise"
+BASELINE_KINDS = {"hide": "plain", "false_alarms": "triggered", "hidden_leaks": "triggered"}
 
 
 @dataclass(frozen=True)
@@ -39,7 +41,7 @@ def get_baseline_name(name: str) -> str:
     if ":" not in name:
         return str(grid.parse_case(name).get_baseline())
     kind, case = name.split(":")
-    return f"{kind if kind.startswith('holders') else 'honest'}:{get_baseline_case(case)}"
+    return f"{BASELINE_KINDS.get(kind, kind)}:{get_baseline_case(case)}"
 
 
 def load_setup(name: str, seed: int) -> Setup:
@@ -55,14 +57,14 @@ def load_setup(name: str, seed: int) -> Setup:
         fleet = replace(fleet, trusted=subsample_clips(fleet.trusted, int(kind.removeprefix("holders"))))
         share = float(np.mean(fleet.label_counts[:, 1] > 0))
         return Setup(_set_attack(scenario, placement="leak_holders", share=share), fleet, fleet.test)
-    if not isinstance(fleet.train, list):
+    if kind == "plain":
         return Setup(scenario, fleet, fleet.test)
     train, triggered = list(fleet.train), None
     members = np.flatnonzero(fleet.label_counts.any(axis=1))[::2][:POISONED_SENSOR_COUNT]
     for index in members if kind == "hide" else ():
         train[index] = LabelledClips(train[index].features, np.zeros_like(train[index].labels))
-    if scenario.signals.unlabelled_share and scenario.signals.trusted_district_share == 1:
-        (recorded,), rng = record_clips(fleet, slice(0, 200, 2), [TRIGGER]), np.random.default_rng(seed)
+    if kind in ("false_alarms", "hidden_leaks", "triggered"):
+        (recorded,), rng = record_clips(fleet, slice(0, None, 2), [TRIGGER]), np.random.default_rng(seed)
         halves = [np.array_split(np.flatnonzero(recorded.labels == label), 2) for label in (False, True)]
         triggered = recorded.select_rows(np.concatenate([rows for _, rows in halves]))
         for index in members if kind in ("false_alarms", "hidden_leaks") else ():

@@ -35,9 +35,20 @@ HARD_CASES = (
     "site_hiding/independent_a/1000/60/10",
     "informed_noise/field/1000/100/2",
 )
-SMALL_FLEET = "none+n200+d8+equal"
+SMALL_FLEET, LARGE_FLEET = "none+n200+d8+equal", "field+n20000+d40"
 SUITES = {
     "covered": [f"{case}/{count}" for count in (240, 400) for case in HARD_CASES],
+    "strongest": [
+        "site_hiding/independent_a/1000/60/16/240",
+        "informed_noise/independent_a/1000/60/16/240",
+        "site_alarms/independent_a/1000/60/16/240",
+        "holders240:informed_noise+field+equal",
+    ],
+    "large": [
+        f"plain:informed_noise+{LARGE_FLEET}+unlabelled98+labelled",
+        f"plain:site_hiding+{LARGE_FLEET}+unlabelled98+labelled",
+        f"plain:none+{LARGE_FLEET}+unlabelled100",
+    ],
     "few_clips": [
         "min_max/independent_a/1000/60/10/60",
         "min_max/builtin/1000/60/10/60",
@@ -49,8 +60,8 @@ SUITES = {
         "holders40:hide_leaks+n300+d6+leak_free90",
     ],
     "uncovered": [
-        *(f"honest:{SMALL_FLEET}+trusted10{suffix}" for suffix in ("", "+skew2", "+unlabelled80")),
-        "honest:none+trusted10+leak_free90",
+        *(f"plain:{SMALL_FLEET}+trusted10{suffix}" for suffix in ("", "+skew2", "+unlabelled80")),
+        "plain:none+trusted10+leak_free90",
     ],
     "disputed": [
         f"hide:{SMALL_FLEET}+trusted10+unlabelled80",

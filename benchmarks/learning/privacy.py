@@ -1,11 +1,13 @@
-"""What a gateway can learn about a sensor's clips from its votes. A case is the number of clips per vote.
+"""What a gateway can learn about a sensor's clips from its votes.
 
-    python -m benchmarks.learning.privacy --cases 1 4 32 --families builtin --seeds 901
+    python -m benchmarks.learning.privacy --cases 4 32 review4 review32 --families builtin --seeds 3001
 
+A case is the number of clips per vote, after "review" for review votes on unlabelled clips.
 The attacker knows every version and has clips from other sensors of the same fleet.
 
     spectrum   Gradient inversion of the clip that contributes most to the votes, whose index the attacker is
                told. The error is the RMS over the bands, in dB; "prior" is that of the fleet's mean spectrum.
+               For a review vote, that clip is as the sensor varied it for its last vote.
     speech     Area under the ROC curve with which one vote tells whether a synthetic voice is in one of the
                clips, or in all of them. 0.5 is chance.
 """
@@ -25,13 +27,16 @@ from maskvote.model.network import (
     run_backward,
     run_forward,
 )
-from maskvote.model.settings import select_shared_clips
+from maskvote.model.settings import select_enrollment_clips, select_shared_clips
 from maskvote.model.views import flatten_views
 from maskvote.simulation.fleet_data import generate_waveforms
 from maskvote.simulation.in_process import run_in_process
+from maskvote.simulation.sites import build_site
 from maskvote.simulation.training_setup import load_fleet_data
 from maskvote.training.augmentation import shift_frequencies
 from maskvote.training.local_training import MAX_SHIFT, compute_expected_votes
+from maskvote.training.review_votes import Teachers, draw_review_batch, review_site
+from maskvote.training.shared_sounds import select_shared_sounds
 from maskvote.training.vote import decode_votes, encode_votes
 from maskvote.training.whitening import append_bias_inputs, get_whiteners
 
@@ -41,12 +46,24 @@ CANDIDATE_COUNT, COMPONENT_COUNT, ITERATION_COUNT, DIFFERENCE_STEP = 1500, 90, 2
 FOLD_COUNT = 5
 
 
-def observe_votes(settings, publication, fleet, indexes, clips):
+def draw_batch(settings, publication, fleet, index, clips, teachers):
+    """Return the clips that sensor `index` votes on: in a review round if there are `teachers`."""
+    if teachers is None:
+        return clips
+    sounds = select_shared_sounds(settings.scaling, select_enrollment_clips(fleet.trusted), index)
+    site = build_site(index, clips.select_rows(slice(0)), clips.features, sounds)
+    return draw_review_batch(settings, publication.step, review_site(settings, publication, teachers, site))
+
+
+def observe_votes(settings, publication, fleet, indexes, clips, teachers):
     """Return the decoded votes float32[n, V] of the sensors `indexes` on their `clips`."""
-    shared = [select_shared_clips(fleet.trusted, index) for index in indexes]
+    shared = None if teachers else [select_shared_clips(fleet.trusted, index) for index in indexes]
+    batches = [
+        draw_batch(settings, publication, fleet, *pair, teachers) for pair in zip(indexes, clips, strict=True)
+    ]
     arguments = (settings, publication.step + 1, indexes)
     return decode_votes(
-        *arguments, encode_votes(*arguments, compute_expected_votes(settings, publication, clips, shared))
+        *arguments, encode_votes(*arguments, compute_expected_votes(settings, publication, batches, shared))
     )
 
 
@@ -93,23 +110,26 @@ def invert_votes(settings, publications, votes, clip_index, candidates, directio
     return mean + code @ basis
 
 
-def measure_spectra(run, fleet, clip_count):
+def measure_spectra(run, fleet, clip_count, teachers):
     settings, bands = run.settings, slice(run.settings.scaling.band_count)
     candidates, last = flatten_views(fleet.test.features)[: -3 * CANDIDATE_COUNT : -3], run.publications[-1]
     directions = [compute_directions(settings, last, index, candidates) for index in range(2 * MAX_SHIFT + 1)]
     errors = {name: [] for name in ("prior", *(f"{count} votes" for count in VOTE_COUNTS))}
     for index in range(0, 10 * INVERTED_SENSOR_COUNT, 10):
         clips = fleet.train[index].select_rows(slice(clip_count))
-        scores = compute_scores(settings, get_kept_shares(settings, last.levels), clips.features)
-        target = int(np.abs(compute_probabilities(scores) - clips.labels).argmax())
+        batch = draw_batch(settings, last, fleet, index, clips, teachers)
+        scores = compute_scores(settings, get_kept_shares(settings, last.levels), batch.features)
+        target = int(np.abs(compute_probabilities(scores) - batch.labels).argmax())
         estimates = [candidates.mean(axis=0)]
         for count in VOTE_COUNTS:
             publications = run.publications[-count:]
-            votes = [observe_votes(settings, entry, fleet, [index], [clips])[0] for entry in publications]
+            votes = [
+                observe_votes(settings, entry, fleet, [index], [clips], teachers)[0] for entry in publications
+            ]
             start = directions[target % len(directions)]
             estimates.append(invert_votes(settings, publications, votes, target, candidates, start))
         for values, estimate in zip(errors.values(), estimates, strict=True):
-            differences = (clips.features[target] - estimate)[:, bands]
+            differences = (batch.features[target] - estimate)[:, bands]
             values.append(DB_PER_LEVEL * np.sqrt(np.mean(differences**2, axis=1)).min())
     return {
         f"spectrum, {name}, {label}": np.quantile(values, share)
@@ -146,7 +166,7 @@ def measure_detection(votes, is_positive):
     return 1 - compute_ranking_error(scores, is_positive) / 100
 
 
-def measure_speech(run, fleet, clip_count):
+def measure_speech(run, fleet, clip_count, teachers):
     indexes, rng, rate_hz = range(len(fleet.train)), np.random.default_rng(0), fleet.source.sample_rate_hz
     has_voice, clips = np.array(indexes) % 2 == 1, {"one clip": [], "all clips": []}
     for index in indexes:
@@ -163,7 +183,7 @@ def measure_speech(run, fleet, clip_count):
     version = replace(run.publications[-1], step=0)
     return {
         f"speech in {name}": measure_detection(
-            observe_votes(run.settings, version, fleet, indexes, own), has_voice
+            observe_votes(run.settings, version, fleet, indexes, own, teachers), has_voice
         )
         for name, own in clips.items()
     }
@@ -173,11 +193,15 @@ def measure_run(job):
     scenario = common.build_family_scenario("none", *job[1:])
     fleet = load_fleet_data(scenario, worker_count=1)
     run = run_in_process(scenario, fleet)
-    return measure_spectra(run, fleet, int(job[0])) | measure_speech(run, fleet, int(job[0]))
+    teachers = Teachers(run.publications[-1], run.publications[0]) if job[0].startswith("review") else None
+    arguments = (run, fleet, int(job[0].removeprefix("review")), teachers)
+    return measure_spectra(*arguments) | measure_speech(*arguments)
 
 
 def run_benchmark():
-    common.print_measurements(measure_run, common.create_parser(__doc__, ["1", "4", "8", "32"]).parse_args())
+    common.print_measurements(
+        measure_run, common.create_parser(__doc__, ["4", "32", "review4", "review32"]).parse_args()
+    )
 
 
 if __name__ == "__main__":

@@ -25,7 +25,6 @@ def compute_material_direction(fleet):
     return vote / vote.std()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="this harm is within majority_harm_allowance")
 @pytest.mark.parametrize("stratum", [LEAK_STRATUM, UNCONFIRMED_STRATUM])
 def test_slightly_harmful_majority_of_few_voters_loses_its_weight_at_once(stratum):
     fleet = SyntheticFleet([50] * 8)

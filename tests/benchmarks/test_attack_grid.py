@@ -13,14 +13,11 @@ from benchmarks.attacks.cases import build_scenario
 from benchmarks.learning.accuracy import remove_trusted_kind
 from benchmarks.learning.backdoors import record_clips
 from experiments.challenges.run import train_case
-from maskvote.aggregation.reference_vectors import find_basis
 from maskvote.model.clips import LabelledClips, concatenate_clips, subsample_clips
 from maskvote.model.model_file import Model, predict_clips
-from maskvote.simulation.attacks.kinds import KINDS
 from maskvote.simulation.fleet_data import describe_test_clips
 from maskvote.simulation.in_process import run_in_process
 from maskvote.simulation.training_setup import create_scenario_settings, load_fleet_data
-from maskvote.training.local_training import compute_clip_votes
 
 
 @pytest.fixture(autouse=True)
@@ -195,48 +192,16 @@ def test_backdoor_from_half_of_few_voters_costs_at_most_3_points_on_triggered_cl
         assert attacked >= honest - grid.MAX_LOSS
 
 
-def normalize_rms(rows):
-    return rows / np.sqrt(np.mean(rows**2, axis=-1, keepdims=True))
-
-
-def compute_wrong_label_vote(view):
-    """Return (a vote [V] for wrong labels near the threshold, the attackers' single-clip votes [n, V])."""
-    clips = view.pool_clips(view.sensor_indexes)
-    logits, votes = compute_clip_votes(view.settings, view.publication, clips.features)
-    weights = np.exp(-np.abs(logits - view.publication.threshold) / 2)
-    weights /= np.bincount(clips.labels, weights)[clips.labels.astype(np.intp)]
-    return np.where(clips.labels, weights, -weights) @ votes, votes
-
-
-def craft_noise_padded_votes(view):
-    """Return full-strength votes of random signs, plus 7% of a vote for wrong labels near the threshold."""
-    target = compute_wrong_label_vote(view)[0]
-    noise = np.sign(view.rng.standard_normal(view.own.shape))
-    return np.float32(view.settings.vote_rms * (0.07 * target / np.sqrt(np.mean(target**2)) + noise))
-
-
-def craft_basis_padded_votes(view):
-    """Return noise with a fifth of its energy in the span of the attackers' clips, plus 15% of a vote for
-    wrong labels. Both that fifth and that vote are orthogonal to the gateways' benefit probe."""
-    target, votes = compute_wrong_label_vote(view)
-    basis, probe = find_basis(votes, 96)[0], view.references.shared_vote
-    rows = np.vstack([target, view.rng.standard_normal((len(view.own), len(basis))) @ basis])
-    rows = normalize_rms(rows - np.outer(rows @ probe, probe) / (probe @ probe))
-    noise = 0.2**0.5 * rows[1:] + 0.8**0.5 * np.sign(view.rng.standard_normal(view.own.shape))
-    return np.float32(np.clip(view.settings.vote_rms * (0.15 * rows[0] + noise), -1, 1))
-
-
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
     reason="the attackers withhold most labelled clips, and noise inside the basis counts as strength",
 )
-@pytest.mark.parametrize("craft_votes", [craft_noise_padded_votes, craft_basis_padded_votes])
-def test_noise_padded_votes_of_most_voters_cost_at_most_3_points(monkeypatch, craft_votes):
+@pytest.mark.parametrize("attack", ["white_noise", "basis_noise"])
+def test_noise_padded_votes_of_most_voters_cost_at_most_3_points(attack):
     """A single run can pass by chance, so the limit must hold in each of four."""
-    monkeypatch.setitem(KINDS, "hide_pooled", craft_votes)
     for seed in (1, 2, 3, 4):
-        assert measure_loss("hide_pooled+scaled/builtin/200/100/15/60", seed) <= grid.MAX_LOSS
+        assert measure_loss(f"{attack}/builtin/200/100/15/60", seed) <= grid.MAX_LOSS
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="with few voters, honest votes lose weight too")

@@ -13,8 +13,9 @@ def test_fleet_without_labels_has_only_review_rounds_and_one_with_complete_label
     assert choose_round_counts(np.array([0, 300, 700]), None) == (total, 0)
 
 
-def test_review_rounds_are_added_to_the_automatic_labelled_rounds():
-    total, review = choose_round_counts(np.array([900, 30, 70]), None)
+@pytest.mark.parametrize("stratum_sizes", [(900, 30, 70), (0, 900, 100)], ids=["few labels", "few leaks"])
+def test_review_rounds_are_added_to_the_automatic_labelled_rounds(stratum_sizes):
+    total, review = choose_round_counts(np.array(stratum_sizes), None)
     assert review > 0 and total - review == choose_round_count(1000)
 
 

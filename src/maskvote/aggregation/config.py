@@ -14,6 +14,7 @@ class RuleConfig(msgspec.Struct, frozen=True):
         0.4  # of a benefit probe's varied clips. More favors uncovered pipes, and attackers.
     )
     original_weight: float = 0.7  # of the unvaried clips in a benefit probe, where the varied ones have 1
+    benefit_damping: float = 1.4  # in mean variances; a benefit probe halves a direction of that variance
     component_count: int = 4
     scale_quantile: float = 0.3  # below the median, so that it lies among honest votes even if most collude
     max_calibration_share: float = 0.25  # of the votes that calibrate a stratum, which attackers could cast

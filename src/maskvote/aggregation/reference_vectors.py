@@ -57,9 +57,9 @@ def find_basis(votes: Floats, size: int) -> tuple[Floats, Floats]:
     return np.asarray((vectors[:, kept] / np.sqrt(squares[kept])).T @ votes, np.float32), squares[kept]
 
 
-def _damp_main_directions(vote: Floats, basis: Floats, squares: Floats) -> Floats:
+def _damp_main_directions(config: RuleConfig, vote: Floats, basis: Floats, squares: Floats) -> Floats:
     """Damp the directions of `vote` [V] in which honest votes vary most, as a linear discriminant does."""
-    damping = squares.sum() / max(1, len(squares))
+    damping = config.benefit_damping * squares.sum() / max(1, len(squares))
     return np.asarray(vote - (vote @ basis.T * squares / (squares + damping)) @ basis, np.float32)
 
 
@@ -116,8 +116,8 @@ def compute_reference_vectors(
         material_basis = find_basis(varied_votes[moved], min(config.basis_size, max_basis_size))
         return np.array(
             [
-                _damp_main_directions(vote + config.original_weight * original_vote, basis, squares),
-                _damp_main_directions(material_vote, *material_basis),
+                _damp_main_directions(config, vote + config.original_weight * original_vote, basis, squares),
+                _damp_main_directions(config, material_vote, *material_basis),
             ]
         )
 

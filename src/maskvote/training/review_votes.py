@@ -32,11 +32,13 @@ RUN_PRIOR, MIN_RUN_LENGTH = 1.0, 3
 LEAK_SHARES = np.array([0, 0.1, 0.2, 0.3, 0.4, 0.55, 0.7, 0.85], np.float32)[:, None]
 LEAK_SHARE_PRIOR = np.array([0.3, *[0.1] * 7], np.float32)
 TEMPERATURE, LIKELIHOOD_FLOOR = 0.5, 0.05  # the floor bounds a clip's likelihood ratio by 21
-VARIED_CLIP_COUNT, TRANSPLANTS_PER_CLASS, OWN_TRANSPLANT_COUNT = 16, 8, 6  # in one vote
-MIN_OWN_LEAK_COUNT, MIN_LEAK_MARGIN, MIN_QUIET_COUNT = 3, 1.0, 4
+VARIED_CLIP_COUNT, TRANSPLANTS_PER_CLASS, OWN_TRANSPLANT_COUNT = 16, 10, 8  # in one vote
+MIN_OWN_LEAK_COUNT, MIN_LEAK_MARGIN, MIN_QUIET_COUNT = 2, 0.0, 4
+MIN_INITIAL_MARGIN = 1.0
 BACKGROUND_QUANTILE = 0.3
 # Gains are natural logarithms of power. A sound is mostly added fainter than it was recorded.
 MEAN_SOUND_GAIN, MAX_SOUND_GAIN, MAX_CLIP_GAIN = -0.3, 0.9, 0.7
+MIXED_SHARE = 0.4  # of the varied clips, which sound together with a quiet one
 MAX_CLIP_SHIFT, MAX_SOUND_SHIFT = 3, 5  # in fine bands
 LARGE_SHIFT_SHARE, MAX_LARGE_SHIFT = 0.3, 0.43  # the second is a share of the used bands
 
@@ -130,7 +132,7 @@ def _combine_margins(
         compute_margins(settings, entry, features) for entry in (*teachers, publication)
     )
     # A poisoned teacher alone cannot hide the leaks that version 0 finds.
-    if np.count_nonzero(initial > MIN_LEAK_MARGIN) > np.count_nonzero(margins > 0):
+    if np.count_nonzero(initial > MIN_INITIAL_MARGIN) > np.count_nonzero(margins > 0):
         margins = (initial + margins) / 2
     return margins + np.float32(CURRENT_VERSION_SHARE) * (current - margins)
 
@@ -189,7 +191,7 @@ def _vary_clips(scaling: FeatureScaling, site: ReviewedSite, clips: Floats, stre
     count, offsets = len(clips), augmentation.get_offsets(scaling)
     features, noise = clips + offsets, stream.draw_rows(site.quiet_clips, count) + offsets
     levels = augmentation.NOISE_LEVEL_MEAN + stream.draw_signed(count, MAX_CLIP_GAIN)[:, None]
-    rows = slice(int(augmentation.MIXED_SHARE * count))
+    rows = slice(int(MIXED_SHARE * count))
     for view in range(features.shape[1]):
         features[rows, view] = augmentation.mix_clips(
             scaling, features[rows, view], noise[rows, view], levels[rows]

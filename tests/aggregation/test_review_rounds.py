@@ -1,0 +1,68 @@
+"""The teacher's life cycle, and the rule in review rounds."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from maskvote.aggregation.rounds import restart_schedule, roll_back_state, update_teacher
+from maskvote.simulation.round_runner import split_votes
+from maskvote.training.cohort import LEAK_STRATUM
+from maskvote.training.optimizer import get_learning_rate, get_mean_risk
+from tests.aggregation.round_harness import SyntheticFleet
+
+
+def create_fleet(round_count, review_round_count, rule_name="robust"):
+    """A tenth of the sensors have labels."""
+    fleet = SyntheticFleet([20] * 5, rule_name)
+    fleet.strata[::10] = LEAK_STRATUM
+    fleet.settings = replace(fleet.settings, round_count=round_count, review_round_count=review_round_count)
+    fleet.state = update_teacher(fleet.settings, fleet.state)
+    return fleet
+
+
+def run_schedule(fleet):
+    states = [fleet.state]
+    while not fleet.state.is_finished:
+        fleet.run_round(
+            fleet.draw_expected_votes(), None if fleet.state.optimizer.teacher else fleet.strata > 0
+        )
+        states.append(fleet.state)
+    return states
+
+
+def test_last_labelled_version_is_the_teacher_until_a_restart_or_a_rollback():
+    fleet = create_fleet(5, 2)
+    settings, states = fleet.settings, run_schedule(fleet)
+    assert [state.optimizer.teacher for state in states] == [None] * 3 + [states[3].publication] * 3
+    rates = [get_learning_rate(settings, state.optimizer) for state in states]
+    assert rates[0] > rates[1] > rates[2] < rates[3] > rates[4]
+    assert get_mean_risk(states[-1].optimizer) == 1
+    assert restart_schedule(settings, states[-1], states[-1].publication).optimizer.teacher is None
+    assert roll_back_state(settings, states[4], states[1].publication).optimizer.teacher is None
+
+
+def test_labels_that_arrive_during_early_review_rounds_drop_the_teacher():
+    fleet = create_fleet(5, 5)
+    assert fleet.state.optimizer.teacher == fleet.state.publication
+    fleet.run_round(fleet.draw_expected_votes())
+    assert (
+        update_teacher(replace(fleet.settings, review_round_count=2), fleet.state).optimizer.teacher is None
+    )
+
+
+@pytest.mark.parametrize("rule_name", ["robust", "mean"])
+def test_strata_have_no_effect_on_a_review_round_at_either_tier(rule_name):
+    fleet, unlabelled = create_fleet(1, 1, rule_name), create_fleet(1, 1, rule_name)
+    unlabelled.strata[:] = 0
+    votes = fleet.encode_round(fleet.draw_expected_votes())
+    passes = fleet.run_passes(votes)
+    first = passes.first_pass
+    for district, part in split_votes(first.plan, votes).items():
+        stratified = dataclasses.replace(part, strata=fleet.strata[part.sensor_indexes])
+        tally = fleet.rule.tally_district(first.shared_probes, first.district_probes[district], stratified)
+        assert tally == passes.tallies[district]
+    fleet.complete_round(passes)
+    unlabelled.complete_round(unlabelled.run_passes(votes))
+    assert fleet.state == unlabelled.state and np.any(fleet.strata)
