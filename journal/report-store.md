@@ -51,7 +51,7 @@ Expiry by the cloud's clock would erase every record after one jump of most cloc
 
 ## What failed
 
-- The current journal was that with the latest arrival, in whole minutes. In 5 of 600 fault schedules a sensor lost its state within that minute, and got the old journal's
-  label pages. A Lamport clock in the record now breaks the tie; 800 schedules then passed.
+- The current journal was that with the latest arrival, in whole minutes. A sensor that lost its state within that minute got the old journal's
+  label pages, and 5 of 600 fault schedules ended without labels. A Lamport clock in the record now breaks the tie; 800 schedules then passed.
 - The first receipt named a gap once. A sensor follows one gap a day, so a second one was forgotten. It now stays until the sensor goes back.
 - Dropping a conflicting report was planned. A sensor believes one conflict a month, so after a second restore of its disk its leak would have been hidden. Both contents are kept.

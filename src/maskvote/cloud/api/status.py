@@ -43,7 +43,10 @@ def build_status(node: CloudNode) -> Status:
     if keyless not in reason:  # It may be why the round is delayed.
         reason += keyless
     if log.is_caught_up and list_missing_report_keys(node.state):
-        reason += "; the cloud lacks report keys, so gateways could forge reports (run any `sensors bundle`)"
+        reason += (
+            "; the cloud lacks report keys, so gateways could forge reports "
+            "(run `maskvote sensors bundle SENSOR -o DIR` for any one sensor, with the authority)"
+        )
     if node.holds_fleet_secret and log.is_caught_up and not keyless:
         reason += "; the sensor keys are sealed: delete fleet.secret from each cloud node, and restart it"
     progress = _build_progress(node, round_status) if log.is_caught_up else None
