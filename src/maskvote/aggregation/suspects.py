@@ -158,9 +158,10 @@ def list_suspects(
     # An honest sensor with unusual clips can be an outlier. Outside a suspect district, it takes more.
     is_listed = np.isin(record_districts, [finding.district for finding in districts])
     is_listed |= _mark_deviating_sensors(config, records, config.rejection_score)
-    records = records[
-        is_listed & ~np.isin(record_districts, [-1, *(finding.district for finding in uncovered)])
-    ]
+    # An uncovered district explains a deviation, unless every vote had the largest possible score.
+    is_explained = np.isin(record_districts, [finding.district for finding in uncovered])
+    is_explained &= records["deviation"] < 2 * config.rejection_score
+    records = records[is_listed & ~is_explained & (record_districts >= 0)]
     records = records[np.lexsort((records["index"], -records["deviation"], -records["distrust"]))]
     sensors = [
         SensorSuspect(index, int(sensor_districts[index]), round(distrust, 3), round(deviation, 1), count)

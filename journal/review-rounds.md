@@ -1,0 +1,82 @@
+# Review rounds
+
+**Problem.** With labels at few sensors, attackers cast most votes. In hard cases with 240 or 400 trusted clips, 13 of 30 deployed models lost over 3 points,
+and [three rounds of tuning the filter](bug-few-labelled-sensors.md) had not helped.
+
+**Decision.** The labelled rounds give only a teacher. All sensors then vote with equal weight on labels that they infer, under the unchanged rule.
+[Learning](../docs/learning.md#review-votes) has the design, and [Robustness](../docs/robustness.md#few-labels) the results. All figures below are last versions on tuning seeds.
+
+## The prototype
+
+Attack-free / attacked, means of three seeds. The first two cases have 60 and 40 trusted clips.
+
+| Design | `basis_noise` | Every leak holder attacks | Uncovered material, a fifth labelled |
+|---|---|---|---|
+| 0.3.0 | 85.7 / 80.2 | 87.9 / 82.3 | 80.3 |
+| A stronger version 0 alone | 85.9 / 82.5 | 90.2 / 85.7 | 86.3 |
+| Review rounds alone | 87.5 / 83.7 | 89.3 / 87.7 | 79.0 |
+| That version 0, the plain mean, and a jury of sensors as the gate | 84.8 / 80.7 | 85.0 / 81.8 | 89.0 |
+| **That version 0 and review rounds** | 86.9 / 85.4 | 90.4 / 88.7 | 84.3 |
+| without labelled rounds | 84.9 / 84.1 | 87.3 / 85.4 | 75.0 |
+| without the rule's mode for few voters | 86.9 / 85.2 | 90.4 / 88.7 | 79.1 |
+
+- In one schedule with equal weights, unlabelled sensors outvoted the labelled ones about an uncovered material: 71.6 against 86.1.
+- Labels from the current version alone drifted, from 79.5 to 75.7.
+- Presuming that every clip is leak-free gained 1.3 where leaks are rare, and lost 8 to 12 where 28% of the clips are leaks.
+- The best of seven jury statistics passed 0 of 15 harmful models, but withheld 26 of 54 good ones.
+
+## The sensor's vote
+
+The prototype used NumPy's generators, all shared clips and a linear solver. The product has public random words, 8 sounds that the cloud has preprocessed, and a closed-form line fit.
+Each row changes one thing in its block's first row: 20 review rounds with the plain mean from a fixed teacher, means of seeds 1 and 2. Differences under 0.4 are noise.
+
+| Change | `independent_a` | Its teacher poisoned by `site_hiding` | `field`, 2% labelled | `hydrophone` | Uncovered |
+|---|---|---|---|---|---|
+| The teacher | 91.1 | 85.0 | 90.4 | 93.0 | 85.2 |
+| *Frozen labels, as in the prototype* | 91.9 | 90.8 | 91.3 | 93.6 | 84.7 |
+| The true labels, as a bound | 92.0 | 91.9 | 93.3 | 94.5 | 89.8 |
+| **Half of each margin from the current version** | 91.7 | 91.4 | 92.6 | 94.0 | 84.3 |
+| **A prior for one run of leaks** | 91.9 | 90.7 | 91.4 | 93.2 | 84.3 |
+| Version 0 alone where it has more alarms | 91.9 | 91.2 | 90.0 | 92.7 | 84.9 |
+| Hard labels | 91.8 | 90.9 | 91.4 | 93.6 | 85.0 |
+| The shared clips' vote as a prior | 91.9 | 90.8 | 91.2 | 93.4 | 84.2 |
+| All 32 clips in each vote | 91.9 | 90.7 | 91.2 | 93.3 | 84.8 |
+| *With half from the current version* | 91.7 | 91.4 | 92.6 | 94.0 | 84.3 |
+| With 0.8 from it | 91.8 | 90.9 | 93.0 | 94.4 | 83.3 |
+| Margins raised by 0.7 | 91.8 | 90.7 | 90.1 | 93.0 | 85.4 |
+| Margins relative to the site's quiet clips | 92.1 | 91.4 | 90.3 | 92.5 | 85.7 |
+| **Fainter transplants** | 91.8 | 91.4 | 93.3 | 93.4 | 83.1 |
+| No use of version 0 | 91.8 | 90.4 | 93.0 | 94.5 | 85.1 |
+| 40 rounds | 91.9 | 91.3 | 92.3 | 94.1 | 84.8 |
+
+The prior for runs gained 3 points of recall at 1% false positives on `field`, and no accuracy. We had expected more. On `utility`, no variant gained over 0.4, not even the true labels.
+**Whatever removes a noisy site's false alarms also erodes an uncovered material**, since both are frequent, weak alarms at some sites. Keeping the teacher's number of alarms at such sites
+gained 1.0 there, and lost 0.8 on `field`. We chose for `field`, because `trusted add` removes the other cause.
+
+## The schedule
+
+With the real rule, on seeds 1 and 2. In the first two columns attackers are 9.6% of the fleet and 60% of the labelled sensors, and 60% of the districts report; attack-free is 92.0.
+
+| Change | `site_hiding` | `informed_noise` | `field`, a tenth labelled: attack-free | All of them attack |
+|---|---|---|---|---|
+| None, with slightly louder transplants | 89.5 | 89.5 | 92.5 | 89.4 |
+| The full learning rate | 89.6 | 90.1 | | |
+| 18 labelled and 32 review rounds | 89.6 | 89.9 | 92.4 | 90.4 |
+| **Retracting 60% of the teacher's change** | 90.3 | 89.9 | 92.3 | 90.9 |
+| A prior of 20 votes in labelled rounds | 89.8 | 90.4 | 92.4 | 90.0 |
+| Less allowance for drift | 89.8 | 89.4 | | |
+
+The retraction bounds the labelled sensors' direct influence, whatever their number. The heavier prior lowered the honest teacher by 0.9. Resetting the rule's state for the review changed nothing.
+
+We first gave fleets with complete labels no review rounds. On `field`, `informed_noise` from the few leak holders then cost 8.3 points; with review rounds it cost 1.7. They lower that fleet's
+attack-free accuracy by 0.2 to 0.5, at any learning rate that we tried. A fleet without labels gained 2.4 over version 0.
+
+## Uncovered materials and backdoors
+
+With a review to follow, the labelled rounds could tolerate more harm. No drift penalty and twice the allowance raised the uncovered teacher from 85.2 to 88.6, but the review left only 84.2 of that,
+and attackers get the same allowance. Where a tenth of 1,000 sensors hold the leaks, no single relaxation gained over 0.6 of the 7.7 points to the plain mean:
+not the drift, the allowance, the prior, the redundancy or the outlier limit. Those sensors vote as colluders do ([the bound](../docs/fault-model.md#learning)).
+
+The benefit probe's damping rose from 1 to 1.4 mean variances, so that it follows its clips' vote more closely. At 2, poisoned teachers were 1.0 better, and uncovered fleets 0.8 worse.
+
+Not tried: several teachers, which would multiply each voter's download, and symmetric errors, votes on all layers or the material as an input.
