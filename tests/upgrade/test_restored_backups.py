@@ -6,6 +6,7 @@ MASKVOTE_RESTORE_SEEDS=START:STOP runs other random commands.
 
 import os
 import random
+import shutil
 import tarfile
 from contextlib import suppress
 
@@ -206,9 +207,10 @@ def test_pending_release_of_an_earlier_release_returns_after_random_commands(
         backup_file.write_bytes(archive.extractfile(backup_file.name).read())
     saved, jobs = read_releases(backup_file)
     assert (len(jobs), saved.unapproved is None) == ((1, True) if kind == "computing" else (0, False))
+    for state_directory in cluster.directory.glob("nodes/cloud-*/state"):  # Its next entry would be a fork.
+        shutil.rmtree(state_directory)
     for name in local_cluster.list_node_jobs(cluster.directory):
         cluster.start_node(name)
-    cluster.wait_for_nodes()
     cluster.run("restore", backup_file, "--after-disk-loss")
     cluster.run("pause")
     cluster.run("rollback", 0)  # It cancels the job, for which `retrain` would wait.
