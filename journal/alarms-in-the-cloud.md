@@ -40,6 +40,9 @@ A clock that was always slightly wrong shows neither.
 Dating every refuted file by its stamps put files that a recorder delivers late into one night. Files whose times advance faster than the stamps now keep their nights. The first version of that dated
 the rest of such a night by its arrival, so the night's first clip alone started an alarm.
 
+A boot's only anchor can be an arrival that a backhaul outage has delayed. One from 01:00 to 14:00 merged two nights of a sensor that boots for each wake, and hid a leak of three.
+A stamped batch at an unusual time of day now moves back to the usual one, if its bounds allow.
+
 The oldest retained batch loses its earlier token a day before it expires. Its range then began at 0, which withdrew its label on the sensor. Pages now leave such batches out.
 
 ## Cost

@@ -45,6 +45,23 @@ def test_reports_that_a_gateway_has_queued_are_spread_by_the_planned_sleeps():
     assert [timeline.date_stamp(stamp)[1] for stamp in stamps] == list(range(ORIGIN_S, end_s + 1, DAY_S))
 
 
+@pytest.mark.parametrize("outage_days", [range(2, 3), range(4, 5), range(2, 5)])
+def test_a_backhaul_outage_past_noon_moves_no_stamped_batch_to_a_later_night(outage_days):
+    """The sensor boots daily at 02:00, although it had planned a sleep of one hour."""
+    stamps = [Stamp(1 + day, 60 * day) for day in range(5)]
+    outage_hours = 24 * outage_days[0] + 1, 24 * outage_days[-1] + 14
+    tokens, arrivals = (
+        [
+            (stamp, ORIGIN_S + HOUR_S * (hour if day in outage_days else 24 * day + 2))
+            for day, stamp in enumerate(stamps)
+        ]
+        for hour in outage_hours
+    )
+    batches = [Batch(BatchSource.STAMPS, stamp, stamp, 1) for stamp in stamps]
+    dates = date_batches(Timeline(tokens, arrivals, arrivals[-1][1]), batches, load_calendar())
+    assert [date.night - FIRST_DAY for date in dates] == list(range(5))
+
+
 def date_scans(scans):
     """Each scan is (hour, its batches' hours by their files). Each is a boot, with a token and a report."""
     anchors, batches, start = [], [], UNKNOWN_STAMP

@@ -17,6 +17,7 @@ FILE_TIME_TOLERANCE_S = 600  # A file appears after the time in its name.
 MIN_BACKLOG_S = 6 * HOUR_S  # by which file times must outrun the stamps to show that the files came late
 SCHEDULE_JITTER_S = 2 * HOUR_S  # of a recorder that starts at the same time each day
 MAX_ESTIMATE_ERROR_S = HOUR_S
+SCHEDULE_BATCH_COUNT = 6  # earlier batches whose times of day a stamped one is expected to repeat
 USUAL_RECORDING_HOUR = 1
 NEIGHBOR_SCAN_COUNT = 3  # on each side, whose offsets may also be a scan's own
 
@@ -72,8 +73,25 @@ def date_batches(timeline: Timeline, batches: Sequence[Batch], calendar: NightCa
         if not batch.is_imported:
             earliest_s, start_s, _ = timeline.date_stamp(batch.start)
             _, end_s, latest_s = timeline.date_stamp(batch.end)
+            delay_s = _estimate_delay_s(dates[-SCHEDULE_BATCH_COUNT:], earliest_s, start_s)
+            start_s, end_s = start_s - delay_s, end_s - delay_s
         dates.append(BatchDate(calendar.get_night((start_s + end_s) // 2), start_s, earliest_s, latest_s))
     return dates
+
+
+def _estimate_delay_s(earlier_dates: list[BatchDate], earliest_s: int, estimate_s: int) -> int:
+    """Return how much a backhaul outage seems to have delayed the arrival on which `estimate_s` rests.
+
+    A batch at an unusual time of day moves to the first usual one that has no batch, if its bounds allow.
+    """
+    times_s = [date.time_s for date in earlier_dates]
+    if not times_s or any(
+        (estimate_s - time_s + SCHEDULE_JITTER_S) % DAY_S <= 2 * SCHEDULE_JITTER_S for time_s in times_s
+    ):
+        return 0
+    first_s = max(earliest_s - SCHEDULE_JITTER_S, times_s[-1] + SCHEDULE_JITTER_S)
+    scheduled_s = first_s + min((time_s - first_s) % DAY_S for time_s in times_s)
+    return max(0, estimate_s - max(scheduled_s, earliest_s))
 
 
 def _build_scan(timeline: Timeline, batches: list[Batch]) -> _Scan:

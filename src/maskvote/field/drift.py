@@ -33,7 +33,7 @@ class Accuracy(NamedTuple):
 
 
 def compute_accuracy(evaluations: NDArray[np.integer]) -> Accuracy:
-    """`evaluations` is [sensor, 4], as in Status.evaluation."""
+    """`evaluations` is [sensor, 4]: true and false negatives, false and true positives."""
     shares, sensor_counts = [], []
     for is_leak in (1, 0):
         negatives, positives = evaluations[:, is_leak::2].astype(np.float64).T

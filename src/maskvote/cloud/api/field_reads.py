@@ -62,8 +62,9 @@ class FieldReader:
             self._gauge_task = asyncio.create_task(self._refresh_gauges())
         return self._gauges
 
-    def take_snapshot(self) -> FieldSnapshot:
-        return self._node.field.take_snapshot()
+    def take_snapshot(self, is_current: bool = True) -> FieldSnapshot:
+        self._node.field.monitor.slow_routine_updates()
+        return self._node.field.take_snapshot(is_current)
 
     async def _wait_for_snapshot(self, is_current: bool = True) -> FieldSnapshot:
         """Let the derivation finish, unless it has a backlog, so that a read shows the preceding command."""
@@ -73,7 +74,7 @@ class FieldReader:
             await asyncio.sleep(DERIVATION_POLL_INTERVAL_S)
         if not node.reports.is_synchronized:
             raise NotLeaderError("this cloud node is still copying the other nodes' reports")
-        return node.field.take_snapshot(is_current)
+        return self.take_snapshot(is_current)
 
     async def _refresh_gauges(self) -> None:
         self._gauges = await asyncio.to_thread(queries.build_field_gauges, self.take_snapshot())
