@@ -79,7 +79,7 @@ def test_cluster_starts_from_a_model_file(example, tmp_path):
     run_cli(*arguments, "-o", tmp_path / "second", "--seed", 2, "--rounds", 7)
     expected, model = load_model(model_file), load_model(tmp_path / "second/model.maskvote")
     assert model == msgspec.structs.replace(
-        expected, settings=msgspec.structs.replace(expected.settings, round_count=7)
+        expected, settings=msgspec.structs.replace(expected.settings, round_count=7, review_round_count=3)
     )
     assert (
         load_enrollment(tmp_path / "second/sensors/enrollment.bin").genesis.publication

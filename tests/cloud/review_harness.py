@@ -22,7 +22,7 @@ class ReviewCluster(Cluster):
 
     def import_labels(self, sensor_indexes, is_immediate=False):
         names, count = [f"sensor-{index}" for index in sensor_indexes], len(sensor_indexes)
-        ranges = commands.LabelRanges([1_700_000_000] * count, [1_700_086_400] * count, [1] * count)
+        ranges = commands.LabelRanges([1_700_000_000] * count, [1_700_086_400] * count, [2] * count)
         self.run_command(commands.ImportLabels(names, ranges), is_immediate)
         self.unlabelled_sensors -= set(sensor_indexes)
         for index in sensor_indexes:

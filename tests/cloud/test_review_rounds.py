@@ -32,13 +32,13 @@ def start_review(retained_entry_count=1000, **options):
     return cluster
 
 
-@pytest.mark.parametrize("is_imported", [False, True])
-def test_complete_labels_need_no_review_round(is_imported):
+@pytest.mark.parametrize(("is_imported", "review_count"), [(False, 2), (True, 0)])
+def test_complete_labels_need_no_review_round_once_their_leaks_are_imported(is_imported, review_count):
     cluster = ReviewCluster(labelled=range(9), rounds=6)
     if is_imported:
         cluster.import_labels(range(9))
     cluster.finish_schedule()
-    assert cluster.list_kinds() == ["labelled"] * 6
+    assert cluster.list_kinds() == ["labelled"] * (6 - review_count) + ["review"] * review_count
 
 
 def test_every_sensor_votes_with_the_teacher_of_the_labelled_rounds():

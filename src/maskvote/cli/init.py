@@ -118,7 +118,7 @@ def run_init_command(
         "  operators/admin/  the first administrator's credential"
     )
     print(description)
-    print("If few sensors have labels, the schedule gets review rounds; `maskvote configure` shows the plan.")
+    print("The rounds adapt to the fleet's labels; `maskvote configure` shows the current plan.")
     print(f"Time zone: {time_zone}")
     if advice := describe_missing_clips(count_missing_clips(clips)):
         print(

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from maskvote.aggregation.rounds import LearningState, initialize_state, restart_schedule
+from maskvote.cloud.state.review_state import choose_fleet_round_counts
 from maskvote.model.clips import LabelledClips
 from maskvote.model.mask import round_to_release
 from maskvote.model.model_file import Model
@@ -44,10 +45,11 @@ def plan_parameters(
     else:
         settings = adopt_model(start_model, trusted, model_options.get("min_vote_clip_count"))
     planner = create_planner(settings, radio, registry, districts)
-    schedule = planner.choose_valid_schedule(round_count, round_period_s, cohort_size)
+    counts = choose_fleet_round_counts(registry, 1.0, round_count)  # No round has counted the labels yet.
+    schedule = planner.choose_valid_schedule(counts.total, round_period_s, cohort_size, counts.review)
     if start_model is None:
         settings = create_pretrained_settings(trusted, seed, **model_options)
-    settings = msgspec.structs.replace(settings, round_count=schedule.round_count)
+    settings = msgspec.structs.replace(settings, round_count=counts.total, review_round_count=counts.review)
     parameters = ClusterParameters(
         settings,
         schedule.round_period_s,

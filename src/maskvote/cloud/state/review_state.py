@@ -42,7 +42,8 @@ class FittedRounds(NamedTuple):
     review: ReviewState
 
 
-def _choose_counts(fleet: Fleet, local_label_share: float, round_count: int | None) -> RoundCounts:
+def choose_fleet_round_counts(fleet: Fleet, local_label_share: float, round_count: int | None) -> RoundCounts:
+    """The cloud cannot see whether local labels have leaks, so it assumes that they have none."""
     sizes = np.bincount(fleet.get_strata()[~fleet.get_revoked()], minlength=STRATUM_COUNT)
     local_count = round(local_label_share * sizes[UNCONFIRMED_STRATUM])
     sizes[[UNCONFIRMED_STRATUM, NO_LEAK_STRATUM]] += [-local_count, local_count]
@@ -50,7 +51,7 @@ def _choose_counts(fleet: Fleet, local_label_share: float, round_count: int | No
 
 
 def lacks_imported_labels(fleet: Fleet) -> bool:
-    counts = _choose_counts(fleet, 0.0, None)
+    counts = choose_fleet_round_counts(fleet, 0.0, None)
     return counts.review == counts.total
 
 
@@ -88,7 +89,7 @@ def fit_round_counts(
     else:
         # Until a round has shown otherwise, a fleet without imported labels has its own.
         local_share = float(lacks_labels) if review.local_label_share is None else review.local_label_share
-        counts = _choose_counts(fleet, local_share, None if is_fitted else total - start_step)
+        counts = choose_fleet_round_counts(fleet, local_share, None if is_fitted else total - start_step)
         labelled_count = start_step + counts.total - counts.review
         if labelled_count or step > 1:  # A first round that has only counted the local labels is no teacher.
             labelled_count = max(labelled_count, step + (not counts.review))
