@@ -135,6 +135,17 @@ def test_a_sensor_with_contact_and_no_scores_is_silent_after_three_nights(letter
     assert notes == [None] * 3 + [note]
 
 
+def test_a_sensor_is_silent_two_days_after_its_enrollment():
+    cluster, listed = AlarmCluster(), []
+    cluster.set_time(9)
+    cluster.run_command(commands.EnrollSensors(["new"], cluster.take_snapshot().district_names[:1]))
+    cluster.deploy_release()  # Its version adopts the new fleet.
+    for hour in (9, 55, 57):
+        cluster.set_time(9, hour)
+        listed.append(any(row.sensor_id == "new" for row in cluster.list_alarms().alarms))
+    assert listed == [False, False, True]
+
+
 @pytest.mark.parametrize("downtime_days", [0, 1])
 def test_a_restarted_cloud_lists_the_silent_sensors_of_an_unreported_district(downtime_days):
     cluster = AlarmCluster(5, 5)

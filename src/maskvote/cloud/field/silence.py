@@ -26,12 +26,13 @@ class Silence(NamedTuple):
 def compute_silence(
     summaries: Rows, contacts: Rows, calendar: NightCalendar, now_s: int, genesis_s: int
 ) -> Silence:
-    """A sensor without contact counts from `genesis_s`, and one without a night from its first contact."""
+    """A sensor without contact counts from its enrollment, one without a night from `first_contact_s`."""
     today, nights = calendar.get_day(now_s), summaries["night"].astype(np.int64)
     contacts_s, first_contacts_s = contacts["contact_s"].astype(np.int64), summaries["first_contact_s"]
     day_ends_s = calendar.get_time_s(today, 0) + (nights + 1 - today) * DAY_S
     scores_s = np.where(nights > 0, day_ends_s, np.where(first_contacts_s > 0, first_contacts_s, now_s))
-    contact_deadlines_s = np.where(contacts_s > 0, contacts_s, genesis_s) + CONTACT_TIMEOUT_S
+    enrollments_s = np.where(first_contacts_s > 0, first_contacts_s, genesis_s)
+    contact_deadlines_s = np.where(contacts_s > 0, contacts_s, enrollments_s) + CONTACT_TIMEOUT_S
     is_unreachable = contact_deadlines_s <= now_s
     causes = np.where(summaries["lacks_scores"], Cause.NO_SCORES, Cause.NO_RECORDINGS)
     return Silence(

@@ -28,7 +28,7 @@ SUMMARY_ROW = np.dtype(
         ("release", "<u4"),  # of the latest scores
         ("due_s", "<u4"),  # when time alone changes the row, or 0
         ("settings_id", "<u4"),  # identifies the time zone, and for a labelled sensor the deployed release
-        ("first_contact_s", "<u4"),
+        ("first_contact_s", "<u4"),  # or its enrollment, if a command has added it
         ("label_entry", "<u4"),  # the latest import that `label_cursor` and `evaluation` include
         ("label_cursor", "<u4"),  # of a sensor that holds all of its labels
         ("confirmed_entry", "<u4"),  # the latest import that the sensor was seen to hold
