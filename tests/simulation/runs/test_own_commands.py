@@ -15,6 +15,7 @@ from maskvote.protocol.config import read_toml, split_address
 from maskvote.protocol.sensor_messages import HASH_PREFIX_SIZE_BYTES, FetchRequest, Participation, Vote
 from maskvote.protocol.versions import compute_version_hash
 from maskvote.protocol.votes import VoteStatus
+from maskvote.provisioning.incarnations import bootstrap_cluster
 from maskvote.runtime.store import STORE_FILE_NAME
 from maskvote.sensor.client import GatewayClient, Progress
 from maskvote.sensor.config import load_enrollment
@@ -63,6 +64,7 @@ def test_training_finishes_on_wall_clock_deadlines_despite_wrong_clocks(tmp_path
     wait_for_log_text(gateway_file, "cannot keep a session to cloud-0")
     nodes.append(start_node("gateway", cluster.gateway_config_files[1], clock_offset_s=-86400))
     nodes += [start_node("cloud", path) for path in cluster.cloud_config_files]
+    bootstrap_cluster(cluster.directory)
     sensor_files = sorted((cluster.directory / "sensors").glob("*.toml"))
     for seed, path in enumerate(sensor_files):
         write_clips(tmp_path / path.stem, seed, [8000] * DEFAULT_MIN_VOTE_CLIP_COUNT)
@@ -103,9 +105,10 @@ def test_gateway_with_a_full_disk_stops_with_a_message_and_acknowledges_only_wha
 ):
     cluster = provision(tmp_path / "cluster", ["only"], sensors_per_district=100, round_period_s=3600)
     (gateway_file,) = cluster.gateway_config_files
-    for path in cluster.cloud_config_files[:2]:
-        start_node("cloud", path)
+    clouds = [start_node("cloud", path) for path in cluster.cloud_config_files]
     gateway = start_node("gateway", gateway_file)
+    bootstrap_cluster(cluster.directory)  # It needs all three cloud nodes.
+    clouds[2].kill()
     wait_for_log_text(gateway_file, '"serving"')
     limit_bytes = (gateway_file.parent / "state" / f"{STORE_FILE_NAME}-wal").stat().st_size + 100_000
     resource.prlimit(gateway.pid, resource.RLIMIT_FSIZE, (limit_bytes, limit_bytes))
