@@ -11,6 +11,7 @@ from maskvote.cloud.reports.keyring import Keyring
 from maskvote.cloud.reports.label_pages import PageDistributor
 from maskvote.cloud.reports.records import Journal, Record
 from maskvote.cloud.reports.replicated_table import MergeFunction, ReplicatedTable
+from maskvote.cloud.reports.skipped_reports import SKIPPED_TABLE
 from maskvote.cloud.reports.tokens import TOKEN_KEY_TABLE, TokenKeys
 from maskvote.cloud.reports.uploads import CURSOR_TABLE, UploadReader
 from maskvote.cloud.state.assignments import list_sensor_gateways
@@ -140,7 +141,7 @@ class ReportService:
         """Ignore a `table` of another package."""
         if table in self.tables:
             self.tables[table].delete_row(key)
-        elif table == CURSOR_TABLE:
+        elif table in (CURSOR_TABLE, SKIPPED_TABLE):
             self._uploads.reset_cursor(key)
         elif table == TOKEN_KEY_TABLE:
             self._tokens.write_row(key)
