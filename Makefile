@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 # The system's certificate store lets uv work behind the same proxies as pip.
 UV_SYNC := $(BIN)/uv sync --frozen --inexact --compile-bytecode --system-certs --python $(BIN)/python
-PYTEST_OPTIONS := --numprocesses logical --maxprocesses 8 --dist worksteal
+PYTEST_OPTIONS := --numprocesses logical --maxprocesses 16 --dist worksteal
 MINIMUMS := build/minimums
 WHEEL := build/wheel
 # Together these call every dependency.

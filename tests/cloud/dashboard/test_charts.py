@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from maskvote.cloud.api.dashboard import charts
 from maskvote.cloud.api.dashboard.page import list_trusted_accuracies, render_dashboard
-from maskvote.cloud.restore.recovery import MIN_RESTORED_INDEX
+from maskvote.protocol.incarnations import INCARNATION_ENTRY_COUNT
 from tests.cloud.dashboard.large_fleet import create_overview
 
 
@@ -22,7 +22,7 @@ def test_points_stay_inside_the_plot(points):
         assert charts.LEFT <= x <= charts.RIGHT and charts.TOP <= y <= charts.BOTTOM
 
 
-@pytest.mark.parametrize(("skipped_count", "point_count"), [(10, 30), (MIN_RESTORED_INDEX, 5)])
+@pytest.mark.parametrize(("skipped_count", "point_count"), [(10, 30), (INCARNATION_ENTRY_COUNT, 5)])
 def test_chart_separates_the_versions_after_a_restore(skipped_count, point_count):
     overview = create_overview()
     restored = [replace(row, version=row.version + skipped_count) for row in overview.versions[-5:]]
@@ -34,6 +34,6 @@ def test_chart_separates_the_versions_after_a_restore(skipped_count, point_count
 def test_version_table_keeps_the_accuracies_before_a_restore():
     overview = create_overview()
     earlier = replace(overview.versions[-2], trusted_accuracy=61.7)
-    restored = replace(overview.versions[-1], version=MIN_RESTORED_INDEX)
+    restored = replace(overview.versions[-1], version=INCARNATION_ENTRY_COUNT)
     page = render_dashboard(replace(overview, versions=[earlier, restored]))
     assert "61.7%" in page.partition('id="versions"')[2]
