@@ -42,3 +42,13 @@ The first scheduler set that bit whenever it had no vote. A sensor that received
 
 Gateways keep it only in memory. They serve no sensor before the cloud has answered their boot's nonce, and that answer can carry it. This avoids a table, its repair and a migration.
 A version is not certified before its teacher is, so no gateway opens a review round without one.
+
+## First runs on real processes
+
+`scenarios/utility.toml` and a tenth of it, with seed 3001. These runs precede the teacher's retraction and the limit of 25 review rounds. Neither had a delayed round or a violation.
+The review gained nothing against this overt attack.
+
+| Sensors | Labelled + review rounds | Version 0, teacher, release | Recall at 1% | Radio per sensor | Hours | Busiest channel in a review round |
+|---|---|---|---|---|---|---|
+| 20,000 | 48 + 32 | 88.7, 92.9, 92.2 | 71 | 2.82 s | 11.9 | 37% |
+| 200,000 | 70 + 47 | 87.9, 92.6, 92.3 | 69 | 1.90 s | 14.9 | 36% |
