@@ -200,3 +200,12 @@ def test_the_evaluation_omits_the_clips_that_had_labels_before_a_trained_release
     assert cluster.evaluate_fleet().clip_count == 0
     cluster.rescore_nights(0, "LLLLL")
     assert cluster.evaluate_fleet().clip_count == 2
+
+
+def test_a_weekly_recorders_leak_raises_an_alarm_after_three_recorded_nights():
+    cluster, states = AlarmCluster(), []
+    for day in (0, 7, 14):
+        cluster.set_time(day)
+        cluster.report_nights(0, "L", last_day=day)
+        states.append((alarm := cluster.get_alarm()) and alarm.state)
+    assert states == [None, None, "leak"] and alarm.night_count == 3

@@ -88,7 +88,8 @@ def test_the_list_is_complete_across_pages(tmp_path, monkeypatch):
     monkeypatch.setattr(queries, "RESOLUTION_ROW_COUNT", 4)  # The nodes are forked.
     names = [name for name in ("s0-0", "s0-1", "s1-0", "s1-1") for _ in range(3)]
     with RunningCluster(tmp_path / "cluster") as cluster:
-        ranges = commands.LabelRanges([10, 30, 50] * 4, [20, 40, 60] * 4, [1] * 12)
+        starts_s = [1_700_000_010, 1_700_000_030, 1_700_000_050] * 4
+        ranges = commands.LabelRanges(starts_s, [start_s + 10 for start_s in starts_s], [1] * 12)
         cluster.client.run_command(commands.ImportLabels(names, ranges))
         assert [row["sensor_id"] for row in cluster.run_json("labels", "list")] == names
         for limit in (2, 4, 5, 11, 3_000_000):

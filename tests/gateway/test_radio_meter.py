@@ -103,10 +103,22 @@ def test_status_says_that_the_hour_is_partial_after_a_restart():
 def test_repeated_unanswered_airtime_counts_once_and_expires_by_its_age():
     meter, clock = create_meter()
     for fields in ((7, 50, 300), (7, 50, 300), (7, 50, 400), (8, 0, 400), (9, 60, 1)):
-        meter.add_unanswered(0, decode_unanswered(encode_unanswered(Unanswered(*fields))))
+        meter.add_unanswered(0, decode_unanswered(encode_unanswered(Unanswered(*fields))), 30)
     assert meter.get_hourly_bytes(0) == 800
     clock.time_s = 600
     assert meter.get_hourly_bytes(0) == 400
+
+
+def test_overstated_unanswered_airtime_adds_at_most_one_budget_per_hour():
+    (meter, clock), rng = create_meter(), np.random.default_rng(1)
+    for serial in range(200):
+        clock.time_s += rng.uniform(0, 120)
+        meter.add_unanswered(0, Unanswered(serial, int(rng.integers(60)), 2**21 - 1), hourly_budget_s=30)
+        meter.update_use(round_period_s=60, channel_count=1)
+        assert meter.use.hourly_bytes == 30_000
+    meter.add_unanswered(1, Unanswered(0, 0, 400), hourly_budget_s=30)
+    meter.add_bytes(0, 100)
+    assert [meter.get_hourly_bytes(index) for index in (0, 1)] == [30_100, 400]
 
 
 def test_an_unanswered_wake_is_reported_once_after_a_power_off():

@@ -81,7 +81,7 @@ def run_evaluate_command(session: Session, is_csv: CsvOption = False) -> None:
         print(f"Release:       {'none yet' if view.release is None else view.release}")
         print(f"False alarms:  set to {point.false_alarms_per_1000:g} per 1,000 sensors and night{estimate}")
         print(
-            f"Alarm rule:    {point.night_count} consecutive nights with a score above "
+            f"Alarm rule:    {point.night_count} consecutive recorded nights with a score above "
             f"{point.threshold_margin:+.2f}, or {point.backstop_night_count} above "
             f"{point.backstop_margin:+.2f}" + (f" ({point.note})\n" if point.note else "\n")
         )

@@ -102,13 +102,14 @@ def run_list_command(
 
 def _end_open_ranges(rows: "LabelFile", calendar: NightCalendar) -> None:
     """No crew knows tomorrow's leaks, so an end such as 2099-12-31 must not label later clips."""
+    from maskvote.field.labels import find_open_ranges
+
     end_s = calendar.get_time_s(calendar.get_day(time.time()) + 1, 0)
-    indexes = [index for index, row_end_s in enumerate(rows.ends_s) if row_end_s > end_s]
-    open_indexes = [index for index in indexes if rows.starts_s[index] < end_s and rows.values[index]]
+    open_indexes = find_open_ranges(rows.starts_s, rows.ends_s, rows.values, end_s).tolist()
     for index in open_indexes:
         rows.ends_s[index] = end_s
     if open_indexes:
         message = "end in the future, and apply only up to today. A later import of them extends them."
         rows.notes.append(f"{len(open_indexes):,} rows {message}")
-    if future_count := sum(rows.starts_s[index] >= end_s for index in indexes):
+    if future_count := sum(start_s >= end_s for start_s in rows.starts_s):
         rows.notes.append(f"{future_count:,} rows start in the future; check their dates.")

@@ -56,6 +56,7 @@ class RadioMeter:
         # By district: what this standby has not yet sent to the primary.
         self._unsent_counts: dict[int, _HourlyCounts] = defaultdict(lambda: _HourlyCounts(get_time_s))
         self._last_unanswered: dict[int, Unanswered] = {}
+        self._unanswered_counts = _HourlyCounts(get_time_s)
         self._sensor_districts: Mapping[int, ServedDistrict] = {}
         self._partners: set[tuple[int, str | None]] = set()
         self.use = RadioUse()
@@ -79,11 +80,18 @@ class RadioMeter:
         self._period_bytes[sensor_index] += size_bytes
         self.total_bytes += size_bytes
 
-    def add_unanswered(self, sensor_index: int, airtime: Unanswered) -> None:
-        """A repeated serial adds only its increase."""
+    def add_unanswered(self, sensor_index: int, airtime: Unanswered, hourly_budget_s: float) -> None:
+        """A repeated serial adds only its increase.
+
+        `airtime` is unverifiable, so a sensor's total is capped at `hourly_budget_s` per hour.
+        """
         last, self._last_unanswered[sensor_index] = self._last_unanswered.get(sensor_index), airtime
         counted_bytes = last.size_bytes if last and last.serial == airtime.serial else 0
-        self._add_hourly_bytes(sensor_index, airtime.size_bytes - counted_bytes, airtime.age_minutes)
+        budget_bytes = int(hourly_budget_s * self._bits_per_second / 8)
+        remaining_bytes = budget_bytes - self._unanswered_counts.get_totals()[sensor_index]
+        size_bytes = min(airtime.size_bytes - counted_bytes, remaining_bytes)
+        self._unanswered_counts.add_bytes(sensor_index, size_bytes, airtime.age_minutes)
+        self._add_hourly_bytes(sensor_index, size_bytes, airtime.age_minutes)
 
     def add_standby_use(self, message: StandbyRadioUse) -> None:
         for age, sizes in message.sizes_bytes.items():

@@ -1,5 +1,6 @@
 """The values and rows of imported labels."""
 
+from datetime import UTC, datetime
 from enum import IntEnum
 
 import numpy as np
@@ -8,6 +9,8 @@ from numpy.typing import NDArray
 NIGHT_LENGTH_S = 86400
 MAX_TIME_S = 2**32 - 1
 MAX_SENSOR_LABEL_COUNT = 8192  # ranges in force
+# Exports write a missing date as their epoch: 1970-01-01, 1980-01-01, 2000-01-01 or 2001-01-01, in any zone.
+MIN_LABEL_START = datetime(2002, 1, 1, tzinfo=UTC)
 
 Rows = NDArray[np.void]
 # A label applies to the clips with start_s <= time < end_s. `entry` is the log entry that imported it.

@@ -6,13 +6,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 from maskvote.errors import InputError
-from maskvote.protocol.field_messages import LabelValue
+from maskvote.protocol.field_messages import MIN_LABEL_START, LabelValue
 from maskvote.recordings.dates import SERIAL_DAY, DateOrder, parse_dates
 from maskvote.recordings.tables import Table, read_table
 
 LABEL_CHOICES = {value.name.lower(): value for value in reversed(LabelValue)}
-# Exports write a missing date as their epoch: 1970-01-01, 1980-01-01, 2000-01-01 or 2001-01-01, in any zone.
-MIN_START = datetime(2002, 1, 1, tzinfo=UTC)
 _EPOCH, _SECOND, _DAY = datetime(1970, 1, 1), timedelta(seconds=1), timedelta(days=1)
 
 
@@ -46,7 +44,7 @@ def read_label_file(
         start == end and isinstance(end, datetime) and end.time() != time.min
         for start, end in zip(starts, ends, strict=True)
     )
-    result, min_start_s = LabelFile(sensors, [], [], values, []), MIN_START.timestamp()
+    result, min_start_s = LabelFile(sensors, [], [], values, []), MIN_LABEL_START.timestamp()
     has_transitions, narrowed_rows = zone.utcoffset(None) is None, []
     for row_index, (start, end) in enumerate(zip(starts, ends, strict=True)):
         if has_instants and start == end and _is_midnight(end):
@@ -56,7 +54,7 @@ def read_label_file(
         )
         start_s, end_s = _convert_time(start, zone), _convert_time(end + _DAY if is_date else end, zone)
         if start_s < min_start_s and values[row_index] is not LabelValue.UNKNOWN:
-            problem = f"is before {MIN_START.year}, so it stands for a missing date; write the real one"
+            problem = f"is before {MIN_LABEL_START.year}, so it stands for a missing date; write the real one"
             raise table.create_error(row_index, "start", problem)
         if has_transitions and (_is_in_transition(start, zone) or _is_in_transition(end, zone)):
             starts_s = _list_readings(table, row_index, "start", start, zone) or [start_s]

@@ -16,7 +16,9 @@ from tests.cloud.cluster_harness import Cluster
 
 
 def create_import(sensor_index):
-    return commands.ImportLabels([f"sensor-{sensor_index}"], commands.LabelRanges([1], [2], [2]))
+    return commands.ImportLabels(
+        [f"sensor-{sensor_index}"], commands.LabelRanges([1_700_000_001], [1_700_000_002], [2])
+    )
 
 
 class ImportCluster(Cluster):

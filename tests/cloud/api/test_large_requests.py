@@ -59,13 +59,16 @@ def test_precomputed_refusal_ends_with_its_cause():
 
 def test_command_that_the_worker_decodes_applies_once(tmp_path, monkeypatch):
     monkeypatch.setattr(preparation, "MAX_INLINE_BODY_SIZE_BYTES", 0)  # The nodes are forked.
-    ranges = commands.LabelRanges([10, 30], [20, 40], [2, 1])
+    ranges = commands.LabelRanges([1_700_000_010, 1_700_000_030], [1_700_000_020, 1_700_000_040], [2, 1])
     with RunningCluster(tmp_path / "cluster") as cluster:
         client, command = cluster.client, commands.ImportLabels(["S0-0", "s1-1"], ranges)
         first, second = (client.run_command(command, command_id="import-1") for _ in range(2))
         assert first == second
         rows = [tuple(row.values()) for row in client.get_json("labels")]
-        assert rows == [("s0-0", 10, 20, "leak"), ("s1-1", 30, 40, "no_leak")]
+        assert rows == [
+            ("s0-0", 1_700_000_010, 1_700_000_020, "leak"),
+            ("s1-1", 1_700_000_030, 1_700_000_040, "no_leak"),
+        ]
         assert client.get_json("audit")[-1]["arguments"]["sensor_count"] == 2
         with pytest.raises(InputError, match="belongs to another command"):
             client.run_command(commands.ImportLabels(["s0-0", "s0-1"], ranges), command_id="import-1")

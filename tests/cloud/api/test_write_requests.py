@@ -173,7 +173,10 @@ def test_revocation_is_acknowledged_only_once_the_gateways_have_stored_it(monkey
 @pytest.mark.parametrize(
     ("command", "ends_round"),
     [
-        (commands.ImportLabels(["sensor-0"], commands.LabelRanges([0], [86400], [2])), False),
+        (
+            commands.ImportLabels(["sensor-0"], commands.LabelRanges([1_700_000_000], [1_700_086_400], [2])),
+            False,
+        ),
         (commands.RevokeSensors(["sensor-0"]), True),
     ],
 )

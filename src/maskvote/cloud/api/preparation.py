@@ -16,7 +16,12 @@ from maskvote.cloud.commands.apply import (
     get_operations,
 )
 from maskvote.cloud.commands.fleet import get_sensor_indexes, prepare_sensor_indexes
-from maskvote.cloud.commands.label_import import build_import_parts, build_label_rows, resolve_import
+from maskvote.cloud.commands.label_import import (
+    apply_date_limits,
+    build_import_parts,
+    build_label_rows,
+    resolve_import,
+)
 from maskvote.cloud.rounds.proposer import NotLeaderError
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import ClusterState
@@ -80,10 +85,12 @@ class CommandPreparer:
 
     @asynccontextmanager
     async def prepare_command(
-        self, body: bytes, operator: Operator
+        self, body: bytes, operator: Operator, now_s: float
     ) -> AsyncIterator[tuple[commands.CommandRequest, PreparedCommand]]:
         """The caller commits inside the context. Imports take turns, since each invalidates the others."""
         decoded = await self._decode_command(body, operator)
+        if decoded.label_rows is not None:
+            apply_date_limits(self._state, decoded.label_rows, now_s)
         async with nullcontext() if decoded.label_rows is None else self._import_lock:
             yield decoded.request, PreparedCommand(decoded.record, await self._prepare_parts(decoded))
 

@@ -140,7 +140,8 @@ async def run_command(
 ) -> CommandResult:
     await require_leadership(node, request)
     content = await read_body(request, MAX_COMMAND_SIZE_BYTES)
-    async with preparer.prepare_command(content, operator) as (body, prepared):
+    now_s = node.reports.clock.get_time_s()
+    async with preparer.prepare_command(content, operator, now_s) as (body, prepared):
         result = await _commit_command(node, body, prepared, operator)
     await wait_for_revocations(node, result.entry_index)
     return result

@@ -7,12 +7,24 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.cloud.commands.fleet import find_indexes, get_sensor_indexes
-from maskvote.cloud.field.tables import LABELS
+from maskvote.cloud.field.tables import LABELS, get_calendar
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.commands import ImportLabels
 from maskvote.errors import InputError
-from maskvote.field.labels import compact_labels, compute_strata, find_label_changes, resolve_labels
-from maskvote.protocol.field_messages import LABEL_ROW, MAX_SENSOR_LABEL_COUNT, Rows
+from maskvote.field.labels import (
+    compact_labels,
+    compute_strata,
+    find_label_changes,
+    find_open_ranges,
+    resolve_labels,
+)
+from maskvote.protocol.field_messages import (
+    LABEL_ROW,
+    MAX_SENSOR_LABEL_COUNT,
+    MAX_TIME_S,
+    MIN_LABEL_START,
+    Rows,
+)
 
 MAX_LABEL_COUNT = 10_000_000  # ranges in force
 COMPACTION_INTERVAL_ROWS = 1_000_000
@@ -60,6 +72,19 @@ def build_label_rows(command: ImportLabels, indexes: dict[str, int]) -> Rows:
     if len(empty := np.flatnonzero(rows["end_s"] <= rows["start_s"])):
         raise InputError(f"ends_s[{empty[0]}] is {rows['end_s'][empty[0]]}, expected more than its starts_s")
     return rows
+
+
+def apply_date_limits(state: ClusterState, rows: Rows, now_s: float) -> None:
+    """Refuse a placeholder start, and truncate the open ranges of `rows` in place to the day of `now_s`."""
+    min_start_s = int(MIN_LABEL_START.timestamp())
+    if len(invalid := np.flatnonzero((rows["start_s"] < min_start_s) & (rows["value"] > 0))):
+        raise InputError(
+            f"starts_s[{invalid[0]}] is {rows['start_s'][invalid[0]]}, expected at least {min_start_s}; "
+            f"a start before {MIN_LABEL_START.year} is a placeholder for a missing date"
+        )
+    calendar = get_calendar(state)
+    day_end_s = min(calendar.get_time_s(calendar.get_day(now_s) + 1, 0), MAX_TIME_S)
+    rows["end_s"][find_open_ranges(rows["start_s"], rows["end_s"], rows["value"], day_end_s)] = day_end_s
 
 
 def resolve_import(state: ClusterState, rows: Rows, names: list[str]) -> ResolvedImport:
