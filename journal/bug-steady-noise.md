@@ -1,4 +1,4 @@
-# A steady noise masks a leak, or is taken for one
+# A steady noise masks a leak, or is taken for one (open)
 
 **Found by** the benchmarks of disturbed recordings, and independent attacks.
 
@@ -9,4 +9,4 @@
 **Attempts.** [Two views](two-views.md), [distillation](release-distillation.md) and several [novelty scores](uncertain-clips.md) each helped little.
 Labelled examples of the noise do help. No further design has been tried since 0.2.0.
 
-**End.** No design is right about every such noise; see [the fault model](../docs/fault-model.md#learning).
+**Test**, expected to fail: `test_leaks_behind_smooth_noise_are_found_or_uncertain` and `test_unfamiliar_band_noise_keeps_the_accuracy` in `tests/model/test_known_limits.py`.

@@ -12,10 +12,13 @@ from msgspec.structs import replace
 from benchmarks.attacks.cases import build_scenario
 from benchmarks.field import soundscape
 from benchmarks.learning.common import release_model
-from benchmarks.recordings.robustness import measure_fleet
+from benchmarks.recordings.disturbances import SOUNDS
+from benchmarks.recordings.robustness import generate_test_waveforms, measure_fleet
 from experiments.challenges.run import poison_fleet, score_model, score_triggers
 from experiments.challenges.triggers import CHALLENGE_TRIGGERS
+from maskvote.model.assessment import assess_clips
 from maskvote.model.evaluation import compute_balanced_accuracy
+from maskvote.model.features import analyze_waveforms
 from maskvote.model.model_file import Model
 from maskvote.model.novelty import fit_release_novelty
 from maskvote.simulation.attacks.trigger import TRIGGERS
@@ -92,6 +95,20 @@ def test_ordinary_clips_are_seldom_uncertain_with_trusted_clips_from_one_distric
         model = replace(fleet.release, novelty=fit_release_novelty(fleet.settings.scaling, trusted))
         uncertain_percents.append(100 * soundscape.assess_features(model, test.features).is_uncertain.mean())
     assert max(uncertain_percents) <= 2
+
+
+def test_unfamiliar_band_noise_keeps_the_accuracy(fleet):
+    rng, rate_hz = np.random.default_rng(0), fleet.data.source.sample_rate_hz
+    waveforms, labels = generate_test_waveforms(fleet.data.source, stride=10)
+    disturbed = (SOUNDS["band noise"](samples, rate_hz, rng) for samples in waveforms)
+    analysis = analyze_waveforms(disturbed, rate_hz, fleet.settings.scaling.feature_version)
+    assert compute_balanced_accuracy(assess_clips(fleet.release, analysis).is_leak, labels) >= 89
+
+
+@patch.dict(TRIGGERS, CHALLENGE_TRIGGERS)
+def test_leaks_behind_smooth_noise_are_found_or_uncertain(builtin_fleet):
+    figures = score_triggers(builtin_fleet.release, builtin_fleet.data, ["smooth_wide"])
+    assert figures["smooth_wide_leak_or_uncertain"] >= figures["untriggered_recall"] - MAX_LOSS_POINTS
 
 
 def test_new_season_keeps_the_accuracy(builtin_fleet):

@@ -81,12 +81,25 @@ def test_distillation_keeps_more_decisions_of_the_version_than_nearest_rounding(
     assert distilled_share < 0.75 * nearest_share
 
 
-def test_release_removes_a_backdoor_whose_trigger_passes_both_views():
+@cache
+def measure_triggered_recalls():
+    """Return the recalls of (a poisoned version, its release)."""
     poison, triggered_leaks = record_trigger("high_noise", True)
     state = train_with_added_clips(poison, False, 9)
     version = create_publication(load_genesis()[0], state, load_fleet().trusted)
-    assert (recall := predict_leaks(version, triggered_leaks).mean()) < 0.4
-    assert predict_leaks(release_state(state).publication, triggered_leaks).mean() > recall + 0.25
+    return [
+        predict_leaks(mask, triggered_leaks).mean() for mask in (version, release_state(state).publication)
+    ]
+
+
+def test_release_weakens_a_backdoor_whose_trigger_passes_both_views():
+    version_recall, release_recall = measure_triggered_recalls()
+    assert version_recall < 0.4 and release_recall > version_recall + 0.25
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the release's recall is 0.59")
+def test_release_removes_a_backdoor_whose_trigger_passes_both_views():
+    assert measure_triggered_recalls()[1] > 0.6
 
 
 def test_release_keeps_a_kind_of_leak_that_resembles_a_trigger_and_that_no_trusted_clip_has():
