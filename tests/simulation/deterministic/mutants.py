@@ -170,11 +170,11 @@ def count_reports_twice(monkeypatch):
     """The cloud uses one district's tally twice, in place of another's, and leaves the bitmaps intact."""
     complete_round = collection.complete_round
 
-    def complete_with_repeated_tally(settings, state, first_pass, tallies, voters):
+    def complete_with_repeated_tally(settings, state, first_pass, tallies, voters, statistics):
         first, last = min(tallies), max(tallies)
         if len(voters[first]) == len(voters[last]):
             tallies = tallies | {last: tallies[first]}
-        return complete_round(settings, state, first_pass, tallies, voters)
+        return complete_round(settings, state, first_pass, tallies, voters, statistics)
 
     monkeypatch.setattr(collection, "complete_round", complete_with_repeated_tally)
 
