@@ -1,5 +1,20 @@
 """Tests use one BLAS thread, as the command line does: more would change the last bits of float32 sums."""
 
 import os
+from itertools import islice
 
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
+
+SLOW_TEST_FILES = ("tests/benchmarks/test_attack_grid.py", "tests/model/test_known_limits.py")
+
+
+def pytest_collection_modifyitems(items):
+    """Start the tests that take minutes first. Each xdist worker gets one contiguous share of `items`."""
+    worker_count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
+    slow = [item for item in items if item.nodeid.startswith(SLOW_TEST_FILES)]
+    others = (item for item in list(items) if not item.nodeid.startswith(SLOW_TEST_FILES))
+    ordered = []
+    for index in range(worker_count):
+        share_size, first = (len(items) - len(ordered)) // (worker_count - index), slow[index::worker_count]
+        ordered += [*first, *islice(others, max(share_size - len(first), 0))]
+    items[:] = [*ordered, *others]
