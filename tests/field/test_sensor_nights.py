@@ -121,3 +121,16 @@ def test_a_leak_raises_its_alarm_and_clips_keep_their_labels_after_a_fault_of_th
     assert sensor.list_states() == ["LEAK"]
     assert len({event["journal_id"] for event in sensor.list_events("report_acknowledged")}) == 2
     assert sensor.import_labels(9) == sensor.fetch_labels(200)
+
+
+@pytest.mark.parametrize("mode", ["stamps", "scans", "once"])
+@pytest.mark.parametrize("first_nights", ["QQQQ", "LLLL"])
+def test_old_quiet_clips_that_are_copied_in_daily_hide_no_leak(tmp_path, monkeypatch, mode, first_nights):
+    sensor = RecordingSensor(tmp_path, monkeypatch, mode)
+    sensor.run_nights(first_nights)
+    for day in range(4, 10):
+        sensor.mode = "once" if mode == "once" else "scans"  # A copy has no stamp.
+        sensor.record_clip(24 * day - 9, "Q", (10 - 40 * 24) * 3600)
+        sensor.mode = mode
+        sensor.run_nights("L", first_day=day)
+    assert sensor.list_states() == ["LEAK"]

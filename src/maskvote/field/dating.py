@@ -76,7 +76,16 @@ def date_batches(timeline: Timeline, batches: Sequence[Batch], calendar: NightCa
             delay_s = _estimate_delay_s(dates[-SCHEDULE_BATCH_COUNT:], earliest_s, start_s)
             start_s, end_s = start_s - delay_s, end_s - delay_s
         dates.append(BatchDate(calendar.get_night((start_s + end_s) // 2), start_s, earliest_s, latest_s))
-    return dates
+    # File times that needed an offset may be those of copies, so they yield to any other batch of the night.
+    is_shifted = [
+        batch.source == BatchSource.FILE_TIMES and date.time_s != batch.declared_start_s
+        for batch, date in zip(batches, dates, strict=True)
+    ]
+    exact_nights = {date.night for date, flag in zip(dates, is_shifted, strict=True) if not flag}
+    return [
+        date._replace(is_outlier=True) if flag and date.night in exact_nights else date
+        for date, flag in zip(dates, is_shifted, strict=True)
+    ]
 
 
 def _estimate_delay_s(earlier_dates: list[BatchDate], earliest_s: int, estimate_s: int) -> int:
