@@ -43,6 +43,18 @@ def test_last_labelled_version_is_the_teacher_until_a_restart_or_a_rollback():
     assert roll_back_state(settings, states[4], states[1].publication).optimizer.teacher is None
 
 
+@pytest.mark.parametrize("is_broken", [False, True])
+def test_version_0_replaces_only_a_broken_teacher(is_broken):
+    fleet = create_fleet(3, 1)
+    fleet.run_round(fleet.draw_expected_votes(), fleet.strata > 0)
+    if is_broken:
+        positions = fleet.rng.random(fleet.settings.weight_count).astype("<f2").tobytes()
+        fleet.state = replace(fleet.state, optimizer=replace(fleet.state.optimizer, positions=positions))
+    fleet.run_round(fleet.draw_expected_votes(), fleet.strata > 0)
+    assert fleet.state.optimizer.teacher == fleet.state.publication
+    assert (fleet.state.publication.levels == fleet.settings.initial_levels) == is_broken
+
+
 def test_labels_that_arrive_during_early_review_rounds_drop_the_teacher():
     fleet = create_fleet(5, 5)
     assert fleet.state.optimizer.teacher == fleet.state.publication

@@ -2,6 +2,7 @@
 
 import dataclasses
 import itertools
+from functools import cache
 
 import numpy as np
 import pytest
@@ -28,12 +29,14 @@ def use_temporary_cache(monkeypatch, tmp_path):
         yield
 
 
+@cache
+def measure_accuracy(case, seed):
+    return grid.measure_in_process(case, "robust", seed, "version")["accuracy"]
+
+
 def measure_loss(name, seed):
     case = grid.parse_case(name)
-    baseline, run = (
-        grid.measure_in_process(entry, "robust", seed, "version") for entry in (case.get_baseline(), case)
-    )
-    return baseline["accuracy"] - run["accuracy"]
+    return measure_accuracy(case.get_baseline(), seed) - measure_accuracy(case, seed)
 
 
 def test_attacks_on_sounds_that_the_trusted_clips_lack_cost_at_most_3_points():
@@ -192,11 +195,6 @@ def test_backdoor_from_half_of_few_voters_costs_at_most_3_points_on_triggered_cl
         assert attacked >= honest - grid.MAX_LOSS
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the attackers withhold most labelled clips, and noise inside the basis counts as strength",
-)
 @pytest.mark.parametrize("attack", ["white_noise", "basis_noise"])
 def test_noise_padded_votes_of_most_voters_cost_at_most_3_points(attack):
     """A single run can pass by chance, so the limit must hold in each of four."""
