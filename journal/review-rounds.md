@@ -4,7 +4,7 @@
 and [three rounds of tuning the filter](bug-few-labelled-sensors.md) had not helped.
 
 **Decision.** The labelled rounds give only a teacher. All sensors then vote with equal weight on labels that they infer, under the unchanged rule.
-[Learning](../docs/learning.md#review-votes) has the design, and [Robustness](../docs/robustness.md#few-labels) the results. All figures below are last versions on tuning seeds.
+[Learning](../docs/learning.md#review-votes) has the design, and [Robustness](../docs/robustness.md#few-labels) the results. Unless stated, figures below are last versions on tuning seeds.
 
 ## The prototype
 
@@ -71,7 +71,15 @@ The retraction bounds the labelled sensors' direct influence, whatever their num
 We first gave fleets with complete labels no review rounds. On `field`, `informed_noise` from the few leak holders then cost 8.3 points; with review rounds it cost 1.7. They lower that fleet's
 attack-free accuracy by 0.2 to 0.5, at any learning rate that we tried. A fleet without labels gained 2.4 over version 0.
 
+## The teacher check
+
+We expected the review to repair any teacher. In the final measurement, attackers who owned all labelled sensors of 20,000 drove the teacher to 17%, and the release had 84.9, against 88.1 for version 0.
+Another teacher had 77%, and its release lost 3.4. Version 0 now replaces such a teacher, which gave 90.0 and a loss of 0.2. On tuning seeds, honest teachers trailed version 0 on its training clips by at most 1.7 points.
+An attack that stays just within the limit has not been tried.
+
 ## Uncovered materials and backdoors
+
+The retraction was tuned only on covered sounds. In the final measurement, the review lowered an uncovered fleet from its teacher's 79.8 to 75.7, which is below 0.3.0. It also lowered a backdoor's false alarms from 99 to 26%.
 
 With a review to follow, the labelled rounds could tolerate more harm. No drift penalty and twice the allowance raised the uncovered teacher from 85.2 to 88.6, but the review left only 84.2 of that,
 and attackers get the same allowance. Where a tenth of 1,000 sensors hold the leaks, no single relaxation gained over 0.6 of the 7.7 points to the plain mean:
