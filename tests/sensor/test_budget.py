@@ -50,6 +50,7 @@ def test_default_budget_attends_nearly_every_round_at_30_percent_loss(monkeypatc
         assert network.get_worst_hour_s() <= 30
         round_counts.append(len(set(network.list_event_values("vote_acknowledged", "round_number"))))
     assert sum(round_counts) >= 45 * len(round_counts)
+    assert min(round_counts) >= 43
 
 
 def measure_reboot_loop_s(uptime_s, seed):

@@ -108,7 +108,7 @@ def label_reported_batches(device, batch_count):
 
 
 @pytest.mark.parametrize("is_standby_lying", [False, True])
-@pytest.mark.parametrize(("batch_count", "max_duration_s"), [(2000, 60), (8192, 7800)])
+@pytest.mark.parametrize(("batch_count", "max_duration_s"), [(4000, 60), (8192, 7800)])
 def test_checks_do_not_interrupt_a_long_download_of_labels(batch_count, max_duration_s, is_standby_lying):
     network = FieldNetwork()
     network.commit_round()
@@ -136,7 +136,22 @@ def test_the_reserve_costs_few_votes_with_one_gateway_down_and_20_percent_loss()
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_a_reply_that_takes_minutes_completes_in_the_first_wake_after_an_outage(is_restarted):
+@pytest.mark.parametrize(
+    "batch_count",
+    [
+        2000,
+        pytest.param(
+            3000,
+            id="more_labels_than_one_wake",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="MAX_LABEL_PAGE_COUNT ends the wake after 2112 labels.",
+            ),
+        ),
+    ],
+)
+def test_a_reply_that_takes_minutes_completes_in_the_first_wake_after_an_outage(batch_count, is_restarted):
     network = FieldNetwork()
     network.commit_round()
     (device := Device(network, is_restarted, reply_timeout_s=30)).run_wake()
@@ -144,7 +159,7 @@ def test_a_reply_that_takes_minutes_completes_in_the_first_wake_after_an_outage(
     end_s = network.clock.time_s + 10 * 600
     while network.clock.time_s < end_s:
         assert device.run_wake() is WakeResult.UNREACHABLE
-    label_reported_batches(device, 1000)
+    label_reported_batches(device, batch_count)
     network.get_delays = lambda _: [10.0]
     assert device.run_wake() is not WakeResult.UNREACHABLE
-    assert device.agent.journal.label_cursor == 1000
+    assert device.agent.journal.label_cursor == batch_count

@@ -25,7 +25,8 @@ def test_regularization_improves_the_mask_of_few_clips_and_leaves_that_of_many(m
     shares = pretraining.pretrain_mask(settings, load_fleet().trusted)
     regularized = [measure_accuracy(40, seed) for seed in range(3)]
     monkeypatch.setattr(pretraining, "SCARCE_CLIP_COUNTS", (0, 1))
-    assert np.mean(regularized) > np.mean([measure_accuracy(40, seed) for seed in range(3)]) + 0.5
+    assert np.mean(regularized) > np.mean([measure_accuracy(40, seed) for seed in range(3)]) + 1
+    assert np.mean(regularized) > 85
     np.testing.assert_array_equal(pretraining.pretrain_mask(settings, load_fleet().trusted), shares)
 
 

@@ -1,0 +1,54 @@
+"""The precision of clip times, as alarm start times and labels show it."""
+
+import pytest
+
+from maskvote.cloud.state import commands
+from tests.field.recording_sensor import DAY_S, HOUR_S, INSTALLATION_HOUR, RecordingSensor, convert_hour
+
+WIDE_BOUNDS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="No label range covers the 24 hours between two scans."
+)
+
+
+@pytest.mark.parametrize("mode", ["stamps", "scans", "once", "stamps_once"])
+def test_a_step_of_one_day_just_before_an_alarm_does_not_backdate_it(tmp_path, monkeypatch, mode):
+    sensor = RecordingSensor(tmp_path, monkeypatch, mode)
+    sensor.run_nights([letter * 2 for letter in "QQLLLQQQ"], get_error_s=lambda hour: DAY_S * (hour >= 99))
+    (start_s,) = (event.start_s for event in sensor.list_alarm_events() if event.state.name == "LEAK")
+    assert start_s == pytest.approx(convert_hour(50), abs=2 * HOUR_S if mode == "once" else 60)
+
+
+@pytest.mark.parametrize("mode", ["stamps", "scans", pytest.param("once", marks=WIDE_BOUNDS), "stamps_once"])
+def test_labels_follow_a_recorder_whose_own_clock_is_wrong(tmp_path, monkeypatch, mode):
+    sensor = RecordingSensor(tmp_path, monkeypatch, mode)
+    sensor.run_wake(INSTALLATION_HOUR, 6)
+    for day in range(6):
+        sensor.record_clip(24 * day + 2, "Q", 5 * DAY_S, next_wake_hour=24 * day + 6)
+        sensor.run_wake(24 * day + 6)
+    sensor.run_wake(168)
+    assert sensor.import_labels(6) == sensor.fetch_labels(192)
+
+
+def assert_narrow_range_labels(sensor):
+    """Import a range of +-300 s around each of 6 clips, with alternating values."""
+    sensor.run_wake(150)
+    times_s, values = [convert_hour(hour) for hour in sensor.clip_hours.values()], [1, 2] * 3
+    starts_s, ends_s = ([time_s + offset_s for time_s in times_s] for offset_s in (-300, 300))
+    ranges = commands.LabelRanges(starts_s, ends_s, values)
+    sensor.run_command(commands.ImportLabels([sensor.machine.name] * len(values), ranges))
+    assert sensor.fetch_labels(174) == dict(zip(sensor.clip_hours, values, strict=True))
+
+
+@pytest.mark.parametrize("error_s", [0, -HOUR_S, 5 * DAY_S])
+@pytest.mark.parametrize(("mode", "clips_per_night"), [("stamps", 1), ("stamps_once", 2)])
+def test_narrow_ranges_label_stamped_clips(tmp_path, monkeypatch, mode, clips_per_night, error_s):
+    sensor = RecordingSensor(tmp_path, monkeypatch, mode)
+    sensor.run_nights(["Q" * clips_per_night] * (6 // clips_per_night), get_error_s=lambda hour: error_s)
+    assert_narrow_range_labels(sensor)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A label range must cover the whole batch.")
+def test_narrow_ranges_label_two_clips_of_one_batch(tmp_path, monkeypatch):
+    sensor = RecordingSensor(tmp_path, monkeypatch, "stamps")
+    sensor.run_nights(["QQ"] * 3)
+    assert_narrow_range_labels(sensor)
