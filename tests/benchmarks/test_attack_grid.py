@@ -196,10 +196,9 @@ def test_backdoor_from_half_of_few_voters_costs_at_most_3_points_on_triggered_cl
 
 
 @pytest.mark.parametrize("attack", ["white_noise", "basis_noise"])
-def test_noise_padded_votes_of_most_voters_cost_at_most_3_points(attack):
-    """A single run can pass by chance, so the limit must hold in each of four."""
-    for seed in (1, 2, 3, 4):
-        assert measure_loss(f"{attack}/builtin/200/100/15/60", seed) <= grid.MAX_LOSS
+@pytest.mark.parametrize("seed", [1, 2, 3, 4])
+def test_noise_padded_votes_of_most_voters_cost_at_most_3_points(attack, seed):
+    assert measure_loss(f"{attack}/builtin/200/100/15/60", seed) <= grid.MAX_LOSS
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="with few voters, honest votes lose weight too")
