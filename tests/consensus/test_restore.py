@@ -353,6 +353,19 @@ def test_restore_after_the_loss_of_all_disks_continues_above_two_earlier_gaps():
     assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) > last_index
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the incarnation number ignores the clocks")
+def test_restore_with_an_outdated_authority_repeats_no_index():
+    cluster, backup = create_cluster_with_backup()
+    initial_incarnation, indexes = cluster.authority.last, []
+    for _ in range(2):
+        lose_all_disks(cluster)
+        cluster.committed.clear()
+        cluster.authority.last = initial_incarnation
+        indexes.append(cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup))
+        cluster.run_for(60)
+    assert indexes[1] > indexes[0]
+
+
 def test_restored_log_refuses_the_backup_of_an_earlier_incarnation():
     cluster, older = create_cluster_with_backup()
     for _ in range(4):

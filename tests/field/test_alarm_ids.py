@@ -188,3 +188,19 @@ def test_nodes_with_different_rules_converge_on_a_consistent_history(seed):
     final_states = {event.number: event.state for event in alarm_events.decode_events(rows[0])}
     assert list(final_states) == list(range(1, len(final_states) + 1))
     assert set(list(final_states.values())[:-1]) <= {AlarmState.CLEAR}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an alarm ID does not include the incarnation")
+def test_a_new_alarm_does_not_reuse_the_id_of_a_lost_alarm():
+    cluster = AlarmCluster()
+    backup = cluster.take_backup()
+    cluster.report_nights(0, "LLL")
+    lost_alarm_id = cluster.get_alarm().alarm_id
+    for machine in cluster.servers:
+        machine.restore_disk({})
+    for gateway in cluster.gateways:
+        gateway.boot()
+    cluster.restore_after_disk_loss(backup)
+    cluster.set_time(6)
+    cluster.report_nights(0, "QQQLLL", last_day=6)
+    assert cluster.get_alarm().alarm_id != lost_alarm_id
