@@ -129,17 +129,30 @@ def test_onnx_marks_a_sample_rate_that_predict_refuses_as_uncertain(reference, r
     assert causes[0] & Cause.INCOMPLETE
 
 
+def assess_tones(reference, output_directory, export, frequencies_hz):
+    """Return the assessment of `predict`, and the export's scores, is_leak and is_uncertain."""
+    rate = 8000
+    phases = 2 * np.pi * np.array(frequencies_hz)[:, None] / rate * np.arange(rate)
+    clips = np.rint(10_000 * np.sin(phases)).astype(np.int16)
+    paths = [write_clip(output_directory / f"{index}.wav", clip, rate) for index, clip in enumerate(clips)]
+    expected = assess_files(load_model(reference.directory.parent / "model.maskvote"), paths)
+    if export == "onnx":
+        session = open_onnx_session(reference.directory / "model.onnx")
+        return expected, run_onnx(session, clips / np.float32(32768), rate)
+    program = compile_sources(reference.directory.glob("c/*.c"), output_directory / "example")
+    return expected, run_example(program, output_directory, rate, list(clips))
+
+
 @pytest.mark.parametrize("export", ["onnx", "c"])
 def test_a_noiseless_tone_is_uncertain_everywhere(reference, tmp_path, export):
     """Its score depends on rounding errors (docs/fault-model.md)."""
-    rate, frequency_hz = 8000, 1000
-    samples = np.rint(10_000 * np.sin(2 * np.pi * frequency_hz / rate * np.arange(rate))).astype(np.int16)
-    path = write_clip(tmp_path / "tone.wav", samples, rate)
-    expected = assess_files(load_model(reference.directory.parent / "model.maskvote"), [path]).is_uncertain
-    if export == "onnx":
-        session = open_onnx_session(reference.directory / "model.onnx")
-        is_uncertain = run_onnx(session, samples[None] / np.float32(32768), rate)[2]
-    else:
-        program = compile_sources(reference.directory.glob("c/*.c"), tmp_path / "example")
-        is_uncertain = run_example(program, tmp_path, rate, [samples])[2]
-    assert expected[0] and is_uncertain[0]
+    expected, (_, _, is_uncertain) = assess_tones(reference, tmp_path, export, [1000])
+    assert expected.is_uncertain[0] and is_uncertain[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-exports-differ-on-pure-tones.md")
+def test_exports_agree_on_noiseless_tones(reference, tmp_path):
+    for export in ("onnx", "c"):
+        expected, (scores, is_leak, _) = assess_tones(reference, tmp_path, export, range(250, 4000, 250))
+        np.testing.assert_allclose(scores, expected.scores, rtol=0, atol=0.05, err_msg=export)
+        np.testing.assert_array_equal(is_leak, expected.is_leak, err_msg=export)

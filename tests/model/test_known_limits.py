@@ -10,22 +10,25 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.attacks.cases import build_scenario
-from benchmarks.field import soundscape
+from benchmarks.field import operating_point, soundscape
 from benchmarks.learning.common import release_model
 from benchmarks.recordings.disturbances import SOUNDS
 from benchmarks.recordings.robustness import generate_test_waveforms, measure_fleet
 from experiments.challenges.run import poison_fleet, score_model, score_triggers
 from experiments.challenges.triggers import CHALLENGE_TRIGGERS
+from maskvote.field.nights import AlarmState, compute_score_bins
 from maskvote.model.assessment import assess_clips
 from maskvote.model.evaluation import compute_balanced_accuracy
 from maskvote.model.features import analyze_waveforms
-from maskvote.model.model_file import Model
+from maskvote.model.model_file import Model, predict_clips
 from maskvote.model.novelty import fit_release_novelty
 from maskvote.simulation.attacks.trigger import TRIGGERS
 from maskvote.simulation.in_process import run_in_process
 from maskvote.simulation.training_setup import create_scenario_settings, load_fleet_data
 
 MAX_LOSS_POINTS = 3
+ALARM_SENSOR_COUNT, ALARM_DISTRICT_COUNT, LEAKING_SENSOR_COUNT = 2000, 8, 500
+FIRST_NIGHT = operating_point.FIRST_NIGHT
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
 
@@ -60,6 +63,24 @@ def builtin_fleet():
     return TrainedFleet("none+n400+d8", 911)
 
 
+@pytest.fixture(scope="module")
+def scored_nights(fleet):
+    """Each background or leak has the score of a test clip. A background lasts two nights on average."""
+    rng, test, model = np.random.default_rng(0), fleet.data.test, fleet.release
+    bins = compute_score_bins(predict_clips(model, test.features)[0], model.publication.threshold)
+
+    def draw_nights(sensor_count, is_leak):
+        shape = sensor_count, operating_point.NIGHT_COUNT
+        is_changed = rng.random(shape) < soundscape.BACKGROUND_CHANGE_PROBABILITY * (not is_leak)
+        scenes = np.maximum.accumulate(is_changed * np.arange(shape[1]), axis=1)
+        rows = np.take_along_axis(rng.choice(bins[test.labels == is_leak], shape), scenes, 1)
+        return np.stack([rows, np.zeros_like(rows)], 1)
+
+    districts = np.arange(ALARM_SENSOR_COUNT) % ALARM_DISTRICT_COUNT
+    nights = draw_nights(ALARM_SENSOR_COUNT, False), draw_nights(LEAKING_SENSOR_COUNT, True)
+    return operating_point.ScoredFleet(model, fleet.data.trusted, districts, *nights)
+
+
 def test_attackers_in_rarely_online_districts_hide_no_materials_leaks():
     scenarios = [
         build_scenario(f"{case}+skew2", 911) for case in ("none", "relabel_material+target2+offline")
@@ -81,6 +102,12 @@ def test_reverse_backdoor_raises_no_false_alarms(fleet):
     for trigger in ("ten_bands", "band_noise", "weak_ten_bands"):
         honest_rate, poisoned_rate = fleet.measure_backdoor(trigger, False, "false_alarms")
         assert poisoned_rate <= honest_rate + MAX_LOSS_POINTS
+
+
+def test_false_alarms_of_a_noisy_fleet_stay_within_twice_the_default_setting(scored_nights):
+    rules = operating_point.derive_rules(scored_nights, 0.1, "none")
+    started = operating_point.replay_rules(rules, scored_nights.quiet, scored_nights.districts, 0)
+    assert 1000 * np.mean(started[:, FIRST_NIGHT:] == AlarmState.LEAK) <= 0.2
 
 
 def test_surging_leaks_are_found_as_often_as_steady_ones(fleet):
