@@ -4,12 +4,14 @@ Usage: python -m benchmarks.field.nights [--seed 911] [--sensors 2000] [--liar-s
 
 A survey labels some sensors, and the first release is trained. Leaks start. Crews inspect each alarm on the
 next day, and their findings are imported. The season changes. After the drift alert, crews survey
-`--drift-survey-share` of the sensors, as the alert advises, and the fleet retrains.
+`--drift-survey-share` of the sensors, as the alert advises, and the fleet retrains. With `--overrule-gate`,
+the operator deploys a version that the gate has not released.
 """
 
 import argparse
 import asyncio
 import json
+import re
 import tempfile
 import time
 from pathlib import Path
@@ -81,6 +83,7 @@ class Month:
         self._alarm_nights: dict[tuple[int, int], int] = {}  # by sensor and first night: when it was listed
         self._uncertain_alarms: dict[tuple[int, int], int] = {}
         self._idle_bytes, self._drift_nights, self._faults, self._releases = [], [], [], []
+        self._gate_notes: dict[int, str] = {}  # by version that the gate has not released
 
     def run_nights(self) -> dict[str, object]:
         nodes = self._nodes
@@ -200,6 +203,12 @@ class Month:
         time_s = self._nodes.time_s
         while time_s[0] < end_s:
             status = self._wait_for_leader()
+            match = re.match(r"version (\d+) is not released: (.*)", status.progress.release_note)
+            if match and int(match[1]) not in self._gate_notes:
+                self._gate_notes[int(match[1])] = match[2]
+                if self._options.overrule_gate:
+                    self._nodes.run_command("rollback", match[1])
+                    continue
             self._runner.run(self._sensors.run_due_wakes())
             step_s = self._options.step_s
             if status.progress.phase != "finished":  # Reach each deadline through the end of the wake window.
@@ -254,6 +263,7 @@ class Month:
             "leaks_found_in_4_nights": len({sensor for sensor, delay in delays if 0 <= delay < 4} & {*leaks}),
             "drift_alert_nights": [night - HISTORY_NIGHT_COUNT + 1 for night in self._drift_nights],
             "accuracy_by_release": self._measure_releases(),
+            "gate_notes": self._gate_notes,
             "faults": self._faults,
             "listed_alarms": len(self._listed_ids),
             "lost_alarms": len(self._listed_ids - {row["alarm_id"] for row in history}),
@@ -295,6 +305,7 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
     for name, default in {"liar-share": 0, "false-alarms-per-1000": 1, "pause-s": 2, "step-s": 3600}.items():
         parser.add_argument(f"--{name}", type=float, default=default)
     parser.add_argument("--drift-survey-share", type=float, default=0.05)
+    parser.add_argument("--overrule-gate", action="store_true")
     return parser.parse_args(arguments)
 
 
