@@ -24,15 +24,23 @@ REVIEW_OCCUPANCY = 0.32
 # Above this share of a period, a gateway defers releases. It does not see all datagrams that collide.
 ADMISSION_OCCUPANCY = 0.4
 
+MIN_BROADCAST_SENSOR_COUNT = 128  # A gateway with fewer sensors of its own sends releases by unicast.
+
 
 class RadioSettings(msgspec.Struct, frozen=True):
     """A gateway's sensors share `channel_count` channels, and each sensor has `seconds_per_hour` of
-    airtime."""
+    airtime. The defaults are those of a cluster whose log predates the field.
+
+    `gateway_duty_cycle` is the share of any hour in which a gateway may transmit, summed over its channels; 1
+    means no limit. Without a `broadcast_address`, releases go by unicast.
+    """
 
     bits_per_second: float = 20000.0
     seconds_per_hour: float = 30.0
     channel_count: int = 1
     max_datagram_bytes: int = 1024
+    gateway_duty_cycle: float = 1.0
+    broadcast_address: str = ""
 
 
 class Airtimes(NamedTuple):
