@@ -3,11 +3,14 @@
 import textwrap
 from dataclasses import dataclass
 from importlib.resources import files
+from importlib.resources.abc import Traversable
 
 import numpy as np
 from numpy.typing import NDArray
 
+from maskvote.export import provisioning_image
 from maskvote.export.frame_lengths import list_frame_lengths
+from maskvote.field import nights
 from maskvote.model import (
     assessment,
     features,
@@ -25,27 +28,35 @@ from maskvote.model.settings import TrainingSettings
 from maskvote.model.specification import compute_specification_hash, get_recorded_specification
 from maskvote.model.views import FEATURE_VERSION, VIEW_COUNTS
 from maskvote.recordings import audio, decoding
-from maskvote.training import local_training, vote, whitening
+from maskvote.release import threshold
+from maskvote.training import augmentation, local_training, review_votes, shared_sounds, vote, whitening
 
 Tables = dict[str, NDArray[np.generic]]
 
-_C_TYPES = {"float32": "float", "uint8": "uint8_t", "uint16": "uint16_t", "uint32": "uint32_t"}
+_C_TYPES = {"float32": "float", "uint8": "uint8_t", "int16": "int16_t", "uint32": "uint32_t"}
+_SOURCE_SUFFIXES = (".c", ".h", ".cmake", ".ld", ".py", "CMakeLists.txt")
 # These become macros of the same name, like the numbers of the specification.
 _MODULE_CONSTANTS = {
     assessment: "MIN_USABLE_SHARE MAX_SATURATED_SHARE",
     audio: "MAX_AMPLITUDE",
+    augmentation: "BACKGROUND_QUANTILE NOISE_LEVEL_MEAN",
     decoding: "MIN_SAMPLE_RATE_HZ",
     local_training: "FULL_VOTE_ERROR MAX_SHIFT",
+    nights: "BINS_PER_SCORE_UNIT THRESHOLD_BIN",
     novelty: "NOVELTY_SIZE_BYTES DESCRIPTOR_COUNT ROLLOFF_INDEX LEVEL_INDEX SHAPE_START MIN_SCALE "
     "SCALE_STEPS CENTER_STEPS NOVELTY_FORMAT TEXTURE_LIMIT_START",
-    public_random: "DITHER_STREAM SLOT_STREAM",
+    provisioning_image: "CODES_PER_FEATURE_UNIT",
+    public_random: "DITHER_STREAM SLOT_STREAM REVIEW_STREAM",
     settings_module: "SHARED_CLIPS_PER_CLASS",
+    shared_sounds: "SOUNDS_PER_CLASS BASELINE_ITERATION_COUNT PEAK_WEIGHT MIN_RESIDUAL",
     sound_history: "MIN_HISTORY_CLIP_COUNT HISTORY_LENGTH RISE_DEVIATIONS MIN_RISE RECORDER_CAUSES "
     "BROAD_RISE_DEVIATIONS MIN_BROAD_RISE MIN_BROAD_CLIP_COUNT",
     texture: "TEXTURE_COUNT MAX_REMOVED_LEVEL ROUGHNESS_START",
     vote: "DITHER_ROW_COUNT VALUE_SCALE",
     whitening: "WHITENING_DAMPING",
 }
+# Every number of these modules becomes a macro with this prefix.
+_MODULE_PREFIXES = {review_votes: "REVIEW", threshold: "STATISTIC"}
 
 
 @dataclass(frozen=True)
@@ -109,6 +120,12 @@ def _list_constants(model: Model) -> dict[str, object]:
             for module, names in _MODULE_CONSTANTS.items()
             for name in names.split()
         },
+        **{
+            f"{prefix}_{name}": value
+            for module, prefix in _MODULE_PREFIXES.items()
+            for name, value in vars(module).items()
+            if isinstance(value, int | float)
+        },
         "MODEL_VERSION": model.version,
         "THRESHOLD": float(model.publication.threshold),
         "SEED": f"UINT64_C({settings.seed})",
@@ -150,6 +167,7 @@ def _list_inference_tables(model: Model) -> Tables:
         "levels": np.frombuffer(model.publication.levels, np.uint8),
         "novelty": np.frombuffer(assessment.get_novelty(model), np.uint8),
         "specification_hash": np.frombuffer(compute_specification_hash(settings), np.uint8),
+        "settings_hash": np.frombuffer(provisioning_image.compute_settings_hash(settings), np.uint8),
         "positive_weights": np.packbits(network.generate_weights(settings) > 0, bitorder="little"),
         "layer_rows": rows,
         "layer_columns": columns,
@@ -175,25 +193,36 @@ def _list_vote_tables(model: Model) -> Tables:
     settings = model.settings
     shapes = np.array(settings.layer_shapes)
     shapes[~np.isin(np.arange(len(shapes)), settings.voted_layer_indexes)] = 0
-    tables: Tables = {"vote_starts": np.cumsum([0, *shapes.prod(1)], dtype=np.uint32)}
+    tables: Tables = {
+        "vote_starts": np.cumsum([0, *shapes.prod(1)], dtype=np.uint32),
+        "leak_shares": review_votes.LEAK_SHARES,
+        "leak_share_prior": review_votes.LEAK_SHARE_PRIOR,
+    }
     if not settings.initial_levels:  # The firmware fits each version's whitening.
         views = np.frombuffer(settings.calibration_features, "<f2").astype(np.float32)
         return tables | {"calibration_views": views}
     whiteners = whitening.get_whiteners(settings, settings.initial_levels)
     matrices = [matrix for whitener in whiteners for matrix in (whitener.left, whitener.right)]
+    triangles = np.concatenate([matrix[np.tril_indices(len(matrix))] for matrix in matrices])
     return tables | {
         "whitening_starts": np.cumsum([0, *(shapes * (shapes + 1) // 2).sum(1)], dtype=np.uint32),
-        "whitening_triangles": np.concatenate([matrix[np.tril_indices(len(matrix))] for matrix in matrices]),
+        "whitening_triangles": np.rint(triangles * (2**15 - 1) / np.abs(triangles).max()).astype(np.int16),
     }
+
+
+def _read_sources(directory: Traversable) -> dict[str, str]:
+    sources: dict[str, str] = {}
+    for entry in directory.iterdir():
+        if entry.is_dir():
+            sources |= {f"{entry.name}/{name}": text for name, text in _read_sources(entry).items()}
+        elif entry.name.endswith(_SOURCE_SUFFIXES):
+            sources[entry.name] = entry.read_text(encoding="utf-8")
+    return sources
 
 
 def generate_c_sources(model: Model) -> dict[str, str]:
-    """Return the content of each C source file by name."""
-    sources = {
-        file.name: file.read_text(encoding="utf-8")
-        for file in files(__package__).joinpath("firmware").iterdir()
-        if file.name.endswith((".c", ".h"))
-    }
+    """Return the content of each source and build file by its relative path."""
+    sources = _read_sources(files(__package__).joinpath("firmware"))
     notice = f"/* Generated by `maskvote export` for model version {model.version}. Do not edit. */"
     header = [notice, "#ifndef MASKVOTE_MODEL_H", "#define MASKVOTE_MODEL_H", "", "#include <stdint.h>", ""]
     for name, value in _list_constants(model).items():

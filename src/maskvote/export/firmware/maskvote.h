@@ -38,7 +38,14 @@ typedef enum {
     MASKVOTE_SILENT,
     MASKVOTE_INVALID_SAMPLE, /* NaN, or a magnitude above MASKVOTE_MAX_AMPLITUDE */
     MASKVOTE_TOO_FEW_CLIPS,  /* for a vote: the sensor must abstain */
-    MASKVOTE_INVALID_CLIPS   /* for a vote: malformed shared clips, or a feature that is not finite */
+    MASKVOTE_INVALID_CLIPS,  /* for a vote: malformed shared clips, or a feature that is not finite */
+    /* Only maskvote_sensor.h returns the rest. */
+    MASKVOTE_INVALID_IMAGE, /* The provisioning image is absent, damaged or of another format. */
+    MASKVOTE_WRONG_MODEL,   /* The library was exported from another cluster's model than the image's. */
+    MASKVOTE_INVALID_BOARD, /* A required function is NULL, or the flash's geometry is invalid or too small. */
+    MASKVOTE_FOREIGN_STATE, /* The flash has the state of another sensor, cluster, geometry or build; erase it. */
+    MASKVOTE_FLASH_FAILED,
+    MASKVOTE_CRYPTO_FAILED
 } maskvote_status;
 
 /* Why a clip is uncertain. */

@@ -32,7 +32,7 @@ static float compute_deviation(const float *profile, const uint8_t *novelty, int
     return descriptor / scale - (float)center_code / MASKVOTE_CENTER_STEPS;
 }
 
-static int find_recording_causes(const maskvote_clip *clip)
+int maskvote_find_recording_causes(const maskvote_clip *clip)
 {
     uint32_t saturated_count = 0;
     for (int index = 0; index < 2; index++)
@@ -101,16 +101,21 @@ static int find_texture_causes(const float *features, const uint8_t *novelty, bo
     return 0;
 }
 
-maskvote_result maskvote_assess_clip(maskvote_clip *clip, const float features[MASKVOTE_FEATURE_COUNT],
-                                     const maskvote_release *release)
+maskvote_result maskvote_assess_features(const float *features, int recording_causes, const maskvote_release *release,
+                                         float *workspace)
 {
-    float *workspace = clip->buffer.activations;
     const float score = maskvote_score_views(release->levels, features, workspace);
     const bool is_leak = score > release->threshold;
-    int causes = find_recording_causes(clip) | find_sound_causes(features, release->novelty, workspace);
+    int causes = recording_causes | find_sound_causes(features, release->novelty, workspace);
     causes |= find_texture_causes(features, release->novelty, is_leak, workspace);
     const maskvote_result result = {score, is_leak, (uint8_t)causes};
     return result;
+}
+
+maskvote_result maskvote_assess_clip(maskvote_clip *clip, const float features[MASKVOTE_FEATURE_COUNT],
+                                     const maskvote_release *release)
+{
+    return maskvote_assess_features(features, maskvote_find_recording_causes(clip), release, clip->buffer.activations);
 }
 
 static float get_rise_limit(const maskvote_history *history, int band)

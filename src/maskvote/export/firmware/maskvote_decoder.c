@@ -1,6 +1,8 @@
 /* The range decoder for bit planes, and the two mask formats on top of it. */
 #include "maskvote_decoder.h"
 
+#include "maskvote_internal.h"
+
 #define PROBABILITY_COUNT 32u
 #define MIN_RANGE (UINT32_C(1) << 24)
 #define FREQUENCY_SCALE (UINT32_C(1) << 16)
@@ -107,17 +109,16 @@ static bool read_bit(plane_decoder *decoder) {
     return bit;
 }
 
-/* Return the first coded weight from `index` on, or MASKVOTE_WEIGHT_COUNT. */
-static uint32_t find_coded_weight(uint32_t index, const uint32_t *vote_starts) {
+uint32_t maskvote_find_coded_weight(uint32_t index, const uint32_t *vote_starts) {
     for (int layer = 0; vote_starts && layer < MASKVOTE_LAYER_COUNT; layer++)
         if (index == maskvote_layer_starts[layer] && vote_starts[layer] == vote_starts[layer + 1])
             index += maskvote_layer_rows[layer] * maskvote_layer_columns[layer];
     return index;
 }
 
-#define FOR_EACH_CODED_WEIGHT(index)                                               \
-    for (uint32_t index = find_coded_weight(0, vote_starts); index < weight_count; \
-         index = find_coded_weight(index + 1, vote_starts))
+#define FOR_EACH_CODED_WEIGHT(index)                                                        \
+    for (uint32_t index = maskvote_find_coded_weight(0, vote_starts); index < weight_count; \
+         index = maskvote_find_coded_weight(index + 1, vote_starts))
 
 static int get_base_level(const uint8_t *base, uint32_t index) { return base ? base[index] : 0; }
 

@@ -55,7 +55,8 @@ uint32_t maskvote_limit_tones(maskvote_clip *clip, uint32_t count);
 
 /* maskvote_network.c */
 float maskvote_compute_dot_product(const float *first, const float *second, uint32_t count);
-/* Subtract the offsets from one view, and extrapolate the used bands above the clip's Nyquist frequency. */
+/* Subtract the offsets from one view, and extrapolate the used bands above the clip's Nyquist frequency.
+ * `centered` may be `view`. */
 void maskvote_center_view(const float *view, float *centered);
 /* Write the masked weights of one output of `layer`; the last MASKVOTE_BIAS_ROW_COUNT multiply a constant 1. */
 void maskvote_generate_column(const uint8_t *levels, int layer, uint32_t column, float *weights);
@@ -64,5 +65,14 @@ float maskvote_get_inactive_output(int layer);
 /* Return the logit of one view. If not NULL, `is_odd_larger` [pair][channel] records the pairs' maxima. */
 float maskvote_run_forward(const uint8_t *levels, const float *view, float *activations, bool *is_odd_larger);
 float maskvote_score_views(const uint8_t *levels, const float *features, float *activations);
+
+/* maskvote_assessment.c. `workspace` has MASKVOTE_ACTIVATION_COUNT floats. */
+int maskvote_find_recording_causes(const maskvote_clip *clip);
+maskvote_result maskvote_assess_features(const float *features, int recording_causes, const maskvote_release *release,
+                                         float *workspace);
+
+/* maskvote_decoder.c. Return the first weight from `index` on in a layer where `vote_starts` rises, or in any layer
+ * if that is NULL. Return MASKVOTE_WEIGHT_COUNT if there is none. */
+uint32_t maskvote_find_coded_weight(uint32_t index, const uint32_t *vote_starts);
 
 #endif

@@ -26,8 +26,8 @@ void maskvote_center_view(const float *view, float *centered)
 {
     int covered_count = 0;
     for (int feature = 0; feature < MASKVOTE_VIEW_SIZE; feature++) {
-        centered[feature] = view[feature] - maskvote_feature_offsets[feature];
         covered_count += feature < MASKVOTE_FINE_BAND_COUNT && view[feature] > MASKVOTE_COVERED_LEVEL;
+        centered[feature] = view[feature] - maskvote_feature_offsets[feature];
     }
     if (covered_count >= MASKVOTE_USED_BAND_COUNT)
         return;

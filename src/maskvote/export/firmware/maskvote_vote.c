@@ -17,8 +17,7 @@ void maskvote_begin_vote(maskvote_vote *vote, const uint8_t levels[MASKVOTE_WEIG
     vote->step = step;
 }
 
-/* Move the view's deviation from the offsets along the frequency axis, repeating the edge bands. */
-static void shift_frequencies(const float *view, int shift, float *shifted)
+void maskvote_shift_frequencies(const float *view, int shift, float *shifted)
 {
     if (!(view[MASKVOTE_USED_BAND_COUNT - 1] > MASKVOTE_COVERED_LEVEL)) {
         memcpy(shifted, view, MASKVOTE_VIEW_SIZE * sizeof(float));
@@ -109,11 +108,11 @@ void maskvote_run_backward(maskvote_vote *vote, float logit_error, bool adds_gra
 static float run_view(maskvote_vote *vote, const float *view, int shift)
 {
     float *shifted = vote->errors; /* unused until the backward pass */
-    shift_frequencies(view, shift, shifted);
+    maskvote_shift_frequencies(view, shift, shifted);
     return maskvote_run_forward(vote->levels, shifted, vote->activations, vote->is_odd_larger);
 }
 
-float maskvote_add_vote_clip(maskvote_vote *vote, const float features[MASKVOTE_FEATURE_COUNT], bool is_leak)
+float maskvote_add_soft_clip(maskvote_vote *vote, const float *features, float leak_probability)
 {
     for (int feature = 0; feature < MASKVOTE_FEATURE_COUNT; feature++)
         vote->has_invalid_clip |= !isfinite(features[feature]);
@@ -130,12 +129,17 @@ float maskvote_add_vote_clip(maskvote_vote *vote, const float features[MASKVOTE_
     if (highest_view != 0) /* Only the last view's activations are kept, to save RAM. */
         run_view(vote, features + highest_view * MASKVOTE_VIEW_SIZE, shift);
 
-    const float error = 0.5f * tanhf(0.5f * logit) + (is_leak ? -0.5f : 0.5f);
+    const float error = 0.5f * tanhf(0.5f * logit) + (0.5f - leak_probability);
     maskvote_run_backward(vote, error, true);
     vote->squared_errors += error * error;
     vote->clip_count++;
-    vote->leak_count += is_leak;
     return logit;
+}
+
+float maskvote_add_vote_clip(maskvote_vote *vote, const float features[MASKVOTE_FEATURE_COUNT], bool is_leak)
+{
+    vote->leak_count += is_leak;
+    return maskvote_add_soft_clip(vote, features, is_leak);
 }
 
 static uint32_t read_little_endian(const uint8_t *bytes)
@@ -192,6 +196,11 @@ maskvote_status maskvote_finish_vote(maskvote_vote *vote, const uint8_t *shared_
         return MASKVOTE_INVALID_CLIPS;
     if (vote->leak_count == 0 || vote->leak_count == vote->clip_count)
         add_substitute_clip(vote, shared_clips, sensor_index, vote->leak_count == 0);
+    return maskvote_finish_gradient(vote);
+}
+
+maskvote_status maskvote_finish_gradient(maskvote_vote *vote)
+{
     if (vote->has_invalid_clip)
         return MASKVOTE_INVALID_CLIPS;
     const float strength = sqrtf(vote->squared_errors / (float)vote->clip_count) / MASKVOTE_FULL_VOTE_ERROR;
@@ -202,7 +211,7 @@ maskvote_status maskvote_finish_vote(maskvote_vote *vote, const uint8_t *shared_
     return MASKVOTE_OK;
 }
 
-static uint64_t derive_round_key(uint64_t stream, uint32_t round_number)
+uint64_t maskvote_derive_key(uint64_t stream, uint32_t round_number)
 {
     return maskvote_generate_word(maskvote_generate_word(MASKVOTE_SEED, stream), round_number);
 }
@@ -210,8 +219,8 @@ static uint64_t derive_round_key(uint64_t stream, uint32_t round_number)
 void maskvote_encode_vote(const float expected_vote[MASKVOTE_VOTE_BIT_COUNT], uint32_t round_number,
                           uint32_t sensor_index, uint8_t payload[MASKVOTE_VOTE_SIZE_BYTES])
 {
-    const uint64_t slot = maskvote_generate_word(derive_round_key(MASKVOTE_SLOT_STREAM, round_number), sensor_index);
-    const uint64_t dither_key = derive_round_key(MASKVOTE_DITHER_STREAM, round_number);
+    const uint64_t slot = maskvote_generate_word(maskvote_derive_key(MASKVOTE_SLOT_STREAM, round_number), sensor_index);
+    const uint64_t dither_key = maskvote_derive_key(MASKVOTE_DITHER_STREAM, round_number);
     const uint32_t dither_row = (uint32_t)(slot >> 32) % MASKVOTE_DITHER_ROW_COUNT;
     memset(payload, 0, MASKVOTE_VOTE_SIZE_BYTES);
     for (uint32_t bit = 0; bit < MASKVOTE_VOTE_BIT_COUNT; bit++) {

@@ -110,21 +110,27 @@ void maskvote_whiten_gradient(maskvote_vote *vote, int layer)
 
 #else
 
-/* Multiply `count` strided values by a symmetric matrix, of which `triangle` holds each row up to the diagonal. */
-static void multiply_symmetric(const float *triangle, float *values, uint32_t stride, uint32_t count, float *copy)
+/* Multiply `count` strided values by a symmetric matrix, of which `triangle` holds each row up to the diagonal.
+ * Its scale is arbitrary, since each layer of a vote is normalized. */
+static void multiply_symmetric(const int16_t *triangle, float *values, uint32_t stride, uint32_t count, float *copy)
 {
     for (uint32_t row = 0; row < count; triangle += ++row) {
-        copy[row] = values[row * stride];
-        values[row * stride] = maskvote_compute_dot_product(triangle, copy, row + 1);
-        maskvote_add_multiple(values, stride, triangle, copy[row], row);
+        const float value = copy[row] = values[row * stride] / INT16_MAX;
+        float sum = triangle[row] * value;
+        for (uint32_t column = 0; column < row; column++) {
+            const float element = triangle[column];
+            sum += element * copy[column];
+            values[column * stride] += element * value;
+        }
+        values[row * stride] = sum;
     }
 }
 
 void maskvote_whiten_gradient(maskvote_vote *vote, int layer)
 {
     const uint32_t row_count = maskvote_layer_rows[layer], column_count = maskvote_layer_columns[layer];
-    const float *left = maskvote_whitening_triangles + maskvote_whitening_starts[layer];
-    const float *right = left + row_count * (row_count + 1) / 2;
+    const int16_t *left = maskvote_whitening_triangles + maskvote_whitening_starts[layer];
+    const int16_t *right = left + row_count * (row_count + 1) / 2;
     float *values = vote->values + maskvote_vote_starts[layer];
     for (uint32_t column = 0; column < column_count; column++)
         multiply_symmetric(left, values + column, column_count, row_count, vote->activations);

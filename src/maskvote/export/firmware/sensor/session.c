@@ -1,0 +1,168 @@
+#include "session.h"
+
+#include "coap.h"
+
+#define CBOR_BYTE_STRING 0x40u /* plus a size below 24 */
+#define KID_FLAG 0x08u
+#define KID_CONTEXT_FLAG 0x10u
+#define PARTIAL_IV_FIELD_BYTES 5
+#define MAX_ASSOCIATED_BYTES 32
+
+void maskvote_init_session(maskvote_session *session, const maskvote_board *board, const maskvote_config *config,
+                           const maskvote_gateway *gateway, uint32_t generation)
+{
+    uint8_t random[2];
+    board->fill_random(board->context, random, sizeof random);
+    *session = (maskvote_session){
+        .board = board,
+        .config = config,
+        .gateway = gateway,
+        .generation = MASKVOTE_MAX(generation, gateway->generation),
+        .message_id = (uint16_t)(random[0] << 8 | random[1]),
+        .max_datagram_bytes = config->max_datagram_bytes,
+    };
+}
+
+void maskvote_end_session(maskvote_session *session)
+{
+    session->is_open = false;
+    session->pending_count = 0;
+}
+
+void maskvote_set_datagram_limit(maskvote_session *session, uint32_t max_datagram_bytes)
+{
+    if (max_datagram_bytes != session->max_datagram_bytes)
+        maskvote_end_session(session);
+    session->max_datagram_bytes = max_datagram_bytes;
+}
+
+static void write_integer_string(maskvote_writer *writer, uint32_t value, size_t size_bytes)
+{
+    maskvote_write_integer(writer, CBOR_BYTE_STRING + (uint32_t)size_bytes, 1);
+    maskvote_write_integer(writer, value, size_bytes);
+}
+
+/* RFC 8613, 3.2.1: the info is the CBOR array [id, id_context, algorithm 10, type, length]. */
+static bool derive_parameter(const maskvote_session *session, const uint8_t *root_key, bool is_sender, uint8_t *output,
+                             size_t size_bytes)
+{
+    const uint32_t sensor_index = session->config->sensor_index;
+    uint8_t info[MASKVOTE_ID_CONTEXT_SIZE_BYTES + 16];
+    maskvote_writer writer = MASKVOTE_WRITER(info, sizeof info);
+    maskvote_write_bytes(&writer, MASKVOTE_TEXT("\x85"));
+    write_integer_string(&writer, sensor_index, is_sender ? maskvote_get_integer_size(sensor_index) : 0);
+    maskvote_write_integer(&writer, CBOR_BYTE_STRING + MASKVOTE_ID_CONTEXT_SIZE_BYTES, 1);
+    maskvote_write_bytes(&writer, MASKVOTE_SPAN(session->id_context, MASKVOTE_ID_CONTEXT_SIZE_BYTES));
+    const bool is_key = size_bytes == MASKVOTE_KEY_SIZE_BYTES;
+    maskvote_write_bytes(&writer, is_key ? MASKVOTE_TEXT("\x0A\x63Key") : MASKVOTE_TEXT("\x0A\x62IV"));
+    maskvote_write_integer(&writer, (uint32_t)size_bytes, 1);
+    return maskvote_expand_key(MASKVOTE_SPAN(root_key, MASKVOTE_HASH_SIZE_BYTES), MASKVOTE_WRITTEN(writer), output,
+                               size_bytes);
+}
+
+static bool derive_keys(maskvote_session *session)
+{
+    uint8_t info[24], master_secret[MASKVOTE_KEY_SIZE_BYTES], root_key[MASKVOTE_HASH_SIZE_BYTES];
+    maskvote_writer writer = MASKVOTE_WRITER(info, sizeof info);
+    maskvote_write_bytes(&writer, MASKVOTE_TEXT("maskvote pair 1"));
+    maskvote_write_integer(&writer, session->gateway->index, 4);
+    maskvote_write_integer(&writer, session->challenge_generation, 4);
+    return maskvote_expand_key(session->config->secret, MASKVOTE_WRITTEN(writer), master_secret,
+                               sizeof master_secret) &&
+           maskvote_compute_mac(MASKVOTE_TEXT("maskvote 2"), MASKVOTE_TEXT(""),
+                                MASKVOTE_SPAN(master_secret, sizeof master_secret), root_key, sizeof root_key) &&
+           derive_parameter(session, root_key, true, session->sender_key, sizeof session->sender_key) &&
+           derive_parameter(session, root_key, false, session->recipient_key, sizeof session->recipient_key) &&
+           derive_parameter(session, root_key, false, session->common_iv, sizeof session->common_iv);
+}
+
+bool maskvote_open_session(maskvote_session *session, maskvote_span challenge)
+{
+    maskvote_reader reader = MASKVOTE_READER(challenge);
+    const maskvote_span gateway_nonce = maskvote_read_span(&reader, MASKVOTE_SESSION_NONCE_SIZE_BYTES);
+    const uint32_t gateway_limit_bytes = maskvote_read_integer(&reader, 2);
+    const uint32_t generation = maskvote_read_varint(&reader);
+    if (!maskvote_is_read_complete(&reader) || gateway_limit_bytes < MASKVOTE_MIN_DATAGRAM_BYTES ||
+        generation < session->generation)
+        return false;
+
+    uint8_t sensor_nonce[MASKVOTE_SESSION_NONCE_SIZE_BYTES];
+    session->board->fill_random(session->board->context, sensor_nonce, sizeof sensor_nonce);
+    maskvote_writer writer = MASKVOTE_WRITER(session->id_context, sizeof session->id_context);
+    maskvote_write_bytes(&writer, gateway_nonce);
+    maskvote_write_bytes(&writer, MASKVOTE_SPAN(sensor_nonce, sizeof sensor_nonce));
+    maskvote_write_integer(&writer, session->max_datagram_bytes, 2);
+    session->upload_limit_bytes = MASKVOTE_MIN(session->max_datagram_bytes, gateway_limit_bytes);
+    session->challenge_generation = generation;
+    session->sequence_number = session->pending_count = 0;
+    session->is_confirmed = session->is_specification_accepted = session->is_reply_limit_accepted = false;
+    session->is_open = derive_keys(session);
+    return session->is_open;
+}
+
+void maskvote_begin_request(maskvote_session *session, maskvote_writer *writer)
+{
+    const size_t iv_size_bytes = maskvote_get_integer_size(++session->sequence_number);
+    const uint32_t sensor_index = session->config->sensor_index;
+    uint8_t value[MASKVOTE_ID_CONTEXT_SIZE_BYTES + 10];
+    maskvote_writer option = MASKVOTE_WRITER(value, sizeof value);
+    maskvote_write_integer(&option, (uint32_t)iv_size_bytes | KID_FLAG | (session->is_confirmed ? 0 : KID_CONTEXT_FLAG),
+                           1);
+    maskvote_write_integer(&option, session->sequence_number, iv_size_bytes);
+    if (!session->is_confirmed) {
+        maskvote_write_integer(&option, MASKVOTE_ID_CONTEXT_SIZE_BYTES, 1);
+        maskvote_write_bytes(&option, MASKVOTE_SPAN(session->id_context, MASKVOTE_ID_CONTEXT_SIZE_BYTES));
+    }
+    maskvote_write_integer(&option, sensor_index, maskvote_get_integer_size(sensor_index));
+    maskvote_write_option(writer, MASKVOTE_OPTION_OSCORE, MASKVOTE_WRITTEN(option));
+    maskvote_write_integer(writer, MASKVOTE_COAP_PAYLOAD_MARKER, 1);
+}
+
+/* Write the nonce (RFC 8613, 5.2) that a request and its reply share, and return their associated data (5.4). */
+static maskvote_span prepare_exchange(const maskvote_session *session, uint32_t sequence_number,
+                                      uint8_t nonce[MASKVOTE_CCM_NONCE_SIZE_BYTES],
+                                      uint8_t buffer[MAX_ASSOCIATED_BYTES])
+{
+    const uint32_t sensor_index = session->config->sensor_index;
+    const size_t id_size_bytes = maskvote_get_integer_size(sensor_index);
+    const size_t iv_size_bytes = maskvote_get_integer_size(sequence_number);
+    maskvote_writer writer = MASKVOTE_WRITER(nonce, MASKVOTE_CCM_NONCE_SIZE_BYTES);
+    maskvote_write_integer(&writer, (uint32_t)id_size_bytes << 24, 4); /* The ID is padded to 7 bytes. */
+    maskvote_write_integer(&writer, sensor_index, 4);
+    maskvote_write_integer(&writer, 0, PARTIAL_IV_FIELD_BYTES - 4);
+    maskvote_write_integer(&writer, sequence_number, 4);
+    for (size_t index = 0; index < MASKVOTE_CCM_NONCE_SIZE_BYTES; index++)
+        nonce[index] ^= session->common_iv[index];
+
+    /* ["Encrypt0", no header, the encoded array [version 1, [algorithm 10], kid, partial IV, no options]] */
+    writer = MASKVOTE_WRITER(buffer, MAX_ASSOCIATED_BYTES);
+    maskvote_write_bytes(&writer, MASKVOTE_TEXT("\x83\x68" "Encrypt0\x40"));
+    maskvote_write_integer(&writer, CBOR_BYTE_STRING + (uint32_t)(7 + id_size_bytes + iv_size_bytes), 1);
+    maskvote_write_bytes(&writer, MASKVOTE_TEXT("\x85\x01\x81\x0A"));
+    write_integer_string(&writer, sensor_index, id_size_bytes);
+    write_integer_string(&writer, sequence_number, iv_size_bytes);
+    write_integer_string(&writer, 0, 0);
+    return MASKVOTE_WRITTEN(writer);
+}
+
+void maskvote_protect_request(const maskvote_session *session, maskvote_writer *writer, size_t plaintext_offset)
+{
+    uint8_t nonce[MASKVOTE_CCM_NONCE_SIZE_BYTES], buffer[MAX_ASSOCIATED_BYTES];
+    const maskvote_span associated = prepare_exchange(session, session->sequence_number, nonce, buffer);
+    const size_t size_bytes = writer->size_bytes - plaintext_offset;
+    const uint8_t empty_tag[MASKVOTE_TAG_SIZE_BYTES] = {0};
+    maskvote_write_bytes(writer, MASKVOTE_SPAN(empty_tag, sizeof empty_tag));
+    writer->has_failed = writer->has_failed || !maskvote_encrypt(session->sender_key, nonce, associated,
+                                                                 writer->data + plaintext_offset, size_bytes);
+}
+
+bool maskvote_unprotect_reply(maskvote_session *session, uint32_t sequence_number, uint8_t *data, size_t size_bytes)
+{
+    uint8_t nonce[MASKVOTE_CCM_NONCE_SIZE_BYTES], buffer[MAX_ASSOCIATED_BYTES];
+    const maskvote_span associated = prepare_exchange(session, sequence_number, nonce, buffer);
+    if (!maskvote_decrypt(session->recipient_key, nonce, associated, data, size_bytes))
+        return false;
+    session->is_confirmed = true;
+    session->generation = session->challenge_generation;
+    return true;
+}

@@ -1,0 +1,87 @@
+#include "startup.h"
+
+#define OWNER_RECORD "owner"
+/* Records are structures as this build lays them out. A change of one needs a new format, and a migration. */
+#define STATE_FORMAT 1
+#define MIN_BLOCK_SIZE_BYTES 512u
+/* Bounds the names and the small records. littlefs fills at most half of each metadata pair, and at least a quarter. */
+#define METADATA_SIZE_BYTES 2048u
+#define JOURNAL_RECORD_COUNT 2u
+#define JOURNAL_RECORD_BYTES 4088u
+
+typedef struct {
+    uint32_t format, clip_capacity, sensor_index;
+    uint8_t cluster_id[MASKVOTE_CLUSTER_ID_SIZE_BYTES];
+} owner_record;
+
+uint32_t maskvote_get_min_block_count(uint32_t block_size_bytes)
+{
+    const size_t version_bytes = offsetof(maskvote_model_record, packed_levels) +
+                                 MASKVOTE_PACKED_SIZE(MASKVOTE_VOTE_BIT_COUNT, MASKVOTE_LEVEL_BIT_COUNT);
+    const struct {
+        uint32_t record_count;
+        size_t size_bytes;
+    } groups[] = {
+        {MASKVOTE_CLIP_PAGE_COUNT, sizeof(maskvote_clip_page)},
+        {2, version_bytes}, /* and the teacher */
+        {1, sizeof(maskvote_model_record)},
+        {1, sizeof(maskvote_sounds_record)},
+        {1, MASKVOTE_MAX_UPLOAD_BYTES},
+        {1, sizeof(maskvote_download)},
+        {JOURNAL_RECORD_COUNT, JOURNAL_RECORD_BYTES},
+    };
+    if (block_size_bytes < MIN_BLOCK_SIZE_BYTES || block_size_bytes % MASKVOTE_CACHE_SIZE_BYTES)
+        return UINT32_MAX;
+    uint32_t block_count = 2 * MASKVOTE_MAX(2, 4 * METADATA_SIZE_BYTES / block_size_bytes), spare_count = 0;
+    for (size_t index = 0; index < sizeof groups / sizeof *groups; index++) {
+        const uint32_t record_blocks = maskvote_count_record_blocks(block_size_bytes, groups[index].size_bytes);
+        block_count += groups[index].record_count * record_blocks;
+        spare_count = MASKVOTE_MAX(spare_count, record_blocks); /* A record's old content stays until it is replaced. */
+    }
+    return block_count + spare_count;
+}
+
+static bool is_board_valid(const maskvote_board *board)
+{
+    const uint32_t program_bytes = board->flash_program_size_bytes;
+    return board->send_datagram && board->receive_datagram && board->read_flash && board->program_flash &&
+           board->erase_flash && board->read_counter_ms && board->fill_random && board->read_audio && program_bytes &&
+           MASKVOTE_CACHE_SIZE_BYTES % program_bytes == 0 &&
+           board->flash_block_count >= maskvote_get_min_block_count(board->flash_block_size_bytes) &&
+           (uint64_t)board->flash_block_count * board->flash_block_size_bytes <= INT32_MAX;
+}
+
+/* Another sensor's vote or journal must never be sent under this sensor's key. */
+static bool claim_storage(maskvote_storage *storage, const maskvote_config *config)
+{
+    owner_record stored, expected = {STATE_FORMAT, MASKVOTE_CLIP_CAPACITY, config->sensor_index, {0}};
+    memcpy(expected.cluster_id, config->cluster_id.data, sizeof expected.cluster_id);
+    if (maskvote_load_record(storage, OWNER_RECORD, &stored, sizeof stored))
+        return !memcmp(&stored, &expected, sizeof stored);
+    maskvote_save_record(storage, OWNER_RECORD, &expected, sizeof expected);
+    return true;
+}
+
+maskvote_status maskvote_load_sensor(maskvote_sensor *sensor, const maskvote_board *board, maskvote_span image)
+{
+    maskvote_storage *storage = &sensor->storage;
+    memset(sensor, 0, sizeof *sensor);
+    sensor->board = board;
+    storage->has_failed = true; /* until it is mounted, so that a sensor that has not started does nothing */
+    if (!is_board_valid(board))
+        return MASKVOTE_INVALID_BOARD;
+    if (!maskvote_start_crypto())
+        return MASKVOTE_CRYPTO_FAILED;
+    maskvote_status status = maskvote_parse_image(&sensor->config, image);
+    if (status == MASKVOTE_OK)
+        status = maskvote_mount_storage(storage, board);
+    if (status != MASKVOTE_OK)
+        return status;
+    if (!claim_storage(storage, &sensor->config)) {
+        storage->has_failed = true;
+        return MASKVOTE_FOREIGN_STATE;
+    }
+    maskvote_load_models(&sensor->models, &sensor->config, storage, &sensor->workspace.radio.update.base.record);
+    maskvote_load_clips(&sensor->clips, storage, &sensor->workspace.scoring.stage.page);
+    return storage->has_failed ? MASKVOTE_FLASH_FAILED : MASKVOTE_OK;
+}

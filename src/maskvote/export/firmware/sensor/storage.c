@@ -1,0 +1,158 @@
+#include "storage.h"
+
+#define CHECKSUM_SIZE_BYTES 4 /* littlefs checks only its metadata */
+#define READ_SIZE_BYTES 16
+#define ERASE_CYCLES_PER_RELOCATION 500
+
+static int record_result(maskvote_storage *storage, bool has_succeeded)
+{
+    storage->has_failed |= !has_succeeded;
+    return storage->has_failed ? LFS_ERR_IO : LFS_ERR_OK;
+}
+
+static int read_block(const struct lfs_config *config, lfs_block_t block, lfs_off_t offset, void *data, lfs_size_t size)
+{
+    maskvote_storage *storage = config->context;
+    const maskvote_board *board = storage->board;
+    return record_result(storage,
+                         !storage->has_failed &&
+                             board->read_flash(board->context, block * config->block_size + offset, data, size));
+}
+
+static int program_block(const struct lfs_config *config, lfs_block_t block, lfs_off_t offset, const void *data,
+                         lfs_size_t size)
+{
+    maskvote_storage *storage = config->context;
+    const maskvote_board *board = storage->board;
+    offset += block * config->block_size;
+    return record_result(storage, !storage->has_failed && board->program_flash(board->context, offset, data, size));
+}
+
+static int erase_block(const struct lfs_config *config, lfs_block_t block)
+{
+    maskvote_storage *storage = config->context;
+    const maskvote_board *board = storage->board;
+    return record_result(storage,
+                         !storage->has_failed && board->erase_flash(board->context, block * config->block_size));
+}
+
+static int sync_blocks(const struct lfs_config *config)
+{
+    return record_result(config->context, true);
+}
+
+maskvote_status maskvote_mount_storage(maskvote_storage *storage, const maskvote_board *board)
+{
+    memset(storage, 0, sizeof *storage);
+    storage->board = board;
+    storage->config = (struct lfs_config){
+        .context = storage,
+        .read = read_block,
+        .prog = program_block,
+        .erase = erase_block,
+        .sync = sync_blocks,
+        .read_size = READ_SIZE_BYTES,
+        .prog_size = board->flash_program_size_bytes,
+        .block_size = board->flash_block_size_bytes,
+        .block_count = board->flash_block_count,
+        .block_cycles = ERASE_CYCLES_PER_RELOCATION,
+        .cache_size = MASKVOTE_CACHE_SIZE_BYTES,
+        .lookahead_size = sizeof storage->lookahead,
+        .read_buffer = storage->read_cache,
+        .prog_buffer = storage->program_cache,
+        .lookahead_buffer = storage->lookahead,
+    };
+    int error = lfs_mount(&storage->file_system, &storage->config);
+    storage->is_new = error == LFS_ERR_CORRUPT && !storage->has_failed;
+    if (storage->is_new && !(error = lfs_format(&storage->file_system, &storage->config)))
+        error = lfs_mount(&storage->file_system, &storage->config);
+    record_result(storage, !error);
+    return error == LFS_ERR_INVAL ? MASKVOTE_FOREIGN_STATE : error ? MASKVOTE_FLASH_FAILED : MASKVOTE_OK;
+}
+
+uint32_t maskvote_count_record_blocks(uint32_t block_size_bytes, size_t size_bytes)
+{
+    /* Each block after the first starts with a skip list, of two 4-byte pointers on average. */
+    const uint32_t pointer_bytes = 8, payload_bytes = block_size_bytes - pointer_bytes;
+    return ((uint32_t)size_bytes + CHECKSUM_SIZE_BYTES - pointer_bytes + payload_bytes - 1) / payload_bytes;
+}
+
+static bool open_file(maskvote_storage *storage, const char *name, int flags)
+{
+    if (storage->has_failed)
+        return false;
+    storage->file_config.buffer = storage->file_cache;
+    const int error = lfs_file_opencfg(&storage->file_system, &storage->file, name, flags, &storage->file_config);
+    record_result(storage, !error || error == LFS_ERR_NOENT);
+    return !error;
+}
+
+static bool close_file(maskvote_storage *storage)
+{
+    return !record_result(storage, !lfs_file_close(&storage->file_system, &storage->file));
+}
+
+static bool read_file(maskvote_storage *storage, void *data, size_t size_bytes)
+{
+    return lfs_file_read(&storage->file_system, &storage->file, data, (lfs_size_t)size_bytes) ==
+           (lfs_ssize_t)size_bytes;
+}
+
+static bool write_file(maskvote_storage *storage, const void *data, size_t size_bytes)
+{
+    return lfs_file_write(&storage->file_system, &storage->file, data, (lfs_size_t)size_bytes) >= 0;
+}
+
+/* An empty file, which a power cut leaves of a new record, gives a size above any capacity. */
+static size_t get_record_size(maskvote_storage *storage)
+{
+    return (size_t)lfs_file_size(&storage->file_system, &storage->file) - CHECKSUM_SIZE_BYTES;
+}
+
+size_t maskvote_load_record(maskvote_storage *storage, const char *name, void *data, size_t capacity_bytes)
+{
+    size_t size_bytes = 0;
+    if (open_file(storage, name, LFS_O_RDONLY)) {
+        uint32_t checksum;
+        size_bytes = get_record_size(storage);
+        const bool is_intact = size_bytes <= capacity_bytes && read_file(storage, &checksum, sizeof checksum) &&
+                               read_file(storage, data, size_bytes) &&
+                               checksum == lfs_crc(UINT32_MAX, data, size_bytes);
+        if (!close_file(storage) || !is_intact)
+            size_bytes = 0;
+    }
+    memset((uint8_t *)data + size_bytes, 0, capacity_bytes - size_bytes);
+    return size_bytes;
+}
+
+static bool is_record_unchanged(maskvote_storage *storage, const char *name, maskvote_span content, uint32_t checksum)
+{
+    if (!open_file(storage, name, LFS_O_RDONLY))
+        return false;
+    uint8_t stored[64];
+    bool is_equal = get_record_size(storage) == content.size_bytes && read_file(storage, stored, sizeof checksum) &&
+                    !memcmp(stored, &checksum, sizeof checksum);
+    for (size_t offset = 0; offset < content.size_bytes && is_equal; offset += sizeof stored) {
+        const size_t size_bytes = MASKVOTE_MIN(sizeof stored, content.size_bytes - offset);
+        is_equal = read_file(storage, stored, size_bytes) && !memcmp(stored, content.data + offset, size_bytes);
+    }
+    return close_file(storage) && is_equal;
+}
+
+bool maskvote_save_record(maskvote_storage *storage, const char *name, const void *data, size_t size_bytes)
+{
+    if (storage->has_failed)
+        return false;
+    if (!size_bytes) {
+        const int error = lfs_remove(&storage->file_system, name);
+        return !record_result(storage, !error || error == LFS_ERR_NOENT);
+    }
+    const uint32_t checksum = lfs_crc(UINT32_MAX, data, size_bytes);
+    if (is_record_unchanged(storage, name, MASKVOTE_SPAN(data, size_bytes), checksum))
+        return true;
+    /* littlefs commits the truncation and the writes together, when the file is closed. */
+    if (!open_file(storage, name, LFS_O_WRONLY | LFS_O_CREAT | LFS_O_TRUNC))
+        return false;
+    record_result(storage, write_file(storage, &checksum, sizeof checksum) && write_file(storage, data, size_bytes));
+    return close_file(storage);
+}

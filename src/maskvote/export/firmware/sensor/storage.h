@@ -1,0 +1,37 @@
+/* Named records with checksums, on littlefs. After a power cut, a record has its old or its new content. */
+#ifndef MASKVOTE_STORAGE_H
+#define MASKVOTE_STORAGE_H
+
+#include "bytes.h"
+#include "lfs.h"
+#include "maskvote.h"
+#include "maskvote_board.h"
+
+/* A record of up to this size less 4 bytes shares a block with others. A larger one takes whole blocks, and each
+ * save erases as many. */
+#define MASKVOTE_CACHE_SIZE_BYTES 256
+
+typedef struct {
+    const maskvote_board *board;
+    /* Set by the first failed flash operation. Every later one then fails, and the caller must send nothing. */
+    bool has_failed;
+    bool is_new; /* The region had no file system at this start. */
+    lfs_t file_system;
+    lfs_file_t file;
+    struct lfs_config config;
+    struct lfs_file_config file_config;
+    uint8_t read_cache[MASKVOTE_CACHE_SIZE_BYTES], program_cache[MASKVOTE_CACHE_SIZE_BYTES];
+    uint8_t file_cache[MASKVOTE_CACHE_SIZE_BYTES], lookahead[16];
+} maskvote_storage;
+
+maskvote_status maskvote_mount_storage(maskvote_storage *storage, const maskvote_board *board);
+
+uint32_t maskvote_count_record_blocks(uint32_t block_size_bytes, size_t size_bytes);
+
+/* Return the record's size, or 0 if it is absent, damaged or above `capacity_bytes`. Unused bytes become 0. */
+size_t maskvote_load_record(maskvote_storage *storage, const char *name, void *data, size_t capacity_bytes);
+
+/* Return true once the record is durable. Unchanged content is not written again, and size 0 deletes the record. */
+bool maskvote_save_record(maskvote_storage *storage, const char *name, const void *data, size_t size_bytes);
+
+#endif

@@ -1,0 +1,15 @@
+# The tests' programs. builds.py copies this directory beside an export.
+cmake_minimum_required(VERSION 3.21)
+project(maskvote_tests C)
+
+add_subdirectory(../c export)
+target_compile_options(maskvote_model PRIVATE -Werror)
+target_compile_options(maskvote_sensor PRIVATE -Werror)
+add_compile_options(-Wall -Wextra -Werror -fno-strict-aliasing)
+include_directories(../c/sensor)
+
+# For ctypes: the whole library, and accessors of its private state.
+file(GLOB probe_sources CONFIGURE_DEPENDS probes/*.c)
+add_library(probes SHARED ${probe_sources} $<TARGET_OBJECTS:maskvote_sensor> $<TARGET_OBJECTS:maskvote_model>)
+set_target_properties(probes PROPERTIES PREFIX "" SUFFIX "")
+target_link_libraries(probes maskvote::sensor)

@@ -1,0 +1,98 @@
+"""The C sensor's start, records and clip store."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from maskvote.export.provisioning_image import build_image
+from maskvote.protocol.field_messages import LabelValue
+from tests.firmware.board import Flash, Status, create_config, create_network
+from tests.firmware.layers import Layers, get_site_features, start_layers
+
+CLIPS_PER_PAGE = 7  # with the 80 bands of the default settings
+CLIP_CAPACITY = 8 * CLIPS_PER_PAGE
+
+
+def test_image_is_small_and_any_damage_is_refused():
+    sensor = Layers(create_network())
+    image = sensor.image
+    assert len(image) < 10_000  # A real version 0 is a binary mask, which takes 3,768 bytes less.
+    for index in [*range(16), *range(16, len(image), 97), len(image) - 1]:
+        for sensor.image in (image[:index], image[:index] + bytes([image[index] ^ 1]) + image[index + 1 :]):
+            assert sensor.start() is Status.INVALID_IMAGE
+    assert sensor.flash.write_count == 0
+    sensor.image = image + b"\xff" * 100
+    assert sensor.start() is Status.OK
+
+
+def test_image_of_another_model_is_refused():
+    sensor = Layers(network := create_network())
+    parameters = replace(network.parameters, settings=replace(network.parameters.settings, seed=99))
+    sensor.image = build_image(create_config(network), replace(network.enrollment, parameters=parameters))
+    assert sensor.start() is Status.WRONG_MODEL
+
+
+@pytest.mark.parametrize(
+    "geometry", [(8, 4096, 16), (999, 256, 16), (99, 4000, 16), (99, 4096, 3), (99, 4096, 0)]
+)
+def test_invalid_flash_geometry_is_refused(geometry):
+    assert Layers(create_network(), flash=Flash(*geometry)).start() is Status.INVALID_BOARD
+
+
+def test_state_of_another_sensor_or_geometry_is_refused_and_kept():
+    flash = start_layers(network := create_network()).flash
+    write_count = flash.write_count
+    assert Layers(network, sensor_index=1, flash=flash).start() is Status.FOREIGN_STATE
+    assert Layers(network, flash=flash, secret="11" * 32).start() is Status.OK
+    flash.block_count += 1
+    assert Layers(network, flash=flash).start() is Status.FOREIGN_STATE
+    assert flash.write_count == write_count
+
+
+def test_a_damaged_record_counts_as_absent_and_can_be_saved_again():
+    sensor, content = start_layers(), random.Random(0).randbytes(3000)
+    sensor.save_record("record", content)
+    write_count = sensor.flash.write_count
+    assert sensor.save_record("record", content) and sensor.flash.write_count == write_count
+    sensor.flash.data[sensor.flash.data.index(content) + 1000] ^= 1
+    assert sensor.load_record("record") == b""
+    sensor.save_record("record", content)
+    assert sensor.load_record("record") == content
+
+
+def test_a_full_store_keeps_labelled_clips_and_some_of_each_batch():
+    sensor, features = start_layers(), get_site_features()[0]
+    for _ in range(10):
+        sensor.add_clip(features, LabelValue.LEAK)
+    for batch_number in range(1, 21):
+        for _ in range(10):
+            sensor.add_clip(features, batch_number=batch_number)
+    clips = sensor.list_clips()
+    assert [clip.serial for clip in clips if clip.label] == list(range(3, 11))
+    assert len(clips) == CLIP_CAPACITY and clips[-1].serial == 210
+    assert all([clip.batch_number for clip in clips].count(number) >= 3 for number in range(6, 21))
+    sensor.start()
+    assert sensor.list_clips() == clips
+
+
+def test_a_new_clip_does_not_inherit_the_label_of_its_slot():
+    sensor, features = start_layers(), get_site_features()[0]
+    for _ in range(CLIP_CAPACITY):
+        sensor.add_clip(features, LabelValue.NO_LEAK)
+    sensor.call("probe_label_batch", 0, LabelValue.LEAK)
+    sensor.add_clip(features, batch_number=1)
+    sensor.start()
+    assert [clip.label for clip in sensor.list_clips()] == [LabelValue.LEAK] * (CLIP_CAPACITY - 1) + [
+        LabelValue.UNKNOWN
+    ]
+
+
+def test_a_damaged_page_loses_only_its_clips_and_gives_no_vote():
+    sensor = start_layers()
+    for index, features in enumerate(get_site_features()[:20]):
+        sensor.add_clip(features, 1 + index % 2)
+    sensor.flash.data[sensor.flash.data.index(sensor.load_record("clips_000")) + 500] ^= 1
+    assert sensor.compute_vote()[0] is None
+    assert [clip.serial for clip in sensor.list_clips()] == [*range(CLIPS_PER_PAGE + 1, 21)]
+    assert sensor.compute_vote()[0] is not None
