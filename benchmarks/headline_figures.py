@@ -20,7 +20,9 @@ max_district_size = 7000
 miss_rate = 0.4
 late_share = 0.02
 """
-FULL_INVITATION = "[aggregation]\ncohort_size = 1000000\n[radio]\nchannel_count = 64\n"
+FULL_INVITATION = (
+    "[aggregation]\ncohort_size = 1000000\n[radio]\nchannel_count = 64\ngateway_duty_cycle = 1\n"
+)
 LARGEST_GATEWAY = "gateway:30"  # of FULL_SIZE with seed 1
 # By round. The leader's faults are far enough apart for it to return in between.
 FAULTS = {

@@ -22,7 +22,11 @@ def main() -> None:
         run_maskvote("example", directory / "example")
         sizes = draw_district_sizes(1, options.sensors, options.districts)
         files = write_fleet(directory / "fleet.csv", "S", sizes), directory / "example/trusted/labels.csv"
-        duration_s = measure_s(lambda: run_maskvote("init", *files, "-o", directory / "cluster"))
+        duration_s = measure_s(
+            lambda: run_maskvote(
+                "init", *files, "-o", directory / "cluster", "--broadcast-address", "239.255.0.1:5684"
+            )
+        )
     memory_mb = resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss / 1000
     print(f"{options.sensors} sensors: init {duration_s:.1f} s, largest process {memory_mb:.0f} MB")
 

@@ -119,7 +119,8 @@ def create_cluster(benchmark: Benchmark, sensor_count: int, district_count: int,
     benchmark.measure_command("example added --sensors 20 --seed 2")
     channel_count = 1 + int(np.bincount(districts % gateway_count).max() + named_count) // 7000
     benchmark.measure_command(
-        f"init fleet.csv example/trusted/labels.csv -o {CLUSTER} --radio-channel-count {channel_count}"
+        f"init fleet.csv example/trusted/labels.csv -o {CLUSTER} --radio-channel-count {channel_count} "
+        "--gateway-duty-cycle 1"
     )
     for index in range(3):
         store_reports(CLUSTER / f"nodes/cloud-{index}/state", initial_count, initial_count // ALARM_STRIDE)

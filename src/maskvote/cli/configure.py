@@ -6,7 +6,9 @@ import typer
 
 from maskvote.cli.operator_options import FleetSession
 from maskvote.cli.output import print_json
+from maskvote.cli.radio_options import BroadcastAddress, GatewayDutyCycle, validate_radio_options
 from maskvote.errors import InputError
+from maskvote.training.plan_radio import MAX_POLL_INTERVAL_S
 
 if TYPE_CHECKING:
     from maskvote.cloud.api.views import Configuration
@@ -35,8 +37,13 @@ def run_configure_command(
     time_zone: Annotated[
         str | None, typer.Option(help="Of the nights and labels, such as Europe/Oslo.")
     ] = None,
+    gateway_duty_cycle: GatewayDutyCycle = None,
+    broadcast_address: BroadcastAddress = None,
+    poll_interval_s: Annotated[
+        float | None, typer.Option(help="Seconds between an idle sensor's polls. 0: fit the fleet.")
+    ] = None,
 ) -> None:
-    """Change the period, schedule, cohort, releases or alarms. Without options, show them."""
+    """Change the schedule, cohort, radio, releases or alarms. Without options, show them."""
     from maskvote.cloud.api.views import Configuration
     from maskvote.cloud.state.commands import Configure
 
@@ -44,6 +51,8 @@ def run_configure_command(
         raise InputError(f"--round-period-s {round_period_s}: expected 1 to 86400")
     if false_alarms_per_1000 is not None and not 0.001 <= false_alarms_per_1000 <= 100:
         raise InputError(f"--false-alarms-per-1000 {false_alarms_per_1000}: expected 0.001 to 100")
+    if poll_interval_s and not 1 <= poll_interval_s <= MAX_POLL_INTERVAL_S:
+        raise InputError(f"--poll-interval-s {poll_interval_s}: expected 1 to {MAX_POLL_INTERVAL_S:g}, or 0")
     command = Configure(
         round_period_s,
         rounds,
@@ -53,6 +62,9 @@ def run_configure_command(
         release_interval_rounds,
         false_alarms_per_1000,
         time_zone,
+        gateway_duty_cycle,
+        validate_radio_options(gateway_duty_cycle, broadcast_address),
+        poll_interval_s,
     )
     if command != Configure():
         session.commit_command(command, "`maskvote configure` without options shows the new plan.")

@@ -8,8 +8,10 @@ from typing import Annotated
 import typer
 
 from maskvote.atomic_files import create_directory, require_empty_directory
+from maskvote.cli.radio_options import BroadcastAddress, GatewayDutyCycle, validate_radio_options
 from maskvote.errors import InputError
 from maskvote.field.night_calendar import DEFAULT_TIME_ZONE, load_calendar
+from maskvote.training.plan_radio import DEFAULT_DUTY_CYCLE, RadioSettings
 
 
 def run_init_command(
@@ -46,6 +48,8 @@ def run_init_command(
     radio_bits_per_second: Annotated[float, typer.Option(min=1, max=1e12)] = 20000.0,
     radio_seconds_per_hour: Annotated[float, typer.Option(min=0.1, max=3600, help="Per sensor.")] = 30.0,
     radio_channel_count: Annotated[int, typer.Option(min=1, max=10**6, help="Per gateway.")] = 1,
+    gateway_duty_cycle: GatewayDutyCycle = DEFAULT_DUTY_CYCLE,
+    broadcast_address: BroadcastAddress = None,
     time_zone: Annotated[
         str | None,
         typer.Option(envvar="MASKVOTE_TIME_ZONE", help="Such as Europe/Oslo. Default: this machine's."),
@@ -65,10 +69,17 @@ def run_init_command(
     from maskvote.recordings.manifests import load_trusted_clips
     from maskvote.release.advice import describe_missing_clips
     from maskvote.release.gate import count_missing_clips
-    from maskvote.training.plan_radio import RadioSettings
 
     if math.isnan((round_period_s or 0) + radio_bits_per_second + radio_seconds_per_hour):
         raise InputError("--round-period-s and the --radio options must be numbers, not nan")
+    radio = RadioSettings(
+        radio_bits_per_second,
+        radio_seconds_per_hour,
+        radio_channel_count,
+        gateway_duty_cycle=gateway_duty_cycle or DEFAULT_DUTY_CYCLE,
+        broadcast_address=validate_radio_options(gateway_duty_cycle, broadcast_address) or "",
+        is_sized_for_failover=True,
+    )
     require_empty_directory(output_directory)
     time_zone = load_calendar(_get_local_time_zone() if time_zone is None else time_zone).zone.key
     start_model, feature_version = None if model is None else load_model(model), FEATURE_VERSION
@@ -85,7 +96,7 @@ def run_init_command(
     parameters, description = plan_parameters(
         fleet_file,
         clips,
-        RadioSettings(radio_bits_per_second, radio_seconds_per_hour, radio_channel_count),
+        radio,
         seed,
         rounds,
         round_period_s,

@@ -146,6 +146,8 @@ class GatewayNode:
             "connected_clouds": sum(name in self._peers for name in CLOUD_NAMES),
             "connected_partners": sum(name not in CLOUD_NAMES for name in self._peers),
             "channel_occupancy": self.intake.radio_meter.use.channel_occupancy,
+            "duty_cycle": self.intake.duty_cycle.measure_duty_cycle(),
+            "duty_cycle_limit": self.intake.duty_cycle.radio.gateway_duty_cycle,
         }
 
     def _forget_leader(self, peer: str) -> None:

@@ -2,7 +2,10 @@
 
 from functools import partial
 
+from msgspec.structs import replace
+
 from maskvote.gateway.district_set import DistrictSet
+from maskvote.gateway.duty_cycle import DutyCycleLimiter
 from maskvote.gateway.held_version import HeldVersion
 from maskvote.gateway.outcomes import OutcomeLedger
 from maskvote.gateway.radio_meter import RadioMeter
@@ -25,6 +28,7 @@ from maskvote.protocol.sensor_messages import (
 from maskvote.protocol.versions import CertifiedVersion
 from maskvote.protocol.votes import Outcome, VoteStatus, is_payload_size_valid
 from maskvote.runtime.host import Host
+from maskvote.training.plan_radio import RadioSettings
 
 
 class VoteIntake:
@@ -47,7 +51,11 @@ class VoteIntake:
         self.districts = DistrictSet(host, gateway_index, self.vote_log, config.replication_timeout_s)
         self.reports = ReportRelay(host, self._get_key_generation)
         self.radio_meter = RadioMeter(config.radio_bits_per_second, host.duration_clock.get_time_s)
-        self.admission = AdmissionControl()
+        self._default_radio = RadioSettings(config.radio_bits_per_second)
+        self.duty_cycle = DutyCycleLimiter(host.duration_clock.get_time_s)
+        if held.assignment is not None:
+            self.duty_cycle.set_radio(held.assignment.parameters.radio or self._default_radio)
+        self.admission = AdmissionControl(self.duty_cycle)
         self._deadline_s = self._leader_change_s = host.duration_clock.get_time_s()
 
     # Updates from the cloud
@@ -57,6 +65,7 @@ class VoteIntake:
         assert self._held.assignment is not None
         self.parameters, self.certified = self._held.assignment.parameters, update.certified
         self.vote_size_bytes = self.parameters.settings.vote_size_bytes
+        self.duty_cycle.set_radio(self.parameters.radio or self._default_radio)
         for district in self.districts:
             district.set_cohort(self._held.key.round_number, update.cohorts[district.index])
             district.set_review_plan(update.review_plans.get(district.index))
@@ -94,6 +103,7 @@ class VoteIntake:
     def update_radio_use(self) -> None:
         channel_count = self.parameters.radio.channel_count if self.parameters.radio else 1
         self.radio_meter.update_use(self.parameters.round_period_s, channel_count)
+        self.radio_meter.use = replace(self.radio_meter.use, duty_cycle=self.duty_cycle.measure_duty_cycle())
 
     def set_leader(self, leader: str | None) -> None:
         if leader != self.leader:

@@ -10,7 +10,7 @@ from maskvote.protocol.cohorts import UNLIMITED_RADIO
 from maskvote.protocol.registry import ClusterParameters
 from maskvote.protocol.sensor_messages import Participation
 from maskvote.protocol.votes import VoteStatus
-from maskvote.training.plan_radio import estimate_airtimes
+from maskvote.training.plan_radio import compute_spacings, estimate_airtimes
 
 # In round periods. Wake times start after the commit is expected, and leave time for retries and failover.
 WAKE_WINDOW_START, WAKE_WINDOW_LENGTH = 0.1, 0.6
@@ -45,9 +45,11 @@ class WakePlanner:
     def plan_wake(self, sensor_index: int, is_abstaining: bool, lacks_release: bool) -> WakePlan:
         """Answer a fetch, and record an invited sensor's abstention."""
         intake = self._intake
-        if intake.parameters is not self._parameters:  # Each assignment has its own object.
-            self._apply_assignment()
         district = intake.districts.sensor_districts[sensor_index]
+        plan = district.invitations.cohort.plan
+        # Each assignment has its own object.
+        if intake.parameters is not self._parameters or plan.poll_interval_s != self._slots.poll_interval_s:
+            self._apply_assignment(plan.poll_interval_s)
         position, status = district.positions[sensor_index], intake.get_vote_status(sensor_index)
         participation = Participation.NOT_INVITED if status is None else _PARTICIPATIONS[status]
         if status is None and intake.is_invited(sensor_index):
@@ -56,7 +58,7 @@ class WakePlanner:
             else:
                 participation = Participation.VOTE_NEEDED
         now_s, period_s = intake.host.duration_clock.get_time_s(), intake.parameters.round_period_s
-        remaining_s, plan = intake.get_remaining_s(), district.invitations.cohort.plan
+        remaining_s = intake.get_remaining_s()
         is_voting = participation is not Participation.NOT_INVITED
         sleep_s, retry_periods = self._find_vote_sleep_s(district, position, is_voting, remaining_s), 1
         if sleep_s is None:
@@ -74,16 +76,19 @@ class WakePlanner:
         duration_s = self._slots.duration_s
         slots_end_s = now_s + duration_s - -self._compute_first_slot_s(remaining_s) % plan.poll_interval_s
         deferred_s = intake.admission.queue_download(sensor_index, now_s, slots_end_s, duration_s)
-        return WakePlan(participation, min(sleep_s, deferred_s - now_s), retry_periods, False)
+        sleep_s = min(
+            sleep_s if intake.certified.version.is_training else plan.max_sleep_s, deferred_s - now_s
+        )
+        return WakePlan(participation, sleep_s, retry_periods, False)
 
-    def _apply_assignment(self) -> None:
+    def _apply_assignment(self, poll_interval_s: float) -> None:
         parameters = self._parameters = self._intake.parameters
         radio, settings = parameters.radio or UNLIMITED_RADIO, parameters.settings
         airtimes = estimate_airtimes(radio, settings.vote_bit_count, settings.mask_bit_count)
         self._intake.admission.set_radio(radio, airtimes)
-        download_s = airtimes.release_s / radio.channel_count
+        spacing_s = compute_spacings(radio, airtimes).download_s
         min_duration_s = WAKE_WINDOW_LENGTH * parameters.round_period_s
-        self._slots = RolloutSlots(self._intake.districts, download_s, min_duration_s)
+        self._slots = RolloutSlots(self._intake.districts, spacing_s, min_duration_s, poll_interval_s)
 
     def _count_later_rounds(self) -> int:
         """Return how many rounds follow the open one, or -1 after the schedule."""
@@ -126,15 +131,17 @@ class WakePlanner:
         )
         assert schedule is not None
         phase = district.get_wake_phase(position)
-        # Polls recur before and after the sensor's rollout slot.
-        slot_s = self._compute_first_slot_s(remaining_s) + self._slots.get_delay_s(district, position)
+        first_slot_s = self._compute_first_slot_s(remaining_s)
+        slot_s = first_slot_s + self._slots.get_delay_s(district, position)
         min_sleep_s = plan.max_sleep_s - plan.poll_interval_s
         if version.is_training or schedule.is_release_pending:  # The slot itself must not be skipped.
             waited_s = max(0.0, (schedule.attempt + 1) * period_s - remaining_s)
             backoff_s = max(BACKOFF_FACTOR * waited_s, period_s * WAKE_WINDOW_LENGTH / 2) * (1 + phase)
             if max(slot_s, backoff_s) <= plan.max_sleep_s and (slot_s > 0 or not schedule.is_paused):
                 return max(slot_s, backoff_s)
-        sleep_s = (slot_s - min_sleep_s) % plan.poll_interval_s + min_sleep_s
+        # Polls fill their interval evenly, so that the downloads of a rollback can use all of it.
+        poll_s = first_slot_s + self._slots.get_phase(district, position) * plan.poll_interval_s
+        sleep_s = (poll_s - min_sleep_s) % plan.poll_interval_s + min_sleep_s
         if version.is_training and not schedule.is_paused and min_sleep_s > period_s:
             periods, offset = divmod((sleep_s - remaining_s) / period_s, 1)
             return remaining_s + period_s * (periods + POLL_WINDOW_START + POLL_WINDOW_LENGTH * offset)

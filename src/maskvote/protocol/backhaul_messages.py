@@ -113,6 +113,7 @@ class RadioUse(Message, frozen=True):
     hourly_max_sensor_bytes: Count = 0
     hourly_top_bytes: Annotated[dict[int, Count], msgspec.Meta(max_length=64)] = {}
     is_hour_complete: bool = False  # False within an hour of a start, or a change of a district's gateways
+    duty_cycle: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0  # in the last hour
 
 
 class RadioReport(Message, frozen=True, tag=69):

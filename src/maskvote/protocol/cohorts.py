@@ -75,5 +75,5 @@ def add_sleep_limit(
     if invites_everyone and version.is_training:
         sleep_s += wait_s
     else:
-        sleep_s = max(sleep_s, planner.compute_poll_interval_s(period_s) * MAX_SLEEP_FACTOR)
+        sleep_s = max(sleep_s, planner.rollout.compute_poll_interval_s(period_s) * MAX_SLEEP_FACTOR)
     return msgspec.structs.replace(version, max_sleep_s=math.ceil(sleep_s), invites_everyone=invites_everyone)

@@ -145,7 +145,13 @@ async def _run_cluster(
     history = HistoryWriter(directory.history, CONTROLLER_NAME)
     radio = scenario.radio
     history.append_record(
-        RunStarted(time.time(), len(plan.sensor_names), radio.bits_per_second, radio.seconds_per_hour)
+        RunStarted(
+            time.time(),
+            len(plan.sensor_names),
+            radio.bits_per_second,
+            radio.seconds_per_hour,
+            radio.gateway_duty_cycle,
+        )
     )
     cluster = LocalCluster(plan, directory, fork_server, shared_state)
     sensors = SensorPool(plan, cluster, directory, fork_server)

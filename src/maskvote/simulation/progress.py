@@ -111,6 +111,7 @@ class ProgressDisplay:
             "{radio_seconds_worst_hour:.1f} s in the worst hour"
         ).format_map(summary)
         lines["Busiest channel"] = f"{summary['channel_occupancy_max']:.0%} occupied in its worst period"
+        lines["Busiest gateway"] = f"transmits for {summary['gateway_duty_cycle_max']:.1%} of its worst hour"
         if (duration_s := summary["training_duration_s"]) is not None:
             lines["Simulated time"] = f"{duration_s / 3600:.1f} h until 99% of the sensors have the result"
         lines["Votes"] = (

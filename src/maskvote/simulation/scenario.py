@@ -11,6 +11,7 @@ from msgspec import Meta
 
 from maskvote.model.settings import MAX_WIDTH
 from maskvote.training.plan import choose_round_count
+from maskvote.training.plan_radio import DEFAULT_DUTY_CYCLE, MIN_DUTY_CYCLE
 
 MAX_SENSOR_COUNT = 2_000_000
 MAX_DISTRICT_COUNT = 4_000
@@ -89,6 +90,8 @@ class RadioTable(Table, frozen=True, kw_only=True):
     duplicate_rate: Share = 0.0
     reorder_rate: Share = 0.0
     max_datagram_bytes: Annotated[int, Meta(ge=64, le=65000)] = 1024
+    gateway_duty_cycle: Annotated[float, Meta(ge=MIN_DUTY_CYCLE, le=1)] = DEFAULT_DUTY_CYCLE
+    broadcast: bool = True
 
 
 class BackhaulTable(Table, frozen=True, kw_only=True):

@@ -232,6 +232,7 @@ def build_summary(plan: RunPlan, verdict: Verdict, measurements: Measurements) -
         "radio_seconds_max": float(airtime.total[is_honest].max(initial=0)),
         "radio_seconds_worst_hour": float(airtime.worst_hour[is_honest].max(initial=0)),
         "channel_occupancy_max": float(radio.occupancies.max()),
+        "gateway_duty_cycle_max": min(1.0, verdict.max_duty_cycle),
         "listening_seconds_mean": float(radio.cumulative_listening_s[-1]),
         "rollout_seconds_mean": radio.rollout_s,
         "rollout_channel_occupancy": float(radio.occupancies[-1]),

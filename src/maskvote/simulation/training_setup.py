@@ -19,6 +19,8 @@ from maskvote.training.plan_radio import RadioSettings
 from maskvote.training.pretraining import create_pretrained_settings
 from maskvote.training.round_counts import choose_round_counts
 
+BROADCAST_ADDRESS = "127.255.255.255:5684"  # The simulated medium carries the frames; nothing is sent there.
+
 
 def load_fleet_data(
     scenario: Scenario,
@@ -68,7 +70,13 @@ def plan_scenario(
     """Choose what `scenario` omits. Unlike `init`, accept settings that cannot fit, to show their effect."""
     table, districts = scenario.radio, create_ring_districts([""] * len(scenario.get_district_sizes()))
     radio = RadioSettings(
-        table.bits_per_second, table.seconds_per_hour, table.channel_count, table.max_datagram_bytes
+        table.bits_per_second,
+        table.seconds_per_hour,
+        table.channel_count,
+        table.max_datagram_bytes,
+        table.gateway_duty_cycle,
+        BROADCAST_ADDRESS if table.broadcast else "",
+        is_sized_for_failover=True,
     )
     cells = registry.get_cells()
     is_automatic = scenario.rounds is None and settings.round_count == scenario.get_round_count()

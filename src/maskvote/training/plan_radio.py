@@ -13,6 +13,8 @@ SESSION_BYTES, POLL_BYTES, VOTE_OVERHEAD_BYTES, CERTIFICATE_BYTES, BLOCK_OVERHEA
     140,
     75,
 )
+# The gateway's part of a session's, a poll's and a vote's bytes, and what a broadcast's announcement adds.
+CHALLENGE_BYTES, POLL_REPLY_BYTES, VOTE_REPLY_BYTES, ANNOUNCEMENT_BYTES = 64, 72, 65, 15
 # Generous sizes of the deltas from version 0, per voted weight and per mask bit (journal/radio-plan.md).
 VERSION_BITS_PER_WEIGHT, RELEASE_BITS_PER_MASK_BIT = 2.2, 0.8
 
@@ -24,7 +26,17 @@ REVIEW_OCCUPANCY = 0.32
 # Above this share of a period, a gateway defers releases. It does not see all datagrams that collide.
 ADMISSION_OCCUPANCY = 0.4
 
+# First contacts are not scheduled by the gateway, and unslotted random access collapses above 18%.
+FIRST_CONTACT_OCCUPANCY = 0.15
+
+DEFAULT_DUTY_CYCLE, MIN_DUTY_CYCLE, DUTY_CYCLE_WINDOW_S = 0.1, 0.001, 3600.0
+# A gateway can save its airtime for this long. The margin covers clock drift and the radio's queue.
+CREDIT_LIFETIME_S, DUTY_CYCLE_MARGIN_S = 360.0, 40.0
+PLANNED_DUTY_SHARE = 0.85  # of the sustained duty cycle; the rest is for retries, reports and broadcasts
+
+MAX_POLL_INTERVAL_S = 11 * 3600.0  # Sensors accept a sleep of at most 12 h.
 MIN_BROADCAST_SENSOR_COUNT = 128  # A gateway with fewer sensors of its own sends releases by unicast.
+BROADCAST_REPAIR_SHARE = 0.01  # of the sensors, which download a broadcast release by unicast
 
 
 class RadioSettings(msgspec.Struct, frozen=True):
@@ -32,7 +44,8 @@ class RadioSettings(msgspec.Struct, frozen=True):
     airtime. The defaults are those of a cluster whose log predates the field.
 
     `gateway_duty_cycle` is the share of any hour in which a gateway may transmit, summed over its channels; 1
-    means no limit. Without a `broadcast_address`, releases go by unicast.
+    means no limit. Without a `broadcast_address`, releases go by unicast. A `poll_interval_s` of None is
+    fitted to the fleet. With `is_sized_for_failover`, it has room for a rollout after one gateway's failure.
     """
 
     bits_per_second: float = 20000.0
@@ -41,6 +54,23 @@ class RadioSettings(msgspec.Struct, frozen=True):
     max_datagram_bytes: int = 1024
     gateway_duty_cycle: float = 1.0
     broadcast_address: str = ""
+    poll_interval_s: float | None = None
+    is_sized_for_failover: bool = False
+
+    @property
+    def sustained_duty_cycle(self) -> float:
+        """The airtime that a gateway earns per second. An hour can also spend what was saved before it."""
+        if self.gateway_duty_cycle >= 1:
+            return math.inf
+        span_s = DUTY_CYCLE_WINDOW_S + CREDIT_LIFETIME_S + DUTY_CYCLE_MARGIN_S
+        return self.gateway_duty_cycle * DUTY_CYCLE_WINDOW_S / span_s
+
+    def compute_spacing_s(self, airtime_s: float, downlink_s: float, occupancy: float) -> float:
+        """Return the time between exchanges that keeps both the channels' `occupancy` and the duty cycle."""
+        return max(
+            airtime_s / self.channel_count / occupancy,
+            downlink_s / PLANNED_DUTY_SHARE / self.sustained_duty_cycle,
+        )
 
 
 class Airtimes(NamedTuple):
@@ -60,10 +90,48 @@ class Airtimes(NamedTuple):
         return self.first_contact_s + self.poll_s + self.vote_s + self.release_s
 
 
+class Spacings(NamedTuple):
+    """The seconds of a rollout that a gateway needs per sensor, for each kind of exchange.
+
+    `broadcast_s` is a poll that announces a window, with its share of the repairs.
+    """
+
+    session_s: float
+    poll_s: float
+    download_s: float
+    broadcast_s: float
+
+
 def estimate_transfer_s(bits_per_second: float, max_datagram_bytes: int, size_bytes: float) -> float:
     """Return the airtime that a body of `size_bytes` adds to an exchange."""
     extra_block_count = math.floor(size_bytes / (max_datagram_bytes + 48 - BLOCK_OVERHEAD_BYTES))
     return 8 * (size_bytes + extra_block_count * BLOCK_OVERHEAD_BYTES) / bits_per_second
+
+
+def estimate_downlink_airtimes(radio: RadioSettings, airtimes: Airtimes) -> Airtimes:
+    """Return the part of `airtimes` in which the gateway transmits."""
+    challenge_s, poll_s, receipt_s = (
+        8 * size_bytes / radio.bits_per_second
+        for size_bytes in (CHALLENGE_BYTES, POLL_REPLY_BYTES, VOTE_REPLY_BYTES)
+    )
+    return airtimes._replace(
+        first_contact_s=challenge_s + poll_s,
+        poll_s=poll_s,
+        vote_s=poll_s + airtimes.teacher_s + receipt_s,  # A version has a teacher's size.
+        release_s=poll_s + airtimes.release_s - airtimes.poll_s,
+    )
+
+
+def compute_spacings(radio: RadioSettings, airtimes: Airtimes) -> Spacings:
+    downlink = estimate_downlink_airtimes(radio, airtimes)
+    announcement_s = 8 * ANNOUNCEMENT_BYTES / radio.bits_per_second
+
+    def list_durations_s(times: Airtimes) -> tuple[float, ...]:
+        broadcast_s = times.poll_s + announcement_s + BROADCAST_REPAIR_SHARE * times.release_s
+        return times.first_contact_s - times.poll_s, times.poll_s, times.release_s, broadcast_s
+
+    pairs_s = zip(list_durations_s(airtimes), list_durations_s(downlink), strict=True)
+    return Spacings(*(radio.compute_spacing_s(*pair_s, ROLLOUT_OCCUPANCY) for pair_s in pairs_s))
 
 
 def estimate_airtimes(

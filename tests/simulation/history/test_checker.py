@@ -267,6 +267,14 @@ TAMPERINGS = {
     "P6: 1 sensors exceeded the budget of 30 s": lambda history: alter_table(
         history, "datagrams", 2, lambda rows: np.repeat(set_column("size_bytes", 1000)(rows)[:1], 75)
     ),
+    "P13: gateway 99 transmitted for 10.003% of one hour": lambda history: alter_table(
+        history,
+        "transmissions",
+        2,
+        lambda rows: np.array(
+            [(99, 4.19 * index, 1000) for index in range(859)] * (0 in rows["gateway"]), rows.dtype
+        ),
+    ),
     "nonce: gateway 0 encrypted two replies": lambda history: alter_records(
         history,
         records.SensorBatch,

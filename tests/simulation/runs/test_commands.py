@@ -129,7 +129,8 @@ def test_overloaded_channel_loses_the_votes_that_more_channels_carry(tmp_path):
         "aggregation": {"cohort_size": 150},
     }
     overloaded, spread = (
-        run_scenario_keys(tmp_path, **keys, radio={"channel_count": count}) for count in (1, 64)
+        run_scenario_keys(tmp_path, **keys, radio={"channel_count": count, "gateway_duty_cycle": 1})
+        for count in (1, 64)
     )
     assert overloaded["rounds"][1]["votes_counted"] < 130 < spread["rounds"][1]["votes_counted"]
     assert overloaded["channel_occupancy_max"] > 0.9 > 0.2 > spread["channel_occupancy_max"]

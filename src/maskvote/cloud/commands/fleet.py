@@ -126,8 +126,8 @@ def validate_rollout(state: ClusterState, parts: dict[str, object]) -> None:
     assert isinstance(fleet, Fleet) and isinstance(topology, Topology)
     if fleet is not state.next_fleet or topology is not state.topology:
         settings, radio = state.next_parameters.settings, state.next_parameters.radio
-        planner = create_planner(settings, radio, fleet, topology.districts)
-        previous = create_planner(settings, radio, state.next_fleet, state.topology.districts)
+        planner = create_planner(settings, radio, fleet, topology.districts).rollout
+        previous = create_planner(settings, radio, state.next_fleet, state.topology.districts).rollout
         if planner.min_rollout_s > previous.min_rollout_s:
             planner.validate_rollout()
 

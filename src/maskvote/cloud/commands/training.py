@@ -19,6 +19,7 @@ from maskvote.consensus.storage import DamagedEntryError
 from maskvote.errors import InputError
 from maskvote.model.clips import LabelledClips
 from maskvote.model.mask import Publication
+from maskvote.protocol.broadcast_address import parse_broadcast_address
 from maskvote.protocol.cohorts import create_planner, get_schedule
 from maskvote.protocol.entries import EntryRecord, decode_record
 from maskvote.protocol.registry import ClusterParameters
@@ -139,6 +140,20 @@ def _restart_learning(state: ClusterState, start: Publication) -> LearningState:
     return restart_schedule(settings, state.learning, start)
 
 
+def _list_radio_changes(command: Configure) -> dict[str, object]:
+    """A cluster that predates `is_sized_for_failover` keeps its poll interval until one of these changes."""
+    changes: dict[str, object] = {}
+    if command.gateway_duty_cycle is not None:
+        changes["gateway_duty_cycle"] = command.gateway_duty_cycle
+    if command.broadcast_address is not None:
+        changes["broadcast_address"] = command.broadcast_address
+    if command.broadcast_address:
+        parse_broadcast_address(command.broadcast_address)
+    if command.poll_interval_s is not None:
+        changes["poll_interval_s"] = command.poll_interval_s or None
+    return changes | {"is_sized_for_failover": True} if changes or command.is_fitted else {}
+
+
 def configure_cluster(state: ClusterState, command: Configure) -> Parts:
     """The release settings apply at once, and the schedule with the next version."""
     values = {
@@ -149,14 +164,15 @@ def configure_cluster(state: ClusterState, command: Configure) -> Parts:
     parts: Parts = {"control": msgspec.structs.replace(state.control, **changed)}
     parameters, fleet = state.next_parameters, state.next_fleet
     requested = command.rounds, command.round_period_s, command.cohort_size
-    if not command.is_fitted and not any(requested):
+    radio_changes = _list_radio_changes(command)
+    if not radio_changes and not any(requested):
         return parts
-    if parameters.radio is None:  # The cluster was created without a channel plan.
+    if (radio := parameters.radio) is None:  # The cluster was created without a channel plan.
         budget = state.read_part(OPERATIONS_PART, Operations).radio_budget
         radio = RadioSettings(
             bits_per_second=budget.bits_per_second, seconds_per_hour=budget.seconds_per_hour
         )
-        parameters = msgspec.structs.replace(parameters, radio=radio)
+    parameters = msgspec.structs.replace(parameters, radio=msgspec.structs.replace(radio, **radio_changes))
     planner = create_next_planner(state, parameters)
     if command.is_fitted:
         requested = astuple(planner.choose_valid_schedule(*requested))[:3]

@@ -11,6 +11,7 @@ from maskvote.errors import InputError
 from maskvote.protocol.config import Address
 from maskvote.protocol.keys import KeySet
 from maskvote.recordings.tables import normalize_identifier
+from maskvote.training.plan_radio import MAX_POLL_INTERVAL_S, MIN_DUTY_CYCLE
 
 MAX_SENSOR_COUNT = 2_000_000
 MAX_COHORT_SIZE = 10**9  # Any size from the fleet's on invites every sensor.
@@ -78,6 +79,9 @@ class Configure(BaseCommand, frozen=True, tag="configure"):
     release_interval_rounds: RoundCount | None = None
     false_alarms_per_1000: Annotated[float, msgspec.Meta(ge=0.001, le=100)] | None = None
     time_zone: Annotated[str, msgspec.Meta(max_length=64)] | None = None
+    gateway_duty_cycle: Annotated[float, msgspec.Meta(ge=MIN_DUTY_CYCLE, le=1)] | None = None
+    broadcast_address: Annotated[str, msgspec.Meta(max_length=100)] | None = None  # empty for unicast
+    poll_interval_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_POLL_INTERVAL_S)] | None = None  # 0: fitted
 
 
 class Restore(BaseCommand, frozen=True, tag="restore"):

@@ -23,7 +23,7 @@ from maskvote.runtime.logs import configure_logging
 from maskvote.runtime.shell import ShellHooks
 from maskvote.simulation.attacks.lying_gateway import forge_report
 from maskvote.simulation.cluster import messages
-from maskvote.simulation.cluster.admission import OutOfOrderAdmission
+from maskvote.simulation.cluster.admission import OutOfOrderAdmission, attach_duty_cycle
 from maskvote.simulation.cluster.fork_server import watch_channel
 from maskvote.simulation.cluster.logical_clock import LogicalClock
 from maskvote.simulation.cluster.shared_state import get_shared_state
@@ -109,7 +109,8 @@ class NodeAgent:
     def attach_node(self, node: CloudNode | GatewayNode) -> None:
         self._node = node
         if isinstance(node, GatewayNode):
-            node.intake.admission = OutOfOrderAdmission()
+            attach_duty_cycle(node.intake.duty_cycle, node.index)
+            node.intake.admission = OutOfOrderAdmission(node.intake.duty_cycle)
         self._recorder.attach_node(node)
         watch_channel(self._channel, self._read_requests)
 

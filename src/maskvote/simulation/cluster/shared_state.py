@@ -25,7 +25,7 @@ class SharedState:
 
     The sensors' processes write `gateway_times_s`, the arrival time of each gateway's current request, and
     `channel_loads`. That time runs ahead of `time_s` within a period, and decreases when a sensor is resumed.
-    The controller writes the rest.
+    Each gateway keeps its maximum in `gateway_latest_times_s`. The controller writes the rest.
     """
 
     def __init__(self) -> None:
@@ -34,6 +34,7 @@ class SharedState:
         node_count = CLOUD_NODE_COUNT + MAX_DISTRICT_COUNT
         self.timer_due_times_s = memoryview(mmap.mmap(-1, 8 * node_count)).cast("d")
         self.gateway_times_s = memoryview(mmap.mmap(-1, 8 * MAX_DISTRICT_COUNT)).cast("d")
+        self.gateway_latest_times_s = memoryview(mmap.mmap(-1, 8 * MAX_DISTRICT_COUNT)).cast("d")
         self.channel_loads = memoryview(mmap.mmap(-1, 8 * MAX_DISTRICT_COUNT)).cast("d")
         self.radio_ports = memoryview(mmap.mmap(-1, 2 * MAX_DISTRICT_COUNT)).cast("H")
         self.radio_states = memoryview(mmap.mmap(-1, MAX_DISTRICT_COUNT))

@@ -11,7 +11,14 @@ from maskvote.simulation.history.durability_checks import check_durability
 from maskvote.simulation.history.files import measure_file_sizes
 from maskvote.simulation.history.loading import History, Violation, load_history
 from maskvote.simulation.history.log_checks import check_log, check_versions
-from maskvote.simulation.history.radio_checks import Airtime, check_budget, check_nonces, measure_airtime
+from maskvote.simulation.history.radio_checks import (
+    Airtime,
+    check_budget,
+    check_duty_cycles,
+    check_nonces,
+    measure_airtime,
+    measure_duty_cycles,
+)
 from maskvote.simulation.history.recomputation import recompute_rounds
 from maskvote.simulation.history.records import DiskContents, HistoryClosed, RunStarted
 from maskvote.simulation.history.release_checks import check_releases
@@ -30,6 +37,7 @@ PROMISES = {
     "P4": "no round commits with fewer than 60% of the gateways",
     "P6": "no sensor exceeds its radio budget in any hour",
     "P10": "every reachable sensor gets the last release within 12 hours",
+    "P13": "no gateway exceeds its duty cycle in any hour",
     "nonce": "no sensor or gateway repeats a nonce",
     "files": "no history file is missing or truncated",
 }
@@ -49,6 +57,7 @@ class Verdict:
     violations: list[Violation]
     uncompared_rounds: list[int]
     other_arithmetics: list[str]
+    max_duty_cycle: float
 
 
 def _check_files(history: History) -> Iterator[Violation]:
@@ -69,6 +78,7 @@ def check_history(directory: Path, clock_skew_s: float = 0.0) -> Verdict:
     rounds = list_committed_rounds(history)
     votes, vote_violations = check_votes(history, rounds)
     airtime = measure_airtime(history, run.bits_per_second, run.sensor_count)
+    duty_cycles = measure_duty_cycles(history.tables["transmissions"], run.bits_per_second)
     arithmetics = {
         record.arithmetic for _, record in history.iterate_records(DiskContents) if record.arithmetic
     }
@@ -85,6 +95,7 @@ def check_history(directory: Path, clock_skew_s: float = 0.0) -> Verdict:
         *round_violations,
         *check_quorums(history, rounds),
         *check_budget(run, airtime),
+        *check_duty_cycles(run.gateway_duty_cycle, duty_cycles),
         *check_nonces(history),
     ]
     counts: Counter[str] = Counter()
@@ -93,4 +104,13 @@ def check_history(directory: Path, clock_skew_s: float = 0.0) -> Verdict:
         counts[violation.promise] += 1
         if counts[violation.promise] <= MAX_VIOLATIONS_PER_PROMISE:
             listed.append(violation)
-    return Verdict(history, rounds, votes, airtime, listed, uncompared_rounds, other_arithmetics)
+    return Verdict(
+        history,
+        rounds,
+        votes,
+        airtime,
+        listed,
+        uncompared_rounds,
+        other_arithmetics,
+        float(duty_cycles.max()),
+    )

@@ -1,4 +1,4 @@
-"""P6 from the independent meter, and the uniqueness of the sensors' nonces."""
+"""P6 and P13 from the independent meter, and the uniqueness of the sensors' nonces."""
 
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.simulation.history.loading import History, Violation
+from maskvote.simulation.history.loading import History, Rows, Violation
 from maskvote.simulation.history.records import HEADER_SIZE_BYTES, RunStarted
 
 WINDOW_LENGTH_S = 3600
@@ -49,6 +49,32 @@ def check_budget(run: RunStarted, airtime: Airtime) -> Iterator[Violation]:
             "P6",
             f"{len(offenders)} sensors exceeded the budget of {run.seconds_per_hour:g} s; "
             f"sensor {worst} used {airtime.worst_hour[worst]:.3f} s in one hour",
+        )
+
+
+def measure_duty_cycles(transmissions: Rows, bits_per_second: float) -> NDArray[np.float64]:
+    """Return each gateway's highest share of any hour, summed over its channels.
+
+    A window has the whole of each transmission that overlaps it.
+    """
+    rows = transmissions[np.lexsort((transmissions["time_s"], transmissions["gateway"]))]
+    gateways, first_rows = np.unique(rows["gateway"], return_index=True)
+    duty_cycles = np.zeros(int(gateways.max(initial=0)) + 1)
+    for gateway, own in zip(gateways, np.split(rows, first_rows[1:]), strict=False):
+        durations_s = 8 * (own["size_bytes"] + np.int64(HEADER_SIZE_BYTES)) / bits_per_second
+        ends = np.searchsorted(own["time_s"], own["time_s"] + durations_s + WINDOW_LENGTH_S)
+        cumulative_s = np.concatenate([[0], np.cumsum(durations_s)])
+        duty_cycles[gateway] = (cumulative_s[ends] - cumulative_s[:-1]).max() / WINDOW_LENGTH_S
+    return duty_cycles
+
+
+def check_duty_cycles(limit: float, duty_cycles: NDArray[np.float64]) -> Iterator[Violation]:
+    """A `limit` of 1 also allows several channels at once."""
+    for gateway in np.flatnonzero((duty_cycles > limit * (1 + 1e-9)) & (limit < 1)).tolist():
+        yield Violation(
+            "P13",
+            f"gateway {gateway} transmitted for {duty_cycles[gateway]:.3%} of one hour; "
+            f"its duty cycle is {100 * limit:g}%",
         )
 
 

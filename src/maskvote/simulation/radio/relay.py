@@ -16,6 +16,7 @@ from maskvote.simulation.cluster.shared_state import RadioState, SharedState
 RECEIVE_BUFFER_BYTES = 16 * 2**20
 MAX_DATAGRAM_BYTES = 2**16
 PROTECTED_REPLY_CODE = bytes([coap.CHANGED])  # The outer code of every OSCORE reply (RFC 8613, 4.2).
+NO_REPLY_HEADER = bytes(2)  # With a message ID, it says that the gateway's duty cycle suppressed the reply.
 # A paused gateway finds this many requests per relay when it wakes. More would fill its socket buffer, and
 # the kernel would drop new requests, which would then wait for `reply_timeout_s` of wall-clock time.
 MAX_UNREAD_DATAGRAMS = 8
@@ -137,8 +138,9 @@ class GatewayRelay:
         if (pending := self._pending.get((port, data[2:4]))) is None:
             self._check_second_reply(port, data)
             return
-        pending.exchange.replies.append(data[:2] + pending.request.data[2:4] + data[4:])
-        if not is_leading_datagram(data):
+        if not (is_suppressed := data.startswith(NO_REPLY_HEADER)):
+            pending.exchange.replies.append(data[:2] + pending.request.data[2:4] + data[4:])
+        if is_suppressed or not is_leading_datagram(data):
             if pending.request.copy_count > 1 and data[1:2] == PROTECTED_REPLY_CODE:
                 self._answered[data[2:4]] = pending, port, data
             self._pending.pop((port, data[2:4])).on_done()

@@ -104,6 +104,8 @@ class Transceiver:
             )
             row = self._sensor_index, start_s, len(data), gateway_index
             environment.rows["datagrams"].extend([row] * impairment.copy_count)
+            if is_downlink:  # The network makes the duplicates, not the gateway's transmitter.
+                environment.rows["transmissions"].append((gateway_index, start_s, len(data)))
             duration_s = 8 * (len(data) + HEADER_SIZE_BYTES) / environment.radio.bits_per_second
             transmission = channel.add_transmission(start_s, duration_s * impairment.copy_count, is_downlink)
             frames.append(Frame(data, impairment, transmission))

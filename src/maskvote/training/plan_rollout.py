@@ -1,0 +1,191 @@
+"""Fits the poll interval to a fleet's gateways, and estimates its polls and rollouts (docs/cohorts.md)."""
+
+import math
+from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.errors import InputError
+from maskvote.training.cohort import Indexes
+from maskvote.training.plan_radio import (
+    MAX_POLL_INTERVAL_S,
+    MIN_BROADCAST_SENSOR_COUNT,
+    Airtimes,
+    RadioSettings,
+    compute_spacings,
+    estimate_downlink_airtimes,
+)
+
+# Unless the gateways need more, a sensor polls once in the shorter of these times.
+POLL_INTERVAL_PERIODS, POLL_INTERVAL_S = 44, 6 * 3600.0
+# Shares of the sustained duty cycle: of the polls at the default interval, and the least for votes.
+POLL_DUTY_SHARE, MIN_VOTE_DUTY_SHARE = 0.2, 0.1
+MAX_POLL_BUDGET_SHARE = 0.25  # of a sensor's budget, at a configured interval
+LISTENING_BITS = 140  # per exchange
+MIN_ROLLOUT_PERIODS = 0.7
+# Nearly all sensors have decoded a broadcast after this many periods, or windows if those are further apart.
+BROADCAST_WINDOW_COUNT, BROADCAST_WINDOW_INTERVAL_S = 6, 128.0
+
+
+class RolloutEstimate(NamedTuple):
+    """Of a release at the end of a schedule, and of the idle polls, without failures.
+
+    Occupancies and duty cycles are those of the busiest gateway. `idle_radio_share` and `standby_session_s`
+    are means per sensor.
+    """
+
+    poll_interval_s: float
+    duration_s: float
+    occupancy: float
+    duty_cycle: float
+    idle_occupancy: float
+    idle_duty_cycle: float
+    idle_radio_share: float
+    standby_session_s: float
+
+
+def format_duration(duration_s: float) -> str:
+    if duration_s < 120:
+        return f"{duration_s:.0f} s"
+    return f"{duration_s / 60:.0f} min" if duration_s < 3600 else f"{duration_s / 3600:.1f} h"
+
+
+class RolloutPlanner:
+    """`district_gateways` has each district's primary, and its standby if it has one.
+
+    `min_rollout_s` is the time in which any release reaches all sensors of the slowest gateway.
+    """
+
+    def __init__(
+        self,
+        district_sizes: Indexes,
+        district_gateways: Sequence[Sequence[int]],
+        radio: RadioSettings,
+        airtimes: Airtimes,
+    ) -> None:
+        self._radio, self._airtimes = radio, airtimes
+        self._downlink = estimate_downlink_airtimes(radio, airtimes)
+        self._spacings = spacings = compute_spacings(radio, airtimes)
+        self._own_counts, adopted_counts, self._polling_counts = _count_sensors_by_gateway(
+            district_sizes, district_gateways
+        )
+        self._adopted_counts = adopted_counts * radio.is_sized_for_failover
+        served_counts = self._own_counts + self._adopted_counts
+        self._is_broadcasting = bool(radio.broadcast_address) & (served_counts >= MIN_BROADCAST_SENSOR_COUNT)
+        # An adopted sensor needs a session. By unicast, its slot is another sensor's, so one is deferred.
+        self._rollouts_s = self._adopted_counts * spacings.session_s + np.where(
+            self._is_broadcasting,
+            served_counts * spacings.broadcast_s,
+            served_counts * spacings.download_s + self._adopted_counts * spacings.poll_s,
+        )
+        self.min_rollout_s = float(self._rollouts_s.max())
+        self.has_broadcast = bool(self._is_broadcasting.any())
+        self._poll_downlink_s = float(self._polling_counts.max()) * self._downlink.poll_s
+
+    @property
+    def spare_duty_cycle(self) -> float:
+        """The part of the busiest gateway's sustained duty cycle that polls leave, at any period."""
+        sustained = self._radio.sustained_duty_cycle
+        interval_s = max(1.0, self.compute_poll_interval_s(0.0))
+        return max(sustained - self._poll_downlink_s / interval_s, MIN_VOTE_DUTY_SHARE * sustained)
+
+    def compute_poll_interval_s(self, round_period_s: float) -> float:
+        """A configured interval is extended if the fleet has outgrown it."""
+        interval_s = self._radio.poll_interval_s or max(
+            min(POLL_INTERVAL_PERIODS * round_period_s, POLL_INTERVAL_S),
+            self._poll_downlink_s / POLL_DUTY_SHARE / self._radio.sustained_duty_cycle,
+        )
+        return min(max(interval_s, self.min_rollout_s), MAX_POLL_INTERVAL_S)
+
+    def estimate_cost(self, round_period_s: float) -> RolloutEstimate:
+        interval_s, channel_count = self.compute_poll_interval_s(round_period_s), self._radio.channel_count
+        slots_s = np.maximum(
+            self._own_counts * self._spacings.download_s,
+            min(MIN_ROLLOUT_PERIODS * round_period_s, interval_s),
+        )
+        windows_s = BROADCAST_WINDOW_COUNT * max(BROADCAST_WINDOW_INTERVAL_S, round_period_s)
+
+        def compute_rollout_share(times: Airtimes) -> float:
+            polls = self._own_counts * times.poll_s / np.minimum(slots_s, interval_s)
+            windows = channel_count * self._downlink.release_s / BROADCAST_WINDOW_INTERVAL_S
+            downloads = self._own_counts * times.release_s / slots_s
+            return float(np.where(self._is_broadcasting, polls + windows, downloads).max())
+
+        return RolloutEstimate(
+            interval_s,
+            float(np.where(self._is_broadcasting, np.minimum(windows_s, slots_s), slots_s).max()),
+            compute_rollout_share(self._airtimes) / channel_count,
+            compute_rollout_share(self._downlink),
+            float(self._polling_counts.max()) * self._airtimes.poll_s / channel_count / interval_s,
+            self._poll_downlink_s / interval_s,
+            self._estimate_polls_s() / interval_s,
+            (self._count_gateways_per_sensor() - 1)
+            * (self._airtimes.first_contact_s - self._airtimes.poll_s),
+        )
+
+    def validate_rollout(self) -> None:
+        """Raise InputError unless a release reaches every sensor within one poll interval (P10)."""
+        if self.min_rollout_s <= MAX_POLL_INTERVAL_S:
+            return
+        gateway, radio = int(self._rollouts_s.argmax()), self._radio
+        adopted_count = int(self._adopted_counts[gateway])
+        count = int(self._own_counts[gateway]) + adopted_count
+        remedies = [
+            f"give a gateway at most {int(count * MAX_POLL_INTERVAL_S / self.min_rollout_s):,} sensors"
+        ]
+        if not radio.broadcast_address:
+            remedies.insert(0, "set --broadcast-address")
+        remedies.append(
+            f"raise --gateway-duty-cycle from {radio.gateway_duty_cycle:g} if the band allows it"
+            if radio.gateway_duty_cycle < 1
+            else "use more radio channels"
+        )
+        raise InputError(
+            f"a release would take {format_duration(self.min_rollout_s)} to reach the {count:,} sensors of "
+            f"gateway {gateway}{f' ({adopted_count:,} of them after a failover)' * bool(adopted_count)}, and "
+            f"may take {format_duration(MAX_POLL_INTERVAL_S)}; {', or '.join(remedies)}"
+        )
+
+    def validate_poll_interval(self) -> None:
+        """As `validate_rollout`, and raise InputError if the configured interval is too short."""
+        self.validate_rollout()
+        affordable_s = (
+            3600 * self._estimate_polls_s() / (MAX_POLL_BUDGET_SHARE * self._radio.seconds_per_hour)
+        )
+        for min_interval_s, reason in sorted(
+            [(self.min_rollout_s, "a release to reach every sensor"), (affordable_s, "a sensor's budget")],
+            reverse=True,
+        ):
+            if (self._radio.poll_interval_s or math.inf) < min_interval_s:
+                raise InputError(
+                    f"--poll-interval-s {self._radio.poll_interval_s:g} is too short for {reason}; use at "
+                    f"least {math.ceil(min_interval_s)}, or 0 to fit the fleet"
+                )
+
+    def _count_gateways_per_sensor(self) -> float:
+        return max(1.0, float(self._polling_counts.sum() / max(1, self._own_counts.sum())))
+
+    def _estimate_polls_s(self) -> float:
+        """Return a sensor's airtime per poll interval, in which it asks each of its gateways once."""
+        poll_s = self._airtimes.poll_s + LISTENING_BITS / self._radio.bits_per_second
+        return self._count_gateways_per_sensor() * poll_s
+
+
+def _count_sensors_by_gateway(
+    district_sizes: Indexes, district_gateways: Sequence[Sequence[int]]
+) -> NDArray[np.int64]:
+    """Return int64[3, G]: a gateway's own sensors, the most that one failure adds, and all that poll it."""
+    pair_sizes: Counter[tuple[int, ...]] = Counter()
+    for size, gateways in zip(district_sizes.tolist(), district_gateways, strict=True):
+        pair_sizes[tuple(gateways)] += size
+    counts = np.zeros((3, 1 + max(map(max, pair_sizes), default=0)), np.int64)
+    for (primary, *standbys), size in pair_sizes.items():
+        counts[0, primary] += size
+        counts[2, primary] += size
+        for standby in standbys:
+            counts[1, standby] = max(counts[1, standby], size)
+            counts[2, standby] += size
+    return counts
