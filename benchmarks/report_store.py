@@ -47,7 +47,10 @@ def generate_reports(recorder, rng, day_count):
                 Stamp(boot, minutes + rng.randrange(600)),
             )
         time_s = is_once * (START_S + 86400 * day + rng.randrange(60))
-        batch, reports = Batch(BatchSource(is_once), start, end, 1, time_s, time_s, score_bin), []
+        clock_minutes, reports = is_once * (origin_s // 60 + end.minutes), []
+        batch = Batch(
+            BatchSource(is_once), start, end, 1, time_s, time_s, score_bin, clock_minutes=clock_minutes
+        )
         for gateway in range(1 + day % 2):
             stamp = Stamp(
                 boot + is_once * gateway, end.minutes + (gateway or not is_once) * rng.randrange(600)

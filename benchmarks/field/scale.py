@@ -63,7 +63,9 @@ def encode_record(last_night: int, has_leak: bool) -> bytes:
         start, end = (Stamp(boot, 1440 * boot) for boot in (number + 1, number + 2))
         file_s, wake_s = night * DAY_S + 2 * HOUR_S, night * DAY_S + 4 * HOUR_S
         scores = (LEAK_BIN, 4) if has_leak and night > last_night - LEAK_NIGHT_COUNT else (QUIET_BIN, 0)
-        batch = Batch(BatchSource.FILE_TIMES, start, end, 4, file_s, file_s + 900, *scores)
+        batch = Batch(
+            BatchSource.FILE_TIMES, start, end, 4, file_s, file_s + 900, *scores, clock_minutes=wake_s // 60
+        )
         record.add_report(Report(b"jid", end, 0, number, (batch,), HeldToken(bytes(4), end)), wake_s, wake_s)
     return record.encode()
 

@@ -48,7 +48,10 @@ class Sensors:
         self._enrollment = load_enrollment(files[0].with_name("enrollment.bin"))
         self._settings, self._votes = self._enrollment.parameters.settings, VoteComputer(self._enrollment)
         self._host = create_sensor_host(
-            DiscardingStore(), LoopClock(time.monotonic), LoopClock(lambda: time_s[0]), self._record_event
+            DiscardingStore(),
+            LoopClock(lambda: time.monotonic() + time_s[0]),
+            LoopClock(lambda: time_s[0]),
+            self._record_event,
         )
         self._rng, self._scored, self._reported = np.random.default_rng(seed), {}, {}
         self.features, self.night_count = soundscape.quiet.copy(), 0
@@ -99,7 +102,7 @@ class Sensors:
         self._update_journal(agent)
 
     def _get_vote_labels(self, agent: SensorAgent) -> np.ndarray:
-        values = np.array([entry.label for entry in agent.journal.entries])
+        values = np.array([agent.journal.get_label(number) for number in range(agent.journal.next_number)])
         return np.where(values == LabelValue.UNKNOWN, NO_LABEL, values == LabelValue.LEAK).astype(np.int8)
 
     def _update_journal(self, agent: SensorAgent) -> None:
@@ -110,9 +113,12 @@ class Sensors:
             return
         self._reported[sensor] = inputs
         if sensor not in self.unreporting:
+            clock_minutes = int(agent.host.schedule_clock.get_time_s()) // 60
             for time_s in self._clip_times_s[journal.next_number : self.night_count].tolist():
                 stamps = journal.last_scan, journal.get_stamp()
-                journal.add_batch(Batch(BatchSource.FILE_TIMES, *stamps, 1, time_s, time_s), 0)
+                journal.add_batch(
+                    Batch(BatchSource.FILE_TIMES, *stamps, 1, time_s, time_s, clock_minutes=clock_minutes), 0
+                )
             if self.night_count >= HISTORY_NIGHT_COUNT:  # The first scan finds the earlier nights.
                 journal.record_scan(journal.get_stamp())
             agent.reporter.has_recorder = True

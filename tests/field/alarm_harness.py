@@ -1,6 +1,7 @@
 """Production gateways and cloud nodes, with scripted sensors that report dated batches and fetch labels."""
 
 from collections import defaultdict
+from itertools import pairwise
 
 from maskvote.cloud.field import alarm_queries, queries
 from maskvote.cloud.state import commands
@@ -103,8 +104,8 @@ class AlarmCluster(ReportCluster):
         script = self.scripts[sensor]
         while data := self.get_label_section(sensor, gateway):
             page = decode_label_page(data)
-            values = [value for count, value in page.runs for _ in range(count)]
-            script.labels |= dict(enumerate(values, page.first_number))
+            for start, stop in pairwise(page.boundaries):
+                script.labels |= dict.fromkeys(range(start.number, stop.number), start.value)
             assert script.label_cursor != page.cursor
             script.label_cursor = page.cursor
             self.run_fetch(sensor, gateway=gateway)

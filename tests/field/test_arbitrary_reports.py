@@ -11,6 +11,7 @@ from maskvote.protocol.report_backhaul import MigratedState
 from maskvote.protocol.reports import (
     MAX_BATCH_CLIP_COUNT,
     MAX_BATCH_NUMBER,
+    SPAN_UNIT_S,
     Batch,
     BatchSource,
     Report,
@@ -23,9 +24,11 @@ def draw_report(rng):
     def draw_batch():
         start, end = map(Stamp, *(sorted(rng.choices([0, value // 2, value], k=2)) for value in stamp))
         times_s = sorted(rng.choices([0, 2**32 - 1, *[get_time_s(rng.randint(-20, 3))] * 9], k=2))
+        times_s[0] += (times_s[1] - times_s[0]) % SPAN_UNIT_S
+        extras = rng.choice([0, 2**32 - 1, get_time_s(0)]) // 60, rng.choice([0, 2**32 - 1]), (0, 1, 1, 0)
         clip_count = rng.choice([2, MAX_BATCH_CLIP_COUNT])
         scores = rng.choice([0, 1, 255, 255]), rng.randint(0, clip_count), rng.random() < 0.2
-        return Batch(BatchSource(rng.randrange(4)), start, end, clip_count, *times_s, *scores)
+        return Batch(BatchSource(rng.randrange(4)), start, end, clip_count, *times_s, *scores, *extras)
 
     stamp = Stamp(*rng.choices([0, 3, 20_000, 2**30], k=2))
     release, first_number = rng.choice([0, 0, 7, 2**32 - 1]), rng.choice([0, 5, 70, MAX_BATCH_NUMBER - 64])

@@ -47,7 +47,6 @@ def test_narrow_ranges_label_stamped_clips(tmp_path, monkeypatch, mode, clips_pe
     assert_narrow_range_labels(sensor)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A label range must cover the whole batch.")
 def test_narrow_ranges_label_two_clips_of_one_batch(tmp_path, monkeypatch):
     sensor = RecordingSensor(tmp_path, monkeypatch, "stamps")
     sensor.run_nights(["QQ"] * 3)

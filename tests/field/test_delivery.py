@@ -226,7 +226,7 @@ def test_labels_that_a_gateway_forges_under_the_right_cursor_are_never_used():
 
     def find_forged_page(*arguments):
         data = find_page(*arguments)
-        return data and encode_label_page(replace(decode_label_page(data), runs=((8, 1),)))
+        return data and encode_label_page(replace(decode_label_page(data), boundaries=((0, 0, 1), (8, 0, 0))))
 
     relay.find_label_page = find_forged_page
     field.import_labels((0, 6, 7, 2))
@@ -240,7 +240,8 @@ def test_labels_that_a_gateway_forges_under_the_right_cursor_are_never_used():
 
 def test_an_unknown_label_cursor_is_replaced_although_the_leader_fails():
     field = FieldCluster()
-    field.sensors[0].node.journal._row.label_cursor = 10**6
+    journal = field.sensors[0].node.journal
+    journal._labels = replace(journal._labels, cursor=10**6)
     field.cluster.find_leader().cut_power()
     field.wait_until(lambda: field.sensors[0].node.journal.label_cursor != 10**6)
     field.import_labels((0, 6, 7, 2))

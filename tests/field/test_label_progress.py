@@ -5,17 +5,22 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from msgspec import structs
 
 from maskvote.cloud.commands import label_import
 from maskvote.cloud.field import batch_labels, label_ranges, queries
-from maskvote.cloud.field.sensor_nights import DatedJournal
-from maskvote.cloud.reports.records import StoredBatch
+from maskvote.cloud.field.sensor_nights import DatedJournal, date_journal
+from maskvote.cloud.reports.records import Record, StoredBatch, merge_records
 from maskvote.consensus.backup import decode_snapshot
-from maskvote.field.dating import BatchDate
+from maskvote.field.dating import BatchDate, ClipTimes
 from maskvote.field.labels import get_label_values, resolve_labels
+from maskvote.field.night_calendar import load_calendar
 from maskvote.protocol.field_messages import LABEL_ROW, LabelValue
+from maskvote.protocol.label_pages import decode_label_page
+from maskvote.protocol.reports import Batch, BatchSource, HeldToken, Report, Stamp
 from tests.cloud.test_restored_releases import restore_after_disk_loss
-from tests.field.alarm_harness import AlarmCluster
+from tests.field.alarm_harness import AlarmCluster, create_batch, get_time_s
+from tests.sensor.radio_harness import ANCHOR, RadioNetwork, create_key_set, encode_signed_page
 
 UNKNOWN, NO_LEAK, LEAK = LabelValue
 
@@ -84,39 +89,59 @@ def test_label_progress_resolves_an_unchanged_table_once(monkeypatch):
 
 
 @pytest.mark.parametrize("seed", range(30))
-def test_pages_give_a_batch_the_label_of_every_second_in_its_range(monkeypatch, seed):
+def test_pages_give_a_clip_the_label_of_every_second_in_its_range(monkeypatch, seed):
     monkeypatch.setattr(batch_labels, "MAX_PAGE_RUN_COUNT", 3)
-    rng, batches, expected = random.Random(seed), [], {}
-    starts_s = rng.choices(range(60), k=rng.randrange(12))
-    rows = np.array(
-        [(1, 0, start_s, start_s + rng.randint(1, 30), rng.randrange(3)) for start_s in starts_s], LABEL_ROW
-    )
+    rng, journal = random.Random(seed), RadioNetwork(1).boot_sensor().journal
+    for _ in range(40):
+        journal.add_batch(create_batch("Q", 0), 0)
+    clip_times = {}
     for number in sorted(rng.sample(range(40), 30)):
-        times_s = np.arange(start_s := rng.randrange(1, 70), start_s + rng.randint(1, 5))
-        values = set(get_label_values(rows, np.zeros_like(times_s), times_s).tolist())
-        expected[number] = values.pop() if len(values) == 1 else 0
-        batches.append((StoredBatch(number, 0, 0, None), BatchDate(1, 0, times_s[0], times_s[-1])))
-    pages, held = batch_labels.build_label_pages(DatedJournal(b"jid", batches, 0), rows), {}
-    for page in pages:
-        held |= dict(
-            enumerate((value for count, value in page.runs for _ in range(count)), page.first_number)
+        earliest_s, span_s = rng.randrange(1, 70), rng.choice([0, 9])
+        clip_times[number] = ClipTimes(earliest_s, earliest_s + span_s + rng.randrange(5), span_s)
+    batches = [
+        (StoredBatch(number, 0, 0, None), BatchDate(1, 0, times)) for number, times in clip_times.items()
+    ]
+    for log_index in (1, 2):  # The second import replaces the first.
+        starts_s = rng.choices(range(60), k=rng.randrange(12))
+        rows = np.array(
+            [(1, 0, start_s, start_s + rng.randint(1, 30), rng.randrange(3)) for start_s in starts_s],
+            LABEL_ROW,
         )
-    assert held == dict.fromkeys(range(min(expected), max(expected)), 0) | expected
-    assert [page.has_more for page in pages] == [True] * (len(pages) - 1) + [False]
-    assert len({page.cursor for page in pages} - {0}) == len(pages)
+        pages = batch_labels.build_label_pages(DatedJournal(b"jid", batches, 0, {}), rows)
+        for page in pages:
+            signed = decode_label_page(
+                encode_signed_page(structs.replace(page, log_index=log_index), journal)
+            )
+            results = [
+                journal.apply_label_page(signed, ANCHOR.cluster_id, create_key_set(0)) for _ in range(2)
+            ]
+            assert results == [page is not pages[-1], False]  # A replayed page causes no further fetch.
+        assert len({page.cursor for page in pages} - {0}) == len(pages)
+        for number in range(40):
+            earliest_s, latest_s, span_s = clip_times.get(number, (999, 999, 0))
+            for offset_s in range(span_s + 1):
+                times_s = np.arange(earliest_s, latest_s - span_s + 1) + offset_s
+                values = set(get_label_values(rows, np.zeros_like(times_s), times_s).tolist())
+                assert journal.get_label(number, offset_s) == (values.pop() if len(values) == 1 else 0)
 
 
-def test_the_expiry_of_a_batch_or_its_token_changes_no_label_and_no_cursor():
-    rows, cursors = np.array([(1, 0, 5, 50, LEAK)], LABEL_ROW), set()
-    for earliest_times_s in ({0: 10, 1: 20, 2: 30}, {1: 0, 2: 30}, {2: 30}):
-        batches = [
-            (StoredBatch(number, 0, 0, None), BatchDate(1, 0, time_s, 40))
-            for number, time_s in earliest_times_s.items()
-        ]
-        (page,) = batch_labels.build_label_pages(DatedJournal(b"jid", batches, 0), rows)
-        assert [value for _, value in page.runs] == [LEAK]
-        cursors.add(page.cursor)
-    assert len(cursors) == 1
+def test_the_expiry_of_batches_and_their_weekly_tokens_changes_no_label_and_no_cursor():
+    rows = np.array(
+        [(1, 0, get_time_s(day, 0), get_time_s(day, 24), 1 + day % 2) for day in range(60)], LABEL_ROW
+    )
+    data, results = b"", set()
+    for day in range(200):
+        stamp, time_s, record = Stamp(1 + day // 7, 1440 * day), get_time_s(day), Record(data)
+        batch, token = Batch(BatchSource.STAMPS, stamp, stamp, 1), HeldToken(b"", stamp)
+        record.add_report(Report(b"jid", stamp, 0, day, (batch,), token), time_s, None if day % 7 else time_s)
+        previous, data = data, record.encode()
+        assert merge_records(previous, data) == data
+        if day > 60:
+            journal = date_journal(Record(data).list_journals(True)[0], load_calendar(), time_s)
+            (page,) = batch_labels.build_label_pages(journal, rows)
+            results.add((page.cursor, page.boundaries[:-1]))
+    ((_, boundaries),) = results
+    assert boundaries == (*((day, 0, 1 + day % 2) for day in range(60)), (60, 0, 0))
 
 
 def test_counted_ranges_are_the_listed_ones_with_their_latest_overlapping_entry(monkeypatch):

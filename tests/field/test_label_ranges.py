@@ -56,7 +56,7 @@ def test_a_stored_open_range_does_not_label_a_later_alarm(last_day):
     assert cluster.get_alarm().label != "no_leak"
 
 
-@pytest.mark.parametrize("age_days", [2, mark_open_bug(8, "label pages cover only the retained batches")])
+@pytest.mark.parametrize("age_days", [2, 8])
 @pytest.mark.parametrize(("previous", "expected"), [(0, 2), (2, 0)], ids=["import", "withdrawal"])
 def test_a_label_changes_at_any_clip_age(monkeypatch, age_days, previous, expected):
     monkeypatch.setattr(records, "RETAINED_DAY_COUNT", 5)
@@ -70,7 +70,7 @@ def test_a_label_changes_at_any_clip_age(monkeypatch, age_days, previous, expect
     assert cluster.fetch_labels(0)[0] == expected
 
 
-@pytest.mark.parametrize("is_imported", [True, mark_open_bug(False, "reports contain no local labels")])
+@pytest.mark.parametrize("is_imported", [True, False])
 def test_the_evaluation_counts_locally_labelled_clips(tmp_path, monkeypatch, is_imported):
     sensor = RecordingSensor(tmp_path, monkeypatch, "stamps")
     sensor.run_nights("QL")

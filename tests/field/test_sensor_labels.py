@@ -58,7 +58,6 @@ def test_the_stamp_of_an_overwritten_clip_does_not_date_its_successor(tmp_path, 
     assert sensor.import_labels(2) == sensor.fetch_labels(31) == {"clip.wav": 2}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Reports lack the sensor's wall clock.")
 def test_a_shared_clock_that_is_hours_behind_gives_no_wrong_label(tmp_path, monkeypatch):
     sensor = RecordingSensor(tmp_path, monkeypatch)
     sensor.run_nights("Q" * 6, get_error_s=lambda hour: -5 * 3600)
@@ -66,7 +65,6 @@ def test_a_shared_clock_that_is_hours_behind_gives_no_wrong_label(tmp_path, monk
     assert all(value in (0, expected[name]) for name, value in sensor.fetch_labels(130).items())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Reports lack the sensor's wall clock.")
 @pytest.mark.parametrize("is_first_scan", [False, True])
 def test_a_shared_clock_that_is_days_ahead_costs_no_label(tmp_path, monkeypatch, is_first_scan):
     sensor, error_s = RecordingSensor(tmp_path, monkeypatch), 5 * 86400
@@ -79,7 +77,6 @@ def test_a_shared_clock_that_is_days_ahead_costs_no_label(tmp_path, monkeypatch,
     assert sensor.import_labels(10) == sensor.fetch_labels(230)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A range must cover a whole batch.")
 def test_clips_on_both_sides_of_midnight_get_their_days_labels(tmp_path, monkeypatch):
     sensor = RecordingSensor(tmp_path, monkeypatch, "stamps")
     sensor.run_schedule({23: "Q", 26: "Q"}, [6, 30])

@@ -69,7 +69,14 @@ def date_scans(scans):
         anchors.append((end := Stamp(boot, round(60 * hour)), ORIGIN_S + round(hour * HOUR_S)))
         for file_hour in file_hours:
             batches.append(
-                Batch(BatchSource.FILE_TIMES, start, end, 1, *[ORIGIN_S + round(file_hour * HOUR_S)] * 2)
+                Batch(
+                    BatchSource.FILE_TIMES,
+                    start,
+                    end,
+                    1,
+                    *[ORIGIN_S + round(file_hour * HOUR_S)] * 2,
+                    clock_minutes=anchors[-1][1] // 60,
+                )
             )
         start = end
     return date_batches(Timeline(anchors, anchors, anchors[-1][1]), batches, load_calendar())
@@ -81,7 +88,8 @@ def test_right_file_times_are_the_label_ranges(jitter_hours):
     dates = date_scans([(hour // 24 * 24 + 16, [hour]) for hour in hours])
     assert [date.night for date in dates] == list(range(FIRST_DAY, FIRST_DAY + 30))
     assert all(
-        date[1:4] == (ORIGIN_S + round(hour * HOUR_S),) * 3 for date, hour in zip(dates, hours, strict=True)
+        (date.time_s, *date.clip_times[:2]) == (ORIGIN_S + round(hour * HOUR_S),) * 3
+        for date, hour in zip(dates, hours, strict=True)
     )
 
 
@@ -90,7 +98,7 @@ def test_right_file_times_are_the_label_ranges(jitter_hours):
 def test_a_step_of_the_recorder_gives_no_clip_a_range_without_its_time(wake_hour, step_hours):
     dates = date_scans([(24 * day + wake_hour, [24 * day + 2 + step_hours * (day > 3)]) for day in range(10)])
     for day, date in enumerate(dates):
-        assert date.earliest_s <= ORIGIN_S + day * DAY_S + 2 * HOUR_S <= date.latest_s
+        assert date.clip_times.earliest_s <= ORIGIN_S + day * DAY_S + 2 * HOUR_S <= date.clip_times.latest_s
     assert len({date.night for date in dates}) == 10
 
 
@@ -101,8 +109,8 @@ def test_files_that_come_late_keep_their_nights():
 
 def test_copied_old_clips_are_outliers_without_the_label_of_their_arrival():
     dates = date_scans([(246, [242]), (270, [26, 50, 266]), (275, [74]), (294, [290])])
-    assert [date.is_outlier for date in dates] == [False, True, True, False, True, False]
-    assert all(date.earliest_s <= ORIGIN_S + 74 * HOUR_S for date in dates if date.is_outlier)
+    assert [not date.evidence for date in dates] == [False, True, True, False, True, False]
+    assert all(date.clip_times.earliest_s <= ORIGIN_S + 74 * HOUR_S for date in dates if not date.evidence)
 
 
 @pytest.mark.parametrize("seed", range(100))

@@ -103,7 +103,7 @@ def test_an_error_of_only_the_sensors_clock_costs_no_label(sensor, name):
     for day in range(6):
         sensor.record_clip(24 * day + 2, "Q", name=name)
         sensor.run_wake(24 * day + 6)
-    assert_labels(sensor, 6)
+    assert_labels(sensor, 6, sensor.mode != "once")  # Daily scans cannot tell it from a shared clock.
 
 
 def upgrade_sensor(sensor, hour, next_hour, has_clips):

@@ -25,7 +25,20 @@ NEW_RELEASE = Release(1, radio_harness.Publication(draw_mask(MODEL_LEVELS), 1, 0
 STAMP, EARLIER_STAMP = reports.Stamp(3, 20_000), reports.Stamp(2, 19_000)
 BATCHES = (
     reports.Batch(reports.BatchSource.STAMPS, STAMP, STAMP, 1, score_bin=90),
-    reports.Batch(reports.BatchSource.FILE_TIMES, EARLIER_STAMP, STAMP, 3, 9000, 9900, 150, 2, True),
+    reports.Batch(
+        reports.BatchSource.FILE_TIMES,
+        EARLIER_STAMP,
+        STAMP,
+        3,
+        9000,
+        9900,
+        150,
+        2,
+        True,
+        170,
+        1,
+        (1, 0, 0, 2),
+    ),
     reports.Batch(reports.BatchSource.IMPORT, reports.UNKNOWN_STAMP, reports.UNKNOWN_STAMP, 2, 7, 8),
 )
 REPORT = reports.encode_report(
@@ -103,7 +116,9 @@ def build_section_seeds():
             radio_harness.certify_release(NEW_RELEASE, KEY_SET), SETTINGS, tuple(MODEL_BASES)
         ),
         messages.encode_clock_reading(messages.ClockReading(b"boot", 900)),
-        label_pages.encode_label_page(label_pages.LabelPage(4, 9, 0, ((1, 2), (2, 0)), True, 1, bytes(64))),
+        label_pages.encode_label_page(
+            label_pages.LabelPage(4, 9, 0, ((0, 0, 2), (1, 60, 0), (3, 0, 0)), True, 1, bytes(64))
+        ),
         reports.encode_receipt(reports.Receipt(2, True)),
         b"time",
         messages.encode_usage(70_000),

@@ -82,10 +82,20 @@ def compute_vectors():
         sections={messages.Section.VERSION: update},
     )
     start, end = reports.Stamp(6, 18_560), reports.Stamp(7, 20_000)
-    batch = reports.Batch(reports.BatchSource.FILE_TIMES, start, end, 3, 1_799_990_000, 1_799_997_200, 150, 2)
+    batch = reports.Batch(
+        reports.BatchSource.FILE_TIMES,
+        start,
+        end,
+        3,
+        1_799_990_000,
+        1_799_997_200,
+        150,
+        2,
+        clock_minutes=30_000_000,
+    )
     report = reports.Report(b"jid", end, 5, 5, (batch,), reports.HeldToken(b"time", start))
     page, checksum = (
-        label_pages.LabelPage(7, 90, 0, ((4, 1), (2, 2))),
+        label_pages.LabelPage(7, 90, 5, ((0, 0, 1), (4, 3600, 2), (6, 0, 0))),
         label_pages.compute_batch_checksum(batch),
     )
     signed = label_pages.get_signed_page_content(ANCHOR.cluster_id, 300, report.journal_id, checksum, page)

@@ -11,7 +11,10 @@ KEY = reports.derive_report_key(bytes(32))
 
 
 def draw_stamp(rng, latest):
-    return Stamp(rng.choice([latest.boot, rng.randint(0, latest.boot)]), rng.randint(0, latest.minutes))
+    return Stamp(
+        rng.choice([max(0, latest.boot - rng.randrange(5)), rng.randint(0, latest.boot)]),
+        rng.randint(0, latest.minutes),
+    )
 
 
 def draw_batch(rng, now):
@@ -22,9 +25,14 @@ def draw_batch(rng, now):
     )
     end = draw_stamp(rng, now) if source < BatchSource.IMPORT else UNKNOWN_STAMP
     declared_range = sorted(rng.randrange(2**32) * bool(source) for _ in range(2))
+    declared_range[1] -= (declared_range[1] - declared_range[0]) % reports.SPAN_UNIT_S
     positive_count = rng.randint(0, clip_count) if clip_count > 1 else int(score_bin > 128)
     scores = score_bin, positive_count, rng.random() < 0.5
-    return Batch(source, draw_stamp(rng, end), end, clip_count, *declared_range, *scores)
+    clock_minutes = rng.randrange(2**32 // 60) * (source == BatchSource.FILE_TIMES)
+    outcomes = rng.choice([(), (1, (0, 0, 0, 0)), (300, (0, 1, 0, clip_count - 1))])
+    return Batch(
+        source, draw_stamp(rng, end), end, clip_count, *declared_range, *scores, clock_minutes, *outcomes
+    )
 
 
 def draw_report(seed):
@@ -50,6 +58,16 @@ def test_mac_covers_every_byte_and_the_implied_release():
 
 def test_receipt_and_label_page_round_trip():
     assert reports.decode_receipt(reports.encode_receipt(Receipt(300, False, True))) == (300, False, True)
-    page = LabelPage(9, 2**31, 4, ((3, LabelValue.LEAK), (200, LabelValue.UNKNOWN)), True, 2, bytes(64))
+    page = LabelPage(
+        9, 2**31, 4, ((3, 0, LabelValue.LEAK), (3, 900, 1), (2**30 - 1, 0, 0)), True, 2, bytes(64)
+    )
     assert decode_label_page(encode_label_page(page)) == page
-    assert page.last_number == 206
+
+
+@pytest.mark.parametrize(
+    "boundaries",
+    [[(1, 0, 0)], [(1, 9, 1), (1, 9, 0)], [(1, 9, 1), (1, 0, 0)], [(n, 0, 1) for n in range(66)]],
+)
+def test_a_label_page_needs_2_to_65_ascending_boundaries(boundaries):
+    with pytest.raises(ValueError, match="label page"):
+        decode_label_page(encode_label_page(LabelPage(9, 9, 4, boundaries, signature=bytes(64))))

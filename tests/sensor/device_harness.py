@@ -29,8 +29,9 @@ class FieldNetwork(RadioNetwork):
         relay.handle_fetch, relay.find_label_page, relay._token = record_fetch, self._find_label_page, b"time"
 
     def _find_label_page(self, _, cursor, __):
-        runs = tuple((1, value) for value in self.labels[cursor : cursor + 64])
-        page = LabelPage(cursor + len(runs), 1, cursor, runs, cursor + len(runs) < len(self.labels))
+        runs = [(number, 0, value) for number, value in enumerate(self.labels[cursor : cursor + 64], cursor)]
+        stop = cursor + len(runs)
+        page = LabelPage(stop, 1, stop - 1, (*runs, (stop, 0, 0)), stop < len(self.labels))
         return encode_signed_page(page, self.agents[0].journal) if runs else None
 
 

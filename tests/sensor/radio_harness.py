@@ -90,7 +90,7 @@ def certify_release(release, key_set):
 
 
 def encode_signed_page(page, journal, sensor_index=0, signing_key=CLOUD_KEYS[0], journal_id=None, batch=None):
-    checksum = compute_batch_checksum(batch or journal.get_entry(page.last_number).batch)
+    checksum = compute_batch_checksum(batch or journal.get_entry(page.checked_number).batch)
     content = get_signed_page_content(
         ANCHOR.cluster_id, sensor_index, journal_id or journal.journal_id, checksum, page
     )

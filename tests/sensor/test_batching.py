@@ -27,7 +27,7 @@ def test_each_clip_lies_within_exactly_one_batch_that_a_report_can_carry(seed):
     for part in parts:
         report = reports.Report(b"abc", now, 0, 0, (batch := batching.build_batch(part),))
         assert reports.decode_report(reports.encode_report(report, b"", 0), 0) == report
-        assert batch.declared_end_s - batch.declared_start_s < batching.SPAN_S
+        assert batch.declared_end_s - batch.declared_start_s <= batching.SPAN_S
         for clip in part:
             assert batch.start <= clip.start <= clip.end <= batch.end and clip.source == batch.source
             assert not clip.source or batch.declared_start_s <= clip.time_s <= batch.declared_end_s

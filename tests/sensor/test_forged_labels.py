@@ -43,7 +43,7 @@ def deliver_sections(network, sections):
 
 
 def encode_page(network, cursor, value, log_index=None, batch_count=1, **options):
-    page = LabelPage(cursor, log_index or cursor, 0, ((batch_count, value),))
+    page = LabelPage(cursor, log_index or cursor, batch_count - 1, ((0, 0, value), (batch_count, 0, 0)))
     return encode_signed_page(page, network.agents[0].journal, **options)
 
 

@@ -42,9 +42,8 @@ def test_a_batch_fits_the_smallest_datagram_beside_the_numbers_of_ten_years():
     network.run_wake(agent := network.boot_sensor())
     age_journal(agent, 80_000, 5_300_000, 15_000)
     agent.reporter.has_recorder = True
-    batch = Batch(
-        BatchSource.FILE_TIMES, Stamp(79_990, 5_298_000), Stamp(79_999, 5_299_500), 1, 2**31, 2**31, 150, 1
-    )
+    stamps = Stamp(79_998, 5_299_440), Stamp(79_999, 5_299_500)  # of hourly boots
+    batch = Batch(BatchSource.FILE_TIMES, *stamps, 1, 2**31, 2**31, 150, 1, clock_minutes=2**31 // 60 + 60)
     for _ in range(3):
         agent.journal.add_batch(batch, 30_000_000)
         network.run_operation(agent.fetch)
@@ -141,8 +140,18 @@ def measure_daily_bytes(is_restarted, source, clip_count, period_s):
         now, time_s = journal.get_stamp(), 2**31 * bool(source)
         if source is not None and journal.next_number - 365 <= (network.clock.time_s - start_s) // DAY_S:
             span_s = 3600 * (clip_count - 1) * bool(source)
+            clock_minutes = ((time_s + span_s) // 60 + now.minutes - journal.last_scan.minutes) * bool(source)
             journal.add_batch(
-                Batch(source, journal.last_scan, now, clip_count, time_s, time_s + span_s, 100),
+                Batch(
+                    source,
+                    journal.last_scan,
+                    now,
+                    clip_count,
+                    time_s,
+                    time_s + span_s,
+                    100,
+                    clock_minutes=clock_minutes,
+                ),
                 agent.release.number,
             )
         journal.record_scan(now)

@@ -57,7 +57,7 @@ def record_wakes(seed, is_restarted):
         margins = LEAK_NIGHTS if leak_count % 2 else QUIET_NIGHTS
         result = device.run_wake(lambda agent, m=margins, c=has_changed: c and record_nights(agent, m))
         gateways = list(dict.fromkeys(item.gateway_index for item in network.transmissions))
-        labels = [entry.label for entry in device.agent.journal.entries]
+        labels = list(map(device.agent.journal.get_label, range(device.agent.journal.next_number)))
         times_s.append(network.transmissions[0].time_s)
         wakes.append((result, gateways, device.agent.release.number, labels, list(map(len, network.batches))))
     return times_s, wakes

@@ -17,6 +17,7 @@ from maskvote.model.model_file import Model
 from maskvote.protocol import coap, keys, label_pages, oscore, releases, reports, versions
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.field_messages import LabelValue
+from maskvote.protocol.label_pages import Boundary
 from maskvote.protocol.registry import ClusterParameters
 from maskvote.protocol.reports import Batch, BatchSource, Stamp
 from maskvote.protocol.varints import encode_varint
@@ -27,7 +28,15 @@ SENSOR_INDEX, GATEWAY_INDEX, EPOCH = 300, 2, 1
 _DEADLINE_S, _ROUND_PERIOD_S, _REMAINING_S = 1_800_000_000, 600.0, 450.0
 _DATAGRAM_LIMITS_BYTES = (1024, 96)
 _BATCH = Batch(
-    BatchSource.FILE_TIMES, Stamp(6, 18_560), Stamp(7, 19_999), 3, 1_799_990_000, 1_799_997_200, 150, 2
+    BatchSource.FILE_TIMES,
+    Stamp(6, 18_560),
+    Stamp(7, 19_999),
+    3,
+    1_799_990_000,
+    1_799_997_200,
+    150,
+    2,
+    clock_minutes=30_000_000,
 )
 _REPORT = reports.Report(
     b"jid", Stamp(7, 20_000), 0, 5, (_BATCH,), reports.HeldToken(b"old!", Stamp(6, 18_561))
@@ -74,7 +83,8 @@ def _certify_version(
 
 
 def _build_label_page(cluster_id: bytes) -> bytes:
-    page = label_pages.LabelPage(7, 90, 0, ((4, LabelValue.NO_LEAK), (2, LabelValue.LEAK)))
+    boundaries = Boundary(0, 0, LabelValue.NO_LEAK), Boundary(4, 3600, LabelValue.LEAK), Boundary(6, 0)
+    page = label_pages.LabelPage(7, 90, 5, boundaries)
     checksum = label_pages.compute_batch_checksum(_BATCH)
     content = label_pages.get_signed_page_content(
         cluster_id, SENSOR_INDEX, _REPORT.journal_id, checksum, page

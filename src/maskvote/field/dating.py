@@ -4,16 +4,19 @@ A night is an estimate, since an alarm must start whatever the clocks say. A ran
 evidence allows, since no label is better than a wrong one. An offset is the true time less the file time.
 """
 
-from collections.abc import Sequence
-from dataclasses import dataclass
+from bisect import bisect_left
+from collections.abc import Iterator, Sequence
+from enum import IntEnum
 from itertools import groupby, pairwise
+from operator import attrgetter
 from typing import NamedTuple
 
 from maskvote.field.night_calendar import DAY_S, HOUR_S, NIGHT_END_HOUR, NightCalendar
-from maskvote.field.timeline import Timeline
+from maskvote.field.timeline import MINUTE_S, Timeline
 from maskvote.protocol.reports import UNKNOWN_STAMP, Batch, BatchSource
 
 FILE_TIME_TOLERANCE_S = 600  # A file appears after the time in its name.
+CLOCK_TOLERANCE_S = 180  # Stamps, tokens, arrivals and wall clocks are each rounded to a minute.
 MIN_BACKLOG_S = 6 * HOUR_S  # by which file times must outrun the stamps to show that the files came late
 SCHEDULE_JITTER_S = 2 * HOUR_S  # of a recorder that starts at the same time each day
 MAX_ESTIMATE_ERROR_S = HOUR_S
@@ -22,70 +25,83 @@ USUAL_RECORDING_HOUR = 1
 NEIGHBOR_SCAN_COUNT = 3  # on each side, whose offsets may also be a scan's own
 
 
-class BatchDate(NamedTuple):
-    """`time_s` estimates the first clip's time. A label must cover `earliest_s` to `latest_s`.
+class Evidence(IntEnum):
+    """Only a night's batches with the best evidence count, since the others may be copies of old clips."""
 
-    `is_outlier`: no other batch supports its file times, so it may hold copies of old clips.
+    ARRIVAL = 0
+    OTHER_FILES = 1  # An adjacent scan's files need the same offset.
+    CLOCK = 2
+
+
+class ClipTimes(NamedTuple):
+    """A batch's clip at `offset_s` is from `earliest_s + offset_s` to `latest_s - span_s + offset_s`.
+
+    If `span_s` is 0, offsets do not count.
     """
+
+    earliest_s: int
+    latest_s: int
+    span_s: int
+
+
+class BatchDate(NamedTuple):
+    """`time_s` estimates the first clip's time."""
 
     night: int
     time_s: int
-    earliest_s: int
-    latest_s: int
-    is_outlier: bool = False
+    clip_times: ClipTimes
+    evidence: Evidence = Evidence.CLOCK
 
 
-@dataclass(slots=True)
 class _Scan:
-    """Batches with file times that appeared between the same stamps, at about `start_s` to `end_s`."""
+    """Batches with file times that appeared between the same stamps, at about `start_s` to `end_s`.
 
-    batches: list[Batch]
-    earliest_s: int
-    start_s: int
-    end_s: int
-    latest_s: int
-    first_file_s: int
-    last_file_s: int
+    `offsets` put all file times within the bounds, and `clock_offsets` the sensor's wall clock.
+    """
 
-    def get_offsets(self) -> range:
-        """Return the offsets that put all file times within the bounds."""
-        return range(
-            self.earliest_s - self.first_file_s - FILE_TIME_TOLERANCE_S,
-            self.latest_s - self.last_file_s + FILE_TIME_TOLERANCE_S,
-        )
+    def __init__(self, timeline: Timeline, batches: list[Batch]) -> None:
+        self.batches, self.is_first = batches, batches[0].start == UNKNOWN_STAMP
+        self.first_file_s = min(batch.declared_start_s for batch in batches)
+        self.last_file_s = max(batch.declared_end_s for batch in batches)
+        self.span_s, clock_s = self.last_file_s - self.first_file_s, MINUTE_S * batches[0].clock_minutes
+        earliest_end_s, self.end_s, self.latest_s = timeline.date_stamp(batches[0].end)
+        self.earliest_s, self.start_s = 0, max(0, self.end_s - self.span_s - DAY_S)
+        if not self.is_first:
+            self.earliest_s, self.start_s, _ = timeline.date_stamp(batches[0].start)
+        self.offsets = self.get_offsets(self.first_file_s, self.last_file_s)
+        self.clock_offsets = range(earliest_end_s - clock_s - MINUTE_S, self.latest_s - clock_s + 1)
+        self.clock_offset_s = self.end_s - clock_s - MINUTE_S
 
-    def contains_batch(self, batch: Batch, offset_s: int, tolerance_s: int = FILE_TIME_TOLERANCE_S) -> bool:
-        start_s, end_s = batch.declared_start_s + offset_s, batch.declared_end_s + offset_s
-        return self.earliest_s - tolerance_s <= start_s and end_s < self.latest_s + tolerance_s
+    def get_offsets(self, first_s: int, last_s: int, tolerance_s: int = FILE_TIME_TOLERANCE_S) -> range:
+        """Return the offsets with which `first_s` is not too early for the bounds, nor `last_s` too late."""
+        return range(self.earliest_s - first_s - tolerance_s, self.latest_s - last_s + tolerance_s)
+
+    def is_expected(self, batch: Batch, offset_s: int) -> bool:
+        """Whether the planned sleeps agree, which matters if the bounds are wide."""
+        early_s, late_s = self.start_s - batch.declared_start_s, batch.declared_end_s - self.end_s
+        return max(early_s - offset_s, late_s + offset_s) <= MAX_ESTIMATE_ERROR_S
 
 
 def date_batches(timeline: Timeline, batches: Sequence[Batch], calendar: NightCalendar) -> list[BatchDate]:
     """`batches` are those of one journal, in the order of their numbers."""
     scanned = [batch for batch in batches if batch.source == BatchSource.FILE_TIMES]
-    groups = groupby(scanned, lambda batch: (batch.start, batch.end))
-    scans = [_build_scan(timeline, list(group)) for _, group in groups]
-    scanned_dates, dates = iter(_date_scans(scans, _list_schedule_times(scanned), calendar)), []
+    scans = [_Scan(timeline, list(group)) for _, group in groupby(scanned, attrgetter("start", "end"))]
+    scanned_dates, dates = _date_scans(scans, _list_schedule_times(scanned), calendar), []
     for batch in batches:
         if batch.source == BatchSource.FILE_TIMES:
             dates.append(next(scanned_dates))
             continue
         earliest_s, latest_s = start_s, end_s = batch.declared_start_s, batch.declared_end_s
+        span_s = end_s - start_s
         if not batch.is_imported:
             earliest_s, start_s, _ = timeline.date_stamp(batch.start)
             _, end_s, latest_s = timeline.date_stamp(batch.end)
             delay_s = _estimate_delay_s(dates[-SCHEDULE_BATCH_COUNT:], earliest_s, start_s)
             start_s, end_s = start_s - delay_s, end_s - delay_s
-        dates.append(BatchDate(calendar.get_night((start_s + end_s) // 2), start_s, earliest_s, latest_s))
-    # File times that needed an offset may be those of copies, so they yield to any other batch of the night.
-    is_shifted = [
-        batch.source == BatchSource.FILE_TIMES and date.time_s != batch.declared_start_s
-        for batch, date in zip(batches, dates, strict=True)
-    ]
-    exact_nights = {date.night for date, flag in zip(dates, is_shifted, strict=True) if not flag}
-    return [
-        date._replace(is_outlier=True) if flag and date.night in exact_nights else date
-        for date, flag in zip(dates, is_shifted, strict=True)
-    ]
+            span_s = max(0, min(MINUTE_S * (batch.end.minutes - batch.start.minutes), latest_s - earliest_s))
+        night = calendar.get_night((start_s + end_s) // 2)
+        dates.append(BatchDate(night, start_s, ClipTimes(earliest_s, latest_s, span_s)))
+    return dates
 
 
 def _estimate_delay_s(earlier_dates: list[BatchDate], earliest_s: int, estimate_s: int) -> int:
@@ -103,110 +119,127 @@ def _estimate_delay_s(earlier_dates: list[BatchDate], earliest_s: int, estimate_
     return max(0, estimate_s - max(scheduled_s, earliest_s))
 
 
-def _build_scan(timeline: Timeline, batches: list[Batch]) -> _Scan:
-    first_file_s = min(batch.declared_start_s for batch in batches)
-    last_file_s = max(batch.declared_end_s for batch in batches)
-    _, end_s, latest_s = timeline.date_stamp(batches[0].end)
-    earliest_s, start_s = 0, max(0, end_s - (last_file_s - first_file_s) - DAY_S)
-    if batches[0].start != UNKNOWN_STAMP:
-        earliest_s, start_s, _ = timeline.date_stamp(batches[0].start)
-    return _Scan(batches, earliest_s, start_s, end_s, latest_s, first_file_s, last_file_s)
-
-
-def _date_scans(scans: list[_Scan], schedule_times_s: set[int], calendar: NightCalendar) -> list[BatchDate]:
-    offsets, dates = [scan.get_offsets() for scan in scans], list[BatchDate]()
-    is_late: list[bool] = []
+def _date_scans(
+    scans: list[_Scan], schedule_times_s: set[int], calendar: NightCalendar
+) -> Iterator[BatchDate]:
+    known_offsets_s, is_late, errors = _list_known_offsets(scans), list[bool](), list[range]()
     for index, scan in enumerate(scans):
+        is_known = any(offset_s in scan.offsets for offset_s in known_offsets_s[index])
         is_continued = any(is_late[-1:]) and scan.end_s - scans[index - 1].end_s < FILE_TIME_TOLERANCE_S
-        is_past = 0 not in offsets[index] and scan.last_file_s < scan.latest_s + FILE_TIME_TOLERANCE_S
-        is_late.append(is_past and (is_continued or _is_backlog(scans, index)))
-    errors = [range(0) if 0 in own or late else own for own, late in zip(offsets, is_late, strict=True)]
-    offset_s = previous_s = 0  # of the latest batch that is no outlier
-    for index, scan in enumerate(scans):
+        is_late.append(not is_known and scan.offsets.stop > 0 and (is_continued or _is_backlog(scans, index)))
+        errors.append(range(0) if is_known or is_late[-1] else scan.offsets)
+    previous_s = previous_offset_s = 0  # of the latest batch that is not dated by its arrival
+    for index, (scan, known_s) in enumerate(zip(scans, known_offsets_s, strict=True)):
         neighbors = errors[max(0, index - NEIGHBOR_SCAN_COUNT) : index]
         neighbors += errors[index + 1 : index + 1 + NEIGHBOR_SCAN_COUNT]
-        own = offsets[index]
-        overlaps = (
-            range(max(own.start, other.start), min(own.stop, other.stop)) for other in neighbors if other
+        has_own_clock = any(
+            max(scan.offsets.start, other.start) < min(scan.offsets.stop, other.stop) for other in neighbors
         )
-        shared_errors = [bound_s for overlap in overlaps if overlap for bound_s in (overlap[0], overlap[-1])]
+        offsets_s, evidence = _select_offsets(scan, known_s, previous_s, calendar), Evidence.CLOCK
         if is_late[index] and scan.first_file_s >= previous_s:
-            scan_offset_s, matches, is_supported = 0, [True] * len(scan.batches), True
-        else:
-            scan_offset_s, matches = _select_offset(scan, offset_s, previous_s, calendar)
-            is_supported = scan_offset_s in (0, offset_s) or bool(shared_errors)
-        scan_dates: list[BatchDate | None] = []
-        for batch, is_match in zip(scan.batches, matches, strict=True):
-            if not is_match:
-                scan_dates.append(None)
-                continue
-            start_s, end_s = batch.declared_start_s + scan_offset_s, batch.declared_end_s + scan_offset_s
-            label_range = _get_label_range(scan, batch, shared_errors, schedule_times_s)
-            night = calendar.get_night((start_s + end_s) // 2)
-            scan_dates.append(BatchDate(night, max(0, start_s), *label_range, not is_supported))
-            if is_supported:
-                offset_s, previous_s = scan_offset_s, start_s
-        dates += _date_outliers(scan, scan_dates, previous_s, calendar)
-    return dates
+            offsets_s = [0] * len(offsets_s)
+        elif set(offsets_s) == {None}:
+            offsets_s = _guess_offsets(scan, previous_offset_s, previous_s, calendar)
+            evidence = Evidence(has_own_clock or previous_offset_s in offsets_s)
+        for batch, offset_s in zip(scan.batches, offsets_s, strict=True):
+            if evidence and offset_s is not None and batch.declared_start_s + offset_s >= previous_s:
+                previous_s, previous_offset_s = batch.declared_start_s + offset_s, offset_s
+        arrivals = _date_by_arrival(scan, offsets_s.count(None), previous_s, calendar)
+        for batch, offset_s in zip(scan.batches, offsets_s, strict=True):
+            clip_times = _bound_clips(scan, batch, known_s, has_own_clock, schedule_times_s)
+            if offset_s is None:
+                yield BatchDate(*next(arrivals), clip_times, Evidence.ARRIVAL)
+            else:
+                night = calendar.get_night((batch.declared_start_s + batch.declared_end_s) // 2 + offset_s)
+                yield BatchDate(night, max(0, batch.declared_start_s + offset_s), clip_times, evidence)
+
+
+def _list_known_offsets(scans: list[_Scan]) -> list[list[int]]:
+    """Return each scan's offsets if the recorder shares the sensor's clock, or has the right time.
+
+    That clock may have stepped after a clip, so its measurements on both sides of the scan count.
+    """
+    is_measured = [len(scan.clock_offsets) <= FILE_TIME_TOLERANCE_S for scan in scans]
+    measured = [index for index, flag in enumerate(is_measured) if flag or index == len(scans) - 1]
+    results = []
+    for index, scan in enumerate(scans):
+        stop = bisect_left(measured, index) + 1
+        offsets_s = [scans[other].clock_offset_s for other in reversed(measured[max(0, stop - 2) : stop])]
+        if not any(offset_s in scan.clock_offsets for offset_s in offsets_s):
+            offsets_s.insert(0, scan.clock_offset_s)
+        offsets_s = [*dict.fromkeys(value * (abs(value) > CLOCK_TOLERANCE_S) for value in (*offsets_s, 0))]
+        if scan.is_first:  # It has no lower bound, so one clock must explain it and the next scan.
+            later = scans[index + 1 : index + 2]
+            offsets_s = [value for value in offsets_s if value in scan.offsets] or offsets_s
+            if 0 in offsets_s and any(
+                0 in item.offsets and item.clock_offset_s not in item.offsets for item in later
+            ):
+                offsets_s = [0]
+        results.append(offsets_s)
+    return results
 
 
 def _is_backlog(scans: list[_Scan], index: int) -> bool:
     """Whether the files of this scan, or of two adjacent ones, appeared faster than they were recorded."""
     scan = scans[index]
-    pairs = [(scan, scan), *pairwise(scans[max(0, index - 1) : index + 2])]
-    return any(
-        last.last_file_s - first.first_file_s > last.end_s - first.start_s + MIN_BACKLOG_S
-        if first is last
-        else last.last_file_s - first.last_file_s > MIN_BACKLOG_S > last.end_s - first.end_s
-        for first, last in pairs
+    return scan.span_s > scan.end_s - scan.start_s + MIN_BACKLOG_S or any(
+        last.last_file_s - first.last_file_s > MIN_BACKLOG_S > last.end_s - first.end_s
+        for first, last in pairwise(scans[max(0, index - 1) : index + 2])
     )
 
 
-def _select_offset(
+def _select_offsets(
+    scan: _Scan, candidates_s: list[int], previous_s: int, calendar: NightCalendar
+) -> list[int | None]:
+    """Return each batch's offset. Of several within the bounds, it is the one that keeps the time of day."""
+    first_s, selected_s = previous_s, []
+    if scan.earliest_s == 0 and not scan.is_first:  # No token bounds it.
+        first_s = max(first_s, scan.start_s - 2 * DAY_S)
+    usual_s = previous_s or calendar.get_time_s(calendar.get_night(scan.end_s), USUAL_RECORDING_HOUR)
+    for batch in scan.batches:
+        start_s, allowed = (
+            batch.declared_start_s,
+            scan.get_offsets(batch.declared_start_s, batch.declared_end_s),
+        )
+        costs = {
+            offset_s: (not scan.is_expected(batch, offset_s), _get_hour_distance(start_s + offset_s, usual_s))
+            for offset_s in candidates_s
+            if offset_s in allowed and start_s + offset_s >= first_s
+        }
+        selected_s.append(min(costs, key=costs.__getitem__, default=None))
+    return selected_s
+
+
+def _guess_offsets(
     scan: _Scan, previous_offset_s: int, previous_s: int, calendar: NightCalendar
-) -> tuple[int, list[bool]]:
-    """Return the offset that puts most batches within the bounds and after `previous_s`, and which ones."""
-
-    def match_batches(offset_s: int) -> list[bool]:
-        first_s = previous_s
-        if scan.earliest_s == 0 and scan.batches[0].start != UNKNOWN_STAMP:  # No token bounds it.
-            first_s = max(first_s, scan.start_s - 2 * DAY_S)
-        if (
-            offset_s and scan.end_s - scan.start_s > DAY_S - SCHEDULE_JITTER_S
-        ):  # A guess must merge no nights.
-            first_s = max(first_s, calendar.get_time_s(calendar.get_night(previous_s), NIGHT_END_HOUR))
-        return [
-            scan.contains_batch(batch, offset_s) and batch.declared_start_s + offset_s >= first_s
-            for batch in scan.batches
-        ]
-
-    candidates = [(offset_s, match_batches(offset_s)) for offset_s in dict.fromkeys((0, previous_offset_s))]
-    offset_s, matches = max(candidates, key=lambda candidate: sum(candidate[1]))
-    if any(matches) or not scan.get_offsets():
-        return offset_s, matches
-    last_start_s = scan.end_s - (scan.last_file_s - scan.first_file_s)
+) -> list[int | None]:
+    """The recorder has its own wrong clock. Keep its offset if that fits, or else assume the usual hour."""
+    if scan.end_s - scan.start_s > DAY_S - SCHEDULE_JITTER_S:  # A guess must merge no nights.
+        previous_s = max(previous_s, calendar.get_time_s(calendar.get_night(previous_s), NIGHT_END_HOUR))
+    offsets_s = _select_offsets(scan, [previous_offset_s], previous_s, calendar)
+    if previous_offset_s in offsets_s or not scan.offsets:
+        return offsets_s
+    last_start_s = scan.end_s - scan.span_s
     usual_s = calendar.get_time_s(
         calendar.get_night((scan.start_s + last_start_s) // 2), USUAL_RECORDING_HOUR
     )
-    return min(max(usual_s, scan.start_s), last_start_s) - scan.first_file_s, [True] * len(matches)
+    return [min(max(usual_s, scan.start_s), last_start_s) - scan.first_file_s] * len(offsets_s)
 
 
-def _date_outliers(
-    scan: _Scan, dates: list[BatchDate | None], previous_s: int, calendar: NightCalendar
-) -> list[BatchDate]:
-    """Give the batches without a date the scan's last nights that follow `previous_s`."""
-    completed, remaining_count = [], dates.count(None)
-    for batch, date in zip(scan.batches, dates, strict=True):
-        if date is None:
-            remaining_count -= 1
-            first_night = calendar.get_night(scan.start_s)
-            last_night = max(first_night, calendar.get_day(scan.end_s - USUAL_RECORDING_HOUR * HOUR_S))
-            night = max(last_night - remaining_count, first_night, calendar.get_night(previous_s) + 1)
-            night = min(night, last_night)
-            time_s = min(max(calendar.get_time_s(night, USUAL_RECORDING_HOUR), scan.start_s), scan.end_s)
-            date = BatchDate(night, time_s, min(scan.earliest_s, batch.declared_start_s), scan.latest_s, True)
-        completed.append(date)
-    return completed
+def _date_by_arrival(
+    scan: _Scan, batch_count: int, previous_s: int, calendar: NightCalendar
+) -> Iterator[tuple[int, int]]:
+    """Yield the scan's last `batch_count` nights that follow `previous_s`, each with a time."""
+    first_night = calendar.get_night(scan.start_s)
+    last_night = max(first_night, calendar.get_day(scan.end_s - USUAL_RECORDING_HOUR * HOUR_S))
+    for age in reversed(range(batch_count)):
+        night = min(max(last_night - age, first_night, calendar.get_night(previous_s) + 1), last_night)
+        yield night, min(max(calendar.get_time_s(night, USUAL_RECORDING_HOUR), scan.start_s), scan.end_s)
+
+
+def _get_hour_distance(first_s: int, second_s: int) -> int:
+    """Return the whole hours between two times of day."""
+    return min((first_s - second_s) % DAY_S, (second_s - first_s) % DAY_S) // HOUR_S
 
 
 def _list_schedule_times(batches: list[Batch]) -> set[int]:
@@ -218,28 +251,27 @@ def _list_schedule_times(batches: list[Batch]) -> set[int]:
     }
 
 
-def _get_label_range(
-    scan: _Scan, batch: Batch, shared_errors_s: list[int], schedule_times_s: set[int]
-) -> tuple[int, int]:
-    """`shared_errors_s` are offsets other than 0 that a neighboring scan needs, and that this one allows."""
+def _bound_clips(
+    scan: _Scan, batch: Batch, known_offsets_s: list[int], has_own_clock: bool, schedule_times_s: set[int]
+) -> ClipTimes:
+    """With `has_own_clock`, a nearby scan needs an unknown offset that this one allows too."""
     start_s, end_s = batch.declared_start_s, batch.declared_end_s
-    if not scan.contains_batch(batch, 0):
-        return scan.earliest_s if shared_errors_s else min(scan.earliest_s, start_s), scan.latest_s
-    is_expected = (
-        scan.start_s - MAX_ESTIMATE_ERROR_S <= start_s and end_s <= scan.end_s + MAX_ESTIMATE_ERROR_S
-    )
-    if (
-        not is_expected and batch.start != UNKNOWN_STAMP
-    ):  # The bounds are wide, and the planned sleeps disagree.
-        return min(start_s, scan.start_s), max(end_s, scan.end_s)
-    # A schedule that has moved within the bounds may be a clock that has stepped.
+    offsets_s = [offset_s for offset_s in known_offsets_s if offset_s in scan.get_offsets(end_s, start_s)]
+    if not any(offset_s in scan.get_offsets(start_s, end_s) for offset_s in offsets_s):
+        return ClipTimes(
+            scan.earliest_s if has_own_clock else min(scan.earliest_s, start_s), scan.latest_s, 0
+        )
+    if has_own_clock or not (scan.is_first or any(scan.is_expected(batch, value) for value in offsets_s)):
+        return ClipTimes(scan.earliest_s, scan.latest_s, 0)
+    # A schedule that has moved within the bounds may be a recorder's clock that has stepped.
     steps_s = [(time_s - start_s) % DAY_S - day_s for time_s in schedule_times_s for day_s in (0, DAY_S)]
-    offsets_s = [0, *shared_errors_s]
-    for step_s in steps_s:
+    margins_s = {offset_s: FILE_TIME_TOLERANCE_S * bool(offset_s) for offset_s in offsets_s}
+    for step_s in steps_s if 0 in offsets_s else ():
         is_moved = SCHEDULE_JITTER_S < abs(step_s) < DAY_S - SCHEDULE_JITTER_S
-        if is_moved and scan.contains_batch(batch, step_s, SCHEDULE_JITTER_S):
-            offsets_s += [step_s - SCHEDULE_JITTER_S, step_s + SCHEDULE_JITTER_S]
-    return (
-        min(start_s, scan.latest_s, max(start_s + min(offsets_s), scan.earliest_s)),
-        max(end_s, scan.earliest_s, min(end_s + max(offsets_s), scan.latest_s)),
-    )
+        if is_moved and step_s in scan.get_offsets(start_s, end_s, SCHEDULE_JITTER_S):
+            margins_s[step_s] = SCHEDULE_JITTER_S
+    low_s = min(offset_s - margin_s for offset_s, margin_s in margins_s.items())
+    high_s = max(offset_s + margin_s for offset_s, margin_s in margins_s.items())
+    if high_s - low_s <= MAX_ESTIMATE_ERROR_S:
+        return ClipTimes(start_s + low_s, end_s + high_s, end_s - start_s)
+    return ClipTimes(max(start_s + low_s, scan.earliest_s), min(end_s + high_s, scan.latest_s), 0)

@@ -1,7 +1,8 @@
-"""Labels by batch number (docs/protocol.md, "Labels"). The decoder raises ValueError."""
+"""Labels by the position of a clip (docs/protocol.md, "Labels"). The decoder raises ValueError."""
 
 import hashlib
 import struct
+from typing import NamedTuple
 
 import msgspec
 
@@ -14,24 +15,31 @@ MAX_PAGE_RUN_COUNT = 64
 CHECKSUM_SIZE_BYTES = 4
 
 
+class Boundary(NamedTuple):
+    """`value` applies from the clip that is `offset_s` after the first one of the batch `number`."""
+
+    number: int
+    offset_s: int
+    value: LabelValue = LabelValue.UNKNOWN
+
+
 class LabelPage(msgspec.Struct, frozen=True, gc=False):
-    """`runs` are 1 to MAX_PAGE_RUN_COUNT pairs (batch count, value), from the batch `first_number` on."""
+    """It replaces the labels from the first to the last of the ascending `boundaries`.
+
+    The signature covers the checksum of the batch `checked_number`.
+    """
 
     cursor: int
     log_index: int
-    first_number: int
-    runs: tuple[tuple[int, LabelValue], ...]
+    checked_number: int
+    boundaries: tuple[Boundary, ...]
     has_more: bool = False
     cloud_index: int = 0
     signature: bytes = b""
 
-    @property
-    def last_number(self) -> int:
-        return self.first_number + sum(count for count, _ in self.runs) - 1
-
 
 def compute_batch_checksum(batch: Batch) -> bytes:
-    """Identify the fields of `batch` that do not depend on the release."""
+    """Identify `batch` by fields that never change."""
     declared_range = batch.declared_start_s, batch.declared_end_s
     content = struct.pack(">8I", batch.source, *batch.start, *batch.end, batch.clip_count, *declared_range)
     return hashlib.sha256(content).digest()[:CHECKSUM_SIZE_BYTES]
@@ -40,7 +48,7 @@ def compute_batch_checksum(batch: Batch) -> bytes:
 def get_signed_page_content(
     cluster_id: bytes, sensor_index: int, journal_id: bytes, checksum: bytes, page: LabelPage
 ) -> bytes:
-    """`checksum` is that of the batch `page.last_number`."""
+    """`checksum` is that of the batch `page.checked_number`."""
     digest = hashlib.sha256(_encode_content(page)).digest()
     return b"maskvote labels 2" + cluster_id + sensor_index.to_bytes(4) + journal_id + checksum + digest
 
@@ -50,21 +58,29 @@ def encode_label_page(page: LabelPage) -> bytes:
 
 
 def decode_label_page(data: bytes) -> LabelPage:
-    reader, runs = PayloadReader(data[: -1 - SIGNATURE_SIZE_BYTES]), list[tuple[int, LabelValue]]()
+    reader, boundaries, number = PayloadReader(data[: -1 - SIGNATURE_SIZE_BYTES]), list[Boundary](), 0
     cursor, log_index = reader.read_varint(), reader.read_varint()
-    first_number, has_more = divmod(reader.read_varint(), 2)
-    while not reader.is_at_end and len(runs) <= MAX_PAGE_RUN_COUNT:
-        count, value = divmod(reader.read_varint(), 4)
-        runs.append((count, LabelValue(value)))
-    if not 1 <= len(runs) <= MAX_PAGE_RUN_COUNT or not all(count for count, _ in runs):
-        raise ValueError(f"a label page needs 1 to {MAX_PAGE_RUN_COUNT} runs, each of at least one batch")
+    checked_number, has_more = divmod(reader.read_varint(), 2)
+    while not reader.is_at_end and len(boundaries) <= MAX_PAGE_RUN_COUNT:
+        batch_count, flags = divmod(reader.read_varint(33), 8)
+        number += batch_count
+        boundary = Boundary(number, reader.read_varint() if flags & 4 else 0, LabelValue(flags & 3))
+        if boundaries and boundary[:2] <= boundaries[-1][:2]:
+            raise ValueError(f"{boundary} of a label page does not follow {boundaries[-1]}")
+        boundaries.append(boundary)
+    if len(boundaries) < 2 or not reader.is_at_end:
+        raise ValueError(f"a label page needs 2 to {MAX_PAGE_RUN_COUNT + 1} boundaries")
     cloud_index, signature = data[-1 - SIGNATURE_SIZE_BYTES], data[-SIGNATURE_SIZE_BYTES:]
-    page = LabelPage(cursor, log_index, first_number, tuple(runs), bool(has_more), cloud_index, signature)
-    if cloud_index >= CLOUD_NODE_COUNT or page.last_number > MAX_BATCH_NUMBER:
-        raise ValueError(f"a label page's {cloud_index=} or last batch {page.last_number} is out of range")
-    return page
+    if cloud_index >= CLOUD_NODE_COUNT or number > MAX_BATCH_NUMBER:
+        raise ValueError(f"a label page's {cloud_index=} or last batch {number} is out of range")
+    return LabelPage(
+        cursor, log_index, checked_number, tuple(boundaries), bool(has_more), cloud_index, signature
+    )
 
 
 def _encode_content(page: LabelPage) -> bytes:
-    runs = (4 * count + value for count, value in page.runs)
-    return encode_varints(page.cursor, page.log_index, 2 * page.first_number + page.has_more, *runs)
+    values, previous_number = [page.cursor, page.log_index, 2 * page.checked_number + page.has_more], 0
+    for number, offset_s, value in page.boundaries:
+        values += [8 * (number - previous_number) + 4 * bool(offset_s) + value, *[offset_s] * bool(offset_s)]
+        previous_number = number
+    return encode_varints(*values)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import msgspec
 
 from maskvote.protocol.keys import derive_key
-from maskvote.protocol.varints import PayloadReader, encode_varint, encode_varints
+from maskvote.protocol.varints import PayloadReader, encode_signed_varint, encode_varint, encode_varints
 
 JOURNAL_ID_SIZE_BYTES = 3
 TOKEN_SIZE_BYTES = 4
@@ -16,7 +16,10 @@ REPORT_KEY_SIZE_BYTES = 16
 MAX_REPORT_BATCH_COUNT = 64
 MAX_BATCH_CLIP_COUNT = 2**11 - 1
 MAX_BATCH_NUMBER = 2**30 - 1
+SPAN_UNIT_S = 180  # A declared range is rounded up to a multiple, so that 6 hours fit one byte.
+MAX_FILE_TIME_S = 2**32 - SPAN_UNIT_S
 NO_SCORE_BIN = 0
+NO_OUTCOMES = (0, 0, 0, 0)
 THRESHOLD_BIN = 128  # the highest bin of a score that the release does not call a leak
 
 
@@ -39,10 +42,12 @@ class BatchSource(IntEnum):
 
 
 class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The clips that appeared between `start` and `end`. Only the last three fields depend on the release.
+    """The clips that appeared between `start` and `end`. Only its scores and outcomes can change.
 
     The declared range has the first and the last clip's Unix time by its file, or 0 for BatchSource.STAMPS.
-    `positive_count` clips score above the release's threshold.
+    With BatchSource.FILE_TIMES, the sensor's wall clock showed the Unix minute `clock_minutes` at `end`.
+    `positive_count` clips score above the release's threshold. `outcomes` counts the true and false negatives
+    and the false and true positives by the sensor's own labels, and has changed `revision` times.
     """
 
     source: BatchSource
@@ -54,6 +59,9 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     score_bin: int = NO_SCORE_BIN
     positive_count: int = 0
     is_uncertain: bool = False
+    clock_minutes: int = 0
+    revision: int = 0
+    outcomes: tuple[int, ...] = NO_OUTCOMES
 
     @property
     def is_imported(self) -> bool:
@@ -151,39 +159,55 @@ def _encode_offset(base: Stamp, stamp: Stamp) -> bytes:
     boot_count, minutes = base.boot - stamp.boot, base.minutes - stamp.minutes
     if boot_count < 0 or minutes < 0:
         raise ValueError(f"{stamp} does not precede {base}")
-    return encode_varints(2 * minutes + 1, boot_count) if boot_count else encode_varint(2 * minutes)
+    return encode_varints(4 * minutes + min(boot_count, 3), *[boot_count - 3] * (boot_count >= 3))
 
 
 def _read_offset(reader: PayloadReader, base: Stamp) -> Stamp:
-    minutes, has_boot_count = divmod(reader.read_varint(), 2)
-    stamp = Stamp(base.boot - (reader.read_varint() if has_boot_count else 0), base.minutes - minutes)
+    minutes, boot_count = divmod(reader.read_varint(33), 4)
+    boot_count += reader.read_varint() if boot_count == 3 else 0
+    stamp = Stamp(base.boot - boot_count, base.minutes - minutes)
     if min(stamp) < 0:
         raise ValueError(f"an offset from {base} gives the negative {stamp}")
     return stamp
 
 
 def _encode_batch(batch: Batch, stamp: Stamp) -> bytes:
-    has_count = batch.positive_count != batch.clip_count * (batch.score_bin > THRESHOLD_BIN)
-    data = encode_varint(16 * batch.clip_count + 8 * has_count + 2 * batch.source + batch.is_uncertain)
+    is_mixed = batch.positive_count != batch.clip_count * (batch.score_bin > THRESHOLD_BIN)
+    outcomes = (batch.revision, *batch.outcomes) if batch.revision else ()
+    counts = (2 * batch.positive_count + bool(outcomes), *outcomes) if is_mixed or outcomes else ()
+    data = encode_varint(16 * batch.clip_count + 8 * bool(counts) + 2 * batch.source + batch.is_uncertain)
     if not batch.is_imported:
         data += _encode_offset(stamp, batch.end) + _encode_offset(batch.end, batch.start)
     if batch.source != BatchSource.STAMPS:
         data += batch.declared_start_s.to_bytes(4)
-        data += encode_varint(batch.declared_end_s - batch.declared_start_s)
-    return data + batch.score_bin.to_bytes() + encode_varint(batch.positive_count) * has_count
+        data += encode_varint((batch.declared_end_s - batch.declared_start_s) // SPAN_UNIT_S)
+    if batch.source == BatchSource.FILE_TIMES:
+        data += encode_signed_varint(batch.clock_minutes - batch.declared_end_s // 60)
+    return data + batch.score_bin.to_bytes() + encode_varints(*counts)
 
 
 def _read_batch(reader: PayloadReader, stamp: Stamp) -> Batch:
     clip_count, flags = divmod(reader.read_varint(4 + MAX_BATCH_CLIP_COUNT.bit_length()), 16)
-    source, start, end, first_s, last_s = BatchSource(flags >> 1 & 3), UNKNOWN_STAMP, UNKNOWN_STAMP, 0, 0
+    source, start, end = BatchSource(flags >> 1 & 3), UNKNOWN_STAMP, UNKNOWN_STAMP
+    first_s = last_s = clock_minutes = 0
     if source < BatchSource.IMPORT:
         end = _read_offset(reader, stamp)
         start = _read_offset(reader, end)
     if source != BatchSource.STAMPS:
         first_s = int.from_bytes(reader.read_bytes(4))
-        last_s = first_s + reader.read_varint()
+        last_s = first_s + SPAN_UNIT_S * reader.read_varint()
+    if source == BatchSource.FILE_TIMES:
+        clock_minutes = last_s // 60 + reader.read_signed_varint()
+    if last_s >> 32 or 60 * clock_minutes >> 32:
+        raise ValueError(f"a batch's {last_s=} or {clock_minutes=} is out of range")
     score_bin = reader.read_byte()
-    positive_count = reader.read_varint() if flags & 8 else clip_count * (score_bin > THRESHOLD_BIN)
-    if not clip_count or positive_count > clip_count or last_s >> 32:
-        raise ValueError(f"one of a batch's {clip_count=}, {positive_count=} and {last_s=} is out of range")
-    return Batch(source, start, end, clip_count, first_s, last_s, score_bin, positive_count, bool(flags & 1))
+    positive_count, has_outcomes = clip_count * (score_bin > THRESHOLD_BIN), 0
+    if flags & 8:
+        positive_count, has_outcomes = divmod(reader.read_varint(), 2)
+    revision, *outcomes = (reader.read_varint() if has_outcomes else 0 for _ in range(1 + len(NO_OUTCOMES)))
+    if clip_count < max(1, positive_count, sum(outcomes)) or has_outcomes > revision:
+        raise ValueError(f"a batch's {clip_count=}, {positive_count=}, {outcomes=} or {revision=} is invalid")
+    scores = score_bin, positive_count, bool(flags & 1)
+    return Batch(
+        source, start, end, clip_count, first_s, last_s, *scores, clock_minutes, revision, tuple(outcomes)
+    )

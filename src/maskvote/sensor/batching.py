@@ -1,13 +1,14 @@
 """Groups clips into batches, and summarizes their scores. All arithmetic is on integers."""
 
 from collections.abc import Sequence
+from itertools import pairwise
 
 import msgspec
 
-from maskvote.protocol.field_messages import MAX_TIME_S, LabelValue
+from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.reports import (
     MAX_BATCH_CLIP_COUNT,
-    MAX_REPORT_BATCH_COUNT,
+    SPAN_UNIT_S,
     THRESHOLD_BIN,
     UNKNOWN_STAMP,
     Batch,
@@ -17,39 +18,32 @@ from maskvote.protocol.reports import (
 
 # A batch is closed this long after its start, so a night's clips share one.
 OPEN_BATCH_MINUTES = 240
-# The longest span of a batch's file times. Old clips get the shortest with which they fit one report.
-SPAN_S, OLD_CLIP_SPANS_S = 6 * 3600, (1, 3600)
+SPAN_S = 6 * 3600  # the longest span of a batch's file times
 
 
 class Arrival(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
-    """A clip appeared between `start` and `end`, and its file declares `time_s`. `label` is migrated."""
+    """A clip appeared between `start` and `end`, and its file declares `time_s`. See Batch."""
 
     source: BatchSource
     end: Stamp
     start: Stamp
     time_s: int
-    label: LabelValue = LabelValue.UNKNOWN
+    clock_minutes: int = 0
 
 
 def split_arrivals(arrivals: Sequence[Arrival]) -> list[slice]:
     """Return the batches of the sorted `arrivals`."""
-    for old_clip_span_s in (*OLD_CLIP_SPANS_S, SPAN_S):
-        starts = [0]
-        for index in range(1, len(arrivals)):
-            first, previous, arrival = arrivals[starts[-1]], arrivals[index - 1], arrivals[index]
-            span_s = old_clip_span_s if first.start == UNKNOWN_STAMP else SPAN_S
-            if (
-                index - starts[-1] == MAX_BATCH_CLIP_COUNT
-                or (arrival.source, arrival.label) != (first.source, first.label)
-                or (arrival.end != first.end and not is_batch_open(first, arrival.end))
-                or not (
-                    first.source == BatchSource.STAMPS
-                    or previous.time_s <= arrival.time_s < first.time_s + span_s
-                )
-            ):
-                starts.append(index)
-        if len(starts) <= MAX_REPORT_BATCH_COUNT:
-            break
+    starts = [0]
+    for index, (previous, arrival) in enumerate(pairwise(arrivals), 1):
+        first = arrivals[starts[-1]]
+        is_in_span = previous.time_s <= arrival.time_s < first.time_s + SPAN_S
+        if (
+            index - starts[-1] == MAX_BATCH_CLIP_COUNT
+            or arrival.source != first.source
+            or (arrival.end != first.end and not is_batch_open(first, arrival.end))
+            or not (first.source == BatchSource.STAMPS or is_in_span)
+        ):
+            starts.append(index)
     return list(map(slice, starts, [*starts[1:], len(arrivals)])) if arrivals else []
 
 
@@ -63,17 +57,32 @@ def is_batch_open(first: Arrival, now: Stamp) -> bool:
 def build_batch(arrivals: Sequence[Arrival]) -> Batch:
     """Return the batch of one result of split_arrivals, without scores."""
     first, last = arrivals[0], arrivals[-1]
-    has_times = first.source != BatchSource.STAMPS
-    first_s, last_s = (min(max(item.time_s, 0), MAX_TIME_S) * has_times for item in (first, last))
-    return Batch(first.source, first.start, last.end, len(arrivals), first_s, last_s)
+    first_s, last_s = (0, 0) if first.source == BatchSource.STAMPS else (first.time_s, last.time_s)
+    last_s += (first_s - last_s) % SPAN_UNIT_S
+    return Batch(
+        first.source, first.start, last.end, len(arrivals), first_s, last_s, clock_minutes=last.clock_minutes
+    )
 
 
-def score_batch(batch: Batch, scores: Sequence[tuple[int, bool]]) -> Batch:
-    """`scores` has each clip's (bin, is_uncertain). A leak is heard all night, hence the median."""
-    bins = sorted(score_bin for score_bin, _ in scores)
+def get_offset_s(first: Arrival, arrival: Arrival) -> int:
+    """Return the position of a clip within the batch that starts with `first`."""
+    is_stamped = first.source == BatchSource.STAMPS
+    return 60 * (arrival.end.minutes - first.end.minutes) if is_stamped else arrival.time_s - first.time_s
+
+
+def score_batch(batch: Batch, scores: Sequence[tuple[int, bool]], labels: Sequence[int] = ()) -> Batch:
+    """`scores` has each clip's (bin, is_uncertain). A leak is heard all night, hence the median.
+
+    `labels` has the LabelValue by which each clip counts in the outcomes.
+    """
+    bins, outcomes = sorted(score_bin for score_bin, _ in scores), [0, 0, 0, 0]
+    for (score_bin, _), label in zip(scores, labels, strict=False):
+        outcomes[2 * (score_bin > THRESHOLD_BIN) + (label == LabelValue.LEAK)] += bool(label)
     return msgspec.structs.replace(
         batch,
         score_bin=bins[(len(bins) - 1) // 2],
         positive_count=sum(score_bin > THRESHOLD_BIN for score_bin in bins) * batch.clip_count // len(bins),
         is_uncertain=2 * sum(is_uncertain for _, is_uncertain in scores) > len(bins),
+        revision=batch.revision + (tuple(outcomes) != batch.outcomes),
+        outcomes=tuple(outcomes),
     )

@@ -16,12 +16,12 @@ from numpy.typing import NDArray
 
 from maskvote.model.sound_history import HISTORY_LENGTH
 from maskvote.protocol.field_messages import LabelValue
-from maskvote.protocol.reports import UNKNOWN_STAMP, BatchSource, Stamp
+from maskvote.protocol.reports import MAX_FILE_TIME_S, UNKNOWN_STAMP, Batch, BatchSource, Stamp
 from maskvote.runtime.host import Host
 from maskvote.runtime.store import scan_intact_rows
 from maskvote.sensor import batching
 from maskvote.sensor.batching import Arrival
-from maskvote.sensor.journal import DAY_MINUTES, FIRST_STAMP, Journal
+from maskvote.sensor.journal import DAY_MINUTES, Journal
 from maskvote.sensor.local_clips import ClipFile, ListedClip, build_clip_set, compute_row_key
 from maskvote.sensor.reporter import URGENT_BATCH_COUNT, Reporter, is_suspect
 from maskvote.sensor.stamp_files import IMPORT_STAMPS, compute_capture_age_s, read_stamp
@@ -36,13 +36,18 @@ MAX_WRITE_PAUSE_S = 600  # A file that changes within this time is still the sam
 
 
 class ClipRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """`stamp` is the content of its stamp file. `batch_number` is None while its batch is open."""
+    """`stamp` is the content of its stamp file. `batch_number` is None while its batch is open.
+
+    `offset_s` is its position in that batch. `migrated_label` applies until a label page covers it.
+    """
 
     file: ClipFile
     arrival: Arrival
     stamp: bytes = b""
     journal_id: bytes = b""
     batch_number: int | None = None
+    offset_s: int = 0
+    migrated_label: int = 0
 
 
 class ClipHistory:
@@ -80,43 +85,53 @@ class ClipHistory:
 
     def get_label_values(self) -> NDArray[np.uint8]:
         """An imported label overrides labels.csv, which the operator cannot correct from afar."""
-        numbers = (self._get_batch_number(self._records[key]) for key in self._keys)
-        imported = np.array(
-            [0 if number is None else self._journal.get_label(number) for number in numbers], np.uint8
-        )
+        imported = np.array([self._get_imported_label(self._records[key]) for key in self._keys], np.uint8)
         return np.where(self.is_listed & (imported != LabelValue.UNKNOWN), imported, self.clips.label_values)
 
     def update_journal(self, release: int, scores: Sequence[tuple[int, bool]]) -> None:
         """Add the batches that are due, and score recent ones again. `scores` are (bin, is_uncertain)."""
-        journal, open_rows = self._journal, list[tuple[Arrival, int]]()
-        batch_scores = defaultdict[int, list[tuple[int, bool]]](list)
-        for row, key in enumerate(self._keys):
-            if (number := self._get_batch_number(record := self._records[key])) is None:
-                open_rows.append((self._get_arrival(record), row))
-            else:
-                batch_scores[number].append(scores[row])
-        for number in range(self._find_first_rescored_number(), journal.next_number):
-            if (entry := journal.get_entry(number)) and entry.release != release and number in batch_scores:
-                journal.rescore_batch(
-                    number, batching.score_batch(entry.batch, batch_scores[number]), release
-                )
-                self._reporter.resend_batches(number)
-        open_rows.sort()
+        journal, rows_by_batch = self._journal, defaultdict[int | None, list[int]](list)
+        records = [self._records[key] for key in self._keys]
+        for row, record in enumerate(records):
+            rows_by_batch[self._get_batch_number(record)].append(row)
+
+        def score_rows(number: int, batch: Batch, rows: Sequence[int]) -> Batch:
+            labels = [
+                self._get_imported_label(records[row]) or int(self.clips.label_values[row])
+                for row in (() if journal.has_uniform_label(number) else rows)
+            ]
+            return batching.score_batch(batch, [scores[row] for row in rows], labels)
+
+        first_number, now_minutes = self._find_first_rescored_number(), journal.get_stamp().minutes
+        entries = journal.entries[-MAX_RESCORED_BATCH_COUNT:]
+        for number, entry in enumerate(entries, journal.next_number - len(entries)):
+            if rows := rows_by_batch[number]:
+                batch = score_rows(number, entry.batch, rows)
+                is_evaluated = now_minutes - entry.added_minutes < EVALUATED_NIGHT_COUNT * DAY_MINUTES
+                if is_evaluated and batch.revision != entry.batch.revision:
+                    first_number = min(first_number, number)
+                if number >= first_number and (release, batch.revision) != (
+                    entry.release,
+                    entry.batch.revision,
+                ):
+                    journal.rescore_batch(number, batch, release)
+                    self._reporter.resend_batches(number)
+        open_rows = sorted((self._get_arrival(records[row]), row) for row in rows_by_batch[None])
         arrivals, rows = [arrival for arrival, _ in open_rows], [row for _, row in open_rows]
         for part in batching.split_arrivals(arrivals):
-            batch = batching.score_batch(
-                batching.build_batch(arrivals[part]), [scores[row] for row in rows[part]]
-            )
-            if part.stop == len(rows) and not self._is_batch_due(
-                arrivals[part.start], is_suspect(batch.score_bin, batch.is_uncertain)
-            ):
+            first, number = arrivals[part.start], journal.next_number
+            batch = score_rows(number, batching.build_batch(arrivals[part]), rows[part])
+            if part.stop == len(rows) and not self._is_batch_due(first, batch):
                 break
-            number = journal.add_batch(batch, release, arrivals[part.start].label)
-            for key in (self._keys[row] for row in rows[part]):
-                record = self._records[key]
-                arrival = replace(record.arrival, label=LabelValue.UNKNOWN)
+            journal.add_batch(batch, release)
+            for arrival, row in open_rows[part]:
+                old, position = (
+                    records[row],
+                    (journal.journal_id, number, batching.get_offset_s(first, arrival)),
+                )
+                label = old.migrated_label * (not old.journal_id)
                 self._save_record(
-                    key, ClipRecord(record.file, arrival, record.stamp, journal.journal_id, number)
+                    self._keys[row], ClipRecord(old.file, old.arrival, old.stamp, *position, label)
                 )
 
     def repair_row(self, key: int) -> None:
@@ -125,18 +140,30 @@ class ClipHistory:
     def _get_batch_number(self, record: ClipRecord) -> int | None:
         return record.batch_number if record.journal_id == self._journal.journal_id else None
 
+    def _get_imported_label(self, record: ClipRecord) -> int:
+        number = self._get_batch_number(record)
+        return (
+            0 if number is None else self._journal.get_label(number, record.offset_s, record.migrated_label)
+        )
+
+    def _create_arrival(self, source: BatchSource, end: Stamp, start: Stamp, time_s: int) -> Arrival:
+        clock_s = int(self._host.schedule_clock.get_time_s()) * (source == BatchSource.FILE_TIMES)
+        time_s, clock_s = (min(max(value_s, 0), MAX_FILE_TIME_S) for value_s in (time_s, clock_s))
+        return Arrival(source, end, start, time_s, clock_s // 60)
+
     def _get_arrival(self, record: ClipRecord) -> Arrival:
         """The stamps of an earlier journal date nothing in this one."""
         if record.journal_id == self._journal.journal_id or record.arrival.source >= BatchSource.IMPORT:
             return record.arrival
-        return Arrival(BatchSource.FILE_TIMES, FIRST_STAMP, UNKNOWN_STAMP, record.arrival.time_s)
+        now = self._journal.get_stamp()
+        return self._create_arrival(BatchSource.FILE_TIMES, now, UNKNOWN_STAMP, record.arrival.time_s)
 
-    def _is_batch_due(self, first: Arrival, is_batch_suspect: bool) -> bool:
+    def _is_batch_due(self, first: Arrival, batch: Batch) -> bool:
         """A batch that could start an alarm closes at once, unless many have closed recently."""
         if self.can_power_off and first.source == BatchSource.STAMPS:
             return True
         now, reporter = self._journal.get_stamp(), self._reporter
-        is_urgent = reporter.count_suspect_batches() + is_batch_suspect >= URGENT_BATCH_COUNT
+        is_urgent = reporter.count_suspect_batches() + is_suspect(batch) >= URGENT_BATCH_COUNT
         earlier = self._journal.get_entry(self._journal.next_number - MAX_EARLY_BATCH_COUNT)
         is_limited = earlier is not None and now.minutes - earlier.added_minutes < EARLY_BATCH_WINDOW_MINUTES
         return (
@@ -148,13 +175,12 @@ class ClipHistory:
     def _find_first_rescored_number(self) -> int:
         journal, now_minutes = self._journal, self._journal.get_stamp().minutes
         entries = journal.entries[-MAX_RESCORED_BATCH_COUNT:]
-        for index, entry in enumerate(entries):
-            night_count = EVALUATED_NIGHT_COUNT if entry.label else RESCORED_NIGHT_COUNT
-            if (
-                now_minutes - entry.added_minutes < night_count * DAY_MINUTES
-                or len(entries) - index <= RESCORED_NIGHT_COUNT
-            ):
-                return journal.next_number - len(entries) + index
+        for number, entry in enumerate(entries, journal.next_number - len(entries)):
+            is_labelled = journal.get_label(number) or any(entry.batch.outcomes)
+            max_age_minutes = DAY_MINUTES * (EVALUATED_NIGHT_COUNT if is_labelled else RESCORED_NIGHT_COUNT)
+            is_recent = now_minutes - entry.added_minutes < max_age_minutes
+            if is_recent or journal.next_number - number <= RESCORED_NIGHT_COUNT:
+                return number
         return journal.next_number
 
     def _add_records(self, listed: dict[int, ListedClip]) -> None:
@@ -187,14 +213,14 @@ class ClipHistory:
     def _date_clip(self, file: ClipFile, stamp: bytes, now: Stamp, uptime_s: float) -> Arrival:
         journal = self._journal
         if stamp in IMPORT_STAMPS:
-            return Arrival(IMPORT_STAMPS[stamp], UNKNOWN_STAMP, UNKNOWN_STAMP, file.time_s)
+            return self._create_arrival(IMPORT_STAMPS[stamp], UNKNOWN_STAMP, UNKNOWN_STAMP, file.time_s)
         age_s = compute_capture_age_s(stamp, uptime_s)
         if age_s is not None and (capture := journal.get_stamp(age_s)).minutes >= 0:
-            return Arrival(BatchSource.STAMPS, capture, capture, file.time_s)
+            return self._create_arrival(BatchSource.STAMPS, capture, capture, file.time_s)
         if journal.last_scan == UNKNOWN_STAMP and self.import_offset_s is not None:
             time_s = file.time_s - self.import_offset_s
-            return Arrival(BatchSource.IMPORT_WITH_ALARMS, UNKNOWN_STAMP, UNKNOWN_STAMP, time_s)
-        return Arrival(BatchSource.FILE_TIMES, now, journal.last_scan, file.time_s)
+            return self._create_arrival(BatchSource.IMPORT_WITH_ALARMS, UNKNOWN_STAMP, UNKNOWN_STAMP, time_s)
+        return self._create_arrival(BatchSource.FILE_TIMES, now, journal.last_scan, file.time_s)
 
     def _prune_records(self, listed: dict[int, ListedClip]) -> None:
         numbers = {key: self._get_batch_number(record) for key, record in self._records.items()}

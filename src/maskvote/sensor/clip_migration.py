@@ -6,8 +6,8 @@ import msgspec
 import numpy as np
 
 from maskvote.field.labels import get_label_values
-from maskvote.protocol.field_messages import LABEL_ROW, LabelValue
-from maskvote.protocol.reports import UNKNOWN_STAMP, BatchSource
+from maskvote.protocol.field_messages import LABEL_ROW
+from maskvote.protocol.reports import MAX_FILE_TIME_S, UNKNOWN_STAMP, BatchSource
 from maskvote.runtime.migrations import migrate_table
 from maskvote.runtime.store import Store, scan_intact_rows
 from maskvote.sensor.batching import Arrival
@@ -62,9 +62,10 @@ def migrate_clips(store: Store) -> None:
         if offset_s in samples.unverified_offsets_s:
             offset_s = samples.verified_offset_s
         time_s = clip.file.time_s - samples.corrections.get(offset_s, [offset_s])[0]
-        label = LabelValue(get_label_values(label_rows, np.zeros(1, np.int64), np.array([time_s]))[0])
-        arrival = Arrival(BatchSource.IMPORT_WITH_ALARMS, UNKNOWN_STAMP, UNKNOWN_STAMP, time_s, label)
-        return msgspec.msgpack.encode(ClipRecord(clip.file, arrival))
+        time_s = min(max(time_s, 0), MAX_FILE_TIME_S)
+        label = int(get_label_values(label_rows, np.zeros(1, np.int64), np.array([time_s]))[0])
+        arrival = Arrival(BatchSource.IMPORT_WITH_ALARMS, UNKNOWN_STAMP, UNKNOWN_STAMP, time_s)
+        return msgspec.msgpack.encode(ClipRecord(clip.file, arrival, migrated_label=label))
 
     migrate_table(store, HISTORY_TABLE, [convert_record])
     for table in OBSOLETE_TABLES:

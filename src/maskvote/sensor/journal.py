@@ -1,14 +1,17 @@
 """A sensor's numbered batches, their labels, and the counter that stamps them (journal/sensor-reports.md)."""
 
+from bisect import bisect_left
+
 import msgspec
 
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.keys import KeySet, is_signature_valid
-from maskvote.protocol.label_pages import LabelPage, compute_batch_checksum, get_signed_page_content
+from maskvote.protocol.label_pages import Boundary, LabelPage, compute_batch_checksum, get_signed_page_content
 from maskvote.protocol.reports import JOURNAL_ID_SIZE_BYTES, MAX_BATCH_NUMBER, UNKNOWN_STAMP, Batch, Stamp
 from maskvote.runtime.store import scan_intact_rows
 from maskvote.sensor.state import BATCH_TABLE, JOURNAL_TABLE, SensorStore, decode_row, encode_row
 
+BATCH_LABEL_TABLE = "batch_labels"
 HOUR_MINUTES, DAY_MINUTES = 60, 1440
 MAX_ENTRY_COUNT = 2**16
 FIRST_STAMP = Stamp(1, 7 * DAY_MINUTES)  # A clip may be stamped before the sensor first starts.
@@ -20,7 +23,6 @@ class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     batch: Batch
     release: int
     added_minutes: int
-    label: LabelValue = LabelValue.UNKNOWN
 
 
 class _JournalRow(msgspec.Struct, array_like=True, gc=False):
@@ -32,14 +34,20 @@ class _JournalRow(msgspec.Struct, array_like=True, gc=False):
     clock_s: int = 2**62
     sleep_s: int = 0
     last_scan: Stamp = UNKNOWN_STAMP
-    label_cursor: int = 0
-    label_log_index: int = 0
+
+
+class _LabelRow(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """`page_order` has the last page's log index and first boundary."""
+
+    cursor: int = 0
+    page_order: tuple[int, ...] = (0,)
+    boundaries: tuple[Boundary, ...] = ()
 
 
 class Journal:
     """`entries` are the latest MAX_ENTRY_COUNT batches, from `first_number` on. Each instance is a boot."""
 
-    __slots__ = ("_offset_s", "_row", "_store", "entries", "first_number")
+    __slots__ = ("_labels", "_offset_s", "_row", "_store", "entries", "first_number")
 
     def __init__(self, store: SensorStore) -> None:
         self._store, first_key = store, _get_key(store, 0)
@@ -49,6 +57,7 @@ class Journal:
         )
         self.entries = [decode_row(value, Entry) for _, value in rows]
         self.first_number = rows[0][0] - first_key if rows else 0
+        self._labels = store.load_row(BATCH_LABEL_TABLE, _LabelRow) or _LabelRow()
         if row is None or damaged_keys:
             self.reset_journal()
         else:
@@ -64,7 +73,7 @@ class Journal:
 
     @property
     def label_cursor(self) -> int:
-        return self._row.label_cursor
+        return self._labels.cursor
 
     @property
     def last_scan(self) -> Stamp:
@@ -75,7 +84,8 @@ class Journal:
         """Start an empty journal with a new ID."""
         host, first_key = self._store.host, _get_key(self._store, 0)
         host.store.delete(BATCH_TABLE, first_key, first_key + MAX_BATCH_NUMBER)
-        self.entries, self.first_number = [], 0
+        self._store.save_row(BATCH_LABEL_TABLE, None)
+        self.entries, self.first_number, self._labels = [], 0, _LabelRow()
         self._start_boot(_JournalRow(host.get_random_bytes(JOURNAL_ID_SIZE_BYTES)))
 
     def get_stamp(self, age_s: int = 0) -> Stamp:
@@ -86,13 +96,19 @@ class Journal:
         is_retained = self.first_number <= number < self.next_number
         return self.entries[number - self.first_number] if is_retained else None
 
-    def get_label(self, number: int) -> LabelValue:
-        entry = self.get_entry(number)
-        return LabelValue.UNKNOWN if entry is None else entry.label
+    def get_label(self, number: int, offset_s: int = 0, default: int = LabelValue.UNKNOWN) -> int:
+        """Return the LabelValue of a clip of the batch `number`, or `default` if no page has covered it."""
+        index = bisect_left(boundaries := self._labels.boundaries, (number, offset_s + 1))
+        return boundaries[index - 1].value if 0 < index < len(boundaries) else default
 
-    def add_batch(self, batch: Batch, release: int, label: LabelValue = LabelValue.UNKNOWN) -> int:
-        """Return the batch's number. `label` applies until a page of labels covers it."""
-        self.entries.append(Entry(batch, release, self.get_stamp().minutes, label))
+    def has_uniform_label(self, number: int) -> bool:
+        """Whether one imported label covers the whole batch, so that the cloud can evaluate it."""
+        index = bisect_left(boundaries := self._labels.boundaries, (number, 1))
+        return bool(self.get_label(number)) and boundaries[index].number > number
+
+    def add_batch(self, batch: Batch, release: int) -> int:
+        """Return the batch's number."""
+        self.entries.append(Entry(batch, release, self.get_stamp().minutes))
         self._save_entry(self.next_number - 1, self.entries[-1])
         if len(self.entries) > MAX_ENTRY_COUNT:
             key = _get_key(self._store, self.first_number)
@@ -102,7 +118,7 @@ class Journal:
         return self.next_number - 1
 
     def rescore_batch(self, number: int, batch: Batch, release: int) -> None:
-        """`batch` must differ from the retained one of that number only in its scores."""
+        """`batch` must differ from the retained one of that number only in its scores and outcomes."""
         entry = self.entries[number - self.first_number]
         self._save_entry(number, msgspec.structs.replace(entry, batch=batch, release=release))
 
@@ -111,30 +127,28 @@ class Journal:
             self._row.last_scan = start
             self.save_counter()
 
-    def apply_label_page(self, page: LabelPage, cluster_id: bytes, key_set: KeySet) -> None:
-        """Raise ValueError unless a cloud node has signed `page` for this journal, and it is not outdated."""
-        row, last = self._row, self.get_entry(page.last_number)
-        if page.log_index < row.label_log_index:
-            raise ValueError(
-                f"the labels are of entry {page.log_index}, expected {row.label_log_index} or later"
-            )
-        if last is None:
-            raise ValueError(f"the labels end at batch {page.last_number}, which the journal does not have")
-        checksum, sensor_index = compute_batch_checksum(last.batch), self._store.sensor_index
-        content = get_signed_page_content(cluster_id, sensor_index, row.journal_id, checksum, page)
+    def apply_label_page(self, page: LabelPage, cluster_id: bytes, key_set: KeySet) -> bool:
+        """Return whether to fetch the next page. A forged or outdated `page` raises ValueError."""
+        held, checked = self._labels, self.get_entry(page.checked_number)
+        if page.log_index < held.page_order[0]:
+            raise ValueError(f"the labels of entry {page.log_index} precede those of {held.page_order[0]}")
+        if checked is None:
+            raise ValueError(f"the labels name batch {page.checked_number}, which the journal does not have")
+        checksum, sensor_index = compute_batch_checksum(checked.batch), self._store.sensor_index
+        content = get_signed_page_content(cluster_id, sensor_index, self.journal_id, checksum, page)
         if not is_signature_valid(key_set.public_keys[page.cloud_index], page.signature, content):
-            raise ValueError(
-                f"cloud node {page.cloud_index} has not signed the labels of cursor {page.cursor}"
-            )
-        start = page.first_number
-        for count, label in page.runs:
-            for number in range(max(start, self.first_number), start + count):
-                if (entry := self.entries[number - self.first_number]).label != label:
-                    self._save_entry(number, msgspec.structs.replace(entry, label=label))
-            start += count
-        row.label_cursor, row.label_log_index = page.cursor, page.log_index
-        self.save_counter()
-        self._store.record_event("labels_received", cursor=page.cursor, batch_count=start - page.first_number)
+            raise ValueError(f"cloud node {page.cloud_index} has not signed the label page {page.cursor}")
+        first, (number, offset_s, _) = page.boundaries[0][:2], page.boundaries[-1]
+        boundaries = (
+            *held.boundaries[: bisect_left(held.boundaries, first)],
+            *page.boundaries[:-1],
+            Boundary(number, offset_s, LabelValue(self.get_label(number, offset_s))),
+            *held.boundaries[bisect_left(held.boundaries, (number, offset_s + 1)) :],
+        )
+        self._labels = _LabelRow(page.cursor, (page.log_index, *first), boundaries)
+        self._store.save_row(BATCH_LABEL_TABLE, self._labels)
+        self._store.record_event("labels_received", cursor=page.cursor, batch_count=number - first[0])
+        return page.has_more and self._labels.page_order > held.page_order  # A gateway may replay pages.
 
     def save_counter(self, sleep_s: int | None = None) -> None:
         """The next boot's counter starts `sleep_s` later. By default, the planned wake stays."""
@@ -145,6 +159,7 @@ class Journal:
 
     def save_rows(self) -> None:
         self.save_counter()
+        self._store.save_row(BATCH_LABEL_TABLE, self._labels)
         for number, entry in enumerate(self.entries, self.first_number):
             self._save_entry(number, entry)
 

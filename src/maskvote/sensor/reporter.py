@@ -44,8 +44,9 @@ class _ReportRow(msgspec.Struct, array_like=True, gc=False):
     conflict_due_minutes: int = 0
 
 
-def is_suspect(score_bin: int, is_uncertain: bool) -> bool:
-    return score_bin > reports.THRESHOLD_BIN or is_uncertain
+def is_suspect(batch: reports.Batch) -> bool:
+    is_loud = batch.score_bin > reports.THRESHOLD_BIN
+    return batch.source != reports.BatchSource.IMPORT and (is_loud or batch.is_uncertain)
 
 
 class Reporter:
@@ -73,7 +74,7 @@ class Reporter:
         """Count those that may be in one run of nights with the latest batch."""
         entries = self._journal.entries[-reports.MAX_REPORT_BATCH_COUNT :]
         return sum(
-            _is_entry_suspect(entry)
+            is_suspect(entry.batch)
             for age, entry in enumerate(reversed(entries))
             if age < URGENT_BATCH_COUNT
             or entries[-1].added_minutes - entry.added_minutes <= URGENT_WINDOW_MINUTES
@@ -106,7 +107,8 @@ class Reporter:
     def is_report_due(self, gateway_index: int) -> bool:
         cursor, journal = self._row.cursors[gateway_index], self._journal
         if cursor.next_number < journal.next_number:
-            if self.has_new_batches() or any(map(_is_entry_suspect, self._list_entries(cursor.next_number))):
+            entries = self._list_entries(cursor.next_number)
+            if self.has_new_batches() or any(is_suspect(entry.batch) for entry in entries):
                 return True
             due_minutes = cursor.copy_due_minutes
         elif cursor.token and cursor.is_token_pending:
@@ -138,12 +140,10 @@ class Reporter:
         candidates = [(asking, replace(report, batches=report.batches[:count])) for count in counts]
         if request.is_query and report.token:
             candidates.append((request, replace(report, batches=())))
-        elif request.is_query:  # The batch's own stamp has the shortest offset.
-            single, batch = candidates[-1][1], report.batches[0]
-            candidates += [
-                (request, single),
-                (request, replace(single, stamp=now if batch.is_imported else batch.end)),
-            ]
+        elif request.is_query:  # The batch's own stamp has the shortest offset, and outcomes are optional.
+            single, batch = candidates[-1][1], replace(report.batches[0], revision=0)
+            shortest = replace(single, stamp=now if batch.is_imported else batch.end, batches=(batch,))
+            candidates += [(request, single), (request, shortest)]
         for base, candidate in candidates:
             data = reports.encode_report(candidate, key, request.held_release)
             extended = replace(base, sections=base.sections | {RequestSection.REPORT: data})
@@ -228,8 +228,3 @@ class Reporter:
 
     def _list_entries(self, first_number: int) -> list[Entry]:
         return self._journal.entries[max(0, first_number - self._journal.first_number) :]
-
-
-def _is_entry_suspect(entry: Entry) -> bool:
-    batch = entry.batch
-    return batch.source != reports.BatchSource.IMPORT and is_suspect(batch.score_bin, batch.is_uncertain)

@@ -57,5 +57,6 @@ def apply_delivered_labels(journal: Journal, clips: LabelledClips) -> LabelledCl
 
 
 def _get_label_values(journal: Journal) -> NDArray[np.int64]:
-    labels = {entry.batch.declared_start_s: entry.label for entry in journal.entries}
+    entries = enumerate(journal.entries, journal.first_number)
+    labels = {entry.batch.declared_start_s: journal.get_label(number) for number, entry in entries}
     return np.array([labels.get(time_s, LabelValue.UNKNOWN) for time_s in _CLIP_TIMES_S.tolist()])

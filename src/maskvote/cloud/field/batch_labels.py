@@ -1,16 +1,20 @@
 """The labels of a sensor's batches: as pages for the sensor, and as counts for the evaluation."""
 
 import hashlib
+from bisect import bisect_right
 from collections.abc import Sequence
-from itertools import dropwhile, groupby
+from itertools import groupby
 
 import numpy as np
 
 from maskvote.cloud.field.sensor_nights import DatedBatch, DatedJournal
+from maskvote.field.dating import ClipTimes
 from maskvote.field.labels import resolve_labels
 from maskvote.protocol.field_messages import MAX_TIME_S, LabelValue, Rows
-from maskvote.protocol.label_pages import MAX_PAGE_RUN_COUNT, LabelPage
+from maskvote.protocol.label_pages import MAX_PAGE_RUN_COUNT, Boundary, LabelPage
 from maskvote.protocol.varints import encode_varints
+
+MAX_BOUNDARY_COUNT = 2**16  # Only a tampered sensor, whose batches all overlap, reaches this.
 
 
 def find_batch_labels(rows: Rows, batches: Sequence[DatedBatch]) -> list[int]:
@@ -18,38 +22,52 @@ def find_batch_labels(rows: Rows, batches: Sequence[DatedBatch]) -> list[int]:
     ranges = resolve_labels(rows) if len(rows) > 1 else rows
     if not len(ranges) or not batches:
         return [LabelValue.UNKNOWN] * len(batches)
-    earliest_s, latest_s = np.array([(date.earliest_s, date.latest_s) for _, date in batches]).T
+    earliest_s, latest_s = np.array([date.clip_times[:2] for _, date in batches]).T
     indexes = ranges["start_s"].searchsorted(earliest_s, "right") - 1
     return list(
         (ranges["value"][indexes] * ((indexes >= 0) & (latest_s < ranges["end_s"][indexes]))).tolist()
     )
 
 
+def list_boundaries(rows: Rows, clip_times: dict[int, ClipTimes]) -> list[Boundary]:
+    """Return the start of the first batch, and each position at which the label changes.
+
+    A clip has a label if one range covers all of its possible times. `clip_times` is by batch number.
+    """
+    ranges = resolve_labels(rows)
+    starts_s, ends_s, values = (ranges[name].tolist() for name in ("start_s", "end_s", "value"))
+    changes = {(min(clip_times), 0): 0}
+    for number, (earliest_s, latest_s, span_s) in sorted(clip_times.items()):
+        for index in range(bisect_right(ends_s, earliest_s), bisect_right(starts_s, earliest_s + span_s)):
+            first_s, stop_s = max(0, starts_s[index] - earliest_s), ends_s[index] - (latest_s - span_s)
+            if first_s < stop_s and len(changes) < MAX_BOUNDARY_COUNT:
+                changes[number, first_s] = values[index]
+                changes[(number + 1, 0) if stop_s > span_s else (number, stop_s)] = 0
+    runs = groupby(sorted(changes), changes.__getitem__)
+    return [Boundary(*next(positions), LabelValue(value)) for value, positions in runs]
+
+
 def build_label_pages(journal: DatedJournal, rows: Rows) -> list[LabelPage]:
     """Return unsigned pages for all batches of `journal`.
 
-    A cursor hashes where the labels change, so neither a new batch without a label, nor the expiry of an old
-    one within a run, makes the sensor fetch the pages again.
+    A cursor hashes where the labels change, so a new batch without a label makes no sensor fetch them again.
     """
-    # The oldest batches keep their labels when the token that bounded them has expired.
-    batches = [*dropwhile(lambda pair: not pair[1].earliest_s, journal.batches[:-1]), *journal.batches[-1:]]
-    numbers = (stored.number for stored, _ in batches)
-    values = dict(zip(numbers, find_batch_labels(rows, batches), strict=True))
-    # A number that this node lacks has no label, and the last one of a gap stands for all of them.
-    gap_ends = {number - 1: 0 for number in list(values)[1:] if number - 1 not in values}
-    groups = groupby(sorted((values | gap_ends).items()), lambda item: item[1])
-    stops = [(max(group)[0] + 1, LabelValue(value)) for value, group in groups]
-    pages, digest, start = [], hashlib.sha256(journal.journal_id), min(values, default=0)
-    for offset in range(0, len(stops), MAX_PAGE_RUN_COUNT):
-        first_number, runs = start, []
-        for stop, value in stops[offset : offset + MAX_PAGE_RUN_COUNT]:
-            runs.append((stop - start, value))
-            start = stop
-            if value or stop != stops[-1][0]:
-                digest.update(encode_varints(stop, value))
+    if not journal.batches:
+        return []
+    clip_times = {stored.number: date.clip_times for stored, date in journal.batches} | journal.archive
+    boundaries, checked_number = list_boundaries(rows, clip_times), journal.batches[-1][0].number
+    pages, digest = [], hashlib.sha256(journal.journal_id)
+    # An unlabelled last run is not hashed, and the first run's start moves if the archive is full.
+    starts = boundaries[: -1 if boundaries[-1].number > max(clip_times) else None]
+    stops = [*starts[1:], Boundary(max(clip_times) + 1, 0)]
+    for index in range(0, len(starts), MAX_PAGE_RUN_COUNT):
+        runs = slice(index, index + MAX_PAGE_RUN_COUNT)
+        for start, stop in zip(starts[runs], stops[runs], strict=True):
+            if start.value or stop != stops[-1]:
+                digest.update(encode_varints(stop.number, stop.offset_s, start.value))
         digest.update(b"page")
-        cursor, has_more = int.from_bytes(digest.digest()[:4]) >> 4 or 1, offset + len(runs) < len(stops)
-        pages.append(LabelPage(cursor, 0, first_number, tuple(runs), has_more))
+        cursor, end = int.from_bytes(digest.digest()[:4]) >> 4 or 1, Boundary(*stops[runs][-1][:2])
+        pages.append(LabelPage(cursor, 0, checked_number, (*starts[runs], end), runs.stop < len(starts)))
     return pages
 
 
@@ -59,6 +77,7 @@ def select_evaluated_batches(
     """Return the labelled batches and their labels, except those on which the release may have trained.
 
     Those had a label before the log's entry `release_entry`, which was committed at `release_s`.
+    A batch that no label covers has the value 0, and is returned if the sensor has counted its outcomes.
     """
     # A compaction has given earlier rows a later entry.
     is_compaction = (rows["start_s"] == 0) & (rows["end_s"] == MAX_TIME_S) & (rows["value"] == 0)
@@ -69,7 +88,11 @@ def select_evaluated_batches(
         for pair, value, earlier in zip(
             batches, find_batch_labels(rows, batches), earlier_values, strict=True
         )
-        if value and not (earlier and pair[1].earliest_s < release_s)
+        if (
+            not (earlier and pair[1].clip_times.earliest_s < release_s)
+            if value
+            else any(pair[0].batch.outcomes)
+        )
     ]
 
 
@@ -77,7 +100,10 @@ def count_outcomes(labelled: Sequence[tuple[DatedBatch, int]]) -> list[int]:
     """Return the numbers of true and false negatives, and of false and true positives."""
     counts = [0] * 4
     for (stored, _), value in labelled:
-        is_leak = value == LabelValue.LEAK
-        counts[is_leak] += stored.batch.clip_count - stored.batch.positive_count
-        counts[2 + is_leak] += stored.batch.positive_count
+        batch, is_leak = stored.batch, value == LabelValue.LEAK
+        if value:
+            counts[is_leak] += batch.clip_count - batch.positive_count
+            counts[2 + is_leak] += batch.positive_count
+        else:
+            counts = [sum(pair) for pair in zip(counts, batch.outcomes, strict=True)]
     return counts

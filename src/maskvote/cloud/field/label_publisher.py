@@ -54,7 +54,7 @@ class LabelPublisher:
         batches = {stored.number: stored.batch for stored, _ in journal.batches}
         for unsigned in pages:
             page = replace(unsigned, log_index=self._state.log.commit_index, cloud_index=credentials.index)
-            checksum = compute_batch_checksum(batches[page.last_number])
+            checksum = compute_batch_checksum(batches[page.checked_number])
             content = get_signed_page_content(
                 credentials.anchor.cluster_id, sensor, journal.journal_id, checksum, page
             )

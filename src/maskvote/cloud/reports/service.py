@@ -68,8 +68,8 @@ class ReportService:
         else:
             self._load_callbacks.append(callback)
 
-    def read_journals(self, sensor: int) -> list[Journal]:
-        return Record(self.records.get_row(sensor)).list_journals()
+    def read_journals(self, sensor: int, includes_archive: bool = False) -> list[Journal]:
+        return Record(self.records.get_row(sensor)).list_journals(includes_archive)
 
     def list_reported_districts(self) -> NDArray[np.bool_]:
         """Return for each district whether a missing contact means that nobody hears the sensor.
