@@ -6,6 +6,7 @@ import pytest
 
 from maskvote.cloud.field import alarm_changes, alarm_events
 from maskvote.cloud.field.alarm_history import EVENT_TABLE
+from maskvote.cloud.field.alarm_queries import list_alarm_events
 from maskvote.cloud.field.summaries import SUMMARY_TABLE
 from maskvote.cloud.state import commands
 from maskvote.field.nights import AlarmRule, AlarmState, Night
@@ -190,7 +191,6 @@ def test_nodes_with_different_rules_converge_on_a_consistent_history(seed):
     assert set(list(final_states.values())[:-1]) <= {AlarmState.CLEAR}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an alarm ID does not include the incarnation")
 def test_a_new_alarm_does_not_reuse_the_id_of_a_lost_alarm():
     cluster = AlarmCluster()
     backup = cluster.take_backup()
@@ -204,3 +204,21 @@ def test_a_new_alarm_does_not_reuse_the_id_of_a_lost_alarm():
     cluster.set_time(6)
     cluster.report_nights(0, "QQQLLL", last_day=6)
     assert cluster.get_alarm().alarm_id != lost_alarm_id
+
+
+def test_an_alarm_that_survives_a_restore_keeps_its_id_in_later_events():
+    cluster = AlarmCluster()
+    cluster.report_nights(0, "LLL")
+    expected, backup = cluster.get_alarm().alarm_id, cluster.take_backup()
+    row = cluster.leader.field.deriver.history.encoded_events[0]
+    cluster.restore_after_disk_loss(backup)
+    cluster.scheduler.run_for(20)
+    assert cluster.get_alarm().alarm_id == f"{expected}r1000000"
+    cluster.leader.field.deriver.history.table.merge_row(0, row)  # as from a backup, or an old disk
+    cluster.set_time(3)
+    cluster.report_nights(0, "QQQ", last_day=3)
+    cluster.scheduler.run_for(20)
+    for cloud in cluster.clouds:
+        events = list_alarm_events(cloud.node.field.take_snapshot(), 100)
+        rows = [(event.alarm_id, event.state) for event in events if event.alarm_id.startswith(expected)]
+        assert rows == [(expected, "leak"), (expected, "clear")]

@@ -2,6 +2,7 @@
 
 An alarm's ID counts the sensor's alarms, so it depends on no rule, release, date or order of arrival
 (journal/alarms-in-the-cloud.md). Silent alarms have their own count, since they depend on a clock.
+A restore may have lost part of a count, so the IDs of later alarms also name that restore.
 """
 
 import struct
@@ -14,7 +15,7 @@ import numpy as np
 from maskvote.field.nights import AlarmState
 
 MAX_EVENT_COUNT = 512  # retained per sensor, of silent alarms and of the others
-_EVENT = struct.Struct("<?IIIIBBIHIIB")
+_EVENT = struct.Struct("<?IIIIBBIHIIBI")
 # An alarm passes through these in order, and again from the first if it is reopened.
 _PHASES = {AlarmState.UNCERTAIN: 0, AlarmState.SILENT: 0, AlarmState.LEAK: 1, AlarmState.CLEAR: 2}
 _PHASE_COUNT = 3
@@ -33,7 +34,7 @@ class Cause(IntEnum):
 class AlarmEvent(NamedTuple):
     """The first three fields identify it. `state` has lasted since `start_s`, which is 0 if unknown.
 
-    `sequence` counts the sensor's events. The last four fields describe the night that caused the event.
+    `sequence` counts the sensor's events. `night` to `score_bin` describe the night that caused the event.
     """
 
     is_silence: bool
@@ -48,6 +49,7 @@ class AlarmEvent(NamedTuple):
     clip_count: int = 0
     release: int = 0
     score_bin: int = 0
+    restore_index: int = 0  # of the last restore after disk loss that preceded the alarm
 
 
 EVENT_ROW = np.dtype(
@@ -55,13 +57,15 @@ EVENT_ROW = np.dtype(
 )
 
 
-def format_alarm_id(sensor_id: str, is_silence: bool, number: int) -> str:
-    return f"{sensor_id}-{'s' * is_silence}{number}"
+def format_alarm_id(sensor_id: str, is_silence: bool, number: int, restore_index: int) -> str:
+    return f"{sensor_id}-{'s' * is_silence}{number}" + (f"r{restore_index:x}" if restore_index else "")
 
 
 def encode_events(events: Iterable[AlarmEvent]) -> bytes:
-    """Of two nodes' versions of an event, the one that was logged first remains."""
-    kept = sorted({event[:3]: event for event in sorted(events, reverse=True)}.values())
+    """Of two nodes' versions of an event, the one logged first remains, as does an alarm's first restore."""
+    ordered = sorted(events, reverse=True)
+    indexes = dict(sorted(((event[:2], event.restore_index) for event in ordered), reverse=True))
+    kept = sorted({event[:3]: event._replace(restore_index=indexes[event[:2]]) for event in ordered}.values())
     groups = ([event for event in kept if event.is_silence == is_silence] for is_silence in (False, True))
     return b"".join(_EVENT.pack(*event) for group in groups for event in group[-MAX_EVENT_COUNT:])
 

@@ -52,11 +52,11 @@ def list_alarms(snapshot: FieldSnapshot, limit: int, is_limit_per_state: bool = 
             get_score_margin(score_bin) if score_bin else None,
             (None, "no_leak", "leak")[label],
             _NOTES[cause],
-            format_alarm_id(snapshot.sensor_names[sensor], state == AlarmState.SILENT, number),
+            format_alarm_id(snapshot.sensor_names[sensor], state == AlarmState.SILENT, *numbers),
             snapshot.is_current,
         )
-        for sensor, district, state, start_s, night_count, score_bin, label, cause, number in iterate_rows(
-            np.column_stack([*columns, events["number"]])[order]
+        for sensor, district, state, start_s, night_count, score_bin, label, cause, *numbers in iterate_rows(
+            np.column_stack([*columns, events["number"], events["restore_index"]])[order]
         )
     ]
     _, leak_count, uncertain_count, silent_count = np.bincount(states, minlength=len(AlarmState)).tolist()
@@ -79,7 +79,7 @@ def list_alarm_events(snapshot: FieldSnapshot, limit: int) -> Iterator[views.Ala
     order = np.lexsort((events["sequence"], sensors))
     times_s = np.maximum.accumulate(sensors[order] << 32 | events["logged_s"][order]) & MAX_TIME_S
     order = order[np.argsort(times_s, kind="stable")][-limit:]
-    names = ("sequence", "state", "start_s", "logged_s", "is_silence", "number", "cause")
+    names = ("sequence", "state", "start_s", "logged_s", "is_silence", "cause", "number", "restore_index")
     state_names, cause_names = ([member.name.lower() for member in kind] for kind in (AlarmState, Cause))
     return (
         views.AlarmEventRow(
@@ -88,11 +88,11 @@ def list_alarm_events(snapshot: FieldSnapshot, limit: int) -> Iterator[views.Ala
             state_names[state],
             start_s or logged_s,
             logged_s,
-            format_alarm_id(snapshot.sensor_names[sensor], is_silence, number),
+            format_alarm_id(snapshot.sensor_names[sensor], is_silence, *numbers),
             cause_names[cause],
             snapshot.is_current,
         )
-        for sensor, sequence, state, start_s, logged_s, is_silence, number, cause in iterate_rows(
+        for sensor, sequence, state, start_s, logged_s, is_silence, cause, *numbers in iterate_rows(
             np.column_stack([sensors[order], *(events[name][order] for name in names)])
         )
     )
