@@ -82,7 +82,7 @@ def test_second_bootstrap_must_be_declared_and_reuses_no_version(tmp_path):
             lose_all_disks(cluster)
             with pytest.raises(InputError, match=r"incarnation\.json: this cluster's log was started before"):
                 cluster.run("bootstrap")
-            assert cluster.run_json(*command, "--after-disk-loss")["version"] == count * 2**24
+            assert cluster.run_json(*command, "--after-disk-loss")["version"] // 2**24 == count
             cluster.wait_for_round(counted_votes=6)
 
 

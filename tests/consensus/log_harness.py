@@ -95,6 +95,7 @@ class LogCluster:
         self.machines = self.clouds + self.gateways
         for machine in self.machines:
             machine.boot()
+        self.authority_age_s = 0.0
         self.authority = SimulatedAuthority(ROOT_KEY, CLUSTER_ID)
         if is_bootstrapped:
             self.authority.bootstrap_logs([cloud.node for cloud in self.clouds])
@@ -182,21 +183,21 @@ class LogCluster:
         """Return a list that receives the result. The entry revokes the `lost` gateways."""
         log, results = cloud.node, []
 
-        def build_entry(key_set, is_restore):
-            topology = msgspec.msgpack.decode(log.get_part("topology"), type=Topology)
+        def build_entry(reader, key_set, has_full_quorum):
+            topology = msgspec.msgpack.decode(reader.get_part("topology"), type=Topology)
             gateways = tuple(
                 replace(gateway, is_enrolled=gateway.is_enrolled and index not in lost)
                 for index, gateway in enumerate(topology.gateways)
             )
             part = msgspec.msgpack.encode(replace(topology, gateways=gateways, key_set=key_set))
-            return record, {"value": record, "base": log.get_part("value"), "topology": part}
+            return record, {"value": record, "base": reader.get_part("value"), "topology": part}
 
         names = frozenset(map(get_gateway_name, lost))
         recovery = Recovery(build_entry, names, backup and decode_snapshot(backup), lost_cloud=lost_cloud)
 
         def handle_result(result):
             if isinstance(result, IncarnationRequiredError):
-                signed = self.authority.issue_incarnation(result.required)
+                signed = self.authority.issue_incarnation(result.required, self.authority_age_s)
                 log.start_recovery(
                     dataclasses.replace(recovery, incarnation=signed), timeout_s, handle_result
                 )

@@ -12,7 +12,6 @@ from maskvote.errors import InputError, StalledError
 from maskvote.protocol.incarnations import (
     Incarnation,
     IncarnationRequiredError,
-    compute_next_incarnation,
     sign_incarnation,
     verify_incarnation,
 )
@@ -63,7 +62,7 @@ def test_bootstrap_needs_all_three_cloud_nodes_and_the_root_key():
     cluster.run_for(1)
     log = cluster.clouds[0].node
     with pytest.raises(InputError, match="not signed by this cluster's root key"):
-        log.bootstrap(sign_incarnation(get_cloud_key(0), CLUSTER_ID, get_required_incarnation(log), None))
+        log.bootstrap(sign_incarnation(get_cloud_key(0), CLUSTER_ID, get_required_incarnation(log), None, 0))
     check_no_log(cluster)
     cluster.clouds[2].kill()
     cluster.run_for(1)
@@ -159,21 +158,35 @@ def test_restore_discards_a_contradicting_log_only_once_its_disks_are_emptied(en
     assert read_records(cluster) == [b"first", b"second", b"third", b"restored"]
 
 
-@given(st.lists(st.integers(0, 2**31), min_size=1, max_size=20))
-def test_each_certificate_starts_above_every_earlier_range_and_known_index(known_indexes):
+def sign_restore(last, boot_count, age_s, min_index=0):
+    required = Incarnation(2, bytes(32), (boot_count.to_bytes(8),), min_index)
+    return verify_incarnation(ANCHOR, sign_incarnation(ROOT_KEY, CLUSTER_ID, required, last, age_s), required)
+
+
+@given(st.lists(st.tuples(st.integers(0, 2**31), st.integers(-(2**33), 2**33)), min_size=1, max_size=20))
+def test_each_certificate_starts_above_every_earlier_range_and_known_index(restores):
     last = None
-    for boot_count, index in enumerate(known_indexes):
-        required = Incarnation(compute_next_incarnation(index), bytes(32), (boot_count.to_bytes(8),))
-        signed = verify_incarnation(ANCHOR, sign_incarnation(ROOT_KEY, CLUSTER_ID, required, last), required)
-        assert signed.first_index > index + 2**23
+    for boot_count, (min_index, age_s) in enumerate(restores):
+        signed = sign_restore(last, boot_count, age_s, min_index)
+        assert signed.first_index >= min_index
         assert last is None or signed.first_index >= last.first_index + 2**24
-        with pytest.raises(InputError, match="not signed"):
-            verify_incarnation(ANCHOR, replace(signed, number=signed.number + 1), required)
+        for name in ("number", "first_index"):
+            with pytest.raises(InputError, match="not signed"):
+                verify_incarnation(ANCHOR, replace(signed, **{name: getattr(signed, name) + 1}), signed)
         last = signed
 
 
+@given(st.lists(st.integers(0, 30 * 365 * 86400), min_size=2, max_size=20, unique=True).map(sorted))
+def test_copy_of_the_authority_that_lacks_one_restore_skips_two_indexes_per_second(ages_s):
+    copied = lost = None
+    for boot_count, age_s in enumerate(ages_s[:-1]):
+        copied, lost = lost, sign_restore(lost, boot_count, age_s)
+    signed = sign_restore(copied, len(ages_s), ages_s[-1])
+    assert signed.first_index == lost.first_index + 2 * (ages_s[-1] - ages_s[-2])
+
+
 def test_no_certificate_exceeds_32_bit_version_numbers():
-    last = sign_incarnation(ROOT_KEY, CLUSTER_ID, Incarnation(256, bytes(32), ()), None)
-    assert last.first_index + 2**24 == 2**32
-    with pytest.raises(InputError, match="at most 256"):
-        sign_incarnation(ROOT_KEY, CLUSTER_ID, Incarnation(2, bytes(32), (bytes(8),)), last)
+    last = sign_restore(None, 0, 0, 2**32 - 2**24)
+    assert (last.number, last.first_index) == (256, 2**32 - 2**24)
+    with pytest.raises(InputError, match="version numbers have 32 bits"):
+        sign_restore(last, 1, 0)

@@ -353,17 +353,26 @@ def test_restore_after_the_loss_of_all_disks_continues_above_two_earlier_gaps():
     assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) > last_index
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the incarnation number ignores the clocks")
-def test_restore_with_an_outdated_authority_repeats_no_index():
+@pytest.mark.parametrize("earlier_restore", [None, "in the backup", "in the authority"])
+@pytest.mark.parametrize("age_s", [0, 100 * 86400, 20 * 365 * 86400])
+def test_restore_with_an_outdated_authority_repeats_no_index(earlier_restore, age_s):
     cluster, backup = create_cluster_with_backup()
-    initial_incarnation, indexes = cluster.authority.last, []
+    copied_incarnation, last_index = cluster.authority.last, 0
+    if earlier_restore:
+        lose_all_disks(cluster)
+        last_index = cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup)
+        if earlier_restore == "in the backup":
+            cluster.commit(b"saved")
+            backup = cluster.create_backup()
+        else:
+            copied_incarnation = cluster.authority.last
     for _ in range(2):
         lose_all_disks(cluster)
-        cluster.committed.clear()
-        cluster.authority.last = initial_incarnation
-        indexes.append(cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup))
-        cluster.run_for(60)
-    assert indexes[1] > indexes[0]
+        cluster.authority.last, cluster.authority_age_s = copied_incarnation, age_s + cluster.scheduler.now_s
+        assert cluster.run_recovery(cluster.clouds[0], b"restored", backup=backup) > last_index
+        for _ in range(20):
+            last_index = cluster.commit(b"later")
+            cluster.run_for(0.5)
 
 
 def test_restored_log_refuses_the_backup_of_an_earlier_incarnation():

@@ -1,5 +1,6 @@
 """The authority's count of incarnations, and when `maskvote start` bootstraps a cluster."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -32,6 +33,16 @@ def test_concurrent_commands_get_different_numbers(authority):
     with ThreadPoolExecutor(8) as pool:
         numbers = pool.map(lambda boot_count: issue_number(authority, 2, boot_count), range(16))
     assert sorted(numbers) == list(range(2, 18))
+
+
+def test_outdated_copy_continues_from_a_later_index(authority, monkeypatch):
+    copied, now_s, indexes = authority.incarnation_file.read_bytes(), int(time.time()), []
+    for boot_count, time_s in enumerate([now_s, now_s + 60]):
+        monkeypatch.setattr(time, "time", lambda time_s=time_s: time_s)
+        authority.incarnation_file.write_bytes(copied)
+        required = Incarnation(2, bytes(32), (boot_count.to_bytes(8),))
+        indexes.append(issue_incarnation(authority, required).first_index)
+    assert indexes[1] == indexes[0] + 120
 
 
 def test_lowered_count_is_refused(authority):

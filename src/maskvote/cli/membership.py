@@ -8,7 +8,6 @@ from typing import Annotated
 
 import typer
 
-from maskvote.cli.backup import commit_recovery, select_recovery_credential
 from maskvote.cli.operator_options import AuthorityOption, ChangeSession, CsvOption, Session
 from maskvote.cli.output import format_cell, print_structs
 from maskvote.errors import InputError, StalledError
@@ -85,6 +84,7 @@ def run_override_command(
     authority: AuthorityOption = None,
 ) -> None:
     """Revoke lost gateways when too few remain for a quorum, or stop waiting for a lost cloud node."""
+    from maskvote.cli.recovery import commit_recovery, select_recovery_credential
     from maskvote.cloud.api.recovery_client import OverrideRequest
 
     clouds, gateways = _parse_nodes(nodes)

@@ -7,7 +7,6 @@ import typer
 from maskvote.cli import (
     alarms,
     backup,
-    bootstrap,
     configure,
     control,
     credentials,
@@ -29,7 +28,7 @@ COMMANDS: Commands = {
     "example": init.run_example_command,
     "init": init.run_init_command,
     "start": start.run_start_command,
-    "bootstrap": bootstrap.run_bootstrap_command,
+    "bootstrap": backup.run_bootstrap_command,
     "renew": credentials.run_renew_command,
     "status": status.run_status_command,
     "dashboard": dashboard.run_dashboard_command,

@@ -83,10 +83,11 @@ class Session:
         from maskvote.provisioning.authority import load_authority
 
         directory = self.find_authority(directory)
-        authority, cluster_id = load_authority(directory), self.get_registry().cluster_id
-        if authority.config.cluster_id != cluster_id:
+        authority, anchor = load_authority(directory), self.client.known_clouds.anchor
+        if authority.anchor != anchor:
             raise InputError(
-                f"{directory}: cluster_id is {authority.config.cluster_id}, expected {cluster_id}"
+                f"{directory}: cluster_id is {authority.config.cluster_id}, expected "
+                f"{anchor.cluster_id.hex()}"
             )
         return authority
 

@@ -8,11 +8,12 @@ import msgspec
 
 from maskvote.consensus.chain import compute_hash, is_entry_intact
 from maskvote.consensus.genesis import read_genesis
-from maskvote.consensus.snapshot import Snapshot, get_link, read_manifest, trace_snapshot
+from maskvote.consensus.snapshot import LOST_HASH, Snapshot, get_link, read_manifest, trace_snapshot
 from maskvote.consensus.storage import DamagedEntryError, LogStorage
 from maskvote.errors import InputError
 from maskvote.protocol.keys import TrustAnchor
 from maskvote.protocol.log_messages import Entry, Natural
+from maskvote.protocol.registry import Topology
 
 _encode = msgspec.msgpack.encode
 
@@ -33,6 +34,9 @@ class VerifiedBackup:
     snapshot: Snapshot
     entries: list[Entry]
     parts: dict[bytes, bytes]
+
+    def read_topology(self) -> Topology:
+        return msgspec.msgpack.decode(self.parts[self.snapshot.head.part_hashes["topology"]], type=Topology)
 
 
 def encode_snapshot(storage: LogStorage, is_lost: Callable[[int], bool]) -> Iterator[bytes]:
@@ -62,8 +66,10 @@ def encode_snapshot(storage: LogStorage, is_lost: Callable[[int], bool]) -> Iter
 def decode_snapshot(data: bytes) -> VerifiedBackup:
     """Raise InputError unless `data` has every entry and part that its last entry names."""
     try:
-        return _verify_snapshot(msgspec.msgpack.decode(data, type=EncodedSnapshot))
-    except (msgspec.DecodeError, ValueError, RecursionError) as error:
+        backup = _verify_snapshot(msgspec.msgpack.decode(data, type=EncodedSnapshot))
+        backup.read_topology()
+        return backup
+    except (msgspec.DecodeError, KeyError, ValueError, RecursionError) as error:
         raise InputError(f"the backup is damaged: {error}") from error
 
 
@@ -86,13 +92,13 @@ def _verify_snapshot(encoded: EncodedSnapshot) -> VerifiedBackup:
     links, lost = {entry.index: get_link(entry) for entry in encoded.entries}, set(encoded.lost_indexes)
     # This also bounds the trace, which would otherwise step through any gap in the indexes.
     parents = {link.parent_index for link in links.values()} | {index - 1 for index in lost}
-    if (gap_index := max(parents - links.keys() - lost, default=-1)) >= read_manifest(
-        head, parts
-    ).chain_index:
+    gap_index = max(parents - links.keys() - lost, default=-1)
+    if gap_index >= read_manifest(head, parts).chain_index:
         raise ValueError(f"entry {gap_index} is missing")
     snapshot = trace_snapshot(head, parts, links)
     if missing := set(snapshot.list_missing_indexes(links)) - lost:
         raise ValueError(f"entry {max(missing)} is missing or breaks the hash chain")
-    return VerifiedBackup(
-        snapshot, [entry for entry in encoded.entries if entry.index in snapshot.hashes], parts
-    )
+    entries = [entry for entry in encoded.entries if entry.index in snapshot.hashes]
+    hashes = {index: digest or LOST_HASH for index, digest in snapshot.hashes.items()}
+    hashes |= {entry.index: entry.hash for entry in entries}
+    return VerifiedBackup(Snapshot(head, snapshot.manifest, hashes), entries, parts)

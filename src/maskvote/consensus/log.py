@@ -8,14 +8,12 @@ from maskvote.consensus.peer_reads import list_read_quorums
 from maskvote.consensus.proposer import Proposer
 from maskvote.consensus.read_barrier import BarrierCallback
 from maskvote.consensus.reader import PartChanges
-from maskvote.consensus.recovery import EntryContent, Recovery
+from maskvote.consensus.recovery import Recovery
 from maskvote.consensus.recovery_attempt import RecoveryAttempt, RecoveryCallback
 from maskvote.consensus.replica import Replica
 from maskvote.consensus.restore import RestoreProposer
-from maskvote.consensus.snapshot import Snapshot
 from maskvote.errors import InputError, StalledError
 from maskvote.protocol.incarnations import FIRST_INCARNATION, Incarnation, verify_incarnation
-from maskvote.protocol.keys import KeySet
 from maskvote.protocol.log_messages import Ballot
 from maskvote.runtime.host import Callback
 
@@ -51,11 +49,6 @@ class QuorumLog(Replica):
         return self._attempt is not None and self._attempt.recovery.backup is not None
 
     @property
-    def has_full_recovery_quorum(self) -> bool:
-        """60% of the gateways have answered this node's recovery ballot, and have kept their disks."""
-        return isinstance(self._proposer, RestoreProposer) and self._proposer.has_full_quorum
-
-    @property
     def replaced_key(self) -> tuple[int, int] | None:
         """That of the highest header which this node's recovery ballot has received."""
         return self._proposer.replaced_key if isinstance(self._proposer, RestoreProposer) else None
@@ -85,10 +78,6 @@ class QuorumLog(Replica):
 
     def get_peer_commit_indexes(self) -> dict[int, int]:
         return {peer: status.commit_index for peer, status in self._election.live.items()}
-
-    def is_commit_replicated(self, index: int) -> bool:
-        """Return whether a live peer also knows that entry `index` is committed."""
-        return any(status.commit_index >= index for status in self._election.live.values())
 
     def list_damaged_entries(self) -> dict[int, tuple[int, ...]]:
         """Return, by cloud node, the first indexes of the entries that await repair there."""
@@ -133,7 +122,7 @@ class QuorumLog(Replica):
         """Return the entry's index. It is committed if `commit_index` reaches it while `is_leader` holds."""
         if self._proposer is None or not self.can_propose:
             raise RuntimeError("propose requires can_propose")
-        index = self._proposer.propose(record, self._complete_changes(record, parts))
+        index = self._proposer.propose(record, self.complete_changes(record, parts))
         self._host.call_after_sync(self._advance)
         return index
 
@@ -205,18 +194,10 @@ class QuorumLog(Replica):
         if self._attempt is not None:
             self._attempt.expire("another recovery command took over")
             self._advance()
-        build_content = partial(self._build_recovery_content, recovery)
-        self._attempt = attempt = RecoveryAttempt(self._context, recovery, build_content, on_done)
+        self._attempt = attempt = RecoveryAttempt(self._context, recovery, on_done)
         self._host.clock.call_later(timeout_s, partial(self._expire_attempt, attempt))
         self._advance()
 
     def _expire_attempt(self, attempt: RecoveryAttempt) -> None:
         attempt.expire(self.get_wait_reason() or "the recovery ballot did not finish")
         self._advance()
-
-    def _build_recovery_content(
-        self, recovery: Recovery, base: Snapshot, index: int, key_set: KeySet, is_restore: bool
-    ) -> EntryContent:
-        with self._substitute_snapshot(base, index):
-            record, parts = recovery.build_entry(key_set, is_restore)
-            return record, self._complete_changes(record, parts)

@@ -7,6 +7,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from maskvote.consensus.chain import create_entry
+from maskvote.consensus.reader import LogReader
 from maskvote.consensus.storage import LogStorage
 from maskvote.consensus.transfer import MIN_CHUNK_SIZE_BYTES, Fetcher
 from maskvote.consensus.witness_set import TOPOLOGY_PART, WitnessSet, encode_members, read_membership
@@ -70,6 +71,7 @@ class ProposerContext:
     advance_log: Callback
     is_caught_up: Callable[[], bool]
     is_new: Callable[[], bool]
+    reader: LogReader
 
 
 class Proposer:

@@ -1,10 +1,12 @@
 """The application's view of the committed snapshot, and the content of the entry that follows it."""
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from copy import copy
+from typing import Self
 
 import msgspec
 
+from maskvote.consensus.chain import compute_hash
 from maskvote.consensus.part_view import PartUpgrade, PartView
 from maskvote.consensus.snapshot import (
     MANIFEST_PART,
@@ -117,16 +119,19 @@ class LogReader:
     def _iterate_records(self) -> Iterator[bytes]:
         return filter(None, map(self.get_intact_record, reversed(self.list_indexes())))
 
-    @contextmanager
-    def _substitute_snapshot(self, snapshot: Snapshot, next_index: int) -> Iterator[None]:
-        """Show a backup in place of the committed state, while the application builds the entry after it."""
-        self._recovery_base = snapshot, next_index
-        try:
-            yield
-        finally:
-            self._recovery_base = None
+    def copy_with_snapshot(self, snapshot: Snapshot, next_index: int) -> Self:
+        """Return a reader of `snapshot`, such as a backup, for building the entry at `next_index`."""
+        reader = copy(self)
+        reader._recovery_base = snapshot, next_index
+        return reader
 
-    def _complete_changes(self, record: bytes, parts: PartChanges) -> PartChanges:
+    def copy_with_parts(self, parts: Mapping[str, bytes]) -> Self:
+        reader, view = copy(self), copy(self.get_part_view())
+        view.hashes = view.hashes | {name: compute_hash(data) for name, data in parts.items()}
+        view.parts, reader._part_view = {**view.parts, **parts}, view
+        return reader
+
+    def complete_changes(self, record: bytes, parts: PartChanges) -> PartChanges:
         """Add the upgraded parts and the compaction to the application's changes."""
         snapshot, changes = self._snapshot, {**self.get_part_view().unstored, **parts}
         records: dict[int, bytes] = {}

@@ -10,26 +10,16 @@ from dataclasses import dataclass
 
 from maskvote.consensus.backup import VerifiedBackup
 from maskvote.consensus.proposer import NO_LOG_REASON, Proposer, ProposerContext
-from maskvote.consensus.reader import PartChanges
+from maskvote.consensus.reader import LogReader, PartChanges
 from maskvote.consensus.snapshot import Snapshot
-from maskvote.consensus.witness_set import (
-    decode_members,
-    encode_members,
-)
+from maskvote.consensus.witness_set import decode_members, encode_members
 from maskvote.errors import InputError
 from maskvote.protocol.incarnations import Incarnation
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, KeySet, get_cloud_name, is_key_set_valid, parse_node_name
-from maskvote.protocol.log_messages import (
-    Ballot,
-    Entry,
-    SignedHeader,
-    Status,
-)
+from maskvote.protocol.log_messages import Ballot, Entry, SignedHeader, Status
 from maskvote.protocol.registry import get_quorum_size
 
 EntryContent = tuple[bytes, PartChanges]
-# Gets the snapshot that the entry follows, its index, and the arguments of Recovery.build_entry.
-ContentBuilder = Callable[[Snapshot, int, KeySet, bool], EntryContent]
 
 
 @dataclass(frozen=True)
@@ -38,22 +28,21 @@ class Recovery:
 
     An override may also name a `lost_cloud`, which then counts like a node that answers with an empty disk.
 
-    `build_entry(key_set, is_restore)` gets the newest keys, and may raise InputError. While it runs, the
-    log's readers show the state that the entry follows. `key_set` is the newest that the operator knows.
+    `build_entry(reader, key_set, has_full_quorum)` gets the state that the entry follows and the newest keys,
+    and may raise InputError. `key_set` is the newest that the operator knows.
     `is_own_record` recognizes an entry that an earlier request for the same command proposed.
     A restore ends with IncarnationRequiredError, before its proposal, unless `incarnation` permits it.
-    `has_refused_key(name)` says whether this request has refused a key of that gateway. Only the wait reason
-    depends on it.
+    The caller adds to `refused_gateways` while the request runs. Only the wait reason depends on them.
     """
 
-    build_entry: Callable[[KeySet, bool], EntryContent]
+    build_entry: Callable[[LogReader, KeySet, bool], EntryContent]
     lost_gateways: frozenset[str] = frozenset()
     backup: VerifiedBackup | None = None
     key_set: KeySet | None = None
     is_own_record: Callable[[bytes], bool] = lambda record: False
     lost_cloud: int | None = None
     incarnation: Incarnation | None = None
-    has_refused_key: Callable[[str], bool] = lambda name: False
+    refused_gateways: Collection[str] = ()
 
     @property
     def is_override(self) -> bool:
@@ -119,20 +108,13 @@ class RecoveryProposer(Proposer):
 
     _ALL_CLOUDS_CAUSE = "an override that leaves under half of the gateways with their disks"
 
-    def __init__(
-        self,
-        context: ProposerContext,
-        ballot: Ballot,
-        recovery: Recovery,
-        build_content: ContentBuilder,
-        known_key_sets: Collection[KeySet] = (),
-    ) -> None:
-        self._context, self._recovery, self._build_content = context, recovery, build_content
+    def __init__(self, context: ProposerContext, ballot: Ballot, recovery: Recovery) -> None:
+        self._context, self._recovery, self._key_set = context, recovery, context.witnesses.key_set
         self._lost, self._lost_cloud = recovery.lost_gateways, recovery.lost_cloud
         self.entry: Entry | None = None
-        self._key_set = context.witnesses.key_set
-        for key_set in known_key_sets:
-            self._learn_key_set(key_set)
+        if recovery.backup is not None:
+            self._learn_key_set(recovery.backup.read_topology().key_set)
+            self._learn_key_set(recovery.key_set or self._key_set)
         self._required_sets: tuple[frozenset[str], ...] = (context.witnesses.members,)
         super().__init__(context, ballot)
 
@@ -179,12 +161,16 @@ class RecoveryProposer(Proposer):
         return tuple(map(encode_members, self._required_sets))
 
     def _become_ready(self) -> bool:
-        committed = self._storage.snapshot
         if not self._storage.is_started:
             raise InputError(NO_LOG_REASON)
-        self.propose(*self._build_content(committed, committed.head.index + 1, self._key_set, False))
+        self.propose(*self._build_content(self._storage.snapshot, self._storage.committed.index + 1, False))
         self.entry = self._storage.accepted
         return True
+
+    def _build_content(self, base: Snapshot, index: int, has_full_quorum: bool) -> EntryContent:
+        reader = self._context.reader.copy_with_snapshot(base, index)
+        record, parts = self._recovery.build_entry(reader, self._key_set, has_full_quorum)
+        return record, reader.complete_changes(record, parts)
 
     def _describe_shortfall(self, survivors: frozenset[str]) -> str | None:
         answer_count, quorum_size = len(survivors & self._acceptors), get_quorum_size(len(survivors))

@@ -5,14 +5,9 @@ from dataclasses import replace
 
 from maskvote.consensus.backup import VerifiedBackup
 from maskvote.consensus.proposer import Proposer, ProposerContext
-from maskvote.consensus.recovery import (
-    ContentBuilder,
-    Recovery,
-    RecoveryProposer,
-    require_disconnected,
-    validate_override,
-)
+from maskvote.consensus.recovery import Recovery, RecoveryProposer, require_disconnected, validate_override
 from maskvote.consensus.restore import LogIntactError, RestoreProposer
+from maskvote.consensus.snapshot import LOST_HASH
 from maskvote.consensus.witness_set import TOPOLOGY_PART
 from maskvote.errors import InputError, StalledError
 from maskvote.protocol.incarnations import IncarnationRequiredError
@@ -21,19 +16,11 @@ from maskvote.protocol.log_messages import Ballot, Status
 RecoveryCallback = Callable[[int | Exception], None]
 BallotStarter = Callable[[Callable[[ProposerContext, Ballot], Proposer]], None]
 
-FORK_MESSAGE = "the log has forked between the cloud nodes; `maskvote status` says what to do"
-
 
 class RecoveryAttempt:
-    def __init__(
-        self,
-        context: ProposerContext,
-        recovery: Recovery,
-        build_content: ContentBuilder,
-        on_done: RecoveryCallback,
-    ) -> None:
+    def __init__(self, context: ProposerContext, recovery: Recovery, on_done: RecoveryCallback) -> None:
         self._context, self._storage = context, context.storage
-        self.recovery, self._build_content, self._on_done = recovery, build_content, on_done
+        self.recovery, self._on_done = recovery, on_done
         self._last_proposer: RecoveryProposer | None = None
         self._topology_hash = self._compared_hash = b""
         self._proposed_index = 0
@@ -53,12 +40,11 @@ class RecoveryAttempt:
         """Take the next step, and return True if there was one. `leader` is the peer that runs a ballot."""
         if self.is_finished:
             return False
-        entry = None if self._last_proposer is None else self._last_proposer.entry
-        if entry is not None and self._storage.snapshot.hashes.get(entry.index) == entry.hash:
-            self._report_result(entry.index)
-            return True
-        if entry is not None:
+        if self._last_proposer is not None and (entry := self._last_proposer.entry) is not None:
             self._proposed_index = entry.index
+            if self._storage.snapshot.hashes.get(entry.index) == entry.hash:
+                self._report_result(entry.index)
+                return True
         try:
             if self.recovery.backup is not None:
                 self._require_same_history(self.recovery.backup, [own, *live.values()])
@@ -84,12 +70,11 @@ class RecoveryAttempt:
         if backup.entries[0].hash != self._storage.links[0].hash:
             raise InputError("the backup does not start with this cluster's genesis entry")
         if any(status.forked_peers for status in statuses):
-            raise InputError(FORK_MESSAGE)
+            raise InputError("the log has forked between the cloud nodes; `maskvote status` says what to do")
         if self._compared_hash != self._storage.committed.hash:
             self._compared_hash = self._storage.committed.hash
-            hashes = backup.snapshot.hashes | {entry.index: entry.hash for entry in backup.entries}
-            for index, entry_hash in hashes.items():
-                if entry_hash and self._storage.contradicts_entry(index, entry_hash):
+            for index, entry_hash in backup.snapshot.hashes.items():
+                if entry_hash != LOST_HASH and self._storage.contradicts_entry(index, entry_hash):
                     raise InputError(
                         f"the cloud nodes hold another entry {index} than the backup. To discard their "
                         "log, start all nodes that have followed it with empty state directories"
@@ -128,7 +113,7 @@ class RecoveryAttempt:
 
     def _create_proposer(self, context: ProposerContext, ballot: Ballot) -> RecoveryProposer:
         proposer_type = RecoveryProposer if self.recovery.backup is None else RestoreProposer
-        self._last_proposer = proposer_type(context, ballot, self.recovery, self._build_content)
+        self._last_proposer = proposer_type(context, ballot, self.recovery)
         return self._last_proposer
 
     def _report_result(self, result: int | Exception) -> None:

@@ -73,6 +73,7 @@ class Replica(LogReader):
             self._advance,
             lambda: self.is_caught_up,
             self._is_new,
+            self,
         )
         self._proposer: Proposer | None = None
         self._acceptor = Acceptor(self._storage, self._fetcher)

@@ -10,14 +10,8 @@ import msgspec
 
 from maskvote.consensus.chain import create_entry
 from maskvote.consensus.proposer import ProposerContext
-from maskvote.consensus.recovery import (
-    ContentBuilder,
-    Recovery,
-    RecoveryProposer,
-    has_quorum,
-    list_gateway_indexes,
-)
-from maskvote.consensus.snapshot import LOST_HASH, MANIFEST_PART, Manifest
+from maskvote.consensus.recovery import Recovery, RecoveryProposer, has_quorum, list_gateway_indexes
+from maskvote.consensus.snapshot import MANIFEST_PART, Manifest
 from maskvote.consensus.witness_set import (
     TOPOLOGY_PART,
     decode_members,
@@ -26,7 +20,7 @@ from maskvote.consensus.witness_set import (
     read_membership,
 )
 from maskvote.errors import InputError
-from maskvote.protocol.incarnations import Incarnation, compute_next_incarnation, verify_incarnation
+from maskvote.protocol.incarnations import INCARNATION_ENTRY_COUNT, Incarnation, verify_incarnation
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, KeySet
 from maskvote.protocol.log_messages import (
     NULL_BALLOT,
@@ -42,6 +36,8 @@ from maskvote.protocol.log_messages import (
 
 # A gateway that an old disk does not list is admitted only during a restore, and needs this long to redial.
 REDIAL_TICK_COUNT = 10
+# The lost log may have gone on after the last known entry.
+MIN_INDEX_GAP = INCARNATION_ENTRY_COUNT // 2 + 1
 # About 4 MiB of full-size rounds, after which the event loop runs again.
 STORED_ENTRIES_PER_STEP = 128
 # The other cloud nodes still accept the old key, so an override is refused while the old process runs.
@@ -65,9 +61,7 @@ class RestoreProposer(RecoveryProposer):
 
     _ALL_CLOUDS_CAUSE = "a node that is only down may hold rounds that the backup lacks, so a restore"
 
-    def __init__(
-        self, context: ProposerContext, ballot: Ballot, recovery: Recovery, build_content: ContentBuilder
-    ) -> None:
+    def __init__(self, context: ProposerContext, ballot: Ballot, recovery: Recovery) -> None:
         assert recovery.backup is not None
         self._backup, head = recovery.backup, recovery.backup.snapshot.head
         members, key_set = read_membership(head, self._backup.parts)
@@ -80,17 +74,11 @@ class RestoreProposer(RecoveryProposer):
         self._boot_ids: tuple[bytes, ...] = ()
         self._witness_key_sets: dict[str, KeySet] = {}
         self._highest_headers: dict[tuple[KeySet, int], Header] = {}  # by key set and signer
-        super().__init__(context, ballot, recovery, build_content, (key_set, recovery.key_set or key_set))
+        super().__init__(context, ballot, recovery)
 
     @property
     def replaced_key(self) -> tuple[int, int] | None:
         return None if self._named is None else self._named.replaced_key
-
-    @property
-    def has_full_quorum(self) -> bool:
-        """The witnesses that have answered with their disks intersect every quorum of the lost log."""
-        holders = self._select_disk_holders(self._admitted_acceptors)
-        return all(has_quorum(holders, members) for members in self._required_sets)
 
     def is_witness(self, name: str) -> bool:
         """A restore asks every gateway, because the lost entries may have enrolled any of them."""
@@ -193,19 +181,19 @@ class RestoreProposer(RecoveryProposer):
         """Propose the incarnation's first entry. It follows the backup, or an old disk that is newer."""
         saved, storage = self._backup.snapshot, self._storage
         base = saved if storage.snapshot.has_lost_entries(saved) else storage.snapshot
-        number = compute_next_incarnation(max(header.index, base.head.index))
-        required = Incarnation(number, saved.head.hash, self._boot_ids)
-        index = verify_incarnation(self._context.anchor, self._recovery.incarnation, required).first_index
+        previous, min_index = base.manifest, max(header.index, base.head.index) + MIN_INDEX_GAP
+        required = Incarnation(previous.incarnation_number + 1, saved.head.hash, self._boot_ids, min_index)
+        signed = verify_incarnation(self._context.anchor, self._recovery.incarnation, required)
         if base is saved and not self._store_backup():
             return False
-        record, parts = self._build_content(base, index, self._key_set, True)
+        index, holders = signed.first_index, self._select_disk_holders(self._admitted_acceptors)
+        has_full_quorum = all(has_quorum(holders, members) for members in self._required_sets)
+        record, parts = self._build_content(base, index, has_full_quorum)
         topology = storage.parts[base.head.part_hashes[TOPOLOGY_PART]]
-        replaced_key = find_replaced_key(topology, parts.get(TOPOLOGY_PART)) or base.manifest.replaced_key
-        hashes = base.hashes
-        if base is saved:
-            hashes = {key: digest or LOST_HASH for key, digest in hashes.items()}
-            hashes |= {entry.index: entry.hash for entry in self._backup.entries}
-        manifest = Manifest(self.ballot, index, base.manifest.examined_index, hashes, index, replaced_key)
+        replaced_key = find_replaced_key(topology, parts.get(TOPOLOGY_PART)) or previous.replaced_key
+        manifest = Manifest(
+            self.ballot, index, previous.examined_index, base.hashes, index, replaced_key, signed.number
+        )
         changes = {**parts, MANIFEST_PART: msgspec.msgpack.encode(manifest)}
         self.entry, new_parts = create_entry(base.head, index, record, changes)
         storage.add_parts(new_parts)
@@ -233,7 +221,6 @@ class RestoreProposer(RecoveryProposer):
             f"gateways {list_gateway_indexes(absent)} may know later entries"
         )
         # A gateway that has a session runs with an accepted key.
-        refused = list(filter(self._recovery.has_refused_key, absent - self._witnesses.sessions.keys()))
-        return (
-            f"{reason}. Gateways {list_gateway_indexes(refused)} {REFUSED_KEY_ADVICE}" if refused else reason
-        )
+        if refused := absent.difference(self._witnesses.sessions) & set(self._recovery.refused_gateways):
+            reason += f". Gateways {list_gateway_indexes(refused)} {REFUSED_KEY_ADVICE}"
+        return reason

@@ -15,7 +15,7 @@ from maskvote.protocol.log_messages import NULL_BALLOT, Ballot, Entry, Natural
 MANIFEST_PART = "manifest"
 # The hash of an entry is in its successor, so it is unknown while the successor is missing.
 UNKNOWN_HASH = b""
-# A restore replaces UNKNOWN_HASH with this. No entry matches it, so none of a fork can take that index.
+# A backup replaces UNKNOWN_HASH with this. No entry matches it, so none of a fork can take that index.
 LOST_HASH = bytes(32)
 # Ten default schedules. A compaction examines 1/64 of this many entries, which adds about 9 ms to one commit.
 RETAINED_ENTRY_COUNT, COMPACTION_BATCH_DIVISOR = 2048, 64
@@ -26,8 +26,7 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
 
     The snapshot has the hash chain from `chain_index` on, and before it `listed`, the hashes by index.
     Compaction has examined the entries below `examined_index`. The last restore had `restore_ballot`,
-    and its entry is `restore_index`.
-    `replaced_key` is that of the headers.
+    and started `incarnation_number` at entry `restore_index`. `replaced_key` is that of the headers.
     """
 
     restore_ballot: Ballot = msgspec.field(default=NULL_BALLOT, name="incarnation")
@@ -36,6 +35,7 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     listed: dict[Natural, bytes] = {}
     restore_index: Natural = 0
     replaced_key: tuple[Natural, Natural] | None = None
+    incarnation_number: Natural = 1
 
 
 class Link(NamedTuple):

@@ -7,15 +7,15 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from maskvote.errors import InputError
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, TrustAnchor, is_signature_valid
-from maskvote.protocol.log_messages import BootId, Digest
+from maskvote.protocol.log_messages import BootId, Digest, Natural
 
-# Each incarnation has its own range of indexes and version numbers, which sensors read as 32-bit integers.
-INCARNATION_ENTRY_COUNT = 2**24
-FIRST_INCARNATION, LAST_INCARNATION = 1, 2**32 // INCARNATION_ENTRY_COUNT
+# Sensors read version numbers as 32-bit integers. The cluster's age takes up to half of them, in 34 years.
+INDEX_COUNT, INCARNATION_ENTRY_COUNT, INDEXES_PER_SECOND = 2**32, 2**24, 2
+FIRST_INCARNATION = 1
 
 
 class Incarnation(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The log may continue from entry `base_hash`, on the cloud processes with the ascending `boot_ids`.
+    """The log may continue from entry `base_hash` at `first_index`, on the processes with these `boot_ids`.
 
     A process forgets nothing while it runs, so a certificate starts at most one log.
     """
@@ -23,57 +23,44 @@ class Incarnation(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     number: Annotated[int, msgspec.Meta(ge=FIRST_INCARNATION, le=2**62)]
     base_hash: Digest
     boot_ids: Annotated[tuple[BootId, ...], msgspec.Meta(max_length=CLOUD_NODE_COUNT)]
+    first_index: Natural = 0
     signature: bytes = b""
-
-    @property
-    def first_index(self) -> int:
-        return (self.number - FIRST_INCARNATION) * INCARNATION_ENTRY_COUNT
 
     def satisfies(self, required: "Incarnation") -> bool:
         is_same_log = (self.base_hash, self.boot_ids) == (required.base_hash, required.boot_ids)
-        return is_same_log and self.number >= required.number
+        return is_same_log and self.number >= required.number and self.first_index >= required.first_index
 
 
 class IncarnationRequiredError(InputError):
-    """The request succeeds once it carries `required`, or that with a higher number, signed."""
+    """The request succeeds once it carries `required`, or that with a higher number and index, signed."""
 
     def __init__(self, required: Incarnation) -> None:
         super().__init__(f"the root key must sign incarnation {required.number} of the log, or a later one")
         self.required = required
 
 
-class IncarnationReply(msgspec.Struct, frozen=True):
-    """An IncarnationRequiredError in the operator API."""
-
-    error: str
-    incarnation: Incarnation
-
-
-def compute_next_incarnation(known_index: int) -> int:
-    """Return the lowest number whose range starts over half a range above `known_index`.
-
-    The lost log may have gone on from there, also into the next range.
-    """
-    return (known_index + INCARNATION_ENTRY_COUNT // 2) // INCARNATION_ENTRY_COUNT + FIRST_INCARNATION + 1
-
-
 def _get_signed_content(cluster_id: bytes, incarnation: Incarnation) -> bytes:
-    fields = incarnation.number.to_bytes(8) + incarnation.base_hash + b"".join(incarnation.boot_ids)
-    return b"maskvote incarnation 1" + cluster_id + fields
+    fields = msgspec.structs.astuple(msgspec.structs.replace(incarnation, signature=b""))
+    return b"maskvote incarnation 1" + cluster_id + msgspec.msgpack.encode(fields)
 
 
 def sign_incarnation(
-    root_key: Ed25519PrivateKey, cluster_id: bytes, required: Incarnation, last: Incarnation | None
+    key: Ed25519PrivateKey, cluster_id: bytes, required: Incarnation, last: Incarnation | None, age_s: float
 ) -> Incarnation:
-    """Return a certificate that satisfies `required`. `last` is the previous result."""
-    if last is not None and last.satisfies(required):
-        return last
-    number = max(required.number, last.number + 1 if last else FIRST_INCARNATION)
-    if number > LAST_INCARNATION:
-        raise InputError(f"the log would need incarnation {number}; a cluster has at most {LAST_INCARNATION}")
-    unsigned = msgspec.structs.replace(required, number=number)
-    signature = root_key.sign(_get_signed_content(cluster_id, unsigned))
-    return msgspec.structs.replace(unsigned, signature=signature)
+    """`last` is the previous result. If it is outdated, the cluster's `age_s` still raises the index."""
+    number, min_index = required.number, required.first_index
+    if last is not None:
+        if last.satisfies(required):
+            return last
+        number = max(number, last.number + 1)
+        min_index = max(min_index, last.first_index + INCARNATION_ENTRY_COUNT)
+    offset = min(max(0, int(age_s * INDEXES_PER_SECOND)), INDEX_COUNT // 2) * (number > FIRST_INCARNATION)
+    number = max(number, FIRST_INCARNATION - (offset - min_index) // INCARNATION_ENTRY_COUNT)
+    index = (number - FIRST_INCARNATION) * INCARNATION_ENTRY_COUNT + offset
+    if index + INCARNATION_ENTRY_COUNT > INDEX_COUNT:
+        raise InputError(f"incarnation {number} would start at index {index}; version numbers have 32 bits")
+    unsigned = msgspec.structs.replace(required, number=number, first_index=index)
+    return msgspec.structs.replace(unsigned, signature=key.sign(_get_signed_content(cluster_id, unsigned)))
 
 
 def verify_incarnation(

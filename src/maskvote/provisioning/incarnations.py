@@ -1,6 +1,7 @@
 """The authority's count of the log's incarnations, and the bootstrap of a new cluster."""
 
 import fcntl
+import time
 from functools import partial
 from pathlib import Path
 
@@ -41,7 +42,8 @@ def issue_incarnation(authority: Authority, required: Incarnation) -> Incarnatio
     with (authority.directory / "root.key").open("rb") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         last = (read_incarnation_record(authority) or IncarnationRecord(1, None)).last
-        signed = sign_incarnation(authority.root_key, authority.anchor.cluster_id, required, last)
+        age_s = time.time() - authority.root_certificate.not_valid_before_utc.timestamp()
+        signed = sign_incarnation(authority.root_key, authority.anchor.cluster_id, required, last, age_s)
         if required.number == FIRST_INCARNATION < signed.number:
             raise InputError(
                 f"{authority.incarnation_file}: this cluster's log was started before, and the cloud nodes "

@@ -17,7 +17,6 @@ from maskvote.cloud.api.preparation import CommandPreparer
 from maskvote.cloud.api.reads import ReleasePendingError
 from maskvote.cloud.api.recovery_client import OverrideRequest, RecoveryResult, RestoreOptions, run_recovery
 from maskvote.cloud.api.status import build_status
-from maskvote.cloud.commands.apply import build_command_record
 from maskvote.cloud.node import NotLeaderError
 from maskvote.cloud.rounds import releaser
 from maskvote.cloud.state import commands
@@ -196,12 +195,3 @@ def test_only_a_change_of_sensors_or_plan_ends_a_delayed_round(command, ends_rou
             )
         )
     assert "next_fleet" in changes[0].parts and ("version" in changes[0].parts) == ends_round
-
-
-@pytest.mark.parametrize("version", [3, 4])
-def test_restore_that_an_earlier_release_committed_can_be_repeated_with_its_id(version):
-    command = commands.Restore(version, b"learning", b"trusted", b"", b"releases", b"jobs")
-    repeated = build_command_record(FIRST_OPERATOR, commands.CommandRequest("restore-1", command))
-    arguments = {"version": 3, "learning_size_bytes": 8, "trusted_size_bytes": 7}
-    committed = replace(repeated, arguments=arguments, digest=bytes(32))
-    assert writes._is_same_command(committed, repeated) == (version == 3)

@@ -19,7 +19,7 @@ from maskvote.cloud.rounds.coordinator import Coordinator
 from maskvote.cloud.rounds.handover import Handover
 from maskvote.cloud.rounds.releaser import Releaser
 from maskvote.cloud.state.version_lookup import CompactedVersionError, read_version_entry
-from maskvote.consensus import log, recovery, replica, storage, witness_set
+from maskvote.consensus import log, recovery, replica, restore, storage, witness_set
 from maskvote.consensus.acceptor import Acceptor
 from maskvote.consensus.election import TICKS_PER_TIMEOUT, Election
 from maskvote.consensus.proposer import Proposer
@@ -143,8 +143,9 @@ def remove_incarnation_range(monkeypatch):
     handle_missing_entry = RestoreProposer._handle_missing_entry
 
     def propose_next_index(proposer, header):
-        index = max(proposer._backup_header.index, proposer._storage.committed.index) + 1
-        monkeypatch.setattr(Incarnation, "first_index", index)
+        index = max(proposer._backup_header.index, proposer._storage.committed.index) + 2
+        signed = Incarnation(2, bytes(32), (), index)
+        monkeypatch.setattr(restore, "verify_incarnation", lambda *_: signed)
         return handle_missing_entry(proposer, header)
 
     monkeypatch.setattr(RestoreProposer, "_handle_missing_entry", propose_next_index)

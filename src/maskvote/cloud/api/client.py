@@ -4,8 +4,8 @@ import http.client
 import ssl
 import time
 import uuid
-from collections.abc import Mapping
-from contextlib import suppress
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar
@@ -20,7 +20,7 @@ from maskvote.cloud.state.commands import Command, CommandRequest, CommandResult
 from maskvote.cloud.state.operators import CLOUD_SERVER_NAME
 from maskvote.errors import InputError, StalledError
 from maskvote.protocol.config import Address, load_config, split_address
-from maskvote.protocol.incarnations import IncarnationReply, IncarnationRequiredError
+from maskvote.protocol.incarnations import IncarnationRequiredError
 from maskvote.protocol.keys import Identity, TrustAnchor, read_anchor, read_identity
 from maskvote.runtime.credentials import CREDENTIAL_ERRORS, decode_root_certificate
 
@@ -112,11 +112,8 @@ class ApiClient:
         """Commit `command` exactly once, whichever node leads and however often the request is repeated."""
         command_id = command_id or uuid.uuid4().hex
         body = msgspec.json.encode(CommandRequest(command_id, command, reason, is_immediate))
-        try:
+        with advise_repetition(command_id):
             reply = self._select_and_send(Request("POST", "/v1/commands", body=body))
-        except (StalledError, KeyboardInterrupt) as error:
-            advice = f"The command may still commit; repeat it with --command-id {command_id}."
-            raise StalledError(f"{str(error) or 'interrupted'}\n{advice}") from error
         return msgspec.json.decode(reply, type=CommandResult)
 
     def get_status(self) -> Status:
@@ -250,18 +247,27 @@ class ApiClient:
             connection.close()
         if response.status == http.HTTPStatus.OK:
             return identity, body
-        if response.status == http.HTTPStatus.PRECONDITION_REQUIRED:
-            raise IncarnationRequiredError(msgspec.json.decode(body, type=IncarnationReply).incarnation)
         try:
             reply = msgspec.json.decode(body, type=ErrorReply)
         except msgspec.DecodeError:
             reply = ErrorReply(f"HTTP {response.status} {response.reason}")
+        if reply.incarnation is not None:
+            raise IncarnationRequiredError(reply.incarnation)
         if response.status >= http.HTTPStatus.INTERNAL_SERVER_ERROR:
             raise UnavailableError(reply.error, reply.leader_address, reply.is_pending)
         raise ExpiryRefusalError(reply.error) if reply.is_expired else InputError(reply.error)
 
     def _prefer_address(self, address: str) -> None:
         self.addresses = [address, *(other for other in self.addresses if other != address)]
+
+
+@contextmanager
+def advise_repetition(command_id: str | None) -> Iterator[None]:
+    try:
+        yield
+    except (StalledError, KeyboardInterrupt) as error:
+        advice = f"The command may still commit; repeat it with --command-id {command_id}."
+        raise StalledError(f"{str(error) or 'interrupted'}\n{advice}") from error
 
 
 def _require_unexpired(errors: list[UnavailableError]) -> None:

@@ -26,7 +26,6 @@ from maskvote.cloud.restore.recovery import (
     PARTIAL_QUORUM_ARGUMENT,
     RESTORED_VERSION_ARGUMENT,
     REVOCATION_INDEX_ARGUMENT,
-    read_topology,
 )
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.operators import Operator
@@ -80,9 +79,8 @@ async def restore_log(node: CloudNode, request: web.Request, operator: Operator)
         raise LogIntactError(node.log.commit_index)
     snapshot = await _read_backup(node, request, options.head_hash)
     if not is_repeated:
-        node.learn_cloud_addresses(
-            adopt_cloud_registry(read_topology(snapshot), node.anchor, options.clouds).clouds
-        )
+        topology = adopt_cloud_registry(snapshot.read_topology(), node.anchor, options.clouds)
+        node.learn_cloud_addresses(topology.clouds)
     version_number = decode_record(snapshot.snapshot.head.record).version_number
     command = commands.RecordRecovery(version_number, options.clouds, options.key_set)
     return await _commit_command(node, operator, command, options, snapshot)

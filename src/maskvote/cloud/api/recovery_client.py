@@ -7,7 +7,7 @@ from typing import Annotated
 
 import msgspec
 
-from maskvote.cloud.api.client import RETRY_DELAY_S, ApiClient, Request, UnavailableError
+from maskvote.cloud.api.client import RETRY_DELAY_S, ApiClient, Request, UnavailableError, advise_repetition
 from maskvote.cloud.state.commands import CommandId, CommandResult, GatewayIndex, Reason
 from maskvote.cloud.state.operators import CloudRegistry
 from maskvote.errors import InputError, StalledError
@@ -89,69 +89,43 @@ def run_bootstrap(client: ApiClient, sign: IncarnationSigner) -> bool:
 
 
 def run_recovery(
-    client: ApiClient, options: RecoveryOptions, sign: IncarnationSigner, backup: bytes | None = None
+    client: ApiClient, options: RecoveryOptions, sign: IncarnationSigner, backup: bytes = b""
 ) -> RecoveryResult:
-    try:
-        return _request_ballot(client, options, sign, backup)
-    except (StalledError, KeyboardInterrupt) as error:
-        advice = f"The command may still commit; repeat it with --command-id {options.command_id}."
-        raise StalledError(f"{str(error) or 'interrupted'}\n{advice}") from error
+    """Ask the cloud nodes in a fixed order, since only some may reach the others."""
+    with advise_repetition(options.command_id):
+        client.select_node()
+        node_count, addresses = len(client.addresses), itertools.cycle(sorted(client.addresses))
+        total_timeout_s = client.timeout_s + node_count * (len(backup) // REPLICATED_BYTES_PER_SECOND)
+        deadline_s, reasons = time.monotonic() + total_timeout_s, dict[str, str]()
+        while (remaining_s := deadline_s - time.monotonic()) > 0 or not reasons:
+            timeout_s = max(MIN_BALLOT_TIMEOUT_S, min(remaining_s, total_timeout_s / node_count))
+            address, options = next(addresses), msgspec.structs.replace(options, timeout_s=timeout_s)
+            try:
+                return _send_recovery(client, address, options, sign, backup)
+            except UnavailableError as error:
+                reasons[address] = f"  {address}: {error}"
+            except InputError as error:
+                advice = "An earlier attempt got no result; `maskvote audit` shows whether it committed."
+                raise InputError(f"{error}\n{advice}" if reasons else str(error)) from error
+            time.sleep(RETRY_DELAY_S)
+        summary = f"no cloud node could commit the command within {total_timeout_s:g} s:"
+        raise StalledError("\n".join([summary, *reasons.values()]))
 
 
 def _send_recovery(
-    client: ApiClient, address: str, options: RecoveryOptions, backup: bytes | None
-) -> RecoveryResult:
-    encoded = msgspec.json.encode(options)
-    request = Request("POST", "/v1/override", body=encoded)
-    if backup is not None:
-        request = Request("POST", "/v1/recovery", {"options": encoded.decode()}, backup)
-    timeout_s = options.timeout_s + REPLY_MARGIN_S + len(backup or b"") / DECODED_BYTES_PER_SECOND
-    return msgspec.json.decode(client.send_to_node(address, request, timeout_s), type=RecoveryResult)
-
-
-def _recover_on_node(
-    client: ApiClient, address: str, options: RecoveryOptions, sign: IncarnationSigner, backup: bytes | None
+    client: ApiClient, address: str, options: RecoveryOptions, sign: IncarnationSigner, backup: bytes
 ) -> RecoveryResult:
     """A node asks for the certificate only once it could propose, so no other failure uses up a number."""
+    request = Request("POST", "/v1/override", body=(encoded := msgspec.json.encode(options)))
+    if isinstance(options, RestoreOptions):
+        request = Request("POST", "/v1/recovery", {"options": encoded.decode()}, backup)
+    timeout_s = options.timeout_s + REPLY_MARGIN_S + len(backup) / DECODED_BYTES_PER_SECOND
     try:
-        return _send_recovery(client, address, options, backup)
+        return msgspec.json.decode(client.send_to_node(address, request, timeout_s), type=RecoveryResult)
     except IncarnationRequiredError as error:
+        if options.incarnation is not None:  # A cloud node has restarted, or a gateway knows a later entry.
+            raise UnavailableError(str(error)) from error
+        if isinstance(options, RestoreOptions):
+            options = msgspec.structs.replace(options, head_hash=error.required.base_hash)
         options = msgspec.structs.replace(options, incarnation=sign(error.required))
-        if backup is not None:
-            options, backup = msgspec.structs.replace(options, head_hash=error.required.base_hash), b""
-    try:
-        return _send_recovery(client, address, options, backup)
-    except IncarnationRequiredError as error:  # A cloud node has restarted, or a gateway knows a later entry.
-        raise UnavailableError(str(error)) from error
-
-
-def _request_ballot(
-    client: ApiClient, options: RecoveryOptions, sign: IncarnationSigner, backup: bytes | None
-) -> RecoveryResult:
-    """Ask the cloud nodes in turn, since only some may reach the others. The order is the same in every
-    call."""
-    client.select_node()
-    addresses, size_bytes = sorted(client.addresses), len(backup or b"")
-    total_timeout_s = client.timeout_s + len(addresses) * (size_bytes // REPLICATED_BYTES_PER_SECOND)
-    deadline_s = time.monotonic() + total_timeout_s
-    reasons: dict[str, str] = {}
-    for address in itertools.cycle(addresses):
-        remaining_s = deadline_s - time.monotonic()
-        if reasons and remaining_s <= 0:
-            break
-        timeout_s = max(MIN_BALLOT_TIMEOUT_S, min(remaining_s, total_timeout_s / len(addresses)))
-        options = msgspec.structs.replace(options, timeout_s=timeout_s)
-        try:
-            return _recover_on_node(client, address, options, sign, backup)
-        except UnavailableError as error:
-            reasons[address] = str(error)
-        except InputError as error:
-            if reasons:
-                raise InputError(
-                    f"{error}\nAn earlier attempt got no result; `maskvote audit` shows whether it committed."
-                ) from error
-            raise
-        time.sleep(RETRY_DELAY_S)
-    lines = [f"no cloud node could commit the command within {total_timeout_s:g} s:"]
-    lines += [f"  {address}: {reason}" for address, reason in reasons.items()]
-    raise StalledError("\n".join(lines))
+    return _send_recovery(client, address, options, sign, b"")

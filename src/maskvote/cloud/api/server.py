@@ -24,7 +24,7 @@ from maskvote.cloud.state.operators import Operator
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.errors import InputError, StalledError, StorageError
 from maskvote.protocol.config import CloudConfig
-from maskvote.protocol.incarnations import IncarnationReply, IncarnationRequiredError
+from maskvote.protocol.incarnations import IncarnationRequiredError
 from maskvote.runtime.credentials import create_tls_context
 from maskvote.runtime.metrics import serve_application, start_metrics_server
 
@@ -91,7 +91,7 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
     ]
 
 
-def _create_error_response(reply: ErrorReply | IncarnationReply, status: HTTPStatus) -> web.Response:
+def _create_error_response(reply: ErrorReply, status: HTTPStatus) -> web.Response:
     return web.Response(body=msgspec.json.encode(reply), status=status, content_type="application/json")
 
 
@@ -109,8 +109,8 @@ async def handle_request(node: CloudNode, reader: Reader, route: Route, request:
         reply = ErrorReply(str(error), is_expired=isinstance(error, ExpiredCredentialError))
         return _create_error_response(reply, HTTPStatus.FORBIDDEN)
     except IncarnationRequiredError as error:
-        required = IncarnationReply(str(error), error.required)
-        return _create_error_response(required, HTTPStatus.PRECONDITION_REQUIRED)
+        reply = ErrorReply(str(error), incarnation=error.required)
+        return _create_error_response(reply, HTTPStatus.PRECONDITION_REQUIRED)
     except InputError as error:
         node.host.counters["rejected_api_invalid"] += 1
         return _create_error_response(ErrorReply(str(error)), HTTPStatus.BAD_REQUEST)

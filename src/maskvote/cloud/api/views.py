@@ -6,6 +6,7 @@ import msgspec
 
 from maskvote.cloud.field.views import FieldOverview
 from maskvote.cloud.state.operators import CloudRegistry, RadioBudget
+from maskvote.protocol.incarnations import Incarnation
 
 Health = Literal["healthy", "degraded", "paused", "stalled"]
 NodeState = Literal["leader", "up", "catching_up", "down", "revoked"]
@@ -21,6 +22,7 @@ class ErrorReply(msgspec.Struct, frozen=True):
     leader_address: str | None = None
     is_pending: bool = False
     is_expired: bool = False
+    incarnation: Incarnation | None = None  # for the root key to sign
 
 
 class NodeRow(msgspec.Struct, frozen=True):

@@ -187,12 +187,6 @@ def _require_release_verdict(node: CloudNode) -> None:
 
 def _is_same_command(first: CommandRecord, second: CommandRecord) -> bool:
     """A retry may give another reason. Other arguments would be reported as applied, and not be."""
-    if first.action == second.action == "restore" and "releases_size_bytes" not in first.arguments:
-        # Release 0.2.0 committed it, and sent fewer parts of the backup.
-        return all(
-            first.arguments.get(name) == second.arguments.get(name)
-            for name in ("version", "learning_size_bytes")
-        )
     # The arguments identify a node's enrollment, whose retry carries the key set of that later time.
     if first.digest and not (first.action == "enroll_node" and first.arguments.get("public_key")):
         return first.digest == second.digest

@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from functools import partial
+from typing import cast
 
 import msgspec
 
@@ -16,19 +17,15 @@ from maskvote.cloud.commands.apply import (
 from maskvote.cloud.commands.nodes import adopt_cloud_registry
 from maskvote.cloud.commands.restore import build_recovered_releases
 from maskvote.cloud.restore.cohort_recovery import build_resumed_cohort_parts
-from maskvote.cloud.restore.revocation_adoption import (
-    adopt_revocations,
-    amend_state,
-    lacks_backup,
-    select_revocations,
-)
+from maskvote.cloud.restore.revocation_adoption import adopt_revocations, amend_state, select_revocations
 from maskvote.cloud.rounds.proposer import DoneCallback
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import ClusterState, build_version_change
-from maskvote.cloud.state.operators import CloudRegistry, Operator
+from maskvote.cloud.state.operators import Operator
 from maskvote.cloud.state.records import encode_change
-from maskvote.cloud.state.revocation_list import decode_revocations
 from maskvote.consensus.backup import VerifiedBackup
+from maskvote.consensus.log import QuorumLog
+from maskvote.consensus.reader import LogReader
 from maskvote.consensus.recovery import EntryContent, Recovery
 from maskvote.errors import InputError, StalledError
 from maskvote.protocol.backhaul_messages import CohortPosition, RestoreNotice
@@ -60,15 +57,6 @@ def _has_command_id(command_id: str, record: bytes) -> bool:
     return command is not None and command.command_id == command_id
 
 
-def read_topology(backup: VerifiedBackup) -> Topology:
-    try:
-        return msgspec.msgpack.decode(
-            backup.parts[backup.snapshot.head.part_hashes["topology"]], type=Topology
-        )
-    except (KeyError, msgspec.DecodeError) as error:
-        raise InputError(f"the backup has no valid topology: {error}") from error
-
-
 class Recoverer:
     """`peers` has the identities of this node and its sessions. `check_sessions` ends unauthorized ones."""
 
@@ -84,8 +72,7 @@ class Recoverer:
         self._host, self._config, self._anchor, self._state = host, config, anchor, state
         self._log, self._peers, self._check_sessions = state.log, peers, check_sessions
         self._unused_backup: VerifiedBackup | None = None
-        self._operator_clouds: CloudRegistry | None = None  # of the last restore, for an override
-        self._operator_key_set: KeySet | None = None
+        self._last_restore = commands.RecordRecovery(0)  # An override continues it.
         self._retention_timer: Timer | None = None
         self._revocations: dict[int, SignedRevocations] = {}  # by gateway
         self._replaced_key: tuple[int, int] | None = None
@@ -112,8 +99,7 @@ class Recoverer:
         deadline_s = self._host.clock.get_time_s() + timeout_s
 
         def finish_request(result: int | Exception) -> None:
-            index = self.find_entry_index(request.command_id)
-            if index is not None:
+            if (index := self.find_entry_index(request.command_id)) is not None:
                 self._retain_backup(None)
                 self._await_second_node(index, deadline_s, on_done)
             else:
@@ -128,28 +114,27 @@ class Recoverer:
         command = request.command
         lost = command.gateways if isinstance(command, commands.RevokeGateways) else ()
         if isinstance(command, commands.RecordRecovery):
-            self._operator_clouds = command.clouds
-            self._operator_key_set = command.key_set or (command.clouds.key_set if command.clouds else None)
+            self._last_restore = command
         if backup is not None:
             peers = [get_cloud_name(index) for index in self._log.get_peer_commit_indexes()]
             self._host.broadcast(peers, RestoreNotice(backup.snapshot.head.hash))
-        restored = backup or self.find_unused_backup()
+        if restored := backup or self.find_unused_backup():
+            self._revocations, self._listed_gateways, self._replaced_key = {}, (), None
+            self._refused_gateways, self.request_peers = set(), set(self._peers)
+            self._saved_gateways = restored.read_topology().gateways
+            gateways = [name for name in self._peers if name.startswith("gateway-")]
+            self._host.broadcast(gateways, RevocationsRequest())
+        clouds = self._last_restore.clouds
         recovery = Recovery(
             partial(self._build_entry, operator, request),
             frozenset(map(get_gateway_name, lost)),
             restored,
-            self._operator_key_set if restored else None,
+            self._last_restore.key_set or (clouds.key_set if clouds else None),
             partial(_has_command_id, request.command_id),
             command.cloud if isinstance(command, commands.OverrideCloudNode) else None,
             incarnation,
-            has_refused_key=lambda name: name in self._refused_gateways,
+            self._refused_gateways,
         )
-        if recovery.backup is not None:
-            self._revocations, self._listed_gateways, self._replaced_key = {}, (), None
-            self._refused_gateways, self.request_peers = set(), set(self._peers)
-            self._saved_gateways = read_topology(recovery.backup).gateways
-            gateways = [name for name in self._peers if name.startswith("gateway-")]
-            self._host.broadcast(gateways, RevocationsRequest())
         self._log.start_recovery(recovery, timeout_s, finish_request)
         if self._log.is_restoring:
             self._check_sessions()
@@ -191,29 +176,22 @@ class Recoverer:
             self._host.send(gateway, RevocationsRequest())
 
     def handle_revocations(self, gateway: int, offered: SignedRevocations) -> None:
-        held = self._revocations.get(gateway)
+        held, offers = self._revocations.get(gateway, offered), self._revocations.values()
         # The holder of a replaced key may connect during a restore, and must not displace the true list.
-        if (
-            self._log.is_restoring
-            and offered.is_valid(self._anchor)
-            and not (held and held.rank > offered.rank)
-        ):
-            is_new = offered not in self._revocations.values()
-            self._revocations[gateway] = offered
-            if is_new:
-                offers = self._revocations.values()
-                latest = select_revocations(
-                    max(offers, key=lambda offer: offer.rank).key_set, offers, len(self._peers)
-                )
-                self._listed_gateways = decode_revocations(latest.content).gateways if latest else ()
-                self._check_sessions()
+        if not (self._log.is_restoring and offered.is_valid(self._anchor)) or held.rank > offered.rank:
+            return
+        is_new, self._revocations[gateway] = offered not in offers, offered
+        if is_new:
+            key_set = max(offers, key=lambda offer: offer.rank).key_set
+            self._listed_gateways = select_revocations(key_set, offers, len(self._peers))[1].gateways
+            self._check_sessions()
 
     def find_entry_index(self, command_id: str) -> int | None:
         return get_operations(self._state).command_indexes.get(command_id)
 
     def _await_second_node(self, index: int, deadline_s: float, on_done: DoneCallback) -> None:
         """No ordinary ballot could recover the entry, so a second node must know that it is committed."""
-        if self._log.is_commit_replicated(index):
+        if max(self._log.get_peer_commit_indexes().values(), default=0) >= index:
             self._host.call_after_sync(partial(on_done, index))
         elif self._host.clock.get_time_s() >= deadline_s:
             on_done(StalledError(f"entry {index} is committed, but no second cloud node has confirmed it"))
@@ -235,36 +213,34 @@ class Recoverer:
         self,
         operator: Operator,
         request: commands.CommandRequest,
+        reader: LogReader,
         key_set: KeySet,
-        is_restore: bool,
+        has_full_quorum: bool,
     ) -> EntryContent:
-        state, now_s = ClusterState(self._log), self._host.schedule_clock.get_time_s()
-        if not is_restore:
-            return encode_change(
-                state, build_command_change(state, self._anchor, operator, request, now_s), now_s
-            )
+        state, now_s = ClusterState(cast(QuorumLog, reader)), self._host.schedule_clock.get_time_s()
+        if not reader.needs_new_version:
+            change = build_command_change(state, self._anchor, operator, request, now_s)
+            return encode_change(state, change, now_s)
         command = request.command
         lost = command.gateways if isinstance(command, commands.RevokeGateways) else ()
         gateway_count = len(self._revocations.keys() | self.cohort_positions.keys())
-        revocations = select_revocations(key_set, self._revocations.values(), gateway_count)
-        is_partial = bool(lost) or not self._log.has_full_recovery_quorum or lacks_backup(state, revocations)
-        adopted = adopt_revocations(state, revocations, operator, self._peers, lost, is_partial)
+        list_index, listed = select_revocations(key_set, self._revocations.values(), gateway_count)
+        is_partial = bool(lost) or not has_full_quorum or listed.may_lack_entry(reader.commit_index)
+        adopted = adopt_revocations(state, list_index, listed, operator, self._peers, lost, is_partial)
         state = amend_state(state, adopted)
         if lost:  # The backup lacks those that were added after it, and the list may have revoked others.
             enrolled = tuple(index for index in state.topology.list_enrolled_gateways() if index in lost)
             command = commands.RevokeGateways(enrolled)
         record = build_command_record(operator, request)
-        arguments = {
-            RESTORED_VERSION_ARGUMENT: state.version.number,
-            REVOCATION_INDEX_ARGUMENT: revocations.index if revocations else 0,
-        } | ({PARTIAL_QUORUM_ARGUMENT: True} if is_partial else {})
+        arguments = {RESTORED_VERSION_ARGUMENT: state.version.number, REVOCATION_INDEX_ARGUMENT: list_index}
+        arguments |= {PARTIAL_QUORUM_ARGUMENT: True} if is_partial else {}
         record = msgspec.structs.replace(record, arguments=record.arguments | arguments)
         prepared = PreparedCommand(record, partial(build_command_parts, anchor=self._anchor, command=command))
-        change = build_command_change(state, self._anchor, operator, request, now_s, is_restore, prepared)
+        change = build_command_change(state, self._anchor, operator, request, now_s, True, prepared)
         version_parts = build_version_change(state, state.learning, now_s, has_release=True).parts
         topology, version = change.parts["topology"], version_parts["version"]
         assert isinstance(topology, Topology) and isinstance(version, Version)
-        topology = adopt_cloud_registry(topology, self._anchor, self._operator_clouds)
+        topology = adopt_cloud_registry(topology, self._anchor, self._last_restore.clouds)
         topology = self._adopt_key_set(topology, key_set)
         self._require_current_keys(topology)
         parts = {
@@ -272,9 +248,8 @@ class Recoverer:
             **change.parts,
             **version_parts,
             **build_recovered_releases(state, version.number),
-            **build_resumed_cohort_parts(state, self.cohort_positions),
-            "topology": topology,
         }
+        parts |= build_resumed_cohort_parts(state, self.cohort_positions) | {"topology": topology}
         return encode_change(state, replace(change, parts=parts), now_s)
 
     def _require_current_keys(self, topology: Topology) -> None:

@@ -63,15 +63,12 @@ class RevocationList(msgspec.Struct, frozen=True):
     def get_exposed_clips(self) -> NDArray[np.int8]:
         return np.frombuffer(self.exposed_clips, np.int8).reshape(-1, SUMMARY_SIZE)
 
+    def may_lack_entry(self, index: int) -> bool:
+        return any(start < index < stop for start, stop in self.unknown_indexes)
+
     def mark_exposed(self, fingerprints: Fingerprints) -> NDArray[np.bool_]:
         scale = np.float32(FINGERPRINT_TOLERANCE)  # The tolerance is then one step.
         return mark_known(_scale_fingerprints(fingerprints) * scale, self.get_exposed_clips() * scale)
-
-    def mark_revoked_names(self, names: Sequence[str]) -> NDArray[np.bool_]:
-        return _mark_names(names, self.revoked_name_hashes)
-
-    def mark_reinstated_names(self, names: Sequence[str]) -> NDArray[np.bool_]:
-        return _mark_names(names, self.reinstated_name_hashes)
 
     def update_reinstated_names(self, names: Sequence[str], is_revoked: bool) -> "RevocationList":
         if is_revoked and not self.reinstated_name_hashes:
@@ -109,7 +106,7 @@ class RevocationList(msgspec.Struct, frozen=True):
         earlier = self.get_key_generations()[start:stop]
         revoked[: len(earlier)], generations[: len(earlier)] = self.get_revoked()[start:stop], earlier
         is_hashed = np.arange(start, stop) >= self.first_hashed_index
-        has_revoked_name = self.mark_revoked_names(names)
+        has_revoked_name = mark_names(names, self.revoked_name_hashes)
         # Between the listed enrollments, only a revoked index shows that another sensor has had it.
         is_foreign = revoked & is_hashed & ~has_revoked_name & bool(self.enrollments)
         for entry in self.enrollments:
@@ -120,7 +117,7 @@ class RevocationList(msgspec.Struct, frozen=True):
         return revoked & ~(is_foreign & is_hashed) | has_revoked_name, generations
 
 
-def _mark_names(names: Sequence[str], name_hashes: Sequence[bytes]) -> NDArray[np.bool_]:
+def mark_names(names: Sequence[str], name_hashes: Sequence[bytes]) -> NDArray[np.bool_]:
     if not (hashes := set(name_hashes)):
         return np.zeros(len(names), np.bool_)
     return np.array([compute_name_hash(name) in hashes for name in names], np.bool_)

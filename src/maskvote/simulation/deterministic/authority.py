@@ -21,8 +21,8 @@ class SimulatedAuthority:
         self._root_key, self._cluster_id = root_key, cluster_id
         self.last: Incarnation | None = None
 
-    def issue_incarnation(self, required: Incarnation) -> Incarnation:
-        self.last = sign_incarnation(self._root_key, self._cluster_id, required, self.last)
+    def issue_incarnation(self, required: Incarnation, age_s: float = 0.0) -> Incarnation:
+        self.last = sign_incarnation(self._root_key, self._cluster_id, required, self.last, age_s)
         return self.last
 
     def bootstrap_logs(self, logs: Sequence[QuorumLog]) -> None:

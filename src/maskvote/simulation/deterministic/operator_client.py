@@ -16,6 +16,7 @@ from maskvote.provisioning.cluster import FIRST_OPERATOR
 from maskvote.simulation.deterministic.checker import require
 from maskvote.simulation.deterministic.cluster import SimulatedCluster
 from maskvote.simulation.deterministic.deployment import ANCHOR
+from maskvote.simulation.deterministic.machine import START_TIME_S
 
 RETRY_INTERVAL_S = 0.4
 RECOVERY_TIMEOUT_S = 4.0
@@ -108,7 +109,8 @@ class OperatorClient:
             if not isinstance(result, IncarnationRequiredError):
                 self._handle_result(command, result)
             elif command in self.pending:
-                signed = self._cluster.authority.issue_incarnation(result.required)
+                age_s = node.host.schedule_clock.get_time_s() - START_TIME_S  # with that clock's faults
+                signed = self._cluster.authority.issue_incarnation(result.required, age_s)
                 node.host.clock.call_later(0, partial(self._request_recovery, node, command, signed))
 
         node.recoverer.submit_request(
