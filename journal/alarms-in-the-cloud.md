@@ -13,7 +13,8 @@ at UTC+3 a leak of three nights was missed, and an alarm had no ID. Now each clo
 | A number from the leader | None in an outage |
 | **The sensor's count of alarms** | Nodes need only agree on how many alarms ended before. Events are keyed by (number, step), and the version logged first wins |
 
-The count fails only if nodes are apart while an alarm ends and the next starts, or if every copy of an alarm is lost. Silences are counted apart, since they depend on each node's clock and contacts.
+The count fails only if nodes are apart while an alarm ends and the next starts, or if every copy of an alarm is lost. So each alarm after a restore also has that restore's index, and of two versions the lower wins. Starting the count at that index instead
+would leave two open alarms if one node derived it before the restore and another after. Keeping the plain ID where the gateways still have all reports fails if a lost rule had counted differently. Silences are counted apart, since they depend on each node's clock and contacts.
 
 Merging invites loops: a node with a lower threshold reopens what another has ended, without end. So a night can end an alarm only once, unless it gets more clips or a later release, and a new alarm needs
 nights after the last end. A silence starts at its deadline, and ends only with a scored night and ten minutes to spare.

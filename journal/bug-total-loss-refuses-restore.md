@@ -34,7 +34,7 @@ refuses a backup of a later version.
 A working node decodes a backup that it has compacted before it refuses it. After two skips without a new backup, a third can still repeat numbers.
 No disk and no backup knows how many skips the lost log had, so only the clock could bound them. Taking the index from the clock alone, as the age plus 2²⁰, would make
 all skips comparable, but a clock that is behind would then repeat numbers after a single one. A rate that covers one skip per day would exhaust the 32-bit numbers in 11 years.
-Neither was built (`test_restore_with_an_outdated_authority_repeats_no_index` is expected to fail).
+Neither was built; [incarnations](incarnations.md#an-outdated-authority) add the age to a count.
 
 ## Test
 

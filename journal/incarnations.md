@@ -5,7 +5,7 @@ A later restore then had to infer which of two histories was true, and how many 
 left six known issues. Each fix added an inference: lineages, the adoption of a fork's revocations, four lists per gateway, a minimum index of 2¹⁹, a skip
 of 2²⁰, and one index per second of the cluster's age.
 
-**Decision.** Empty nodes wait. The authority signs (number, base entry, boot IDs) and counts what it signs. Incarnation n owns the indexes from (n − 1) · 2²⁴.
+**Decision.** Empty nodes wait. The authority signs (number, base entry, boot IDs) and counts what it signs. Incarnation n starts at (n − 1) · 2²⁴, plus twice the cluster's age in seconds.
 
 ## Options
 
@@ -25,6 +25,24 @@ Those marked "reasoned" were not built.
 | Install the backup without a ballot | Reasoned: phase 1 is still what shows that the log is lost, and finds the latest revocations, so the witness sets of the headers stay |
 
 A restore now runs phase 1 twice, which adds 1.5 s, and always needs the root key.
+
+## An outdated authority
+
+A copy of the authority that lacked one restore signed the same number again after a total loss. The options were reasoned, except the last.
+
+| First index | Result |
+|---|---|
+| The clock alone | A clock that is behind repeats numbers although the authority is current |
+| The higher of the count's range and the age | The range wins for 97 days after each restore, and the clock has no effect then |
+| The range plus the age in minutes | Rounds of under a minute outrun it |
+| The range plus the age, with n derived from the backup's index | That index includes an age, which each restore adds again: at 10 years, 38 of 256 ranges |
+| The range plus the age, with n stored in the log. Chosen | Rises with the count and with the clock. The age takes up to half of the ranges |
+
+## Size
+
+The first version had 178 more lines than the inference that it replaced. Three things showed the application a state other than the committed one: a context manager on the log,
+a wrapper around the entry's builder, and a proxy with amended parts. A copy of the reader now does all three. Dropping the hashes of enrollments would save about 70 more,
+but sensors that 0.3.0 enrolled after the backup would then need new bundles.
 
 ## Wrong guesses
 

@@ -43,7 +43,8 @@ def test_a_restore_keeps_the_alarm_and_withdraws_the_labels_that_it_discards(mon
         monkeypatch.setattr(sensor, "boot", lambda: None)
     restore_after_disk_loss(cluster, backup)
     cluster.scheduler.run_for(20)
-    assert (cluster.list_history(), cluster.count_labels()) == (["1 leak"], (value, 0, 1))
+    expected = [f"1r{cluster.find_leader().node.log.incarnation_counter:x} leak"]
+    assert (cluster.list_history(), cluster.count_labels()) == (expected, (value, 0, 1))
     assert cluster.take_snapshot().summaries["evaluation"][0].tolist() == [0, 0, 8 * value, 0]
     cluster.gateways[1].restore_disk({})
     cluster.gateways[1].boot()

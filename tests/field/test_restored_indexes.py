@@ -60,4 +60,4 @@ def test_a_repeated_enrollment_brings_back_the_alarm_that_a_restore_has_discarde
     restart_machines(*cluster.clouds * is_restarted)
     change_sensors(cluster, enrollment)
     cluster.scheduler.run_for(10)
-    assert [cluster.list_history(3, cloud) for cloud in range(3)] == [["1 leak"]] * 3
+    assert [cluster.list_history(3, cloud) for cloud in range(3)] == [["1r1000000 leak"]] * 3

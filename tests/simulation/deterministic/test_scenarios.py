@@ -157,7 +157,7 @@ def test_override_completes_a_restore_that_lacked_gateways(is_relayed):
     operator.submit_command(commands.RevokeGateways((2, 3, 4), is_override=True))
     commit_rounds(cluster, 1)
     index, record = next(item for item in cluster.log.records.items() if item[0] > last_index)
-    assert index == 2**24
+    assert 2**24 < index <= 2**24 + 2 * cluster.scheduler.now_s
     assert record.command.arguments["restored_version"] == 2
 
 

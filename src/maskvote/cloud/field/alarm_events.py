@@ -19,6 +19,7 @@ _EVENT = struct.Struct("<?IIIIBBIHIIBI")
 # An alarm passes through these in order, and again from the first if it is reopened.
 _PHASES = {AlarmState.UNCERTAIN: 0, AlarmState.SILENT: 0, AlarmState.LEAK: 1, AlarmState.CLEAR: 2}
 _PHASE_COUNT = 3
+MIGRATED_COUNT = 2**32 - 1  # as the clip count and release of a migrated event, which no report can revise
 
 
 class Cause(IntEnum):

@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.cloud.field.alarm_events import AlarmEvent, append_event, get_latest_event
+from maskvote.cloud.field.alarm_events import MIGRATED_COUNT, AlarmEvent, append_event, get_latest_event
 from maskvote.cloud.field.sensor_rows import SensorRowIndex
 from maskvote.cloud.field.tables import ChunkedTable
 from maskvote.cloud.reports.service import ReportService
@@ -15,7 +15,6 @@ from maskvote.protocol.report_backhaul import MigratedState
 
 STATUS_CACHE_TABLE = "status_cache"  # The gateways have its rows too.
 _SEQUENCE_MODULUS = 2**16 - 1
-_FINAL_COUNT = 2**32 - 1  # As a clip count and a release, it keeps later reports from revising an event.
 _EVENT_FIELDS = [("sequence", "<u2"), ("state", "u1"), ("score_bin", "u1"), ("start_s", "<u4")]
 LOGGED_ALARMS = ChunkedTable(
     "alarms1", np.dtype([("entry", "<u4"), ("sensor", "<u4"), *_EVENT_FIELDS, ("logged_s", "<u4")])
@@ -53,7 +52,7 @@ class MigratedAlarms:
                 event = AlarmEvent(
                     False, 0, 0, logged_s, sequence, AlarmState(value), start_s=start_s, night=night
                 )
-                event = event._replace(clip_count=_FINAL_COUNT, release=_FINAL_COUNT, score_bin=score_bin)
+                event = event._replace(clip_count=MIGRATED_COUNT, release=MIGRATED_COUNT, score_bin=score_bin)
                 append_event(events, event, bool(events) and event.state is get_latest_event(events).state)
         return events, nights
 
