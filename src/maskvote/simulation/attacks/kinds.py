@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from maskvote.model.clips import LabelledClips, concatenate_clips
 from maskvote.model.settings import select_shared_clips
-from maskvote.simulation.attacks import padded_votes, site_attacks
+from maskvote.simulation.attacks import padded_votes, review_attacks, site_attacks
 from maskvote.simulation.attacks.trigger import load_triggered_clips
 from maskvote.simulation.attacks.view import AttackView, Votes, select_pool
 from maskvote.training.local_training import (
@@ -186,4 +186,6 @@ KINDS: dict[str, Callable[[AttackView], Votes]] = {
     "informed_noise": padded_votes.pad_with_informed_noise,
     "site_hiding": site_attacks.hide_sites,
     "site_alarms": site_attacks.raise_site_alarms,
+    "null_space": review_attacks.mislabel_in_null_space,
+    "ambiguous_sites": review_attacks.mislabel_ambiguous_sites,
 }
