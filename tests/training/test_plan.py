@@ -10,6 +10,11 @@ from maskvote.training.plan import Planner, Schedule, describe_plan
 from maskvote.training.plan_radio import MAX_OCCUPANCY, RadioSettings, estimate_airtimes
 
 FULL_SIZE = draw_district_sizes(1, 200_000, 400, 1.8, 7000)
+UNLICENSED = {
+    "gateway_duty_cycle": 0.1,
+    "broadcast_address": "127.255.255.255:5684",
+    "is_sized_for_failover": True,
+}
 
 
 def create_planner(district_sizes, **radio_fields):
@@ -124,11 +129,56 @@ def test_a_budget_in_which_a_sensor_cannot_charge_a_vote_is_refused():
         create_planner([10], seconds_per_hour=2.2 * vote_s).choose_valid_schedule(None, 7200, None)
 
 
-@pytest.mark.xfail(strict=True, reason="the poll interval is sized for one district per gateway")
 def test_the_longest_sleep_has_room_for_a_rollout_after_a_failover():
-    planner, failed_over = create_planner([7000, 7000, 100]), create_planner([14_000, 100])
+    planner, failed_over = (
+        create_planner([7000, 7000, 100], is_sized_for_failover=True),
+        create_planner([14_000, 100]),
+    )
     cohort = planner.build_cohort(planner.choose_valid_schedule(None, None, None), 1)
-    assert failed_over.min_rollout_s <= cohort.plan.max_sleep_s
+    assert failed_over.rollout.min_rollout_s <= cohort.plan.max_sleep_s
+
+
+def test_settings_from_an_earlier_log_keep_their_plan():
+    planner = create_planner(FULL_SIZE)
+    assert planner.choose_valid_schedule(None, None, None) == Schedule(70, 150, 800)
+    assert planner.rollout.compute_poll_interval_s(150) == pytest.approx(
+        7000 * planner.airtimes.release_s / 0.36
+    )
+
+
+@pytest.mark.parametrize("sizes", [draw_district_sizes(1, 10**6, 200, 1.0, 25_000), [25_000] * 40])
+def test_a_million_sensors_need_broadcast(sizes):
+    radio = UNLICENSED | {"max_datagram_bytes": 255}
+    assert create_planner(sizes, **radio).choose_valid_schedule(95, None, None, 25).cohort_size == 800
+    with pytest.raises(InputError, match=r"of them after a failover\).*; set --broadcast-address"):
+        create_planner(sizes, **radio | {"broadcast_address": ""}).choose_valid_schedule(None, None, None)
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_omitted_settings_fit_the_duty_cycle_in_every_phase(seed):
+    rng, duty_cycle = np.random.default_rng(seed), [0.01, 0.1, 0.5][seed % 3]
+    sizes = np.ceil((1e5 * duty_cycle) ** rng.uniform(0, 1, rng.choice([1, 2, 20, 300]))).astype(int)
+    planner = create_planner(
+        sizes, **UNLICENSED | {"gateway_duty_cycle": duty_cycle}, channel_count=int(rng.choice([1, 8]))
+    )
+    estimate = planner.estimate_cost(planner.choose_valid_schedule(60, None, None, 20 * (seed % 2)))
+    for phase in ("first_contact", "vote", "rollout", "idle"):
+        assert 0 < getattr(estimate, f"{phase}_duty_cycle") <= duty_cycle
+
+
+def test_a_duty_cycle_below_one_datagram_is_refused():
+    with pytest.raises(InputError, match=r"0\.001 is too low for one datagram at 20000 bit/s"):
+        create_planner([2], gateway_duty_cycle=0.001).choose_valid_schedule(None, None, None)
+
+
+@pytest.mark.parametrize(("sizes", "reason"), [([7000, 100], "a release"), ([1, 1], "a sensor's budget")])
+def test_a_short_poll_interval_is_refused_with_one_that_fits(sizes, reason):
+    with pytest.raises(InputError, match=f"--poll-interval-s 5 is too short for {reason}") as refusal:
+        create_planner(sizes, **UNLICENSED, poll_interval_s=5).choose_valid_schedule(None, None, None)
+    interval_s = int(re.search(r"at least (\d+)", str(refusal.value))[1])
+    planner = create_planner(sizes, **UNLICENSED, poll_interval_s=interval_s)
+    estimate = planner.estimate_cost(planner.choose_valid_schedule(None, None, None))
+    assert estimate.poll_interval_s == interval_s and estimate.idle_duty_cycle < 0.09
 
 
 def create_partly_labelled_planner(**radio_fields):

@@ -107,5 +107,11 @@ def format_status(status: "Status") -> str:
     lines["Cloud"] = ", ".join(f"{row.node} {row.state.replace('_', ' ')}" for row in status.clouds)
     states = [row.state for row in status.gateways if row.state != "revoked"]
     lines["Gateways"] = f"{states.count('up')} of {len(states)} up; {status.required_gateways} are required"
+    if (radio := status.radio) is not None and any(radio.duty_cycles.values()):
+        index = max(radio.duty_cycles, key=radio.duty_cycles.__getitem__)
+        lines["Airtime"] = (
+            f"gateway-{index} transmitted most: {radio.duty_cycles[index]:.2%} of the last hour; "
+            f"the duty cycle is {100 * radio.gateway_duty_cycle:g}%"
+        )
     lines["Seen by"] = status.node + ("" if status.is_caught_up else ", which has not caught up")
     return "\n".join(f"{label:<10}{text}" for label, text in lines.items())

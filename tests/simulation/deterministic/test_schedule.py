@@ -7,6 +7,8 @@ import sys
 import pytest
 
 from maskvote.errors import StorageError
+from maskvote.gateway.duty_cycle import DutyCycleLimiter
+from maskvote.simulation.deterministic.checker import ViolationError
 from maskvote.simulation.deterministic.disk import SimulatedDisk
 from maskvote.simulation.deterministic.schedule import run_schedule
 from tests.simulation.deterministic.scenarios import parametrize_relay_mode
@@ -37,6 +39,20 @@ def test_gateway_with_an_old_disk_takes_no_older_release():
 @pytest.mark.parametrize("seed", range(24))
 def test_schedule_with_review_rounds_keeps_every_promise_and_converges(seed):
     assert run_schedule(seed, has_review=True)["rounds"] > 0
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_schedule_with_a_flood_keeps_the_duty_cycle_and_converges(seed):
+    assert run_schedule(seed, has_duty_cycle=True)["votes_acknowledged"] > 0
+
+
+def test_limiter_that_boots_with_credit_is_caught(monkeypatch):
+    set_clock = DutyCycleLimiter.set_clock
+    monkeypatch.setattr(
+        DutyCycleLimiter, "set_clock", lambda limiter, clock, start_s: set_clock(limiter, clock, start_s - 10)
+    )
+    with pytest.raises(ViolationError, match="P13"):
+        run_schedule(0, has_duty_cycle=True)
 
 
 def test_one_seed_gives_one_trace_in_any_process():

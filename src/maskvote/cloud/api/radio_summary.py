@@ -46,4 +46,6 @@ def summarize_radio(state: ClusterState, reports: Mapping[int, RadioUse]) -> Rad
         hourly_max_s=seconds_per_byte * hourly_max_bytes,
         channel_occupancy={index: use.channel_occupancy for index, use in reports.items()},
         partial_gateway_count=len(partial_gateways),
+        duty_cycles={index: use.duty_cycle for index, use in reports.items()},
+        gateway_duty_cycle=state.parameters.radio.gateway_duty_cycle if state.parameters.radio else 1.0,
     )

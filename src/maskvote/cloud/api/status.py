@@ -91,6 +91,7 @@ def build_gauges(status: Status) -> dict[str, float]:
             "radio_hourly_max_seconds": status.radio.hourly_max_s,
             "radio_hourly_budget_seconds": status.radio.budget.seconds_per_hour,
             "max_channel_occupancy": max(status.radio.channel_occupancy.values(), default=0.0),
+            "max_gateway_duty_cycle": max(status.radio.duty_cycles.values(), default=0.0),
         }
     return gauges
 

@@ -76,6 +76,8 @@ class RadioSummary(msgspec.Struct, frozen=True):
     hourly_max_s: float
     channel_occupancy: dict[int, float]
     partial_gateway_count: int = 0
+    duty_cycles: dict[int, float] = {}  # the share of the last hour in which each gateway transmitted
+    gateway_duty_cycle: float = 1.0  # their limit
 
 
 class Status(msgspec.Struct, frozen=True):
@@ -120,6 +122,9 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
     trusted_clips: int
     secret_clips: int
     review_rounds: int = 0
+    gateway_duty_cycle: float = 1.0
+    broadcast_address: str | None = None
+    poll_interval_s: float | None = None
 
 
 class VersionRow(msgspec.Struct, frozen=True):

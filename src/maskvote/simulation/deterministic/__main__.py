@@ -16,14 +16,19 @@ def run_simulation(
     count: Annotated[int, typer.Option(min=1, help="Schedules to run. One schedule prints its trace.")] = 1,
     processes: Annotated[int | None, typer.Option(min=1, help="Default: one per core.")] = None,
     review: Annotated[bool, typer.Option("--review", help="Start review rounds during the faults.")] = False,
+    duty_cycle: Annotated[
+        bool, typer.Option("--duty-cycle", help="Limit the gateways, and flood them.")
+    ] = False,
 ) -> None:
     """Run seeded fault schedules; exit with status 1 if any breaks a promise or does not converge."""
     if count == 1:
-        print(dict(run_schedule(seed, print, has_review=review)))
+        print(dict(run_schedule(seed, print, has_review=review, has_duty_cycle=duty_cycle)))
         return
     start_s, failure_count = time.monotonic(), 0
     totals: Counter[str] = Counter()
-    for result in sweep_seeds(range(seed, seed + count), processes or os.cpu_count() or 1, review):
+    for result in sweep_seeds(
+        range(seed, seed + count), processes or os.cpu_count() or 1, review, duty_cycle
+    ):
         totals += result.counts
         if result.failure is not None:
             failure_count += 1

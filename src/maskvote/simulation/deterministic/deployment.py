@@ -33,6 +33,7 @@ from maskvote.provisioning.cluster import FIRST_OPERATOR, create_ring_districts
 from maskvote.sensor.config import Enrollment, create_enrollment
 from maskvote.simulation.deterministic.machine import START_TIME_S
 from maskvote.training.cohort import NO_LEAK_STRATUM
+from maskvote.training.plan_radio import RadioSettings
 
 CLUSTER_ID = b"deterministic-01"
 FLEET_SECRET = hashlib.sha256(b"fleet secret").digest()
@@ -108,7 +109,11 @@ class Deployment:
 
 @cache
 def create_deployment(
-    gateway_count: int, sensor_districts: tuple[int, ...], round_period_s: float, review_step: int = 0
+    gateway_count: int,
+    sensor_districts: tuple[int, ...],
+    round_period_s: float,
+    review_step: int = 0,
+    radio: RadioSettings | None = None,
 ) -> Deployment:
     """District d has primary gateway d and the next gateway as its standby.
 
@@ -121,7 +126,7 @@ def create_deployment(
     settings = create_settings(
         trusted, 0, ROUND_COUNT, stops_on_convergence=False, review_round_count=review_count, **TINY_NETWORK
     )
-    parameters = ClusterParameters(settings, round_period_s)
+    parameters = ClusterParameters(settings, round_period_s, radio=radio)
     topology = Topology(
         tuple(map(create_node_record, CLOUD_NAMES)),
         tuple(create_node_record(get_gateway_name(index)) for index in range(gateway_count)),

@@ -20,6 +20,7 @@ class Radio:
         self._receivers: dict[str, tuple[Process, Receiver]] = {}
         self.loss_rate = self.duplicate_rate = self.late_rate = 0.0
         self.metered_bytes: Counter[str] = Counter()
+        self.on_send: Callable[[str, int], None] = lambda sender, size_bytes: None
 
     def attach_receiver(self, name: str, process: Process, receiver: Receiver) -> None:
         """`receiver(data, sender)` gets the datagrams for `name`, also those sent before `process` booted."""
@@ -27,6 +28,7 @@ class Radio:
 
     def send_datagram(self, sender: str, data: bytes, receiver: str) -> None:
         random = self._scheduler.random
+        self.on_send(sender, len(data) + HEADER_BYTES)
         for _ in range(1 + (random.random() < self.duplicate_rate)):
             self.metered_bytes[sender if sender.startswith("sensor") else receiver] += (
                 len(data) + HEADER_BYTES

@@ -17,6 +17,7 @@ from maskvote.simulation.deterministic.deployment import (
     create_deployment,
 )
 from maskvote.simulation.deterministic.disasters import MAX_REACTION_DELAY_S, Disasters
+from maskvote.simulation.deterministic.duty_cycle import RADIO, start_hello_flood
 from maskvote.simulation.deterministic.faults import FaultInjector
 from maskvote.simulation.deterministic.field import FieldActivity
 from maskvote.simulation.deterministic.operator_actions import EXTRA_SENSOR_COUNT, OperatorActions
@@ -39,12 +40,13 @@ def run_schedule(
     write_trace: Callable[[str], None] | None = None,
     is_relayed: bool | None = None,
     has_review: bool = False,
+    has_duty_cycle: bool = False,
 ) -> Counter[str]:
     """Return counts of what the schedule covered. Raise ViolationError, or whatever a node raises."""
     logger, handler = logging.getLogger("maskvote"), _FailureHandler(logging.ERROR)
     logger.addHandler(handler)
     try:
-        return Schedule(seed, write_trace, is_relayed, has_review).run_phases()
+        return Schedule(seed, write_trace, is_relayed, has_review, has_duty_cycle).run_phases()
     finally:
         logger.removeHandler(handler)
 
@@ -66,6 +68,7 @@ class Schedule:
 
     With `has_review`, review rounds start during the faults. They follow up to REVIEW_STEP_COUNT - 1 labelled
     rounds, in which the extra sensors abstain; without such a round, no sensor has labels.
+    With `has_duty_cycle`, the gateways have one, and a flood of hellos accompanies the faults.
     """
 
     def __init__(
@@ -74,13 +77,18 @@ class Schedule:
         write_trace: Callable[[str], None] | None,
         is_relayed: bool | None,
         has_review: bool = False,
+        has_duty_cycle: bool = False,
     ) -> None:
         self._gateway_count = count = GATEWAY_COUNTS[seed % len(GATEWAY_COUNTS)]
         districts, review_step = (*range(count), *range(EXTRA_SENSOR_COUNT)), seed // 2 % REVIEW_STEP_COUNT
-        deployment = create_deployment(count, districts, ROUND_PERIOD_S, review_step * has_review)
+        deployment = create_deployment(
+            count, districts, ROUND_PERIOD_S, review_step * has_review, RADIO if has_duty_cycle else None
+        )
         self.cluster = cluster = SimulatedCluster(deployment, seed, (0.002, 0.02, 0.06)[seed % 3], is_relayed)
         if has_review:
             cluster.unlabelled_sensors.update(range(count if review_step else 0, len(districts)))
+        if has_duty_cycle:
+            start_hello_flood(cluster, FAULT_PHASE_S)
         self._random, self._write_trace = cluster.random, write_trace
         self._disaster = self._random.choice(["override", "restore", *[None] * 4])
         self._retained_count = self._random.choice(RETAINED_ENTRY_COUNTS)
@@ -211,6 +219,11 @@ class Schedule:
         audit_trail = [record.command for record in log.records.values() if record.command is not None]
         counts.update(
             schedules=1,
+            replies_suppressed=sum(
+                gateway.node.host.counters["replies_suppressed"]
+                for gateway in cluster.gateways
+                if gateway.node
+            ),
             faults=self._event_counts["FAULT"],
             commands=len(audit_trail),
             overrides=sum(command.arguments.get("is_override") is True for command in audit_trail),
