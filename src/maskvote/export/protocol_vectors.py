@@ -10,12 +10,15 @@ from typing import Any
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
+from maskvote.gateway.duty_cycle import DutyCycleLimiter
+from maskvote.gateway.rollout import AdmissionControl
 from maskvote.gateway.sensor_service import SensorService
 from maskvote.gateway.sensor_updates import Update, UpdateCache
 from maskvote.model.mask import round_to_release
 from maskvote.model.model_file import Model
 from maskvote.protocol import coap, keys, label_pages, oscore, releases, reports, versions
 from maskvote.protocol import sensor_messages as messages
+from maskvote.protocol.cohorts import UNLIMITED_RADIO
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.label_pages import Boundary
 from maskvote.protocol.registry import ClusterParameters
@@ -124,9 +127,15 @@ def _create_gateway_state(
         counters=Counter(),
         get_random_bytes=_create_byte_source("gateway"),
         call_after_sync=lambda callback: callback(),
+        duration_clock=SimpleNamespace(get_time_s=lambda: 0.0),
     )
+    duty_cycle = DutyCycleLimiter(host.duration_clock.get_time_s)
+    duty_cycle.set_radio(UNLIMITED_RADIO)
     return SimpleNamespace(
         host=host,
+        duty_cycle=duty_cycle,
+        admission=AdmissionControl(duty_cycle),
+        radio_meter=SimpleNamespace(get_hourly_bytes=lambda sensor_index: 0),
         generation=0,
         districts=SimpleNamespace(sensor_districts={}),
         is_serving=True,
