@@ -15,6 +15,7 @@ from maskvote.release.gate import (
     ReleaseState,
     apply_gate,
     count_missing_clips,
+    measure_loss_increase,
     measure_memorized_share,
     split_trusted_clips,
     validate_trusted_labels,
@@ -185,6 +186,18 @@ def test_training_clips_of_version_0_sharpen_the_verdict_but_withhold_no_clear_g
 
     assert measure_share(1.15, 0.2) > 0.85 > 0.15 > measure_share(1.15, 0.0)
     assert measure_share(1.5, 1.0) < 0.01
+
+
+@pytest.mark.parametrize(("training_increase", "is_withheld"), [(0.02, False), (0.1, True)])
+def test_rise_on_the_held_out_clips_withholds_only_if_the_training_clips_confirm_it(
+    training_increase, is_withheld
+):
+    candidate, initial = next(draw_margin_pairs(1.0))
+    assert 0.09 < measure_loss_increase(LABELS, candidate, initial) < 0.14
+    verdict = judge_candidate(
+        candidate, {INITIAL_NAME: initial}, Evidence(0, True, (0, 0), training_increase)
+    )
+    assert (bool(verdict.note), verdict.approval_reason) == (is_withheld, "")
 
 
 def test_enough_clips_decide_without_an_operator_although_few_sensors_voted():

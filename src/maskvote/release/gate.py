@@ -35,8 +35,9 @@ MAX_ERROR_RATE = 0.3  # of a usable model, in one class
 # learning materials that the trusted clips lack. A larger one gets a one-sided paired t-test.
 ALLOWED_LOSS_INCREASE, PAIRED_TEST_CONFIDENCE = 0.05, 0.99
 # On version 0's training clips a good model's loss rises a little, and a bad one's far more. The sum of the
-# rises on those and on the held-out clips is limited, with the second one's allowance kept in this range.
-ALLOWED_SUM_OF_INCREASES, ALLOWANCE_RANGE = 0.16, (0.0, 0.09)
+# rises on those and on the held-out clips is limited. A fall on the held-out clips always passes, and one on
+# the training clips, which attackers know, counts as 0.
+ALLOWED_SUM_OF_INCREASES = 0.16
 REQUIRED_CLIP_COUNT = 120  # trusted clips of each label
 # Clips of distinct recordings reach these shares of near copies, by label. Beyond that, version 0 has been
 # trained on the secret clips in effect, and leads a better model by up to this loss and these points.
@@ -56,7 +57,7 @@ class ReleaseState(msgspec.Struct, frozen=True):
 @dataclass(frozen=True)
 class Evidence:
     """What limits a comparison. `memorized_share`, from 0 to 1, is how far the secret clips repeat the shared
-    ones. `has_few_voters`: attackers could have cast most votes, so the rule is less of a safeguard.
+    ones. `has_few_voters`: attackers could have cast most labelled votes, or most with a leak.
     `missing_counts` is the result of count_missing_clips. `training_increase` is the rise of the
     cross-entropy on the clips that version 0 was trained on, or None if the gate has no others."""
 
@@ -164,9 +165,7 @@ def _compare_losses(
         if name == DEPLOYED_NAME and increase <= 0:
             break
         if name == INITIAL_NAME and evidence.training_increase is not None:
-            allowance = float(
-                np.clip(ALLOWED_SUM_OF_INCREASES - evidence.training_increase, *ALLOWANCE_RANGE)
-            )
+            allowance = max(0.0, ALLOWED_SUM_OF_INCREASES - max(0.0, evidence.training_increase))
         limit = allowance
         if any(evidence.missing_counts) or not evidence.has_few_voters:
             limit = max(limit, _compute_sampling_error(losses - expected, labels))
