@@ -34,9 +34,18 @@ def test_any_bit_patterns_leave_the_threshold_between_its_limits(seed):
     statistics = {index: np.frombuffer(rng.bytes(2 * rng.integers(6)), np.float16) for index in range(seed)}
     offset = update_threshold_offset(0.0, statistics, 0.0)
     assert offset == update_threshold_offset(0.0, dict(reversed(statistics.items())), 0.0)
-    for threshold in (select_fleet_threshold(scores, labels, value) for value in (offset, -1e4)):
-        assert threshold <= select_threshold(scores, labels)
+    for threshold in (select_fleet_threshold(scores, labels, value) for value in (offset, -1e4, 1e4)):
+        assert threshold <= select_threshold(scores, labels) + 0.36
         assert np.mean(scores[~labels] > threshold) <= 0.05
+
+
+@pytest.mark.parametrize(("clip_count", "expected_rise"), [(60, 0.65), (400, 0.25)])
+def test_noisy_fleet_raises_the_threshold_further_if_the_trusted_clips_are_few(clip_count, expected_rise):
+    labels = np.arange(clip_count) % 2 == 0
+    scores = np.random.default_rng(0).normal(6 * labels - 3, 1)
+    offset = update_threshold_offset(0.0, {0: np.full(10, 2, np.float16)}, 0.0)
+    rise = select_fleet_threshold(scores, labels, offset) - select_threshold(scores, labels)
+    assert rise == pytest.approx(expected_rise, abs=0.01)
 
 
 def test_round_that_attackers_could_dominate_leaves_the_offset():

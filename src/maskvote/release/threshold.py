@@ -1,6 +1,7 @@
-"""Lowers a release's threshold toward the scores of the fleet's background noise (journal/threshold.md).
+"""Moves a release's threshold toward the scores of the fleet's background noise (journal/threshold.md).
 
-Crews record loud leaks, so the threshold that fits the trusted clips misses faint ones.
+Crews record loud leaks, so the threshold that fits the trusted clips misses faint ones. Those clips
+also lack most interfering sounds, and the model has memorized them, so in a noisy fleet it is too low.
 """
 
 from collections.abc import Mapping
@@ -16,10 +17,13 @@ from maskvote.model.settings import TrainingSettings
 MAX_CLIP_COUNT, MIN_CLIP_COUNT, SITE_QUANTILE = 32, 4, 0.9
 MAX_STATISTIC = 64.0  # in logits
 MIN_STATISTIC_COUNT = 5
-GAP_SHARE, CLEARANCE = 0.6, 0.7  # The offset is GAP_SHARE times the median statistic, plus CLEARANCE logits.
+GAP_SHARE, CLEARANCE = 0.6, 0.55  # The offset in logits is GAP_SHARE * the median statistic + CLEARANCE.
 UPDATE_RATE = 0.5
 LAST_ROUND_COUNT, ROUND_INTERVAL = 5, 20
 MAX_TRUSTED_FALSE_POSITIVE_RATE = 0.05  # No statistics can lower the threshold beyond it.
+# Unlabelled leaks can raise the statistics without bound, so the threshold rises by at most this many logits
+# divided by the square root of the trusted clip count.
+MAX_RISE_SCALE = 5.0
 
 
 def is_statistic_requested(settings: TrainingSettings, step: int) -> bool:
@@ -63,10 +67,10 @@ def combine_statistics(statistics: Mapping[int, NDArray[np.float16]]) -> float |
 def update_threshold_offset(
     offset: float, statistics: Mapping[int, NDArray[np.float16]], majority_risk: float
 ) -> float:
-    """Return the offset, at most 0, after a round. A round that attackers could dominate leaves it."""
+    """Return the offset after a round. A round that attackers could dominate leaves it."""
     if (median := combine_statistics(statistics)) is None:
         return offset
-    target = min(0.0, GAP_SHARE * max(median, -MAX_STATISTIC) + CLEARANCE)
+    target = GAP_SHARE * float(np.clip(median, -MAX_STATISTIC, MAX_STATISTIC)) + CLEARANCE
     return offset + UPDATE_RATE * (1 - majority_risk) * (target - offset)
 
 
@@ -74,4 +78,5 @@ def select_fleet_threshold(scores: Scores, labels: Flags, offset: float) -> floa
     """Return the threshold, exact in float16, of a release with these `scores` on the trusted clips."""
     fitted = select_threshold(scores, labels)
     lowest = np.quantile(scores[~labels], 1 - MAX_TRUSTED_FALSE_POSITIVE_RATE, method="higher")
-    return float(np.float16(min(fitted, max(fitted + offset, float(lowest)))))
+    highest = fitted + MAX_RISE_SCALE / np.sqrt(len(labels))
+    return float(np.float16(np.clip(fitted + offset, min(fitted, float(lowest)), highest)))
