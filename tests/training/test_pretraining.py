@@ -25,9 +25,10 @@ def test_regularization_improves_the_mask_of_few_clips_and_leaves_that_of_many(m
     shares = pretraining.pretrain_mask(settings, load_fleet().trusted)
     regularized = [measure_accuracy(40, seed) for seed in range(3)]
     monkeypatch.setattr(pretraining, "SCARCE_CLIP_COUNTS", (0, 1))
-    assert np.mean(regularized) > np.mean([measure_accuracy(40, seed) for seed in range(3)]) + 1
-    assert np.mean(regularized) > 85
     np.testing.assert_array_equal(pretraining.pretrain_mask(settings, load_fleet().trusted), shares)
+    monkeypatch.setattr(pretraining, "MATERIAL_SHARES", (0.001, 0.001))
+    assert np.mean(regularized) > np.mean([measure_accuracy(40, seed) for seed in range(3)]) + 2
+    assert np.mean(regularized) > 85
 
 
 def test_pretraining_is_deterministic_and_accepts_clips_without_a_no_leak_label():
