@@ -7,9 +7,16 @@ import pytest
 from msgspec.structs import replace
 
 from maskvote.aggregation.rounds import restart_schedule, roll_back_state, update_teacher
+from maskvote.model.mask import get_kept_shares
 from maskvote.simulation.round_runner import split_votes
 from maskvote.training.cohort import LEAK_STRATUM
-from maskvote.training.optimizer import get_learning_rate, get_mean_risk
+from maskvote.training.optimizer import (
+    RETRACTED_SHARE,
+    apply_posterior,
+    get_learning_rate,
+    get_mean_risk,
+    get_positions,
+)
 from tests.aggregation.round_harness import SyntheticFleet
 
 
@@ -43,16 +50,43 @@ def test_last_labelled_version_is_the_teacher_until_a_restart_or_a_rollback():
     assert roll_back_state(settings, states[4], states[1].publication).optimizer.teacher is None
 
 
-@pytest.mark.parametrize("is_broken", [False, True])
-def test_version_0_replaces_only_a_broken_teacher(is_broken):
+def start_next_schedule(fleet):
+    last = run_schedule(fleet)[-1]
+    fleet.state = restart_schedule(fleet.settings, last, last.publication)
+    assert fleet.state.publication.levels != fleet.settings.initial_levels
+
+
+@pytest.mark.parametrize("is_retrained", [False, True])
+def test_first_review_round_retracts_toward_the_start_of_its_own_schedule(is_retrained):
     fleet = create_fleet(3, 1)
+    if is_retrained:
+        start_next_schedule(fleet)
+    start, _, teacher, _ = (state.optimizer for state in run_schedule(fleet))
+    settings = replace(fleet.settings, learning_rate=0.0)
+    reviewed = apply_posterior(settings, teacher, fleet.rng.random(settings.vote_bit_count))
+    change = get_positions(teacher) - get_kept_shares(settings, start.levels)
+    assert np.abs(change).max() > 0.02
+    np.testing.assert_allclose(
+        get_positions(reviewed) - get_kept_shares(settings, start.levels),
+        (1 - RETRACTED_SHARE) * change,
+        atol=0.002,
+    )
+
+
+@pytest.mark.parametrize("is_retrained", [False, True])
+@pytest.mark.parametrize("is_broken", [False, True])
+def test_first_version_of_a_schedule_replaces_only_a_broken_teacher(is_broken, is_retrained):
+    fleet = create_fleet(3, 1)
+    if is_retrained:
+        start_next_schedule(fleet)
+    start_levels = fleet.state.publication.levels
     fleet.run_round(fleet.draw_expected_votes(), fleet.strata > 0)
     if is_broken:
         positions = fleet.rng.random(fleet.settings.weight_count).astype("<f2").tobytes()
         fleet.state = replace(fleet.state, optimizer=replace(fleet.state.optimizer, positions=positions))
     fleet.run_round(fleet.draw_expected_votes(), fleet.strata > 0)
     assert fleet.state.optimizer.teacher == fleet.state.publication
-    assert (fleet.state.publication.levels == fleet.settings.initial_levels) == is_broken
+    assert (fleet.state.publication.levels == start_levels) == is_broken
 
 
 def test_labels_that_arrive_during_early_review_rounds_drop_the_teacher():

@@ -11,7 +11,13 @@ from functools import cached_property, partial
 import numpy as np
 from numpy.typing import NDArray
 
-from maskvote.aggregation.rounds import LearningState, RoundDiagnostics, initialize_state, prepare_round
+from maskvote.aggregation.rounds import (
+    LearningState,
+    RoundDiagnostics,
+    initialize_state,
+    prepare_round,
+    restart_schedule,
+)
 from maskvote.model.clips import LabelledClips
 from maskvote.model.mask import Publication
 from maskvote.model.settings import (
@@ -212,8 +218,9 @@ def run_in_process(
     fleet: FleetData,
     settings: TrainingSettings | None = None,
     worker_count: int = 1,
+    schedule_count: int = 1,
 ) -> TrainingRun:
-    """Train until the schedule ends. `settings` replace the scenario's.
+    """Train `schedule_count` schedules, each from the last version. `settings` replace the scenario's.
 
     Up to `worker_count` processes share the sensors' work if their clips are generated on demand.
     """
@@ -228,9 +235,15 @@ def run_in_process(
     state = initialize_state(settings, fleet.trusted)
     publications, diagnostics, vote_counts = [state.publication], [], np.zeros(sensor_count, np.int64)
     districts, cells = create_ring_districts(fleet.district_materials), registry.get_cells()
-    cohort = plan_cohort(parameters, registry, districts, 0)
-    cohort_index = CohortIndex(cohort.plan.key, cells)
-    while not state.is_finished:
+    while not state.is_finished or (schedule_count := schedule_count - 1):
+        if state.is_finished:
+            state, collector = (
+                restart_schedule(settings, state, state.publication),
+                replace(collector, reviewer=None),
+            )
+        if not state.optimizer.step:
+            cohort = plan_cohort(parameters, registry, districts, 0)
+            cohort_index = CohortIndex(cohort.plan.key, cells)
         if state.optimizer.teacher and not collector.reviewer:
             teachers = Teachers(state.optimizer.teacher, publications[0])
             collector = replace(collector, reviewer=_create_reviewer(settings, teachers, fleet.trusted))

@@ -100,6 +100,10 @@ def _validate_training_state(
     if optimizer.teacher is not None:
         _validate_publication(state, f"{name}.optimizer.teacher", optimizer.teacher)
         _require_in_range(f"{name}.optimizer.teacher.step", optimizer.teacher.step, optimizer.step)
+    if optimizer.start_levels:
+        _require_size(
+            f"{name}.optimizer.start_levels", optimizer.start_levels, state.parameters.settings.vote_bit_count
+        )
     if optimizer.velocity:
         _require_size(f"{name}.optimizer.velocity", optimizer.velocity, velocity_size_bytes)
     _require_in_range(f"{name}.optimizer.step", optimizer.step, MAX_RESTORED_STEP)
