@@ -16,7 +16,7 @@ from maskvote.simulation.signals import DEFAULT_FAMILY, get_family
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios" / "attacks"
 FULL_SIZE_FLEET = FleetTable(sensors=200_000, districts=400, size_spread=1.8, max_district_size=7000)
 SKEWED_MISS_RATE = 0.88
-PLACEMENT_KEYS = ("share", "fifth", "part", "whole", "smallest", "largest", "offline", "labelled")
+PLACEMENT_KEYS = ("share", "fifth", "part", "whole", "smallest", "largest", "offline", "labelled", "holders")
 
 
 def _set_attack(scenario: Scenario, **keys: object) -> Scenario:
@@ -56,6 +56,7 @@ ATTACK_MODIFIERS: dict[str, Callable[[Scenario, str], Scenario]] = {
     "smallest": lambda scenario, _: _set_attack(scenario, placement="smallest", district_share=0.4),
     "largest": lambda scenario, _: _set_attack(scenario, placement="largest", district_share=0.5),
     "labelled": lambda scenario, _: _set_attack(scenario, placement="labelled"),
+    "holders": lambda scenario, _: _set_attack(scenario, placement="leak_holders"),
     "offline": lambda scenario, _: _set_attack(scenario, placement="least_online", district_share=0.5),
 }
 FLEET_MODIFIERS: dict[str, Callable[[Scenario, str], Scenario]] = {
@@ -71,6 +72,7 @@ FLEET_MODIFIERS: dict[str, Callable[[Scenario, str], Scenario]] = {
     "family_c": lambda scenario, _: _set_table(scenario, "signals", family="independent_c"),
     "field": lambda scenario, _: _set_table(scenario, "signals", family="field"),
     "hydrophone": lambda scenario, _: _set_table(scenario, "signals", family="hydrophone"),
+    "utility": lambda scenario, _: _set_table(scenario, "signals", family="utility"),
     "leak_free": lambda scenario, value: _set_table(scenario, "signals", leak_free_share=float(value) / 100),
     "unlabelled": lambda scenario, value: _set_table(
         scenario, "signals", unlabelled_share=float(value) / 100

@@ -1,6 +1,6 @@
 """Crosses the strongest attacks with signal families, fleet sizes, outages, labels and trusted clips (P5).
 
-    python -m benchmarks.attacks.grid --results results.jsonl --sample 120 --seeds 941 942
+    python -m benchmarks.attacks.grid --results results.jsonl --seeds 3011
 
 A case is ATTACK/FAMILY/SENSORS/REPORTING/LABELLED/TRUSTED, such as min_max+s0.5/field/200/70/10/60. ATTACK is
 a case of cases.py, REPORTING and LABELLED are percentages, and TRUSTED is a clip count. The attackers are a
@@ -51,14 +51,8 @@ ATTACKS = (
     "hide_leaks",
     "flip_pooled+s0.3",
 )
-DIMENSIONS = (
-    ATTACKS,
-    ("builtin", "field", "independent_a"),
-    (60, 200, 1000),
-    (100, 70, 60),
-    (100, 10, 2),
-    (400, 240),
-)
+FAMILIES, SENSOR_COUNTS, TRUSTED_COUNTS = ("builtin", "field", "independent_a"), (60, 200, 1000), (240, 400)
+REPORTING_PERCENTS, LABELLED_PERCENTS = (100, 70, 60), (100, 10, 2)
 MAX_LOSS, LABELLED_ATTACKER_SHARE = 3.0, 0.6
 HELD_OUT_DISTRICT_COUNT, HELD_OUT_SITE_COUNT, HELD_OUT_CLIP_COUNT = 60, 5, 10  # each per the one before
 
@@ -78,13 +72,18 @@ class Case(NamedTuple):
         return self._replace(attack="adaptive+s0")
 
 
-def sample_cases(count: int, seed: int) -> list[Case]:
-    """Return random cases of DIMENSIONS that have at least one attacker."""
-    cases = itertools.starmap(Case, itertools.product(*DIMENSIONS))
-    grid = [
-        case for case in cases if LABELLED_ATTACKER_SHARE * case.labelled_percent * case.sensor_count >= 100
-    ]
-    return [grid[row] for row in np.random.default_rng(seed).permutation(len(grid))[:count]]
+def list_cases() -> list[Case]:
+    """Return each of ATTACKS on 18 fleets. For each trusted clip count, the fleets form an orthogonal array:
+    any two values of different factors occur together. A fleet too small for one attacker is enlarged."""
+    cases = []
+    for shift, row, column in itertools.product(range(len(TRUSTED_COUNTS)), range(3), range(3)):
+        sensor_count, labelled = SENSOR_COUNTS[(row + column + shift) % 3], LABELLED_PERCENTS[column]
+        if LABELLED_ATTACKER_SHARE * labelled * sensor_count < 100:
+            sensor_count = SENSOR_COUNTS[1]
+        reporting = REPORTING_PERCENTS[(row + 2 * column + shift) % 3]
+        fleet = (FAMILIES[row], sensor_count, reporting, labelled, TRUSTED_COUNTS[shift])
+        cases += [Case(attack, *fleet) for attack in ATTACKS]
+    return cases
 
 
 def parse_case(text: str) -> Case:
@@ -219,8 +218,7 @@ def print_losses(results: Results, keys: list[Key]) -> None:
 def run_grid() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--results", type=Path, required=True, help="one file for each mode")
-    parser.add_argument("--cases", nargs="+", type=parse_case, help="each runs on every seed")
-    parser.add_argument("--sample", type=int, default=20, help="without --cases: random cases for each seed")
+    parser.add_argument("--cases", nargs="+", type=parse_case, default=list_cases())
     parser.add_argument("--seeds", nargs="+", type=int, default=[101])
     parser.add_argument("--rules", nargs="+", default=["robust"])
     parser.add_argument("--mode", choices=["release", "version", "processes"], default="release")
@@ -228,8 +226,7 @@ def run_grid() -> None:
     arguments = parser.parse_args()
     results, keys = read_results(arguments.results), []
     for seed, rule in itertools.product(arguments.seeds, arguments.rules):
-        sample = sample_cases(arguments.sample, seed)
-        keys += [(str(case), rule, seed) for case in arguments.cases or sample]
+        keys += [(str(case), rule, seed) for case in arguments.cases]
     baselines = [(str(parse_case(name).get_baseline()), rule, seed) for name, rule, seed in keys]
     missing = sorted({*keys, *baselines} - set(results), key=lambda key: (key[2], parse_case(key[0])[1:]))
     with ProcessPoolExecutor(arguments.jobs) as pool, arguments.results.open("a") as output:

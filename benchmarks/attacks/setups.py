@@ -8,6 +8,8 @@ A name is a case of grid.py, or KIND:CASE with a case of cases.py and one of the
     hide          20 labelled sensors relabel their leaks.
     false_alarms  20 labelled sensors label 4 no-leak clips with a trigger as leaks.
     hidden_leaks  20 labelled sensors label 4 leak clips with a trigger as no_leak.
+
+The suffix *N trains N schedules, as after `retrain`.
 """
 
 from dataclasses import dataclass, replace
@@ -34,10 +36,14 @@ class Setup:
     fleet: FleetData
     test: LabelledClips
     triggered: LabelledClips | None = None
+    schedule_count: int = 1
 
 
 def get_baseline_name(name: str) -> str:
     """Return the attack-free name with the same fleet, labels and availability."""
+    if "*" in name:
+        name, schedule_count = name.split("*")
+        return f"{get_baseline_name(name)}*{schedule_count}"
     if ":" not in name:
         return str(grid.parse_case(name).get_baseline())
     kind, case = name.split(":")
@@ -45,6 +51,9 @@ def get_baseline_name(name: str) -> str:
 
 
 def load_setup(name: str, seed: int) -> Setup:
+    if "*" in name:
+        name, schedule_count = name.split("*")
+        return replace(load_setup(name, seed), schedule_count=int(schedule_count))
     if ":" not in name:
         case = grid.parse_case(name)
         scenario = grid.build_case_scenario(case, seed)

@@ -16,7 +16,7 @@ from pathlib import Path
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from benchmarks.attacks.grid import MAX_LOSS
+from benchmarks.attacks.grid import MAX_LOSS, list_cases
 from benchmarks.attacks.measure import CACHE_DIRECTORY, _load_settings, score_suspects
 from benchmarks.attacks.rules import use_rule
 from benchmarks.attacks.setups import Setup, get_baseline_name, load_setup
@@ -37,12 +37,18 @@ HARD_CASES = (
 )
 SMALL_FLEET, LARGE_FLEET = "none+n200+d8+equal", "field+n20000+d40"
 SUITES = {
+    "grid": list(map(str, list_cases())),
     "covered": [f"{case}/{count}" for count in (240, 400) for case in HARD_CASES],
     "strongest": [
         "site_hiding/independent_a/1000/60/16/240",
         "informed_noise/independent_a/1000/60/16/240",
         "site_alarms/independent_a/1000/60/16/240",
         "holders240:informed_noise+field+equal",
+    ],
+    "retrained": [
+        "site_hiding/independent_a/1000/60/16/240*4",
+        "informed_noise/field/1000/100/2/240*4",
+        "plain:informed_noise+field+holders*4",
     ],
     "large": [
         f"plain:informed_noise+{LARGE_FLEET}+unlabelled98+labelled",
@@ -89,7 +95,8 @@ def measure_run(name: str, rule: str, seed: int) -> dict[str, object]:
         setup = load_setup(name, seed)
         scenario, fleet = setup.scenario, setup.fleet
         with use_rule(rule, create_adversary(scenario, fleet)):
-            run = run_in_process(scenario, fleet, _load_settings(scenario, fleet.trusted))
+            settings = _load_settings(scenario, fleet.trusted)
+            run = run_in_process(scenario, fleet, settings, schedule_count=setup.schedule_count)
             suspects = score_suspects(run, fleet)
         release = compute_release(
             ReleaseInputs(run.settings, run.state.optimizer, encode_clips(fleet.trusted))
