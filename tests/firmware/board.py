@@ -57,6 +57,7 @@ class Board(ctypes.Structure):
         ("program_flash", CFUNCTYPE(c_bool, c_void_p, c_uint32, c_void_p, c_size_t)),
         ("erase_flash", CFUNCTYPE(c_bool, c_void_p, c_uint32)),
         ("read_counter_ms", CFUNCTYPE(c_uint64, c_void_p)),
+        ("can_power_off", c_bool),
         ("fill_random", CFUNCTYPE(None, c_void_p, c_void_p, c_size_t)),
         ("read_audio", CFUNCTYPE(c_size_t, c_void_p, c_void_p, c_size_t)),
         ("record_event", CFUNCTYPE(None, c_void_p, c_char_p, c_uint32, c_uint32)),

@@ -13,7 +13,7 @@ from maskvote.protocol import review_messages, updates
 from maskvote.protocol.sensor_messages import Section, decode_vote_request, encode_sections
 from maskvote.training.shared_sounds import select_shared_sounds
 from tests.firmware.board import CSensor, Status, create_network, create_span
-from tests.recordings.clip_files import generate_trusted_clips
+from tests.recordings.clip_files import generate_samples, generate_trusted_clips
 from tests.sensor.radio_harness import ANCHOR, CLOUD_KEYS, certify_release, certify_version, sign_content
 
 UpdateResult = IntEnum("UpdateResult", "ACCEPTED MALFORMED OLD UNCERTIFIED", start=0)
@@ -82,6 +82,10 @@ def start_layers(network=None, **options):
     sensor = Layers(network or create_network(), **options)
     assert sensor.start() is Status.OK
     return sensor
+
+
+def generate_pcm16(seed, duration_s):
+    return np.rint(32768 * generate_samples(seed, 8000, duration_s)).clip(-32768, 32767).astype(np.int16)
 
 
 def round_features(features):

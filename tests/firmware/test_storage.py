@@ -42,9 +42,9 @@ def test_invalid_flash_geometry_is_refused(geometry):
 
 def test_state_of_another_sensor_or_geometry_is_refused_and_kept():
     flash = start_layers(network := create_network()).flash
+    assert Layers(network, flash=flash, secret="11" * 32).start() is Status.OK
     write_count = flash.write_count
     assert Layers(network, sensor_index=1, flash=flash).start() is Status.FOREIGN_STATE
-    assert Layers(network, flash=flash, secret="11" * 32).start() is Status.OK
     flash.block_count += 1
     assert Layers(network, flash=flash).start() is Status.FOREIGN_STATE
     assert flash.write_count == write_count

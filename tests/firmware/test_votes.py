@@ -26,12 +26,13 @@ from tests.firmware.layers import (
     encode_sounds,
     encode_teacher,
     encode_version,
+    generate_pcm16,
     get_site_features,
     round_features,
     select_sounds,
     start_layers,
 )
-from tests.recordings.clip_files import create_model, generate_samples
+from tests.recordings.clip_files import create_model
 
 MAX_RMS_ERROR = 0.001
 
@@ -132,9 +133,7 @@ def test_scores_agree_with_predict(has_release):
     if has_release:
         publication = Publication(bytes(7 * (level > 3) for level in publication.levels), 9, -0.5)
         sensor.apply_sections(encode_release(network, Release(1, publication)))
-    clips = [
-        np.rint(32768 * generate_samples(seed, 8000, 1 + seed / 10)).clip(-32768, 32767) for seed in range(30)
-    ]
+    clips = [generate_pcm16(seed, 1 + seed / 10) for seed in range(30)]
     model = Model(network.parameters.settings, publication, 0)
     scores, labels = predict_clips(model, extract_features([clip / 32768 for clip in clips], 8000))
     bins = compute_score_bins(scores, publication.threshold)

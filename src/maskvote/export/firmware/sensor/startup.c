@@ -6,8 +6,6 @@
 #define MIN_BLOCK_SIZE_BYTES 512u
 /* Bounds the names and the small records. littlefs fills at most half of each metadata pair, and at least a quarter. */
 #define METADATA_SIZE_BYTES 2048u
-#define JOURNAL_RECORD_COUNT 2u
-#define JOURNAL_RECORD_BYTES 4088u
 
 typedef struct {
     uint32_t format, clip_capacity, sensor_index;
@@ -28,7 +26,7 @@ uint32_t maskvote_get_min_block_count(uint32_t block_size_bytes)
         {1, sizeof(maskvote_sounds_record)},
         {1, MASKVOTE_MAX_UPLOAD_BYTES},
         {1, sizeof(maskvote_download)},
-        {JOURNAL_RECORD_COUNT, JOURNAL_RECORD_BYTES},
+        {1, sizeof(maskvote_journal)},
     };
     if (block_size_bytes < MIN_BLOCK_SIZE_BYTES || block_size_bytes % MASKVOTE_CACHE_SIZE_BYTES)
         return UINT32_MAX;
@@ -83,5 +81,7 @@ maskvote_status maskvote_load_sensor(maskvote_sensor *sensor, const maskvote_boa
     }
     maskvote_load_models(&sensor->models, &sensor->config, storage, &sensor->workspace.radio.update.base.record);
     maskvote_load_clips(&sensor->clips, storage, &sensor->workspace.scoring.stage.page);
+    maskvote_load_journal(&sensor->journal, storage);
+    maskvote_load_reporter(&sensor->reporter, &sensor->config, &sensor->journal);
     return storage->has_failed ? MASKVOTE_FLASH_FAILED : MASKVOTE_OK;
 }

@@ -1,4 +1,4 @@
-/* Checks the board and the image, and loads the models and the clips. */
+/* Checks the board and the image, and loads the models, the clips and the journal. */
 #ifndef MASKVOTE_STARTUP_H
 #define MASKVOTE_STARTUP_H
 

@@ -5,6 +5,7 @@
 #include "client.h"
 #include "clip_store.h"
 #include "models.h"
+#include "reporter.h"
 #include "workspace.h"
 
 typedef struct {
@@ -13,6 +14,8 @@ typedef struct {
     maskvote_storage storage;
     maskvote_models models;
     maskvote_clip_store clips;
+    maskvote_journal journal;
+    maskvote_reporter reporter;
     maskvote_session sessions[MASKVOTE_MAX_GATEWAY_COUNT];
     maskvote_workspace workspace;
 } maskvote_sensor;

@@ -12,6 +12,7 @@ typedef union {
         maskvote_client client;
         maskvote_download download, query_download; /* A query leaves the fetch's download as it is. */
         maskvote_update_workspace update;
+        uint8_t report[MASKVOTE_MAX_DATAGRAM_BYTES];
     } radio;
     maskvote_scoring_workspace scoring;
     maskvote_voting_workspace voting;

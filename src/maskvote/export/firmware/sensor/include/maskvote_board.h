@@ -44,8 +44,10 @@ typedef struct {
     bool (*program_flash)(void *context, uint32_t offset, const void *data, size_t size_bytes);
     bool (*erase_flash)(void *context, uint32_t offset); /* one block */
 
-    /* Return milliseconds that never decrease, and that include sleep. After a reset they may start anywhere. */
+    /* Return milliseconds that never decrease, and that include sleep. A reset may restart them at 0. */
     uint64_t (*read_counter_ms)(void *context);
+    /* Whether the board loses its RAM between wakes, and calls maskvote_start_sensor before each. */
+    bool can_power_off;
 
     /* The bytes must be unpredictable, and differ after each reset: session keys depend on them. */
     void (*fill_random)(void *context, uint8_t *data, size_t size_bytes);
