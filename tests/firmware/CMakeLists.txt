@@ -13,3 +13,7 @@ file(GLOB probe_sources CONFIGURE_DEPENDS probes/*.c)
 add_library(probes SHARED ${probe_sources} $<TARGET_OBJECTS:maskvote_sensor> $<TARGET_OBJECTS:maskvote_model>)
 set_target_properties(probes PROPERTIES PREFIX "" SUFFIX "")
 target_link_libraries(probes maskvote::sensor)
+
+add_executable(fuzzer fuzzer/main.c fuzzer/targets.c)
+target_compile_options(fuzzer PRIVATE -Wno-unused-parameter)
+target_link_libraries(fuzzer maskvote::sensor)

@@ -56,7 +56,8 @@ def advance_counter(sensor, duration_s):
 
 def record_clip(sensor, seed):
     sensor.set_audio(generate_pcm16(seed, 0.3))
-    assert sensor.call("maskvote_add_recording", 8000, 0, ctypes.byref(result := Result())) == Status.OK
+    result = Result()
+    assert sensor.call("maskvote_add_recording", 8000, 0, ctypes.byref(result)) == Status.OK
     return result
 
 
@@ -68,7 +69,9 @@ def set_release(sensor, number, threshold):
 @pytest.mark.parametrize("seed", range(12))
 def test_reporter_decides_like_the_python_one(seed):
     sensor, rng = start_layers(network := create_network()), random.Random(seed)
-    clock = SimpleNamespace(get_time_s=lambda: sensor._read_counter_ms() / 1000)
+    clock = SimpleNamespace(
+        get_time_s=lambda: sensor._read_counter_ms() / 1000, call_later=network.clock.call_later
+    )
     host = create_sensor_host(MemoryStore(), clock, clock, network.record_event)
     host.get_random_bytes = random.Random(sensor.sensor_index).randbytes
     store, config, release = SensorStore(host, 0), create_config(network), 0

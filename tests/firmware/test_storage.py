@@ -7,17 +7,24 @@ from msgspec.structs import replace
 
 from maskvote.export.provisioning_image import build_image
 from maskvote.protocol.field_messages import LabelValue
-from tests.firmware.board import Flash, Status, create_config, create_network
-from tests.firmware.layers import Layers, get_site_features, start_layers
+from tests.firmware.board import Flash, Status, create_config, create_network, get_default_settings
+from tests.firmware.layers import Layers, ModelKind, get_site_features, start_layers
 
 CLIPS_PER_PAGE = 7  # with the 80 bands of the default settings
 CLIP_CAPACITY = 8 * CLIPS_PER_PAGE
 
 
-def test_image_is_small_and_any_damage_is_refused():
+def test_image_omits_a_version_0_that_the_library_has():
+    network, levels = create_network(), get_default_settings().initial_levels
+    genesis = replace(network.version, publication=replace(network.version.publication, levels=levels))
+    network.enrollment = replace(network.enrollment, genesis=genesis)
+    sensor = start_layers(network)
+    assert len(sensor.image) < 4000 and sensor.load_levels(ModelKind.GENESIS) == levels
+
+
+def test_image_with_any_damage_is_refused():
     sensor = Layers(create_network())
     image = sensor.image
-    assert len(image) < 10_000  # A real version 0 is a binary mask, which takes 3,768 bytes less.
     for index in [*range(16), *range(16, len(image), 97), len(image) - 1]:
         for sensor.image in (image[:index], image[:index] + bytes([image[index] ^ 1]) + image[index + 1 :]):
             assert sensor.start() is Status.INVALID_IMAGE

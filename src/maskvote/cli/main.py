@@ -77,10 +77,10 @@ def run_cli() -> None:
         sys.stdout.reconfigure(errors="backslashreplace")
     try:
         try:
-            if sys.argv[1:3] == ["sensor", "import"]:
-                from maskvote.cli.sensor import create_import_app
+            if sys.argv[1:3] in (["sensor", "import"], ["sensor", "image"]):
+                from maskvote.cli.sensor import create_subcommand_app
 
-                create_import_app()(sys.argv[3:], prog_name="maskvote sensor import")
+                create_subcommand_app(sys.argv[2])(sys.argv[3:], prog_name=f"maskvote sensor {sys.argv[2]}")
             else:
                 create_app(*sys.argv[1:2])(prog_name="maskvote")
         finally:

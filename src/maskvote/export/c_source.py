@@ -168,6 +168,9 @@ def _list_inference_tables(model: Model) -> Tables:
         "novelty": np.frombuffer(assessment.get_novelty(model), np.uint8),
         "specification_hash": np.frombuffer(compute_specification_hash(settings), np.uint8),
         "settings_hash": np.frombuffer(provisioning_image.compute_settings_hash(settings), np.uint8),
+        "initial_levels": np.frombuffer(
+            provisioning_image.pack_levels(settings.initial_levels or b"\0"), np.uint8
+        ),
         "positive_weights": np.packbits(network.generate_weights(settings) > 0, bitorder="little"),
         "layer_rows": rows,
         "layer_columns": columns,

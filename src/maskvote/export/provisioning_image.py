@@ -44,8 +44,14 @@ def encode_features(scaling: FeatureScaling, features: Floats) -> bytes:
     return bytes(codes.clip(0, 2**16 - 1).astype(">u2").tobytes())
 
 
+def pack_levels(levels: bytes) -> bytes:
+    """Return 3 bits per level, least significant first."""
+    bits = np.frombuffer(levels, np.uint8)[:, None] >> np.arange(TOP_LEVEL.bit_length()) & 1
+    return np.packbits(bits, bitorder="little").tobytes()
+
+
 def build_image(config: SensorConfig, enrollment: Enrollment) -> bytes:
-    settings = enrollment.parameters.settings
+    settings, radio = enrollment.parameters.settings, enrollment.parameters.radio
     parts = [
         compute_settings_hash(settings),
         encode_varint(config.sensor_index),
@@ -54,7 +60,7 @@ def build_image(config: SensorConfig, enrollment: Enrollment) -> bytes:
         enrollment.root_public_key,
         _encode_field(encode_key_set(enrollment.key_set)),
         encode_varint(settings.round_count),
-        _encode_gateways(config),
+        _encode_gateways(config, radio.broadcast_address if radio else ""),
         _encode_radio_settings(config, enrollment.parameters.round_period_s),
         _encode_genesis(enrollment),
         _encode_trusted_clips(enrollment, config.sensor_index),
@@ -67,11 +73,16 @@ def _encode_field(data: bytes) -> bytes:
     return encode_varint(len(data)) + data
 
 
-def _encode_gateways(config: SensorConfig) -> bytes:
+def _encode_address(address: str) -> bytes:
+    host, port = split_address(address) if address else ("", 0)
+    return encode_varint(port) + _encode_field(host.encode() + b"\0")
+
+
+def _encode_gateways(config: SensorConfig, broadcast_address: str) -> bytes:
     data = encode_varint(len(config.gateways))
     for gateway in config.gateways:
-        host, port = split_address(gateway.address)
-        data += encode_varints(gateway.index, gateway.generation, port) + _encode_field(host.encode() + b"\0")
+        data += encode_varints(gateway.index, gateway.generation)
+        data += _encode_address(gateway.address) + _encode_address(broadcast_address)
     return data
 
 
@@ -84,17 +95,16 @@ def _encode_radio_settings(config: SensorConfig, round_period_s: float) -> bytes
 def _encode_genesis(enrollment: Enrollment) -> bytes:
     genesis, publication = enrollment.genesis, enrollment.genesis.publication
     sleep_field = 2 * genesis.max_sleep_s + genesis.invites_everyone
-    novelty = get_novelty(Model(enrollment.parameters.settings, publication, 0))
-    levels = np.frombuffer(publication.levels, np.uint8)
-    bit_count = 1 if np.isin(levels, (0, TOP_LEVEL)).all() else TOP_LEVEL.bit_length()
-    packed_levels = np.packbits(levels[:, None] >> np.arange(bit_count) & 1, bitorder="little").tobytes()
+    settings = enrollment.parameters.settings
+    novelty = get_novelty(Model(settings, publication, 0))
+    is_compiled_in = publication.levels == settings.initial_levels
     return (
         encode_varints(genesis.is_training, genesis.number, genesis.epoch, genesis.deadline_s)
         + encode_varints(publication.step, sleep_field)
         + THRESHOLD.pack(publication.threshold)
         + compute_version_hash(genesis)[:2]
         + novelty.ljust(NOVELTY_SIZE_BYTES, b"\0")
-        + _encode_field(packed_levels)
+        + _encode_field(b"" if is_compiled_in else pack_levels(publication.levels))
     )
 
 

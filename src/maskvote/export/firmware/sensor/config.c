@@ -24,6 +24,14 @@ static float read_float(maskvote_reader *reader)
     return value;
 }
 
+static const char *read_address(maskvote_reader *reader, uint16_t *port)
+{
+    *port = (uint16_t)maskvote_read_wide_varint(reader, 16);
+    const maskvote_span host = read_field(reader);
+    reader->has_failed |= !host.size_bytes || host.data[host.size_bytes - 1];
+    return (const char *)host.data;
+}
+
 static void read_gateways(maskvote_reader *reader, maskvote_config *config)
 {
     config->gateway_count = maskvote_read_varint(reader);
@@ -33,10 +41,8 @@ static void read_gateways(maskvote_reader *reader, maskvote_config *config)
         gateway->slot = slot;
         gateway->index = maskvote_read_varint(reader);
         gateway->generation = maskvote_read_varint(reader);
-        gateway->port = (uint16_t)maskvote_read_wide_varint(reader, 16);
-        const maskvote_span host = read_field(reader);
-        reader->has_failed |= !host.size_bytes || host.data[host.size_bytes - 1];
-        gateway->host = (const char *)host.data;
+        gateway->host = read_address(reader, &gateway->port);
+        gateway->broadcast_host = read_address(reader, &gateway->broadcast_port);
     }
 }
 
@@ -73,8 +79,9 @@ static void read_genesis(maskvote_reader *reader, maskvote_config *config)
         config->genesis.hash_prefix[index] = (uint8_t)maskvote_read_integer(reader, 1);
     config->genesis_novelty = maskvote_read_bytes(reader, MASKVOTE_NOVELTY_SIZE_BYTES);
     config->genesis_levels = read_field(reader);
-    reader->has_failed |= config->genesis_levels.size_bytes != MASKVOTE_PACKED_SIZE(MASKVOTE_WEIGHT_COUNT, 1) &&
-                          config->genesis_levels.size_bytes != MASKVOTE_MAX_PACKED_BYTES;
+    if (!config->genesis_levels.size_bytes) /* Only a cluster from 0.1.0 has none in its settings. */
+        config->genesis_levels = MASKVOTE_SPAN(maskvote_initial_levels, sizeof maskvote_initial_levels);
+    reader->has_failed |= config->genesis_levels.size_bytes != MASKVOTE_MAX_PACKED_BYTES;
 }
 
 maskvote_status maskvote_parse_image(maskvote_config *config, maskvote_span image)

@@ -14,10 +14,11 @@
 #define MASKVOTE_MAX_GATEWAY_COUNT 2
 
 typedef struct {
-    uint32_t index;      /* in the cluster */
-    uint32_t generation; /* the lowest that the sensor accepts */
-    const char *host;    /* a host name or an IP address, from the provisioning image */
-    uint16_t port;
+    uint32_t index;             /* in the cluster */
+    uint32_t generation;        /* the lowest that the sensor accepts */
+    const char *host;           /* a host name or an IP address, from the provisioning image */
+    const char *broadcast_host; /* a numeric address; empty if the cluster has none */
+    uint16_t port, broadcast_port;
     uint8_t slot; /* 0 for the primary, 1 for the standby */
 } maskvote_gateway;
 

@@ -43,6 +43,9 @@ uint32_t maskvote_get_sleep_ms(const maskvote_sensor *sensor);
 /* Return the number of the release that scores clips, or 0 before the first. */
 uint32_t maskvote_get_release_number(const maskvote_sensor *sensor);
 
+/* Return an English description, for logs. */
+const char *maskvote_describe_status(maskvote_status status);
+
 #ifdef __cplusplus
 }
 #endif

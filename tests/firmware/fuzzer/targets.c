@@ -1,0 +1,117 @@
+/* Every parser of radio input. test_fuzzing.py has each target's examples. */
+#include <assert.h>
+
+#include "fuzzer.h"
+#include "labels.h"
+
+#define CHALLENGE MASKVOTE_TEXT("12345678\4\0\0")
+
+/* Return the size of the reply that a gateway with the session's keys sends, or 0 if it exceeds `capacity_bytes`. */
+static size_t protect_reply(maskvote_session session, maskvote_span plaintext, uint8_t *data, size_t capacity_bytes)
+{
+    maskvote_writer writer = MASKVOTE_WRITER(data, capacity_bytes);
+    memcpy(session.sender_key, session.recipient_key, sizeof session.sender_key);
+    maskvote_write_integer(&writer, 0x50440000u | session.message_id, 4);
+    maskvote_write_bytes(&writer, MASKVOTE_TEXT("\x90\xFF"));
+    const size_t plaintext_offset = writer.size_bytes;
+    maskvote_write_bytes(&writer, plaintext);
+    maskvote_protect_request(&session, &writer, plaintext_offset);
+    return writer.has_failed ? 0 : writer.size_bytes;
+}
+
+size_t receive_fuzzed_datagram(void *context, const maskvote_gateway *gateway, uint8_t *data, size_t capacity_bytes,
+                               uint32_t timeout_ms)
+{
+    counter_ms += timeout_ms;
+    return 0;
+}
+
+/* Send the next request of a fetch or a vote. The session and the transfers keep their state between inputs. */
+static maskvote_client *send_request(maskvote_sensor *sensor, bool needs_session)
+{
+    static const uint8_t upload[3000];
+    static maskvote_client client; /* Separate variables have AddressSanitizer's guards. */
+    static maskvote_download download;
+    static maskvote_session session;
+    if (!session.board || !draw_below(32) || (needs_session && !session.is_open)) {
+        maskvote_init_session(&session, sensor->board, &sensor->config, sensor->config.gateways, 0);
+        if (needs_session)
+            maskvote_open_session(&session, CHALLENGE);
+    }
+    if (!draw_below(4))
+        download.size_bytes = 1000 * draw_below(sizeof download.data / 1000 + 1);
+    memcpy(download.etag, "etag", sizeof download.etag);
+    if (draw_below(3))
+        maskvote_start_fetch(&client, &session, &(maskvote_fetch_request){0}, &download, NULL, NULL);
+    else
+        maskvote_start_vote(&client, &session, MASKVOTE_SPAN(upload, sizeof upload));
+    const size_t size_bytes = maskvote_build_datagram(&client);
+    assert(size_bytes && download.size_bytes <= sizeof download.data);
+    return &client;
+}
+
+static bool fuzz_datagram(maskvote_sensor *sensor, maskvote_span input)
+{
+    maskvote_coap_message message;
+    maskvote_parse_datagram(input, &message);
+    maskvote_client *client = send_request(sensor, false);
+    memcpy(client->datagram, input.data, MASKVOTE_MIN(input.size_bytes, sizeof client->datagram));
+    maskvote_write_integer(&MASKVOTE_WRITER(client->datagram + 2, 2), client->session->message_id, 2);
+    const maskvote_progress progress = maskvote_handle_datagram(client, input.size_bytes);
+    assert(progress != MASKVOTE_PROGRESS_DONE && !client->is_authenticated && !client->session->generation);
+    return false;
+}
+
+static bool fuzz_plaintext(maskvote_sensor *sensor, maskvote_span input)
+{
+    maskvote_coap_message message;
+    maskvote_parse_plaintext(input, &message);
+    maskvote_client *client = send_request(sensor, true);
+    const size_t size_bytes = protect_reply(*client->session, input, client->datagram, sizeof client->datagram);
+    maskvote_handle_datagram(client, size_bytes);
+    assert(client->is_authenticated == (size_bytes && input.size_bytes));
+    return false;
+}
+
+static bool fuzz_fetch_reply(maskvote_sensor *sensor, maskvote_span input)
+{
+    maskvote_fetch_reply reply;
+    if (maskvote_parse_fetch_reply(input, &reply)) {
+        for (const maskvote_span *span = reply.sections; span < reply.sections + MASKVOTE_SECTION_KIND_COUNT; span++)
+            assert(!span->data ||
+                   (span->data > input.data && span->data + span->size_bytes <= input.data + input.size_bytes));
+    }
+    return false;
+}
+
+/* The first byte is the section's kind. */
+static bool fuzz_signed_section(maskvote_sensor *sensor, maskvote_span input)
+{
+    static maskvote_update_workspace workspace;
+    maskvote_span sections[MASKVOTE_SECTION_KIND_COUNT] = {0};
+    maskvote_reader reader = MASKVOTE_READER(input);
+    const uint32_t kind = maskvote_read_integer(&reader, 1) % MASKVOTE_SECTION_KIND_COUNT;
+    sections[kind] = reader.rest;
+    sensor->models.base_number = sensor->models.version.number;
+    if (maskvote_apply_model_sections(&sensor->models, sections, &workspace) == MASKVOTE_UPDATE_ACCEPTED &&
+        maskvote_apply_review_sections(&sensor->models, sections, &workspace) == MASKVOTE_UPDATE_ACCEPTED)
+        maskvote_apply_label_page(&sensor->journal, &sensor->clips, &sensor->models, sections);
+    return false;
+}
+
+static bool fuzz_receipt(maskvote_sensor *sensor, maskvote_span input)
+{
+    maskvote_span sections[MASKVOTE_SECTION_KIND_COUNT];
+    if (!maskvote_parse_sections(input, sections))
+        return false;
+    const maskvote_report report = {
+        .stamp = maskvote_get_stamp(&sensor->journal), .first_number = draw_below(3), .batch_count = 1};
+    return maskvote_apply_receipt(&sensor->reporter, 0, &report, sections) ||
+           (!sections[MASKVOTE_SECTION_RECEIPT].data && sections[MASKVOTE_SECTION_TOKEN].size_bytes == 4);
+}
+
+const fuzz_target fuzz_targets[] = {
+    {"datagram", fuzz_datagram},       {"plaintext", fuzz_plaintext},
+    {"fetch_reply", fuzz_fetch_reply}, {"signed_section", fuzz_signed_section},
+    {"receipt", fuzz_receipt},         {NULL, NULL},
+};
