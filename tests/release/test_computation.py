@@ -97,7 +97,6 @@ def test_release_weakens_a_backdoor_whose_trigger_passes_both_views():
     assert version_recall < 0.4 and release_recall > version_recall + 0.25
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the release's recall is 0.59")
 def test_release_removes_a_backdoor_whose_trigger_passes_both_views():
     assert measure_triggered_recalls()[1] > 0.6
 
@@ -125,8 +124,9 @@ def test_first_release_is_not_deployed_if_it_is_worse_than_version_0():
     assert INITIAL_NAME in result.note + result.approval_reason
 
 
-def test_fleets_offset_lowers_only_the_threshold():
+def test_fleets_offset_lowers_only_the_threshold(monkeypatch):
     state, plain = train_and_release()
+    monkeypatch.setattr("maskvote.release.threshold.MAX_TRUSTED_FALSE_POSITIVE_RATE", 0.5)
     lowered = release_state(replace(state, threshold_offset=-0.1))
     assert lowered.publication.levels == plain.publication.levels
     assert lowered.publication.threshold == pytest.approx(plain.publication.threshold - 0.1, abs=0.01)

@@ -35,4 +35,4 @@ def test_clips_on_which_the_teacher_differs_from_version_0_are_drawn_more_often(
         return np.mean([teacher.compute_margins(batch.features) > 0 for batch in batches])
 
     never_alarming = Detector(teacher.network, 100.0)
-    assert measure_alarm_share(never_alarming) > measure_alarm_share(teacher) + 0.18
+    assert measure_alarm_share(never_alarming) > measure_alarm_share(teacher) + 0.2

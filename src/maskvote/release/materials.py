@@ -21,7 +21,7 @@ from maskvote.training.distillation import (
 
 BATCH_SIZE, MATERIAL_CLIPS_PER_STEP = 160, 24
 # A clip's sampling weight grows by this multiple of the change of its leak probability since version 0.
-LEARNED_CHANGE_WEIGHT = 0.5
+LEARNED_CHANGE_WEIGHT = 0.6
 
 
 def draw_teacher_batches(

@@ -46,6 +46,10 @@ FULL_TEMPORAL_RANGE = ((-0.15, -0.65, -0.7), (2.5, 1.5, 0.4))
 RESIDUE_SHARE, MAX_RESIDUE, RESIDUE_ATTENUATION = 0.4, (-1.0, 3.5, 1.4, -0.6), 2.0
 # Of the interfering sounds, this share is a noise with temporal parameters of at least MIN_PULSATION.
 PULSED_SHARE, MIN_PULSATION = 0.35, (0.7, 0.7, 0.15)
+# A comb is a steady noise in separate bands. Fewer of them may be the modes of a resonant leak.
+COMB_TOOTH_COUNTS, COMB_DUTY_CYCLES, COMB_PROMINENCES = (5.0, 24.0), (0.1, 0.6), (1.0, 6.0)
+MAX_COMB_START, MIN_COMB_END = 0.35, 0.65  # as shares of the used bands
+COMB_TILT_DEVIATION, COMB_LEAKAGE = 1.5, 0.01
 MASKING_TEMPORAL_CHANGE = 1 / 3  # hides what a band held, as a level change of 1 does
 LEVEL_DEVIATION, TEMPORAL_DEVIATION = 0.15, 0.05  # sampling errors of a clip of about one second
 
@@ -156,6 +160,51 @@ def add_noise(
     mixed[:, : scaling.band_count] += changes[:, 0] * profiles
     statistics += changes[:, 1:] * _average_fine_bands(profiles)[:, None]
     return restore_uncovered_clips(scaling, features, mixed)
+
+
+def _draw_comb_spectra(band_count: int, clip_count: int, rng: np.random.Generator) -> Floats:
+    """Return float32[clip_count, band_count]: the share of each band that the teeth of a random comb cover.
+
+    Their spacing is between even in hertz and even in bands.
+    """
+    counts, duty_cycles, starts, ends, warps, jitters = rng.random((6, clip_count, 1), np.float32)
+    counts = np.floor(_interpolate_logarithmically(COMB_TOOTH_COUNTS, counts))
+    edges_hz, positions = get_band_edges(FINE_BAND_COUNT)[: band_count + 1], np.linspace(0, 1, band_count + 1)
+    limits = MAX_COMB_START * starts, MIN_COMB_END + (1 - MIN_COMB_END) * ends
+    low_hz, high_hz = (np.interp(limit, positions, edges_hz) for limit in limits)
+    edges = (1 - warps**2) * (edges_hz - low_hz) / (high_hz - low_hz)
+    edges = counts * np.clip(edges + warps**2 * (positions - limits[0]) / (limits[1] - limits[0]), 0, 1)
+    teeth, phases = np.divmod(edges, 1)
+    widths = np.interp(duty_cycles, (0, 1), COMB_DUTY_CYCLES)
+    onsets = jitters * (1 - widths) * rng.random((clip_count, int(COMB_TOOTH_COUNTS[1]) + 1))
+    phases -= np.take_along_axis(onsets, teeth.astype(np.intp), axis=1)
+    covered = teeth * widths + np.clip(phases, 0, widths)
+    return np.asarray(np.maximum(np.diff(covered), 0) / np.maximum(np.diff(edges), 1e-6), np.float32)
+
+
+def _add_view_combs(scaling: FeatureScaling, features: Floats, rng: np.random.Generator) -> Floats:
+    clip_count, band_count = len(features), scaling.band_count
+    spectra = _draw_comb_spectra(band_count, clip_count, rng)
+    spectra[:, 1:-1] += COMB_LEAKAGE * (spectra[:, :-2] + spectra[:, 2:])
+    levels = rng.normal(0, COMB_TILT_DEVIATION, (clip_count, 1)) * np.linspace(0, 1, band_count)
+    levels -= rng.random((clip_count, 1)) * get_offsets(scaling)[:band_count]
+    spectra *= np.exp(levels - levels.max(axis=1, keepdims=True))
+    spectra /= spectra.max(axis=1, keepdims=True)
+    prominences = rng.normal(rng.uniform(*COMB_PROMINENCES, (clip_count, 1)), LEVEL_DEVIATION, spectra.shape)
+    mixed, _, shares = _add_spectra(scaling, features, spectra, prominences.astype(np.float32))
+    statistics = get_temporal_statistics(scaling, mixed)
+    changes = rng.uniform(*STEADY_TEMPORAL_RANGE, (clip_count, TEMPORAL_STATISTIC_COUNT))[..., None]
+    values = rng.normal(changes, TEMPORAL_DEVIATION, statistics.shape)
+    values += get_temporal_statistics(scaling, get_offsets(scaling))
+    statistics += shares[:, None] * (values - statistics)
+    return restore_uncovered_clips(scaling, features, mixed)
+
+
+def add_combs(scaling: FeatureScaling, features: Floats, rng: np.random.Generator) -> Floats:
+    """Add a random comb to each row of `features`. If a row has several views, they get the same comb."""
+    seed, views = rng.integers(2**63), as_views(features).transpose(1, 0, 2)
+    mixed = [_add_view_combs(scaling, view, np.random.default_rng(seed)) for view in views]
+    return np.stack(mixed, axis=1).reshape(features.shape)
 
 
 def add_interference(
