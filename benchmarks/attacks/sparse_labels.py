@@ -45,6 +45,11 @@ SUITES = {
         "site_alarms/independent_a/1000/60/16/240",
         "holders240:informed_noise+field+equal",
     ],
+    "independent": [
+        f"{attack}/{fleet}/240"
+        for attack in ("null_space", "ambiguous_sites")
+        for fleet in ("field/1000/60/10", "builtin/200/100/15", "independent_a/1000/60/10")
+    ],
     "retrained": [
         "site_hiding/independent_a/1000/60/16/240*4",
         "informed_noise/field/1000/100/2/240*4",
