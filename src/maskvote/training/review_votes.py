@@ -31,9 +31,10 @@ CURRENT_VERSION_SHARE = 0.6  # of a clip's margin
 RUN_PRIOR, MIN_RUN_LENGTH = 1.0, 3
 LEAK_SHARES = np.array([0, 0.1, 0.2, 0.3, 0.4, 0.55, 0.7, 0.85], np.float32)[:, None]
 LEAK_SHARE_PRIOR = np.array([0.3, *[0.1] * 7], np.float32)
-TEMPERATURE, LIKELIHOOD_FLOOR = 0.5, 0.05  # the floor bounds a clip's likelihood ratio by 21
+TEMPERATURE, LIKELIHOOD_FLOOR = 0.6, 0.05  # the floor bounds a clip's likelihood ratio by 21
 VARIED_CLIP_COUNT, TRANSPLANTS_PER_CLASS, OWN_TRANSPLANT_COUNT = 16, 10, 8  # in one vote
-MIN_OWN_LEAK_COUNT, MIN_LEAK_MARGIN, MIN_QUIET_COUNT = 2, 0.0, 4
+# Only clear leaks are transplanted. Copies of weak alarms would reinforce a poisoned teacher's false ones.
+MIN_OWN_LEAK_COUNT, MIN_LEAK_MARGIN, MIN_QUIET_COUNT = 2, 1.5, 4
 MIN_INITIAL_MARGIN = 1.0
 BACKGROUND_QUANTILE = 0.3
 # Gains are natural logarithms of power. A sound is mostly added fainter than it was recorded.
