@@ -65,7 +65,10 @@ def test_secrets_are_private_and_never_come_from_the_seed(example, tmp_path):
 
 def test_init_prints_its_plan_and_refuses_a_period_that_cannot_fit(example, tmp_path):
     arguments = ("init", example / "fleet.csv", example / "trusted/labels.csv", "--width", 4)
-    assert "Busiest channel" in run_cli(*arguments, "-o", tmp_path / "default")
+    output = run_cli(*arguments, "-o", tmp_path / "default")
+    assert "Busiest channel" in output and "duty cycle 10%" in output and "s per year" in output
+    with pytest.raises(InputError, match=r"--gateway-duty-cycle 0\.0: expected"):
+        run_cli(*arguments, "-o", tmp_path / "fast", "--gateway-duty-cycle", 0)
     with pytest.raises(InputError, match="raise the round period"):
         run_cli(*arguments, "-o", tmp_path / "fast", "--round-period-s", 1, "--rounds", 1000)
     assert not (tmp_path / "fast").exists()

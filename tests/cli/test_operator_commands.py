@@ -299,6 +299,30 @@ def test_status_names_the_cause_of_each_stall(tmp_path):
         assert time.monotonic() - start_s >= 1
 
 
+def test_configure_changes_the_radio_settings(cluster):
+    keys, before = (
+        ("gateway_duty_cycle", "broadcast_address", "poll_interval_s"),
+        cluster.run_json("configure"),
+    )
+    for option, value in [
+        ("--gateway-duty-cycle", 10),
+        ("--gateway-duty-cycle", "nan"),
+        ("--poll-interval-s", "nan"),
+        ("--poll-interval-s", 50000),
+        ("--broadcast-address", "no-port"),
+    ]:
+        with pytest.raises(InputError, match=str(value)):
+            cluster.run("configure", option, value)
+    address = "127.255.255.255:5684"
+    cluster.run(
+        "configure", "--gateway-duty-cycle", 0.5, "--broadcast-address", address, "--poll-interval-s", 30
+    )
+    assert list(map(cluster.run_json("configure").get, keys)) == [0.5, address, 30]
+    assert "every 30 s" in cluster.run("configure")
+    cluster.run("configure", "--gateway-duty-cycle", 1, "--broadcast-address", "none", "--poll-interval-s", 0)
+    assert list(map(cluster.run_json("configure").get, keys)) == [1, None, before["poll_interval_s"]]
+
+
 def test_configure_trusted_add_and_repeated_rotation(cluster, tmp_path):
     cluster.run("configure", "--round-period-s", 2, "--rounds", 500, "--require-approval", "--now")
     rows = [(f"{index}.wav", "", "", "leak", "validation") for index in range(6)]

@@ -61,6 +61,29 @@ def test_enrollment_beyond_a_gateways_rollout_capacity_is_refused():
     assert cluster.state.next_fleet.sensor_count == 3
 
 
+def test_cluster_without_a_duty_cycle_gets_one_only_from_configure():
+    cluster = Cluster()
+    cluster.run_command(commands.Configure(rounds=900), is_immediate=True)
+    radio = cluster.state.parameters.radio
+    assert (radio.gateway_duty_cycle, radio.is_sized_for_failover) == (1, False)
+    cluster.run_command(commands.Configure(gateway_duty_cycle=0.05, poll_interval_s=550))
+    commit_rounds(cluster, 3)
+    assert {gateway.node.get_gauges()["duty_cycle_limit"] for gateway in cluster.gateways} == {0.05}
+    assert cluster.state.cohort.plan.poll_interval_s == 550
+    cluster.run_command(commands.Configure(poll_interval_s=0), is_immediate=True)
+    assert cluster.state.cohort.plan.poll_interval_s == 88
+
+
+def test_radio_settings_reach_the_gateways_of_an_idle_cluster():
+    cluster = Cluster()
+    cluster.run_command(commands.Configure(rounds=1), is_immediate=True)
+    cluster.scheduler.run_for(2)
+    cluster.run_command(commands.Configure(gateway_duty_cycle=0.05, poll_interval_s=550))
+    cluster.scheduler.run_for(5)
+    assert {gateway.node.get_gauges()["duty_cycle_limit"] for gateway in cluster.gateways} == {0.05}
+    assert (cluster.state.version.is_training, cluster.state.version.max_sleep_s) == (False, 600)
+
+
 def test_version_can_adopt_a_district_of_its_own_entry():
     cluster = Cluster()
     cluster.run_command(

@@ -150,7 +150,7 @@ def test_settings_from_an_earlier_log_keep_their_plan():
 def test_a_million_sensors_need_broadcast(sizes):
     radio = UNLICENSED | {"max_datagram_bytes": 255}
     assert create_planner(sizes, **radio).choose_valid_schedule(95, None, None, 25).cohort_size == 800
-    with pytest.raises(InputError, match=r"of them after a failover\).*; set --broadcast-address"):
+    with pytest.raises(InputError, match=r"25,000 sensors of gateway .*; set --broadcast-address"):
         create_planner(sizes, **radio | {"broadcast_address": ""}).choose_valid_schedule(None, None, None)
 
 
@@ -164,6 +164,13 @@ def test_omitted_settings_fit_the_duty_cycle_in_every_phase(seed):
     estimate = planner.estimate_cost(planner.choose_valid_schedule(60, None, None, 20 * (seed % 2)))
     for phase in ("first_contact", "vote", "idle"):
         assert 0 < getattr(estimate, f"{phase}_duty_cycle") <= duty_cycle
+
+
+def test_a_rollout_that_the_duty_cycle_prolongs_is_accepted_with_advice():
+    planner = create_planner(FULL_SIZE, **UNLICENSED | {"broadcast_address": ""})
+    description = describe_plan(planner, schedule := planner.choose_valid_schedule(None, None, None))
+    assert "rollout 18.2 h" in description and description.endswith("set --broadcast-address.")
+    assert planner.build_cohort(schedule, 1).plan.max_sleep_s <= 12 * 3600 < planner.rollout.min_rollout_s
 
 
 def test_a_duty_cycle_below_one_datagram_is_refused():

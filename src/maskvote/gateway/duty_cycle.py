@@ -10,6 +10,7 @@ from typing import Any
 from maskvote.protocol.coap import DATAGRAM_OVERHEAD_BYTES
 from maskvote.training.plan_radio import CREDIT_LIFETIME_S, DUTY_CYCLE_WINDOW_S, RadioSettings
 
+MAX_DEMAND_S = 0.6 * CREDIT_LIFETIME_S
 BUCKET_DURATION_S = 60.0  # of the reported duty cycle
 
 _Interval = tuple[float, float]
@@ -56,6 +57,8 @@ class DutyCycleLimiter:
         self._credit_s_per_byte = self._airtime_s_per_byte / radio.sustained_duty_cycle
 
     def has_airtime(self, size_bytes: float, priority: Priority) -> bool:
+        """A transfer above MAX_DEMAND_S of credit needs only that much to start, or it never could."""
+        size_bytes = min(size_bytes, MAX_DEMAND_S / (self._credit_s_per_byte or 1))
         return not self._credit_s_per_byte or bool(
             self._find_credit(self._get_time_s(), size_bytes, priority)
         )

@@ -22,6 +22,7 @@ BACKOFF_FACTOR = 0.125
 # A failed poll is repeated at most this often per rollout, so that a whole district's retries fit its
 # channel, and per poll interval, so that an outage costs an idle sensor little.
 RETRIES_PER_ROLLOUT, RETRIES_PER_POLL_INTERVAL, MAX_RETRY_PERIODS = 4, 16, 255
+FAILOVER_DELAY_FACTOR = 2.5  # After a failover, a slot's time serves two downloads and their deferrals.
 
 _PARTICIPATIONS = {VoteStatus.RECEIVED: Participation.RECEIVED, VoteStatus.SAVED: Participation.SAVED}
 
@@ -132,15 +133,18 @@ class WakePlanner:
         assert schedule is not None
         phase = district.get_wake_phase(position)
         first_slot_s = self._compute_first_slot_s(remaining_s)
-        slot_s = first_slot_s + self._slots.get_delay_s(district, position)
+        slot_s = first_slot_s + (delay_s := self._slots.get_delay_s(district, position))
+        # Polls fill their interval evenly, so that the downloads of a rollback can use all of it.
+        poll_s = first_slot_s + self._slots.get_phase(district, position) * plan.poll_interval_s
         min_sleep_s = plan.max_sleep_s - plan.poll_interval_s
         if version.is_training or schedule.is_release_pending:  # The slot itself must not be skipped.
             waited_s = max(0.0, (schedule.attempt + 1) * period_s - remaining_s)
             backoff_s = max(BACKOFF_FACTOR * waited_s, period_s * WAKE_WINDOW_LENGTH / 2) * (1 + phase)
-            if max(slot_s, backoff_s) <= plan.max_sleep_s and (slot_s > 0 or not schedule.is_paused):
+            queued_s = min(first_slot_s + FAILOVER_DELAY_FACTOR * delay_s, poll_s)
+            if max(slot_s, queued_s, backoff_s) <= plan.max_sleep_s and (
+                slot_s > 0 or not schedule.is_paused
+            ):
                 return max(slot_s, backoff_s)
-        # Polls fill their interval evenly, so that the downloads of a rollback can use all of it.
-        poll_s = first_slot_s + self._slots.get_phase(district, position) * plan.poll_interval_s
         sleep_s = (poll_s - min_sleep_s) % plan.poll_interval_s + min_sleep_s
         if version.is_training and not schedule.is_paused and min_sleep_s > period_s:
             periods, offset = divmod((sleep_s - remaining_s) / period_s, 1)

@@ -175,10 +175,21 @@ class RoundDriver:
     async def roll_out_release(self, can_advance_time: bool) -> None:
         """Let the sensors fetch the last release and their outcomes, and wait until those are logged."""
         cluster, observed = self._cluster, self._observed
-        await self._sensors.roll_out_release(can_advance_time)
+        await self._sensors.roll_out_release(can_advance_time, self._start_rollout_faults)
         await cluster.fetch_statuses(cluster.gateways)  # Their events have arrived once they have answered.
         if self._faults.has_quorum(includes_healing=False):
             await self._wait_at_most(lambda: not observed.count_uncommitted_outcomes(), CATCH_UP_TIMEOUT_S)
+
+    async def _start_rollout_faults(self) -> None:
+        """A rollout takes little wall-clock time, so it waits for the timed faults and for an election."""
+        if self._faults.start_rollout_faults():
+            await self.heal_cluster()
+            if self._faults.has_quorum(includes_healing=False):
+                await self._wait_until(
+                    lambda: self._cluster.clouds[self._observed.leader_index].is_reachable,
+                    "the rollout waits for a leader",
+                )
+                await self._clock.sleep(REJOIN_TIMEOUT_S)
 
     def _has_caught_up(self) -> bool:
         observed, clouds = self._observed, [node for node in self._cluster.clouds if node.is_reachable]

@@ -28,7 +28,7 @@ DistrictIndex = Annotated[int, Meta(ge=0)]
 RoundNumber = Annotated[int, Meta(ge=1, le=MAX_ROUND_COUNT)]
 BitRate = Annotated[float, Meta(ge=1, le=1e12)]
 
-Phase = Literal["collect", "report", "commit"]
+Phase = Literal["collect", "report", "commit", "rollout"]
 Action = Literal["kill", "pause", "partition", "wipe_disk", "restore_old_disk"]
 DISK_LOSS_ACTIONS = ("wipe_disk", "restore_old_disk")
 
@@ -78,6 +78,7 @@ class AvailabilityTable(Table, frozen=True, kw_only=True):
     reporting_share: Share = 1.0
     reboot_rate: Share = 0.0
     late_share: Share = 0.0
+    power_cut_round: Annotated[int, Meta(ge=2, le=MAX_ROUND_COUNT + 1)] | None = None
 
 
 class RadioTable(Table, frozen=True, kw_only=True):

@@ -106,7 +106,9 @@ class SensorDriver:
             steps = await self._sensors.run_steps(lambda _: messages.SubmitVotes({}, True), pass_deadline)
             results = steps[-1]
 
-    async def roll_out_release(self, can_advance_time: bool) -> None:
+    async def roll_out_release(
+        self, can_advance_time: bool, on_first_delivery: Callable[[], Awaitable[None]]
+    ) -> None:
         """Run periods until every sensor with a live gateway has the release and its last vote's outcome."""
         cluster, version_number = self._cluster, self._observed.version.number
         period_s, release = self._plan.parameters.round_period_s, self._observed.release
@@ -126,6 +128,8 @@ class SensorDriver:
             results = await self._run_until(end_s, is_polling * messages.CAN_WAKE, target)
             if not can_advance_time or not any(result.unfinished_count for result in results):
                 break
+            if progress_s == start_s and self._finish_times_s:
+                await on_first_delivery()
             progress_s = max([progress_s, *self._finish_times_s[-1:]])
             cluster.advance_time(end_s)
         self._history.append_record(RolloutEnded(time.time(), target.release_number, start_s, cluster.time_s))

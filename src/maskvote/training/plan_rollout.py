@@ -9,10 +9,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.errors import InputError
-from maskvote.training.cohort import Indexes
+from maskvote.training.cohort import MAX_SLEEP_FACTOR, Indexes
 from maskvote.training.plan_radio import (
     MAX_POLL_INTERVAL_S,
     MIN_BROADCAST_SENSOR_COUNT,
+    ROLLOUT_OCCUPANCY,
     Airtimes,
     RadioSettings,
     compute_spacings,
@@ -21,8 +22,8 @@ from maskvote.training.plan_radio import (
 
 # Unless the gateways need more, a sensor polls once in the shorter of these times.
 POLL_INTERVAL_PERIODS, POLL_INTERVAL_S = 44, 6 * 3600.0
-# Shares of the sustained duty cycle: of the polls at the default interval, and the least for votes.
-POLL_DUTY_SHARE, MIN_VOTE_DUTY_SHARE = 0.2, 0.1
+# Shares of the sustained duty cycle: of the polls at the default interval, and the least that they leave.
+POLL_DUTY_SHARE, MIN_SPARE_DUTY_SHARE = 0.2, 0.1
 MAX_POLL_BUDGET_SHARE = 0.25  # of a sensor's budget, at a configured interval
 LISTENING_BITS = 140  # per exchange
 MIN_ROLLOUT_PERIODS = 0.7
@@ -90,7 +91,7 @@ class RolloutPlanner:
         """The part of the busiest gateway's sustained duty cycle that polls leave, at any period."""
         sustained = self._radio.sustained_duty_cycle
         interval_s = max(1.0, self.compute_poll_interval_s(0.0))
-        return max(sustained - self._poll_downlink_s / interval_s, MIN_VOTE_DUTY_SHARE * sustained)
+        return max(sustained - self._poll_downlink_s / interval_s, MIN_SPARE_DUTY_SHARE * sustained)
 
     def compute_poll_interval_s(self, round_period_s: float) -> float:
         """A configured interval is extended if the fleet has outgrown it."""
@@ -99,6 +100,14 @@ class RolloutPlanner:
             self._poll_downlink_s / POLL_DUTY_SHARE / self._radio.sustained_duty_cycle,
         )
         return min(max(interval_s, self.min_rollout_s), MAX_POLL_INTERVAL_S)
+
+    def compute_max_delay_s(self, round_period_s: float) -> float:
+        """Return the bound of P10: the longest sleep, unless the duty cycle makes a rollout outlast it."""
+        interval_s = self.compute_poll_interval_s(round_period_s)
+        # Each further interval has its own polls.
+        poll_share = self._poll_downlink_s / interval_s / self._radio.sustained_duty_cycle
+        excess_s = max(0.0, self.min_rollout_s - interval_s) / max(1 - poll_share, MIN_SPARE_DUTY_SHARE)
+        return MAX_SLEEP_FACTOR * (interval_s + excess_s)
 
     def estimate_cost(self, round_period_s: float) -> RolloutEstimate:
         interval_s, channel_count = self.compute_poll_interval_s(round_period_s), self._radio.channel_count
@@ -127,27 +136,24 @@ class RolloutPlanner:
         )
 
     def validate_rollout(self) -> None:
-        """Raise InputError unless a release reaches every sensor within one poll interval (P10)."""
-        if self.min_rollout_s <= MAX_POLL_INTERVAL_S:
-            return
-        gateway, radio = int(self._rollouts_s.argmax()), self._radio
-        adopted_count = int(self._adopted_counts[gateway])
-        count = int(self._own_counts[gateway]) + adopted_count
-        remedies = [
-            f"give a gateway at most {int(count * MAX_POLL_INTERVAL_S / self.min_rollout_s):,} sensors"
-        ]
-        if not radio.broadcast_address:
-            remedies.insert(0, "set --broadcast-address")
-        remedies.append(
-            f"raise --gateway-duty-cycle from {radio.gateway_duty_cycle:g} if the band allows it"
-            if radio.gateway_duty_cycle < 1
-            else "use more radio channels"
-        )
-        raise InputError(
-            f"a release would take {format_duration(self.min_rollout_s)} to reach the {count:,} sensors of "
-            f"gateway {gateway}{f' ({adopted_count:,} of them after a failover)' * bool(adopted_count)}, and "
-            f"may take {format_duration(MAX_POLL_INTERVAL_S)}; {', or '.join(remedies)}"
-        )
+        """Raise InputError unless the longest poll interval has room for all polls, and the channels for the
+        downloads of a unicast release. The duty cycle only prolongs a rollout."""
+        radio = self._radio
+        download_s = self._airtimes.release_s / radio.channel_count / ROLLOUT_OCCUPANCY
+        downloads_s = self._own_counts * download_s * ~self._is_broadcasting
+        polls_s = self._polling_counts * self._spacings.poll_s
+        for counts, durations_s, remedy in (
+            (self._own_counts, downloads_s, "set --broadcast-address, use more radio channels"),
+            (self._polling_counts, polls_s, "use a faster radio or a higher --gateway-duty-cycle"),
+        ):
+            if (duration_s := float(durations_s.max())) > MAX_POLL_INTERVAL_S:
+                count = int(counts[gateway := int(durations_s.argmax())])
+                raise InputError(
+                    f"a release would take at least {format_duration(duration_s)} to reach the {count:,} "
+                    f"sensors of gateway {gateway}, and may take {format_duration(MAX_POLL_INTERVAL_S)}; "
+                    f"{remedy}, or give a gateway at most {int(count * MAX_POLL_INTERVAL_S / duration_s):,} "
+                    "sensors"
+                )
 
     def validate_poll_interval(self) -> None:
         """As `validate_rollout`, and raise InputError if the configured interval is too short."""
@@ -156,7 +162,10 @@ class RolloutPlanner:
             3600 * self._estimate_polls_s() / (MAX_POLL_BUDGET_SHARE * self._radio.seconds_per_hour)
         )
         for min_interval_s, reason in sorted(
-            [(self.min_rollout_s, "a release to reach every sensor"), (affordable_s, "a sensor's budget")],
+            [
+                (min(self.min_rollout_s, MAX_POLL_INTERVAL_S), "a release to reach every sensor"),
+                (affordable_s, "a sensor's budget"),
+            ],
             reverse=True,
         ):
             if (self._radio.poll_interval_s or math.inf) < min_interval_s:

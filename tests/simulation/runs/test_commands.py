@@ -137,6 +137,31 @@ def test_overloaded_channel_loses_the_votes_that_more_channels_carry(tmp_path):
     assert overloaded["listening_seconds_mean"] > 1.5 * spread["listening_seconds_mean"]
 
 
+def test_overloaded_gateway_keeps_its_duty_cycle(tmp_path):
+    summary = run_scenario_keys(
+        tmp_path,
+        rounds=8,
+        round_period_s=600,
+        fleet={"district_sizes": [60]},
+        radio={"gateway_duty_cycle": 0.01},
+        aggregation={"cohort_size": 60},
+    )
+    assert summary["counters"]["gateway"]["replies_suppressed"] > 0
+    assert 0.008 < summary["gateway_duty_cycle_max"] <= 0.01 and summary["violations"] == []
+
+
+def test_release_survives_a_power_cut_and_faults_during_its_rollout(tmp_path):
+    summary = run_scenario_keys(
+        tmp_path,
+        rounds=3,
+        fleet={"district_sizes": [100, 10, 10, 10, 10]},
+        availability={"power_cut_round": 3},
+        fault=[{"phase": "rollout", "target": target} for target in ("gateway:0", "cloud:leader")],
+    )
+    assert summary["counters"]["sensor"]["reboots"] == summary["sensors_with_final_version"] == 140
+    assert len(summary["faults"]) == 2 and summary["violations"] == []
+
+
 def test_clips_on_demand_train_the_same_masks(tmp_path, monkeypatch):
     resident = run_scenario_keys(tmp_path, is_load_test=False, **SMALL)
     monkeypatch.setattr(fleet_data, "MAX_RESIDENT_SENSOR_COUNT", 10)

@@ -75,7 +75,7 @@ class FaultInjector:
             ):
                 for node in self._list_candidates(fault):
                     self._back_up_disk(fault, node)
-        faults = [fault for fault in self._faults if fault.round == round_number]
+        faults = [fault for fault in self._faults if fault.round == round_number and fault.phase != "rollout"]
         self._armed = [(fault, self._select_breakpoint(fault, voter_counts)) for fault in faults]
         nodes = [node for node in self._cluster.nodes if self._send_breakpoints(node)] if faults else []
         await self._cluster.fetch_statuses(nodes)  # The breakpoints are set once the nodes have answered.
@@ -87,6 +87,13 @@ class FaultInjector:
         """Start the faults up to `phase` whose breakpoint was not hit, as on a gateway that got no vote."""
         phases = PHASE_ORDER[: PHASE_ORDER.index(phase) + 1]
         self._start_faults(lambda fault, point: fault.phase in phases, None)
+
+    def start_rollout_faults(self) -> bool:
+        """Return whether there are any."""
+        self._armed = [(fault, None) for fault in self._faults if fault.phase == "rollout"]
+        has_faults = bool(self._armed)
+        self._start_faults(lambda fault, point: True, None)
+        return has_faults
 
     def heal_faults(self) -> None:
         """End the temporary faults now."""

@@ -11,11 +11,13 @@ from maskvote.simulation.history.loading import History, Violation
 from maskvote.simulation.history.log_checks import check_accepted_models, find_commit_times
 
 MAX_RELEASE_DELAY_S = 12 * 3600.0
-# A sensor that is answered after this time must end with the release, whichever wakes it has missed.
-MAX_UNDELIVERED_CONTACT_DELAY_S = 24 * 3600.0
+# A sensor that is answered after this many times the bound must get the release, whatever it has missed.
+UNDELIVERED_CONTACT_FACTOR = 2
 
 
-def check_releases(history: History, clock_skew_s: float, round_period_s: float) -> Iterator[Violation]:
+def check_releases(
+    history: History, clock_skew_s: float, round_period_s: float, planned_delay_s: float
+) -> Iterator[Violation]:
     commit_times_s, release_times_s, hashes = (
         find_commit_times(history),
         dict[int, float](),
@@ -31,7 +33,7 @@ def check_releases(history: History, clock_skew_s: float, round_period_s: float)
     yield from check_accepted_models(history.tables["releases"], hashes, "release")
     yield from _check_teachers(history)
     for _, rollout in history.iterate_records(records.RolloutEnded):
-        yield from _check_rollout(history, rollout, round_period_s)
+        yield from _check_rollout(history, rollout, round_period_s, max(MAX_RELEASE_DELAY_S, planned_delay_s))
 
 
 def _check_teachers(history: History) -> Iterator[Violation]:
@@ -42,7 +44,7 @@ def _check_teachers(history: History) -> Iterator[Violation]:
 
 
 def _check_rollout(
-    history: History, rollout: records.RolloutEnded, round_period_s: float
+    history: History, rollout: records.RolloutEnded, round_period_s: float, max_delay_s: float
 ) -> Iterator[Violation]:
     """A sensor's wait does not include the time from a wake at which it was unreachable to its next one.
 
@@ -51,7 +53,7 @@ def _check_rollout(
     """
     if not rollout.release_number:
         return
-    wakes, hours = history.tables["rollout_wakes"], f"{MAX_RELEASE_DELAY_S / 3600:g} h"
+    wakes, hours = history.tables["rollout_wakes"], f"{max_delay_s / 3600:g} h"
     wakes = wakes[np.argsort(wakes["sensor"], kind="stable")]
     sensors, rows = np.unique(wakes["sensor"], return_inverse=True)
     next_times_s = np.where(np.diff(rows, append=-1) == 0, np.roll(wakes["time_s"], -1), rollout.end_s)
@@ -60,8 +62,8 @@ def _check_rollout(
     is_excused = gaps_s <= limits_s.take(wakes["result"], mode="clip")
     excused_s = np.bincount(rows, gaps_s * is_excused, len(sensors))
     waits_s = rollout.end_s - rollout.start_s - excused_s
-    if waits_s.max(initial=0) > MAX_RELEASE_DELAY_S:
-        late_count = np.count_nonzero(waits_s > MAX_RELEASE_DELAY_S)
+    if waits_s.max(initial=0) > max_delay_s:
+        late_count = np.count_nonzero(waits_s > max_delay_s)
         yield Violation(
             "P10",
             f"{late_count} reachable sensors waited over {hours} for release {rollout.release_number}; "
@@ -74,11 +76,12 @@ def _check_rollout(
     ]:
         yield Violation("P10", f"sensor {sensor} ended its wait without release {rollout.release_number}")
     contacts = history.tables["contacts"]
-    is_late = contacts["time_s"] > rollout.start_s + MAX_UNDELIVERED_CONTACT_DELAY_S
+    is_late = contacts["time_s"] > rollout.start_s + UNDELIVERED_CONTACT_FACTOR * max_delay_s
     for sensor in np.setdiff1d(contacts["sensor"][is_late], holders)[:1]:
-        contact = f"sensor {sensor} reached its gateway after {MAX_UNDELIVERED_CONTACT_DELAY_S / 3600:g} h"
+        delay_h = UNDELIVERED_CONTACT_FACTOR * max_delay_s / 3600
+        contact = f"sensor {sensor} reached its gateway after {delay_h:g} h"
         yield Violation("P10", f"{contact}, but lacks release {rollout.release_number}")
-    if rollout.end_s - rollout.start_s > MAX_RELEASE_DELAY_S:
+    if rollout.end_s - rollout.start_s > max_delay_s:
         for sensor in np.setdiff1d(contacts["sensor"], np.union1d(sensors, holders))[:1]:
             description = f"release {rollout.release_number}"
             yield Violation("P10", f"sensor {sensor} did not wake within {hours} of {description}")

@@ -22,6 +22,7 @@ from maskvote.simulation.sensors.trainer import VoteTrainer
 MAX_CLOCK_DRIFT = 20e-6
 MAX_REBOOTS_PER_WAKE = 20
 REPORT_RETRY_INTERVAL_S = 10
+MAX_BOOT_DURATION_S = 1.0
 # A vote leaves this long after its fetch, or after this share of a period if that is shorter.
 VOTE_COMPUTATION_S, VOTE_COMPUTATION_SHARE = 1.0, 0.01
 
@@ -89,6 +90,10 @@ class SimulatedSensor:
         add_labelled_batches(self.agent.journal, label_counts)
         self._send_reports()
 
+    def schedule_reboot(self, time_s: float) -> None:
+        """Cut the power, which returns at `time_s`."""
+        self.clock.call_at(time_s + self._lane.medium.rng.uniform(0, MAX_BOOT_DURATION_S), self._reboot_agent)
+
     def start_fetch(self, on_done: DoneCallback) -> None:
         """A sensor that misses a wake sends nothing, and wakes one period later."""
         self.agent.is_abstaining, self.agent.review.has_clips = (
@@ -97,7 +102,7 @@ class SimulatedSensor:
         )
         if not self.has_flag(messages.CAN_WAKE):
             self._context.on_wake_end(self, False)
-            self.clock.call_later(self._context.period.round_period_s, partial(self.start_fetch, on_done))
+            self._call_later(self._context.period.round_period_s, partial(self.start_fetch, on_done))
         elif self._context.reboot_rate:
             SensorAgent.fetch(self.agent, partial(self._draw_reboot, on_done))
         else:
@@ -106,7 +111,7 @@ class SimulatedSensor:
     def start_vote(self, payload: bytes, on_done: DoneCallback) -> None:
         self.payload = payload
         delay_s = min(VOTE_COMPUTATION_S, VOTE_COMPUTATION_SHARE * self._context.period.round_period_s)
-        schedule_vote = partial(self.clock.call_later, delay_s, partial(self._send_vote, on_done))
+        schedule_vote = partial(self._call_later, delay_s, partial(self._send_vote, on_done))
         if self.has_flag(messages.IS_TAMPERED | messages.IS_LATE):
             self.clock.suspend(schedule_vote)
             self._context.held_sensors.append(self)
@@ -142,15 +147,23 @@ class SimulatedSensor:
         self._scheduler = WakeScheduler(self.agent, self._compute_vote, self._handle_wake_end)
         self._scheduler.start()
 
+    def _reboot_agent(self) -> None:
+        self.agent.host.counters["reboots"] += 1
+        self._scheduler.stop()
+        self._boot_agent()
+
+    def _call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
+        """A reboot cancels `callback`."""
+        agent = self.agent
+        self.clock.call_later(delay_s, lambda: callback() if agent is self.agent else None)
+
     def _draw_reboot(self, on_done: DoneCallback, result: WakeResult) -> None:
         if (
             self._reboot_count < MAX_REBOOTS_PER_WAKE
             and self._lane.medium.rng.random() < self._context.reboot_rate
         ):
             self._reboot_count += 1
-            self.agent.host.counters["reboots"] += 1
-            self._scheduler.stop()
-            self._boot_agent()
+            self._reboot_agent()
         else:
             self._reboot_count = 0
             on_done(result)
