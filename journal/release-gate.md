@@ -75,3 +75,14 @@ But a good model loses little on them, and a bad one much. Percent of versions w
 | | **The second** | 95 | 82 | 1 | 4 |
 
 A floor of -0.05 caught 97 to 99%, but would withhold a better model whenever version 0 has memorized wrong labels.
+
+The upper limit of 0.09 caused nearly all wrong verdicts on better models: a held-out sample that is unlucky by itself is not confirmed by the training clips. Percent withheld of 1,147 versions of 100 sensors on seeds 1 to 3, with 240 / 400 clips:
+
+| Rule | Over 5 points worse | 3 to 5 worse | 0 to 3 better | Over 3 better |
+|---|---|---|---|---|
+| The allowance within 0 to 0.09 | 98 / 99 | 72 / 94 | 10 / 2 | 3 / 0 |
+| and the t-test, with approval for the rest | 32 / 69 | 5 / 36 | 2 / 2 | 0 / 0 |
+| **Within 0 to 0.16** | 98 / 99 | 72 / 94 | 0 / 1 | 0 / 0 |
+| Both rises on copies with synthetic interference sum to over 0.12 | 99 / 100 | 90 / 98 | 0 / 2 | 0 / 0 |
+
+The last row is the strongest, but we had not tried it on uncovered materials, where honest models trail version 0 on the trusted clips.

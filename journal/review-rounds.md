@@ -75,7 +75,60 @@ attack-free accuracy by 0.2 to 0.5, at any learning rate that we tried. A fleet 
 
 We expected the review to repair any teacher. In the final measurement, attackers who owned all labelled sensors of 20,000 drove the teacher to 17%, and the release had 84.9, against 88.1 for version 0.
 Another teacher had 77%, and its release lost 3.4. Version 0 now replaces such a teacher, which gave 90.0 and a loss of 0.2. On tuning seeds, honest teachers trailed version 0 on its training clips by at most 1.7 points.
-An attack that stays just within the limit has not been tried.
+
+## An attack within the check's limit
+
+`ambiguous_sites`, designed by someone who had not written the review, cost `field` 3.9 points with a tenth labelled. We expected hidden leaks. It had raised the false alarms on hum from 7 to 58%, and on pumps from 22 to 95%,
+and no trusted clip has those sounds. The teacher caused 2.3 points and the review votes 1.5. Honest sensors took the weak alarms for leaks, and transplanted them into half of their batch. Seeds 1 and 2:
+
+| Change | `field`: attack-free | `ambiguous_sites` | `independent_a`: `site_hiding` | Uncovered, a fifth labelled |
+|---|---|---|---|---|
+| None | 92.0 | 88.1 | 89.9 | 81.8 |
+| Version 0 as the teacher | 89.8 | 88.5 | | |
+| No review votes from labelled sensors | 91.7 | 88.8 | | |
+| The shared clips' vote as a prior | 92.0 | 88.3 | | |
+| Half the learning rate | 91.4 | 87.7 | | |
+| 40 review rounds | 92.3 | 89.5 | | |
+| Fainter transplants | 92.2 | 89.8 | 89.4 | 78.7 |
+| A clip's likelihood ratio at most 6, not 21 | 92.6 | 90.1 | 89.1 | 74.9 |
+| The posterior's temperature 0.8, not 0.5 | 92.2 | 89.7 | 89.4 | 78.8 |
+| 1.0 | 92.4 | 91.3 | 88.9 | 74.6 |
+| **Transplanting only leaks with a margin over 1.5** | 92.0 | 89.7 | 90.0 | 81.2 |
+| over 1.95, at a temperature of 0.7 | | 90.9 | 89.7 | 78.3 |
+
+Most changes trade false alarms for hidden or uncovered leaks. The margin trades least, so we took it, with a temperature of 0.6.
+
+## Blending the teacher into the release
+
+With complete labels and few leak holders, the review lowered `field` from 93.2 to 93.0 and `hydrophone` from 95.3 to 95.0. We blamed the retraction, but the majority risk there is under 0.05.
+The two kinds of round have different optima, and 0.35 of the teacher plus 0.65 of the last version beats both: 93.3 and 95.3. The releases rose from 92.2 to 93.0 and from 94.9 to 95.2. What that blend gains:
+
+| Fleet | Attack-free | Attacked |
+|---|---|---|
+| Majority risk 1, `independent_a` and `site_hiding` | 0.1 | -1.2 |
+| Majority risk 1, `field` and `informed_noise` | -0.6 | -0.4 |
+| 300 sensors whose leak holders all attack; 240 clips | 0.3 | 0.4 |
+| with 40 clips | 1.1 | 1.6 |
+| on `field`, 240 clips | -0.4 | -0.4 |
+| 1,000 `field` sensors whose leak holders all send `informed_noise` | 0.3 | -1.1 |
+
+The weight therefore falls with the risk. The last row needs a check too. Neither the trusted clips' loss nor the share of the teacher's change that the review undid detects it.
+On augmented trusted clips, that teacher's cross-entropy exceeds the last version's by 0.08 to 0.15, and an honest one's by at most 0.035.
+
+## After `retrain`
+
+Later schedules first had no retraction. After three schedules, attack-free / attacked, on seed 1:
+
+| Retraction | `site_hiding/independent_a/1000/60/16/240` | `informed_noise/field/1000/100/2/240` |
+|---|---|---|
+| None | 92.2 / **88.8** | 91.2 / 89.6 |
+| Toward version 0 | 91.8 / 89.9 | 90.3 / 89.1 |
+| **Toward the schedule's start**, which stores 4.6 kB | 92.1 / 89.9 | 91.0 / 89.8 |
+
+## 60 trusted clips
+
+On `builtin` with 200 sensors, `min_max` and `label_flip` cost 2.3 points (seeds 2 and 3). With 40 review rounds they cost 1.8, with a full retraction 1.4, with a retracted teacher as the labeller 2.0, and with the full learning rate 1.7.
+The second and third did so by lowering the attack-free accuracy by a point. At the best threshold the loss was only 1.2 anyway, so we changed [the threshold](threshold.md#raising-it-too).
 
 ## Uncovered materials and backdoors
 

@@ -13,7 +13,7 @@ That one has 12 to 13% false positives. Where the trusted leaks are representati
 | The best threshold for the labelled sensors' clips | Gained 1.7 to 5.9 there, but attackers can own most of those sensors |
 | The median of the sensors' translations of the teacher's threshold | Keeps the teacher's bias toward loud leaks. Without a cap per district, two gateways cost it 43 points |
 | The median of each site's median or 75th percentile | The second gained 4.7 on `utility`, but lost up to 1.6 elsewhere: it does not show how wide a background is |
-| **The median of each site's 90th percentile, only ever lowering the threshold** | Chosen. Where leaks are common and unlabelled, that median is a leak's score, and nothing changes |
+| **The median of each site's 90th percentile** | Chosen. Where leaks are common and unlabelled, that median is a leak's score, so at first it only lowered the threshold |
 
 The offset is `a * median + b`. Gains in points, rescored offline on seeds 1 to 3 with 60 to 400 clips. *Loud trusted* is `utility` with only loud trusted leaks, and *all loud* has no other leaks at all:
 
@@ -26,6 +26,20 @@ The offset is `a * median + b`. Gains in points, rescored offline on seeds 1 to 
 | 0.6, 0.7, 5% | 1.3 | 3.6 | -0.5 | 0.0 |
 
 We first took 0.6, 0.5 and 8%. `independent_a` with complete labels then trailed 0.3.0 by 0.46 on seeds 3001 to 3003, so we took the last row. With a quarter of the numbers forged in either direction, the rows with 0.6 moved by at most 0.7 points.
+
+## Raising it too
+
+The fit was up to 2 logits too *low* with 60 trusted clips, which the model has memorized, and on `field` with few labels. That cost up to 5.4 points. Points lost against the best threshold, on 91 last versions of seeds 1 to 5, attacked or not:
+
+| Threshold | `builtin`, 40 or 60 clips | `field`, 60 clips | `field`, 2% labelled | `independent_a`, few labels | with all labels | `utility` | Worst run |
+|---|---|---|---|---|---|---|---|
+| Only lowered | 1.43 | 0.81 | 1.33 | 0.25 | 0.41 | 1.78 | 5.4 |
+| and fitted on clips with synthetic interference | 1.11 | 0.31 | 1.13 | 0.24 | 0.51 | 1.73 | 4.1 |
+| Raised by up to 5 / √clips; `b` = 0.5 | 0.62 | 0.46 | 0.69 | 0.34 | 0.53 | 1.39 | 2.5 |
+| `b` = 0.6 | 0.62 | 0.45 | 0.69 | 0.34 | 0.45 | 1.59 | 2.7 |
+| The same limit with the 75th percentile, `a` = 0.5, `b` = 0.6 | 0.46 | 0.57 | 0.92 | 0.24 | 0.65 | 1.14 | 2.3 |
+
+We took `b` = 0.55. A fixed limit of 0.7 logits cost `independent_a` with few labels 1.1. A fit on the pretraining's augmented clips lowered the threshold, and lost up to 4.6.
 
 ## What failed
 

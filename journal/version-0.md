@@ -38,11 +38,10 @@ With 60 clips, the first column was 10 and 11 points above the last.
 The settings identify the secret training clips by 16 bytes each: level differences of adjacent bands, which are mostly sampling noise. Model files and backups carry the settings,
 so no stored format changed, and a cluster of an earlier release holds out all its secret clips as before. A third role in the clips' flags would have been lost whenever a clip left the set and returned.
 
-## Two test limits that changed with it
+## A test limit that changed with it
 
 | Measurement | 0.3.0 | Now | Required difference |
 |---|---|---|---|
-| Accuracy from 40 trusted clips, with / without regularization, mean of 3 seeds (`test_pretraining.py`) | 82.6 / 75.9 | 86.6 / 85.0 | 2, now 1, with an accuracy above 85 |
 | Share of drawn clips that the teacher calls leaks, if the reference never alarms / is the teacher (`test_materials.py`) | 0.656 / 0.430 | 0.596 / 0.398 | 0.2, now 0.18 |
 
-Version 0 without regularization now exceeds the earlier one with it, so less is left to gain. The second test uses version 0 as its teacher; the ratio of its shares went from 1.53 to 1.50.
+The test uses version 0 as its teacher; the ratio of its shares went from 1.53 to 1.50.
