@@ -44,6 +44,13 @@ def test_an_alarm_needs_consecutive_nights_and_ends_after_two_quiet_ones(heard, 
     assert "".join(".L?"[state] for state in states) == expected
 
 
+@pytest.mark.parametrize("spread", [0, 3])
+def test_steady_backgrounds_below_zero_raise_no_alarm(spread):
+    bins = (120 + np.arange(10_000)[:, None] % (spread + 1)).repeat(16, axis=1).astype(np.uint8)
+    point = derive_operating_point(create_history(bins), LEAK_BINS, 0.1, nights.DEFAULT_RULE)
+    assert bins.max() <= point.rule.threshold_bin <= nights.THRESHOLD_BIN
+
+
 def test_bins_agree_with_the_per_clip_label_and_a_night_with_most_of_its_clips():
     bins = nights.compute_score_bins(np.float32([0.25, 0.2501, 99, -99, 1.25]), 0.25)
     assert bins.tolist() == [128, 129, 255, 1, 136]

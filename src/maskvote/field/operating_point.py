@@ -83,6 +83,11 @@ class NightHistory:
         highest_bins = (self._levels * (self._bins > 0)).max(axis=0)
         return int(np.quantile(highest_bins, 1 - MIN_SUPPORT_SHARE, method="lower")) if self._bins.size else 0
 
+    def get_held_bin(self) -> int:
+        """Return the highest bin that MIN_SUPPORT_SHARE of the sensors have kept in the latest nights."""
+        held_bins = (self._levels * (self._bins > 0))[-RULE_NIGHT_COUNT:].min(axis=0)
+        return int(np.quantile(held_bins, 1 - MIN_SUPPORT_SHARE, method="lower")) if self._bins.size else 0
+
     def count_peaks(self) -> Counts:
         """Return the number of sensors whose peak is in each bin."""
         is_clear = (self._bins > 0) & ~self._is_uncertain
@@ -150,6 +155,9 @@ def derive_operating_point(
     threshold_bin = next(
         (index for index in range(lowest_bin, limit_bin) if alarm_counts[index] <= allowed_count), limit_bin
     )
+    # Steady backgrounds never end, so no peak shows that a threshold is below them.
+    if threshold_bin < min(THRESHOLD_BIN, history.get_held_bin()):
+        threshold_bin = THRESHOLD_BIN
     rate = 1000 * float(peak_counts[threshold_bin + 1 :].sum()) / max(1, sensor_nights)
     rule = AlarmRule(threshold_bin, RULE_NIGHT_COUNT)
     return OperatingPoint(rule, rate, rate > RATE_TOLERANCE * false_alarms_per_1000)
