@@ -195,6 +195,30 @@ def list_planned_waits_s(record):
     return waits_s
 
 
+def list_change_waits_s(record):
+    """Return the (start, end) of each wait after a change in mid-schedule, as docs/cohorts.md allows.
+
+    Only a version that adopts another fleet or plan may start one. A command does not restart it.
+    """
+    waits_s, end_s, previous = [], -np.inf, record.states[0]
+    for entry, state, time_s in zip(record.entries, record.states, record.list_commit_times_s(), strict=True):
+        if entry.version is None:
+            continue
+        period_s, next_period_s = (
+            item.settings.get("round_period_s", record.period_s) for item in (previous, state)
+        )
+        names = ("revoked", "labels", "sensor_districts", "cohort_size")
+        is_changed = not all(np.array_equal(getattr(previous, name), getattr(state, name)) for name in names)
+        if entry.round is not None or time_s >= end_s:
+            may_wait = is_changed and previous.cohort_size < len(record.sensor_districts)
+            end_s = time_s + may_wait * (delivery_checks.MAX_SLEEP_PERIODS * period_s + next_period_s)
+        deadline_s = entry.version.deadline_s - estimate_clock_offset_s(entry, time_s)
+        end_s = end_s if deadline_s > time_s + 2 * next_period_s else time_s
+        waits_s.append((time_s, min(end_s, deadline_s)))
+        previous = state
+    return waits_s
+
+
 def list_stalls(record):
     """Return (duration, start, node, last reason) of each time without a new version despite a quorum.
 
@@ -214,6 +238,7 @@ def list_stalls(record):
     datagram_times_s = record.tables["datagrams"]["time_s"]
     first_datagram_s = datagram_times_s.min() if len(datagram_times_s) else -np.inf
     stalls, waits_s = {}, [(-np.inf, first_datagram_s), *list_planned_waits_s(record)]
+    waits_s += list_change_waits_s(record)
     for name in sorted(name for name in record.events if name.startswith("cloud")):
         start_s, previous = None, (-np.inf, 0)
         for _, sample in record.list_events(name, "connectivity"):
