@@ -72,7 +72,7 @@ byte issued = 1, usable = 2, cloud_index, number;
  * highest index of any answer. */
 byte listed[5], acknowledged, learned, heard;
 byte hidden_sets, blank;
-bool has_overridden, is_partial;
+bool has_overridden, is_partial, is_proposed;
 
 #ifdef REPLACED_KEY
 /* Bit h of `naming` is set if header h names the replacement. */
@@ -324,11 +324,18 @@ active proctype cloud() {
 #ifdef WITHOUT_INHERITED_SETS
             witnesses[count] = (witnesses[highest] + (witnesses[highest] == 0) * next_witnesses[highest]);
 #endif
-            run_phase_2()
+            is_proposed = true
         :: else
         fi;
         backup = 0; highest = 0; learned = 0; heard = 0; hidden_sets = 0; answered = 0; number = 0;
         is_partial = false; gateway = 5
+    }
+    /* Many sets of answers give the same header. Spin stores this state, and so explores its phase 2 once. */
+    atomic {
+        if
+        :: is_proposed -> is_proposed = false; run_phase_2(); highest = 0
+        :: else
+        fi
     }
     od
 }
