@@ -145,14 +145,14 @@ def assess_tones(reference, output_directory, export, frequencies_hz):
 
 @pytest.mark.parametrize("export", ["onnx", "c"])
 def test_a_noiseless_tone_is_uncertain_everywhere(reference, tmp_path, export):
-    """Its score depends on rounding errors (docs/fault-model.md)."""
     expected, (_, _, is_uncertain) = assess_tones(reference, tmp_path, export, [1000])
     assert expected.is_uncertain[0] and is_uncertain[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-exports-differ-on-pure-tones.md")
 def test_exports_agree_on_noiseless_tones(reference, tmp_path):
+    frequencies_hz = [*range(250, 4000, 250), 50, 100, 125, 400, 440, 997, 1600, 3125, 3900]
     for export in ("onnx", "c"):
-        expected, (scores, is_leak, _) = assess_tones(reference, tmp_path, export, range(250, 4000, 250))
+        expected, (scores, is_leak, _) = assess_tones(reference, tmp_path, export, frequencies_hz)
+        print(f"{export}: tones differ by at most {np.abs(scores - expected.scores).max():.4f}")
         np.testing.assert_allclose(scores, expected.scores, rtol=0, atol=0.05, err_msg=export)
         np.testing.assert_array_equal(is_leak, expected.is_leak, err_msg=export)

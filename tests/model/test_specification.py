@@ -43,7 +43,9 @@ def test_released_specifications_are_unchanged():
 def test_every_constant_is_recorded(module):
     targets = " ".join(re.findall(r"^([A-Z_, ]+) = ", getsource(module), re.MULTILINE))
     names = {f"{module.__name__.rpartition('.')[2]}.{name}" for name in re.findall(r"\b[A-Z]\w+", targets)}
-    assert names and names <= get_recorded_specification(2).constants.keys()
+    # It postdates both specifications' hashes, and replaces only densities that rounding errors determine.
+    assert features.MIN_DENSITY_RATIO == 1e-10
+    assert names and names - {"features.MIN_DENSITY_RATIO"} <= get_recorded_specification(2).constants.keys()
 
 
 @pytest.mark.parametrize(

@@ -37,7 +37,9 @@ class _Analyzer:
         starts, ends = (value.clip_to(edges[:-1], edges[1:]) for value in (lower_hz, lower_hz + bin_width_hz))
         return (ends - starts) / np.diff(edges)
 
-    def _add_densities(self, samples: Value, frame_length: Value, is_spread: bool = False) -> Value:
+    def _add_densities(
+        self, samples: Value, frame_length: Value, mean_density: Value | None, is_spread: bool = False
+    ) -> Value:
         """Return [frame_count, bin_count]; `samples` are repeated to fill one long frame."""
         offsets, count, step = frame_length.get_range(), samples.get_size(), frame_length / 2.0
         last_start = count.apply_operator("Max", self._long_length) - frame_length
@@ -52,19 +54,23 @@ class _Analyzer:
         window = sines * sines
         windowed = (frames - frames.apply_operator("ReduceMean", [1])) * window
         power = windowed.insert_axis(2).apply_operator("DFT", axis=1, onesided=1).reduce_axis("SumSquare", 2)
-        return power / (self._rate * window.reduce_axis("SumSquare") / 2.0)
+        densities = power / (self._rate * window.reduce_axis("SumSquare") / 2.0)
+        means = densities.apply_operator("ReduceMean", [1]) if mean_density is None else mean_density
+        return densities.apply_operator("Max", means * features.MIN_DENSITY_RATIO)
 
-    def add_view(self, samples: Value, view: int | None = None) -> Value:
-        """Return [1, FEATURE_COUNT]; `view` is None in specification 1."""
+    def add_view(self, samples: Value, view: int | None = None, mean_density: Value | None = None) -> Value:
+        """Return [1, FEATURE_COUNT]; `view` and `mean_density` are None in specification 1."""
         to_coarse, to_window = features.build_merge_matrices(FINE_BAND_COUNT)
-        fine = self._add_densities(samples, self._long_length, view is not None) @ self._fine_bands
+        fine = (
+            self._add_densities(samples, self._long_length, mean_density, view is not None) @ self._fine_bands
+        )
         mean, coarse = fine.reduce_axis("Mean"), fine @ to_coarse + DENSITY_FLOOR
         if view == STEADY_VIEW:
             window = samples.graph.add_node("Identity", to_window.astype(np.bool_)).cast_to(np.float64)
             weights = (fine @ window + DENSITY_FLOOR).apply_operator("Reciprocal")
             mean = (weights * fine).reduce_axis("Sum") / weights.reduce_axis("Sum")
         ratios = coarse.reduce_axis("Mean") * coarse.apply_operator("Reciprocal").reduce_axis("Mean")
-        densities = self._add_densities(samples, self._short_length) @ self._coarse_bands
+        densities = self._add_densities(samples, self._short_length, mean_density) @ self._coarse_bands
         levels = (densities + DENSITY_FLOOR).apply_operator("Log")
         deviations = levels - levels.reduce_axis("Mean")
         parts = [
@@ -89,11 +95,13 @@ class _Analyzer:
         def add_block(index: Value) -> list[Value]:
             length = (count - index * block_length).apply_operator("Min", block_length) // hop * hop
             block = padded.take_indexes(length.get_range() + index * block_length)
-            full, background = onnx_filters.repair_block(block - block.reduce_axis("Mean"), hop)
+            block = block - block.reduce_axis("Mean")
+            density = block.reduce_axis("SumSquare") / (length * self._rate / 2.0)
+            full, background = onnx_filters.repair_block(block, hop)
             steady = onnx_filters.limit_transients(full, hop)
             steady = onnx_filters.limit_tones(steady, frame_length, features.BLOCK_FRAME_COUNT)
-            views = self.add_view(full, FULL_VIEW).apply_operator(
-                "Concat", self.add_view(steady, STEADY_VIEW), axis=0
+            views = self.add_view(full, FULL_VIEW, density).apply_operator(
+                "Concat", self.add_view(steady, STEADY_VIEW, density), axis=0
             )
             weight = full.get_size() * background
             return [views * weight, weight, length - full.get_size()]

@@ -34,6 +34,9 @@ FRAME_S = 0.128
 FRAME_LENGTH_BITS = 4
 SHORT_FRAME_DIVISOR = 8
 DENSITY_FLOOR = 1e-18  # added before each logarithm and division; the level of a band above Nyquist
+# Of a bin's density to the mean density: of the unfiltered block, or in specification 1 of the frame. Lower
+# values are below the noise of 16-bit audio, and depend on rounding errors.
+MIN_DENSITY_RATIO = 1e-10
 BLOCK_FRAME_COUNT = 8  # a block has this many times the samples of a long frame
 MIN_BLOCK_FRAME_COUNT = 1  # a shorter remainder after a whole block is unused
 QUIET_WINDOW_BANDS = 5  # a steady level weights each frame by 1 / its density in this many fine bands
@@ -110,8 +113,13 @@ def _spread_frames(samples: Floats, length: int) -> Floats:
     return filters.slice_frames(samples, length, 1)[:, starts]
 
 
-def _iterate_densities(frames: Floats, window: Floats, bands: Floats) -> Iterator[Floats]:
-    """Map frames float32[n, frame_count, length] to batches [n, frames in the batch, band count]."""
+def _iterate_densities(
+    frames: Floats, window: Floats, bands: Floats, mean_densities: Floats | None = None
+) -> Iterator[Floats]:
+    """Map frames float32[n, frame_count, length] to batches [n, frames in the batch, band count].
+
+    `mean_densities` is float32[n, 1, 1], or None for that of each frame.
+    """
     from scipy.fft import rfft  # deferred: gateways and cloud nodes import this module only for its constants
 
     batch_size = max(1, _BATCH_SAMPLE_COUNT // len(window))
@@ -121,7 +129,9 @@ def _iterate_densities(frames: Floats, window: Floats, bands: Floats) -> Iterato
         batch *= window
         squares = rfft(batch).view(np.float32).ravel()
         squares *= squares
-        yield (squares[::2] + squares[1::2]).reshape(*batch.shape[:2], -1) @ bands
+        densities = (squares[::2] + squares[1::2]).reshape(*batch.shape[:2], -1)
+        means = densities.mean(2, keepdims=True) if mean_densities is None else mean_densities
+        yield np.maximum(densities, means * np.float32(MIN_DENSITY_RATIO), out=densities) @ bands
 
 
 def compute_frame_densities(frames: Floats, sample_rate_hz: float) -> Floats:
@@ -135,12 +145,14 @@ def _sum_frames(values: NDArray[np.floating]) -> NDArray[np.floating]:
     return np.asarray(np.ones(values.shape[1], values.dtype) @ values)
 
 
-def _compute_long_frame_features(frames: Floats, sample_rate_hz: float, is_steady: bool) -> list[Doubles]:
+def _compute_long_frame_features(
+    frames: Floats, sample_rate_hz: float, is_steady: bool, mean_densities: Floats | None
+) -> list[Doubles]:
     window, bands = _build_frame_tables(sample_rate_hz, get_frame_length(sample_rate_hz), FINE_BAND_COUNT)
     to_coarse, to_window = build_merge_matrices(bands.shape[1])
     total, weighted_total, weight_total = np.zeros((3, len(frames), bands.shape[1]))
     reciprocal_total, frame_count = np.zeros((len(frames), COARSE_BAND_COUNT)), 0
-    for densities in _iterate_densities(frames, window, bands):
+    for densities in _iterate_densities(frames, window, bands, mean_densities):
         fine = densities.astype(np.float64)
         total += _sum_frames(fine)
         reciprocal_total += _sum_frames(1 / (fine @ to_coarse + DENSITY_FLOOR))
@@ -155,14 +167,16 @@ def _compute_long_frame_features(frames: Floats, sample_rate_hz: float, is_stead
     return [np.log(levels + DENSITY_FLOOR), np.log(coarse_mean * reciprocal_total / frame_count)]
 
 
-def _compute_short_frame_features(samples: Floats, sample_rate_hz: float) -> list[Doubles]:
+def _compute_short_frame_features(
+    samples: Floats, sample_rate_hz: float, mean_densities: Floats | None
+) -> list[Doubles]:
     frame_length = get_frame_length(sample_rate_hz) // SHORT_FRAME_DIVISOR
     window, bands = _build_frame_tables(sample_rate_hz, frame_length, COARSE_BAND_COUNT)
     totals = np.zeros((3, len(samples), COARSE_BAND_COUNT))
     total, square_total, change_total = totals[:, :, : bands.shape[1]]
     first, previous, frame_count = None, np.zeros(1, np.float32), 0
     frames = filters.slice_frames(samples, frame_length, frame_length // 2)
-    for densities in _iterate_densities(frames, window, bands):
+    for densities in _iterate_densities(frames, window, bands, mean_densities):
         levels = np.log(densities + np.float32(DENSITY_FLOOR))
         first = levels[:, :1].copy() if first is None else first
         levels -= first  # keeps the variance accurate in float32
@@ -174,7 +188,9 @@ def _compute_short_frame_features(samples: Floats, sample_rate_hz: float) -> lis
     return [np.sqrt(variance), totals[2] / (frame_count - 1)]
 
 
-def _compute_view(samples: Floats, sample_rate_hz: float, view: int | None = None) -> Doubles:
+def _compute_view(
+    samples: Floats, sample_rate_hz: float, view: int | None = None, mean_densities: Floats | None = None
+) -> Doubles:
     """Map float32[n, sample_count] to float64[n, FEATURE_COUNT].
 
     Rows shorter than one long frame are repeated to fill it. Without a `view`, as in specification 1, long
@@ -187,8 +203,9 @@ def _compute_view(samples: Floats, sample_rate_hz: float, view: int | None = Non
         frames = filters.slice_frames(samples, frame_length, frame_length // 2)
     else:
         frames = _spread_frames(samples, frame_length)
-    parts = _compute_long_frame_features(frames, sample_rate_hz, view == STEADY_VIEW)
-    return np.concatenate(parts + _compute_short_frame_features(samples, sample_rate_hz), axis=1)
+    parts = _compute_long_frame_features(frames, sample_rate_hz, view == STEADY_VIEW, mean_densities)
+    parts += _compute_short_frame_features(samples, sample_rate_hz, mean_densities)
+    return np.concatenate(parts, axis=1)
 
 
 def get_hop_length(sample_rate_hz: float) -> int:
@@ -203,12 +220,13 @@ def _analyze_blocks(blocks: Floats, sample_rate_hz: float) -> tuple[Doubles, Dou
     """
     features, lengths = np.empty((len(blocks), 2, FEATURE_COUNT)), np.empty(len(blocks), np.intp)
     blocks, frame_length = blocks - blocks.mean(1, keepdims=True), get_frame_length(sample_rate_hz)
+    densities = np.square(blocks).mean(1)[:, None, None] * np.float32(2 / sample_rate_hz)
     with np.errstate(over="ignore"):  # an infinite ratio to POWER_FLOOR is clipped like any large one
         original = filters.compute_spectrogram(blocks, get_hop_length(sample_rate_hz))
         for rows, repaired, spectrogram in filters.repair_blocks(blocks, original):
             steady = filters.limit_tones(filters.limit_transients(spectrogram), frame_length)
-            features[rows, FULL_VIEW] = _compute_view(repaired, sample_rate_hz, FULL_VIEW)
-            features[rows, STEADY_VIEW] = _compute_view(steady, sample_rate_hz, STEADY_VIEW)
+            features[rows, FULL_VIEW] = _compute_view(repaired, sample_rate_hz, FULL_VIEW, densities[rows])
+            features[rows, STEADY_VIEW] = _compute_view(steady, sample_rate_hz, STEADY_VIEW, densities[rows])
             lengths[rows] = repaired.shape[1]
     backgrounds = np.exp(np.log(original.get_percentile(50)[:, :, 0], dtype=np.float64).mean(1) / 2)
     return features, lengths * backgrounds, blocks.shape[1] - lengths

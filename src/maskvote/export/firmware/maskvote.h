@@ -112,6 +112,7 @@ typedef struct {
         float cells[MASKVOTE_MAX_CELL_BAND_COUNT][MASKVOTE_MAX_CELL_FRAME_COUNT];
 #endif
     } view;
+    float min_density; /* of a bin */
 #if MASKVOTE_FEATURE_VERSION > 1
     union {
         float frame[3 * MASKVOTE_MAX_HOP_LENGTH]; /* a short frame, then the previous one's second half */

@@ -55,8 +55,12 @@ static void analyze_block(maskvote_clip *clip)
 {
     const uint32_t hop = clip->frame_length / MASKVOTE_HOPS_PER_FRAME, count = clip->buffered_count / hop * hop;
     const float mean = compute_mean(clip->buffer.samples, count);
-    for (uint32_t index = 0; index < count; index++)
+    float energy = 0.0f;
+    for (uint32_t index = 0; index < count; index++) {
         clip->buffer.samples[index] -= mean;
+        energy += clip->buffer.samples[index] * clip->buffer.samples[index];
+    }
+    clip->min_density = MASKVOTE_MIN_DENSITY_RATIO * 2.0f * energy / ((float)count * (float)clip->sample_rate_hz);
     float background_amplitude;
     const uint32_t kept_count = maskvote_repair_block(clip, count, &background_amplitude);
     const float weight = (float)kept_count * background_amplitude;

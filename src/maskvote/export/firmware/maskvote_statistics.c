@@ -15,6 +15,12 @@ static void transform_frame(maskvote_clip *clip, const float *samples, uint32_t 
         spectrum[index] = scale * window * (spectrum[index] - mean);
     }
     maskvote_transform(clip, spectrum, length);
+#if MASKVOTE_FEATURE_VERSION == 1
+    float total = 0.0f;
+    for (uint32_t bin = 0; bin <= length / 2; bin++)
+        total += maskvote_get_power(spectrum, length, bin);
+    clip->min_density = MASKVOTE_MIN_DENSITY_RATIO * total / (float)(length / 2 + 1);
+#endif
 }
 
 /* Return the mean density from edges_hz[0] to edges_hz[1]; it is 0 above the last bin. */
@@ -26,7 +32,7 @@ static float average_band(const maskvote_clip *clip, uint32_t length, const floa
     float sum = 0.0f;
     for (uint32_t bin = (uint32_t)start; (float)bin < end && bin <= length / 2; bin++) {
         const float overlap = clamp_value((float)(bin + 1), start, end) - get_maximum((float)bin, start);
-        sum += overlap * maskvote_get_power(clip->view.statistics.spectrum, length, bin);
+        sum += overlap * get_maximum(maskvote_get_power(clip->view.statistics.spectrum, length, bin), clip->min_density);
     }
     return sum / (end - start);
 }
