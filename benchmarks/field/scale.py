@@ -111,8 +111,9 @@ def measure_cluster(
 ) -> dict[str, list[float]]:
     options, start_s = ("-c", directory, "--timeout-s", 300), time.perf_counter()
     client = ApiClient(directory / "operators/admin/operator.toml", 300)
-    while client.get_view("alarms", Alarms, {"limit": 1}).leak_count < alarm_count:
-        time.sleep(1)
+    while (leak_count := client.get_view("alarms", Alarms, {"limit": 1}).leak_count) < alarm_count:
+        print(f"{leak_count:,} of {alarm_count:,} alarms are derived", flush=True)
+        time.sleep(10)
     print(f"all alarms were listed {time.perf_counter() - start_s:.0f} s after the nodes' start", flush=True)
     timings: dict[str, list[float]] = {}
     election_count = count_elections(directory)
@@ -127,6 +128,8 @@ def measure_cluster(
         for name, duration_s in time_dashboard(client).items():
             timings.setdefault(name, []).append(duration_s)
         print({name: round(values[-1], 2) for name, values in timings.items()}, flush=True)
+    if (leak_count := client.get_view("alarms", Alarms, {"limit": 1}).leak_count) != alarm_count:
+        sys.exit(f"leak_count is {leak_count}, expected {alarm_count}")
     print("elections meanwhile:", count_elections(directory) - election_count)
     return timings
 
@@ -152,6 +155,8 @@ def run_benchmark() -> None:
             8,
             "--time-zone",
             "UTC",
+            "--gateway-duty-cycle",
+            1,
         )
         for index in range(3):
             store_reports(cluster / f"nodes/cloud-{index}/state", options.sensors, options.alarms)

@@ -30,6 +30,7 @@ def relay(monkeypatch):
         return (request.query["download"] if request.query else render_dashboard(server.overview)).encode()
 
     client = Mock(timeout_s=1, send_request=send_request)
+    client.send_to_node = lambda address, request, timeout_s: send_request(request)
     monkeypatch.setattr(relay_module, "ApiClient", lambda *_: client)
     monkeypatch.setattr("maskvote.cloud.api.dashboard.page.REFRESH_INTERVAL_S", 0.5)
     with relay_module.DashboardRelay(client, 0) as server:

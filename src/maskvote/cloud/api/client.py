@@ -159,10 +159,12 @@ class ApiClient:
         best_address = max(answers, key=lambda address: _rank_status(answers[address]))
         self._prefer_address(best_address)
 
-    def select_node(self) -> None:
-        """Prefer a node that reaches the leader, and learn of replaced cloud nodes."""
+    def select_node(self) -> str | None:
+        """Prefer a node that reaches the leader, and return its address. Learn of replaced cloud nodes."""
         with suppress(StalledError):
             self._survey_nodes()
+            return self.addresses[0]
+        return None
 
     def get_node_status(self, address: str) -> Status | None:
         """Return one node's own view, or None if it does not answer."""

@@ -68,9 +68,9 @@ class FieldReader:
 
     async def _wait_for_snapshot(self, is_current: bool = True) -> FieldSnapshot:
         """Let the derivation finish, unless it has a backlog, so that a read shows the preceding command."""
-        node = self._node
+        node, monitor = self._node, self._node.field.monitor
         deadline_s = node.host.clock.get_time_s() + DERIVATION_TIMEOUT_S
-        while not node.field.monitor.is_idle and node.host.clock.get_time_s() < deadline_s:
+        while not (monitor.is_idle or monitor.has_backlog) and node.host.clock.get_time_s() < deadline_s:
             await asyncio.sleep(DERIVATION_POLL_INTERVAL_S)
         if not node.reports.is_synchronized:
             raise NotLeaderError("this cloud node is still copying the other nodes' reports")
@@ -84,6 +84,8 @@ class FieldReader:
 
         Reports need no consensus, so a node without a quorum answers too, if it has caught up since its boot.
         """
+        if self._node.field.monitor.has_backlog:
+            self._node.field.monitor.slow_routine_updates()
         is_current = await pass_read_barrier(self._node, OPTIONAL_BARRIER_TIMEOUT_S)
         if not self._node.log.is_caught_up:
             raise NotLeaderError("this cloud node has not caught up with the log since its start")

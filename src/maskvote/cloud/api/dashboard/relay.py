@@ -5,13 +5,13 @@ from contextlib import suppress
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from maskvote.cloud.api.client import ApiClient, Request
+from maskvote.cloud.api.client import ApiClient, Request, UnavailableError
 from maskvote.cloud.api.dashboard.downloads import DOWNLOAD_NAMES, get_download_headers
 from maskvote.cloud.api.dashboard.page import PAGE_HEADERS, render_dashboard
 from maskvote.errors import InputError, StalledError
 
 RELAY_HOST = "127.0.0.1"
-PAGE_TIMEOUT_S = 2.0
+PAGE_TIMEOUT_S, RENDER_TIMEOUT_S = 2.0, 15.0
 _DOWNLOADS_BY_QUERY = {f"download={name}": name for name in DOWNLOAD_NAMES}
 
 
@@ -31,8 +31,12 @@ class DashboardRelay(ThreadingHTTPServer):
     def fetch_page(self) -> bytes:
         try:
             self._page_client.reload_credential()
-            self._page_client.select_node()
-            return self._page_client.send_request(Request("GET", "/dashboard"))
+            request = Request("GET", "/dashboard")
+            # PAGE_TIMEOUT_S detects an outage. A node that answers may need longer for a large fleet's page.
+            if (address := self._page_client.select_node()) is not None:
+                with suppress(UnavailableError):
+                    return self._page_client.send_to_node(address, request, RENDER_TIMEOUT_S)
+            return self._page_client.send_request(request)
         except (InputError, StalledError) as error:
             return render_dashboard(None, str(error), isinstance(error, InputError)).encode()
 
