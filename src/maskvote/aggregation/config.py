@@ -47,9 +47,9 @@ class RuleConfig(msgspec.Struct, frozen=True):
     # an attack. It shows what the trusted clips do not cover, and every vote is allowed a multiple of it.
     common_share: float = 0.25
     allowance_gain: float = 5.0  # up to an allowance of 2 * harm_score
-    # Between these drift allowances, the floor rises to the share of the voters below `low_reputation` that
-    # cannot be attackers. Attacks in covered fleets reach an allowance of about 1.
-    widespread_drift_allowances: tuple[float, float] = (1.0, 1.7)
+    # Between these allowances for harm or drift, the floor rises to `max_floor` at any participation, and to
+    # the share of the voters below `low_reputation` that cannot be attackers. Attacks can reach about 1.
+    coverage_gap_allowances: tuple[float, float] = (1.0, 1.7)
     low_reputation: float = -1.0
 
     # Few voters. The majority risk rises from 0 to 1 between these shares of the votes that attackers could

@@ -70,12 +70,17 @@ def _find_components(
     return directions, energies * coefficients / rms
 
 
+def _measure_coverage_gap(config: RuleConfig, tolerance: Tolerance) -> float:
+    """Return, from 0 to 1, how clearly widespread harm or drift shows that the trusted clips lack a sound."""
+    return float(np.interp(tolerance.allowances.max(), config.coverage_gap_allowances, (0, 1)))
+
+
 def _limit_penalized_share(
     config: RuleConfig, probes: Probes, sample: Sample, priors: RowPriors, tolerance: Tolerance
 ) -> Probes:
     """Return `probes` with the offset at which few more sensors lose trust than could be attackers.
 
-    Where drift is widespread, the floor also rises to the share of those sensors that must be honest.
+    With a coverage gap, the floor also rises to the share of those sensors that must be honest.
     """
     if (share := config.penalized_factor * probes.attacker_vote_share) >= 1:
         return probes
@@ -83,8 +88,7 @@ def _limit_penalized_share(
     quantile = compute_weighted_quantiles(reputations[:, None], sample.sensor_counts, share).item()
     low_share = float(np.average(reputations < config.low_reputation, weights=sample.sensor_counts))
     honest_share = 1 - probes.attacker_vote_share / max(low_share, 1e-9)
-    strength = np.interp(tolerance.allowances[DRIFT_PROBE], config.widespread_drift_allowances, (0, 1))
-    floor = np.float32(strength * honest_share)
+    floor = np.float32(_measure_coverage_gap(config, tolerance) * honest_share)
     floors = np.where(tolerance.is_small_stratum, probes.min_trust, np.maximum(probes.min_trust, floor))
     return replace(probes, reputation_offset=max(0.0, -quantile), min_trust=floors)
 
@@ -107,9 +111,10 @@ def fit_probes(
     centers, gains = np.zeros((2, STRATUM_COUNT, probe_count), np.float32)
     self_terms = np.zeros((vote_count, probe_count), np.float32)
     priors = RowPriors(np.eye(STRATUM_COUNT, dtype=np.float32)[sample.strata], self_terms, sample.reputations)
-    min_trust = min(config.max_floor, participation**config.floor_exponent)
     # The attackers' share of the votes grows as participation falls, so both the floor and the allowances
-    # shrink.
+    # shrink. With a coverage gap, that would cost more than an attack.
+    gap_floor = config.max_floor * (1 - majority_risk) * _measure_coverage_gap(config, tolerance)
+    min_trust = min(config.max_floor, max(participation**config.floor_exponent, gap_floor))
     harm_allowance, drift_allowance = min_trust / config.max_floor * tolerance.allowances
     allowances = np.zeros((STRATUM_COUNT, FIXED_PROBE_COUNT), np.float32)
     allowances[:, DRIFT_PROBE] = config.drift_allowance + drift_allowance
