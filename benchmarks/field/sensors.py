@@ -47,9 +47,10 @@ class Sensors:
         self._time_s, self._soundscape, self._clip_times_s = time_s, soundscape, clip_times_s
         self._enrollment = load_enrollment(files[0].with_name("enrollment.bin"))
         self._settings, self._votes = self._enrollment.parameters.settings, VoteComputer(self._enrollment)
+        self._step_start_s, self._duration_offset_s = time_s[0], time_s[0] - time.monotonic()
         self._host = create_sensor_host(
             DiscardingStore(),
-            LoopClock(lambda: time.monotonic() + time_s[0]),
+            LoopClock(self._read_duration_s),
             LoopClock(lambda: time_s[0]),
             self._record_event,
         )
@@ -58,6 +59,13 @@ class Sensors:
         self.liars, self.unreporting, self.muted = set(), set(), set()
         self.metered_bytes, self.counts = np.zeros(len(files)), Counter()
         self.agents = [self._create_agent(load_config(file, SensorConfig)) for file in files]
+
+    def _read_duration_s(self) -> float:
+        """Timeouts run in real time, which the next step of the logical clock absorbs."""
+        if self._time_s[0] != self._step_start_s:
+            self._step_start_s = self._time_s[0]
+            self._duration_offset_s = max(self._duration_offset_s, self._step_start_s - time.monotonic())
+        return time.monotonic() + self._duration_offset_s
 
     async def record_night(self, leaking: list[int]) -> None:
         for sensor in leaking:

@@ -17,7 +17,7 @@ from maskvote.model.features import FEATURE_COUNT, ClipAnalysis
 from maskvote.model.views import VIEW_COUNTS
 from maskvote.protocol.keys import get_gateway_name, parse_node_name
 from maskvote.runtime.migrations import FORMAT_TABLE
-from maskvote.sensor import local_clips, process, stamp_files
+from maskvote.sensor import clip_history, clip_migration, local_clips, process, stamp_files, state
 from maskvote.sensor.migration import migrate_state
 from maskvote.simulation.deterministic.disk import SimulatedDisk
 from maskvote.simulation.deterministic.machine import START_TIME_S
@@ -183,6 +183,17 @@ class RecordingSensor:
         if self.machine.node is not None:
             self.process.stop()
             self.machine.kill()
+
+    def downgrade_state(self, has_clips):
+        """Leave what 0.2.0 stored: its clock's error, and no history. The cloud keeps its nights."""
+        self.power_off()
+        for table in (clip_history.HISTORY_TABLE, state.JOURNAL_TABLE):
+            self.machine.disk.delete(table)
+        self.machine.disk.put(
+            clip_migration.LABEL_TABLE, 0, state.encode_row([1, self.clock_error_s, b"", []])
+        )
+        for path in list(self.directory.iterdir()) * (not has_clips):
+            path.unlink()
 
     def import_labels(self, day_count, days_per_range=1):
         """Label the days alternately, from midnight to midnight. Return each clip's true label, by name."""

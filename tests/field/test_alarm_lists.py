@@ -209,3 +209,14 @@ def test_a_weekly_recorders_leak_raises_an_alarm_after_three_recorded_nights():
         cluster.report_nights(0, "L", last_day=day)
         states.append((alarm := cluster.get_alarm()) and alarm.state)
     assert states == [None, None, "leak"] and alarm.night_count == 3
+
+
+def test_a_short_leak_that_one_gateway_withholds_enters_the_history_with_the_other_gateways_copy():
+    cluster = AlarmCluster()
+    cluster.report_nights(0, "Q", last_day=-6)
+    cluster.scripts[0].batches += [
+        create_batch(letter, get_time_s(day)) for day, letter in enumerate("LLLQQQ", -5)
+    ]
+    cluster.run_fetch(0, 4)
+    cluster.run_fetch(0, 1, gateway=1)
+    assert [row.split()[1] for row in cluster.list_history()] == ["leak", "clear"]

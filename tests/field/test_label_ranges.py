@@ -1,10 +1,12 @@
 """Which clips a label range applies to: placeholder dates, the report retention, and local labels."""
 
 import time
+from types import SimpleNamespace
 
 import pytest
 
 from maskvote.cloud.api import preparation
+from maskvote.cloud.commands import open_labels
 from maskvote.cloud.field.queries import evaluate_release
 from maskvote.cloud.reports import records
 from maskvote.cloud.state.commands import ImportLabels, LabelRanges
@@ -14,13 +16,10 @@ from maskvote.protocol.field_messages import LabelValue
 from tests.field.alarm_harness import AlarmCluster
 from tests.field.recording_sensor import RecordingSensor
 from tests.provisioning.running_cluster import RunningCluster
+from tests.reports.report_harness import restart_machines
 
 START_S, PLACEHOLDER_END_S = 1_700_000_000, 4_102_358_400  # 2023-11-14 and 2099-12-31
 TOKYO_OFFSET_S = 9 * HOUR_S
-
-
-def mark_open_bug(value, reason):
-    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
 
 
 @pytest.mark.parametrize("max_inline_size_bytes", [0, 2**20], ids=["worker", "inline"])
@@ -33,6 +32,10 @@ def test_the_api_refuses_placeholder_starts_and_truncates_open_ranges(
         cluster.run("configure", "--time-zone", "Asia/Tokyo")
         with pytest.raises(InputError, match=r"starts_s\[1\] is 0, .* before 2002"):
             client.run_command(ImportLabels(names, LabelRanges([START_S, 0], ends_s, [1, 1])))
+        with pytest.raises(InputError, match=r"starts_s\[1\] is 4102358399, .* once it has started"):
+            client.run_command(
+                ImportLabels(names, LabelRanges([START_S, PLACEHOLDER_END_S - 1], ends_s, [1, 1]))
+            )
         assert client.get_json("labels") == []
 
         request_time_s = time.time()
@@ -45,15 +48,43 @@ def test_the_api_refuses_placeholder_starts_and_truncates_open_ranges(
         assert client.get_json("labels") == []
 
 
-@pytest.mark.parametrize("last_day", [0, mark_open_bug(26_000, "no migration truncates stored ranges")])
-def test_a_stored_open_range_does_not_label_a_later_alarm(last_day):
-    cluster = AlarmCluster()
-    cluster.import_labels(
-        (0, -9, last_day, LabelValue.NO_LEAK)
-    )  # Stored without the API's limits, as in 0.3.0.
+def test_the_command_skips_the_rows_that_start_in_the_future(tmp_path, capsys):
+    path, text = tmp_path / "orders.csv", "sensor_id,start,end,label\ns0-0,2099-01-01,2099-12-31,no_leak\n"
+    with RunningCluster(tmp_path / "cluster") as cluster:
+        path.write_text(text)
+        with pytest.raises(InputError, match="starts in the future"):
+            cluster.run("labels", "import", path)
+        path.write_text(text + "s0-1,2024-01-01,2024-01-02,leak\n")
+        cluster.run("labels", "import", path)
+        assert "1 rows start in the future, and are skipped" in capsys.readouterr().err
+        assert [row["sensor_id"] for row in cluster.client.get_json("labels")] == ["s0-1"]
+
+
+@pytest.fixture
+def upgraded_cluster(monkeypatch):
+    """Its imports lack the API's limits, as those of 0.3.0 did."""
+    monkeypatch.setattr(open_labels, "get_report_key_table", lambda _: SimpleNamespace(is_upgraded=True))
+    return AlarmCluster()
+
+
+@pytest.mark.parametrize(("first_day", "last_day"), [(-9, 0), (-9, 26_000), (2, 9)])
+def test_a_stored_open_range_does_not_label_a_later_alarm(upgraded_cluster, first_day, last_day):
+    cluster = upgraded_cluster
+    cluster.import_labels((0, first_day, last_day, LabelValue.NO_LEAK))
+    cluster.report_nights(0, "Q")
     cluster.set_time(4)
     cluster.report_nights(0, "LLL", last_day=4)
     assert cluster.get_alarm().label != "no_leak"
+    assert cluster.fetch_labels(0) == [first_day < 0, 0, 0, 0]
+
+
+def test_cloud_clocks_that_are_behind_end_no_stored_range(upgraded_cluster):
+    cluster = upgraded_cluster
+    cluster.import_labels((0, -9, 0, LabelValue.LEAK))
+    cluster.set_time(-5)
+    restart_machines(*cluster.clouds)
+    cluster.scheduler.run_for(60)
+    assert len(cluster.take_snapshot().labels) == 1
 
 
 @pytest.mark.parametrize("age_days", [2, 8])

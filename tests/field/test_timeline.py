@@ -62,7 +62,7 @@ def test_a_backhaul_outage_past_noon_moves_no_stamped_batch_to_a_later_night(out
     assert [date.night - FIRST_DAY for date in dates] == list(range(5))
 
 
-def date_scans(scans):
+def date_scans(scans, delay_s=0):
     """Each scan is (hour, its batches' hours by their files). Each is a boot, with a token and a report."""
     anchors, batches, start = [], [], UNKNOWN_STAMP
     for boot, (hour, file_hours) in enumerate(scans, 1):
@@ -79,7 +79,8 @@ def date_scans(scans):
                 )
             )
         start = end
-    return date_batches(Timeline(anchors, anchors, anchors[-1][1]), batches, load_calendar())
+    arrivals = [(stamp, time_s + delay_s) for stamp, time_s in anchors]
+    return date_batches(Timeline(anchors, arrivals, arrivals[-1][1]), batches, load_calendar())
 
 
 @pytest.mark.parametrize("jitter_hours", [0, 1.5])
@@ -130,3 +131,11 @@ def test_arbitrary_stamps_and_file_times_get_valid_dates(seed):
     ]
     dates = date_batches(Timeline(tokens, arrivals, ORIGIN_S), batches, load_calendar())
     assert len(dates) == 30 and all(0 <= date.time_s < 2**32 and date.night < 2**16 for date in dates)
+
+
+@pytest.mark.parametrize("delay_s", [240, 720, 40_000])
+def test_delayed_reports_do_not_widen_the_ranges_of_right_file_times(delay_s):
+    dates = date_scans([(24 * day + 6, [24 * day + 2]) for day in range(4)], delay_s)
+    assert [date.clip_times[:2] for date in dates] == [
+        (ORIGIN_S + day * DAY_S + 7200,) * 2 for day in range(4)
+    ]

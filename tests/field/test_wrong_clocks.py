@@ -3,7 +3,6 @@
 import pytest
 
 from maskvote.cloud.state import commands
-from maskvote.sensor import clip_history, clip_migration, state
 from tests.field.recording_sensor import DAY_S, HOUR_S, RecordingSensor, convert_hour
 
 MODES = ("stamps", "scans", "once", "stamps_once")
@@ -106,19 +105,6 @@ def test_an_error_of_only_the_sensors_clock_costs_no_label(sensor, name):
     assert_labels(sensor, 6, sensor.mode != "once")  # Daily scans cannot tell it from a shared clock.
 
 
-def upgrade_sensor(sensor, hour, next_hour, has_clips):
-    """Leave what 0.2.0 stored: its clock's error, and no history. The cloud keeps the nights that it has."""
-    sensor.power_off()
-    for table in (clip_history.HISTORY_TABLE, state.JOURNAL_TABLE):
-        sensor.machine.disk.delete(table)
-    sensor.machine.disk.put(
-        clip_migration.LABEL_TABLE, 0, state.encode_row([1, sensor.clock_error_s, b"", []])
-    )
-    for path in list(sensor.directory.iterdir()) * (not has_clips):
-        path.unlink()
-    sensor.run_wake(hour, next_hour)
-
-
 @pytest.mark.parametrize("mode", ["stamps", "once"])
 @pytest.mark.parametrize("has_clips", [False, True])
 @pytest.mark.parametrize(("before_days", "after_days"), [(0, -30), (0, 20), (1, 1)])
@@ -128,7 +114,8 @@ def test_a_step_after_an_upgrade_hides_and_misdates_no_short_leak(
     sensor = RecordingSensor(tmp_path, monkeypatch, mode)
     sensor.run_nights("QLL", get_error_s=lambda hour: before_days * DAY_S)
     sensor.cluster.radio.loss_rate = 1.0
-    upgrade_sensor(sensor, 55, 78, has_clips)
+    sensor.downgrade_state(has_clips)
+    sensor.run_wake(55, 78)
     sensor.run_nights("L", first_day=3, get_error_s=lambda hour: after_days * DAY_S)
     sensor.cluster.radio.loss_rate = 0.0
     sensor.run_nights("QQQQ", first_day=4, get_error_s=lambda hour: after_days * DAY_S)
@@ -139,6 +126,7 @@ def test_a_step_after_an_upgrade_hides_and_misdates_no_short_leak(
 
 def test_a_step_within_the_night_of_an_upgrade_does_not_count_it_twice(sensor):
     sensor.run_nights("QLL")
-    upgrade_sensor(sensor, 54.5, 56, has_clips=False)
+    sensor.downgrade_state(has_clips=False)
+    sensor.run_wake(54.5, 56)
     sensor.run_schedule({55: "L", 74: "Q", 98: "Q", 122: "Q"}, [56, 78, 102, 126], lambda hour: 3 * DAY_S)
     assert sensor.list_states() == []

@@ -2,6 +2,8 @@
 
 import sys
 import time
+from functools import cache
+from itertools import compress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -37,11 +39,15 @@ def run_import_command(
     from maskvote.cloud.state.commands import MAX_IMPORTED_LABEL_COUNT, ImportLabels, LabelRanges
     from maskvote.recordings.label_files import read_label_file
 
-    if time_zone is None:
-        time_zone = session.client.get_view("configuration", Configuration).time_zone
-    calendar = load_calendar(time_zone)
-    rows = read_label_file(file, MAX_IMPORTED_LABEL_COUNT, date_order, calendar.zone)
-    _end_open_ranges(rows, calendar)
+    @cache
+    def fetch_cluster_zone() -> str:
+        return session.client.get_view("configuration", Configuration).time_zone
+
+    time_zone = fetch_cluster_zone() if time_zone is None else time_zone
+    rows = read_label_file(file, MAX_IMPORTED_LABEL_COUNT, date_order, load_calendar(time_zone).zone)
+    rows = _omit_future_labels(rows, load_calendar(fetch_cluster_zone()))
+    if not rows.sensors:
+        raise InputError(f"every row of {file} starts in the future; check the dates")
     for note in rows.notes:
         print(note, file=sys.stderr)
     try:
@@ -100,16 +106,19 @@ def run_list_command(
     print_rows(("sensor_id", "start", "end", "label"), rows, session.is_json, is_csv)
 
 
-def _end_open_ranges(rows: "LabelFile", calendar: NightCalendar) -> None:
+def _omit_future_labels(rows: "LabelFile", calendar: NightCalendar) -> "LabelFile":
     """No crew knows tomorrow's leaks, so an end such as 2099-12-31 must not label later clips."""
-    from maskvote.field.labels import find_open_ranges
-
-    end_s = calendar.get_time_s(calendar.get_day(time.time()) + 1, 0)
-    open_indexes = find_open_ranges(rows.starts_s, rows.ends_s, rows.values, end_s).tolist()
-    for index in open_indexes:
-        rows.ends_s[index] = end_s
-    if open_indexes:
+    day_end_s = calendar.get_time_s(calendar.get_day(time.time()) + 1, 0)
+    is_kept, open_count = [True] * len(rows.values), 0
+    for index, (start_s, end_s, value) in enumerate(
+        zip(rows.starts_s, rows.ends_s, rows.values, strict=True)
+    ):
+        if value and end_s > day_end_s:
+            rows.ends_s[index], is_kept[index] = day_end_s, start_s < day_end_s
+            open_count += is_kept[index]
+    if open_count:
         message = "end in the future, and apply only up to today. A later import of them extends them."
-        rows.notes.append(f"{len(open_indexes):,} rows {message}")
-    if future_count := sum(start_s >= end_s for start_s in rows.starts_s):
-        rows.notes.append(f"{future_count:,} rows start in the future; check their dates.")
+        rows.notes.append(f"{open_count:,} rows {message}")
+    if future_count := is_kept.count(False):
+        rows.notes.append(f"{future_count:,} rows start in the future, and are skipped; check their dates.")
+    return rows._make([*(list(compress(column, is_kept)) for column in rows[:-1]), rows.notes])

@@ -8,6 +8,7 @@ from typing import Any
 
 import msgspec
 
+from maskvote.cloud.commands.open_labels import OpenLabelMigration
 from maskvote.cloud.field.service import FieldCoordinator
 from maskvote.cloud.gateways.certifier import Certifier
 from maskvote.cloud.gateways.counted_votes import find_latest_round
@@ -121,6 +122,7 @@ class CloudNode:
         self.reports = ReportService(host, self.state, credentials)
         self.field = FieldCoordinator(host, self.state, self._proposer, credentials, self.reports)
         self._heartbeats = HeartbeatMonitor(host.clock, self.log.suspect_peer)
+        self._open_labels = OpenLabelMigration(host, self.state, self._proposer, self.reports.clock)
         self.releaser = Releaser(host, self.state, self._proposer, self._stalls)
         self._adopter = ReleaseAdopter(
             host, self.anchor, self.state, self._proposer, self._publisher.sessions
@@ -144,6 +146,7 @@ class CloudNode:
         self._watchdog.start()
         self.reports.start()
         self.field.calibrator.run_check()
+        self._open_labels.run_check()
         start_scrubbing(self.host, self._repair_row)
         self._handle_log_change()
         self._apply_log_change()

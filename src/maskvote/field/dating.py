@@ -64,13 +64,17 @@ class _Scan:
         self.first_file_s = min(batch.declared_start_s for batch in batches)
         self.last_file_s = max(batch.declared_end_s for batch in batches)
         self.span_s, clock_s = self.last_file_s - self.first_file_s, MINUTE_S * batches[0].clock_minutes
-        earliest_end_s, self.end_s, self.latest_s = timeline.date_stamp(batches[0].end)
+        earliest_end_s, self.end_s, self.latest_s = timeline.date_scan(batches[0].end)
         self.earliest_s, self.start_s = 0, max(0, self.end_s - self.span_s - DAY_S)
         if not self.is_first:
-            self.earliest_s, self.start_s, _ = timeline.date_stamp(batches[0].start)
+            self.earliest_s, self.start_s, _ = timeline.date_scan(batches[0].start)
         self.offsets = self.get_offsets(self.first_file_s, self.last_file_s)
-        self.clock_offsets = range(earliest_end_s - clock_s - MINUTE_S, self.latest_s - clock_s + 1)
-        self.clock_offset_s = self.end_s - clock_s - MINUTE_S
+        self.clock_offsets = range(
+            earliest_end_s - clock_s - CLOCK_TOLERANCE_S, self.latest_s - clock_s + CLOCK_TOLERANCE_S
+        )
+        self.clock_offset_s, self.is_clock_known = self.end_s - clock_s - MINUTE_S, True
+        if 0 in self.clock_offsets[:MAX_ESTIMATE_ERROR_S]:  # Its token agrees, so the report was delayed.
+            self.clock_offset_s = 0
 
     def get_offsets(self, first_s: int, last_s: int, tolerance_s: int = FILE_TIME_TOLERANCE_S) -> range:
         """Return the offsets with which `first_s` is not too early for the bounds, nor `last_s` too late."""
@@ -86,7 +90,7 @@ def date_batches(timeline: Timeline, batches: Sequence[Batch], calendar: NightCa
     """`batches` are those of one journal, in the order of their numbers."""
     scanned = [batch for batch in batches if batch.source == BatchSource.FILE_TIMES]
     scans = [_Scan(timeline, list(group)) for _, group in groupby(scanned, attrgetter("start", "end"))]
-    scanned_dates, dates = _date_scans(scans, _list_schedule_times(scanned), calendar), []
+    scanned_dates, dates = _date_scans(scans, calendar), []
     for batch in batches:
         if batch.source == BatchSource.FILE_TIMES:
             dates.append(next(scanned_dates))
@@ -119,15 +123,19 @@ def _estimate_delay_s(earlier_dates: list[BatchDate], earliest_s: int, estimate_
     return max(0, estimate_s - max(scheduled_s, earliest_s))
 
 
-def _date_scans(
-    scans: list[_Scan], schedule_times_s: set[int], calendar: NightCalendar
-) -> Iterator[BatchDate]:
+def _date_scans(scans: list[_Scan], calendar: NightCalendar) -> Iterator[BatchDate]:
     known_offsets_s, is_late, errors = _list_known_offsets(scans), list[bool](), list[range]()
     for index, scan in enumerate(scans):
         is_known = any(offset_s in scan.offsets for offset_s in known_offsets_s[index])
         is_continued = any(is_late[-1:]) and scan.end_s - scans[index - 1].end_s < FILE_TIME_TOLERANCE_S
         is_late.append(not is_known and scan.offsets.stop > 0 and (is_continued or _is_backlog(scans, index)))
         errors.append(range(0) if is_known or is_late[-1] else scan.offsets)
+    unshifted = (
+        scan
+        for scan, known_s in zip(scans, known_offsets_s, strict=True)
+        if known_s[0] not in scan.offsets or not known_s[0]
+    )
+    schedule_times_s = _list_schedule_times([batch for scan in unshifted for batch in scan.batches])
     previous_s = previous_offset_s = 0  # of the latest batch that is not dated by its arrival
     for index, (scan, known_s) in enumerate(zip(scans, known_offsets_s, strict=True)):
         neighbors = errors[max(0, index - NEIGHBOR_SCAN_COUNT) : index]
@@ -135,7 +143,10 @@ def _date_scans(
         has_own_clock = any(
             max(scan.offsets.start, other.start) < min(scan.offsets.stop, other.stop) for other in neighbors
         )
-        offsets_s, evidence = _select_offsets(scan, known_s, previous_s, calendar), Evidence.CLOCK
+        gaps_s = (later.first_file_s - scan.last_file_s for later in scans[index + 1 : index + 2])
+        is_unfinished = scan.span_s < MIN_BACKLOG_S and any(0 < gap_s < SCHEDULE_JITTER_S for gap_s in gaps_s)
+        candidates_s = known_s[:1] if is_unfinished and known_s[0] in scan.offsets else known_s
+        offsets_s, evidence = _select_offsets(scan, candidates_s, previous_s, calendar), Evidence.CLOCK
         if is_late[index] and scan.first_file_s >= previous_s:
             offsets_s = [0] * len(offsets_s)
         elif set(offsets_s) == {None}:
@@ -144,9 +155,13 @@ def _date_scans(
         for batch, offset_s in zip(scan.batches, offsets_s, strict=True):
             if evidence and offset_s is not None and batch.declared_start_s + offset_s >= previous_s:
                 previous_s, previous_offset_s = batch.declared_start_s + offset_s, offset_s
+        # The sensor's clock may have had an offset between its measurements.
+        is_unmeasured = not scan.is_clock_known or (None in offsets_s and any(known_s))
         arrivals = _date_by_arrival(scan, offsets_s.count(None), previous_s, calendar)
         for batch, offset_s in zip(scan.batches, offsets_s, strict=True):
-            clip_times = _bound_clips(scan, batch, known_s, has_own_clock, schedule_times_s)
+            clip_times = _bound_clips(
+                scan, batch, [] if is_unmeasured else known_s, has_own_clock, schedule_times_s
+            )
             if offset_s is None:
                 yield BatchDate(*next(arrivals), clip_times, Evidence.ARRIVAL)
             else:
@@ -159,21 +174,21 @@ def _list_known_offsets(scans: list[_Scan]) -> list[list[int]]:
 
     That clock may have stepped after a clip, so its measurements on both sides of the scan count.
     """
-    is_measured = [len(scan.clock_offsets) <= FILE_TIME_TOLERANCE_S for scan in scans]
+    is_measured = [len(scan.clock_offsets) <= FILE_TIME_TOLERANCE_S + 2 * CLOCK_TOLERANCE_S for scan in scans]
     measured = [index for index, flag in enumerate(is_measured) if flag or index == len(scans) - 1]
     results = []
     for index, scan in enumerate(scans):
         stop = bisect_left(measured, index) + 1
         offsets_s = [scans[other].clock_offset_s for other in reversed(measured[max(0, stop - 2) : stop])]
-        if not any(offset_s in scan.clock_offsets for offset_s in offsets_s):
+        scan.is_clock_known = any(offset_s in scan.clock_offsets for offset_s in offsets_s)
+        if not scan.is_clock_known:
             offsets_s.insert(0, scan.clock_offset_s)
+        is_steady = max(offsets_s) - min(offsets_s) <= CLOCK_TOLERANCE_S
         offsets_s = [*dict.fromkeys(value * (abs(value) > CLOCK_TOLERANCE_S) for value in (*offsets_s, 0))]
-        if scan.is_first:  # It has no lower bound, so one clock must explain it and the next scan.
-            later = scans[index + 1 : index + 2]
+        if is_steady:
             offsets_s = [value for value in offsets_s if value in scan.offsets] or offsets_s
-            if 0 in offsets_s and any(
-                0 in item.offsets and item.clock_offset_s not in item.offsets for item in later
-            ):
+        for later in scans[index + 1 : index + 2] if scan.is_first and 0 in offsets_s else ():
+            if 0 in later.offsets and later.clock_offset_s not in later.offsets:  # The clocks are separate.
                 offsets_s = [0]
         results.append(offsets_s)
     return results
@@ -202,7 +217,12 @@ def _select_offsets(
             scan.get_offsets(batch.declared_start_s, batch.declared_end_s),
         )
         costs = {
-            offset_s: (not scan.is_expected(batch, offset_s), _get_hour_distance(start_s + offset_s, usual_s))
+            offset_s: (
+                not scan.is_expected(batch, offset_s),
+                _get_hour_distance(start_s + offset_s, usual_s),
+                start_s + offset_s < previous_s + FILE_TIME_TOLERANCE_S,
+                offset_s * bool(previous_s),
+            )
             for offset_s in candidates_s
             if offset_s in allowed and start_s + offset_s >= first_s
         }
@@ -220,10 +240,9 @@ def _guess_offsets(
     if previous_offset_s in offsets_s or not scan.offsets:
         return offsets_s
     last_start_s = scan.end_s - scan.span_s
-    usual_s = calendar.get_time_s(
-        calendar.get_night((scan.start_s + last_start_s) // 2), USUAL_RECORDING_HOUR
-    )
-    return [min(max(usual_s, scan.start_s), last_start_s) - scan.first_file_s] * len(offsets_s)
+    start_s = scan.start_s if scan.start_s <= last_start_s else max(scan.earliest_s, last_start_s - DAY_S)
+    usual_s = calendar.get_time_s(calendar.get_night((start_s + last_start_s) // 2), USUAL_RECORDING_HOUR)
+    return [min(max(usual_s, start_s), last_start_s) - scan.first_file_s] * len(offsets_s)
 
 
 def _date_by_arrival(

@@ -4,7 +4,7 @@ A position is sensor << 32 | time, which puts the ranges of all sensors on one a
 """
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 
 from maskvote.protocol.field_messages import LABEL_ROW, MAX_TIME_S, NIGHT_LENGTH_S, LabelValue, Rows
 
@@ -33,18 +33,6 @@ def get_night_labels(
         (resolved["end_s"].astype(np.int64) + night_shift_s - 1) // NIGHT_LENGTH_S + 1,
     )
     return get_label_values(resolved[np.argsort(resolved["value"])], sensors, nights)
-
-
-def find_open_ranges(
-    starts_s: ArrayLike, ends_s: ArrayLike, values: ArrayLike, day_end_s: int
-) -> NDArray[np.intp]:
-    """Return the indexes of the ranges that span `day_end_s`, except withdrawals.
-
-    An import truncates them, so that a placeholder end such as 2099-12-31 labels no later clip.
-    """
-    return np.flatnonzero(
-        np.less(starts_s, day_end_s) & np.greater(ends_s, day_end_s) & np.greater(values, 0)
-    )
 
 
 def find_label_changes(held: Rows, added: Rows) -> Rows:

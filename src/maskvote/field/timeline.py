@@ -12,6 +12,7 @@ from maskvote.protocol.reports import Stamp
 MINUTE_S = 60
 DRIFT_DIVISOR = 2000  # A sensor's counter may drift by 500 ppm.
 MAX_BURST_INTERVAL_S = 600  # between the arrivals of reports that a gateway had queued
+MAX_SLEEP_ERROR_S = 600
 
 Anchor = tuple[Stamp, int]
 
@@ -56,6 +57,21 @@ class Timeline:
         latest_s = self._get_latest_s(stamp)
         earliest_s = min(self._get_earliest_s(stamp), latest_s)
         return earliest_s, min(max(self._interpolate_time_s(stamp), earliest_s), latest_s), latest_s
+
+    def date_scan(self, stamp: Stamp) -> tuple[int, int, int]:
+        """Also trust the planned sleeps, if they add up from the last token to the next arrival."""
+        earliest_s, estimate_s, latest_s = self.date_stamp(stamp)
+        token, arrival = bisect_right(self._token_stamps, stamp) - 1, bisect_left(self._stamps, stamp)
+        if token >= 0 and arrival < len(self._stamps):
+            forward_s = self._earliest_s[token] + _get_duration_s(self._token_stamps[token], stamp)
+            backward_s = self._latest_s[arrival] - _get_duration_s(stamp, self._stamps[arrival])
+            if (
+                max(forward_s, backward_s, estimate_s) - min(forward_s, backward_s, estimate_s)
+                < MAX_SLEEP_ERROR_S
+            ):
+                earliest_s = max(earliest_s, estimate_s - MAX_SLEEP_ERROR_S)
+                latest_s = min(latest_s, estimate_s + MAX_SLEEP_ERROR_S)
+        return earliest_s, estimate_s, latest_s
 
     def _get_earliest_s(self, stamp: Stamp) -> int:
         stamps, earliest_s = self._token_stamps, 0

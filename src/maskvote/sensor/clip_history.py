@@ -53,7 +53,7 @@ class ClipRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class ClipHistory:
     """`clips` has the listed and the kept deleted clips, and all other sequences follow its order.
 
-    If `import_offset_s` is set, a journal's first scan imports its clips, whose clock was that far ahead.
+    If `import_offset_s` is set, a journal's first scan imports its old clips, less that clock error.
     With `can_power_off`, a stamped clip is reported at once, since only a token of its own boot dates it.
     """
 
@@ -217,7 +217,8 @@ class ClipHistory:
         age_s = compute_capture_age_s(stamp, uptime_s)
         if age_s is not None and (capture := journal.get_stamp(age_s)).minutes >= 0:
             return self._create_arrival(BatchSource.STAMPS, capture, capture, file.time_s)
-        if journal.last_scan == UNKNOWN_STAMP and self.import_offset_s is not None:
+        is_recent = 0 <= self._host.schedule_clock.get_time_s() - file.time_s < 60 * DAY_MINUTES
+        if journal.last_scan == UNKNOWN_STAMP and self.import_offset_s is not None and not is_recent:
             time_s = file.time_s - self.import_offset_s
             return self._create_arrival(BatchSource.IMPORT_WITH_ALARMS, UNKNOWN_STAMP, UNKNOWN_STAMP, time_s)
         return self._create_arrival(BatchSource.FILE_TIMES, now, journal.last_scan, file.time_s)

@@ -11,13 +11,7 @@ from maskvote.cloud.field.tables import LABELS, get_calendar
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.commands import ImportLabels
 from maskvote.errors import InputError
-from maskvote.field.labels import (
-    compact_labels,
-    compute_strata,
-    find_label_changes,
-    find_open_ranges,
-    resolve_labels,
-)
+from maskvote.field.labels import compact_labels, compute_strata, find_label_changes, resolve_labels
 from maskvote.protocol.field_messages import (
     LABEL_ROW,
     MAX_SENSOR_LABEL_COUNT,
@@ -75,16 +69,25 @@ def build_label_rows(command: ImportLabels, indexes: dict[str, int]) -> Rows:
 
 
 def apply_date_limits(state: ClusterState, rows: Rows, now_s: float) -> None:
-    """Refuse a placeholder start, and truncate the open ranges of `rows` in place to the day of `now_s`."""
+    """Refuse a placeholder or future start, and truncate `rows` in place to the day of `now_s`."""
     min_start_s = int(MIN_LABEL_START.timestamp())
     if len(invalid := np.flatnonzero((rows["start_s"] < min_start_s) & (rows["value"] > 0))):
         raise InputError(
             f"starts_s[{invalid[0]}] is {rows['start_s'][invalid[0]]}, expected at least {min_start_s}; "
             f"a start before {MIN_LABEL_START.year} is a placeholder for a missing date"
         )
+    day_end_s, is_label = get_day_end_s(state, now_s), rows["value"] > 0
+    if len(invalid := np.flatnonzero((rows["start_s"] >= day_end_s) & is_label)):
+        raise InputError(
+            f"starts_s[{invalid[0]}] is {rows['start_s'][invalid[0]]}, expected less than {day_end_s}, "
+            "the end of today by the cloud's clocks; import a range once it has started"
+        )
+    rows["end_s"][is_label & (rows["end_s"] > day_end_s)] = day_end_s
+
+
+def get_day_end_s(state: ClusterState, time_s: float) -> int:
     calendar = get_calendar(state)
-    day_end_s = min(calendar.get_time_s(calendar.get_day(now_s) + 1, 0), MAX_TIME_S)
-    rows["end_s"][find_open_ranges(rows["start_s"], rows["end_s"], rows["value"], day_end_s)] = day_end_s
+    return min(calendar.get_time_s(calendar.get_day(time_s) + 1, 0), MAX_TIME_S)
 
 
 def resolve_import(state: ClusterState, rows: Rows, names: list[str]) -> ResolvedImport:
