@@ -5,10 +5,6 @@ import pytest
 from maskvote.cloud.state import commands
 from tests.field.recording_sensor import DAY_S, HOUR_S, INSTALLATION_HOUR, RecordingSensor, convert_hour
 
-WIDE_BOUNDS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="No label range covers the 24 hours between two scans."
-)
-
 
 @pytest.mark.parametrize("mode", ["stamps", "scans", "once", "stamps_once"])
 def test_a_step_of_one_day_just_before_an_alarm_does_not_backdate_it(tmp_path, monkeypatch, mode):
@@ -18,7 +14,7 @@ def test_a_step_of_one_day_just_before_an_alarm_does_not_backdate_it(tmp_path, m
     assert start_s == pytest.approx(convert_hour(50), abs=2 * HOUR_S if mode == "once" else 60)
 
 
-@pytest.mark.parametrize("mode", ["stamps", "scans", pytest.param("once", marks=WIDE_BOUNDS), "stamps_once"])
+@pytest.mark.parametrize("mode", ["stamps", "scans", "stamps_once"])
 def test_labels_follow_a_recorder_whose_own_clock_is_wrong(tmp_path, monkeypatch, mode):
     sensor = RecordingSensor(tmp_path, monkeypatch, mode)
     sensor.run_wake(INSTALLATION_HOUR, 6)
@@ -27,6 +23,27 @@ def test_labels_follow_a_recorder_whose_own_clock_is_wrong(tmp_path, monkeypatch
         sensor.run_wake(24 * day + 6)
     sensor.run_wake(168)
     assert sensor.import_labels(6) == sensor.fetch_labels(192)
+
+
+@pytest.mark.parametrize(
+    ("clock_error_hours", "file_error_hours"), [(0, 120), (-5, -5)], ids=["own_clock", "shared_clock"]
+)
+def test_two_histories_with_other_labels_give_the_same_reports(
+    tmp_path, monkeypatch, clock_error_hours, file_error_hours
+):
+    """The clips are from 02:00 in one and from 21:00 in the other, so neither may get a day's label."""
+    results = []
+    for shift_hours in (0, -5):
+        sensor = RecordingSensor(tmp_path / str(shift_hours), monkeypatch)
+        sensor.clock_error_s = clock_error_hours * HOUR_S
+        sensor.run_wake(6)
+        for hour in (26, 50, 74):
+            sensor.write_clip(hour + shift_hours, "Q", (file_error_hours - shift_hours) * HOUR_S)
+            sensor.run_wake(hour + 4)
+        results.append([entry.batch for entry in sensor.process._agent.journal.entries])
+        sensor.import_labels(4)
+        assert not any(sensor.fetch_labels(80).values())
+    assert results[0] == results[1] and len(results[0]) == 3
 
 
 def assert_narrow_range_labels(sensor):

@@ -3,6 +3,7 @@
 import time
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from maskvote.cloud.api import preparation
@@ -110,3 +111,21 @@ def test_the_evaluation_counts_locally_labelled_clips(tmp_path, monkeypatch, is_
         sensor.import_labels(2)
     sensor.fetch_labels(31)
     assert evaluate_release(sensor.cluster.clouds[0].node.field.take_snapshot()).fleet.clip_count == 2
+
+
+def test_the_evaluation_follows_the_labels_within_a_batch_and_omits_voted_clips(tmp_path, monkeypatch):
+    def count_clips(hour):
+        sensor.fetch_labels(hour)
+        return evaluate_release(sensor.cluster.clouds[0].node.field.take_snapshot()).fleet.clip_count
+
+    sensor = RecordingSensor(tmp_path, monkeypatch, "stamps")
+    sensor.run_schedule({23: "Q", 25: "Q", 26: "Q"}, [6, 30])
+    sensor.import_labels(1)
+    assert count_clips(31) == 1
+    (sensor.directory / "labels.csv").write_text("path,label\n25.wav,no_leak\n26.wav,leak\n")
+    assert count_clips(34) == 3
+    sensor.process._history.record_vote(np.array([0, 2]))
+    assert count_clips(37) == 1
+    sensor.power_off()
+    (sensor.directory / "labels.csv").unlink()
+    assert count_clips(40) == 0

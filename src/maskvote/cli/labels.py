@@ -45,7 +45,7 @@ def run_import_command(
 
     time_zone = fetch_cluster_zone() if time_zone is None else time_zone
     rows = read_label_file(file, MAX_IMPORTED_LABEL_COUNT, date_order, load_calendar(time_zone).zone)
-    rows = _omit_future_labels(rows, load_calendar(fetch_cluster_zone()))
+    _omit_future_labels(rows, load_calendar(fetch_cluster_zone()))
     if not rows.sensors:
         raise InputError(f"every row of {file} starts in the future; check the dates")
     for note in rows.notes:
@@ -106,7 +106,7 @@ def run_list_command(
     print_rows(("sensor_id", "start", "end", "label"), rows, session.is_json, is_csv)
 
 
-def _omit_future_labels(rows: "LabelFile", calendar: NightCalendar) -> "LabelFile":
+def _omit_future_labels(rows: "LabelFile", calendar: NightCalendar) -> None:
     """No crew knows tomorrow's leaks, so an end such as 2099-12-31 must not label later clips."""
     day_end_s = calendar.get_time_s(calendar.get_day(time.time()) + 1, 0)
     is_kept, open_count = [True] * len(rows.values), 0
@@ -121,4 +121,5 @@ def _omit_future_labels(rows: "LabelFile", calendar: NightCalendar) -> "LabelFil
         rows.notes.append(f"{open_count:,} rows {message}")
     if future_count := is_kept.count(False):
         rows.notes.append(f"{future_count:,} rows start in the future, and are skipped; check their dates.")
-    return rows._make([*(list(compress(column, is_kept)) for column in rows[:-1]), rows.notes])
+    for column in rows[:-1]:
+        column[:] = list(compress(column, is_kept))  # type: ignore[arg-type]

@@ -26,7 +26,8 @@ from maskvote.sensor.local_clips import ClipFile, ListedClip, build_clip_set, co
 from maskvote.sensor.reporter import URGENT_BATCH_COUNT, Reporter, is_suspect
 from maskvote.sensor.stamp_files import IMPORT_STAMPS, compute_capture_age_s, read_stamp
 
-HISTORY_TABLE = "clip_history"
+HISTORY_TABLE, VOTED_TIMES_KEY = "clip_history", 2**62  # above the key of any clip
+MAX_VOTED_CLIP_COUNT = 4096
 # A new release scores the batches of the alarm rule's nights again, and those that `evaluate` uses.
 RESCORED_NIGHT_COUNT, EVALUATED_NIGHT_COUNT, MAX_RESCORED_BATCH_COUNT = 16, 90, 256
 # Deleted clips are kept while their batch would be scored again, within these counts.
@@ -63,7 +64,9 @@ class ClipHistory:
         self._host, self._journal, self._reporter = host, journal, reporter
         self._directory, self._feature_version = directory, feature_version
         decode = msgspec.msgpack.Decoder(ClipRecord).decode
-        self._records = {key: decode(value) for key, value in scan_intact_rows(host.store, HISTORY_TABLE)[0]}
+        rows = dict(scan_intact_rows(host.store, HISTORY_TABLE)[0])
+        self._voted_times_s = np.frombuffer(rows.pop(VOTED_TIMES_KEY, b""), "<i8")
+        self._records = {key: decode(value) for key, value in rows.items()}
         self._listing: list[ListedClip] | None = None
         self.import_offset_s: int | None = None
         self.can_power_off = False
@@ -88,16 +91,26 @@ class ClipHistory:
         imported = np.array([self._get_imported_label(self._records[key]) for key in self._keys], np.uint8)
         return np.where(self.is_listed & (imported != LabelValue.UNKNOWN), imported, self.clips.label_values)
 
+    def record_vote(self, rows: NDArray[np.intp]) -> None:
+        """The labelled clips of `rows` no longer count in the outcomes, since a release trains on them."""
+        times_s = self.clips.times_s[rows[self.get_label_values()[rows] > 0]]
+        self._voted_times_s = np.union1d(self._voted_times_s, times_s)[-MAX_VOTED_CLIP_COUNT:].astype("<i8")
+        self._host.store.put(HISTORY_TABLE, VOTED_TIMES_KEY, self._voted_times_s.tobytes())
+
     def update_journal(self, release: int, scores: Sequence[tuple[int, bool]]) -> None:
         """Add the batches that are due, and score recent ones again. `scores` are (bin, is_uncertain)."""
         journal, rows_by_batch = self._journal, defaultdict[int | None, list[int]](list)
         records = [self._records[key] for key in self._keys]
+        is_unused = ~np.isin(self.clips.times_s, self._voted_times_s)
         for row, record in enumerate(records):
             rows_by_batch[self._get_batch_number(record)].append(row)
 
         def score_rows(number: int, batch: Batch, rows: Sequence[int]) -> Batch:
             labels = [
-                self._get_imported_label(records[row]) or int(self.clips.label_values[row])
+                int(
+                    is_unused[row]
+                    and (self._get_imported_label(records[row]) or self.clips.label_values[row])
+                )
                 for row in (() if journal.has_uniform_label(number) else rows)
             ]
             return batching.score_batch(batch, [scores[row] for row in rows], labels)
@@ -136,6 +149,7 @@ class ClipHistory:
 
     def repair_row(self, key: int) -> None:
         self._save_record(key, self._records.get(key))
+        self.record_vote(np.zeros(0, np.intp))
 
     def _get_batch_number(self, record: ClipRecord) -> int | None:
         return record.batch_number if record.journal_id == self._journal.journal_id else None

@@ -11,7 +11,7 @@ from maskvote.protocol.reports import MAX_FILE_TIME_S, UNKNOWN_STAMP, BatchSourc
 from maskvote.runtime.migrations import migrate_table
 from maskvote.runtime.store import Store, scan_intact_rows
 from maskvote.sensor.batching import Arrival
-from maskvote.sensor.clip_history import HISTORY_TABLE, ClipRecord
+from maskvote.sensor.clip_history import HISTORY_TABLE, VOTED_TIMES_KEY, ClipRecord
 from maskvote.sensor.local_clips import ClipFile
 from maskvote.sensor.state import IMPORT_OFFSET_TABLE, decode_row, encode_row
 
@@ -46,7 +46,8 @@ def migrate_clips(store: Store) -> None:
         rows = scan_intact_rows(store, table)[0]
         return decode_row(rows[0][1], row_type) if rows else row_type()
 
-    labels = (load_row(LABEL_TABLE, list) or [0, b""])[1]
+    _, labels, *fields = load_row(LABEL_TABLE, list) or [0, b""]
+    voted_times_s = next((field for field in fields if isinstance(field, list)), [])
     if isinstance(labels, int):  # 0.2.0 had its clock's error here, and no history of its clips.
         store.put(IMPORT_OFFSET_TABLE, store.scan(LABEL_TABLE)[0][0], encode_row(labels))
         labels = b""
@@ -68,6 +69,8 @@ def migrate_clips(store: Store) -> None:
         return msgspec.msgpack.encode(ClipRecord(clip.file, arrival, migrated_label=label))
 
     migrate_table(store, HISTORY_TABLE, [convert_record])
+    if voted_times_s:
+        store.put(HISTORY_TABLE, VOTED_TIMES_KEY, np.array(voted_times_s, "<i8").tobytes())
     for table in OBSOLETE_TABLES:
         store.delete(table)
 
