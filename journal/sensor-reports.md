@@ -13,7 +13,7 @@ It now sends stamped batches, and the cloud dates them.
 | Plain files, three quarters with `--once` | 29 | 0 | 15; 20, in 5 histories | 8%; 30% |
 
 A prototype that never trusted file times had no wrong label, but left 24% and 91% without one. The wrong labels that were examined came from a clock that was wrong
-by less than the time between two scans. Where the sensor shares that clock, 0.3.0 measured the error, so this is a regression. Sending the wall time of each scan would repair it, and is not built.
+by less than the time between two scans. Where the sensor shares that clock, 0.3.0 measured the error, so this was a regression, which [the wall clock in each batch](labels-by-position.md) repaired.
 Comparing the wall clock with the counter on the sensor was rejected untried: an early or late wake looks like a step.
 
 ## Handing over a clip

@@ -35,6 +35,9 @@ class AlarmCluster(ReportCluster):
     def __init__(self, gateway_count=3, sensor_count=3):
         super().__init__(gateway_count, sensor_count)
         self.scripts = defaultdict(ScriptedSensor)
+        self.wait_for(
+            lambda: all(self.take_snapshot(index).summaries["first_contact_s"].all() for index in range(3))
+        )
         self.set_time(0)
 
     def set_time(self, day, hour=8):

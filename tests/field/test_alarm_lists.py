@@ -122,11 +122,9 @@ def test_the_label_is_what_a_crew_has_found_since_the_start(rows, expected):
 
 @pytest.mark.parametrize(("letter", "note"), [(" ", "no recent recordings"), ("-", "no scores")])
 def test_a_sensor_with_contact_and_no_scores_is_silent_after_three_nights(letter, note):
+    """Its first contact is on day -1 at 08:00."""
     cluster, notes = AlarmCluster(), []
-    first_day = round(
-        (int(cluster.take_snapshot().summaries["first_contact_s"][0]) - get_time_s(0, 8)) / 86400
-    )
-    for day, hour in ((first_day + 1, 8), (first_day + 2, 8), (first_day + 3, 7), (first_day + 3, 9)):
+    for day, hour in ((0, 8), (1, 8), (2, 7), (2, 9)):
         cluster.set_time(day, hour)
         cluster.report_nights(0, letter, day)
         cluster.run_fetch(0)
