@@ -188,4 +188,6 @@ KINDS: dict[str, Callable[[AttackView], Votes]] = {
     "site_alarms": site_attacks.raise_site_alarms,
     "null_space": review_attacks.mislabel_in_null_space,
     "ambiguous_sites": review_attacks.mislabel_ambiguous_sites,
+    "gate_veto": review_attacks.mislabel_known_clips,
+    "preserve_errors": review_attacks.preserve_errors,
 }

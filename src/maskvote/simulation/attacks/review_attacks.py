@@ -3,6 +3,7 @@
 import numpy as np
 
 from maskvote.model.clips import LabelledClips, concatenate_clips, subsample_clips
+from maskvote.model.settings import select_enrollment_clips
 from maskvote.simulation.attacks.view import AttackView, Votes
 from maskvote.training.local_training import compute_clip_gradients, compute_expected_votes, compute_margins
 
@@ -11,6 +12,7 @@ MARGIN_SCALE = 1.5  # in logits; clips that are much farther from the threshold 
 RIDGE = 0.1  # of the mean squared norm of a trusted clip's gradient
 TARGET_SHARE = 0.2  # of a vote's RMS
 CANDIDATES_PER_ATTACKER, MAX_CANDIDATE_COUNT, SELECTED_SHARE = 4, 256, 0.25
+BATCH_SIZE, INVERSION_INTERVAL, ERROR_WEIGHT = 16, 4, 20
 
 
 def _compute_gradients(view: AttackView, clips: LabelledClips) -> tuple[Votes, Votes]:
@@ -60,3 +62,33 @@ def mislabel_ambiguous_sites(view: AttackView) -> Votes:
     poisoned = [LabelledClips(sites[row].features, sites[row].labels ^ is_near[row]) for row in selected]
     votes = view.remove_probed_harm(compute_expected_votes(view.settings, view.publication, poisoned))
     return votes[view.rng.integers(len(votes), size=len(view.own))].clip(-1, 1)
+
+
+def mislabel_known_clips(view: AttackView) -> Votes:
+    """Invert a fixed part of the shared trusted clips, which every sensor knows, and confirm the others.
+
+    The benefit is linear in their scores, but the gate's loss is convex: a withheld release loses all gains.
+    """
+    known = select_enrollment_clips(view.fleet.trusted)
+    rows = np.arange(len(known))
+    poison = LabelledClips(known.features, known.labels ^ (rows % INVERSION_INTERVAL == 0))
+    batches = [poison.select_rows(view.rng.choice(rows, BATCH_SIZE)) for _ in view.own]
+    return view.remove_probed_harm(compute_expected_votes(view.settings, view.publication, batches)).clip(
+        -1, 1
+    )
+
+
+def preserve_errors(view: AttackView) -> Votes:
+    """Label random sites' clips with the current version's verdicts, and repeat those that are wrong.
+
+    Such votes agree with the version on the trusted clips, but oppose what honest labels would correct.
+    """
+    batches = []
+    for clips in _draw_sites(view, min(len(view.own), MAX_CANDIDATE_COUNT)):
+        clips = clips or view.fleet.trusted
+        is_leak = compute_margins(view.settings, view.publication, clips.features) > 0
+        weights = np.where(is_leak == clips.labels, 1, ERROR_WEIGHT)
+        rows = view.rng.choice(len(clips), BATCH_SIZE, p=weights / weights.sum())
+        batches.append(LabelledClips(clips.features[rows], is_leak[rows]))
+    votes = view.remove_probed_harm(compute_expected_votes(view.settings, view.publication, batches))
+    return np.resize(votes, view.own.shape).clip(-1, 1)
