@@ -33,4 +33,4 @@ the fourth costs 1.9 s of radio per sensor in place of 1.7 s.
 No queue can meet that longest sleep: 2.9 h of downloads in 4.3 h are 67% of the channel before any retry or poll, and the limit is 50%. The only
 other way is to lengthen the sleep, to 8.8 h here and by 9 to 34% for five drawn fleets of 200,000. That was rejected, because no sensor would get any release
 sooner, and without a failover every rollback would take that much longer. The queue was [changed again](bug-queue-overloads-channel.md) later.
-`test_the_longest_sleep_has_room_for_a_rollout_after_a_failover` is an expected failure.
+The sleep was [lengthened after all](duty-cycle.md#rollouts-after-a-failover).

@@ -1,0 +1,40 @@
+# The gateways' duty cycle
+
+**Problem.** The gateway of 7,000 sensors transmitted for 24% of its worst hour, and unlicensed bands allow 10%. The limit must hold in every hour,
+also across a crash loop, an old or empty disk, and a clock step.
+
+## The limiter
+
+| Option | Result |
+|---|---|
+| A sliding window on disk | Not built. It allows the full 10%, and a burst of 360 s. But an old disk looks current, so each restore can add a whole allowance |
+| Silence for an hour after each start | Not built. It withholds alarms and votes for that hour |
+| Reservations at the cloud or the partner | Not built. A gateway without backhaul could not acknowledge reports |
+| **A token bucket that starts empty** | It needs no state, since a restart only loses credit. With 360 s of credit it sustains 9%, and a burst of 32 s |
+
+Tokens are intervals of time, not a level, because the simulator delivers a failed-over sensor's request after later ones. Each interval is spent once, in any order.
+
+A suppressed reply is silent, since a "retry later" reply costs as much as a poll's. A hello is not authenticated, so an alarm's hello has no priority over
+another sensor's. After a flood that names its sensor, it shares the lowest priority with that flood.
+
+## The plan
+
+Estimates with broadcast, for the district sizes of seed 1:
+
+| Fleet | Period without a duty cycle | With 10% | Hours |
+|---|---|---|---|
+| 200,000 sensors, 70 rounds | 150 s | 230 s | 6.4 |
+| The same with 25 review rounds and 255-byte datagrams | 190 s | 510 s | 15.8 |
+| 1,000,000 sensors, likewise | refused | 630 s | 23.0 |
+
+The downloads of versions and teachers at the largest gateway now set the period.
+
+## Rollouts after a failover
+
+The poll interval now has room for both districts of a gateway, which [was rejected](bug-late-rollback.md) while all releases went by unicast. Two more changes were needed.
+Polls fill their interval evenly, or a rollback would find half of it unused. And a sensor skips its poll for its slot only if a failover leaves room:
+without that, 2,156 of 6,000 sensors missed a rollback shortly before a schedule's end.
+
+Two districts of 2,000 sensors on one gateway, by unicast with 10% loss: 99% held the release after about 9.1 h, with a longest sleep of 11.8 h. The worst hour was 9.7%.
+
+Refusing every plan whose rollout exceeds 11 h was tried. It refused any gateway of over about 4,000 sensors without broadcast, so such a plan now prints its longer time.
