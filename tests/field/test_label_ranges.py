@@ -33,10 +33,8 @@ def test_the_api_refuses_placeholder_starts_and_truncates_open_ranges(
         cluster.run("configure", "--time-zone", "Asia/Tokyo")
         with pytest.raises(InputError, match=r"starts_s\[1\] is 0, .* before 2002"):
             client.run_command(ImportLabels(names, LabelRanges([START_S, 0], ends_s, [1, 1])))
-        with pytest.raises(InputError, match=r"starts_s\[1\] is 4102358399, .* once it has started"):
-            client.run_command(
-                ImportLabels(names, LabelRanges([START_S, PLACEHOLDER_END_S - 1], ends_s, [1, 1]))
-            )
+        with pytest.raises(InputError, match=r"starts_s\[1\] is 4000000000, .* once it has started"):
+            client.run_command(ImportLabels(names, LabelRanges([START_S, 4_000_000_000], ends_s, [1, 1])))
         assert client.get_json("labels") == []
 
         request_time_s = time.time()
@@ -49,15 +47,15 @@ def test_the_api_refuses_placeholder_starts_and_truncates_open_ranges(
         assert client.get_json("labels") == []
 
 
-def test_the_command_skips_the_rows_that_start_in_the_future(tmp_path, capsys):
+def test_the_command_skips_the_long_rows_that_start_in_the_future(tmp_path, capsys):
     path, text = tmp_path / "orders.csv", "sensor_id,start,end,label\ns0-0,2099-01-01,2099-12-31,no_leak\n"
     with RunningCluster(tmp_path / "cluster") as cluster:
         path.write_text(text)
         with pytest.raises(InputError, match="starts in the future"):
             cluster.run("labels", "import", path)
-        path.write_text(text + "s0-1,2024-01-01,2024-01-02,leak\n")
+        path.write_text(text + "s0-1,2099-01-01,2099-01-02,leak\n")
         cluster.run("labels", "import", path)
-        assert "1 rows start in the future, and are skipped" in capsys.readouterr().err
+        assert "1 rows of over 31 days start in the future, and are skipped" in capsys.readouterr().err
         assert [row["sensor_id"] for row in cluster.client.get_json("labels")] == ["s0-1"]
 
 
@@ -68,7 +66,7 @@ def upgraded_cluster(monkeypatch):
     return AlarmCluster()
 
 
-@pytest.mark.parametrize(("first_day", "last_day"), [(-9, 0), (-9, 26_000), (2, 9)])
+@pytest.mark.parametrize(("first_day", "last_day"), [(-9, 0), (-9, 26_000), (2, 26_000)])
 def test_a_stored_open_range_does_not_label_a_later_alarm(upgraded_cluster, first_day, last_day):
     cluster = upgraded_cluster
     cluster.import_labels((0, first_day, last_day, LabelValue.NO_LEAK))
@@ -82,7 +80,7 @@ def test_a_stored_open_range_does_not_label_a_later_alarm(upgraded_cluster, firs
 def test_cloud_clocks_that_are_behind_end_no_stored_range(upgraded_cluster):
     cluster = upgraded_cluster
     cluster.import_labels((0, -9, 0, LabelValue.LEAK))
-    cluster.set_time(-5)
+    cluster.set_time(-50)
     restart_machines(*cluster.clouds)
     cluster.scheduler.run_for(60)
     assert len(cluster.take_snapshot().labels) == 1

@@ -47,7 +47,7 @@ def run_import_command(
     rows = read_label_file(file, MAX_IMPORTED_LABEL_COUNT, date_order, load_calendar(time_zone).zone)
     _omit_future_labels(rows, load_calendar(fetch_cluster_zone()))
     if not rows.sensors:
-        raise InputError(f"every row of {file} starts in the future; check the dates")
+        raise InputError(f"every row of {file} starts in the future and exceeds 31 days; check the dates")
     for note in rows.notes:
         print(note, file=sys.stderr)
     try:
@@ -108,18 +108,24 @@ def run_list_command(
 
 def _omit_future_labels(rows: "LabelFile", calendar: NightCalendar) -> None:
     """No crew knows tomorrow's leaks, so an end such as 2099-12-31 must not label later clips."""
+    from maskvote.protocol.field_messages import MAX_PLANNED_RANGE_S
+
     day_end_s = calendar.get_time_s(calendar.get_day(time.time()) + 1, 0)
-    is_kept, open_count = [True] * len(rows.values), 0
+    is_kept, open_count, planned_count = [True] * len(rows.values), 0, 0
     for index, (start_s, end_s, value) in enumerate(
         zip(rows.starts_s, rows.ends_s, rows.values, strict=True)
     ):
-        if value and end_s > day_end_s:
+        if start_s >= day_end_s and end_s - start_s <= MAX_PLANNED_RANGE_S:
+            planned_count += 1
+        elif value and end_s > day_end_s:
             rows.ends_s[index], is_kept[index] = day_end_s, start_s < day_end_s
             open_count += is_kept[index]
     if open_count:
         message = "end in the future, and apply only up to today. A later import of them extends them."
         rows.notes.append(f"{open_count:,} rows {message}")
+    if planned_count:
+        rows.notes.append(f"{planned_count:,} rows start in the future; check their dates.")
     if future_count := is_kept.count(False):
-        rows.notes.append(f"{future_count:,} rows start in the future, and are skipped; check their dates.")
+        rows.notes.append(f"{future_count:,} rows of over 31 days start in the future, and are skipped.")
     for column in rows[:-1]:
         column[:] = list(compress(column, is_kept))  # type: ignore[arg-type]

@@ -14,6 +14,7 @@ from maskvote.errors import InputError
 from maskvote.field.labels import compact_labels, compute_strata, find_label_changes, resolve_labels
 from maskvote.protocol.field_messages import (
     LABEL_ROW,
+    MAX_PLANNED_RANGE_S,
     MAX_SENSOR_LABEL_COUNT,
     MAX_TIME_S,
     MIN_LABEL_START,
@@ -69,7 +70,7 @@ def build_label_rows(command: ImportLabels, indexes: dict[str, int]) -> Rows:
 
 
 def apply_date_limits(state: ClusterState, rows: Rows, now_s: float) -> None:
-    """Refuse a placeholder or future start, and truncate `rows` in place to the day of `now_s`."""
+    """Refuse placeholder dates, and truncate the started `rows` in place to the day of `now_s`."""
     min_start_s = int(MIN_LABEL_START.timestamp())
     if len(invalid := np.flatnonzero((rows["start_s"] < min_start_s) & (rows["value"] > 0))):
         raise InputError(
@@ -77,12 +78,13 @@ def apply_date_limits(state: ClusterState, rows: Rows, now_s: float) -> None:
             f"a start before {MIN_LABEL_START.year} is a placeholder for a missing date"
         )
     day_end_s, is_label = get_day_end_s(state, now_s), rows["value"] > 0
-    if len(invalid := np.flatnonzero((rows["start_s"] >= day_end_s) & is_label)):
+    is_future, is_long = rows["start_s"] >= day_end_s, rows["end_s"] - rows["start_s"] > MAX_PLANNED_RANGE_S
+    if len(invalid := np.flatnonzero(is_future & is_long & is_label)):
         raise InputError(
-            f"starts_s[{invalid[0]}] is {rows['start_s'][invalid[0]]}, expected less than {day_end_s}, "
-            "the end of today by the cloud's clocks; import a range once it has started"
+            f"starts_s[{invalid[0]}] is {rows['start_s'][invalid[0]]}, which is after today, and the range "
+            f"exceeds {MAX_PLANNED_RANGE_S} s; import it once it has started"
         )
-    rows["end_s"][is_label & (rows["end_s"] > day_end_s)] = day_end_s
+    rows["end_s"][is_label & ~is_future & (rows["end_s"] > day_end_s)] = day_end_s
 
 
 def get_day_end_s(state: ClusterState, time_s: float) -> int:

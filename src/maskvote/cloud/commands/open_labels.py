@@ -1,6 +1,8 @@
-"""Ends the label ranges that a release before 0.4.0 has stored with an end in the future."""
+"""Ends the label ranges that a release before 0.4.0 has stored with a placeholder end."""
 
 from functools import partial
+
+import numpy as np
 
 from maskvote.cloud.commands.label_import import (
     ResolvedImport,
@@ -14,7 +16,7 @@ from maskvote.cloud.reports.cluster_clock import ClusterClock
 from maskvote.cloud.rounds.proposer import Proposer
 from maskvote.cloud.state.cluster_state import Change, ClusterState
 from maskvote.cloud.state.report_keys import get_report_key_table
-from maskvote.protocol.field_messages import MAX_TIME_S, LabelValue
+from maskvote.protocol.field_messages import MAX_PLANNED_RANGE_S, MAX_TIME_S, LabelValue
 from maskvote.runtime.host import Host
 
 CHECK_INTERVAL_S = 3.0
@@ -38,7 +40,8 @@ class OpenLabelMigration:
             return
         self._checked_hashes, held = hashes, LABELS.read_rows(state)
         now_s = self._clock.get_time_s()
-        rows = held[(held["end_s"] > get_day_end_s(state, now_s)) & (held["value"] != LabelValue.UNKNOWN)]
+        starts_s = np.maximum(held["start_s"].astype(np.int64), get_day_end_s(state, now_s))
+        rows = held[(held["end_s"] > starts_s + MAX_PLANNED_RANGE_S) & (held["value"] != LabelValue.UNKNOWN)]
         if len(rows):  # If the clocks are behind, the import's own time prevents the loss of past labels.
             record = state.get_record(int(rows["entry"].max()))
             rows["start_s"] = get_day_end_s(state, max(now_s, record.time_s if record else 0))
