@@ -29,6 +29,19 @@ Estimates with broadcast, for the district sizes of seed 1:
 
 The downloads of versions and teachers at the largest gateway now set the period.
 
+## The plan against the meter
+
+`scenarios/load/largest_district.toml`, seed 3014, with broadcast, by `benchmarks.gateway_airtime`:
+
+| Phase | Hours: planned, metered | Gateway's duty cycle: planned, metered |
+|---|---|---|
+| First contact | 1.5, 1.56 | 7.0%, 7.4% |
+| Rounds | 3.7, 3.85 | 8.9%, 8.7% |
+| Rollout | 0.32, 0.28 | 2.2%, 5.1% |
+
+A sensor spent 1.26 s, against 1.3 planned. The rounds leave no margin where the largest gateway has a small partner: 308 replies were suppressed, and 4 rounds delayed.
+With that gateway and the leader killed after the first window, the rollout took 3.1 h, and a sensor 1.83 s. The worst hour was 9.65% in both runs.
+
 ## Rollouts after a failover
 
 The poll interval now has room for both districts of a gateway, which [was rejected](bug-late-rollback.md) while all releases went by unicast. Two more changes were needed.
