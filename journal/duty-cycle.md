@@ -51,3 +51,8 @@ without that, 2,156 of 6,000 sensors missed a rollback shortly before a schedule
 Two districts of 2,000 sensors on one gateway, by unicast with 10% loss: 99% held the release after about 9.1 h, with a longest sleep of 11.8 h. The worst hour was 9.7%.
 
 Refusing every plan whose rollout exceeds 11 h was tried. It refused any gateway of over about 4,000 sensors without broadcast, so such a plan now prints its longer time.
+
+## A power cut
+
+`scenarios/load/power_cut.toml`, seed 3011: of 25,000 sensors that reboot within one second, half had a reply after 1.5 h, 99% after 6.7 h, and all after 10.9 h.
+The gateway's worst hour was 9.77%, and a sensor's 16.2 s. The run cost a sensor 4.1 s, against 1.2 planned without faults or losses, and 15 of its 24 rounds were delayed.
