@@ -55,3 +55,20 @@ its budget, but a long outage then fills its ledger, and it is silent until it h
 
 Later fixes: [a forged gateway clock](bug-forged-clock-exceeds-budget.md), [power cuts during a wake](bug-power-cuts-fill-ledger.md) and
 [a restored disk](bug-restored-sensor-disk.md).
+
+## A ledger that a microcontroller can hold
+
+The ledger had up to three copies of its charges, each with two snapshots. Four mechanisms bounded a wasteful gateway: an allowance, a reserve,
+update checks and a lag monitor. Now each gateway has 33 slots of 4 minutes, its own share of the budget and its own partial download, and one checkpoint serves all clocks.
+
+| Option | Result |
+|---|---|
+| A token bucket | Not built. Its size plus an hour's refill must fit the budget, so a short schedule could not use the whole hour |
+| Only running time, without the clock and usage sections | Built, and about 100 lines shorter. A device that powers off needed up to 65 s of uptime per idle wake and 131 s per vote, and a restored disk got a second budget. Undone |
+| Snapshots that expire by a count of bytes | Charges lasted for hours and left the wrong gateway's account. Replaced by moving the ledger's time |
+| A larger share for as long as the other gateway has failed | A liar held 96% of the budget for a day. The extra share now ends when the other's cross-check is due |
+| A new checkpoint forgets the other gateway's clock | Each change of gateway lost an interval, and the ledger held twice the true use |
+| A cross-check starts only below half of the budget | Without a clock, 5 of 12 sensors never read the primary's clock again, and stayed over budget |
+
+Shares also end the [delay without a reserve](bug-endless-reply-takes-budget.md). Timeouts that follow the round trip, and reservations that a later
+reply shortens, end the [delay by retries](bug-reservations-delay-release.md). The tighter use exposed that a duplicated request's listening was not charged: 4.03 of 4 s.

@@ -58,8 +58,7 @@ An independent test ran `simulate` with 40 sensors, 20 rounds, 30% loss, 10% dup
 had 530 (means of seeds 931 to 934; later changes included). With seed 931, it counted 705 in place of 722 at 15% loss, and 703 in place of 705 without duplicates.
 These counts include [a fault of the simulator](bug-simulated-gateway-time.md).
 
-**Open.** With a period below 504 s, or a budget of which the reserve would take over 15%, there is no check, since the votes may need that airtime.
-`wasted_airtime_without_a_reserve` is expected to fail.
+**Replaced.** There was no check with a period below 504 s or a small budget. [A share per gateway](airtime-ledger.md#a-ledger-that-a-microcontroller-can-hold) has replaced the allowance and the checks.
 
 **Tests.** `tests/sensor/test_update_checks.py`, `test_a_gateway_that_wastes_airtime_keeps_a_sensor_from_the_other_for_at_most_8_rounds` and the test after it, and
 `test_a_gateway_that_forges_the_usage_at_every_start_is_checked_at_the_next_contact`.

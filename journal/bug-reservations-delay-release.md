@@ -1,4 +1,4 @@
-# Reservations for retries delay a release on a very slow or lossy link (open)
+# Reservations for retries delay a release on a very slow or lossy link
 
 **Found by** an independent test of the gateways and sensors, with the production agent and gateways in memory. It was not run on separate processes.
 
@@ -7,7 +7,6 @@ Wakes ended `over_budget`, although no hour had 9 s of airtime. With 4 s, or 10%
 
 **Cause.** Each attempt reserves the largest possible reply for two hours. Only the reply that the sensor uses releases its reservation, so retries fill the ledger.
 
-**Not fixed.** A missing reply may still be transmitted, so releasing it earlier would give up the budget's guarantee. Settling the late replies would help only on slow links,
-and was not tried. On those, a `reply_timeout_s` above the round trip avoids the retries.
+**Fix.** See [the ledger](airtime-ledger.md#a-ledger-that-a-microcontroller-can-hold).
 
-**Test.** `test_reserved_replies_of_retries_delay_no_release`, which is expected to fail with the default timeout.
+**Test.** `test_reserved_replies_of_retries_delay_no_release`.

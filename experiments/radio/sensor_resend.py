@@ -14,6 +14,7 @@ import msgspec
 
 from maskvote.protocol.votes import VoteStatus
 from maskvote.sensor.agent import SensorAgent, WakeResult
+from maskvote.sensor.pending_votes import PendingVotes
 from tests.sensor import radio_harness
 
 SENSOR_COUNT, ROUND_COUNT, PERIOD_S, SEEDS = 200, 8, 600, (1, 2, 3)
@@ -24,11 +25,21 @@ BACKHAUL_OVERHEAD_BYTES = 4 + 22 + 52
 RECHECK_LEAD_S = 75
 
 
+class SingleCopyVotes(PendingVotes):
+    __slots__ = ()
+
+    def record_status(self, vote, status, gateway_index):
+        super().record_status(
+            vote, VoteStatus.SAVED if status is VoteStatus.RECEIVED else status, gateway_index
+        )
+
+
 class SingleCopyAgent(SensorAgent):
     """Is content with one copy."""
 
-    def _acknowledge_vote(self, vote, status, client):
-        super()._acknowledge_vote(vote, VoteStatus.SAVED, client)
+    def __init__(self, *arguments, **options):
+        super().__init__(*arguments, **options)
+        self.votes.__class__ = SingleCopyVotes
 
 
 class RecheckAgent(SingleCopyAgent):
@@ -48,7 +59,8 @@ class DualSendAgent(SingleCopyAgent):
     def submit_vote(self, payload, on_done):
         def send_second_copy(result):
             if result is WakeResult.VOTE_SAVED:
-                self._run_vote(self._record.vote, self._link.list_clients(self._last_client)[1:], on_done)
+                task = self._run_vote(self.votes.record.vote, is_second_copy=True)
+                self._link.start_task(self._run_task(task, on_done))
             else:
                 on_done(result)
 

@@ -116,10 +116,10 @@ def test_revoked_sensor_gets_an_outcome_for_each_pending_vote():
     cluster, rounds = revoke_sensor_with_pending_votes(MAX_UNLOGGED_VOTE_COUNT)
     cluster.sensors[0].boot()
     agent = cluster.sensors[0].node
-    held_version, agent._record = agent.version, VoteRecord(None, None, rounds[-1], rounds[:-1])
+    held_version, agent.votes.record = agent.version, VoteRecord(None, None, rounds[-1], rounds[:-1])
     cluster.scheduler.run_for(120)
     assert {(number, 0) for number in rounds} <= cluster.log.uncounted
-    assert (agent._record.unlogged_rounds, agent.version, agent.release) == ([], held_version, None)
+    assert (agent.votes.record.unlogged_rounds, agent.version, agent.release) == ([], held_version, None)
 
 
 def test_revoked_sensor_cannot_go_on_adding_votes_to_the_log():
@@ -276,11 +276,14 @@ def test_sensor_learns_outcomes_behind_a_damaged_round():
     cluster, round_number = start_cluster_with_damaged_round()
     cluster.sensors[0].boot()
     agent = cluster.sensors[0].node
-    agent._record = VoteRecord(None, None, round_number + 1, [round_number])
+    agent.votes.record = VoteRecord(None, None, round_number + 1, [round_number])
     cluster.run_command(commands.Resume())
     cluster.scheduler.run_for(60)
-    assert round_number + 1 not in (agent._record.acknowledged_round, *agent._record.unlogged_rounds)
-    assert round_number in agent._record.unlogged_rounds
+    assert round_number + 1 not in (
+        agent.votes.record.acknowledged_round,
+        *agent.votes.record.unlogged_rounds,
+    )
+    assert round_number in agent.votes.record.unlogged_rounds
 
 
 def test_revoked_sensor_learns_outcomes_behind_a_damaged_round():
@@ -289,10 +292,10 @@ def test_revoked_sensor_learns_outcomes_behind_a_damaged_round():
     cluster.scheduler.run_for(1)
     cluster.sensors[0].boot()
     agent = cluster.sensors[0].node
-    agent._record = VoteRecord(None, None, 0, [round_number, round_number + 1])
+    agent.votes.record = VoteRecord(None, None, 0, [round_number, round_number + 1])
     cluster.scheduler.run_for(120)
     assert (round_number + 1, 0) in cluster.log.uncounted
-    assert agent._record.unlogged_rounds == [round_number]
+    assert agent.votes.record.unlogged_rounds == [round_number]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-pending-vote-delays-outcomes.md")
@@ -302,7 +305,7 @@ def test_sensor_learns_many_outcomes_behind_a_damaged_round():
         cluster.run_command(commands.RollBack(0))
     cluster.sensors[0].boot()
     agent = cluster.sensors[0].node
-    agent._record = VoteRecord(None, None, 0, list(range(round_number, round_number + 5)))
+    agent.votes.record = VoteRecord(None, None, 0, list(range(round_number, round_number + 5)))
     cluster.run_command(commands.Resume())
     cluster.scheduler.run_for(60)
-    assert round_number + 1 not in agent._record.unlogged_rounds
+    assert round_number + 1 not in agent.votes.record.unlogged_rounds

@@ -357,7 +357,9 @@ class RadioNetwork:
 
     # The sensors
 
-    def boot_sensor(self, sensor_index=0, store=None, clock_offset_s=0.0, **overrides):
+    def boot_sensor(
+        self, sensor_index=0, store=None, clock_offset_s=0.0, boot=None, wall_offset_s=None, **overrides
+    ):
         """Start an agent. A running one loses power first, and its disk is used unless `store` is given."""
         if (previous := self.agents.get(sensor_index)) is not None:
             previous.host.clock.is_alive = False
@@ -371,11 +373,13 @@ class RadioNetwork:
         clock = ProcessClock(self.clock, clock_offset_s)
         host = create_sensor_host(store or MemoryStore(), clock, clock, self.record_event)
         host.get_random_bytes = self.random.randbytes
+        if wall_offset_s is not None:
+            host.schedule_clock = ProcessClock(self.clock, wall_offset_s)
 
         def send_datagram(gateway_index, data):
             self.transmit(sensor_index, gateway_index, True, data)
 
-        self.agents[sensor_index] = SensorAgent(host, config, self.enrollment, send_datagram)
+        self.agents[sensor_index] = SensorAgent(host, config, self.enrollment, send_datagram, boot=boot)
         return self.agents[sensor_index]
 
     def start_scheduler(self, agent):

@@ -13,6 +13,7 @@ from tests.sensor.radio_harness import LATENCY_S, RadioNetwork
 def disable_pacing(monkeypatch):
     """The hard limit must hold by itself, and pacing would keep most of these sensors away from it."""
     monkeypatch.setattr(Pacer, "add_bytes", lambda *_: None)
+    monkeypatch.setattr(AirtimeBudget, "get_required_uptime_s", lambda _: 0)
 
 
 def run_fleet(network, hours, sensor_count=1, **overrides):
@@ -34,27 +35,24 @@ def test_budget_holds_when_rounds_demand_more(max_datagram_bytes, loss_rate, dup
 
 
 def test_the_meter_catches_a_sensor_without_a_budget(monkeypatch):
-    monkeypatch.setattr(AirtimeBudget, "get_available_bytes", lambda _: 10**9)
+    monkeypatch.setattr(AirtimeBudget, "get_used_bytes", lambda *_: 0)
     network = RadioNetwork(period_s=120)
     run_fleet(network, 1, seconds_per_hour=4)
     assert network.get_worst_hour_s() > 4
 
 
-def test_default_budget_attends_nearly_every_round_at_30_percent_loss(monkeypatch):
+@pytest.mark.parametrize("seed", range(8))
+def test_default_budget_attends_nearly_every_round_at_30_percent_loss(monkeypatch, seed):
     monkeypatch.undo()  # with pacing, as in production
-    round_counts = []
-    for seed in range(8):  # One seed's count varies from 40 to 48.
-        network = RadioNetwork(seed=seed)
-        network.set_impairments(0.3, 0.1)
-        run_fleet(network, 8)
-        assert network.get_worst_hour_s() <= 30
-        round_counts.append(len(set(network.list_event_values("vote_acknowledged", "round_number"))))
-    assert sum(round_counts) >= 45 * len(round_counts)
-    assert min(round_counts) >= 43
+    network = RadioNetwork(seed=seed)
+    network.set_impairments(0.3, 0.1)
+    run_fleet(network, 8)
+    assert network.get_worst_hour_s() <= 30
+    assert len(set(network.list_event_values("vote_acknowledged", "round_number"))) >= 45
 
 
 def measure_reboot_loop_s(uptime_s, seed):
-    network = RadioNetwork(seed=seed)
+    network, refusal_count = RadioNetwork(seed=seed), 0
     network.set_impairments(0.1)
     while network.clock.time_s < 2 * 3600:
         # Each boot has another clock origin, and loses its unsynced writes.
@@ -64,9 +62,11 @@ def measure_reboot_loop_s(uptime_s, seed):
         network.start_scheduler(agent)
         network.clock.advance_time(uptime_s)
         agent.host.clock.is_alive = False
+        refusal_count += agent.host.counters["over_budget"]
         network.clock.advance_time(20)
         if network.clock.time_s > network.version.deadline_s:
             network.commit_round()
+    assert refusal_count
     return network.get_worst_hour_s()
 
 

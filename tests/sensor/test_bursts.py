@@ -11,9 +11,9 @@ from maskvote.protocol import coap, oscore
 from maskvote.protocol.coap import LISTENING_BYTES
 from maskvote.protocol.sensor_messages import is_leading_datagram
 from maskvote.sensor.agent import WakeResult
-from maskvote.sensor.budget import LEDGER_TABLE, Ledger
 from maskvote.sensor.download import DownloadBuffer
-from maskvote.sensor.state import decode_row
+from maskvote.sensor.ledger import Ledger
+from maskvote.sensor.state import LEDGER_TABLE, decode_row
 from tests.sensor.radio_harness import LATENCY_S, SETTINGS, RadioNetwork
 from tests.sensor.test_agent import list_stored_votes
 
@@ -93,7 +93,8 @@ def test_the_durable_ledger_covers_every_datagram_and_no_nonce_repeats(max_datag
 
     def get_delays(item):
         ledger = decode_row(agent.host.store.drop_unsynced_writes().get(LEDGER_TABLE), Ledger)
-        assert sum(ledger.charges.values()) >= network.get_total_bytes() + len(item.data) + 48
+        charged_bytes = sum(sum(sizes.values()) for sizes in ledger.charges.values())
+        assert charged_bytes >= network.get_total_bytes() + len(item.data) + 48
         message = coap.decode_datagram(item.data).message
         if not item.is_uplink and (option := message.options.get(coap.OSCORE)):
             session = network.gateways[item.gateway_index].service._sessions[0]
@@ -129,7 +130,6 @@ def test_blocks_assemble_in_any_order_and_may_overlap(order, overlap_bytes):
             b"etag",
             coap.Block(20 * index, coap.BYTE_RANGE, index < 4),
             data[20 * index :][: 20 + overlap_bytes],
-            (0, 0),
         )
         for index in order
     ]

@@ -66,7 +66,7 @@ def test_a_forgery_changes_no_label_and_the_true_labels_still_arrive(network, fo
     assert deliver_page(network, 5, LEAK) == LEAK
     assert deliver_page(network, 9, NO_LEAK, **forgery) == LEAK
     assert (network.agents[0].journal.label_cursor, len(network.events["labels_rejected"])) == (5, 1)
-    assert network.agents[0].timing.suspected_gateway is not None
+    assert network.agents[0]._link.failover.list_due_gateways()
     assert deliver_page(network, 9, NO_LEAK) == NO_LEAK
 
 
@@ -90,7 +90,5 @@ def test_no_mutation_of_a_signed_section_yields_other_labels(network):
     for _ in range(2000):
         start = rng.randrange(len(data))
         mutated = data[:start] + rng.randbytes(rng.randrange(3)) + data[start + rng.choice([0, 1, 2, 99]) :]
-        assert (
-            agent._apply_sections(agent._link.list_clients()[0], {Section.LABEL_PAGE: mutated}, None) is None
-        )
+        agent._fetcher._apply_label_page({Section.LABEL_PAGE: mutated})
         assert (agent.journal.label_cursor, agent.journal.get_label(0)) in ((0, 0), (5, LEAK))

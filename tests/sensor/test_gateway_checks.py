@@ -4,14 +4,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from maskvote.model.mask import Publication
 from maskvote.protocol import sensor_messages as messages
-from maskvote.protocol.versions import Version, get_signed_content
+from maskvote.protocol.updates import encode_version
+from maskvote.protocol.versions import get_signed_content
 from maskvote.sensor.agent import WakeResult
-from maskvote.sensor.gateway_checks import VersionLagMonitor
+from maskvote.sensor.config import GatewayAddress
 from maskvote.sensor.schedule import WakeScheduler
 from tests.sensor.device_harness import Device
-from tests.sensor.radio_harness import RadioNetwork
+from tests.sensor.radio_harness import SETTINGS, RadioNetwork, certify_version
 from tests.sensor.test_reconnection import create_header, encode_clock, replace_replies
 
 
@@ -108,15 +108,22 @@ def test_a_gateway_that_forges_every_field_delays_a_release_by_at_most_two_days(
         assert agent.release == network.release
 
 
-@pytest.mark.parametrize(("rounds_per_period", "is_lag_expected"), [(1, False), (0.5, True), (0, True)])
-def test_old_versions_served_one_by_one_count_as_lag(rounds_per_period, is_lag_expected):
-    def create_version(number):
-        return Version(number, 0, 10**9 + 600 * number, Publication(b"", number, 0), True)
+@pytest.mark.parametrize("rounds_per_period", [0.8, 0.5, 0])
+def test_old_versions_served_one_by_one_lag_by_at_most_8_rounds(rounds_per_period):
+    network, versions = RadioNetwork(1), []
+    network.start_scheduler(agent := network.boot_sensor())
 
-    monitor = VersionLagMonitor(create_version(0), 0)
-    periods = [2, 4, 6, 8, 10, 30, 32]
-    lags = [monitor.check_lag(create_version(int(rounds_per_period * n)), 600 * n, 600) for n in periods]
-    assert any(lags[:5]) == lags[5] == is_lag_expected
+    def build_sections(request, *_):
+        number, bases = request.held_version, (network.enrollment.genesis.publication.levels, None)
+        if number >= len(versions) or network.random.random() >= rounds_per_period:
+            return {}
+        return {messages.Section.VERSION: encode_version(versions[number], SETTINGS, bases)}
+
+    network.gateways[0].service._updates.build_model_sections = build_sections
+    for _ in range(40):
+        network.run_rounds(1, changed_share=0.001)
+        versions.append(certify_version(network.version, network.key_set))
+        assert network.version.number - agent.version.number <= 8
 
 
 def test_a_reply_for_the_fallback_version_does_not_confirm_a_later_vote():
@@ -188,14 +195,13 @@ def test_a_lying_primary_cannot_cancel_the_daily_cross_check(trick):
     network.run_operation((agent := network.boot_sensor()).fetch)
     network.publish_release()
     if trick == "resumed_download":
-        network.clock.advance_time(86400 - 3600)
-        agent._select_resuming_gateway(agent._link.list_clients()[0], 1)
+        replace_replies(network, 0, lambda: (create_header(), encode_clock(0, 900_000)))
+        network.get_delays = lambda item: [0.01] * (item.gateway_index == 0)
         network.run_operation(agent.fetch)
-        network.clock.advance_time(3601)
+        network.set_impairments()
     else:
-        network.clock.advance_time(86401)
-        agent.timing.prefer_standby()
-        network.clock.advance_time(4 * network.version.max_sleep_s)
+        agent._link.failover.record_failure(0)
+    network.clock.advance_time(86400)
     assert agent.release != network.release
     network.run_operation(agent.fetch)
     assert agent.release == network.release
@@ -205,7 +211,7 @@ def test_a_cross_check_keeps_the_standbys_attempts_if_the_primary_is_down():
     network = RadioNetwork(1)
     network.commit_round()
     network.run_operation((agent := network.boot_sensor()).fetch)
-    agent.timing.suspect_gateway(0)
+    agent._link.failover.record_check(0, is_suspect=True)
     network.kill_gateway(0)
     lost_delays = iter([[], []])
     network.get_delays = lambda _: next(lost_delays, [0.01])
@@ -247,13 +253,12 @@ def test_a_gateway_that_wastes_airtime_keeps_a_sensor_from_the_other_for_at_most
     assert measure_longest_gap_s(size_bytes, liar_index, is_restarted) <= 8 * 600
 
 
-def test_an_honest_reply_that_needs_most_of_the_budget_arrives_in_one_wake():
-    """Each gateway has its own reply, as with thousands of labels."""
+@pytest.mark.parametrize(("gateway_count", "size_bytes"), [(1, 28_000), (2, 19_000)])
+def test_an_honest_reply_that_needs_most_of_the_budget_arrives_in_one_wake(gateway_count, size_bytes):
     network = RadioNetwork(1)
-    for index in range(2):
-        reply = create_header(), encode_clock(index, 28_000)
-        replace_replies(network, index, lambda reply=reply: reply)
-    assert network.run_operation(network.boot_sensor().fetch) is WakeResult.NOT_INVITED
+    replace_replies(network, 0, lambda: (create_header(), encode_clock(0, size_bytes)))
+    agent = network.boot_sensor(gateways=tuple(GatewayAddress(index, "") for index in range(gateway_count)))
+    assert network.run_operation(agent.fetch) is WakeResult.NOT_INVITED
 
 
 def test_wakes_that_are_a_day_apart_alternate_between_the_gateways():

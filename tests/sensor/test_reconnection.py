@@ -13,6 +13,7 @@ from maskvote.protocol.votes import Outcome
 from maskvote.sensor import state
 from maskvote.sensor.agent import WakeResult
 from maskvote.sensor.migration import migrate_state
+from maskvote.sensor.schedule import WakeScheduler
 from tests.sensor.device_harness import Device
 from tests.sensor.radio_harness import LATENCY_S, MemoryStore, RadioNetwork
 
@@ -155,12 +156,16 @@ def test_a_forged_clock_does_not_refill_the_budget(is_sleep_followed):
     assert 10 < network.get_worst_hour_s() <= 30
 
 
+def spend_budget(network, agent):
+    while network.run_operation(agent.fetch) is not WakeResult.OVER_BUDGET:
+        pass
+
+
 def test_a_forged_period_does_not_make_an_empty_budget_a_busy_loop():
     network = RadioNetwork(1)
-    replace_replies(network, 0, lambda: (create_header(messages.MIN_PERIOD_S), b""))
-    network.run_operation((agent := network.boot_sensor()).fetch)
-    agent.budget.reserve_capacity()
-    assert network.run_operation(agent.fetch) is WakeResult.OVER_BUDGET
+    for index in range(2):
+        replace_replies(network, index, lambda: (create_header(messages.MIN_PERIOD_S), b""))
+    spend_budget(network, agent := network.boot_sensor())
     assert agent.next_wake_s > network.clock.time_s + 50
 
 
@@ -169,9 +174,9 @@ def test_a_wake_without_budget_does_not_use_up_the_cross_check():
     network.commit_round(is_training=False)
     network.run_operation((agent := network.boot_sensor()).fetch)
     network.clock.advance_time(DAY_S)
-    silence_s = agent.budget.reserve_capacity()
+    agent = network.boot_sensor(store=MemoryStore(agent.host.store.rows | {(state.LEDGER_TABLE, 0): b""}))
     assert network.run_operation(agent.fetch) is WakeResult.OVER_BUDGET
-    network.clock.advance_time(silence_s + 60)
+    network.clock.advance_time(7440)
     network.transmissions.clear()
     network.run_operation(agent.fetch)
     assert {item.gateway_index for item in network.transmissions} == {1}
@@ -190,9 +195,9 @@ def test_a_gateway_that_sends_blocks_slowly_is_left_after_an_hour():
 def run_interrupted_wake(network, uptime_s):
     """Return whether a gateway answered before the power was cut. The next boot is an hour later."""
     agent, results = network.boot_sensor(), []
-    agent.fetch(results.append)
+    WakeScheduler(agent, lambda _: None, results.append).start()
     network.clock.advance_time(uptime_s)
-    agent.budget.save_ledger()
+    agent.budget.save_rows()
     agent.host.flush()
     agent.host.clock.is_alive = False
     network.clock.advance_time(3600)
@@ -242,13 +247,15 @@ def test_a_refused_sensor_logs_the_reason(sensor_index, secret, expected):
 @pytest.mark.parametrize("burst_length", [1, 2])
 @pytest.mark.parametrize("latency_s", [2, 4])
 def test_a_download_finishes_if_each_request_is_repeated_before_its_reply_arrives(latency_s, burst_length):
-    """Each attempt at the first block gets another usage section, and so another ETag."""
+    """Each attempt at the first block gets another token, and so another ETag."""
     network = RadioNetwork(1, max_datagram_bytes=128)
     network.commit_round()
     network.publish_release()
     set_latency(network, latency_s)
     agent = network.boot_sensor(max_burst_length=burst_length)
-    agent.budget.needs_usage = True
+    network.gateways[0].node.intake.reports.handle_fetch = lambda *_: {
+        Section.TOKEN: network.random.randbytes(4)
+    }
     assert network.run_operation(agent.fetch) is WakeResult.VOTE_NEEDED
     assert agent.release == network.release
 

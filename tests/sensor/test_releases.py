@@ -6,9 +6,9 @@ from msgspec.structs import replace
 
 from maskvote.errors import DamagedRowError
 from maskvote.protocol import sensor_messages as messages
-from maskvote.sensor import agent as agent_module
 from maskvote.sensor import state
 from maskvote.sensor.agent import WakeResult
+from maskvote.sensor.fetching import Fetcher
 from maskvote.sensor.migration import migrate_state
 from maskvote.sensor.schedule import WakeScheduler
 from tests.sensor.radio_harness import CLOUD, LATENCY_S, MemoryStore, RadioNetwork, certify_release
@@ -49,11 +49,11 @@ def test_a_sensor_that_cannot_compute_a_vote_declares_that_in_the_same_wake():
 
 
 def test_a_sensor_with_another_specification_is_refused_with_the_reason(monkeypatch):
-    network, build_request = RadioNetwork(), agent_module.SensorAgent._build_request
+    network, build_request = RadioNetwork(), Fetcher._build_request
     monkeypatch.setattr(
-        agent_module.SensorAgent,
+        Fetcher,
         "_build_request",
-        lambda *pair: replace(build_request(*pair), specification=b"othr"),
+        lambda *arguments: replace(build_request(*arguments), specification=b"othr"),
     )
     agent = network.boot_sensor()
     assert network.run_wake(agent) is network.run_wake(agent) is WakeResult.UNREACHABLE
@@ -140,7 +140,7 @@ def test_the_state_of_release_0_1_is_migrated_and_its_undetected_damage_repaired
         migrate_state(store, None, network.enrollment)
     agent = network.boot_sensor(store=store)
     assert (agent.version.number, agent.release.number) == (2, network.release.number)
-    assert agent.budget.get_used_bytes() == 1000
+    assert agent.budget.get_available_bytes() == 75_000 - 1000
     network.run_rounds(is_damaged)
     assert network.run_wake(agent) is WakeResult.VOTE_SAVED
     assert (agent.version, agent.release) == (network.version, network.release)
@@ -189,7 +189,7 @@ def test_a_gateway_without_a_leader_serves_no_release_that_its_partner_may_have_
     agent = network.boot_sensor()
     if has_partial_download:
         network.get_delays = lambda _: [LATENCY_S] * (len(network.transmissions) < 5)
-        assert network.run_wake(agent) is WakeResult.UNREACHABLE and agent._link.download is not None
+        assert network.run_wake(agent) is WakeResult.UNREACHABLE and agent._link.downloads[0]
         network.set_impairments()
     if not are_partners_connected:
         network.disconnect_partners()

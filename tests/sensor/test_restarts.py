@@ -112,9 +112,7 @@ def test_the_planned_sleep_counts_only_if_the_wall_clock_has_not_run(
         )
         return PersistentClock(SensorStore(host, 0))
 
-    clock = boot_clock(1000, 30)
-    clock.can_power_off = can_power_off
-    clock.save_row(next_wake_s=630)
+    boot_clock(1000, 30).save_row(600 * can_power_off)
     assert boot_clock(wall_time_s, uptime_s).get_time_s() == pytest.approx(1000 + expected_s)
 
 

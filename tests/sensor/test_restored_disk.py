@@ -16,8 +16,9 @@ def boot_restored_sensor(network, rows):
 
 def spend_budget_after_each_restore(restore_count):
     network = RadioNetwork(1)
-    for _ in range(1 + restore_count):
+    for boot_index in range(1 + restore_count):
         agent = boot_restored_sensor(network, {})
+        agent.budget.needs_usage = boot_index > 0  # The first run then spends both gateways' shares.
         while network.run_operation(agent.fetch) is not WakeResult.OVER_BUDGET:
             pass
     return network.get_worst_hour_s()
@@ -58,13 +59,13 @@ def test_a_gateway_that_forges_the_usage_at_every_start_is_checked_at_the_next_c
     assert network.run_operation(network.boot_sensor().fetch) is WakeResult.VOTE_NEEDED
 
 
-def test_a_forged_usage_costs_one_hour_and_counts_once_per_boot():
+def test_a_forged_usage_costs_only_that_gateways_share():
     network = RadioNetwork(1)
     replace_replies(
         network, 0, lambda: (create_header(), encode_sections({Section.USAGE: encode_usage(2**40)}))
     )
     agent = boot_restored_sensor(network, {})
     results = [network.run_operation(agent.fetch) for _ in range(2)]
-    assert results == [WakeResult.NOT_INVITED, WakeResult.OVER_BUDGET]
+    assert results == [WakeResult.NOT_INVITED, WakeResult.VOTE_NEEDED]
     network.clock.advance_time(3720)
     assert WakeResult.OVER_BUDGET not in {network.run_operation(agent.fetch) for _ in range(3)}

@@ -10,12 +10,8 @@ from maskvote.sensor.agent import WakeResult
 from tests.sensor.device_harness import Device
 from tests.sensor.radio_harness import FEATURES, RadioNetwork
 
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="retries' reservations fill the ledger"
-)
 
-
-@pytest.mark.parametrize("reply_timeout_s", [10.0, pytest.param(None, marks=OPEN_BUG)])
+@pytest.mark.parametrize("reply_timeout_s", [10.0, None])
 def test_reserved_replies_of_retries_delay_no_release(reply_timeout_s):
     clips = LabelledClips(FEATURES, np.arange(16) < 8)
     settings = replace(create_settings(clips, seed=1, mask_bits_per_weight=3, width=16), round_count=100)

@@ -15,7 +15,7 @@ from tests.sensor.radio_harness import MemoryStore, RadioNetwork
 def network(monkeypatch):
     """Its sensors boot as SensorProcess does."""
 
-    def create_agent(host, config, enrollment, send_datagram):
+    def create_agent(host, config, enrollment, send_datagram, boot):
         marker = StartMarker(host, config, enrollment.cluster_id)
         marker.ensure_ledger()
 
@@ -23,7 +23,7 @@ def network(monkeypatch):
             marker.record_progress(agent)
             send_datagram(gateway_index, data)
 
-        marker.restrict_models(agent := SensorAgent(host, config, enrollment, record_and_send))
+        marker.restrict_models(agent := SensorAgent(host, config, enrollment, record_and_send, boot=boot))
         return agent
 
     monkeypatch.setattr(radio_harness, "SensorAgent", create_agent)
@@ -83,7 +83,7 @@ def test_silence_after_a_wipe_survives_a_reboot_and_then_ends(network, tmp_path)
     agent = network.boot_sensor(start_marker_directory=tmp_path)
     network.clock.advance_time(7200)
     assert network.run_wake(agent) is WakeResult.OVER_BUDGET
-    network.clock.advance_time(120)
+    network.clock.advance_time(240)
     network.commit_round()
     assert network.run_wake(agent) is WakeResult.VOTE_SAVED
 

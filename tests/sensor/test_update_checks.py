@@ -76,7 +76,7 @@ def measure_longest_delay_rounds(
         while network.release.number not in accepted_s and network.clock.time_s < start_s + 30 * period_s:
             device.run_wake(prepare_wake)
         delays_s.append(accepted_s.get(network.release.number, network.clock.time_s) - start_s)
-    assert network.get_worst_hour_s() <= 30
+    assert network.get_worst_hour_s() <= config.get("seconds_per_hour", 30)
     return max(max(delays_s) / period_s, *lags)
 
 
@@ -92,10 +92,11 @@ def test_a_resumed_download_at_the_honest_gateway_does_not_replace_its_check(tri
     assert measure_longest_delay_rounds(trick, 0, is_restarted, period_s=510) <= 8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the votes may need the whole budget")
 @pytest.mark.parametrize("options", [{"period_s": 120}, {"seconds_per_hour": 10}])
-def test_wasted_airtime_without_a_reserve_delays_a_release_by_at_most_8_rounds(options):
-    assert measure_longest_delay_rounds("endless", 0, False, **options) <= 8
+@pytest.mark.parametrize("liar_index", [0, 1])
+@pytest.mark.parametrize("trick", TRICKS)
+def test_wasted_airtime_without_a_reserve_delays_a_release_by_at_most_8_rounds(trick, liar_index, options):
+    assert measure_longest_delay_rounds(trick, liar_index, False, **options) <= 8
 
 
 def label_reported_batches(device, batch_count):
@@ -136,21 +137,7 @@ def test_the_reserve_costs_few_votes_with_one_gateway_down_and_20_percent_loss()
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-@pytest.mark.parametrize(
-    "batch_count",
-    [
-        2000,
-        pytest.param(
-            3000,
-            id="more_labels_than_one_wake",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="MAX_LABEL_PAGE_COUNT ends the wake after 2112 labels.",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("batch_count", [2000, 3000])
 def test_a_reply_that_takes_minutes_completes_in_the_first_wake_after_an_outage(batch_count, is_restarted):
     network = FieldNetwork()
     network.commit_round()

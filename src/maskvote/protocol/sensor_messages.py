@@ -52,7 +52,7 @@ VOTE_STATUS_CODES = {
 _INTEGER_FLAGS = (0x01, 0x02, 0x40, 0x80, 0x04, 0x08)  # in the order of FetchRequest's integers
 _ABSTENTION_FLAG, _SPECIFICATION_FLAG, _CLOCK_FLAG, _VERSION_FLAG = 0x10, 0x20, 0x100, 0x200
 _USAGE_FLAG, _QUERY_FLAG = 0x400, 0x1000
-_SECTIONS_FLAG, _REQUEST_FLAG_COUNT = 0x2000, 14
+_SECTIONS_FLAG, _LAST_RESORT_FLAG, _REQUEST_FLAG_COUNT = 0x2000, 0x4000, 15
 _KINDS_PER_GROUP = 8  # A zero byte starts the next group of section kinds.
 
 _Kind = TypeVar("_Kind", bound=IntEnum)
@@ -121,6 +121,7 @@ class FetchRequest(msgspec.Struct, frozen=True, gc=False):
     needs_version: bool = False  # also without an invitation
     needs_usage: bool = False  # the sensor's bytes in the last hour, as the gateway has metered them
     is_query: bool = False  # changes nothing, and gets only what `needs_clock` and `needs_version` ask for
+    is_last_resort: bool = False  # the latest fetch at the other gateway has failed
     supports_sections: bool = False  # of kind 8 or higher, for the rest of the session; `sections` implies it
     sections: dict[RequestSection, bytes] = {}
 
@@ -234,6 +235,7 @@ def encode_fetch_request(request: FetchRequest) -> bytes:
         | request.needs_version * _VERSION_FLAG
         | request.needs_usage * _USAGE_FLAG
         | request.is_query * _QUERY_FLAG
+        | request.is_last_resort * _LAST_RESORT_FLAG
         | bool(request.specification) * _SPECIFICATION_FLAG
         | bool(request.supports_sections or request.sections) * _SECTIONS_FLAG
     )
@@ -257,6 +259,7 @@ def decode_fetch_request(data: bytes) -> FetchRequest:
         needs_version=bool(flags & _VERSION_FLAG),
         needs_usage=bool(flags & _USAGE_FLAG),
         is_query=bool(flags & _QUERY_FLAG),
+        is_last_resort=bool(flags & _LAST_RESORT_FLAG),
         specification=specification,
         supports_sections=bool(flags & _SECTIONS_FLAG),
         sections=sections,

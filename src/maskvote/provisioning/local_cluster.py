@@ -24,7 +24,9 @@ from maskvote.runtime.credentials import CREDENTIAL_ERRORS, read_file
 from maskvote.runtime.launcher import Job, Process, stop_processes
 from maskvote.runtime.logs import configure_logging
 from maskvote.runtime.store import SqliteStore
+from maskvote.sensor.boot_clock import read_boot_id
 from maskvote.sensor.config import SensorConfig, load_enrollment
+from maskvote.sensor.ledger import Boot
 from maskvote.sensor.main import create_process_host
 from maskvote.sensor.process import SensorProcess
 
@@ -127,7 +129,9 @@ def run_sensors(bundle_files: Sequence[Path], recordings_directory: Path) -> Non
     async def serve() -> None:
         for config in configs:
             host = create_process_host(SqliteStore(config.state_directory), lambda *_: None)
-            SensorProcess(host, config, enrollment, imports_first_scan=True).start()
+            SensorProcess(
+                host, config, enrollment, boot=Boot(read_boot_id()), imports_first_scan=True
+            ).start()
             await asyncio.sleep(0)
         await asyncio.Event().wait()
 

@@ -1,15 +1,17 @@
 """Detects a link that drops large datagrams, like the black hole detection of RFC 8899, 4.3."""
 
+import math
+
 import msgspec
 
 from maskvote.protocol.sensor_messages import MIN_DATAGRAM_BYTES
-from maskvote.sensor.journal import DAY_MINUTES, Journal
+from maskvote.sensor.persistent_clock import PersistentClock
 from maskvote.sensor.state import DATAGRAM_LIMIT_TABLE, SensorStore
 
 # Timeouts within sessions that halve the limit; half as many do so again. A dead gateway opens no session.
 MAX_TIMEOUT_COUNT = 8
 MAX_LOSSY_TIMEOUT_COUNT = 24  # once a retry has succeeded, which shows random loss
-LIMIT_LIFETIME_MINUTES = 7 * DAY_MINUTES
+LIMIT_LIFETIME_S = 7 * 86400
 
 
 class _Path(msgspec.Struct, array_like=True, gc=False):
@@ -17,20 +19,20 @@ class _Path(msgspec.Struct, array_like=True, gc=False):
 
     timeout_counts: list[int]
     limit_bytes: int = 0
-    expiry_minutes: int = 0
+    expiry_s: float = -math.inf
     max_timeout_count: int = MAX_TIMEOUT_COUNT
 
 
 class DatagramLimits:
-    __slots__ = ("_journal", "_max_bytes", "_paths", "_store")
+    __slots__ = ("_clock", "_max_bytes", "_paths", "_store")
 
-    def __init__(self, store: SensorStore, journal: Journal, max_datagram_bytes: int) -> None:
-        self._store, self._journal, self._max_bytes = store, journal, max_datagram_bytes
+    def __init__(self, store: SensorStore, clock: PersistentClock, max_datagram_bytes: int) -> None:
+        self._store, self._clock, self._max_bytes = store, clock, max_datagram_bytes
         self._paths = store.load_row(DATAGRAM_LIMIT_TABLE, dict[int, _Path]) or {}
 
     def get_limit_bytes(self, gateway_index: int) -> int:
         path = self._paths.get(gateway_index)
-        if path is None or self._journal.get_stamp().minutes >= path.expiry_minutes:
+        if path is None or self._clock.get_time_s() >= path.expiry_s:
             return self._max_bytes
         return min(path.limit_bytes, self._max_bytes)
 
@@ -42,20 +44,18 @@ class DatagramLimits:
 
     def record_timeout(self, gateway_index: int, is_vote: bool, has_reply: bool) -> bool:
         """Return whether the limit was lowered. `has_reply`: the gateway has answered in this operation."""
-        path, limit_bytes = (
-            self._paths.setdefault(gateway_index, _Path([0, 0])),
-            self.get_limit_bytes(gateway_index),
-        )
+        path = self._paths.setdefault(gateway_index, _Path([0, 0]))
+        limit_bytes = self.get_limit_bytes(gateway_index)
         path.timeout_counts[is_vote] += 1 + (limit_bytes < self._max_bytes)
         is_lowered = (
-            has_reply
+            (has_reply or is_vote)
             and path.timeout_counts[is_vote] >= path.max_timeout_count
             and limit_bytes > MIN_DATAGRAM_BYTES
         )
         if is_lowered:
             limit_bytes = max(MIN_DATAGRAM_BYTES, limit_bytes // 2)
-            expiry_minutes = self._journal.get_stamp().minutes + LIMIT_LIFETIME_MINUTES
-            self._paths[gateway_index] = _Path([0, 0], limit_bytes, expiry_minutes, path.max_timeout_count)
+            expiry_s = self._clock.get_time_s() + LIMIT_LIFETIME_S
+            self._paths[gateway_index] = _Path([0, 0], limit_bytes, expiry_s, path.max_timeout_count)
             self._store.record_event(
                 "datagram_limit_lowered", gateway_index=gateway_index, max_datagram_bytes=limit_bytes
             )

@@ -9,26 +9,19 @@ MAX_DOWNLOAD_BYTES = 2**20 - 1  # the largest offset of a byte range
 
 
 class PartialDownload(msgspec.Struct, frozen=True, array_like=True):
-    """The first blocks of a fetch reply; `etag` is a hash of the update in it.
-
-    `source` is the index and generation of the gateway that sent all of them, if there is one.
-    """
+    """The first blocks of a fetch reply; `etag` is a hash of the update in it."""
 
     etag: bytes
     data: bytes
-    source: tuple[int, int] | None = None
 
 
 class DownloadBuffer:
-    """`prefix` is worth storing across reboots. The blocks after a gap are from one burst, and are not.
+    """`prefix` is worth storing across reboots. The blocks after a gap are from one burst, and are not."""
 
-    `source` is that of all blocks so far, as in PartialDownload.
-    """
-
-    __slots__ = ("_later_blocks", "prefix", "source")
+    __slots__ = ("_later_blocks", "prefix")
 
     def __init__(self, prefix: PartialDownload | None = None) -> None:
-        self.prefix, self.source = prefix, None if prefix is None else prefix.source
+        self.prefix = prefix
         self._later_blocks: list[tuple[bytes, Block, bytes]] = []  # (ETag, block, payload)
 
     @property
@@ -38,14 +31,12 @@ class DownloadBuffer:
     def get_missing_offset(self) -> int:
         return 0 if self.prefix is None else len(self.prefix.data)
 
-    def add_block(self, etag: bytes, block: Block, payload: bytes, source: tuple[int, int]) -> bytes | None:
+    def add_block(self, etag: bytes, block: Block, payload: bytes) -> bytes | None:
         """Return the whole reply once it is complete. `etag` must be that of `prefix`, if there is one."""
         if block.has_more and len(payload) < MIN_BLOCK_SIZE_BYTES:
             raise ValueError(f"a block has {len(payload)} bytes, expected {MIN_BLOCK_SIZE_BYTES} or more")
         if block.offset + len(payload) > MAX_DOWNLOAD_BYTES:
             raise ValueError(f"the block at offset {block.offset} ends after {MAX_DOWNLOAD_BYTES} bytes")
-        is_first = self.prefix is None and not self._later_blocks
-        self.source = source if is_first or self.source == source else None
         blocks = [entry for entry in self._later_blocks if entry[0] == etag] + [(etag, block, payload)]
         blocks.sort(key=lambda entry: entry[1].offset)
         data = b"" if self.prefix is None else self.prefix.data
@@ -56,6 +47,6 @@ class DownloadBuffer:
                 self.prefix, self._later_blocks = None, []
                 return data
         if len(data) > self.get_missing_offset():
-            self.prefix = PartialDownload(etag, data, self.source)
+            self.prefix = PartialDownload(etag, data)
         self._later_blocks = blocks
         return None

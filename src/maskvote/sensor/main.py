@@ -1,5 +1,6 @@
 """Entry point of a sensor process: the agent on real sockets, disk and time."""
 
+import math
 import time
 from collections.abc import Mapping, Sequence
 from contextlib import closing
@@ -13,8 +14,9 @@ from maskvote.runtime.host import Clock, Host, Observer
 from maskvote.runtime.logs import log_event
 from maskvote.runtime.shell import LoopClock, install_stop_handlers
 from maskvote.runtime.store import SqliteStore, Store
-from maskvote.sensor.boot_clock import get_boot_time_s
+from maskvote.sensor.boot_clock import get_boot_time_s, read_boot_id
 from maskvote.sensor.config import SensorConfig, load_enrollment
+from maskvote.sensor.ledger import Boot
 from maskvote.sensor.process import SensorProcess
 
 
@@ -41,7 +43,7 @@ def create_process_host(store: Store, observer: Observer) -> Host:
     return Host(store, _NoBackhaul(), *clocks, observer, duration_clock=LoopClock(get_boot_time_s))
 
 
-def run_sensor(config: SensorConfig, is_single_wake: bool = False, start_s: float | None = None) -> None:
+def run_sensor(config: SensorConfig, is_single_wake: bool = False, start_s: float = math.inf) -> None:
     """Block until SIGTERM or SIGINT. With `is_single_wake`, print the seconds to the next wake and return.
 
     `start_s` is `get_boot_time_s()` at the start of the process.
@@ -57,8 +59,8 @@ def run_sensor(config: SensorConfig, is_single_wake: bool = False, start_s: floa
                 print(f"{sleep_s:.3f}")
                 stopped.set_result(None)
 
-        host = create_process_host(store, _log_sensor_event)
-        process = SensorProcess(host, config, enrollment, handle_idle if is_single_wake else None, start_s)
+        host, boot = create_process_host(store, _log_sensor_event), Boot(read_boot_id(), start_s)
+        process = SensorProcess(host, config, enrollment, handle_idle if is_single_wake else None, boot)
         process.start()
         await stopped
         process.stop()

@@ -12,6 +12,7 @@ from maskvote.runtime.store import Store
 from maskvote.sensor import state
 from maskvote.sensor.clip_migration import migrate_clips
 from maskvote.sensor.config import Enrollment, SensorConfig, require_same_cluster
+from maskvote.sensor.ledger import SLOT_LENGTH_S, UNKNOWN_GATEWAY, Ledger
 from maskvote.sensor.state import decode_row, encode_row
 
 
@@ -27,11 +28,24 @@ class _FlaggedVersionRow(msgspec.Struct, array_like=True):
     key_set: KeySet
 
 
-def _drop_wall_clock_fields(_: int, value: bytes) -> bytes:
-    """Format 1 had three fields, and optionally a wall clock offset and a sample with a wall clock time."""
+def _convert_ledger(_: int, value: bytes) -> bytes:
+    """Formats 1 to 3 start with the time, the charges by their last minute, and the reservation count."""
+    time_s, charges, reservation_count = decode_row(value, list[Any])[:3]
+    ledger = Ledger(time_s, {}, reservation_count)
+    for minute, size_bytes in charges.items():
+        ledger.add_bytes(UNKNOWN_GATEWAY, 60 * minute // SLOT_LENGTH_S, size_bytes)
+    return encode_row(ledger)
+
+
+def _drop_cross_check_fields(_: int, value: bytes) -> bytes:
     fields = decode_row(value, list[Any])
-    sample = fields[4] if len(fields) > 4 else None
-    return encode_row([*fields[:3], sample and [*sample[:2], sample[3]]])
+    return encode_row([fields[index] for index in (0, 2, 3, 4, 7, 8, 11) if index < len(fields)])
+
+
+def _assign_download(_: int, value: bytes) -> bytes | None:
+    """A download continues only at the gateway that has sent all of its blocks."""
+    etag, data, source, *_rest = *decode_row(value, list[Any]), None
+    return encode_row({source[0]: (etag, data)}) if source else None
 
 
 def _keep_row(_: int, value: bytes) -> bytes:
@@ -66,13 +80,15 @@ def migrate_state(store: Store, config: SensorConfig, enrollment: Enrollment) ->
     migrate_table(store, state.RELEASE_TABLE, [convert_release])
     migrate_table(store, state.VERSION_TABLE, [convert_version, _keep_row])
     migrate_table(store, state.VOTE_TABLE, [drop_kept_vote])
-    migrate_table(store, state.DOWNLOAD_TABLE, [lambda _, __: None])
-    migrate_table(store, state.LEDGER_TABLE, [_drop_wall_clock_fields, _keep_row])
-    migrate_table(store, state.WAKE_TABLE, [_keep_row])
+    migrate_table(store, state.DOWNLOAD_TABLE, [lambda _, __: None, _assign_download])
+    migrate_table(store, state.LEDGER_TABLE, [_keep_row, _keep_row, _convert_ledger])
+    migrate_table(store, state.WAKE_TABLE, [_keep_row, _drop_cross_check_fields])
+    store.delete("update_checks")
     migrate_clips(store)
     for table in (
         state.GENERATION_TABLE,
         state.CLOCK_TABLE,
+        state.CONTACT_TABLE,
         state.ADDRESS_TABLE,
         state.JOURNAL_TABLE,
         state.BATCH_TABLE,

@@ -6,6 +6,9 @@ rounds have almost no votes.
 
 import math
 
+from maskvote.sensor.ledger import CHARGE_LIFETIME_S, SLOT_LENGTH_S
+
+PACING_WINDOW_S = CHARGE_LIFETIME_S + SLOT_LENGTH_S
 SUSTAINED_SHARE = 0.8  # of the budget; the rest is for bursts and reservations
 MIN_BURST_SHARE, BURST_SHARE_SPREAD = 0.1, 0.1
 
@@ -24,6 +27,10 @@ class Pacer:
     def add_bytes(self, size_bytes: int, now_s: float) -> None:
         """A negative `size_bytes` returns the unused part of a reservation."""
         self.empty_time_s = max(self.empty_time_s, now_s) + size_bytes * self.window_s / self._sustained_bytes
+
+    def restore_level(self, empty_time_s: float, used_share: float, now_s: float) -> None:
+        """The clock of the stored `empty_time_s` may have stopped, so the ledger's `used_share` limits it."""
+        self.empty_time_s = min(empty_time_s, now_s + used_share / SUSTAINED_SHARE * self.window_s)
 
     def delay_wake(self, wake_s: float, period_s: float) -> float:
         """Return `wake_s` plus the whole periods that the bucket needs to drain to its burst size."""

@@ -38,11 +38,8 @@ class PersistentClock:
     def get_time_s(self) -> float:
         return self._store.host.duration_clock.get_time_s() + self.offset_s
 
-    def save_row(self, next_wake_s: float) -> None:
-        """`next_wake_s` is on the host's `duration_clock`."""
-        host = self._store.host
-        now_s = host.duration_clock.get_time_s()
-        sleep_s = max(0.0, next_wake_s - now_s) * self.can_power_off
+    def save_row(self, sleep_s: float) -> None:
+        host, now_s = self._store.host, self._store.host.duration_clock.get_time_s()
         row = _ClockRow(now_s + self.offset_s, host.schedule_clock.get_time_s(), now_s, sleep_s)
         self._store.save_row(CLOCK_TABLE, row)
 

@@ -22,6 +22,7 @@ from maskvote.sensor.agent import SensorAgent, WakeResult
 from maskvote.sensor.clip_history import HISTORY_TABLE, ClipHistory
 from maskvote.sensor.config import Enrollment, SensorConfig
 from maskvote.sensor.gateway_socket import GatewaySocket, SocketAddress
+from maskvote.sensor.ledger import Boot
 from maskvote.sensor.local_clips import (
     CLIP_TABLE,
     LOCAL_LABEL_TABLE,
@@ -49,7 +50,7 @@ SCRUB_INTERVAL_S = 86400.0
 class SensorProcess:
     """`on_idle` gets the time to the next wake whenever neither a wake nor a scan is in progress.
 
-    The device may then power off for that time. `start_s` is the process's start on the `duration_clock`.
+    The device may then power off for that time.
     With `imports_first_scan`, a new journal imports the clips on disk, and they may raise alarms.
     """
 
@@ -59,16 +60,16 @@ class SensorProcess:
         config: SensorConfig,
         enrollment: Enrollment,
         on_idle: Callable[[float], None] | None = None,
-        start_s: float | None = None,
+        boot: Boot | None = None,
         imports_first_scan: bool = False,
     ) -> None:
         self._host, self._config, self._settings = host, config, enrollment.parameters.settings
         self._votes = VoteComputer(enrollment)
         migrate_state(host.store, config, enrollment)
         self._start_marker = StartMarker(host, config, enrollment.cluster_id)
-        self._start_marker.ensure_ledger(start_s)
+        self._start_marker.ensure_ledger()
         self._agent = agent = SensorAgent(
-            host, config, enrollment, self._send_datagram, self._count_addresses
+            host, config, enrollment, self._send_datagram, self._count_addresses, boot
         )
         agent.clock.can_power_off, agent.budget.needs_usage = on_idle is not None, True
         self._start_marker.restrict_models(agent)
@@ -105,8 +106,7 @@ class SensorProcess:
     def start(self) -> None:
         self._scan_periodically()
         self._host.clock.call_later(MAX_FIRST_SCAN_WAIT_S, self._start_scheduler)
-        if self._agent.budget.needs_clock:  # The power may be cut long before the next periodic save.
-            self._save_ledger_early(0.0)
+        self._save_ledger_periodically(0.0)
         start_scrubbing(self._host, self._repair_row, SCRUB_INTERVAL_S)
 
     def stop(self) -> None:
@@ -156,6 +156,7 @@ class SensorProcess:
         vote = self._votes.compute_vote(
             agent.sensor_index, version, agent.review, clips.analysis.features, labels
         )
+        self._history.record_vote(vote.rows)
         self._host.record_event("vote_computed", round_number=version.number + 1, clip_count=len(vote.rows))
         return self._votes.encode_payload(agent.sensor_index, version, vote)
 
@@ -169,19 +170,19 @@ class SensorProcess:
         self._is_over_budget = result is WakeResult.OVER_BUDGET
         self._start_scan()
 
-    def _save_ledger(self) -> None:
+    def _save_ledger_periodically(self, uptime_s: float) -> None:
         """After a reset, only the time up to the last save counts."""
-        if self._agent.budget.get_used_bytes() and not self._is_stopped:
-            self._host.call_before_sync(self._agent.budget.save_ledger)
-
-    def _save_ledger_early(self, uptime_s: float) -> None:
-        self._save_ledger()
-        interval_s = max(MIN_SAVE_INTERVAL_S, MAX_UNSAVED_UPTIME_SHARE * uptime_s)
-        if interval_s < MAX_SCAN_INTERVAL_S and not self._is_stopped:
-            self._host.clock.call_later(interval_s, partial(self._save_ledger_early, uptime_s + interval_s))
+        if self._is_stopped:
+            return
+        budget, interval_s = self._agent.budget, max(MIN_SAVE_INTERVAL_S, MAX_UNSAVED_UPTIME_SHARE * uptime_s)
+        if budget.get_available_bytes() < budget.capacity_bytes:
+            self._host.call_before_sync(budget.save_rows)
+        interval_s = min(interval_s, MAX_SCAN_INTERVAL_S)
+        self._host.clock.call_later(
+            interval_s, partial(self._save_ledger_periodically, uptime_s + interval_s)
+        )
 
     def _scan_periodically(self) -> None:
-        self._save_ledger()
         self._scheduler.restart_timer()
         self._start_scan()
         interval_s = min(MAX_SCAN_INTERVAL_S, self._agent.timing.longest_period_s)
@@ -204,9 +205,13 @@ class SensorProcess:
         self._host.call_after_sync(self._report_idle_time)
 
     def _report_idle_time(self) -> None:
-        """A full ledger drains only while the sensor runs, so it must not power off then."""
+        """The ledger does not drain without power, so the device must first run for long enough."""
         sleep_s = self._scheduler.get_sleep_s()
-        if self._on_idle is not None and self._scan is None and sleep_s and not self._is_over_budget:
+        if self._on_idle is None or self._scan is not None or not sleep_s or self._is_over_budget:
+            return
+        if uptime_s := self._agent.budget.get_required_uptime_s():
+            self._host.clock.call_later(uptime_s, self._start_scan)
+        else:
             self._on_idle(sleep_s)
 
     def _update_clips(self) -> Iterator[None]:

@@ -27,7 +27,7 @@ class WakeScheduler:
         self.can_vote = True
 
     def start(self) -> None:
-        self._timer = self._clock.call_later(0, self._start_wake)
+        self._timer = self._clock.call_later(self._agent.budget.get_required_uptime_s(), self._start_wake)
 
     def stop(self) -> None:
         if self._timer is not None:

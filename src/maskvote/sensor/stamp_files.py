@@ -5,10 +5,10 @@ from contextlib import suppress
 from pathlib import Path
 
 from maskvote.protocol.reports import BatchSource
+from maskvote.sensor.boot_clock import BOOT_ID_PATH
 
 STAMP_SUFFIX = ".stamp"
 IMPORT_STAMPS = {b"import\n": BatchSource.IMPORT, b"import alarms\n": BatchSource.IMPORT_WITH_ALARMS}
-BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 MAX_STAMP_SIZE_BYTES = 128
 
 

@@ -16,10 +16,9 @@ from maskvote.atomic_files import create_synced_directory, sync_path
 from maskvote.errors import StorageError
 from maskvote.runtime.host import Host
 from maskvote.sensor.agent import SensorAgent
-from maskvote.sensor.budget import AirtimeBudget
 from maskvote.sensor.config import SensorConfig
-from maskvote.sensor.persistent_clock import PersistentClock
-from maskvote.sensor.state import JOURNAL_TABLE, SensorStore
+from maskvote.sensor.ledger import RESERVATION_LIFETIME_S, Ledger, create_full_ledger
+from maskvote.sensor.state import JOURNAL_TABLE, LEDGER_TABLE, SensorStore
 
 # The file is a format byte, the fields and, in format 2, a CRC-32. It is overwritten within one disk sector.
 _FIELDS, _FORMAT_1_FIELDS = struct.Struct(">Q16sII"), struct.Struct(">Q")
@@ -39,28 +38,24 @@ class StartMarker:
         self._path = config.start_marker_directory / str(config.sensor_index)
         self._marks = _Marks(cluster_id=cluster_id)
 
-    def ensure_ledger(self, start_s: float | None = None) -> None:
-        """Reserve the whole budget if the ledger may lack charges. Call this before the agent is created.
-
-        The time since the process's `start_s` counts as running time.
-        """
-        budget = AirtimeBudget(self._store, self._config, PersistentClock(self._store), start_s)
+    def ensure_ledger(self) -> None:
+        """Reserve the whole budget if the ledger may lack charges. Call this before the agent is created."""
+        stored = self._store.load_row(LEDGER_TABLE, Ledger, create_full_ledger())
+        ledger = stored or Ledger()
         with self._convert_errors():
-            marks = self._read_marks(budget.reservation_count)
+            marks = self._read_marks(ledger.reservation_count)
             create_synced_directory(self._path.parent)
-        if marks is not None and (
-            not budget.was_stored or budget.reservation_count < marks.reservation_count
-        ):
-            budget.reservation_count = marks.reservation_count
-            kind = "ledger_outdated" if budget.was_stored else "ledger_lost"
-            self._store.host.record_event(kind, silence_s=budget.reserve_capacity())
+        if marks is not None and (stored is None or ledger.reservation_count < marks.reservation_count):
+            ledger = create_full_ledger(marks.reservation_count)
+            kind = "ledger_outdated" if stored else "ledger_lost"
+            self._store.host.record_event(kind, silence_s=RESERVATION_LIFETIME_S)
             self._store.save_row(JOURNAL_TABLE, None)  # Its later boots and batch numbers may have been sent.
-        budget.save_ledger()
+        self._store.save_row(LEDGER_TABLE, ledger)
         self._store.host.store.sync()
         if marks is not None and marks.cluster_id == self._marks.cluster_id:
             self._marks = marks
         with self._convert_errors():
-            self._write_marks(self._marks._replace(reservation_count=budget.reservation_count))
+            self._write_marks(self._marks._replace(reservation_count=ledger.reservation_count))
             sync_path(self._path.parent)
 
     def restrict_models(self, agent: SensorAgent) -> None:

@@ -14,7 +14,7 @@ from maskvote.runtime.host import Host
 
 VERSION_TABLE, RELEASE_TABLE, VOTE_TABLE = "version", "release", "vote"
 DOWNLOAD_TABLE, GENERATION_TABLE, LEDGER_TABLE = "download", "generations", "ledger"
-WAKE_TABLE, CLOCK_TABLE, ADDRESS_TABLE, UPDATE_CHECK_TABLE = "wakes", "clock", "addresses", "update_checks"
+WAKE_TABLE, CLOCK_TABLE, ADDRESS_TABLE, CONTACT_TABLE = "wakes", "clock", "addresses", "contacts"
 JOURNAL_TABLE, BATCH_TABLE, REPORT_TABLE = "journal", "batches", "report_cursors"
 UNANSWERED_TABLE = "unanswered_airtime"
 DATAGRAM_LIMIT_TABLE, IMPORT_OFFSET_TABLE = "datagram_limits", "import_offset"
@@ -75,17 +75,16 @@ class SensorStore:
     def __init__(self, host: Host, sensor_index: int) -> None:
         self.host, self.sensor_index = host, sensor_index
 
-    def load_row(self, table: str, row_type: type[RowT]) -> RowT | None:
-        """A damaged row counts as absent. A gateway sends most of them again; see StartMarker for the
-        ledger."""
+    def load_row(self, table: str, row_type: type[RowT], replacement: RowT | None = None) -> RowT | None:
+        """A damaged row becomes `replacement`. A gateway sends most of them again."""
         try:
             data = self.host.store.get(table, self.sensor_index)
             return None if data is None else decode_row(data, row_type)
         except (DamagedRowError, msgspec.DecodeError):
             self.host.counters["damaged_rows"] += 1
             self.record_event("row_damaged", table=table)
-            self.save_row(table, None)
-            return None
+            self.save_row(table, replacement)
+            return replacement
 
     def save_row(self, table: str, row: object) -> None:
         """Write `row`, or delete the stored one if it is None."""

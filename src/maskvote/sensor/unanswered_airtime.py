@@ -14,15 +14,19 @@ class _Row(msgspec.Struct, array_like=True):
 
 
 class UnansweredAirtime:
+    """`pending_bytes` are those of the operation in progress, since its last authenticated reply."""
+
     def __init__(self, store: SensorStore, clock: PersistentClock) -> None:
-        self._store, self._clock = store, clock
+        self._store, self._clock, self.pending_bytes = store, clock, 0
         self._row, self._is_attached = store.load_row(UNANSWERED_TABLE, _Row) or _Row(), False
 
-    def add_bytes(self, size_bytes: int) -> None:
-        minute = self._expire_minutes()
-        self._row.sizes_bytes[minute] = self._row.sizes_bytes.get(minute, 0) + size_bytes
-        self._is_attached = False
-        self.save_rows()
+    def finish_operation(self) -> None:
+        """A gateway infers the lost requests before one that it answers, but not those after the last."""
+        if self.pending_bytes:
+            minute = self._expire_minutes()
+            self._row.sizes_bytes[minute] = self._row.sizes_bytes.get(minute, 0) + self.pending_bytes
+            self._is_attached, self.pending_bytes = False, 0
+            self.save_rows()
 
     def extend_request(self, request: FetchRequest, max_size_bytes: int) -> FetchRequest:
         """Attach the last hour's unreported airtime, if there is any and it fits."""

@@ -152,7 +152,7 @@ def remove_incarnation_range(monkeypatch):
 
 
 def remove_airtime_ledger(monkeypatch):
-    monkeypatch.setattr(AirtimeBudget, "save_ledger", lambda budget: None)
+    monkeypatch.setattr(AirtimeBudget, "save_rows", lambda budget: None)
 
 
 def remove_session_randomness(monkeypatch):

@@ -11,6 +11,7 @@ from maskvote.protocol.versions import Version
 from maskvote.runtime.host import Host
 from maskvote.sensor.agent import DoneCallback, SensorAgent, WakeResult
 from maskvote.sensor.config import Enrollment, SensorConfig
+from maskvote.sensor.ledger import Boot
 from maskvote.sensor.schedule import WakeScheduler
 from maskvote.simulation.labels import add_labelled_batches
 from maskvote.simulation.radio.event_queue import SensorClock
@@ -25,6 +26,7 @@ REPORT_RETRY_INTERVAL_S = 10
 MAX_BOOT_DURATION_S = 1.0
 # A vote leaves this long after its fetch, or after this share of a period if that is shorter.
 VOTE_COMPUTATION_S, VOTE_COMPUTATION_SHARE = 1.0, 0.01
+_BOOT = Boot(b"simulated")  # A sensor's clock continues through its restarts.
 
 
 @dataclass
@@ -137,7 +139,9 @@ class SimulatedSensor:
             context.create_host(self.clock, self._lane),
             context.create_config(self.index, self._lane),
         )
-        self.agent = _InterceptedAgent(host, config, context.enrollment, self._transceiver.send_datagram)
+        self.agent = _InterceptedAgent(
+            host, config, context.enrollment, self._transceiver.send_datagram, boot=_BOOT
+        )
         self.agent.sensor, self._transceiver.receiver = self, self.agent
 
     def _boot_agent(self) -> None:
