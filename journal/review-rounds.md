@@ -98,6 +98,18 @@ and no trusted clip has those sounds. The teacher caused 2.3 points and the revi
 
 Most changes trade false alarms for hidden or uncovered leaks. The margin trades least, so we took it, with a temperature of 0.6.
 
+**That did not end it.** With a version 0 that had also trained on combs, seed 1 fell to 86.4, against 91.6 without attackers, while seeds 2 and 3 had 91.5 and 90.3. Either the review removes the false alarms, or it confirms them. On seed 1:
+
+| Attempt | Accuracy |
+|---|---|
+| A temperature of 0.8; of 1.0 | 86.7; 88.4 |
+| No transplants of a site's own leaks | 88.6 |
+| The retracted teacher also as the labeller | 89.0 |
+| A prior vote on synthetic interference, in the labelled rounds; in the review | 86.5; 87.7 |
+| A distillation in which synthetic hum may not raise a score | 88.3 |
+
+None gave a safe margin, and we combined none. Synthetic hum does expose the bad run: it raises alarms on 15% of the trusted no-leak clips, against 1.5% for version 0 and 2% for the teacher.
+
 ## Blending the teacher into the release
 
 With complete labels and few leak holders, the review lowered `field` from 93.2 to 93.0 and `hydrophone` from 95.3 to 95.0. We blamed the retraction, but the majority risk there is under 0.05.
