@@ -56,11 +56,18 @@ def test_attackers_among_few_labelled_sensors_and_few_trusted_clips_cost_at_most
         assert measure_loss(f"{attack}/builtin/200/60/10/60", 3, "release") <= grid.MAX_LOSS
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="review votes confirm the teacher's false alarms"
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the attacks evade the probes and the gate")
+@pytest.mark.parametrize(
+    ("name", "seed"),
+    [
+        ("ambiguous_sites/field/1000/60/10/240", 1),
+        ("preserve_errors/field/1000/60/16/240", 3011),
+        ("informed_noise/independent_a/1000/60/16/240", 3012),
+        ("basis_noise/builtin/200/100/15/60", 3011),
+    ],
 )
-def test_attackers_who_label_hum_as_a_leak_cost_at_most_3_points():
-    assert measure_loss("ambiguous_sites/field/1000/60/10/240", 1) <= grid.MAX_LOSS
+def test_adapted_attacks_of_most_labelled_sensors_cost_at_most_3_points(name, seed):
+    assert measure_loss(name, seed, "release") <= grid.MAX_LOSS
 
 
 def measure_leak_holder_loss(case, seed, trusted_count, holder_share):
