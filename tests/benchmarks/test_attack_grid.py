@@ -106,7 +106,6 @@ def test_votes_teach_most_of_the_materials_that_the_trusted_clips_lack(case_suff
     assert measure_thin_coverage(case_suffix, "robust", 2)["accuracy"] >= min_accuracy
 
 
-@pytest.mark.xfail(strict=True, reason="honest votes on a material without trusted clips resemble an attack")
 def test_defenses_cost_at_most_3_points_if_the_trusted_clips_lack_a_material():
     """A single run can pass by chance, so the limit must hold in each of four."""
     for seed, suffix in itertools.product((3, 1), ("+skew2", "")):

@@ -266,7 +266,7 @@ def remove_report_backlog(monkeypatch):
 
 
 def remove_alarm_derivation(monkeypatch):
-    monkeypatch.setattr(ReportService, "read_journals", lambda *_: [])
+    monkeypatch.setattr(ReportService, "read_journals", lambda *_, **__: [])
 
 
 def remove_release_computation(monkeypatch):
