@@ -2,9 +2,16 @@
 cmake_minimum_required(VERSION 3.21)
 project(maskvote_tests C)
 
+set(MASKVOTE_BUILD_PORT ON)
 add_subdirectory(../c export)
-target_compile_options(maskvote_model PRIVATE -Werror)
-target_compile_options(maskvote_sensor PRIVATE -Werror)
+foreach(name model sensor posix cortex_m4)
+  if(TARGET maskvote_${name})
+    target_compile_options(maskvote_${name} PRIVATE -Werror)
+  endif()
+endforeach()
+if(CMAKE_CROSSCOMPILING)
+  return()
+endif()
 add_compile_options(-Wall -Wextra -Werror -fno-strict-aliasing)
 include_directories(../c/sensor)
 

@@ -20,6 +20,10 @@ SANITIZER_FLAGS = "-fsanitize=address,undefined,float-cast-overflow,bounds-stric
 VARIANT_OPTIONS = {
     "host": ["-DCMAKE_C_FLAGS=-O2 -g -fPIC"],
     "sanitized": [f"-DCMAKE_C_FLAGS=-O1 -g {SANITIZER_FLAGS}"],
+    "cortex_m4": [
+        "-DCMAKE_TOOLCHAIN_FILE=../c/ports/cortex_m4/toolchain.cmake",
+        "-DCMAKE_BUILD_TYPE=MinSizeRel",
+    ],
 }
 
 

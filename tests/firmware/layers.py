@@ -36,8 +36,11 @@ class StoredClip(NamedTuple):
 
 
 class Layers(CSensor):
-    def start(self):
-        return super().start("probe_start_layers")
+    def start(self, function_name="probe_start_layers"):
+        return super().start(function_name)
+
+    def _record_event(self, name, first_value, second_value):
+        self.events.append((name.decode(), first_value, second_value))
 
     def get_numbers(self):
         numbers = np.zeros(len(HeldNumbers._fields), np.uint32)

@@ -34,3 +34,11 @@ target_compile_definitions(maskvote_sensor PUBLIC MASKVOTE_MAX_DATAGRAM_BYTES=${
 target_compile_options(maskvote_sensor PRIVATE "$<${is_gcc_or_clang}:-Wconversion>")
 target_link_libraries(maskvote_sensor PUBLIC maskvote_model maskvote_littlefs
   PRIVATE maskvote_psa_crypto maskvote_monocypher)
+
+option(MASKVOTE_BUILD_PORT "Build the port in ports/ that suits the toolchain" ${PROJECT_IS_TOP_LEVEL})
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY "${CMAKE_BINARY_DIR}")
+if(MASKVOTE_BUILD_PORT AND UNIX)
+  add_subdirectory(ports/posix)
+elseif(MASKVOTE_BUILD_PORT AND CMAKE_SYSTEM_PROCESSOR STREQUAL "cortex-m4")
+  add_subdirectory(ports/cortex_m4)
+endif()

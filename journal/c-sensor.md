@@ -1,0 +1,64 @@
+# The C sensor
+
+## Problem
+
+A wake of the Python sensor needs 106 MB, and the C export had no protocol, so no battery sensor could take part. A trial client of 361 lines cast counted votes
+from an emulated Cortex-M4. It already took 195 kB of flash, without a file system, review votes, reports, labels or failover. The limits are 224 kB of flash and 96 kB of RAM.
+
+## Interface
+
+| Option | Result |
+|---|---|
+| Events in and actions out, like the Python cores | Each step of a wake becomes a stored state, and each port needs an event loop. Not built |
+| **Blocking callbacks** | A wake is straight-line code, and a port is eight functions. Tests advance simulated time inside `receive_datagram`. The cost: a board cannot record during a wake on the same thread |
+
+## Libraries
+
+| Need | Option | Flash in the trial | Decision |
+|---|---|---|---|
+| AES-CCM, SHA-256 | PSA Crypto | 10.9 kB | Chosen: vendors supply it with hardware drivers. Static key slots avoid the heap. Its HKDF allocates, but each expansion here is one HMAC |
+| | Mbed TLS's low-level API | 5.4 kB | Ties a port to one library |
+| Ed25519 | Monocypher | 9.8 kB, 1.73 million instructions | Chosen |
+| | libsodium | 22.1 kB, 1.31 million | Too large |
+| CoAP, OSCORE | libcoap | | It allocates. Our subset took 3.2 kB |
+| Storage | littlefs | 15.1 kB | Chosen. It checks only its metadata, so each record has a CRC |
+
+Debian 13's source package has Mbed TLS 3.6.6, but a point release replaces it, which breaks a pinned hash, and it needs apt. A Python source distribution never changes, and pip runs everywhere.
+That of `pynng` has 3.6.3. We compared the two versions' change log and their AES, CCM, SHA and PSA driver files. Two fixes touch them: a tag length that differs between
+calls, and an uncleared union in the one-shot MAC. The sensor uses one tag length, and clears its own multipart operations.
+
+## Flash
+
+| Item | Trial | Now | How |
+|---|---|---|---|
+| Whitening matrices | 33.3 kB | 16.7 kB | 16-bit integers. Each layer of a vote is normalized, so no scale is stored |
+| Version 0 | 15.1 kB | 5.7 kB | 3 bits per level. We first assumed that it is a binary mask; it is not |
+| A stored version | 15.1 kB | 1.8 kB | Only the voted layers |
+| A clip at 8 kHz | 1,792 B | 560 B | Only the features that the network reads, at 16 bits. Scoring it again differs by under 0.02 |
+| Trusted clips in the bundle | 359 kB | 3.4 kB | Two substitutes and eight sounds |
+
+A file per clip would take a whole 4 KiB block, so clips share pages. A fixed count per page fell from 8 to 4 between 64 and 80 bands, which would have doubled the store; the page count is fixed instead.
+The open batch is a small record of its own, since rewriting the journal would erase a second block per clip.
+
+## RAM
+
+Scoring, voting and the radio share one union. The reference's review vote holds 32 clips and a batch of 36, which is 122 kB. The C one builds one clip at a time: public random words have
+random access, so each clip takes its draws from their positions. Its temporary clips lie in the network's activations, which are dead between clips. The posterior's weights reach 21^32,
+beyond a float; scaling them by 2^-64 avoids both doubles and logarithms.
+
+## Order of writes
+
+No transaction spans two records, so each pair has a safe order:
+
+| First | Then | A cut between them leaves |
+|---|---|---|
+| The key set and the lowest acceptable numbers | The model | The old model, and the new one is fetched again |
+| The counter | Anything with a stamp | Stamps that never go backward |
+| The open batch | The clip | A counted clip without features. In the other order, the clip would get a later batch's labels |
+| The cursors | Rescored batches | A needless resend |
+| The clips' labels | The label cursor | The page is fetched again |
+
+## The demo
+
+An alarm needs three nights. The bridge skips a day between clips before the sensor's first contact, so the first time token dates them in the past. The cluster has only this sensor,
+so a round waits for its vote under any load.

@@ -1,0 +1,49 @@
+/* When a sensor wakes next; the references are maskvote.sensor.wake_timing, pacing and persistent_clock. */
+#ifndef MASKVOTE_WAKE_TIMING_H
+#define MASKVOTE_WAKE_TIMING_H
+
+#include "budget.h"
+#include "models.h"
+
+/* Times are those of maskvote_get_time_ms. */
+typedef struct {
+    const maskvote_models *models;
+    int64_t offset_ms, next_wake_ms;
+    bool is_paced; /* false while the next wake must not wait for the pacing */
+    struct {
+        int64_t time_ms, counter_ms; /* simultaneous readings */
+        int64_t deadline_ms, pacer_empty_ms;
+        float round_period_s, longest_period_s;
+        float outage_length; /* in retry intervals */
+        uint32_t retry_periods, retried_round;
+        bool was_sleep_limited;
+    } record;
+} maskvote_wake_timing;
+
+/* Return false if nothing is stored. The first wake is due at once. */
+bool maskvote_load_timing(maskvote_wake_timing *timing, const maskvote_models *models);
+void maskvote_save_timing(maskvote_wake_timing *timing);
+
+/* Return a positive time that continues across resets, and never steps back. */
+int64_t maskvote_get_time_ms(const maskvote_wake_timing *timing);
+/* The result is limited to 24 days. */
+int32_t maskvote_convert_to_ms(float duration_s);
+
+float maskvote_get_max_sleep_s(const maskvote_wake_timing *timing);
+/* Whether at least two consecutive wakes have reached no gateway. */
+bool maskvote_is_in_outage(const maskvote_wake_timing *timing);
+
+/* Return whether the reply's sleep is forged. */
+bool maskvote_schedule_after_reply(maskvote_wake_timing *timing, const maskvote_fetch_reply *reply);
+/* Schedule the repetition of a fetch that began at `wake_ms`. */
+void maskvote_schedule_after_failure(maskvote_wake_timing *timing, int64_t wake_ms, bool is_unreachable);
+/* Add one wake per round, halfway to the deadline. */
+void maskvote_schedule_vote_retry(maskvote_wake_timing *timing);
+/* The delay is random, since many sensors record at the same hour. */
+void maskvote_schedule_report(maskvote_wake_timing *timing);
+void maskvote_advance_wake(maskvote_wake_timing *timing, int64_t delay_ms);
+
+/* Return the next wake plus the whole periods that spread a scarce `budget` evenly over the rounds. */
+int64_t maskvote_compute_paced_wake_ms(maskvote_wake_timing *timing, maskvote_budget *budget);
+
+#endif

@@ -1,0 +1,98 @@
+"""The whole sensor on an emulated Cortex-M4; run with -s to print its sizes and instruction counts."""
+
+import shutil
+import struct
+import subprocess
+
+import pytest
+
+from maskvote.export.firmware.ports.cortex_m4.bridge import Clip, Peripherals, run_emulator
+from maskvote.model.features import extract_features
+from maskvote.model.model_file import Model, predict_clips
+from tests.firmware.board import create_blank_model, create_network
+from tests.firmware.builds import build_target
+from tests.firmware.layers import encode_version, generate_pcm16, start_layers
+
+FLASH_LIMIT_BYTES, RAM_LIMIT_BYTES, CLIP_COUNT = 224_000, 96_000, 6
+
+pytestmark = pytest.mark.skipif(
+    not (shutil.which("arm-none-eabi-gcc") and shutil.which("qemu-system-arm")),
+    reason="needs gcc-arm-none-eabi, libnewlib-arm-none-eabi and qemu-system-arm",
+)
+
+
+class SimulatedPeripherals(Peripherals):
+    """The radio and the counter are those of a RadioNetwork's sensor 0."""
+
+    def __init__(self, network):
+        super().__init__()
+        self.network, self.inbox = network, []
+        network.agents[0] = self
+
+    def handle_datagram(self, _, data):
+        self.inbox.append(data)
+
+    def send_datagram(self, gateway_index, host, port, data):
+        self.network.transmit(0, gateway_index, True, data)
+
+    def receive_datagram(self, gateway_index, timeout_ms):
+        self.wait_for_wake(min(timeout_ms, 100))
+        return self.inbox.pop(0) if self.inbox else b""
+
+    def read_counter_ms(self):
+        return round(1000 * self.network.clock.time_s)
+
+    def wait_for_wake(self, duration_ms):
+        self.network.clock.advance_time(duration_ms / 1000)
+
+    def list_values(self, name):
+        return [event.first_value for event in self.events if event.name == name]
+
+
+def run_until(sleeps, is_done):
+    assert any(is_done() for _ in zip(range(30), sleeps, strict=False))
+
+
+def test_sensor_fits_and_agrees_with_the_host_and_with_predict(tmp_path):
+    host_sensor = start_layers(network := create_network(sensor_count=1))
+    settings, peripherals = network.parameters.settings, SimulatedPeripherals(network)
+    firmware = build_target(create_blank_model(settings), "maskvote_cortex_m4", "cortex_m4")
+    (tmp_path / "image").write_bytes(host_sensor.image)
+    waveforms = [generate_pcm16(seed, 1) for seed in range(CLIP_COUNT)]
+    features = extract_features([samples / 2**15 for samples in waveforms], 8000)
+    clips = [Clip(samples.tobytes(), 1 + index % 2) for index, samples in enumerate(waveforms)]
+    network.commit_round()
+    network.publish_release()
+    with run_emulator(firmware, tmp_path / "image", peripherals) as sleeps:
+        peripherals.clips += clips
+        run_until(sleeps, lambda: network.list_voters() and peripherals.list_values("release_accepted"))
+        peripherals.is_reset_due = True
+        run_until(sleeps, lambda: peripherals.list_values("started") == [0, 1])
+        peripherals.clips += clips
+        run_until(sleeps, lambda: not peripherals.clips)
+
+    scores = [
+        struct.unpack("<f", struct.pack("<I", bits))[0] for bits in peripherals.list_values("clip_scored")
+    ]
+    publications = network.enrollment.genesis.publication, network.release.publication
+    expected = [
+        score for item in publications for score in predict_clips(Model(settings, item, 0), features)[0]
+    ]
+    assert scores == pytest.approx(expected, abs=1e-4)
+
+    host_sensor.apply_sections(encode_version(network))
+    for row, clip in zip(features, clips, strict=True):
+        host_sensor.add_clip(row, clip.label)
+    payloads = network.list_event_values("vote_stored", "payload")[0], host_sensor.compute_vote()[0].payload
+    assert (
+        int.from_bytes(payloads[0]) ^ int.from_bytes(payloads[1])
+    ).bit_count() < settings.vote_bit_count / 100
+
+    sizes = subprocess.check_output(["arm-none-eabi-size", firmware], text=True).splitlines()[1]
+    text_bytes, data_bytes, bss_bytes = map(int, sizes.split()[:3])
+    flash_bytes = text_bytes + data_bytes, len(host_sensor.image), peripherals.events[0].second_value
+    stack_bytes = max(event.second_value for event in peripherals.events if event.name.endswith("_cost"))
+    ram_bytes = data_bytes + bss_bytes, stack_bytes
+    print(f"\nflash of code, image and storage: {flash_bytes} B; static RAM and stack: {ram_bytes} B")
+    print("instructions:", {name: peripherals.list_values(name) for name in ("clip_cost", "wake_cost")})
+    assert sum(flash_bytes) <= FLASH_LIMIT_BYTES and sum(ram_bytes) <= RAM_LIMIT_BYTES
