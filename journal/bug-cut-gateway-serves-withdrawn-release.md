@@ -12,9 +12,9 @@ In a cloud outage the partners stay connected, and a rollback always opens a lat
 
 **Test.** `test_a_gateway_without_a_leader_serves_no_release_that_its_partner_may_have_replaced`.
 
-## Open
+## Without any backhaul
 
-A gateway that reaches neither the cloud nor its partner delivers no release, as in 0.2.0. If both of a sensor's gateways are in that state, or one is and
-the other is down, a rollout waits for the backhaul. The gateway cannot tell that from the case above, in which the withdrawn model's alarms do reach the cloud.
+A gateway that reaches neither the cloud nor its partner delivered no release.
+ The gateway cannot tell that from the case above, in which the withdrawn model's alarms do reach the cloud.
 Serving a sensor's second request would not tell them apart either, since a sensor that the standby has queued also returns to its primary.
-`test_gateways_without_any_backhaul_deliver_their_release` is an expected failure.
+The sensor can tell, so it now flags a fetch after its other gateway has failed, and the gateway then delivers.

@@ -202,13 +202,16 @@ def test_a_gateway_without_a_leader_serves_no_release_that_its_partner_may_have_
     assert network.list_event_values("release_accepted", "release_number") == [2]
 
 
-@pytest.mark.xfail(strict=True, reason="a gateway cannot tell a cloud outage from the loss of its backhaul")
-def test_gateways_without_any_backhaul_deliver_their_release():
-    network = RadioNetwork()
+@pytest.mark.parametrize("max_datagram_bytes", [128, 1024])
+@pytest.mark.parametrize("dead_gateway", [None, 0, 1])
+def test_gateways_without_any_backhaul_deliver_their_release(dead_gateway, max_datagram_bytes):
+    network = RadioNetwork(max_datagram_bytes=max_datagram_bytes)
     network.run_rounds(1)
     network.publish_release()
     network.disconnect_partners()
     disconnect_cloud(network, [0, 1])
+    if dead_gateway is not None:
+        network.kill_gateway(dead_gateway)
     agent = network.boot_sensor()
     for _ in range(3):
         network.run_wake(agent)
