@@ -297,6 +297,8 @@ class GatewayNode:
                 self._held.write_row(table)
             case storage.VOTE_TABLE:
                 self._vote_log.rewrite_votes()
+            case storage.WINDOW_TABLE:
+                self.intake.broadcast_windows.write_row()
             case storage.ABSTENTION_TABLE:
                 self._vote_log.rewrite_abstentions()
             case storage.RECENT_TABLE | storage.PENDING_TABLE:
