@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from maskvote.gateway.broadcast_announcer import BroadcastAnnouncer
+from maskvote.gateway.broadcast_windows import WINDOW_TABLE
 from maskvote.model.clips import LabelledClips
 from maskvote.model.settings import MAX_WIDTH, create_settings
 from maskvote.protocol import broadcasts
@@ -222,3 +223,13 @@ def test_a_device_powers_on_before_its_window():
     )
     network.clock.advance_time(listener.get_power_off_s())
     assert listener.get_power_off_s() == 0
+
+
+def test_a_damaged_row_of_windows_is_rewritten_from_memory():
+    network = BroadcastNetwork()
+    network.start_listener()
+    gateway = network.gateways[0]
+    assert (expected := gateway.store.get(WINDOW_TABLE))
+    gateway.store.put(WINDOW_TABLE, 0, b"damaged")
+    gateway.node._repair_row(WINDOW_TABLE, 0)
+    assert gateway.store.get(WINDOW_TABLE) == expected

@@ -10,8 +10,10 @@ from maskvote.protocol.broadcast_address import parse_broadcast_address
 from maskvote.protocol.config import GatewayConfig
 from maskvote.protocol.sensor_messages import MAX_SLEEP_S
 from maskvote.runtime.host import Host
+from maskvote.runtime.migrations import migrate_table
 from maskvote.training.plan_radio import RadioSettings
 
+WINDOW_TABLE = "broadcast_windows"
 MAX_RELATIVE_DRIFT = 50e-6  # between the clocks of a sensor and its gateway
 _GOLDEN_RATIO = (1 + math.sqrt(5)) / 2  # Its multiples spread the windows of neighboring gateways evenly.
 
@@ -43,7 +45,8 @@ class BroadcastWindows:
         if config.broadcast_address:
             parse_broadcast_address(config.broadcast_address)
         self.offset_s = host.schedule_clock.get_time_s() - host.duration_clock.get_time_s()
-        stored = storage.load_row(host, storage.WINDOW_TABLE, dict[int, Audience]) or {}
+        migrate_table(host.store, WINDOW_TABLE)
+        stored = storage.load_row(host, WINDOW_TABLE, dict[int, Audience]) or {}
         self._last_window_s = now_s = self.get_time_s()
         self._audiences = {key: value for key, value in stored.items() if 0 < key - now_s < 2 * MAX_SLEEP_S}
         self.on_change: Callable[[], None] | None = None
@@ -94,4 +97,4 @@ class BroadcastWindows:
         return time_s, self._audiences.pop(time_s)
 
     def write_row(self) -> None:
-        storage.save_row(self._host, storage.WINDOW_TABLE, self._audiences or None)
+        storage.save_row(self._host, WINDOW_TABLE, self._audiences or None)

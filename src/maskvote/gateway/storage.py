@@ -15,7 +15,6 @@ from maskvote.training.cohort import Cohort
 CLUSTER_TABLE, ROUND_TABLE, ASSIGNMENT_TABLE = "cluster", "round_update", "assignment"
 RELEASE_TABLE, LEVELS_TABLE, VOTE_TABLE = "release", "levels", "vote_batches"
 RECENT_TABLE, PENDING_TABLE, ABSTENTION_TABLE = "recent_uncounted", "pending_uncounted", "abstentions"
-WINDOW_TABLE = "broadcast_windows"
 
 RowT = TypeVar("RowT")
 
@@ -61,7 +60,6 @@ _MIGRATIONS: dict[str, list[RowMigration]] = {
     RECENT_TABLE: [],
     PENDING_TABLE: [],
     ABSTENTION_TABLE: [],
-    WINDOW_TABLE: [],
 }
 
 
