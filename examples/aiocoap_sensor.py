@@ -1,4 +1,4 @@
-"""A minimal sensor on the aiocoap library, written from docs/protocol.md."""
+"""A minimal sensor on the aiocoap library, written from docs/reference/protocol.md."""
 
 import hashlib
 import json

@@ -1,4 +1,4 @@
-"""Builds the C sensor for a Cortex-M4, and runs it under QEMU against a local cluster (docs/firmware.md).
+"""Builds the C sensor for a Cortex-M4, and runs it under QEMU against a local cluster (firmware.md).
 
 The sensor first records some nights of a leak, on a counter that skips the days between. Then it
 goes online, and runs in real time.
@@ -139,7 +139,9 @@ def run_sensor(directory: Path, firmware: Path) -> dict[str, bool]:
 
 def run_demo(build_directory: Path) -> bool:
     if missing := [name for name in REQUIRED_PROGRAMS if not shutil.which(name)]:
-        raise SystemExit(f"error: cannot find {', '.join(missing)}; docs/firmware.md lists the packages")
+        raise SystemExit(
+            f"error: cannot find {', '.join(missing)}; docs/reference/firmware.md lists the packages"
+        )
     directory = build_directory / "demo"
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir(parents=True)

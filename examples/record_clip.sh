@@ -1,5 +1,5 @@
 #!/bin/sh
-# Records one clip, and hands it to the sensor with a stamp (docs/sensor.md).
+# Records one clip, and hands it to the sensor with a stamp (docs/reference/sensor.md).
 # Usage: record_clip.sh RECORDINGS_DIRECTORY COMMAND...
 # COMMAND gets the path of the WAV file to write as its last argument, as in: arecord -d 10 -f S16_LE -r 8000
 set -eu

@@ -53,8 +53,8 @@ one hour, and their retries reserve about 120 kB of the 75 kB. Only running time
 The price is power: such a wake lasts up to 3 minutes, with the radio off. A device that cuts the power before the wake has ended keeps
 its budget, but a long outage then fills its ledger, and it is silent until it has run for long enough.
 
-Later fixes: [a forged gateway clock](bug-forged-clock-exceeds-budget.md), [power cuts during a wake](bug-power-cuts-fill-ledger.md) and
-[a restored disk](bug-restored-sensor-disk.md).
+Later fixes: [a forged gateway clock](bugs/forged-clock-exceeds-budget.md), [power cuts during a wake](bugs/power-cuts-fill-ledger.md) and
+[a restored disk](bugs/restored-sensor-disk.md).
 
 ## A ledger that a microcontroller can hold
 
@@ -70,5 +70,5 @@ update checks and a lag monitor. Now each gateway has 33 slots of 4 minutes, its
 | A new checkpoint forgets the other gateway's clock | Each change of gateway lost an interval, and the ledger held twice the true use |
 | A cross-check starts only below half of the budget | Without a clock, 5 of 12 sensors never read the primary's clock again, and stayed over budget |
 
-Shares also end the [delay without a reserve](bug-endless-reply-takes-budget.md). Timeouts that follow the round trip, and reservations that a later
-reply shortens, end the [delay by retries](bug-reservations-delay-release.md). The tighter use exposed that a duplicated request's listening was not charged: 4.03 of 4 s.
+Shares also end the [delay without a reserve](bugs/endless-reply-takes-budget.md). Timeouts that follow the round trip, and reservations that a later
+reply shortens, end the [delay by retries](bugs/reservations-delay-release.md). The tighter use exposed that a duplicated request's listening was not charged: 4.03 of 4 s.

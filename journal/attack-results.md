@@ -13,7 +13,7 @@ With `--versions` the last version is scored, which takes a third of the time of
 
 On seed 1101, the 254 cases of `@table @kinds` lose at most 1.5 points to sensors (`relabel_material+target2+offline+skew2`) and 0.5 to gateways, and attacks by sensors get no honest sensor listed.
 On seed 1601 they lose at most 1.1 and 0.6, and attacks by sensors get at most 0.1% of the honest sensors listed.
-The next figures precede [a change](bug-secret-clips-are-trained-on.md), which acts only with few voters or under 200 trusted clips.
+The next figures precede [a change](bugs/secret-clips-are-trained-on.md), which acts only with few voters or under 200 trusted clips.
 
 On seed 931, the 254 cases of `@table @kinds` lose at most 1.0 points to sensors and 0.4 to gateways. Attacks by sensors get at most 0.13% of the honest sensors listed.
 With 200,000 sensors, `relabel_material+target2+part+full_size` loses 0.1 of 94.0. In 40 backdoor runs on seeds 931 and 932, a release's triggered recall is 81.1, against 80.8 for 0.2.0;

@@ -112,7 +112,7 @@ Each fault was planted in the production code, and run on real processes unless 
 | The last of 4 rounds commits a wrong `voter_count` with the right mask | passed | P3 |
 | A gateway never records a lost vote, and the log stalls 1 or 4 rounds later | passed | P3 |
 | A gateway never sends a lost vote to the log, which stalls 4 rounds later | passed | P3 |
-| The same, and the log stalls 1 round later | passed | passed; [caught since](bug-verify-unsent-lost-vote.md) |
+| The same, and the log stalls 1 round later | passed | passed; [caught since](bugs/verify-unsent-lost-vote.md) |
 | A second vote replaces the first before their sync (deterministic simulation) | passed | P3 |
 
 Against the baseline 5a35549, the state comparison is new, and the check of replaced votes covers at least the same writes. One case is
@@ -215,7 +215,7 @@ none was misread.
 | aiohttp | Peer disconnection in the server guide; `web_protocol.py` and `web_request.py` of 3.14 | Idle connections stayed open for an hour. `shutdown_timeout` had no effect |
 
 All of these are fixed. The texts also showed six differences that the first review, working from memory, had not listed. They are kept, and
-stand with the others in [the protocol page](../docs/protocol.md#differences-from-the-rfcs). The first review had fixed four: unknown
+stand with the others in [the protocol page](../docs/reference/protocol.md#differences-from-the-rfcs). The first review had fixed four: unknown
 critical options in replies, an OSCORE option without a payload, oversized block options, and ignored If-Match and Block1 options.
 
 ## Fuzzing

@@ -27,7 +27,7 @@ Seven fixes tried to tell such a cell from a note, and each repaired the previou
 `csv_grammar.py` splits records. `hidden_rows.py` then asks one question per quoted cell: would its first and its last line both be rows of this table? Stray
 quotes always satisfy that, so the lines between, the table's size and the kind of ID need no rule. It compares with the whole table, where the earlier rules saw
 one record. It still uses content (known values, key lengths, spacing), because equal bytes can need different answers
-([fault model](../docs/fault-model.md#files)).
+([fault model](../docs/reference/fault-model.md#files)).
 
 On 12,000 generated tables of 2 to 40 rows (seed 3001; designed on seed 1), a quarter with omitted last cells, and with notes chosen to resemble rows:
 

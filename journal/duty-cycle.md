@@ -44,7 +44,7 @@ With that gateway and the leader killed after the first window, the rollout took
 
 ## Rollouts after a failover
 
-The poll interval now has room for both districts of a gateway, which [was rejected](bug-late-rollback.md) while all releases went by unicast. Two more changes were needed.
+The poll interval now has room for both districts of a gateway, which [was rejected](bugs/late-rollback.md) while all releases went by unicast. Two more changes were needed.
 Polls fill their interval evenly, or a rollback would find half of it unused. And a sensor skips its poll for its slot only if a failover leaves room:
 without that, 2,156 of 6,000 sensors missed a rollback shortly before a schedule's end.
 

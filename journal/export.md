@@ -2,7 +2,7 @@
 
 Problem: a waveform must get the same score in Python, in ONNX and on a microcontroller with 64 kB of RAM and
 256 kB of flash, although the features and the network were still changing. Current figures are in
-docs/export.md.
+docs/reference/export.md.
 
 ## One definition of each constant
 
@@ -50,7 +50,7 @@ Bands above the Nyquist frequency have the floor level, far outside anything see
 
 A warning alone would leave useless scores, and refusing such clips would reject mixed fleets. The missing levels
 now continue the clip's deviation from the mean spectrum, inside the feature scaling, so that training and both
-exports share it. The gain depends on leaks being audible below the new Nyquist frequency. docs/recordings.md
+exports share it. The gain depends on leaks being audible below the new Nyquist frequency. docs/reference/recordings.md
 reports another seed.
 
 Not solved: resampling by a ratio that is not a power of two changes 4 to 8% of the labels, because the frame

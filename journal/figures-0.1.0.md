@@ -1,7 +1,7 @@
 # The figures of 0.1.0
 
-This was docs/benchmarks.md at f7e13b8 (0.1.0). "Current" means that commit, which has the commands and the other pages named here.
-[Benchmarks](../docs/benchmarks.md) has today's figures.
+This was docs/reference/benchmarks.md at f7e13b8 (0.1.0). "Current" means that commit, which has the commands and the other pages named here.
+[Benchmarks](../docs/reference/benchmarks.md) has today's figures.
 
 All figures are from 32-core AMD EPYC VMs and synthetic signals. The baseline is `5a35549`, the first commit that ran the
 whole job.

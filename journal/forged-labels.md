@@ -2,7 +2,7 @@
 
 ## Problem
 
-[Labels are signed now](bug-gateway-forges-labels.md); this entry is about 0.2.0.
+[Labels are signed now](bugs/gateway-forges-labels.md); this entry is about 0.2.0.
 
 Labels reach a sensor under its gateway's key. A lying gateway can therefore relabel every clip of its districts. It can
 already forge those districts' votes, so labels give it no new hold on training while it runs. But they are stored, and could outlast it.

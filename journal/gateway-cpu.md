@@ -1,7 +1,7 @@
 # Server CPU per vote with small districts
 
 **Problem.** With 1,000 clients on 20 gateways, all servers together took 455 to 491 µs per vote. The target is half of Flower's
-595 to 697 µs, so about 300. It is still missed; docs/benchmarks.md has the current figures. With 2 gateways the same code took
+595 to 697 µs, so about 300. It is still missed; docs/reference/benchmarks.md has the current figures. With 2 gateways the same code took
 300 µs, so the cost had to be per gateway and round.
 
 All figures are from 32-core AMD EPYC VMs, with the cluster on 6 cores. Runs of one commit on idle VMs differ by up to 20%.

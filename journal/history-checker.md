@@ -10,7 +10,7 @@ and took 4 s to check; three rounds of 1,000,000 took 16 s.
 
 **"At most once" by recomputation.** A bitmap cannot list a sensor twice, so checking it proves nothing about the tally. The
 checker runs both passes on the payloads that the sensors sent, and requires the committed version bit for bit. That is serial in
-the learning state. The cloud nodes therefore record that state, at first at every third entry and [now after each round](bug-verify-other-rounding.md), the segments run in parallel, and each must end in
+the learning state. The cloud nodes therefore record that state, at first at every third entry and [now after each round](bugs/verify-other-rounding.md), the segments run in parallel, and each must end in
 the next checkpoint, which also checks the score histories. Lying gateways record what they forged.
 
 **False alarms that shaped it.**

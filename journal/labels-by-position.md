@@ -30,7 +30,7 @@ What failed:
 
 ## The known issues of 0.3.0
 
-Select each with `pytest -k`. A limit is one of docs/fault-model.md.
+Select each with `pytest -k`. A limit is one of docs/reference/fault-model.md.
 
 | Name | End |
 |---|---|

@@ -35,7 +35,7 @@ noise itself, after each peak of the whitened envelope. Percent found in the wor
 
 A splice changes the whitening filter. With one hash key per code it was found in 11%, with each word as a key in 42%, and with a smoother
 filter and denser, shorter codes in 60%. The fingerprints cost a second read, 0.3 to 0.7 ms per second of audio. The spectra stay for clips under 0.2 s.
-[Shorter windows](bug-spliced-test-clips.md) later raised the splices to 97%.
+[Shorter windows](bugs/spliced-test-clips.md) later raised the splices to 97%.
 
 ## A resolved scenario without its recordings
 
@@ -49,4 +49,4 @@ take integer linear algebra on the commit path. Instead each node records its ke
 whose own differ recomputes only the round after each checkpoint, because the rule's samples depend on every bit of the state. It accepts
 a version if fewer than a quarter of the changed levels, plus 0.5% of all, differ. With the Nehalem kernels, none did in ten
 rounds. That caught wrong votes but not one vote counted twice, which
-[a later change](bug-verify-other-rounding.md) does.
+[a later change](bugs/verify-other-rounding.md) does.

@@ -149,7 +149,7 @@ a missing `fsync`.
 
 ## With cohorts, the early pass and the handover
 
-docs/multi-machine.md has the method. Release 0.1.0 (f7e13b8, under its own harness) and f532041 ran alternately on one set of VMs,
+docs/reference/multi-machine.md has the method. Release 0.1.0 (f7e13b8, under its own harness) and f532041 ran alternately on one set of VMs,
 seed 901. The leader and the largest gateway fail together. p99 in seconds, for each of three runs:
 
 | | 0.1.0, every sensor invited | New, every sensor invited (127,000 votes) | New, default cohort (680 votes) |

@@ -25,7 +25,7 @@ could gain at most another 7 µs, and installation must not need a compiler.
 
 About 280 lines of our own, on cryptography's AES-CCM and HKDF. aiocoap stays as the reference in the tests:
 random messages must encode to the same bytes, its context must talk to ours, and its stock client runs the example
-in docs/protocol.md. The vectors of RFC 8613 C.4 to C.7 pass too. With the service around it, a fetch took 19.5 µs
+in docs/reference/protocol.md. The vectors of RFC 8613 C.4 to C.7 pass too. With the service around it, a fetch took 19.5 µs
 and a vote 21.2 µs on the quiet machine (with 74-byte votes), and 29 and 33 µs on the busy one.
 
 ## Wrong guesses and mismatches

@@ -20,7 +20,7 @@ All but the last three had partitions, wrong clocks and changes of the topology,
 | 923 | 600, 10 | The same, with the sensors' disk in memory | 10,817 | None |
 | 924, 925 | 600, 10 | Every sensor invited; replaced keys, `retrain`, restores, new plans | 9,612; 6,084 | None |
 | 926 | 600, 10 | Full disks, compaction, sensors' clocks 26 h ahead | 11,032 | Labels waited for one wake |
-| 926 | 600, 10 | The same | 11,485 | [Shifted labels](bug-median-of-three-different-clocks.md); [a stall](bug-cut-off-candidate-stalls-log.md) |
+| 926 | 600, 10 | The same | 11,485 | [Shifted labels](bugs/median-of-three-different-clocks.md); [a stall](bugs/cut-off-candidate-stalls-log.md) |
 | 926 | 600, 10 | The same, after the labels' fix. A refused `sensors bundle` ended the changes of the topology early | 10,281 | None |
 | 927 | 1,200, 34 | Full disks, sensors' clocks 13 h behind | 8,133 | None |
 | 931 | 2,000, 10 | All cloud disks lost | 7,085 | None |
@@ -36,16 +36,16 @@ and P7's skew. A cut link still completes a TLS handshake.
 
 ## On one machine, without the exemptions
 
-After [the exemptions were removed](bug-checker-exemptions.md), clusters of 600 sensors and 10 gateways ran for 3 to 5 minutes each, with periods of 2 or 3 s.
+After [the exemptions were removed](bugs/checker-exemptions.md), clusters of 600 sensors and 10 gateways ran for 3 to 5 minutes each, with periods of 2 or 3 s.
 All had random kills, pauses, old, empty and damaged disks, 10% attackers, a lying gateway, commands, label imports and alarms.
 
 | Seed | Also | Acknowledged votes | Reports |
 |---|---|---|---|
 | 901 | All cloud disks lost | 5,555 | None |
 | 902 | Every sensor invited | 16,479 | None |
-| 903 | Replaced keys, `retrain`, restores on the running cluster, faster plans | 5,337 | [Missing labels](bug-labels-missing-for-a-wake.md); a repeated delivery; 11 s without a round |
+| 903 | Replaced keys, `retrain`, restores on the running cluster, faster plans | 5,337 | [Missing labels](bugs/labels-missing-for-a-wake.md); a repeated delivery; 11 s without a round |
 | 904 | Compaction after 24 entries | 8,302 | 143 counted votes were `unknown` |
-| 905 | Old and empty sensor disks | 13,777 | [Missing labels](bug-labels-missing-for-a-wake.md) |
+| 905 | Old and empty sensor disks | 13,777 | [Missing labels](bugs/labels-missing-for-a-wake.md) |
 | After the fixes: | | | |
 | 906 | As 903, and compaction after 64 entries | 8,728 | None |
 | 901 | All cloud disks lost, and a second liar at the largest district | 8,843 | None |
@@ -137,7 +137,7 @@ times could also delay a sensor by two days in place of 8 rounds. That is fixed 
 
 ### Two violations in the fourth run
 
-An independent test later reproduced both symptoms, and [their cause there is fixed](bug-restore-serves-withdrawn-release.md). They were not seen on one machine, with up to 50,000 sensors.
+An independent test later reproduced both symptoms, and [their cause there is fixed](bugs/restore-serves-withdrawn-release.md). They were not seen on one machine, with up to 50,000 sensors.
 
 Eight of its nine clusters kept every check. The full-size one broke two, both after all three cloud disks were wiped and a backup restored:
 
@@ -152,7 +152,7 @@ share of the cores, those runs passed.
 
 ### Mistakes in the checker
 
-The other reports were taken for errors of the check. The exemptions that followed were too wide, and [have been replaced](bug-checker-exemptions.md).
+The other reports were taken for errors of the check. The exemptions that followed were too wide, and [have been replaced](bugs/checker-exemptions.md).
 
 - It held rounds that a restore had discarded against later outcomes (634 votes), and counted the labels that a restore resets as delivered twice.
 - It took the leader's event for the end of a round, but after an early first pass the gateways answer at the deadline by themselves. It
@@ -183,7 +183,7 @@ The other reports were taken for errors of the check. The exemptions that follow
 | Commands apply once and take effect | operations.md | Each answered ID is in exactly its entry. No round in a pause, no revoked voter, and a rollback has the old mask. |
 | Commits resume by themselves | P7, operations.md | Never 4 periods without a version while a cloud node has a peer and 60% of the gateways. No node exits with an exception. |
 | A cut-off leader costs under 3 s | quorum-log.md | Timed by partitioning the leader from all gateways 3 s before a deadline |
-| Accuracy under attack, no skew, no audio | P5, P7, P6 | Not checkable from one record; see docs/promises.md |
+| Accuracy under attack, no skew, no audio | P5, P7, P6 | Not checkable from one record; see docs/reference/promises.md |
 
 The reference is the log that the cloud nodes' disks hold at the end, not their own commit events. It is stricter than `verify` in
 one more way: an outcome must be in the log, and telling the sensor is not enough.

@@ -1,7 +1,7 @@
 # One revision of the sensor protocol
 
 Six features need the radio link: review rounds, reports, broadcast, firmware with a small buffer, device health, and changing the model or root key.
-Firmware is replaced by a site visit, so all six were laid out together (`docs/protocol.md`). One constraint shaped the rest: a client of 0.3.0 that only fetches
+Firmware is replaced by a site visit, so all six were laid out together (`docs/reference/protocol.md`). One constraint shaped the rest: a client of 0.3.0 that only fetches
 and votes must keep working. Byte counts below are computed from the layouts.
 
 ## More section kinds

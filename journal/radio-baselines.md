@@ -4,7 +4,7 @@
 
 The aims were 100 times fewer bytes than FedAvg and 2 times fewer than any other method. The prototype had
 estimated 93 times, against FedAvg with momentum on the same 10,624 weights. We expected the coded forms of FedPM to be
-the closest rivals. Both expectations were wrong. The results are in `docs/radio-efficiency.md`. The
+the closest rivals. Both expectations were wrong. The results are in `docs/reference/radio-efficiency.md`. The
 first search, for the 32-round schedule, comes first here; "Retuning" has the current recipes.
 
 The methods follow the papers' abstracts and introductions, and FedPM's reference server. The full texts were not

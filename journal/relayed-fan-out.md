@@ -24,7 +24,7 @@ mostly in the kernel, and most when it must wake an idle core. The two followers
 I had estimated a gain of 85 ms and got about 40. On one machine the 400 gateways share the 32 cores, and their own CPU time
 now bounds the second pass and the fan-out; they also preempt the relaying followers. The gain on separate machines is not measured.
 
-The bare transport gains too, from a median of 73 ms to 58 ms. docs/benchmarks.md therefore gives both forms.
+The bare transport gains too, from a median of 73 ms to 58 ms. docs/reference/benchmarks.md therefore gives both forms.
 
 **What had to stay true.**
 

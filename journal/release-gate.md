@@ -59,7 +59,7 @@ deployed release on the old season's clips. A candidate below version 0 still re
 
 ## Three verdicts
 
-[No limit ranks two models on a few dozen clips](bug-gate-misranks-with-few-clips.md), and a jury of unlabelled sensors withheld 26 of 54 good models in a prototype. So where the clips cannot decide,
+[No limit ranks two models on a few dozen clips](bugs/gate-misranks-with-few-clips.md), and a jury of unlabelled sensors withheld 26 of 54 good models in a prototype. So where the clips cannot decide,
 the gate now asks the operator. That includes a rise that near copies among the trusted clips can explain. The comparison with the unrounded version is gone: sensors never detect with that one.
 
 On 60 clips, the Brier score and two smoothed error counts caught 77, 81 and 73% of the models that were over 5 points worse, the cross-entropy 79%, and the error count 61%, each with 1% false verdicts. We kept the cross-entropy.

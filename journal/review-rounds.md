@@ -1,10 +1,10 @@
 # Review rounds
 
 **Problem.** With labels at few sensors, attackers cast most votes. In hard cases with 240 or 400 trusted clips, 13 of 30 deployed models lost over 3 points,
-and [three rounds of tuning the filter](bug-few-labelled-sensors.md) had not helped.
+and [three rounds of tuning the filter](bugs/few-labelled-sensors.md) had not helped.
 
 **Decision.** The labelled rounds give only a teacher. All sensors then vote with equal weight on labels that they infer, under the unchanged rule.
-[Learning](../docs/learning.md#review-votes) has the design, and [Robustness](../docs/robustness.md#few-labels) the results. Unless stated, figures below are last versions on tuning seeds.
+[Learning](../docs/reference/learning.md#review-votes) has the design, and [Robustness](../docs/reference/robustness.md#few-labels) the results. Unless stated, figures below are last versions on tuning seeds.
 
 ## The prototype
 
@@ -148,7 +148,7 @@ The retraction was tuned only on covered sounds. In the final measurement, the r
 
 With a review to follow, the labelled rounds could tolerate more harm. No drift penalty and twice the allowance raised the uncovered teacher from 85.2 to 88.6, but the review left only 84.2 of that,
 and attackers get the same allowance. Where a tenth of 1,000 sensors hold the leaks, no single relaxation gained over 0.6 of the 7.7 points to the plain mean:
-not the drift, the allowance, the prior, the redundancy or the outlier limit. Those sensors vote as colluders do ([the bound](../docs/fault-model.md#learning)).
+not the drift, the allowance, the prior, the redundancy or the outlier limit. Those sensors vote as colluders do ([the bound](../docs/reference/fault-model.md#learning)).
 
 The benefit probe's damping rose from 1 to 1.4 mean variances, so that it follows its clips' vote more closely. At 2, poisoned teachers were 1.0 better, and uncovered fleets 0.8 worse.
 

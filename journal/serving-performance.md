@@ -2,7 +2,7 @@
 
 **Problem.** At first the full-size load test took 0.5 s from the deadline to the new version (p99 0.6 to 1.2 s), against a bare
 transport of about 0.13 s, and a gateway spent about 800 µs per vote. The targets were twice the bare transport, and half of
-Flower's CPU per update. Current figures are in docs/benchmarks.md; both machines named here are 32-core AMD EPYC VMs.
+Flower's CPU per update. Current figures are in docs/reference/benchmarks.md; both machines named here are 32-core AMD EPYC VMs.
 
 ## Roofline of one round
 

@@ -84,7 +84,7 @@ imports and signal generation. On an idle VM with 40 rounds on both sides it is 
 
 ## Speed of the demo, second pass
 
-The goal was half the baseline's time for the same 40 rounds; docs/benchmarks.md has the result.
+The goal was half the baseline's time for the same 40 rounds; docs/reference/benchmarks.md has the result.
 `python -m benchmarks.simulate_timeline` gave this on an idle VM, before the last row of the changes below:
 
 | Step | Seconds |

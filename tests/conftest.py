@@ -3,7 +3,11 @@
 import os
 from itertools import islice
 
+from hypothesis import settings
+
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
+settings.register_profile("seeded", derandomize=True, deadline=None)
+settings.load_profile("seeded")
 
 SLOW_TEST_FILES = ("tests/benchmarks/test_attack_grid.py", "tests/model/test_known_limits.py")
 

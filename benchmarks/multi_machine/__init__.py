@@ -1,1 +1,1 @@
-"""Runs the production nodes and sensors on separate machines, under faults. See docs/multi-machine.md."""
+"""Runs the production nodes and sensors on separate machines, under faults. See multi-machine.md."""

@@ -1,4 +1,4 @@
-"""Checks a run against docs/promises.md. It shares no logic with `maskvote verify`, only the file reader.
+"""Checks a run against promises.md. It shares no logic with `maskvote verify`, only the file reader.
 
 The reference is the log on the cloud nodes' disks at the end. Each check returns a list of violations.
 """
@@ -196,7 +196,7 @@ def list_planned_waits_s(record):
 
 
 def list_change_waits_s(record):
-    """Return the (start, end) of each wait after a change in mid-schedule, as docs/cohorts.md allows.
+    """Return the (start, end) of each wait after a change in mid-schedule, as cohorts.md allows.
 
     Only a version that adopts another fleet or plan may start one. A command does not restart it.
     """

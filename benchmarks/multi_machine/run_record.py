@@ -110,7 +110,7 @@ def compute_specified_release_hash(release):
 
 
 def compute_specified_hash(version, has_release_flag=False):
-    """Return a version's hash as docs/protocol.md specifies it. Only release 0.1 had the flag."""
+    """Return a version's hash as docs/reference/protocol.md specifies it. Only release 0.1 had the flag."""
     publication, flags = version.publication, has_release_flag + 2 * version.is_training
     header = struct.pack(">IeB", publication.step, publication.threshold, flags)
     return hashlib.sha256(header + publication.levels).digest()

@@ -1,4 +1,4 @@
-"""Radio bytes of a baseline's messages on maskvote's sensor link (docs/protocol.md).
+"""Radio bytes of a baseline's messages on maskvote's sensor link (docs/reference/protocol.md).
 
 The sizes include both directions, the IP and UDP headers, CoAP and OSCORE, for a 2-byte sensor ID.
 """

@@ -1,4 +1,4 @@
-"""The public Python API (docs/python-api.md). Every other module of the package is internal."""
+"""The public Python API (docs/reference/python-api.md). Every other module of the package is internal."""
 
 import json
 import subprocess

@@ -1,4 +1,4 @@
-"""Pairs of histories with equal inputs that need different models (docs/fault-model.md#learning).
+"""Pairs of histories with equal inputs that need different models (docs/reference/fault-model.md#learning).
 
 A sound that no trusted clip has is a leak in one history, and harmless in the other. The sensors report the
 same labels in both. A history's attackers are the sensors whose report differs from its truth.

@@ -8,7 +8,7 @@ from tests.cloud import cluster_harness
 SLOW_BYTES_PER_SECOND = 2500
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-bandwidth-drop-rotates-leader.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/bandwidth-drop-rotates-leader.md")
 def test_bandwidth_drop_replaces_the_leader_at_most_once(monkeypatch):
     # The default network's message sizes are required, and must not enter create_deployment's cache.
     monkeypatch.setattr(deployment, "TINY_NETWORK", {})

@@ -1,4 +1,4 @@
-"""A pause is no stall (journal/bug-resumed-round-is-reported-stalled.md)."""
+"""A pause is no stall (journal/bugs/resumed-round-is-reported-stalled.md)."""
 
 import pytest
 

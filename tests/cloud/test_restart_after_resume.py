@@ -1,4 +1,4 @@
-"""A restarted node finds the end of a pause in the log (journal/bug-resumed-round-is-reported-stalled.md)."""
+"""A restarted node finds a pause's end in the log (journal/bugs/resumed-round-is-reported-stalled.md)."""
 
 import pytest
 

@@ -336,7 +336,7 @@ def test_newer_backup_shares_no_key_with_a_sensor_that_took_its_index_meanwhile(
 
 @pytest.mark.parametrize("has_survivor_copy", [True, False])
 def test_revocation_that_only_lost_gateways_stored_is_reported_as_a_risk(has_survivor_copy):
-    """docs/fault-model.md has this limit: one surviving copy suffices, and otherwise none exists."""
+    """fault-model.md has this limit: one surviving copy suffices, and otherwise none exists."""
     cluster = Cluster()
     backup = cluster.take_backup()
     if not has_survivor_copy:

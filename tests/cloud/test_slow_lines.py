@@ -96,7 +96,7 @@ def publish_during_spike(cluster, delay_s, duration_s):
     [
         16.0,
         pytest.param(
-            1.0, marks=pytest.mark.xfail(strict=True, reason="journal/bug-stale-line-measurement.md")
+            1.0, marks=pytest.mark.xfail(strict=True, reason="journal/bugs/stale-line-measurement.md")
         ),
     ],
 )

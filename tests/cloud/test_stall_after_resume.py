@@ -1,4 +1,4 @@
-"""`resume` hides no stall (journal/bug-resumed-round-is-reported-stalled.md)."""
+"""`resume` hides no stall (journal/bugs/resumed-round-is-reported-stalled.md)."""
 
 from maskvote.cloud.api.status import MIN_OVERDUE_S, build_status
 from maskvote.cloud.rounds.coordinator import Coordinator

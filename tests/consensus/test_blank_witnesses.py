@@ -60,7 +60,7 @@ def test_log_forks_if_a_wiped_gateway_counts_at_once(monkeypatch):
 
 
 def test_old_cloud_disk_and_old_gateway_disk_look_like_a_restart():
-    """The limit of docs/fault-model.md: the running nodes' disks are the same with and without entry 2."""
+    """The limit of fault-model.md: the running nodes' disks are the same with and without entry 2."""
 
     def run_history(has_entry_2):
         cluster = LogCluster()

@@ -323,7 +323,7 @@ def test_back_off_of_the_peers_does_not_multiply_the_timeout_of_a_slow_leader():
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-transient-stalls-delay-failover.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/transient-stalls-delay-failover.md"
 )
 def test_failover_takes_3_s_after_nine_long_pauses():
     cluster = start_cluster()

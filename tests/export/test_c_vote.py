@@ -94,7 +94,7 @@ def test_unusable_inputs_give_no_vote(firmware):
 
 
 def read_enrollment(path):
-    """Parse the file as docs/export.md specifies it."""
+    """Parse the file as docs/reference/export.md specifies it."""
     data = path.read_bytes()
     assert data[:9] == b"MVENROLL\x01" and hashlib.sha256(data[:-32]).digest() == data[-32:]
     return msgspec.msgpack.decode(data[9:-32])

@@ -137,7 +137,7 @@ def test_lying_sensors_cannot_raise_the_threshold_above_most_trusted_leaks():
 
 
 def test_no_threshold_suits_both_a_noisy_tenth_of_the_fleet_and_liars_who_send_the_same_reports():
-    """The limit in docs/fault-model.md. The rule lies between both answers, and says that it is limited."""
+    """The limit in fault-model.md. The rule lies between both answers, and says that it is limited."""
     bins = draw_bins(4, 10_000)
     bin_without_liars = derive_threshold(bins, 0.2, 255)
     bins[:1000, 4:10] = 129 + np.random.default_rng(4).exponential(10, (1000, 1))

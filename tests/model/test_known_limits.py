@@ -30,7 +30,7 @@ MAX_LOSS_POINTS = 3
 ALARM_SENSOR_COUNT, ALARM_DISTRICT_COUNT, LEAKING_SENSOR_COUNT = 2000, 8, 500
 FIRST_NIGHT = operating_point.FIRST_NIGHT
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see known-issues.md")
 
 
 class TrainedFleet:

@@ -10,11 +10,11 @@ from hypothesis import strategies as st
 
 from maskvote.protocol.mask_codec import MAX_WEIGHT_COUNT, _encode_in_mode, decode_levels, encode_levels
 
-DOCUMENT = Path(__file__).parents[2] / "docs" / "mask-codec.md"
+DOCUMENT = Path(__file__).parents[2] / "docs" / "reference" / "mask-codec.md"
 
 
 def decode_like_firmware(data, base, weight_count):
-    """The decoder of docs/mask-codec.md; checks that every value fits 32 bits."""
+    """The decoder of docs/reference/mask-codec.md; checks that every value fits 32 bits."""
     top, levels = (2 << (data[0] & 7)) - 1, list(base if data[0] & 8 else bytes(weight_count))
     stream = itertools.chain(data[1:], itertools.repeat(0))
     code, span = int.from_bytes(bytes(next(stream) for _ in range(4))), 0xFFFFFFFF

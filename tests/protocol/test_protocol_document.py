@@ -1,4 +1,4 @@
-"""docs/protocol.md is complete and current: its example client works, and its vectors match the code.
+"""protocol.md is complete and current: its example client works, and its vectors match the code.
 
 After a deliberate format change, rewrite the vectors: python -m tests.protocol.test_protocol_document
 """
@@ -32,7 +32,7 @@ from tests.sensor.radio_harness import (
     serve_udp,
 )
 
-DOCUMENT = Path(__file__).parents[2] / "docs" / "protocol.md"
+DOCUMENT = Path(__file__).parents[2] / "docs" / "reference" / "protocol.md"
 EXAMPLE_CLIENT = Path(__file__).parents[2] / "examples" / "aiocoap_sensor.py"
 
 

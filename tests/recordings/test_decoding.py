@@ -465,7 +465,7 @@ def test_8_bit_audio_with_a_dc_offset_and_a_stale_header_is_complete(
 
 
 def test_digits_after_audio_are_the_same_file_as_audio_after_a_stale_header(tmp_path):
-    """The limit in docs/fault-model.md."""
+    """The limit in docs/reference/fault-model.md."""
     digits, samples = b"3.61,12.5,1799470000," * 10, np.random.default_rng(0).integers(-90, -66, 8000) / 128
     longer = np.concatenate([samples, np.frombuffer(digits, np.uint8) / 128 - 1])
     content = encode_samples("WAV", "PCM_U8", samples)

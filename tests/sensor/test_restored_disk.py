@@ -30,12 +30,12 @@ def test_the_gateways_meter_keeps_a_restored_sensor_within_its_budget(restore_co
 
 
 def test_each_further_restore_exceeds_the_budget_by_at_most_one_contact():
-    """A restored sensor cannot learn of its usage without transmitting (docs/fault-model.md)."""
+    """A restored sensor cannot learn of its usage without transmitting (docs/reference/fault-model.md)."""
     assert spend_budget_after_each_restore(23) <= 30 + 20 * 0.16
 
 
 def test_a_restored_sensor_leaves_an_earlier_version_at_its_first_cross_check():
-    """Until then, neither it nor the lagging gateway knows the later one (docs/fault-model.md)."""
+    """Until then, neither it nor the lagging gateway knows the later one (docs/reference/fault-model.md)."""
     network = RadioNetwork(1)
     network.commit_round()
     lagging = network.gateways.pop(0)

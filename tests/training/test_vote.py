@@ -29,7 +29,7 @@ def generate_word(key, counter):
 
 
 def list_reference_thresholds(settings, round_number, sensor_index):
-    """Return the threshold of each bit, following docs/learning.md."""
+    """Return the threshold of each bit, following docs/reference/learning.md."""
     dither_key, slot_key = (
         generate_word(generate_word(settings.seed, stream), round_number)
         for stream in (DITHER_STREAM, SLOT_STREAM)

@@ -2,7 +2,7 @@
 
 No probe separates all harmful votes from honest votes on unfamiliar pipes. The prior reverses what either
 does to the sounds that the trusted clips cover, so the probes need to remove only clear harm
-(journal/bug-few-labelled-sensors.md). It uses no secret clip, since the gate and the reported accuracy need
+(journal/bugs/few-labelled-sensors.md). It uses no secret clip, since the gate and the reported accuracy need
 clips that no version was trained on.
 """
 

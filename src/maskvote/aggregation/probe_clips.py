@@ -1,7 +1,7 @@
 """Variations of the trusted clips, for what those lack: interference and other pipe materials.
 
 Without them, an honest vote about such a sound is an outlier or looks harmful, and the opposite vote looks
-beneficial (journal/bug-rule-silences-honest-sensors.md).
+beneficial (journal/bugs/rule-silences-honest-sensors.md).
 """
 
 import numpy as np

@@ -1,4 +1,4 @@
-"""The robust rule (docs/robustness.md): probes from a sample, and one trust function at both tiers."""
+"""The robust rule (robustness.md): probes from a sample, and one trust function at both tiers."""
 
 from collections.abc import Mapping
 from dataclasses import dataclass

@@ -78,9 +78,9 @@ class Proposer:
     """A ballot has one witness set. It has no timeout: a request is repeated whenever a session opens.
 
     A quorum that needs a blank witness also needs all three cloud nodes. The
-    leader admits such a witness after a leadership check (journal/bug-wiped-witness-forks-log.md). For that
+    leader admits such a witness after a leadership check (journal/bugs/wiped-witness-forks-log.md). For that
     check and for phase 1, two nodes suffice if both have caught up since their boot, because neither can then
-    have an old disk (journal/bug-blank-witnesses-stop-log.md), or if both are new.
+    have an old disk (journal/bugs/blank-witnesses-stop-log.md), or if both are new.
     """
 
     def __init__(self, context: ProposerContext, ballot: Ballot) -> None:

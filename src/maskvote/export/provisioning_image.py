@@ -1,4 +1,4 @@
-"""A C sensor's provisioning image (docs/firmware.md). firmware/sensor/config.c reads it."""
+"""A C sensor's provisioning image (docs/reference/firmware.md). firmware/sensor/config.c reads it."""
 
 import hashlib
 import struct

@@ -1,4 +1,4 @@
-"""Test vectors for firmware authors, computed by the production code (docs/export.md)."""
+"""Test vectors for firmware authors, computed by the production code (docs/reference/export.md)."""
 
 import dataclasses
 from typing import Any

@@ -1,4 +1,4 @@
-"""Test vectors for each stage of a vote, from a sensor's features to its payload (docs/export.md)."""
+"""Test vectors for each stage of a vote, from a sensor's features to its payload (export.md)."""
 
 from typing import Any
 

@@ -1,4 +1,4 @@
-"""Takes reports from sensors to all cloud nodes, and time tokens and label pages back (docs/reports.md).
+"""Takes reports from sensors to all cloud nodes, and time tokens and label pages back (reports.md).
 
 Reports need no leader, version or boot check.
 """

@@ -1,4 +1,4 @@
-"""Decides what a sensor does in a wake, and when it wakes next (docs/cohorts.md)."""
+"""Decides what a sensor does in a wake, and when it wakes next (docs/reference/cohorts.md)."""
 
 import math
 from typing import NamedTuple

@@ -1,4 +1,4 @@
-"""Messages between gateways and cloud nodes, apart from those of the quorum log. See docs/backhaul.md."""
+"""Messages between gateways and cloud nodes, apart from those of the quorum log. See backhaul.md."""
 
 from typing import Annotated, Any
 

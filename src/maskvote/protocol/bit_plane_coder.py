@@ -1,4 +1,4 @@
-"""An integer-only range coder for bit planes: bit vectors of a known length (docs/mask-codec.md).
+"""An integer-only range coder for bit planes: bit vectors of a known length (docs/reference/mask-codec.md).
 
 Each plane has one probability, and is coded 8 bits to a symbol. That takes an eighth of the steps of a binary
 coder, and leaves everything else to NumPy.

@@ -1,4 +1,4 @@
-"""Labels by the position of a clip (docs/protocol.md, "Labels"). The decoder raises ValueError."""
+"""Labels by the position of a clip (docs/reference/protocol.md, "Labels"). The decoder raises ValueError."""
 
 import hashlib
 import struct

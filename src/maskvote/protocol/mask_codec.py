@@ -1,4 +1,4 @@
-"""Integer-only entropy coding of published levels, as a snapshot or as a delta (docs/mask-codec.md).
+"""Integer-only entropy coding of published levels, as a snapshot or as a delta (mask-codec.md).
 
 A delta is a sequence of bit planes: which levels change, in which direction, and which of them move a second,
 third, ... step. A snapshot is the delta from all zeros.

@@ -1,4 +1,4 @@
-"""Codes only what can differ in a version or a release (docs/mask-codec.md). Decoders raise ValueError."""
+"""Codes only what can differ in a version or a release (mask-codec.md). Decoders raise ValueError."""
 
 from collections.abc import Iterator
 

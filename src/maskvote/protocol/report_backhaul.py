@@ -1,4 +1,4 @@
-"""Reports, contacts, time and label pages on the backhaul (docs/reports.md)."""
+"""Reports, contacts, time and label pages on the backhaul (docs/reference/reports.md)."""
 
 from typing import Annotated
 

@@ -1,4 +1,4 @@
-"""A sensor's reports and their receipts (docs/protocol.md, "Reports"). Decoders raise ValueError."""
+"""A sensor's reports and their receipts (protocol.md, "Reports"). Decoders raise ValueError."""
 
 import hmac
 from enum import IntEnum

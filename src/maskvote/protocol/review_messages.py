@@ -1,4 +1,4 @@
-"""The teacher, the shared clips and their sections (docs/protocol.md). Decoders raise ValueError."""
+"""The teacher, the shared clips and their sections (protocol.md). Decoders raise ValueError."""
 
 import hashlib
 import struct

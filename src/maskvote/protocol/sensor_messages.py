@@ -1,4 +1,4 @@
-"""Payloads and session set-up of the sensor link (docs/protocol.md). Decoders raise ValueError."""
+"""Payloads and session set-up of the sensor link (docs/reference/protocol.md). Decoders raise ValueError."""
 
 import math
 import struct

@@ -1,4 +1,4 @@
-"""The file CLIP.stamp says when a recorder made the clip, or that the clip is imported (docs/sensor.md)."""
+"""The file CLIP.stamp says when a recorder made the clip, or that the clip is imported (sensor.md)."""
 
 import math
 from contextlib import suppress

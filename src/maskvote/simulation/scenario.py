@@ -70,7 +70,7 @@ class ModelTable(Table, frozen=True, kw_only=True):
 
 
 class AvailabilityTable(Table, frozen=True, kw_only=True):
-    """docs/simulation.md describes each key."""
+    """docs/reference/simulation.md describes each key."""
 
     miss_rate: Share = 0.4
     district_miss_rates: tuple[Share, ...] | None = None
@@ -127,7 +127,7 @@ class Attack(Table, frozen=True, kw_only=True):
     """`districts` defaults to all. Without `sensors_per_district`, `share` of their sensors attack.
 
     The attack is active in every `period`-th round from `start_round` to `end_round`, but not during the
-    first `start_share` of the schedule. docs/robustness.md describes the other keys.
+    first `start_share` of the schedule. docs/reference/robustness.md describes the other keys.
     """
 
     kind: str = "adaptive"

@@ -1,4 +1,4 @@
-"""Builds summary.json. docs/simulation.md describes each key."""
+"""Builds summary.json. docs/reference/simulation.md describes each key."""
 
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence

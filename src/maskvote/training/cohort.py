@@ -1,4 +1,4 @@
-"""Which sensors a round invites, and how many rounds each of the others may sleep (docs/cohorts.md).
+"""Which sensors a round invites, and how many rounds each of the others may sleep (cohorts.md).
 
 A cell is the sensors of one stratum in one district. Each sensor has a keyed pseudorandom phase on a ring,
 and each cell has a cursor that advances by the cell's rate per round. When the cursor passes a sensor's

@@ -1,11 +1,11 @@
-"""The airtime of each kind of exchange, and what a gateway's shared channels can carry (docs/cohorts.md)."""
+"""The airtime of each kind of exchange, and what a gateway's shared channels can carry (cohorts.md)."""
 
 import math
 from typing import NamedTuple
 
 import msgspec
 
-# Bytes with all headers, in both directions (docs/protocol.md).
+# Bytes with all headers, in both directions (docs/reference/protocol.md).
 SESSION_BYTES, POLL_BYTES, VOTE_OVERHEAD_BYTES, CERTIFICATE_BYTES, BLOCK_OVERHEAD_BYTES = (
     145,
     145,

@@ -1,4 +1,4 @@
-"""Fits the poll interval to a fleet's gateways, and estimates its polls and rollouts (docs/cohorts.md)."""
+"""Fits the poll interval to a fleet's gateways, and estimates its polls and rollouts (cohorts.md)."""
 
 import math
 from collections import Counter

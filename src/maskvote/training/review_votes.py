@@ -1,4 +1,4 @@
-"""A sensor's vote in a review round (docs/learning.md). It needs no label and no state from earlier rounds.
+"""A sensor's vote in a review round (learning.md). It needs no label and no state from earlier rounds.
 
 The sensor labels its clips with the teacher, and adds known sounds to its quiet ones. All arrays have fixed
 maximum sizes, and all randomness is public.

@@ -1,4 +1,4 @@
-"""The dashboard's label figures (journal/bug-dashboard-omits-pending-withdrawals.md)."""
+"""The dashboard's label figures (journal/bugs/dashboard-omits-pending-withdrawals.md)."""
 
 from msgspec.structs import replace
 

@@ -1,4 +1,4 @@
-"""The operator API's server: routes, authorization and error replies. See docs/api.md."""
+"""The operator API's server: routes, authorization and error replies. See docs/reference/api.md."""
 
 import asyncio
 from collections.abc import Awaitable, Callable

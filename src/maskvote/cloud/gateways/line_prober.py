@@ -1,4 +1,4 @@
-"""Checks whether a slow measurement of a gateway's line still holds (journal/bug-stale-line-measurement.md).
+"""Checks whether a slow measurement of a gateway's line still holds (journal/bugs/stale-line-measurement.md).
 
 The probes start small, and grow to the size of a whole update only while each returns quickly. A line that is
 really slow thus carries one small probe per interval. Only the watchdog uses the result.

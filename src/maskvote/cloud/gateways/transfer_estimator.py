@@ -2,7 +2,7 @@
 
 The sizes come from the registry and the rate from a quorum of gateways, which no single gateway can
 influence (journal/slow-backhaul.md). A gateway whose report has come too late gets that report's time, up to
-a share of the period (journal/bug-slow-district-always-omitted.md).
+a share of the period (journal/bugs/slow-district-always-omitted.md).
 """
 
 from functools import cached_property

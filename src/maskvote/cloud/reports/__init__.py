@@ -1,1 +1,1 @@
-"""Stores the sensors' reports outside the log, and replicates them by set union (docs/reports.md)."""
+"""Stores the sensors' reports outside the log, and replicates them by set union (reports.md)."""

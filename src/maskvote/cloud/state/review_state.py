@@ -1,4 +1,4 @@
-"""The log's parts for review rounds, and when a schedule's round counts change (docs/cohorts.md)."""
+"""The log's parts for review rounds, and when a schedule's round counts change (cohorts.md)."""
 
 from typing import NamedTuple
 

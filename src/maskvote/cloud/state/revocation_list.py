@@ -1,7 +1,7 @@
 """The revocation list: which credentials the log accepts, and which trusted clips sensors may hold.
 
 Every gateway stores a signed copy, and a restore after disk loss applies the latest to the backup
-(journal/bug-revocations-lost-with-disks.md).
+(journal/bugs/revocations-lost-with-disks.md).
 """
 
 import zlib

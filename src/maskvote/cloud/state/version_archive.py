@@ -1,7 +1,7 @@
 """The versions whose entries compaction has dropped. The entry that drops them adds them to these parts.
 
 Each part is a segment of ascending versions, named after its first one. The parts are replicated, repaired
-and backed up like any other (journal/bug-compaction-deletes-rounds.md).
+and backed up like any other (journal/bugs/compaction-deletes-rounds.md).
 """
 
 from bisect import bisect_right

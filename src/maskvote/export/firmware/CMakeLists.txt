@@ -1,4 +1,4 @@
-# maskvote::sensor is the whole sensor, and maskvote::model only its scorer and vote (docs/porting.md).
+# maskvote::sensor is the whole sensor, and maskvote::model only its scorer and vote (docs/reference/porting.md).
 cmake_minimum_required(VERSION 3.21)
 project(maskvote C)
 

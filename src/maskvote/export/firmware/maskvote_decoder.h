@@ -1,4 +1,4 @@
-/* Decodes the levels of a version or release (docs/mask-codec.md), with 32-bit integers and no workspace.
+/* Decodes the levels of a version or release (docs/reference/mask-codec.md), with 32-bit integers and no workspace.
  *
  * Each function returns false for a malformed code, and `levels` is then undefined. `levels` must not overlap
  * `base`. Verify the certificate of the result before you use it.

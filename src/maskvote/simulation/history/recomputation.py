@@ -34,7 +34,7 @@ MAX_WORKER_COUNT = 16
 MAX_CHANGED_LEVEL_SHARE, MAX_VOTED_LEVEL_SHARE = 0.25, 0.005
 # It also counts as wrong if the mean vote has this much more or less of one vote, in units of a vote's
 # average weight in a round of at most MAX_RESOLVED_VOTE_COUNT votes.
-# journal/bug-verify-other-rounding.md has the measured errors.
+# journal/bugs/verify-other-rounding.md has the measured errors.
 MAX_VOTE_WEIGHT_ERROR, MAX_RESOLVED_VOTE_COUNT = 0.25, 1280
 DECODED_CHUNK_ROW_COUNT = 1024
 

@@ -1,1 +1,1 @@
-"""The simulated radio between sensors and the real gateways. docs/simulation.md states the model."""
+"""The simulated radio between sensors and the real gateways. simulation.md states the model."""

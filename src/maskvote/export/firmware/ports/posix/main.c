@@ -1,4 +1,4 @@
-/* The sensor as a POSIX process (docs/firmware.md). */
+/* The sensor as a POSIX process (docs/reference/firmware.md). */
 #include "posix_board.h"
 
 #include <dirent.h>

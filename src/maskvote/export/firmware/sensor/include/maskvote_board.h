@@ -1,4 +1,4 @@
-/* What a board supplies to the sensor (docs/porting.md). Each function blocks, and gets `context` first. */
+/* What a board supplies to the sensor (docs/reference/porting.md). Each function blocks, and gets `context` first. */
 #ifndef MASKVOTE_BOARD_H
 #define MASKVOTE_BOARD_H
 
@@ -56,7 +56,7 @@ typedef struct {
     /* Write the next mono samples of the clip being recorded, and return their count. 0 ends the clip. */
     size_t (*read_audio)(void *context, int16_t *samples, size_t max_sample_count);
 
-    /* For logs; may be NULL. docs/firmware.md lists the events. */
+    /* For logs; may be NULL. docs/reference/firmware.md lists the events. */
     void (*record_event)(void *context, const char *name, uint32_t first_value, uint32_t second_value);
 } maskvote_board;
 

@@ -1,4 +1,4 @@
-/* A whole sensor in C99, without a heap, a wall clock or I/O of its own (docs/porting.md).
+/* A whole sensor in C99, without a heap, a wall clock or I/O of its own (docs/reference/porting.md).
  *
  *     static maskvote_sensor sensor;
  *     maskvote_start_sensor(&sensor, &board, image, image_size_bytes);
