@@ -13,6 +13,7 @@ from maskvote.cloud.api import recovery, writes
 from maskvote.cloud.api.authorization import Access, ExpiredCredentialError, ForbiddenError, authorize_request
 from maskvote.cloud.api.barrier import require_read_barrier
 from maskvote.cloud.api.dashboard.page import compile_dashboard_templates
+from maskvote.cloud.api.paging import Page, build_page_headers
 from maskvote.cloud.api.parameters import check_parameters
 from maskvote.cloud.api.preparation import CommandPreparer
 from maskvote.cloud.api.reads import Reader, ReleasePendingError
@@ -129,7 +130,12 @@ async def handle_request(node: CloudNode, reader: Reader, route: Route, request:
         raise
     if isinstance(result, bytes):
         return web.Response(body=result, content_type="application/octet-stream")
-    return result if isinstance(result, web.Response) else await create_json_response(result)
+    if isinstance(result, web.Response):
+        return result
+    page = result if isinstance(result, Page) else Page(result)
+    response = await create_json_response(page.body)
+    response.headers.update(build_page_headers(request, page.next_cursor))
+    return response
 
 
 async def start_api(node: CloudNode, config: CloudConfig) -> list[web.AppRunner]:
