@@ -1,7 +1,7 @@
 """A log starts only under a certificate of the root key, and each certificate starts at most one."""
 
 import pytest
-from hypothesis import given
+from hypothesis import example, given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
@@ -164,10 +164,15 @@ def sign_restore(last, boot_count, age_s, min_index=0):
 
 
 @given(st.lists(st.tuples(st.integers(0, 2**31), st.integers(-(2**33), 2**33)), min_size=1, max_size=20))
+@example([(0, 1_040_187_393), (0, 0), (0, 1_065_353_217), (0, 0), (0, 2**33)])
 def test_each_certificate_starts_above_every_earlier_range_and_known_index(restores):
     last = None
     for boot_count, (min_index, age_s) in enumerate(restores):
-        signed = sign_restore(last, boot_count, age_s, min_index)
+        try:
+            signed = sign_restore(last, boot_count, age_s, min_index)
+        except InputError as error:  # The numbers have taken one half of the indexes, and the age the other.
+            assert "32 bits" in str(error) and last.number >= 128
+            continue
         assert signed.first_index >= min_index
         assert last is None or signed.first_index >= last.first_index + 2**24
         for name in ("number", "first_index"):
