@@ -248,7 +248,7 @@ class Month:
             [list(map(agent.journal.get_label, range(sensors.night_count))) for agent in sensors.agents]
         )
         time.sleep(self._options.pause_s)
-        progress, alarms = nodes.run_command("labels", "status")["fleet"], nodes.run_command("alarms")
+        progress = nodes.run_command("labels", "status")["fleet"]
         idle_s = np.mean(self._idle_bytes, axis=0) * 8 / RadioSettings().bits_per_second
         scale = 1000 / max(1, len(honest) * len(nights))
         return {
@@ -273,11 +273,22 @@ class Month:
             "sensors_with_wrong_labels": len(
                 set(np.flatnonzero((held != self._labels).any(axis=1))) - sensors.muted - sensors.unreporting
             ),
-            "are_muted_sensors_listed": {int(row["sensor_id"][1:]) for row in alarms if row["note"]}
-            == sensors.muted | sensors.unreporting,
+            "are_muted_sensors_listed": self._wait_for_silent_sensors(sensors.muted | sensors.unreporting),
             "idle_radio_s_per_day": round(idle_s[honest].mean(), 3),
             "without_reports": round(idle_s[list(sensors.unreporting)].mean(), 3),
         }
+
+    def _wait_for_silent_sensors(self, expected: set[int]) -> bool:
+        """A silent alarm takes two sweeps, which follow real timers while the logical clock stands."""
+        deadline_s = time.monotonic() + TIMEOUT_S
+        while time.monotonic() < deadline_s:
+            alarms = self._nodes.run_command("alarms")
+            if (listed := {int(row["sensor_id"][1:]) for row in alarms if row["note"]}) - expected:
+                return False
+            if listed == expected:
+                return True
+            time.sleep(0.5)
+        return False
 
     def _measure_releases(self) -> dict[int, list[float]]:
         """Return each release's balanced accuracy in the old and the new season."""
