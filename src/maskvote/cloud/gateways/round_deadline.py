@@ -65,7 +65,9 @@ def correct_deadline(
     published, period_s = get_published_deadline(host, state), state.parameters.round_period_s
     deadline, tolerance = find_announced_deadline(host, state, gateway_deadlines), ANNOUNCED_TOLERANCE
     if deadline is None:
-        time_s = host.duration_clock.get_time_s() + state.open_round.get_duration_s(period_s)
+        # After a schedule, `wait_s` is for the next one, and the deadline places the rollout's slots.
+        duration_s = state.open_round.get_duration_s(period_s) if state.version.is_training else period_s
+        time_s = host.duration_clock.get_time_s() + duration_s
         deadline, tolerance = published._replace(time_s=time_s), UNANNOUNCED_TOLERANCE
     is_close = abs(deadline.time_s - published.time_s) <= tolerance * period_s + ROUNDING_S
     return None if is_close and deadline.attempt == 0 else deadline
