@@ -9,10 +9,13 @@ WHEEL := build/wheel
 MINIMUMS_TESTS := tests/cli/test_main.py tests/cli/test_export.py tests/cli/test_predict.py tests/protocol \
 	tests/recordings tests/runtime tests/test_api.py tests/upgrade
 
-.PHONY: demo test test-minimums test-wheel install install-dev lint
+.PHONY: demo firmware-demo test test-minimums test-wheel install install-dev lint
 
 demo: install
 	$(BIN)/maskvote simulate
+
+firmware-demo: install
+	$(BIN)/python examples/firmware_demo.py build/firmware
 
 test: lint
 	$(BIN)/pytest $(PYTEST_OPTIONS)

@@ -26,6 +26,7 @@ SENSOR_ID = "S0001"
 QUIET_NIGHT_COUNT, LEAK_NIGHT_COUNT = 2, 6
 DAY_MS = 86_400_000
 CHECK_INTERVAL_S, TIMEOUT_S = 4, 900
+MIN_CHECK_SLEEP_MS = 10_000  # The emulator is suspended during a check, so none runs between two rounds.
 
 
 class DemoPeripherals(Peripherals):
@@ -103,6 +104,15 @@ def query_cluster(cluster: Path, *arguments: str) -> Any:
     return json.loads(result.stdout)
 
 
+def deploy_held_version(cluster: Path) -> None:
+    """One sensor's votes may not satisfy the release gate. The operator then decides."""
+    progress = query_cluster(cluster, "status")["progress"]
+    if progress and progress["phase"] == "finished" and not progress["released_version"]:
+        command = "approve" if progress["unapproved_version"] else "rollback"
+        print(f"  operator: {progress['release_note']}; running `maskvote {command}`", flush=True)
+        query_cluster(cluster, command, str(progress["unapproved_version"] or progress["version"]))
+
+
 def check_goals(cluster: Path, held_release: int) -> dict[str, bool]:
     votes = query_cluster(cluster, "votes", SENSOR_ID)["votes"]
     release = query_cluster(cluster, "status")["progress"]["released_version"]
@@ -125,13 +135,15 @@ def run_sensor(directory: Path, firmware: Path) -> dict[str, bool]:
             peripherals.skipped_ms += DAY_MS
         check_s = 0.0
         while time.monotonic() < deadline_s:
-            next(sleeps)
+            sleep_ms = next(sleeps)
             while peripherals.events:
                 print("  sensor:", *(event := peripherals.events.pop(0)), flush=True)
                 peripherals.is_reset_due |= event.name == "release_accepted"
                 held_release = event.first_value if event.name == "started" else held_release
-            if held_release and time.monotonic() >= check_s:
-                if all((goals := check_goals(cluster, held_release)).values()):
+            if sleep_ms >= MIN_CHECK_SLEEP_MS and time.monotonic() >= check_s:
+                if not held_release:
+                    deploy_held_version(cluster)
+                elif all((goals := check_goals(cluster, held_release)).values()):
                     return goals
                 check_s = time.monotonic() + CHECK_INTERVAL_S
     return check_goals(cluster, held_release)
