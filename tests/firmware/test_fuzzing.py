@@ -11,8 +11,9 @@ import pytest
 
 from maskvote.model.mask import Publication
 from maskvote.model.novelty import NOVELTY_FORMAT, NOVELTY_SIZE_BYTES
-from maskvote.protocol import coap
+from maskvote.protocol import broadcasts, coap
 from maskvote.protocol import sensor_messages as messages
+from maskvote.protocol.erasure_code import encode_fragments, select_layout
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.label_pages import Boundary, LabelPage
 from maskvote.protocol.releases import Release
@@ -34,6 +35,7 @@ INPUT_COUNTS = {
     "fetch_reply": 200_000,
     "signed_section": 1200,
     "receipt": 5000,
+    "broadcast": 1500,
 }
 UNSIGNED_SECTIONS = {
     Section.RECEIPT: encode_receipt(Receipt(gap=200)),
@@ -78,6 +80,21 @@ def list_plaintexts():
     return list(map(coap.encode_message, replies))
 
 
+def encode_broadcast(data, fragment_bytes):
+    layout = select_layout(len(data), fragment_bytes)
+    content = broadcasts.BroadcastObject(b"name", Section.RELEASE, 2, layout)
+    fragments = list(enumerate(encode_fragments(data, layout)))[
+        4 : 4 + layout.block_count * layout.source_count
+    ]
+    frames = [
+        broadcasts.Beacon(0, 5, content, 9, 999),
+        *(broadcasts.Fragment(b"name", *item) for item in fragments),
+    ]
+    parts = [broadcasts.encode_announcement(broadcasts.Announcement(0, 9, 3, False))]
+    parts += [broadcasts.encode_frame(frame, 0) for frame in frames]
+    return b"".join(bytes([len(part)]) + part for part in parts)
+
+
 @cache
 def create_examples():
     """Return a sensor, and each target's valid inputs with whether that sensor stores them."""
@@ -106,6 +123,11 @@ def create_examples():
         "plaintext": dict.fromkeys(list_plaintexts(), False),
         "fetch_reply": {encode_reply(UNSIGNED_SECTIONS | others): False},
         "signed_section": {bytes([kind]) + data: kind in stored for kind, data in (stored | others).items()},
+        "broadcast": {
+            encode_broadcast(messages.encode_sections({Section.RELEASE: stored[Section.RELEASE]}), 53): True,
+            encode_broadcast(bytes(range(130)), 1): False,
+            encode_broadcast(b"\x12no", 2): False,
+        },
         "receipt": {messages.encode_sections(UNSIGNED_SECTIONS): True},
     }
 

@@ -461,6 +461,7 @@ async def serve_udp(network, ports=(0, 0)):
     for index, port in enumerate(ports):
         bound_config = replace(config, radio_bind_address=f"127.0.0.1:{port}")
         endpoints.append(await start_coap_endpoint(network.gateways[index].node.intake, bound_config))
+        endpoints[-1].start_broadcasts()
     task = asyncio.create_task(follow_real_time())
     try:
         yield [endpoint.port for endpoint in endpoints]

@@ -4,10 +4,13 @@ import asyncio
 import contextlib
 import socket
 
+from maskvote.gateway.broadcast_sender import BroadcastSender
 from maskvote.gateway.sensor_service import SensorService
 from maskvote.gateway.vote_intake import VoteIntake
 from maskvote.protocol.coap import DATAGRAM_OVERHEAD_BYTES
 from maskvote.protocol.config import GatewayConfig
+from maskvote.runtime.broadcast_sockets import send_broadcast
+from maskvote.runtime.logs import logger
 from maskvote.runtime.sockets import DatagramListener, ReplyRoute, send_reply
 
 # Holds one datagram from each sensor of the largest district. Linux caps it at net.core.rmem_max.
@@ -31,10 +34,17 @@ class CoapEndpoint:
         self.handle_datagram = self._service.handle_datagram
         self._loop = asyncio.get_running_loop()
         self._batch: list[tuple[bytes, ReplyRoute]] = []
+        self._sender: BroadcastSender | None = None
+        self._has_broadcast_failed = False
         self._add_readers()
         self.port: int = listener.sockets[0].getsockname()[1]
 
+    def start_broadcasts(self) -> None:
+        self._sender = BroadcastSender(self._intake, self._send_frame)
+
     def close(self) -> None:
+        if self._sender is not None:
+            self._sender.stop()
         for udp_socket in self._listener.sockets:
             self._loop.remove_reader(udp_socket)
             udp_socket.close()
@@ -79,6 +89,18 @@ class CoapEndpoint:
             send_reply(data, route)
         except OSError:
             self._counters["radio_send_errors"] += 1  # The sensor retries, as after any loss.
+
+    def _send_frame(self, data: bytes) -> None:
+        if not (address := self._intake.broadcast_windows.get_address(self._intake.duty_cycle.radio)):
+            return
+        try:
+            send_broadcast(self._listener.sockets, data, address)
+            self._has_broadcast_failed = False
+        except OSError as error:  # The sensors fall back to downloads.
+            self._counters["radio_send_errors"] += 1
+            if not self._has_broadcast_failed:
+                logger.warning("broadcast_address = %r: cannot send: %s", address, error)
+            self._has_broadcast_failed = True
 
 
 async def start_coap_endpoint(intake: VoteIntake, config: GatewayConfig) -> CoapEndpoint:

@@ -25,7 +25,9 @@ def run_gateway(config: GatewayConfig, hooks: ShellHooks = ShellHooks()) -> None
                 config.certificate_file,
             )
         endpoint = await start_coap_endpoint(node.intake, config)
-        if hooks.wrap_datagram_handler is not None:
+        if hooks.wrap_datagram_handler is None:
+            endpoint.start_broadcasts()
+        else:  # The simulated radio also fetches the broadcast windows through this handler.
             endpoint.handle_datagram = hooks.wrap_datagram_handler(endpoint.handle_datagram)
         return endpoint
 

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from maskvote.consensus.witness import WITNESS_TABLE, Witness
 from maskvote.gateway import storage
+from maskvote.gateway.broadcast_windows import WINDOW_TABLE
 from maskvote.gateway.held_version import HeldVersion
 from maskvote.gateway.pair_keys import decrypt_assignment, list_replaced_sensors
 from maskvote.gateway.report_relay import RELAY_TABLES
@@ -297,6 +298,8 @@ class GatewayNode:
                 self._held.write_row(table)
             case storage.VOTE_TABLE:
                 self._vote_log.rewrite_votes()
+            case _ if table == WINDOW_TABLE:
+                self.intake.broadcast_windows.write_row()
             case storage.ABSTENTION_TABLE:
                 self._vote_log.rewrite_abstentions()
             case storage.RECENT_TABLE | storage.PENDING_TABLE:

@@ -69,7 +69,7 @@ class AdmissionControl:
         self._duty_cycle, self._spacings = duty_cycle, Spacings(0.0, 0.0, 0.0, 0.0)
         self._download_s = self._download_bytes = self._seconds_per_byte = self._max_sensor_s = 0.0
         self._period_end_s = self._queue_end_s = self._late_start_s = self._late_end_s = -math.inf
-        self._release_s = self._polled_s = self._deadline_s = -math.inf
+        self._release_s = self._polled_s = self.deadline_s = -math.inf
         self._period_s = self._busy_s = 0.0  # The second is this period's.
         self._sensor_busy_s: dict[int, float] = {}
         self._has_admitted = False
@@ -108,7 +108,7 @@ class AdmissionControl:
     def observe_plan(self, plan: CohortPlan) -> None:
         """Call at each request."""
         self._polled_s = self._release_s + plan.poll_interval_s
-        self._deadline_s = self._release_s + plan.max_sleep_s
+        self.deadline_s = self._release_s + plan.max_sleep_s
 
     def admit_download(self, sensor_index: int, now_s: float) -> bool:
         """An admitted sensor stays so, since it asks again if its first blocks are lost."""
@@ -116,7 +116,7 @@ class AdmissionControl:
         burst_s = MAX_BURST_DOWNLOAD_COUNT * download_s - ADMISSION_OCCUPANCY * (self._period_end_s - now_s)
         has_room = self._busy_s + download_s <= ADMISSION_OCCUPANCY * self._period_s + min(0.0, burst_s)
         has_slot = self._admission_times_s.get(sensor_index, math.inf) <= now_s + spacing_s
-        is_last_chance = now_s <= self._deadline_s < self._find_immediate_slot_s(now_s)
+        is_last_chance = now_s <= self.deadline_s < self._find_immediate_slot_s(now_s)
         is_urgent = is_last_chance and not self._is_overloaded(now_s)
         # A sensor without a slot leaves the airtime of one more download to those with one.
         has_airtime = self._duty_cycle.has_airtime((2 - has_slot) * self._download_bytes, Priority.RELEASE)
@@ -137,11 +137,11 @@ class AdmissionControl:
         `duration_s`, the time for all sensors. Otherwise it starts once every sensor has polled.
         """
         if sensor_index not in self._admission_times_s:
-            has_time = slots_end_s + duration_s <= self._deadline_s
+            has_time = slots_end_s + duration_s <= self.deadline_s
             start_s = slots_end_s if has_time else self._polled_s + OVERLOAD_PERIODS * self._period_s
             start_s = max(start_s, now_s, self._queue_end_s, self._late_end_s)
             slot_s = start_s + self._spacings.download_s + self._spacings.poll_s
-            if slot_s <= self._deadline_s - DEADLINE_MARGIN_PERIODS * self._period_s:
+            if slot_s <= self.deadline_s - DEADLINE_MARGIN_PERIODS * self._period_s:
                 if start_s > self._late_end_s:
                     self._late_start_s = start_s
                 self._late_end_s = slot_s

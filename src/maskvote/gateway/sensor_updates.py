@@ -7,6 +7,7 @@ from functools import cached_property
 
 from msgspec.structs import replace
 
+from maskvote.gateway.broadcast_announcer import BroadcastAnnouncer
 from maskvote.gateway.vote_intake import VoteIntake
 from maskvote.gateway.wakes import MIN_OVERDUE_SLEEP, WakePlanner
 from maskvote.protocol import sensor_messages as messages
@@ -54,6 +55,7 @@ class UpdateCache:
 
     def __init__(self, intake: VoteIntake) -> None:
         self._intake, self._planner = intake, WakePlanner(intake)
+        self._announcer = BroadcastAnnouncer(intake, self._planner)
         self._clock_id = intake.host.get_random_bytes(messages.CLOCK_ID_SIZE_BYTES)
         self._certified: CertifiedVersion | None = None
         self._versions: dict[int, bytes] = {}
@@ -68,7 +70,7 @@ class UpdateCache:
         lacks_release = intake.release is not None and intake.release.release.number > request.held_release
         label_sections = self._build_label_sections(sensor_index, request)
         is_abstaining = intake.review.is_abstaining(request) and not label_sections  # They may suffice.
-        plan = self._planner.plan_wake(sensor_index, is_abstaining, lacks_release)
+        plan, announcement = self._announcer.plan_wake(sensor_index, request, is_abstaining, lacks_release)
         is_invited = plan.participation is not Participation.NOT_INVITED
         # A sensor that is ahead would take the status of this gateway's round for that of its own.
         is_behind = request.held_version > version.number
@@ -77,7 +79,7 @@ class UpdateCache:
         has_new_limit = version.invites_everyone and not version.is_training
         includes_version = is_invited or request.needs_version or has_new_limit
         sections = self.build_model_sections(request, includes_version, plan.includes_release)
-        sections |= report_sections | label_sections
+        sections |= report_sections | label_sections | announcement
         if participation is Participation.VOTE_NEEDED:
             sections |= self._build_review_sections(sensor_index, request)
         if request.needs_clock:

@@ -4,6 +4,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from maskvote.gateway.broadcast_windows import BroadcastWindows
 from maskvote.gateway.district_set import DistrictSet
 from maskvote.gateway.duty_cycle import DutyCycleLimiter
 from maskvote.gateway.held_version import HeldVersion
@@ -56,6 +57,7 @@ class VoteIntake:
         if held.assignment is not None:
             self.duty_cycle.set_radio(held.assignment.parameters.radio or self._default_radio)
         self.admission = AdmissionControl(self.duty_cycle)
+        self.broadcast_windows = BroadcastWindows(host, config, gateway_index)
         self._deadline_s = self._leader_change_s = host.duration_clock.get_time_s()
 
     # Updates from the cloud
@@ -138,6 +140,11 @@ class VoteIntake:
 
     def get_remaining_s(self) -> float:
         return self._deadline_s - self.host.duration_clock.get_time_s()
+
+    def count_later_rounds(self) -> int:
+        """Return how many rounds follow the open one, or -1 after the schedule."""
+        version, round_count = self.certified.version, self.parameters.settings.round_count
+        return max(0, round_count - version.publication.step - 1) if version.is_training else -1
 
     def get_pair_key(self, sensor_index: int) -> bytes | None:
         """A revoked sensor has one too, but only for `log_revoked_votes`."""

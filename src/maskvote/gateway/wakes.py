@@ -91,14 +91,9 @@ class WakePlanner:
         min_duration_s = WAKE_WINDOW_LENGTH * parameters.round_period_s
         self._slots = RolloutSlots(self._intake.districts, spacing_s, min_duration_s, poll_interval_s)
 
-    def _count_later_rounds(self) -> int:
-        """Return how many rounds follow the open one, or -1 after the schedule."""
-        version, round_count = self._intake.certified.version, self._intake.parameters.settings.round_count
-        return max(0, round_count - version.publication.step - 1) if version.is_training else -1
-
     def _compute_first_slot_s(self, remaining_s: float) -> float:
         """Return the time to the rollout's start. After a schedule, the deadline is a period past its end."""
-        period_count = self._count_later_rounds() + WAKE_WINDOW_START
+        period_count = self._intake.count_later_rounds() + WAKE_WINDOW_START
         return remaining_s + period_count * self._intake.parameters.round_period_s
 
     def _find_vote_sleep_s(
@@ -108,7 +103,9 @@ class WakePlanner:
         period_s, invitations = self._intake.parameters.round_period_s, district.invitations
         periods = invitations.count_sleep_periods(position, self._intake.attempt, is_voting)
         if (review := district.review_invitations) is not None:
-            review_periods = self._count_later_rounds() - self._intake.parameters.settings.review_round_count
+            review_periods = (
+                self._intake.count_later_rounds() - self._intake.parameters.settings.review_round_count
+            )
             if not review.mark_invited(0).item(position):
                 review_periods += 1 + review.count_sleep_periods(position, 0, False)
             # An earlier wake stays, since the last labelled round invites further sensors if it is delayed.
@@ -119,7 +116,9 @@ class WakePlanner:
         )
         if self._intake.schedule is not None and self._intake.schedule.is_paused:
             sleep_s = max(sleep_s, period_s * math.floor(BACKOFF_FACTOR * -remaining_s / period_s))
-        is_due = periods <= self._count_later_rounds() and sleep_s <= invitations.cohort.plan.max_sleep_s
+        is_due = (
+            periods <= self._intake.count_later_rounds() and sleep_s <= invitations.cohort.plan.max_sleep_s
+        )
         return sleep_s if is_due else None
 
     def _compute_poll_sleep_s(self, district: ServedDistrict, position: int, remaining_s: float) -> float:

@@ -1,4 +1,4 @@
-"""The announcement, beacons and fragments of a broadcast (docs/broadcast.md). Decoders raise ValueError."""
+"""The announcement, beacons and fragments of a broadcast (broadcast.md). Decoders raise ValueError."""
 
 import hashlib
 from functools import lru_cache
@@ -113,7 +113,7 @@ def decode_frame(data: bytes) -> Beacon | Fragment:
         return Beacon(gateway_index, postponement_s)
     object_id = reader.read_bytes(OBJECT_ID_SIZE_BYTES)
     kind, number, size_bytes, fragment_bytes, delay, duration = map(
-        reader.read_varint, (32, 32, 24, 16, 16, 16)
+        reader.read_varint, (32, 32, 24, 16, 13, 16)
     )
     content = BroadcastObject(object_id, kind, number, compute_layout(size_bytes, fragment_bytes))
     return Beacon(gateway_index, postponement_s, content, delay, duration)

@@ -43,6 +43,11 @@ class GatewayConfig(NodeConfig, frozen=True, kw_only=True):
     radio_bits_per_second: Annotated[float, msgspec.Meta(gt=0)] = 20000.0
     replication_timeout_s: Duration = 1.0
     partner_timeout_s: Duration = 2.0
+    # docs/reference/broadcast.md describes these. None selects the cluster's address, or the plan's value.
+    broadcast_address: str | None = None
+    broadcast_guard_s: Annotated[float, msgspec.Meta(ge=0.05, le=20)] = 0.5
+    broadcast_interval_s: Annotated[int, msgspec.Meta(ge=1, le=3600)] | None = None
+    broadcast_min_sensor_count: Annotated[int, msgspec.Meta(ge=1)] | None = None
 
 
 class CloudConfig(NodeConfig, frozen=True, kw_only=True):

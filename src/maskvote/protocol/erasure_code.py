@@ -1,4 +1,4 @@
-"""The systematic Cauchy Reed-Solomon code of broadcasts (docs/broadcast.md), computed by PyECLib's ISA-L."""
+"""The systematic Cauchy Reed-Solomon code of broadcasts (broadcast.md), computed by PyECLib's ISA-L."""
 
 import math
 from collections.abc import Mapping

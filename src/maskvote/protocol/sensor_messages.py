@@ -51,7 +51,7 @@ VOTE_STATUS_CODES = {
 # The flags of a fetch request. Those that few requests have are in the varint's second byte.
 _INTEGER_FLAGS = (0x01, 0x02, 0x40, 0x80, 0x04, 0x08)  # in the order of FetchRequest's integers
 _ABSTENTION_FLAG, _SPECIFICATION_FLAG, _CLOCK_FLAG, _VERSION_FLAG = 0x10, 0x20, 0x100, 0x200
-_USAGE_FLAG, _QUERY_FLAG = 0x400, 0x1000
+_USAGE_FLAG, _BROADCAST_FLAG, _QUERY_FLAG = 0x400, 0x800, 0x1000
 _SECTIONS_FLAG, _LAST_RESORT_FLAG, _REQUEST_FLAG_COUNT = 0x2000, 0x4000, 15
 _KINDS_PER_GROUP = 8  # A zero byte starts the next group of section kinds.
 
@@ -82,6 +82,7 @@ class Section(IntEnum):
     SHARED_CLIPS = 12
     LABEL_PAGE = 13
     OMITTED = 14
+    BROADCAST = 15
 
 
 class RequestSection(IntEnum):
@@ -122,6 +123,7 @@ class FetchRequest(msgspec.Struct, frozen=True, gc=False):
     needs_usage: bool = False  # the sensor's bytes in the last hour, as the gateway has metered them
     is_query: bool = False  # changes nothing, and gets only what `needs_clock` and `needs_version` ask for
     is_last_resort: bool = False  # the latest fetch at the other gateway has failed
+    prefers_broadcast: bool = False  # implies `supports_sections`; 0.3.0 gave its flag another meaning
     supports_sections: bool = False  # of kind 8 or higher, for the rest of the session; `sections` implies it
     sections: dict[RequestSection, bytes] = {}
 
@@ -235,9 +237,10 @@ def encode_fetch_request(request: FetchRequest) -> bytes:
         | request.needs_version * _VERSION_FLAG
         | request.needs_usage * _USAGE_FLAG
         | request.is_query * _QUERY_FLAG
+        | request.prefers_broadcast * _BROADCAST_FLAG
         | request.is_last_resort * _LAST_RESORT_FLAG
         | bool(request.specification) * _SPECIFICATION_FLAG
-        | bool(request.supports_sections or request.sections) * _SECTIONS_FLAG
+        | bool(request.supports_sections or request.sections or request.prefers_broadcast) * _SECTIONS_FLAG
     )
     fields = encode_varints(flags, *filter(None, integers)) if flags else b""
     return fields + request.specification + encode_sections(request.sections)
@@ -259,6 +262,7 @@ def decode_fetch_request(data: bytes) -> FetchRequest:
         needs_version=bool(flags & _VERSION_FLAG),
         needs_usage=bool(flags & _USAGE_FLAG),
         is_query=bool(flags & _QUERY_FLAG),
+        prefers_broadcast=bool(flags & _BROADCAST_FLAG and flags & _SECTIONS_FLAG),
         is_last_resort=bool(flags & _LAST_RESORT_FLAG),
         specification=specification,
         supports_sections=bool(flags & _SECTIONS_FLAG),

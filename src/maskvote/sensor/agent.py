@@ -9,6 +9,7 @@ from maskvote.protocol.sensor_messages import FetchReply, Participation, Vote
 from maskvote.protocol.versions import Version
 from maskvote.protocol.votes import VoteStatus
 from maskvote.runtime.host import Host
+from maskvote.sensor.broadcast_listener import BroadcastListener
 from maskvote.sensor.budget import AirtimeBudget
 from maskvote.sensor.config import Enrollment, SensorConfig
 from maskvote.sensor.fetching import Fetcher
@@ -34,6 +35,7 @@ class WakeResult(Enum):
     NOT_INVITED = 4
     UNREACHABLE = 5
     OVER_BUDGET = 6
+    LISTENED = 7  # to a broadcast window, without a fetch
 
 
 DoneCallback = Callable[[WakeResult], None]
@@ -75,8 +77,17 @@ class SensorAgent:
             store, config, self.budget, self.clock, self.timing, send_datagram, count_addresses
         )
         self.votes = PendingVotes(store, link)
+        self.listener = BroadcastListener(store, config, self.settings, self.models, self.budget, self.timing)
         self._fetcher = Fetcher(
-            store, enrollment, link, self.models, self.review, self.journal, self.reporter, self.votes
+            store,
+            enrollment,
+            link,
+            self.models,
+            self.review,
+            self.journal,
+            self.reporter,
+            self.votes,
+            self.listener,
         )
         self._last_gateway: int | None = None
         self._wake_s = self.next_wake_s
@@ -112,12 +123,13 @@ class SensorAgent:
         """Send nothing more, and record the time up to now."""
         self._is_stopped = True
         self._link.cancel_wait()
+        self.listener.stop()
         self._save_clocks()
 
     def save_rows(self) -> None:
         """Rewrite every stored row from memory, which repairs a damaged one."""
         parts = self.models, self.timing, self.journal, self.review, self.reporter, self._link, self.votes
-        for part in parts:
+        for part in (*parts, self.listener):
             part.save_rows()
         self._save_clocks()
 
@@ -129,6 +141,10 @@ class SensorAgent:
         """Vote on `version`. A vote that is already kept for this round is sent in place of `payload`."""
         vote = self.votes.get_vote(self.version) or self.votes.store_vote(self.version, payload)
         self._link.start_task(self._run_task(self._run_vote(vote), on_done))
+
+    def receive_broadcast(self, on_done: DoneCallback) -> None:
+        """Call this at `listener.get_window_time_s()`, outside a wake."""
+        self.listener.start_window(partial(self._finish_window, on_done))
 
     def send_reports(self, on_done: Callable[[], None]) -> None:
         """Send the due batches to the gateway in use, outside a wake."""
@@ -196,15 +212,19 @@ class SensorAgent:
         is_unaffordable = check_s <= self._wake_s  # It was overdue in this wake, and has found no budget.
         self.next_wake_s = paced_s if is_unaffordable else min(paced_s, max(check_s, self.next_wake_s))
 
+    def _finish_window(self, on_done: DoneCallback, has_new_release: bool) -> None:
+        if has_new_release:
+            self._link.discard_downloads()
+        self._save_clocks()
+        self.host.call_after_sync(partial(self._deliver_result, on_done, WakeResult.LISTENED))
+
     def _update_pacing(self) -> None:
         """A training schedule of less than an hour may use the whole hour's budget."""
         schedule_s = self.settings.round_count * self.timing.longest_period_s
         self.budget.pacer.window_s = min(PACING_WINDOW_S, schedule_s)
 
     def _save_clocks(self) -> None:
-        sleep_s = (
-            max(0.0, self.next_wake_s - self.host.duration_clock.get_time_s()) * self.clock.can_power_off
-        )
+        sleep_s = self.listener.get_power_off_s() * self.clock.can_power_off
         self.clock.save_row(sleep_s)
         self.journal.save_counter(round(sleep_s))
         self.budget.save_rows()

@@ -1,5 +1,6 @@
 """Decides whether the hourly airtime budget pays for an exchange, and charges it to the ledger."""
 
+import math
 from dataclasses import dataclass
 
 from maskvote.protocol.coap import DATAGRAM_OVERHEAD_BYTES, LISTENING_BYTES, UNANSWERED_LISTENING_BYTES
@@ -13,6 +14,7 @@ from maskvote.sensor.state import LEDGER_TABLE, SensorStore
 
 # A lost request reserves its whole burst, so small datagrams share the limit of a large one.
 MAX_BURST_BYTES = 1024
+MAX_LISTENING_SHARE = 0.4  # Broadcasts fill the ledger only this far, so a fetch can still start.
 # From this share of the budget on, a sensor that has missed time asks for clocks, and pays for its probes.
 DOWNTIME_SHARE = 0.2
 PROBE_SHARE = 0.6  # of the budget, at which those probes level out
@@ -137,6 +139,21 @@ class AirtimeBudget:
             self._ledger.add_bytes(gateway_index, self._ledger.get_slot(CHARGE_LIFETIME_S), missing_bytes)
             self._store.record_event("ledger_corrected", missing_bytes=missing_bytes)
             self.save_rows()
+
+    def reserve_listening(self, gateway_index: int, size_bytes: int) -> Reservation:
+        """Reserve the time of up to `size_bytes` for a broadcast window. Sync before listening."""
+        room_bytes = self.get_available_bytes() - math.ceil((1 - MAX_LISTENING_SHARE) * self.capacity_bytes)
+        size_bytes, slot = max(0, min(size_bytes, room_bytes)), self._ledger.get_slot(RESERVATION_LIFETIME_S)
+        self._add_charge(gateway_index, slot, size_bytes)
+        self._ledger.reservation_count += 1
+        self.save_rows()
+        return Reservation(gateway_index, slot, size_bytes, size_bytes)
+
+    def settle_listening(self, reservation: Reservation, used_bytes: int) -> None:
+        slot = self._update_ledger().get_slot(CHARGE_LIFETIME_S)
+        self._add_charge(reservation.gateway_index, reservation.slot, -reservation.size_bytes)
+        self._add_charge(reservation.gateway_index, slot, used_bytes)
+        self.save_rows()
 
     def save_rows(self) -> None:
         ledger = self._update_ledger()

@@ -75,6 +75,8 @@ class SensorConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     reply_timeout_s: Duration | None = None
     attempts_per_gateway: Annotated[int, msgspec.Meta(ge=1, le=16)] = 4
     max_burst_length: Annotated[int, msgspec.Meta(ge=1, le=MAX_BURST_LENGTH)] = MAX_BURST_LENGTH
+    broadcast_address: str | None = None  # None: that of the enrollment file
+    broadcast_jitter_s: Annotated[float, msgspec.Meta(ge=0, le=10)] = 0.02
 
     def __post_init__(self) -> None:
         # Checked here, because the message for a constraint would print the secret.

@@ -10,6 +10,7 @@ from maskvote.protocol.label_pages import decode_label_page
 from maskvote.protocol.reports import Report
 from maskvote.protocol.sensor_messages import FetchReply, FetchRequest, Section
 from maskvote.protocol.updates import decode_key_set
+from maskvote.sensor.broadcast_listener import BroadcastListener
 from maskvote.sensor.client import MAX_SHORT_REPLY_BYTES
 from maskvote.sensor.config import Enrollment
 from maskvote.sensor.held_models import HeldModels
@@ -46,6 +47,7 @@ class Fetcher:
     journal: Journal
     reporter: Reporter
     votes: PendingVotes
+    listener: BroadcastListener
     is_revoked: bool = False  # All gateways have said so, with authentication, in the last failed fetch.
     _consulted: tuple[int, ...] = ()  # the gateways whose usage this run has applied
 
@@ -82,6 +84,7 @@ class Fetcher:
                 # A resumed reply's header is old, and a newer version may exist.
                 if download is None and not has_more_labels:
                     link.failover.record_check(index, link.timing.handle_reply(reply) or is_suspect)
+                    self.listener.handle_reply(index, reply, link.header_time_s, request.prefers_broadcast)
                     return index, reply
                 plan, replies = [(other, None) for other in link.failover.list_gateways(index)], {}
         self._record_refusals()
@@ -92,7 +95,7 @@ class Fetcher:
         """Return the gateways to try, each with its limit on the attempts."""
         failover, version = self.link.failover, self.models.version
         due = [] if failover.has_missed_wakes() else failover.list_due_gateways()
-        first, *others = failover.list_gateways(next(iter(due), None))
+        first, *others = failover.list_gateways(next(iter(due), self.listener.fallback_gateway))
         plan: list[tuple[int, int | None]] = [(index, None) for index in others]
         is_vote_due = version.invites_everyone and version.is_training and not self.link.timing.is_in_outage
         if due and is_vote_due and not self.reporter.list_urgent_gateways():
@@ -126,6 +129,7 @@ class Fetcher:
             label_cursor=self.journal.label_cursor,
             is_abstaining=is_abstaining,
             is_last_resort=is_last_resort,
+            prefers_broadcast=self.listener.start_fetch(gateway_index),
             needs_clock=self.link.budget.needs_clock,
             needs_usage=gateway_index not in self._consulted and self.link.budget.needs_usage,
             needs_version=self.link.timing.needs_version,

@@ -7,6 +7,8 @@ from maskvote.protocol.versions import compute_version_hash, is_certificate_vali
 from maskvote.sensor.config import Enrollment, SensorConfig, require_same_cluster
 from maskvote.sensor.state import RELEASE_TABLE, VERSION_TABLE, HeldRelease, HeldVersion, SensorStore
 
+_BROADCAST_KINDS = frozenset({Section.KEY_SET, Section.RELEASE})
+
 
 class HeldModels:
     """`base` is the version that the next delta applies to: `version`, or version 0 after a delta failed."""
@@ -52,6 +54,14 @@ class HeldModels:
             self.base = self._enrollment.genesis
             self._save_version()
         return reason
+
+    def apply_broadcast(self, sections: dict[Section, bytes]) -> bool:
+        """Return whether the release was stored. Anyone can send these, so a refusal changes nothing."""
+        kept = {kind: data for kind, data in sections.items() if kind in _BROADCAST_KINDS}
+        try:
+            return Section.RELEASE in kept and self._verify_and_store(kept) is None
+        except ValueError:
+            return False
 
     def save_rows(self) -> None:
         self._save_version()

@@ -19,6 +19,7 @@ from maskvote.runtime.host import Host
 from maskvote.runtime.logs import log_event
 from maskvote.runtime.scrubbing import start_scrubbing
 from maskvote.sensor.agent import SensorAgent, WakeResult
+from maskvote.sensor.broadcast_socket import BroadcastSocket
 from maskvote.sensor.clip_history import HISTORY_TABLE, ClipHistory
 from maskvote.sensor.config import Enrollment, SensorConfig
 from maskvote.sensor.gateway_socket import GatewaySocket, SocketAddress
@@ -86,6 +87,9 @@ class SensorProcess:
             )
             for gateway in config.gateways
         }
+        radio, address = enrollment.parameters.radio, config.broadcast_address
+        if address := radio.broadcast_address if radio and address is None else address:
+            agent.listener.receiver = BroadcastSocket(address, config.max_datagram_bytes)
         self._scheduler = WakeScheduler(agent, self._compute_vote, self._handle_wake_end)
         feature_version = self._settings.scaling.feature_version
         self._files = LocalClips(config.recordings_directory, feature_version, host.store)
@@ -206,7 +210,7 @@ class SensorProcess:
 
     def _report_idle_time(self) -> None:
         """The ledger does not drain without power, so the device must first run for long enough."""
-        sleep_s = self._scheduler.get_sleep_s()
+        sleep_s = min(self._scheduler.get_sleep_s(), self._agent.listener.get_power_off_s())
         if self._on_idle is None or self._scan is not None or not sleep_s or self._is_over_budget:
             return
         if uptime_s := self._agent.budget.get_required_uptime_s():

@@ -27,6 +27,9 @@ class WakeScheduler:
         self.can_vote = True
 
     def start(self) -> None:
+        if self._agent.listener.resume_plan():
+            self._agent.schedule_alarm_report()
+            return self._sleep_until(self._agent.next_wake_s)
         self._timer = self._clock.call_later(self._agent.budget.get_required_uptime_s(), self._start_wake)
 
     def stop(self) -> None:
@@ -57,8 +60,15 @@ class WakeScheduler:
         return 0.0 if self._wake_s is None else max(0.0, self._wake_s - self._clock.get_time_s())
 
     def _sleep_until(self, wake_s: float) -> None:
-        self._wake_s = wake_s
-        self._timer = self._clock.call_later(self.get_sleep_s(), self._start_wake)
+        self._wake_s, window_s = wake_s, self._agent.listener.get_window_time_s()
+        delay_s = max(0.0, min(wake_s, window_s) - self._clock.get_time_s())
+        self._timer = self._clock.call_later(
+            delay_s, self._start_window if window_s < wake_s else self._start_wake
+        )
+
+    def _start_window(self) -> None:
+        self._wake_s = None
+        self._agent.receive_broadcast(self._end_wake)
 
     def _start_wake(self) -> None:
         self._wake_s, self._has_abstained, self._has_deferred_vote = None, False, False
@@ -81,6 +91,9 @@ class WakeScheduler:
             return
         if result is WakeResult.UNREACHABLE or (result is WakeResult.VOTE_RECEIVED and agent.has_standby):
             agent.timing.schedule_vote_retry(agent.version.number)
-        self._sleep_until(agent.next_wake_s)
+        self._end_wake(result)
+
+    def _end_wake(self, result: WakeResult) -> None:
+        self._sleep_until(self._agent.next_wake_s)
         if self._on_wake_end is not None:
             self._on_wake_end(result)

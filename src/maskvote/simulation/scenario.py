@@ -88,11 +88,12 @@ class RadioTable(Table, frozen=True, kw_only=True):
     seconds_per_hour: Annotated[float, Meta(gt=0, le=3600)] = 30.0
     channel_count: Annotated[int, Meta(ge=1, le=1024)] = 1
     loss_rate: Share = 0.0
+    loss_burst_s: Annotated[float, Meta(ge=0, le=86400)] = 0.1
     duplicate_rate: Share = 0.0
     reorder_rate: Share = 0.0
     max_datagram_bytes: Annotated[int, Meta(ge=64, le=65000)] = 1024
     gateway_duty_cycle: Annotated[float, Meta(ge=MIN_DUTY_CYCLE, le=1)] = DEFAULT_DUTY_CYCLE
-    broadcast: bool = False  # Only the plan supports it: no gateway sends broadcasts.
+    broadcast: bool = True
 
 
 class BackhaulTable(Table, frozen=True, kw_only=True):

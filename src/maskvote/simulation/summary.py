@@ -13,6 +13,7 @@ from maskvote.model.mask import compute_mask_hash
 from maskvote.model.model_file import Model
 from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.protocol.keys import parse_node_name
+from maskvote.protocol.model_codec import encode_release_levels
 from maskvote.protocol.versions import compute_version_hash
 from maskvote.simulation.cluster.fork_server import ProcessExit
 from maskvote.simulation.cluster.observed_state import ObservedState
@@ -52,12 +53,15 @@ def _summarize_model(plan: RunPlan, measurements: Measurements) -> dict[str, Any
         measurements.observed.verdict,
     )
     note, is_deployed = verdict.note if verdict else "", measurements.observed.is_verdict_deployed
+    base = measurements.observed.genesis.publication.levels
+    encoded_mask = release and encode_release_levels(settings, release.publication.levels, base)
     result = {
         "weight_count": settings.weight_count,
         "mask_bit_count": settings.mask_bit_count,
         "vote_bit_count": settings.vote_bit_count,
         "release_number": release.number if release else None,
         "release_mask_sha256": compute_mask_hash(release.publication) if release else None,
+        "release_size_bytes": len(encoded_mask) if encoded_mask else None,
         "release_note": "" if is_deployed else note,
         "approval_reason": note.removeprefix(f"{APPROVAL_NOTE}: ") if is_deployed else "",
     }

@@ -35,7 +35,7 @@ CREDIT_LIFETIME_S, DUTY_CYCLE_MARGIN_S = 360.0, 40.0
 PLANNED_DUTY_SHARE = 0.85  # of the sustained duty cycle; the rest is for retries, reports and broadcasts
 
 MAX_POLL_INTERVAL_S = 11 * 3600.0  # Sensors accept a sleep of at most 12 h.
-MIN_BROADCAST_SENSOR_COUNT = 128  # A gateway with fewer sensors of its own sends releases by unicast.
+MIN_BROADCAST_SENSOR_COUNT = 128  # A gateway that serves fewer sensors sends releases by unicast.
 BROADCAST_REPAIR_SHARE = 0.01  # of the sensors, which download a broadcast release by unicast
 
 

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from maskvote.errors import InputError
 from maskvote.training.cohort import MAX_SLEEP_FACTOR, Indexes
+from maskvote.training.plan_broadcast import ROLLOUT_WINDOW_COUNT, select_window_interval_s
 from maskvote.training.plan_radio import (
     MAX_POLL_INTERVAL_S,
     MIN_BROADCAST_SENSOR_COUNT,
@@ -27,8 +28,6 @@ POLL_DUTY_SHARE, MIN_SPARE_DUTY_SHARE = 0.2, 0.1
 MAX_POLL_BUDGET_SHARE = 0.25  # of a sensor's budget, at a configured interval
 LISTENING_BITS = 140  # per exchange
 MIN_ROLLOUT_PERIODS = 0.7
-# Nearly all sensors have decoded a broadcast after this many periods, or windows if those are further apart.
-BROADCAST_WINDOW_COUNT, BROADCAST_WINDOW_INTERVAL_S = 6, 128.0
 
 
 class RolloutEstimate(NamedTuple):
@@ -115,11 +114,12 @@ class RolloutPlanner:
             self._own_counts * self._spacings.download_s,
             min(MIN_ROLLOUT_PERIODS * round_period_s, interval_s),
         )
-        windows_s = BROADCAST_WINDOW_COUNT * max(BROADCAST_WINDOW_INTERVAL_S, round_period_s)
+        window_interval_s = select_window_interval_s(self._radio, self._airtimes.release_s, round_period_s)
+        windows_s = ROLLOUT_WINDOW_COUNT * window_interval_s
 
         def compute_rollout_share(times: Airtimes) -> float:
             polls = self._own_counts * times.poll_s / np.minimum(slots_s, interval_s)
-            windows = channel_count * self._downlink.release_s / BROADCAST_WINDOW_INTERVAL_S
+            windows = channel_count * self._downlink.release_s / window_interval_s
             downloads = self._own_counts * times.release_s / slots_s
             return float(np.where(self._is_broadcasting, polls + windows, downloads).max())
 

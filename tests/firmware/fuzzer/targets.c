@@ -110,8 +110,56 @@ static bool fuzz_receipt(maskvote_sensor *sensor, maskvote_span input)
            (!sections[MASKVOTE_SECTION_RECEIPT].data && sections[MASKVOTE_SECTION_TOKEN].size_bytes == 4);
 }
 
+static maskvote_reader broadcast_frames;
+static uint64_t broadcast_time_ms;
+
+static uint64_t read_broadcast_time(void *context)
+{
+    return broadcast_time_ms;
+}
+
+static size_t receive_fuzzed_frame(void *context, const maskvote_gateway *gateway, uint8_t *data, size_t capacity_bytes,
+                                   uint32_t timeout_ms)
+{
+    const maskvote_span frame = maskvote_read_span(&broadcast_frames, maskvote_read_integer(&broadcast_frames, 1));
+    broadcast_time_ms += broadcast_frames.has_failed ? timeout_ms : 1;
+    if (broadcast_frames.has_failed || frame.size_bytes > capacity_bytes)
+        return 0;
+    memcpy(data, frame.data, frame.size_bytes);
+    return frame.size_bytes;
+}
+
+/* An announcement and then frames, each after a byte with its size. */
+static bool fuzz_broadcast(maskvote_sensor *sensor, maskvote_span input)
+{
+    static maskvote_broadcast_workspace workspace;
+    maskvote_board board = *sensor->board;
+    maskvote_listener listener;
+    maskvote_fetch_reply reply = {0};
+    board.read_counter_ms = read_broadcast_time;
+    board.receive_broadcast = receive_fuzzed_frame;
+    sensor->storage.board = &board;
+    sensor->config.gateways[0].broadcast_host = "group";
+    broadcast_frames = MASKVOTE_READER(input);
+    reply.sections[MASKVOTE_SECTION_BROADCAST] =
+        maskvote_read_span(&broadcast_frames, maskvote_read_integer(&broadcast_frames, 1));
+    maskvote_load_listener(&listener, &sensor->models);
+    maskvote_plan_windows(&listener, 0, &reply, 0, false);
+    while ((broadcast_time_ms = maskvote_get_window_ms(&listener)) != UINT64_MAX) {
+        const uint32_t limit_ms = listener.allowance_ms;
+        const maskvote_window_result result = maskvote_run_window(&listener, &workspace, limit_ms);
+        assert(result.listening_ms <= limit_ms);
+    }
+    sensor->storage.board = sensor->board;
+    return false;
+}
+
 const fuzz_target fuzz_targets[] = {
-    {"datagram", fuzz_datagram},       {"plaintext", fuzz_plaintext},
-    {"fetch_reply", fuzz_fetch_reply}, {"signed_section", fuzz_signed_section},
-    {"receipt", fuzz_receipt},         {NULL, NULL},
+    {"broadcast", fuzz_broadcast},
+    {"datagram", fuzz_datagram},
+    {"plaintext", fuzz_plaintext},
+    {"fetch_reply", fuzz_fetch_reply},
+    {"signed_section", fuzz_signed_section},
+    {"receipt", fuzz_receipt},
+    {NULL, NULL},
 };

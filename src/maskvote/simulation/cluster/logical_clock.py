@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from maskvote.runtime.host import Callback
+from maskvote.runtime.host import Callback, ResultT
 
 # A deadline that nodes pass on as a duration is rounded, and must still be due when the clock stops there.
 ROUNDING_TOLERANCE_S = 1e-5
@@ -40,11 +40,11 @@ class LogicalClock:
                 self._time_s = time_s
         return time_s
 
-    def call_at_time(self, time_s: float, callback: Callback) -> None:
+    def call_at_time(self, time_s: float, callback: Callable[[], ResultT]) -> ResultT:
         """Run `callback` now, while the clock shows `time_s` if that is later than its own."""
         self._time_s = max(time_s, self._get_time_s())
         try:
-            callback()
+            return callback()
         finally:
             self._forget_time()
 

@@ -21,6 +21,7 @@ from maskvote.protocol.backhaul_messages import SummaryReport, TallyReport
 from maskvote.protocol.config import CloudConfig, GatewayConfig
 from maskvote.runtime.logs import configure_logging
 from maskvote.runtime.shell import ShellHooks
+from maskvote.runtime.sockets import ReplyRoute
 from maskvote.simulation.attacks.lying_gateway import forge_report
 from maskvote.simulation.cluster import messages
 from maskvote.simulation.cluster.admission import OutOfOrderAdmission, attach_duty_cycle
@@ -29,6 +30,7 @@ from maskvote.simulation.cluster.logical_clock import LogicalClock
 from maskvote.simulation.cluster.shared_state import get_shared_state
 from maskvote.simulation.history.node_recorder import NodeRecorder
 from maskvote.simulation.history.records import ReportForged
+from maskvote.simulation.radio.broadcast_relay import WindowServer
 
 FORWARDED_KINDS = frozenset(
     {
@@ -101,16 +103,20 @@ class NodeAgent:
 
             self.network_clock = LogicalClock(shared.get_network_time_s, publish_timer)
 
-    def handle_at_arrival_time(self, handle_datagram: Callable[..., None], *arguments: object) -> None:
+    def handle_at_arrival_time(
+        self, handle_datagram: Callable[..., None], data: bytes, route: ReplyRoute
+    ) -> None:
         """Within a period the cloud's clock stands still, so a gateway's advances only for sensors."""
-        arrival_s = get_shared_state().gateway_times_s[self._node.index]
-        self.clock.call_at_time(arrival_s, partial(handle_datagram, *arguments))
+        if not self._window_server.answer_query(data, route):
+            arrival_s = get_shared_state().gateway_times_s[self._node.index]
+            self.clock.call_at_time(arrival_s, partial(handle_datagram, data, route))
 
     def attach_node(self, node: CloudNode | GatewayNode) -> None:
         self._node = node
         if isinstance(node, GatewayNode):
             attach_duty_cycle(node.intake.duty_cycle, node.index)
             node.intake.admission = OutOfOrderAdmission(node.intake.duty_cycle)
+            self._window_server = WindowServer(node.intake, self.clock)
         self._recorder.attach_node(node)
         watch_channel(self._channel, self._read_requests)
 

@@ -21,7 +21,7 @@ class ObservedState:
     """A gateway is live from when it serves the latest version until a fault hits it."""
 
     def __init__(self, genesis: Version) -> None:
-        self.version = genesis
+        self.version = self.genesis = genesis
         self.version_entries: dict[int, EntryRecord] = {}
         self.release: Release | None = None
         self.verdict: GateRecord | None = None  # the latest

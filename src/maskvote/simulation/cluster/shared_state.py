@@ -1,7 +1,9 @@
 """The logical time and each gateway's radio state, in memory that all of a run's processes share."""
 
+import math
 import mmap
 import time
+from array import array
 from enum import IntEnum
 from functools import cache
 
@@ -25,7 +27,8 @@ class SharedState:
 
     The sensors' processes write `gateway_times_s`, the arrival time of each gateway's current request, and
     `channel_loads`. That time runs ahead of `time_s` within a period, and decreases when a sensor is resumed.
-    Each gateway keeps its maximum in `gateway_latest_times_s`. The controller writes the rest.
+    Each gateway keeps its maximum in `gateway_latest_times_s`, the start of its next broadcast window in
+    `window_times_s`, and the last frame's time in `window_ends_s`. The controller writes the rest.
     """
 
     def __init__(self) -> None:
@@ -35,6 +38,10 @@ class SharedState:
         self.timer_due_times_s = memoryview(mmap.mmap(-1, 8 * node_count)).cast("d")
         self.gateway_times_s = memoryview(mmap.mmap(-1, 8 * MAX_DISTRICT_COUNT)).cast("d")
         self.gateway_latest_times_s = memoryview(mmap.mmap(-1, 8 * MAX_DISTRICT_COUNT)).cast("d")
+        self.window_times_s = memoryview(mmap.mmap(-1, 8 * MAX_DISTRICT_COUNT)).cast("d")
+        self.window_times_s[:] = array("d", [math.inf]) * MAX_DISTRICT_COUNT
+        self.window_ends_s = memoryview(mmap.mmap(-1, 8 * MAX_DISTRICT_COUNT)).cast("d")
+        self.window_ends_s[:] = array("d", [-math.inf]) * MAX_DISTRICT_COUNT
         self.channel_loads = memoryview(mmap.mmap(-1, 8 * MAX_DISTRICT_COUNT)).cast("d")
         self.radio_ports = memoryview(mmap.mmap(-1, 2 * MAX_DISTRICT_COUNT)).cast("H")
         self.radio_states = memoryview(mmap.mmap(-1, MAX_DISTRICT_COUNT))

@@ -19,15 +19,22 @@ def run_simulation(
     duty_cycle: Annotated[
         bool, typer.Option("--duty-cycle", help="Limit the gateways, and flood them.")
     ] = False,
+    broadcast: Annotated[bool, typer.Option("--broadcast", help="Broadcast each round's release.")] = False,
 ) -> None:
     """Run seeded fault schedules; exit with status 1 if any breaks a promise or does not converge."""
     if count == 1:
-        print(dict(run_schedule(seed, print, has_review=review, has_duty_cycle=duty_cycle)))
+        print(
+            dict(
+                run_schedule(
+                    seed, print, has_review=review, has_duty_cycle=duty_cycle, has_broadcasts=broadcast
+                )
+            )
+        )
         return
     start_s, failure_count = time.monotonic(), 0
     totals: Counter[str] = Counter()
     for result in sweep_seeds(
-        range(seed, seed + count), processes or os.cpu_count() or 1, review, duty_cycle
+        range(seed, seed + count), processes or os.cpu_count() or 1, review, duty_cycle, broadcast
     ):
         totals += result.counts
         if result.failure is not None:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from maskvote.cloud.node import CloudNode
 from maskvote.cloud.state.revocation_list import INHERITED_PART, RevocationList
+from maskvote.gateway.broadcast_sender import BroadcastSender
 from maskvote.gateway.node import GatewayNode
 from maskvote.gateway.sensor_service import SensorService
 from maskvote.gateway.vote_intake import VoteIntake
@@ -29,6 +30,7 @@ from maskvote.sensor.schedule import WakeScheduler
 from maskvote.simulation.deterministic import deployment as defaults
 from maskvote.simulation.deterministic.authority import SimulatedAuthority, upload_missing_keys
 from maskvote.simulation.deterministic.backhaul import Backhaul, SimulatedTransport
+from maskvote.simulation.deterministic.broadcasts import BroadcastMedium, SimulatedReceiver
 from maskvote.simulation.deterministic.checker import Checker, require
 from maskvote.simulation.deterministic.deployment import ANCHOR, CLOUD_NAMES, FLEET_SECRET, Deployment
 from maskvote.simulation.deterministic.machine import EventSink, Machine, NodeT
@@ -38,6 +40,14 @@ from maskvote.simulation.deterministic.scheduler import Scheduler
 RADIO_BITS_PER_SECOND = 20000
 UNLIMITED_AIRTIME_S = 3600.0
 REPLY_TIMEOUT_S = 0.2
+BROADCAST_CONFIG = replace(
+    defaults.GATEWAY_CONFIG,
+    broadcast_address="127.255.255.255:2",
+    broadcast_guard_s=0.1,
+    max_datagram_bytes=defaults.MAX_DATAGRAM_BYTES,
+    broadcast_interval_s=1,
+    broadcast_min_sensor_count=1,
+)
 
 
 class SimulatedCluster:
@@ -63,6 +73,7 @@ class SimulatedCluster:
         self.backhaul = Backhaul(self.scheduler, defaults.LINK_TIMEOUT_S, max_delay_s / 10, max_delay_s)
         self.backhaul.on_send = self.checker.observe_message
         self.radio = Radio(self.scheduler)
+        self.broadcasts, self.has_broadcasts = BroadcastMedium(self.scheduler, self.radio), False
         self.clouds = [self._create_machine(name, partial(self._create_cloud, name)) for name in CLOUD_NAMES]
         self.gateways: list[Machine[GatewayNode]] = []
         self.sensors: list[Machine[SensorAgent]] = []
@@ -122,6 +133,7 @@ class SimulatedCluster:
         """A schedule is shorter than an hour, so its total is the worst window."""
         for name, limit_s in self.airtime_limits_s.items():
             airtime_s = 8 * self.radio.metered_bytes[name] / RADIO_BITS_PER_SECOND
+            airtime_s += self.broadcasts.listening_s[name]
             require(
                 airtime_s <= limit_s, partial("P6: {} used {} s of its {} s".format, name, airtime_s, limit_s)
             )
@@ -161,6 +173,8 @@ class SimulatedCluster:
         for sink in self.event_sinks:
             sink(name, kind, fields)
         self.checker.observe_event(name, kind, fields)
+        if kind == "crashed":
+            self.broadcasts.stop_listening(name)
         if kind == "booted" and self.authority.last is None and all(cloud.node for cloud in self.clouds):
             self.authority.bootstrap_logs([cloud.node.log for cloud in self.clouds if cloud.node])
 
@@ -175,7 +189,7 @@ class SimulatedCluster:
         machine = self.gateways[index]
         node = GatewayNode(
             host,
-            defaults.GATEWAY_CONFIG,
+            BROADCAST_CONFIG if self.has_broadcasts else defaults.GATEWAY_CONFIG,
             Identity(machine.name, machine.generation),
             ANCHOR,
             defaults.derive_key(machine.name, machine.generation),
@@ -183,6 +197,7 @@ class SimulatedCluster:
         self.checker.observe_vote_log(machine.name, node.intake.vote_log)
         node.start()
         self.serve_sensors(machine, node.intake)
+        BroadcastSender(node.intake, partial(self.broadcasts.send_frame, machine.name))
         return node
 
     def _derive_secret(self, index: int) -> bytes:
@@ -226,6 +241,8 @@ class SimulatedCluster:
             lambda data, sender: agent.handle_datagram(parse_node_name(sender)[1], data),
         )
         agent.is_abstaining, agent.review.has_clips = agent.sensor_index in self.unlabelled_sensors, True
+        if self.has_broadcasts:
+            agent.listener.receiver = SimulatedReceiver(self.broadcasts, machine.name, machine.process)
         WakeScheduler(agent, lambda _: self._draw_vote(agent)).start()
         return agent
 

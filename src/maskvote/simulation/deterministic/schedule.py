@@ -41,12 +41,15 @@ def run_schedule(
     is_relayed: bool | None = None,
     has_review: bool = False,
     has_duty_cycle: bool = False,
+    has_broadcasts: bool = False,
 ) -> Counter[str]:
     """Return counts of what the schedule covered. Raise ViolationError, or whatever a node raises."""
     logger, handler = logging.getLogger("maskvote"), _FailureHandler(logging.ERROR)
     logger.addHandler(handler)
     try:
-        return Schedule(seed, write_trace, is_relayed, has_review, has_duty_cycle).run_phases()
+        return Schedule(
+            seed, write_trace, is_relayed, has_review, has_duty_cycle, has_broadcasts
+        ).run_phases()
     finally:
         logger.removeHandler(handler)
 
@@ -69,6 +72,7 @@ class Schedule:
     With `has_review`, review rounds start during the faults. They follow up to REVIEW_STEP_COUNT - 1 labelled
     rounds, in which the extra sensors abstain; without such a round, no sensor has labels.
     With `has_duty_cycle`, the gateways have one, and a flood of hellos accompanies the faults.
+    With `has_broadcasts`, every round has a release, which the gateways broadcast among injected frames.
     """
 
     def __init__(
@@ -78,6 +82,7 @@ class Schedule:
         is_relayed: bool | None,
         has_review: bool = False,
         has_duty_cycle: bool = False,
+        has_broadcasts: bool = False,
     ) -> None:
         self._gateway_count = count = GATEWAY_COUNTS[seed % len(GATEWAY_COUNTS)]
         districts, review_step = (*range(count), *range(EXTRA_SENSOR_COUNT)), seed // 2 % REVIEW_STEP_COUNT
@@ -87,6 +92,7 @@ class Schedule:
         self.cluster = cluster = SimulatedCluster(deployment, seed, (0.002, 0.02, 0.06)[seed % 3], is_relayed)
         if has_review:
             cluster.unlabelled_sensors.update(range(count if review_step else 0, len(districts)))
+        cluster.has_broadcasts = has_broadcasts
         if has_duty_cycle:
             start_hello_flood(cluster, FAULT_PHASE_S)
         self._random, self._write_trace = cluster.random, write_trace
@@ -115,6 +121,8 @@ class Schedule:
             machine.clock_rate = 1 + random.uniform(-MAX_CLOCK_DRIFT, MAX_CLOCK_DRIFT)
             machine.worker_delay_s = random.uniform(0, MAX_WORKER_DELAY_S)
         cluster.boot_machines()
+        if cluster.has_broadcasts:
+            self._actions.operator.submit_command(commands.Configure(release_interval_rounds=1))
         self._schedule_faults()
         cluster.scheduler.run_for(FAULT_PHASE_S)
         self._record_event("cluster", "HEALED", {})
@@ -206,6 +214,7 @@ class Schedule:
                 kind: self._event_counts[kind]
                 for kind in (
                     "ballot_started",
+                    "broadcast_received",
                     "round_delayed",
                     "round_abandoned",
                     "teacher_accepted",

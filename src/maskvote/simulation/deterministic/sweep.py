@@ -23,24 +23,38 @@ class ScheduleResult:
     failure: str | None
 
 
-def check_seed(seed: int, has_review: bool = False, has_duty_cycle: bool = False) -> ScheduleResult:
+def check_seed(
+    seed: int, has_review: bool = False, has_duty_cycle: bool = False, has_broadcasts: bool = False
+) -> ScheduleResult:
     try:
         return ScheduleResult(
-            seed, run_schedule(seed, has_review=has_review, has_duty_cycle=has_duty_cycle), None
+            seed,
+            run_schedule(
+                seed, has_review=has_review, has_duty_cycle=has_duty_cycle, has_broadcasts=has_broadcasts
+            ),
+            None,
         )
     except (ViolationError, Exception) as error:
         return ScheduleResult(seed, Counter(), f"{type(error).__name__}: {error}")
 
 
-def _check_seed_in_worker(has_review: bool, has_duty_cycle: bool, seed: int) -> ScheduleResult:
+def _check_seed_in_worker(
+    has_review: bool, has_duty_cycle: bool, has_broadcasts: bool, seed: int
+) -> ScheduleResult:
     with threadpool_limits(1):
-        return check_seed(seed, has_review, has_duty_cycle)
+        return check_seed(seed, has_review, has_duty_cycle, has_broadcasts)
 
 
 def sweep_seeds(
-    seeds: Sequence[int], process_count: int, has_review: bool = False, has_duty_cycle: bool = False
+    seeds: Sequence[int],
+    process_count: int,
+    has_review: bool = False,
+    has_duty_cycle: bool = False,
+    has_broadcasts: bool = False,
 ) -> Iterator[ScheduleResult]:
     with open_pool(process_count, "spawn") as pool:
         yield from pool.map(
-            partial(_check_seed_in_worker, has_review, has_duty_cycle), seeds, chunksize=SEEDS_PER_TASK
+            partial(_check_seed_in_worker, has_review, has_duty_cycle, has_broadcasts),
+            seeds,
+            chunksize=SEEDS_PER_TASK,
         )

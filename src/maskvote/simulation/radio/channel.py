@@ -2,7 +2,7 @@
 
 import bisect
 import random
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 
@@ -10,6 +10,11 @@ class Transmission(NamedTuple):
     start_s: float
     end_s: float
     is_downlink: bool
+
+
+class BroadcastFrame(NamedTuple):
+    transmission: Transmission
+    data: bytes
 
 
 class Channel:
@@ -23,12 +28,28 @@ class Channel:
         self._rng = rng
         self._transmissions: list[Transmission] = []
         self._max_duration_s = self.background_load = 0.0
+        self._broadcasts: list[BroadcastFrame] = []
+        self.idle_listeners: dict[int, Callable[[], None]] = {}  # by sensor; each awaits the next window
 
     def add_transmission(self, start_s: float, duration_s: float, is_downlink: bool) -> Transmission:
         transmission = Transmission(start_s, start_s + duration_s, is_downlink)
         bisect.insort(self._transmissions, transmission)
         self._max_duration_s = max(self._max_duration_s, duration_s)
         return transmission
+
+    def add_window(self, frames: Iterable[tuple[float, float, bytes]]) -> None:
+        """Each frame has its start, its duration and its data."""
+        for start_s, duration_s, data in frames:
+            bisect.insort(
+                self._broadcasts, BroadcastFrame(self.add_transmission(start_s, duration_s, True), data)
+            )
+        listeners, self.idle_listeners = self.idle_listeners, {}
+        for await_frame in listeners.values():
+            await_frame()
+
+    def find_broadcast(self, earliest_s: float) -> BroadcastFrame | None:
+        index = bisect.bisect_left(self._broadcasts, ((earliest_s,),))
+        return self._broadcasts[index] if index < len(self._broadcasts) else None
 
     def is_gateway_sending(self, time_s: float) -> bool:
         """Sensors are below ground, so they hear their gateway but not each other."""
@@ -44,6 +65,7 @@ class Channel:
 
     def discard_before(self, time_s: float) -> None:
         del self._transmissions[: bisect.bisect_left(self._transmissions, (time_s - self._max_duration_s,))]
+        del self._broadcasts[: bisect.bisect_left(self._broadcasts, ((time_s - self._max_duration_s,),))]
 
     def sum_airtime_s(self) -> float:
         return sum(end_s - start_s for start_s, end_s, _ in self._transmissions)

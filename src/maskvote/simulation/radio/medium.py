@@ -1,12 +1,15 @@
 """The channels of neighboring districts, and the loop that runs their events in step with the gateways."""
 
 import heapq
+import math
 import random
 from collections.abc import Callable, Mapping, MutableMapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from maskvote.simulation.cluster.shared_state import RadioState, SharedState
+from maskvote.simulation.history.records import HEADER_SIZE_BYTES
+from maskvote.simulation.radio.broadcast_relay import fetch_windows
 from maskvote.simulation.radio.channel import Channel
 from maskvote.simulation.radio.event_queue import EventQueue, SensorClock
 from maskvote.simulation.radio.relay import Exchange, GatewayRelay
@@ -15,6 +18,7 @@ from maskvote.simulation.scenario import RadioTable
 # Requests on different channels of one gateway are relayed together if they arrive within this share of a
 # period, so that the gateway can store their votes with one sync. It sees them all at the earliest time.
 LOOKAHEAD_SHARE = 0.01
+ROUNDING_MARGIN_S = 1e-5  # keeps consecutive frames of a window from overlapping
 
 
 @dataclass(frozen=True)
@@ -62,6 +66,10 @@ class Medium:
         self._lanes: dict[tuple[int, int], Lane] = {}
         self._channels: dict[tuple[int, int], Channel] = {}
         self._is_remote_run = False
+        self._remote_gateways = {
+            gateways[-1] for gateways in district_gateways.values()
+        } - self._local_gateways
+        self._window_starts_s: dict[int, float] = {}  # by gateway, of the last window on its channels
 
     def get_lane(self, district: int, sensor_index: int) -> Lane:
         key = district, sensor_index % self.environment.radio.channel_count
@@ -83,20 +91,58 @@ class Medium:
     async def run_events(self, start_s: float, end_s: float, is_remote_run: bool) -> None:
         """Run all events before `end_s`. It can be called again for the same period."""
         self._is_remote_run = is_remote_run
+        senders = self._local_gateways.copy()
+        if is_remote_run:
+            senders = self._remote_gateways.copy() if self.suspended_clocks else set()
+            for gateway_index in sorted(senders):  # Their own media have started the earlier windows.
+                if self.environment.shared.window_ends_s[gateway_index] >= start_s:
+                    await self._add_windows(gateway_index, start_s, start_s)
         while self.suspended_clocks:
             self.suspended_clocks.pop().resume()
         for channel in self._channels.values():
             channel.discard_before(start_s)
-        gateway_times_s = self.environment.shared.gateway_times_s
-        while arrivals := self._collect_arrivals(end_s, LOOKAHEAD_SHARE * (end_s - start_s)):
-            earliest_times_s = {arrival.gateway_index: time_s for time_s, arrival in arrivals[::-1]}
-            for index, time_s in earliest_times_s.items():
-                gateway_times_s[index] = time_s  # It decreases for a resumed sensor.
-            await self.environment.relay.run_exchanges([arrival.exchange for _, arrival in arrivals])
-            for _, arrival in arrivals:
-                arrival.on_replies(arrival.exchange.replies)
+        window_times_s = self.environment.shared.window_times_s
+        while True:
+            window_s, sender = min(((window_times_s[index], index) for index in senders), default=(end_s, 0))
+            if arrivals := self._collect_arrivals(min(end_s, window_s), LOOKAHEAD_SHARE * (end_s - start_s)):
+                await self._relay_arrivals(arrivals)
+            elif window_s >= end_s:
+                break
+            else:
+                await self._add_windows(sender, math.inf, window_s)
+                if window_times_s[sender] == window_s:  # The gateway has not answered.
+                    senders.remove(sender)
         if not is_remote_run:
             self._publish_loads(end_s - start_s)
+
+    async def _relay_arrivals(self, arrivals: list[tuple[float, Arrival]]) -> None:
+        earliest_times_s = {arrival.gateway_index: time_s for time_s, arrival in arrivals[::-1]}
+        for index, time_s in earliest_times_s.items():
+            self.environment.shared.gateway_times_s[index] = time_s  # It decreases for a resumed sensor.
+        await self.environment.relay.run_exchanges([arrival.exchange for _, arrival in arrivals])
+        for _, arrival in arrivals:
+            arrival.on_replies(arrival.exchange.replies)
+
+    async def _add_windows(self, gateway_index: int, start_s: float, end_s: float) -> None:
+        """Put the gateway's broadcast windows on each of its channels, and meter them."""
+        environment, radio = self.environment, self.environment.radio
+        if environment.shared.radio_states[gateway_index] != RadioState.ANSWERING:
+            return
+        for window in await fetch_windows(environment.relay, gateway_index, start_s, end_s):
+            if window.is_new:
+                rows = [(gateway_index, time_s, len(data)) for time_s, data in window.frames]
+                environment.rows["transmissions"].extend(rows * radio.channel_count)
+            elif window.start_s <= self._window_starts_s.get(gateway_index, -math.inf):
+                continue
+            self._window_starts_s[gateway_index], byte_s = window.start_s, 8 / radio.bits_per_second
+            frames = [
+                (time_s, max(0.0, byte_s * (len(data) + HEADER_SIZE_BYTES) - ROUNDING_MARGIN_S), data)
+                for time_s, data in window.frames
+            ]
+            for channel_index in range(radio.channel_count):
+                channel = self.get_channel(gateway_index, channel_index)
+                assert channel is not None
+                channel.add_window(frames)
 
     def _collect_arrivals(self, end_s: float, lookahead_s: float) -> list[tuple[float, Arrival]]:
         """Run events in order of time until every channel waits for its gateway. Return (time, arrival)."""

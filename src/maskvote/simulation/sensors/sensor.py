@@ -14,6 +14,7 @@ from maskvote.sensor.config import Enrollment, SensorConfig
 from maskvote.sensor.ledger import Boot
 from maskvote.sensor.schedule import WakeScheduler
 from maskvote.simulation.labels import add_labelled_batches
+from maskvote.simulation.radio.broadcast_receiver import BroadcastReceiver
 from maskvote.simulation.radio.event_queue import SensorClock
 from maskvote.simulation.radio.medium import Lane
 from maskvote.simulation.radio.transceiver import Transceiver
@@ -39,6 +40,7 @@ class SensorContext:
     create_host: Callable[[SensorClock, Lane], Host]
     create_config: Callable[[int, Lane], SensorConfig]
     on_wake_end: Callable[["SimulatedSensor", bool], None]  # with whether a gateway has answered
+    on_window_end: Callable[["SimulatedSensor"], None]
     period: messages.RunPeriod = field(init=False)
     held_sensors: list["SimulatedSensor"] = field(default_factory=list)
 
@@ -53,6 +55,13 @@ class _InterceptedAgent(SensorAgent):
 
     def submit_vote(self, payload: bytes, on_done: DoneCallback) -> None:
         self.sensor.start_vote(payload, on_done)
+
+    def receive_broadcast(self, on_done: DoneCallback) -> None:
+        """A sensor that sleeps through a period misses its windows too."""
+        if self.sensor.has_flag(messages.CAN_WAKE):
+            super().receive_broadcast(on_done)
+        else:
+            self.listener.skip_window(lambda _: on_done(WakeResult.LISTENED))
 
 
 class SimulatedSensor:
@@ -143,6 +152,8 @@ class SimulatedSensor:
             host, config, context.enrollment, self._transceiver.send_datagram, boot=_BOOT
         )
         self.agent.sensor, self._transceiver.receiver = self, self.agent
+        if self._lane.medium.environment.radio.broadcast:
+            self.agent.listener.receiver = BroadcastReceiver(self.index, self._lane, self.clock)
 
     def _boot_agent(self) -> None:
         if not self._is_reporting:
@@ -184,4 +195,6 @@ class SimulatedSensor:
         return self._context.trainer.compute_vote(self.position, version, self.agent)
 
     def _handle_wake_end(self, result: WakeResult) -> None:
+        if result is WakeResult.LISTENED:
+            return self._context.on_window_end(self)
         self._context.on_wake_end(self, result not in (WakeResult.UNREACHABLE, WakeResult.OVER_BUDGET))

@@ -30,6 +30,7 @@ typedef struct {
     uint32_t acknowledged_round;
     maskvote_contact contacts[MASKVOTE_MAX_GATEWAY_COUNT];
     maskvote_session sessions[MASKVOTE_MAX_GATEWAY_COUNT];
+    maskvote_listener listener;
     maskvote_workspace workspace;
 } maskvote_sensor;
 

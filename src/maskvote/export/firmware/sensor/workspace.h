@@ -2,6 +2,7 @@
 #ifndef MASKVOTE_WORKSPACE_H
 #define MASKVOTE_WORKSPACE_H
 
+#include "broadcast.h"
 #include "client.h"
 #include "scoring.h"
 #include "updates.h"
@@ -14,6 +15,7 @@ typedef union {
         maskvote_update_workspace update;
         uint8_t report[MASKVOTE_MAX_DATAGRAM_BYTES];
     } radio;
+    maskvote_broadcast_workspace broadcast;
     maskvote_scoring_workspace scoring;
     maskvote_voting_workspace voting;
 } maskvote_workspace;

@@ -1,0 +1,251 @@
+#include "broadcast.h"
+
+#define FALLBACK_RECORD "fallback"
+#define DATAGRAM_OVERHEAD_BYTES 48u
+#define STARTUP_BYTES 38u
+#define NOMINAL_BEACON_BYTES 24u
+#define AWAITED_BEACON_COUNT 6u
+#define ALLOWED_OBJECT_COUNT 3u
+#define ALLOWED_OBJECT_BYTES (MASKVOTE_WEIGHT_COUNT / 8u + 512u)
+#define MAX_SILENT_WINDOW_COUNT 4u
+#define MAX_LATENESS_MS 1000u
+#define TICK_MS 8u
+
+/* The link's variation in latency, for which the receiver is on earlier and longer. */
+#ifndef MASKVOTE_BROADCAST_JITTER_MS
+#define MASKVOTE_BROADCAST_JITTER_MS 20u
+#endif
+
+typedef struct {
+    const maskvote_board *board;
+    const maskvote_config *config;
+    const maskvote_gateway *gateway;
+    maskvote_broadcast_workspace *workspace;
+    uint64_t start_ms, end_ms; /* of the present listening */
+    uint32_t limit_ms, listening_ms;
+} window_reception;
+
+static uint64_t read_counter(const maskvote_board *board)
+{
+    return board->read_counter_ms(board->context);
+}
+
+static uint32_t compute_airtime_ms(const maskvote_config *config, size_t size_bytes)
+{
+    return (uint32_t)MASKVOTE_MIN(8000.0f * (float)size_bytes / config->bits_per_second + 1.0f, 1e6f);
+}
+
+static uint32_t compute_spacing_ms(const maskvote_config *config, size_t size_bytes)
+{
+    const uint32_t airtime_ms = compute_airtime_ms(config, size_bytes + DATAGRAM_OVERHEAD_BYTES);
+    return MASKVOTE_MAX(airtime_ms, TICK_MS);
+}
+
+static uint32_t compute_beacon_timeout_ms(const maskvote_config *config)
+{
+    return AWAITED_BEACON_COUNT * compute_spacing_ms(config, NOMINAL_BEACON_BYTES);
+}
+
+static void set_fallback(maskvote_listener *listener, uint32_t slot)
+{
+    if (slot != listener->fallback_slot) {
+        listener->fallback_slot = (uint8_t)slot;
+        maskvote_save_record(listener->models->storage, FALLBACK_RECORD, &listener->fallback_slot, 1);
+    }
+}
+
+void maskvote_load_listener(maskvote_listener *listener, maskvote_models *models)
+{
+    *listener = (maskvote_listener){.models = models};
+    if (!maskvote_load_record(models->storage, FALLBACK_RECORD, &listener->fallback_slot, 1) ||
+        listener->fallback_slot >= models->config->gateway_count)
+        listener->fallback_slot = MASKVOTE_NO_FALLBACK;
+}
+
+static bool can_listen(const maskvote_listener *listener, uint32_t slot)
+{
+    const maskvote_models *models = listener->models;
+    return models->storage->board->receive_broadcast && models->config->gateways[slot].broadcast_host[0];
+}
+
+bool maskvote_prefers_broadcast(maskvote_listener *listener, uint32_t slot)
+{
+    if (listener->fallback_slot != slot)
+        return listener->fallback_slot == MASKVOTE_NO_FALLBACK && can_listen(listener, slot);
+    listener->window_count = 0;
+    set_fallback(listener, MASKVOTE_NO_FALLBACK);
+    return false;
+}
+
+void maskvote_plan_windows(maskvote_listener *listener, uint32_t slot, const maskvote_fetch_reply *reply,
+                           uint64_t header_ms, bool was_asked)
+{
+    const maskvote_config *config = listener->models->config;
+    maskvote_announcement announcement;
+    if (listener->fallback_slot != MASKVOTE_NO_FALLBACK && !reply->sections[MASKVOTE_SECTION_RELEASE].data)
+        return;
+    if (!can_listen(listener, slot) ||
+        !maskvote_parse_announcement(reply->sections[MASKVOTE_SECTION_BROADCAST], &announcement))
+        announcement = (maskvote_announcement){0};
+    set_fallback(listener, announcement.replaces_download && was_asked ? slot : MASKVOTE_NO_FALLBACK);
+
+    const uint64_t wake_ms = header_ms + (uint32_t)(reply->sleep_s * 128.0f) * 125 / 16;
+    const uint32_t count =
+        (ALLOWED_OBJECT_BYTES - 1) / (config->max_datagram_bytes - MASKVOTE_FRAGMENT_OVERHEAD_BYTES) + 1;
+    const uint32_t frame_ms =
+        compute_spacing_ms(config, ALLOWED_OBJECT_BYTES / count + MASKVOTE_FRAGMENT_OVERHEAD_BYTES);
+    const uint32_t silent_ms = compute_beacon_timeout_ms(config) + 3 * MASKVOTE_BROADCAST_JITTER_MS;
+    *listener = (maskvote_listener){
+        .models = listener->models,
+        .window_ms = wake_ms - MASKVOTE_MIN(wake_ms, announcement.lead_ms),
+        .interval_ms = 1000 * announcement.interval_s,
+        .allowance_ms = ALLOWED_OBJECT_COUNT * count * frame_ms + MAX_SILENT_WINDOW_COUNT * silent_ms,
+        .slot = (uint8_t)slot,
+        .window_count = (uint8_t)announcement.window_count,
+        .fallback_slot = listener->fallback_slot,
+    };
+}
+
+uint64_t maskvote_get_window_ms(const maskvote_listener *listener)
+{
+    if (listener->awaits_fragments)
+        return listener->fragments_ms;
+    return listener->window_count ? listener->window_ms : UINT64_MAX;
+}
+
+static void start_radio(window_reception *reception, uint32_t duration_ms)
+{
+    const uint32_t charged_ms = reception->listening_ms + compute_airtime_ms(reception->config, STARTUP_BYTES);
+    reception->start_ms = reception->end_ms = read_counter(reception->board);
+    if (charged_ms < reception->limit_ms) {
+        reception->listening_ms = charged_ms;
+        reception->end_ms += MASKVOTE_MIN(duration_ms, reception->limit_ms - charged_ms);
+    }
+}
+
+/* Return false at the end of the listening. `frame` is empty if none has arrived. */
+static bool receive_frame(window_reception *reception, maskvote_span *frame)
+{
+    const maskvote_board *board = reception->board;
+    uint8_t *datagram = reception->workspace->datagram;
+    if (reception->start_ms >= reception->end_ms)
+        return false;
+    const size_t capacity_bytes = MASKVOTE_MIN(reception->config->max_datagram_bytes, MASKVOTE_MAX_DATAGRAM_BYTES);
+    const uint32_t timeout_ms = (uint32_t)(reception->end_ms - reception->start_ms);
+    *frame = MASKVOTE_SPAN(
+        datagram, board->receive_broadcast(board->context, reception->gateway, datagram, capacity_bytes, timeout_ms));
+    const uint64_t now_ms = read_counter(board);
+    reception->listening_ms += (uint32_t)(now_ms - reception->start_ms);
+    reception->start_ms = now_ms;
+    return true;
+}
+
+/* Return the beacon's size, or 0 if none has arrived. */
+static size_t receive_beacon(window_reception *reception, maskvote_beacon *beacon)
+{
+    maskvote_span frame;
+    start_radio(reception, compute_beacon_timeout_ms(reception->config) + MASKVOTE_BROADCAST_JITTER_MS);
+    while (receive_frame(reception, &frame)) {
+        if (maskvote_parse_beacon(frame, beacon) && beacon->gateway_index == reception->gateway->index)
+            return frame.size_bytes;
+    }
+    return 0;
+}
+
+/* Return whether the sensor needs `content`, and can hold it. */
+static bool select_object(maskvote_listener *listener, maskvote_broadcast_workspace *workspace,
+                          const maskvote_broadcast_object *content)
+{
+    const maskvote_models *models = listener->models;
+    if (content->kind != MASKVOTE_SECTION_RELEASE || content->number <= models->release_number ||
+        content->layout.fragment_size_bytes + MASKVOTE_FRAGMENT_OVERHEAD_BYTES > models->config->max_datagram_bytes ||
+        maskvote_get_fragment_buffer_size(&content->layout) > sizeof workspace->buffer)
+        return false;
+    if (!listener->has_fragments || memcmp(content, &workspace->content, sizeof *content))
+        maskvote_init_fragment_set(&workspace->fragments, &content->layout, workspace->buffer);
+    workspace->content = *content;
+    listener->has_fragments = true;
+    return true;
+}
+
+/* Return whether the fragments complete a certified release. Anything else changes nothing. */
+static bool receive_object(maskvote_listener *listener, window_reception *reception)
+{
+    maskvote_broadcast_workspace *workspace = reception->workspace;
+    maskvote_span frame, sections[MASKVOTE_SECTION_KIND_COUNT];
+    maskvote_fragment fragment;
+    start_radio(reception, workspace->duration_ms);
+    while (workspace->fragments.missing_count && receive_frame(reception, &frame)) {
+        if (maskvote_parse_fragment(frame, &fragment) && fragment.object_id == workspace->content.object_id)
+            maskvote_add_fragment(&workspace->fragments, fragment.index, fragment.data);
+    }
+    listener->has_fragments = workspace->fragments.missing_count;
+    if (listener->has_fragments || !maskvote_parse_sections(maskvote_decode_object(&workspace->fragments), sections))
+        return false;
+    maskvote_models *models = listener->models;
+    const uint32_t base_number = models->base_number, release_number = models->release_number;
+    sections[MASKVOTE_SECTION_VERSION].data = NULL;
+    if (sections[MASKVOTE_SECTION_RELEASE].data)
+        maskvote_apply_model_sections(models, sections, &workspace->update);
+    models->base_number = base_number;
+    return models->release_number > release_number;
+}
+
+static void follow_postponement(maskvote_listener *listener, uint32_t postponement_s)
+{
+    const bool is_followed = postponement_s && listener->fallback_slot == MASKVOTE_NO_FALLBACK;
+    listener->window_ms = listener->window_ms - listener->interval_ms + 1000 * postponement_s;
+    listener->window_count = is_followed ? MASKVOTE_WINDOW_COUNT : 0;
+}
+
+static void start_window(maskvote_listener *listener, window_reception *reception)
+{
+    maskvote_broadcast_workspace *workspace = reception->workspace;
+    const bool is_late = read_counter(reception->board) > listener->window_ms + MAX_LATENESS_MS;
+    maskvote_beacon beacon;
+    listener->window_ms += listener->interval_ms;
+    listener->window_count--;
+    if (is_late)
+        return;
+    const size_t size_bytes = receive_beacon(reception, &beacon);
+    listener->silent_count = size_bytes ? 0 : (uint8_t)(listener->silent_count + 1);
+    if (size_bytes && select_object(listener, workspace, &beacon.content)) {
+        const uint32_t lead_ms = compute_spacing_ms(reception->config, size_bytes) + MASKVOTE_BROADCAST_JITTER_MS;
+        listener->fragments_ms = reception->start_ms + beacon.delay_ms - MASKVOTE_MIN(beacon.delay_ms, lead_ms);
+        workspace->duration_ms = beacon.duration_ms + 2 * (TICK_MS + MASKVOTE_BROADCAST_JITTER_MS);
+        workspace->postponement_s = beacon.postponement_s;
+        listener->awaits_fragments = true;
+    } else if (size_bytes) {
+        follow_postponement(listener, beacon.postponement_s);
+    }
+}
+
+maskvote_window_result maskvote_run_window(maskvote_listener *listener, maskvote_broadcast_workspace *workspace,
+                                           uint32_t limit_ms)
+{
+    const maskvote_config *config = listener->models->config;
+    const maskvote_board *board = listener->models->storage->board;
+    window_reception reception = {board, config, &config->gateways[listener->slot], workspace, 0, 0, limit_ms, 0};
+    maskvote_window_result result = {0};
+    if (listener->awaits_fragments) {
+        listener->awaits_fragments = false;
+        result.has_new_release = listener->has_fragments && receive_object(listener, &reception);
+    } else if (listener->window_count) {
+        start_window(listener, &reception);
+    }
+    if (result.has_new_release) {
+        maskvote_record_event(board, "broadcast_received", listener->models->release_number, 0);
+        set_fallback(listener, MASKVOTE_NO_FALLBACK);
+        follow_postponement(listener, workspace->postponement_s);
+    }
+    result.listening_ms = reception.listening_ms;
+    listener->allowance_ms -= MASKVOTE_MIN(listener->allowance_ms, reception.listening_ms);
+    if (listener->allowance_ms < compute_beacon_timeout_ms(config) || listener->silent_count >= MAX_SILENT_WINDOW_COUNT)
+        listener->window_count = 0;
+    if (maskvote_get_window_ms(listener) == UINT64_MAX && listener->fallback_slot != MASKVOTE_NO_FALLBACK) {
+        uint8_t share;
+        board->fill_random(board->context, &share, 1);
+        result.fallback_delay_ms = listener->interval_ms / 256 * (1u + share);
+    }
+    return result;
+}

@@ -1,0 +1,55 @@
+/* Follows announced broadcast windows (docs/reference/broadcast.md); the reference is maskvote.sensor.broadcast_listener. */
+#ifndef MASKVOTE_BROADCAST_H
+#define MASKVOTE_BROADCAST_H
+
+#include "broadcast_frames.h"
+#include "client.h"
+#include "updates.h"
+
+/* Holds a key set and a release, with the code's padding and a byte per fragment. */
+#define MASKVOTE_FRAGMENT_BUFFER_BYTES (MASKVOTE_MAX_REPLY_BYTES + MASKVOTE_MAX_REPLY_BYTES / 16)
+#define MASKVOTE_NO_FALLBACK 0xFFu
+
+typedef struct {
+    maskvote_broadcast_object content;
+    maskvote_fragment_set fragments;
+    uint32_t duration_ms, postponement_s; /* of the window whose fragments are awaited */
+    uint8_t datagram[MASKVOTE_MAX_DATAGRAM_BYTES], buffer[MASKVOTE_FRAGMENT_BUFFER_BYTES];
+    maskvote_update_workspace update;
+} maskvote_broadcast_workspace;
+
+/* Only `fallback_slot` is stored, since the counter may restart at a reset. */
+typedef struct {
+    maskvote_models *models;
+    uint64_t window_ms, fragments_ms; /* on the board's counter */
+    uint32_t interval_ms, allowance_ms;
+    uint8_t slot, window_count, silent_count;
+    uint8_t fallback_slot; /* The next fetch tries this gateway first, unless a cross-check is due. */
+    bool awaits_fragments; /* A beacon has announced them for `fragments_ms`. */
+    bool has_fragments;    /* Clear it whenever anything else uses the workspace. */
+} maskvote_listener;
+
+typedef struct {
+    uint32_t listening_ms;
+    uint32_t fallback_delay_ms; /* If it is not 0, fetch within this time. */
+    bool has_new_release;
+} maskvote_window_result;
+
+void maskvote_load_listener(maskvote_listener *listener, maskvote_models *models);
+
+/* Call before each fetch. Return whether to set MASKVOTE_FLAG_BROADCAST. */
+bool maskvote_prefers_broadcast(maskvote_listener *listener, uint32_t slot);
+
+/* Call after each verified reply that was not resumed. The gateway sent its header at `header_ms`. */
+void maskvote_plan_windows(maskvote_listener *listener, uint32_t slot, const maskvote_fetch_reply *reply,
+                           uint64_t header_ms, bool was_asked);
+
+/* Return the counter's value at which maskvote_run_window is due, or UINT64_MAX. */
+uint64_t maskvote_get_window_ms(const maskvote_listener *listener);
+
+/* Listen to a window's beacon, or to its fragments; the board may sleep in between. `limit_ms` is the
+ * part of `allowance_ms` that the budget has reserved. */
+maskvote_window_result maskvote_run_window(maskvote_listener *listener, maskvote_broadcast_workspace *workspace,
+                                           uint32_t limit_ms);
+
+#endif

@@ -1,0 +1,146 @@
+"""Decides which sensors get a release in broadcast windows, and which download it (broadcast.md)."""
+
+import math
+from collections import Counter
+from functools import partial
+
+from maskvote.gateway.broadcast_windows import Audience, BroadcastWindows
+from maskvote.gateway.vote_intake import VoteIntake
+from maskvote.gateway.wakes import WakePlan, WakePlanner
+from maskvote.protocol.broadcasts import TICKS_PER_SECOND, WINDOW_COUNT, Announcement, encode_announcement
+from maskvote.protocol.registry import ClusterParameters
+from maskvote.protocol.sensor_messages import MAX_SLEEP_S, FetchRequest, Section
+from maskvote.training.plan_broadcast import ROLLOUT_WINDOW_COUNT, select_window_interval_s
+from maskvote.training.plan_radio import (
+    MIN_BROADCAST_SENSOR_COUNT,
+    Airtimes,
+    compute_spacings,
+    estimate_airtimes,
+)
+
+# A window's airtime is that of about this many downloads.
+MIN_WAITING_SENSOR_COUNT = 3
+RELEASE_DELAY_S = 30.0  # for computing a release and sending it to the gateways; at most a period
+WAKE_DURATION_PERIODS, MAX_WAKE_DURATION_S = 0.1, 10.0  # the rest of a wake, after its announcement
+LATE_WINDOW_COUNT = 3  # once the release's deadline has passed, or a restart has lost it
+MAX_UNICAST_POLL_SHARE = 1 / 3  # of a poll interval, so that two districts' downloads fit after a failover
+
+
+def _estimate_airtimes(intake: VoteIntake) -> Airtimes:
+    settings = intake.parameters.settings
+    return estimate_airtimes(intake.duty_cycle.radio, settings.vote_bit_count, settings.mask_bit_count)
+
+
+def get_window_interval_s(intake: VoteIntake) -> int:
+    return intake.broadcast_windows.config.broadcast_interval_s or select_window_interval_s(
+        intake.duty_cycle.radio, _estimate_airtimes(intake).release_s, intake.parameters.round_period_s
+    )
+
+
+def estimate_release_delay_s(intake: VoteIntake) -> float | None:
+    """Return the time until the next release reaches this gateway, or None if none is due."""
+    is_paused = intake.schedule is not None and intake.schedule.is_paused
+    period_s = intake.parameters.round_period_s
+    if intake.certified.version.is_training and not is_paused:
+        end_s = max(intake.get_remaining_s(), 0.0) + intake.count_later_rounds() * period_s
+        return end_s + min(RELEASE_DELAY_S, period_s)
+    return min(RELEASE_DELAY_S, period_s) if intake.is_release_pending else None
+
+
+class BroadcastAnnouncer:
+    def __init__(self, intake: VoteIntake, planner: WakePlanner) -> None:
+        self._intake, self._planner = intake, planner
+        self._parameters: ClusterParameters | None = None
+        self._sensor_counts: Counter[int] = Counter()  # by primary gateway; empty without an address
+        self._interval_s, self._download_spacing_s = 1, 0.0
+        self._request_times_s: dict[int, float] = {}  # of the last sensors that lacked the release
+
+    @property
+    def _windows(self) -> BroadcastWindows:
+        return self._intake.broadcast_windows
+
+    def plan_wake(
+        self, sensor_index: int, request: FetchRequest, is_abstaining: bool, lacks_release: bool
+    ) -> tuple[WakePlan, dict[Section, bytes]]:
+        """Also announce the windows of a release that the reply omits, or that precedes the next fetch."""
+        plan_wake = partial(self._planner.plan_wake, sensor_index, is_abstaining)
+        if not request.supports_sections or not self._is_enabled(sensor_index):
+            return plan_wake(lacks_release), {}
+        wake_s = min(MAX_WAKE_DURATION_S, WAKE_DURATION_PERIODS * self._intake.parameters.round_period_s)
+        if lacks_release and request.prefers_broadcast and self._has_demand(sensor_index):
+            plan, count = plan_wake(False), self._count_timely_windows(wake_s)
+            if sections := self._announce_windows(request, plan, wake_s, count, replaces_download=True):
+                return plan, sections
+        plan = plan_wake(lacks_release)
+        if lacks_release and not plan.includes_release:  # The download is deferred.
+            return plan, self._announce_windows(request, plan, wake_s)
+        delay_s = estimate_release_delay_s(self._intake) if request.prefers_broadcast else None
+        return plan, {} if delay_s is None else self._announce_windows(request, plan, delay_s)
+
+    def _announce_windows(
+        self,
+        request: FetchRequest,
+        plan: WakePlan,
+        delay_s: float,
+        count: int = WINDOW_COUNT,
+        replaces_download: bool = False,
+    ) -> dict[Section, bytes]:
+        """Announce up to `count` windows between `delay_s` from now and the next fetch."""
+        windows, interval_s = self._windows, self._interval_s
+        now_s, first_s = windows.get_time_s(), windows.find_window_s(delay_s, interval_s)
+        lead_s = (
+            now_s + min(plan.sleep_s, self._intake.certified.version.max_sleep_s or MAX_SLEEP_S) - first_s
+        )
+        if (count := min(count, math.ceil(lead_s / interval_s))) < 1:
+            return {}
+        audience = Audience(int(now_s), request.held_release, request.key_generation)
+        windows.add_windows(first_s, interval_s, count, audience)
+        self._intake.host.counters["broadcast_announcements"] += 1
+        announcement = Announcement(round(lead_s * TICKS_PER_SECOND), interval_s, count, replaces_download)
+        return {Section.BROADCAST: encode_announcement(announcement)}
+
+    def _has_demand(self, sensor_index: int) -> bool:
+        """Record that the sensor lacks the release. Return whether enough did so within one interval."""
+        times_s, now_s = self._request_times_s, self._windows.get_time_s()
+        configured_count = self._windows.config.broadcast_min_sensor_count or MIN_BROADCAST_SENSOR_COUNT
+        min_count = min(MIN_WAITING_SENSOR_COUNT, configured_count)
+        times_s.pop(sensor_index, None)
+        times_s[sensor_index] = now_s
+        if len(times_s) > min_count:
+            del times_s[next(iter(times_s))]
+        return sum(time_s >= now_s - self._interval_s for time_s in times_s.values()) >= min_count
+
+    def _count_timely_windows(self, delay_s: float) -> int:
+        """Return how many windows leave two intervals for a download before the release's deadline (P10)."""
+        windows = self._windows
+        deadline_s = self._intake.admission.deadline_s + windows.offset_s
+        if deadline_s < windows.get_time_s():
+            return LATE_WINDOW_COUNT
+        first_s = windows.find_window_s(delay_s, self._interval_s)
+        return min(WINDOW_COUNT, math.floor((deadline_s - first_s) / self._interval_s) - 1)
+
+    def _is_enabled(self, sensor_index: int) -> bool:
+        """Few sensors download sooner than windows would reach them, and each saves a beacon and a poll."""
+        intake = self._intake
+        if intake.parameters is not self._parameters:  # Each assignment has its own object.
+            self._apply_assignment()
+        if not self._sensor_counts or self._windows.on_change is None:
+            return False
+        district = intake.districts.sensor_districts[sensor_index]
+        count = self._sensor_counts[district.primary]
+        if (min_count := self._windows.config.broadcast_min_sensor_count) is not None:
+            return count >= min_count
+        max_duration_s = min(
+            ROLLOUT_WINDOW_COUNT * self._interval_s,
+            MAX_UNICAST_POLL_SHARE * district.invitations.cohort.plan.poll_interval_s,
+        )
+        is_large = self._sensor_counts.total() >= MIN_BROADCAST_SENSOR_COUNT
+        return is_large and count * self._download_spacing_s > max_duration_s
+
+    def _apply_assignment(self) -> None:
+        intake, radio = self._intake, self._intake.duty_cycle.radio
+        self._parameters, self._interval_s = intake.parameters, get_window_interval_s(intake)
+        self._download_spacing_s = compute_spacings(radio, _estimate_airtimes(intake)).download_s
+        self._sensor_counts.clear()
+        for district in intake.districts if self._windows.get_address(radio) else ():
+            self._sensor_counts[district.primary] += len(district.roster)

@@ -1,0 +1,165 @@
+"""Builds the frames of each announced broadcast window, and transmits them on time (broadcast.md)."""
+
+import math
+from collections import deque
+from collections.abc import Callable
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from maskvote.gateway.broadcast_announcer import estimate_release_delay_s, get_window_interval_s
+from maskvote.gateway.broadcast_windows import Audience
+from maskvote.gateway.duty_cycle import Priority
+from maskvote.gateway.vote_intake import VoteIntake
+from maskvote.protocol import broadcasts, updates
+from maskvote.protocol.broadcasts import TICKS_PER_SECOND, Beacon, BroadcastObject, Fragment
+from maskvote.protocol.coap import DATAGRAM_OVERHEAD_BYTES
+from maskvote.protocol.erasure_code import ROW_COUNT, encode_fragments, select_layout
+from maskvote.protocol.sensor_messages import MAX_SLEEP_S, Section, encode_sections
+from maskvote.runtime.host import Timer
+from maskvote.training.plan_broadcast import FRAGMENT_REDUNDANCY, compute_window_share
+
+MIN_DURATION_LIMIT_S = 1.0  # of a window's fragments, also with a short broadcast_interval_s
+SPARE_FRAGMENT_COUNT = 1  # per block and window, beyond FRAGMENT_REDUNDANCY
+# Each postponement lasts one more interval after this many, so a long wait costs a sensor few beacons.
+POSTPONEMENTS_PER_STEP, MAX_POSTPONEMENT_COUNT = 2, 16
+MAX_LATENESS_S = 1.0  # Nobody listens to a later frame, as after a pause of the process.
+
+
+class TimedFrame(NamedTuple):
+    time_s: float  # on the host's `duration_clock`
+    data: bytes
+
+
+class WindowBuilder:
+    """Each window continues the fragments of the previous one, so a sensor can combine windows."""
+
+    def __init__(self, intake: VoteIntake) -> None:
+        self._intake, self._windows = intake, intake.broadcast_windows
+        self._next_index = self._message_id = 0
+
+    def take_frames(self) -> list[TimedFrame]:
+        """Remove the next window, and return its beacons and fragments."""
+        windows, clock = self._windows, self._intake.host.duration_clock
+        window_s, audience = windows.take_window()
+        center_s, guard_s = window_s - windows.offset_s, windows.compute_guard_s(window_s, audience)
+        is_missed = clock.get_time_s() > center_s + guard_s
+        radio = self._intake.duty_cycle.radio
+        if is_missed or not self._intake.is_serving or not windows.get_address(radio):
+            return []
+        bits_per_second = radio.bits_per_second
+        postponement_s = self._postpone_audience(window_s, audience)
+        content, fragments = self._select_fragments(audience)
+        fragment_bytes = len(fragments[0]) if fragments else 0
+        spacing_s = broadcasts.compute_spacing_s(fragment_bytes, bits_per_second)
+        duration_ticks = math.ceil(len(fragments) * spacing_s * TICKS_PER_SECOND)
+        start_s = center_s + guard_s + broadcasts.compute_beacon_timeout_s(bits_per_second)
+        frames, time_s = [], max(center_s - guard_s, clock.get_time_s())
+        while True:
+            delay_ticks = int((start_s - time_s) * TICKS_PER_SECOND)
+            beacon = Beacon(windows.gateway_index, postponement_s, content, delay_ticks, duration_ticks)
+            frame = TimedFrame(time_s, self._encode_frame(beacon))
+            if (time_s := time_s + broadcasts.compute_spacing_s(len(frame.data), bits_per_second)) > start_s:
+                break
+            frames.append(frame)
+        self._intake.host.counters["broadcast_windows"] += 1
+        return frames + [TimedFrame(start_s + i * spacing_s, data) for i, data in enumerate(fragments)]
+
+    def admit_frame(self, frame: TimedFrame) -> bool:
+        """Call at the frame's time. Return whether to send it after the next sync."""
+        intake = self._intake
+        is_timely = intake.host.duration_clock.get_time_s() <= frame.time_s + MAX_LATENESS_S
+        is_admitted = is_timely and all(
+            intake.duty_cycle.reserve_airtime(len(frame.data), Priority.BROADCAST)
+            for _ in range(intake.duty_cycle.radio.channel_count)
+        )
+        intake.host.counters["broadcast_frames" if is_admitted else "broadcast_frames_dropped"] += 1
+        intake.host.counters["radio_bytes"] += is_admitted * (len(frame.data) + DATAGRAM_OVERHEAD_BYTES)
+        return is_admitted
+
+    def _postpone_audience(self, window_s: int, audience: Audience) -> int:
+        """Announce the windows of a release that is still due. Return the time to the first one, or 0."""
+        intake, count = self._intake, audience.postponement_count
+        if (delay_s := estimate_release_delay_s(intake)) is None or count >= MAX_POSTPONEMENT_COUNT:
+            return 0
+        interval_s = get_window_interval_s(intake)
+        backoff_s = interval_s * (1 + count // POSTPONEMENTS_PER_STEP)
+        first_s = max(self._windows.find_window_s(delay_s, interval_s), window_s + backoff_s)
+        if first_s - window_s > MAX_SLEEP_S:
+            return 0
+        later = replace(audience, postponement_count=count + 1)
+        if intake.release is not None:  # The audience's remaining windows deliver it.
+            later = replace(later, held_release=intake.release.release.number)
+        self._windows.add_windows(first_s, interval_s, broadcasts.WINDOW_COUNT, later)
+        return first_s - window_s
+
+    def _select_fragments(self, audience: Audience) -> tuple[BroadcastObject | None, list[bytes]]:
+        intake, release = self._intake, self._intake.release
+        if release is None or release.release.number <= audience.held_release or self._may_be_withdrawn():
+            return None, []
+        bases = intake.get_levels(0), None
+        sections = {Section.RELEASE: updates.encode_release(release, intake.parameters.settings, bases)}
+        if audience.key_generation < release.key_set.generation:
+            sections[Section.KEY_SET] = updates.encode_key_set(release.key_set)
+        return self._encode_object(encode_sections(sections), Section.RELEASE, release.release.number)
+
+    def _may_be_withdrawn(self) -> bool:
+        """Whether a download would be refused too: the partner may hold a rollback, or a key is replaced."""
+        intake, replicators = self._intake, self._intake.districts.replicators.values()
+        if intake.release is None or intake.release.key_set != intake.certified.key_set:
+            return True
+        return intake.is_stale and any(replicator.can_partner_be_ahead for replicator in replicators)
+
+    def _encode_object(self, data: bytes, kind: Section, number: int) -> tuple[BroadcastObject, list[bytes]]:
+        radio = self._intake.duty_cycle.radio
+        datagram_bytes = min(radio.max_datagram_bytes, self._windows.config.max_datagram_bytes)
+        layout = select_layout(len(data), datagram_bytes - broadcasts.FRAGMENT_OVERHEAD_BYTES)
+        content = BroadcastObject(broadcasts.compute_object_id(data), kind, number, layout)
+        frame_bytes = layout.fragment_size_bytes + broadcasts.FRAGMENT_OVERHEAD_BYTES
+        max_duration_s = max(
+            MIN_DURATION_LIMIT_S, compute_window_share(radio) * get_window_interval_s(self._intake)
+        )
+        count = min(
+            layout.block_count
+            * (math.ceil(FRAGMENT_REDUNDANCY * layout.source_count) + SPARE_FRAGMENT_COUNT),
+            math.ceil(max_duration_s / broadcasts.compute_spacing_s(frame_bytes, radio.bits_per_second)),
+        )
+        indexes = [(self._next_index + i) % (ROW_COUNT * layout.block_count) for i in range(count)]
+        self._next_index, fragments = indexes[-1] + 1, encode_fragments(data, layout)
+        return content, [self._encode_frame(Fragment(content.object_id, i, fragments[i])) for i in indexes]
+
+    def _encode_frame(self, frame: Beacon | Fragment) -> bytes:
+        self._message_id = self._message_id + 1 & 0xFFFF
+        return broadcasts.encode_frame(frame, self._message_id)
+
+
+class BroadcastSender:
+    """Calls `send_frame` at each frame's time."""
+
+    def __init__(self, intake: VoteIntake, send_frame: Callable[[bytes], None]) -> None:
+        self._host, self._windows, self._send_frame = intake.host, intake.broadcast_windows, send_frame
+        self._builder = WindowBuilder(intake)
+        self._frames: deque[TimedFrame] = deque()
+        self._timer: Timer | None = None
+        self._windows.on_change = self._restart_timer
+        self._restart_timer()
+
+    def stop(self) -> None:
+        self._windows.on_change = None
+        if self._timer is not None:
+            self._timer.cancel()
+
+    def _restart_timer(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        clock = self._host.duration_clock
+        due_s = self._frames[0].time_s if self._frames else self._windows.get_next_start_s()
+        if due_s < math.inf:
+            self._timer = clock.call_later(max(0.0, due_s - clock.get_time_s()), self._handle_timer)
+
+    def _handle_timer(self) -> None:
+        if not self._frames:
+            self._frames.extend(self._builder.take_frames())
+        elif self._builder.admit_frame(frame := self._frames.popleft()):
+            self._host.call_after_sync(lambda: self._send_frame(frame.data))
+        self._restart_timer()

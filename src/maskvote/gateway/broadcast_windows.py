@@ -1,0 +1,100 @@
+"""The broadcast windows that a gateway has announced, and that it therefore has to transmit."""
+
+import math
+from collections.abc import Callable
+
+import msgspec
+
+from maskvote.gateway import storage
+from maskvote.protocol.broadcast_address import parse_broadcast_address
+from maskvote.protocol.config import GatewayConfig
+from maskvote.protocol.sensor_messages import MAX_SLEEP_S
+from maskvote.runtime.host import Host
+from maskvote.runtime.migrations import migrate_table
+from maskvote.training.plan_radio import RadioSettings
+
+WINDOW_TABLE = "broadcast_windows"
+MAX_RELATIVE_DRIFT = 50e-6  # between the clocks of a sensor and its gateway
+_GOLDEN_RATIO = (1 + math.sqrt(5)) / 2  # Its multiples spread the windows of neighboring gateways evenly.
+
+
+class Audience(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The sensors that wait for one window: the earliest announcement, and the lowest numbers they hold."""
+
+    announced_s: int
+    held_release: int
+    key_generation: int
+    postponement_count: int = 0
+
+    def merge_audience(self, other: "Audience") -> "Audience":
+        return Audience(
+            min(self.announced_s, other.announced_s),
+            min(self.held_release, other.held_release),
+            min(self.key_generation, other.key_generation),
+            min(self.postponement_count, other.postponement_count),
+        )
+
+
+class BroadcastWindows:
+    """Times are whole seconds of a monotonic clock that equals Unix time at the boot, so that a restarted
+    gateway keeps its windows. A sender sets `on_change`; without one, no window is announced.
+    """
+
+    def __init__(self, host: Host, config: GatewayConfig, gateway_index: int) -> None:
+        self._host, self.config, self.gateway_index = host, config, gateway_index
+        if config.broadcast_address:
+            parse_broadcast_address(config.broadcast_address)
+        self.offset_s = host.schedule_clock.get_time_s() - host.duration_clock.get_time_s()
+        migrate_table(host.store, WINDOW_TABLE)
+        stored = storage.load_row(host, WINDOW_TABLE, dict[int, Audience]) or {}
+        self._last_window_s = now_s = self.get_time_s()
+        self._audiences = {key: value for key, value in stored.items() if 0 < key - now_s < 2 * MAX_SLEEP_S}
+        self.on_change: Callable[[], None] | None = None
+
+    def get_address(self, radio: RadioSettings) -> str:
+        """Return the address to send to, which is empty if this gateway does not broadcast."""
+        return (
+            radio.broadcast_address
+            if self.config.broadcast_address is None
+            else self.config.broadcast_address
+        )
+
+    def get_time_s(self) -> float:
+        return self._host.duration_clock.get_time_s() + self.offset_s
+
+    def find_window_s(self, delay_s: float, interval_s: int) -> int:
+        """Return the first time on this gateway's grid whose beacons start at least `delay_s` from now."""
+        phase_s = int(self.gateway_index * _GOLDEN_RATIO % 1 * interval_s)
+        earliest_s = max(self.get_time_s() + delay_s + self.config.broadcast_guard_s, self._last_window_s + 1)
+        return phase_s + interval_s * math.ceil((earliest_s - phase_s) / interval_s)
+
+    def add_windows(self, first_s: int, interval_s: int, count: int, audience: Audience) -> None:
+        has_changed = False
+        for time_s in range(first_s, first_s + count * interval_s, interval_s):
+            previous = self._audiences.get(time_s)
+            self._audiences[time_s] = merged = audience.merge_audience(previous or audience)
+            has_changed |= merged != previous
+        if has_changed:
+            self.write_row()
+            if self.on_change is not None:
+                self.on_change()
+
+    def get_next_start_s(self) -> float:
+        """Return the time of the next window's first beacon on the host's `duration_clock`, or infinity."""
+        if not self._audiences:
+            return math.inf
+        time_s = min(self._audiences)
+        return time_s - self.compute_guard_s(time_s, self._audiences[time_s]) - self.offset_s
+
+    def compute_guard_s(self, time_s: int, audience: Audience) -> float:
+        """Return how early or late a sensor of `audience` may start to listen."""
+        drift_s = MAX_RELATIVE_DRIFT * min(max(time_s - audience.announced_s, 0), MAX_SLEEP_S)
+        return self.config.broadcast_guard_s + drift_s
+
+    def take_window(self) -> tuple[int, Audience]:
+        """The stored row keeps it, since a restarted gateway drops past windows."""
+        self._last_window_s = time_s = min(self._audiences)
+        return time_s, self._audiences.pop(time_s)
+
+    def write_row(self) -> None:
+        storage.save_row(self._host, WINDOW_TABLE, self._audiences or None)

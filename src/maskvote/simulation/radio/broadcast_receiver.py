@@ -1,0 +1,81 @@
+"""A sensor's radio while it listens to broadcasts: its own losses, and a meter of the time that it is on."""
+
+import math
+import random
+from collections.abc import Callable
+from functools import partial
+
+from maskvote.simulation.radio.channel import BroadcastFrame, Channel
+from maskvote.simulation.radio.event_queue import Event, SensorClock
+from maskvote.simulation.radio.medium import Lane
+from maskvote.simulation.radio.transceiver import CARRIER_SENSE_BITS
+from maskvote.simulation.scenario import RadioTable
+
+
+def draw_burst_loss(radio: RadioTable, rng: random.Random, was_lost: bool, elapsed_s: float) -> bool:
+    """Sample a two-state Markov chain (Gilbert, 1960), whose losses last `loss_burst_s` on average."""
+    correlation_s = radio.loss_burst_s * (1 - radio.loss_rate)
+    correlation = math.exp(-elapsed_s / correlation_s) if correlation_s else 0.0
+    return rng.random() < radio.loss_rate + (was_lost - radio.loss_rate) * correlation
+
+
+class BroadcastReceiver:
+    """It gets the frames that start and end while it is on. Each start costs a carrier check's time."""
+
+    __slots__ = (
+        "_channel",
+        "_clock",
+        "_event",
+        "_lane",
+        "_last_frame_s",
+        "_on_frame",
+        "_sensor_index",
+        "_start_s",
+        "_was_lost",
+    )
+
+    def __init__(self, sensor_index: int, lane: Lane, clock: SensorClock) -> None:
+        self._sensor_index, self._lane, self._clock = sensor_index, lane, clock
+        self._channel: Channel | None = None
+        self._event: Event | None = None
+        self._last_frame_s, self._was_lost = -math.inf, False
+
+    def start_listening(self, gateway_index: int, on_frame: Callable[[bytes], None]) -> None:
+        medium = self._lane.medium
+        self._channel = medium.get_channel(gateway_index, self._lane.channel_index)
+        self._on_frame, self._start_s = on_frame, self._clock.get_time_s()
+        if self._channel is None:
+            self._clock.suspend(partial(self.start_listening, gateway_index, on_frame))
+            medium.suspended_clocks.append(self._clock)
+        else:
+            self._await_frame(self._start_s)
+
+    def stop_listening(self) -> None:
+        if self._channel is None:
+            return
+        self._channel.idle_listeners.pop(self._sensor_index, None)
+        if self._event is not None:
+            self._event.cancel()
+        self._channel = self._event = None
+        environment = self._lane.medium.environment
+        startup_s = CARRIER_SENSE_BITS / environment.radio.bits_per_second
+        duration_s = self._clock.get_time_s() - self._start_s + startup_s
+        environment.rows["listening"].append((self._sensor_index, self._start_s, duration_s))
+
+    def _await_frame(self, earliest_s: float) -> None:
+        assert self._channel is not None
+        if (frame := self._channel.find_broadcast(earliest_s)) is None:
+            self._channel.idle_listeners[self._sensor_index] = partial(self._await_frame, earliest_s)
+        else:
+            self._event = self._clock.call_at(frame.transmission.end_s, partial(self._receive_frame, frame))
+
+    def _receive_frame(self, frame: BroadcastFrame) -> None:
+        assert self._channel is not None
+        medium, start_s = self._lane.medium, frame.transmission.start_s
+        radio, elapsed_s = medium.environment.radio, start_s - self._last_frame_s
+        self._was_lost = draw_burst_loss(radio, medium.rng, self._was_lost, elapsed_s)
+        self._last_frame_s = start_s
+        is_received = not self._was_lost and not self._channel.has_collided(frame.transmission)
+        self._await_frame(math.nextafter(start_s, math.inf))
+        if is_received and len(frame.data) <= radio.max_datagram_bytes:
+            self._on_frame(frame.data)

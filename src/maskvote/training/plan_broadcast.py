@@ -1,0 +1,23 @@
+"""How long and how frequent a gateway's broadcast windows are (docs/reference/broadcast.md)."""
+
+import math
+
+from maskvote.training.plan_radio import ROLLOUT_OCCUPANCY, RadioSettings
+
+WINDOW_SHARE = 0.25  # of the time for which a gateway may transmit
+FRAGMENT_REDUNDANCY = 1.5  # A window has this many times the fragments that a sensor needs.
+BEACONS_DURATION_S = 1.5  # with the default guard, an hour after the announcement
+MAX_INTERVAL_S = 1200  # A window of its share still fits the duty cycle's credit.
+# If 40% of the sensors miss each window, 99% have the release after this many intervals.
+ROLLOUT_WINDOW_COUNT = 6
+
+
+def select_window_interval_s(radio: RadioSettings, release_s: float, round_period_s: float) -> int:
+    """`release_s` is the airtime of one download."""
+    window_s = FRAGMENT_REDUNDANCY * release_s + BEACONS_DURATION_S
+    return math.ceil(min(max(round_period_s, window_s / compute_window_share(radio)), MAX_INTERVAL_S))
+
+
+def compute_window_share(radio: RadioSettings) -> float:
+    """Return the share of the time that windows may take. Each is transmitted on all channels."""
+    return WINDOW_SHARE * min(ROLLOUT_OCCUPANCY, radio.sustained_duty_cycle / radio.channel_count)

@@ -1,0 +1,22 @@
+"""Fault schedules in which every release is broadcast among injected frames."""
+
+from maskvote.sensor import held_models
+from maskvote.simulation.deterministic.schedule import run_schedule
+from maskvote.simulation.deterministic.sweep import check_seed
+
+
+def test_schedules_with_broadcasts_keep_the_promises():
+    assert sum(run_schedule(seed, has_broadcasts=True)["broadcast_received"] for seed in range(8)) >= 10
+
+
+def test_an_unverified_broadcast_is_caught(monkeypatch):
+    apply_broadcast = held_models.HeldModels.apply_broadcast
+
+    def apply_unverified(models, sections):
+        with monkeypatch.context() as patches:
+            patches.setattr(held_models, "is_release_certificate_valid", lambda *_: True)
+            return apply_broadcast(models, sections)
+
+    monkeypatch.setattr(held_models.HeldModels, "apply_broadcast", apply_unverified)
+    failures = (check_seed(seed, has_broadcasts=True).failure or "" for seed in range(100))
+    assert any(failure.startswith("ViolationError: P2") for failure in failures)
