@@ -94,6 +94,7 @@ class Month:
             self._install_sensors()
             for night in range(HISTORY_NIGHT_COUNT, len(self._clip_times_s)):
                 self._run_night(night)
+            self._sensors.miss_rate = 0  # A sensor that misses every wake cannot get its last labels.
             self._advance_time(nodes.time_s[0] + NIGHT_LENGTH_S * 0.9)
             return self._summarize_run()
         finally:

@@ -57,6 +57,7 @@ class Sensors:
         self._rng, self._scored, self._reported = np.random.default_rng(seed), {}, {}
         self.features, self.night_count = soundscape.quiet.copy(), 0
         self.liars, self.unreporting, self.muted = set(), set(), set()
+        self.miss_rate = MISS_RATE
         self.metered_bytes, self.counts = np.zeros(len(files)), Counter()
         self.agents = [self._create_agent(load_config(file, SensorConfig)) for file in files]
 
@@ -80,7 +81,7 @@ class Sensors:
         for agent in self.agents:
             if agent.next_wake_s <= now_s and agent.sensor_index not in self.muted:
                 agent.next_wake_s += agent.timing.round_period_s
-                awake += [agent] * (self._rng.random() >= MISS_RATE)
+                awake += [agent] * (self._rng.random() >= self.miss_rate)
         queue = iter(awake)
 
         async def run_wakes() -> None:
