@@ -4,6 +4,10 @@ import numpy as np
 import pytest
 
 from maskvote.aggregation import rule_state
+from maskvote.aggregation.round_state import restart_schedule
+from maskvote.aggregation.rule import MERGED_STRATUM
+from maskvote.aggregation.suspects import DISPUTED_LEAK_EVIDENCE
+from maskvote.training.cohort import LEAK_STRATUM
 from maskvote.training.vote import get_thresholds
 from tests.aggregation.round_harness import SyntheticFleet, configure_rule
 
@@ -79,3 +83,23 @@ def test_records_have_room_for_a_tenth_of_the_fleet_as_suspects(monkeypatch):
         expected[:50] = fleet.draw_direction()
         fleet.run_round(expected, np.arange(500) % 5 == turn)
     assert fleet.list_suspects().sensor_suspect_count == 50
+
+
+def test_district_whose_few_leak_holders_drift_stays_uncovered_until_the_next_schedule():
+    """They are 4 of its 40 sensors. Later rounds have no leak stratum, as review rounds have none."""
+    fleet = SyntheticFleet([40] * 8)
+    fleet.signal, direction = 0, fleet.draw_direction()
+    fleet.strata[np.arange(320) % 40 < 4] = LEAK_STRATUM
+    for _ in range(6):
+        expected = fleet.draw_expected_votes()
+        expected[80:84] += 0.2 * direction
+        fleet.run_round(expected)
+    fleet.strata[:] = MERGED_STRATUM
+    for _ in range(4):
+        fleet.run_round(fleet.draw_expected_votes())
+    suspects = fleet.list_suspects()
+    findings = [(entry.district, entry.evidence) for entry in suspects.uncovered_districts]
+    assert (findings, suspects.districts) == ([(2, DISPUTED_LEAK_EVIDENCE)], [])
+    fleet.state = restart_schedule(fleet.settings, fleet.state, fleet.state.publication)
+    fleet.run_round(fleet.draw_expected_votes())
+    assert fleet.list_suspects().uncovered_districts == []

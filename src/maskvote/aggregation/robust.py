@@ -177,6 +177,9 @@ class RobustRule:
         suspects.record_district_votes(
             config, records, cells[is_revealed] // STRATUM_COUNT, vote_counts, evidence
         )
+        leak_votes = suspects.record_leak_votes(
+            config, state, plan.context.publication.step, cells[is_revealed], evidence
+        )
         drift = update_drift(config, preparation.references, state.drift, fit, mean_vote)
         district_trust = np.ones_like(weights.masses)
         district_trust[districts] = masses / weights.masses[districts]
@@ -187,7 +190,7 @@ class RobustRule:
             pseudo_counts += PseudoCounts(np.float32(prior_weight) * prior_vote, prior_weight)
         return RoundResult(
             pseudo_counts,
-            encode_rule_state(RuleState(drift, sensors, records)),
+            encode_rule_state(RuleState(drift, sensors, records, leak_votes)),
             district_trust,
             int(np.count_nonzero(vote_trust < DISTRUST_LIMIT)),
             tuple(districts[reports.has_failed].tolist()),

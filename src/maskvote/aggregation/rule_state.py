@@ -36,17 +36,20 @@ DISTRICT_DTYPE = np.dtype(
         ("drift", "<f2"),
     ]
 )
+# Of a district's revealed votes in this schedule's labelled rounds, from its sensors with a labelled leak.
+LEAK_VOTE_DTYPE = np.dtype([("vote_count", "<f2"), ("distrust", "<f2"), ("drift", "<f2")])
 Records = NDArray[np.void]
 
 
 @dataclass(frozen=True)
 class RuleState:
-    """`drift` is float32[V]. `sensors` has SENSOR_DTYPE, latest voter first, and `districts` has one row of
-    DISTRICT_DTYPE per district."""
+    """`drift` is float32[V]. `sensors` has SENSOR_DTYPE, latest voter first. `districts` has DISTRICT_DTYPE
+    and `leak_votes` LEAK_VOTE_DTYPE, both with one row per district."""
 
     drift: Floats
     sensors: Records
     districts: Records
+    leak_votes: Records
 
     def find_sensors(self, sensor_indexes: Indexes) -> Records:
         """Return a new record for each of the distinct `sensor_indexes`; an unknown one has no votes."""
@@ -62,6 +65,7 @@ class _StoredState(msgspec.Struct, frozen=True, array_like=True):
     drift: bytes = b""
     sensors: bytes = b""
     districts: bytes = b""
+    leak_votes: bytes = b""
 
 
 def decode_rule_state(data: bytes, vote_bit_count: int, district_count: int = 0) -> RuleState:
@@ -72,14 +76,15 @@ def decode_rule_state(data: bytes, vote_bit_count: int, district_count: int = 0)
     return RuleState(
         np.frombuffer(stored.drift or bytes(2 * vote_bit_count), "<f2").astype(np.float32),
         np.frombuffer(stored.sensors, SENSOR_DTYPE),
-        np.frombuffer(
-            stored.districts.ljust(district_count * DISTRICT_DTYPE.itemsize, b"\0"), DISTRICT_DTYPE
+        *(
+            np.frombuffer(records.ljust(district_count * dtype.itemsize, b"\0"), dtype)
+            for records, dtype in ((stored.districts, DISTRICT_DTYPE), (stored.leak_votes, LEAK_VOTE_DTYPE))
         ),
     )
 
 
 def encode_rule_state(state: RuleState) -> bytes:
-    arrays = (state.drift.astype("<f2"), state.sensors, state.districts)
+    arrays = (state.drift.astype("<f2"), state.sensors, state.districts, state.leak_votes)
     return msgspec.msgpack.encode(_StoredState(STATE_FORMAT, *(array.tobytes() for array in arrays)))
 
 

@@ -13,12 +13,16 @@ from maskvote.aggregation.config import RuleConfig
 from maskvote.aggregation.probes import Assessment
 from maskvote.aggregation.rule_state import Records, RuleState, add_observations, merge_sensors
 from maskvote.model.network import Floats
-from maskvote.training.cohort import Indexes
+from maskvote.training.cohort import LEAK_STRATUM, STRATUM_COUNT, Indexes
 
 ROUND_WINDOW = 20  # of a sensor's votes and a gateway's reports
 UNCOVERED_EVIDENCE = (
     "its sensors keep voting for a change that the trusted clips can neither confirm nor refute; "
     "add clips from this district with `maskvote trusted add`"
+)
+DISPUTED_LEAK_EVIDENCE = (
+    "its sensors with a labelled leak kept voting for a change that the trusted clips do not confirm; "
+    "record those leaks, and add them with `maskvote trusted add`"
 )
 
 
@@ -110,6 +114,26 @@ def record_district_votes(
     add_observations(records, "vote_count", counts, config.evidence_vote_count, **sums)
 
 
+def record_leak_votes(
+    config: RuleConfig, state: RuleState, step: int, cells: Indexes, assessment: Assessment
+) -> Records:
+    """Return `state.leak_votes` after the assessed votes of `cells` int64[n]. `step` 0 starts them again.
+
+    Only these votes can teach an unknown leak. In the district records, they are outnumbered by the votes of
+    sensors without a leak, and then replaced by those of the review rounds, which have no leak stratum.
+    """
+    records = state.leak_votes.copy() if step else np.zeros_like(state.leak_votes)
+    districts, weights = cells // STRATUM_COUNT, (cells % STRATUM_COUNT == LEAK_STRATUM).astype(np.float32)
+    counts, distrust, drift = (
+        np.bincount(districts, weights * values, len(records))
+        for values in (1, 1 - assessment.trust, assessment.drifts)
+    )
+    add_observations(
+        records, "vote_count", counts, config.evidence_vote_count, distrust=distrust, drift=drift
+    )
+    return records
+
+
 def record_reports(records: Records, districts: Indexes, is_refused: NDArray[np.bool_]) -> None:
     """Add one report of each of `districts` to the district `records`, in place."""
     counts, failures = (
@@ -147,6 +171,18 @@ def _list_districts(
     return suspects, uncovered
 
 
+def _list_disputed_leaks(
+    config: RuleConfig, records: Records, is_candidate: NDArray[np.bool_]
+) -> list[DistrictFinding]:
+    """Return the districts among `is_candidate` bool[D] whose leak votes drift, the strongest first."""
+    is_disputed = is_candidate & (records["vote_count"] >= config.prior_vote_count)
+    districts = np.flatnonzero(is_disputed & (records["drift"] >= config.uncovered_score))
+    return [
+        DistrictFinding(district, round(float(records["distrust"][district]), 3), DISPUTED_LEAK_EVIDENCE)
+        for district in districts[np.argsort(-records["drift"][districts], kind="stable")].tolist()
+    ]
+
+
 def list_suspects(
     config: RuleConfig, state: RuleState, sensor_districts: Indexes, sensor_limit: int | None
 ) -> Suspects:
@@ -169,4 +205,7 @@ def list_suspects(
             ["index", "distrust", "deviation", "vote_count"]
         ].tolist()
     ]
-    return Suspects(sensors, districts, len(records), uncovered)
+    is_unlisted = sensor_counts[: len(state.leak_votes)] > 0
+    is_unlisted[[finding.district for finding in (*districts, *uncovered)]] = False
+    disputed = _list_disputed_leaks(config, state.leak_votes, is_unlisted)
+    return Suspects(sensors, districts, len(records), uncovered + disputed)
