@@ -21,6 +21,7 @@ from maskvote.cloud.rounds import releaser
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.operators import Operator
+from maskvote.consensus.patched_parts import PatchedParts
 from maskvote.errors import InputError
 from maskvote.model.clips import encode_clips, list_training_rows
 from maskvote.model.mask import Publication
@@ -280,11 +281,10 @@ def test_restore_brings_back_the_backup_and_no_revoked_key(seed, is_disk_lost):
 
 def read_state(cluster, index):
     """Return the state after entry `index`, from the checker's copy of the log."""
-    hashes = cluster.log.entries[index].part_hashes
-    log = SimpleNamespace(
-        commit_index=index, get_part_hash=hashes.get, get_part=lambda name: cluster.log.parts[hashes[name]]
+    parts = PatchedParts(cluster.log.entries[index].part_hashes, cluster.log.parts)
+    return ClusterState(
+        SimpleNamespace(commit_index=index, get_part_hash=parts.hashes.get, get_part=parts.get)
     )
-    return ClusterState(log)
 
 
 @pytest.mark.parametrize("is_disk_lost", [False, True], ids=["running", "disk_loss"])

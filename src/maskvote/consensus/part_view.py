@@ -8,6 +8,7 @@ result.
 from collections.abc import Callable, Iterator, Mapping
 
 from maskvote.consensus.chain import compute_hash
+from maskvote.consensus.patched_parts import PatchedParts
 from maskvote.consensus.snapshot import MANIFEST_PART
 from maskvote.protocol.log_messages import Entry
 
@@ -22,7 +23,10 @@ def keep_parts(parts: Mapping[str, bytes], _: RecordReader) -> Mapping[str, byte
 
 
 class PartView:
-    """`parts` and `hashes` are by name. `unstored` has what the upgrade changed; None is a removed part."""
+    """`parts` and `hashes` are by name. `unstored` has what the upgrade changed; None is a removed part.
+
+    A part with the same hash has the same bytes. After a patch, the converse does not hold.
+    """
 
     def __init__(
         self,
@@ -30,17 +34,18 @@ class PartView:
         parts_by_hash: Mapping[bytes, bytes],
         upgrade: PartUpgrade,
         read_records: RecordReader,
+        previous: "PartView | None" = None,
     ) -> None:
-        stored = {name: parts_by_hash[part_hash] for name, part_hash in entry.part_hashes.items()}
-        stored.pop(MANIFEST_PART, None)
-        self.entry = entry
+        part_hashes = {name: value for name, value in entry.part_hashes.items() if name != MANIFEST_PART}
+        stored = PatchedParts(part_hashes, parts_by_hash, None if previous is None else previous.stored)
+        self.entry, self.hashes = entry, stored.hashes
+        self.stored: PatchedParts = stored
         self.parts = upgrade(stored, read_records)
-        self.hashes = entry.part_hashes
         self.unstored: dict[str, bytes | None] = {}
         if self.parts is not stored:
-            self.hashes = {name: compute_hash(data) for name, data in self.parts.items()}
-            self.unstored = {
-                name: self.parts.get(name)
-                for name in (*stored, *self.parts)
-                if self.hashes.get(name) != entry.part_hashes.get(name)
+            names = (name for name in (*stored, *self.parts) if self.parts.get(name) != stored.get(name))
+            self.unstored = {name: self.parts.get(name) for name in names}
+            self.hashes = {
+                name: compute_hash(data) if name in self.unstored else stored.hashes[name]
+                for name, data in self.parts.items()
             }

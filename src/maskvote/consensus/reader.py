@@ -8,6 +8,7 @@ import msgspec
 
 from maskvote.consensus.chain import compute_hash
 from maskvote.consensus.part_view import PartUpgrade, PartView
+from maskvote.consensus.patched_parts import MIN_PATCHED_SIZE_BYTES
 from maskvote.consensus.snapshot import (
     MANIFEST_PART,
     RETAINED_ENTRY_COUNT,
@@ -31,7 +32,7 @@ class LogReader:
     """`upgrade_parts` converts the parts of an earlier release.
 
     Compaction keeps the latest `retained_entry_count` entries, and those whose record `is_permanent` accepts.
-    The others pass through `archive_records`.
+    The others pass through `archive_records`. A part of at least `min_patched_size_bytes` changes by patches.
     """
 
     def __init__(
@@ -44,6 +45,7 @@ class LogReader:
         self._archive_records = archive_records
         self._storage, self._upgrade_parts, self._is_permanent = storage, upgrade_parts, is_permanent
         self.retained_entry_count = RETAINED_ENTRY_COUNT
+        self.min_patched_size_bytes = MIN_PATCHED_SIZE_BYTES
         self._recovery_base: tuple[Snapshot, int] | None = None
         self._part_view: PartView | None = None
 
@@ -113,7 +115,9 @@ class LogReader:
     def get_part_view(self) -> PartView:
         head = self._snapshot.head
         if self._part_view is None or self._part_view.entry is not head:
-            self._part_view = PartView(head, self._storage.parts, self._upgrade_parts, self._iterate_records)
+            self._part_view = PartView(
+                head, self._storage.parts, self._upgrade_parts, self._iterate_records, self._part_view
+            )
         return self._part_view
 
     def _iterate_records(self) -> Iterator[bytes]:
@@ -132,8 +136,9 @@ class LogReader:
         return reader
 
     def complete_changes(self, record: bytes, parts: PartChanges) -> PartChanges:
-        """Add the upgraded parts and the compaction to the application's changes."""
-        snapshot, changes = self._snapshot, {**self.get_part_view().unstored, **parts}
+        """Return the stored parts for the application's changes, the upgraded parts and the compaction."""
+        snapshot, view = self._snapshot, self.get_part_view()
+        changes = {**view.unstored, **parts}
         records: dict[int, bytes] = {}
 
         def must_keep_entry(index: int) -> bool:
@@ -144,7 +149,8 @@ class LogReader:
         manifest, dropped_indexes = compact_manifest(snapshot, self.retained_entry_count, must_keep_entry)
         if dropped_indexes:
             dropped_records = [records[index] for index in dropped_indexes]
-            changes.update(self._archive_records(self.get_part_view().parts, dropped_records))
+            changes.update(self._archive_records(view.parts, dropped_records))
+        changes = self._encode_changes(changes)
         if replaced_key := find_replaced_key(self.get_part(TOPOLOGY_PART), parts.get(TOPOLOGY_PART)):
             manifest = msgspec.structs.replace(manifest, replaced_key=replaced_key)
         if manifest is not snapshot.manifest or MANIFEST_PART not in snapshot.head.part_hashes:
@@ -153,3 +159,13 @@ class LogReader:
         if size_bytes > MAX_ENTRY_SIZE_BYTES:
             raise InputError(f"the log entry has {size_bytes} bytes; the limit is {MAX_ENTRY_SIZE_BYTES}")
         return changes
+
+    def _encode_changes(self, changes: PartChanges) -> dict[str, bytes | None]:
+        """The log itself reads the stored topology, and an upgraded part keeps the hash that it has had."""
+        view, encoded = self.get_part_view(), dict[str, bytes | None]()
+        for name, data in changes.items():
+            if data is None or name == TOPOLOGY_PART or name in view.unstored:
+                encoded |= view.stored.replace_part(name, data)
+            else:
+                encoded |= view.stored.patch_part(name, data, self.min_patched_size_bytes)
+        return encoded

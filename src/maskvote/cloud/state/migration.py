@@ -25,7 +25,7 @@ PART_FORMATS = {
     PROGRESS_PART: 1,
     ENROLLMENTS_PART: 1,
     "control": 1,
-    "fleet": 1,
+    "fleet": 2,  # From this format on, any part may have patches, which an earlier release would ignore.
     "learning": 1,
     "next_fleet": 1,
     "next_parameters": 1,
@@ -84,6 +84,7 @@ _UPGRADES: dict[str, Callable[[Parts, RecordReader], object]] = {
     ENROLLMENTS_PART: _find_enrollments,
     PLAN_PART: _plan_cohort,
     PROGRESS_PART: lambda *_: CohortProgress(),
+    "fleet": lambda parts, _: parts["fleet"],
     "pair_keys": lambda *_: {},  # The leader fills it: pair_keys.start_key_migration.
     "next_parameters": lambda parts, _: parts["parameters"],
     "open_round": _add_wait_time,

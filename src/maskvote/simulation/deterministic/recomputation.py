@@ -36,7 +36,7 @@ def compare_round(
     registry = decode_registry(log.get_part)
     previous, actual = (
         msgspec.msgpack.decode(part, type=LearningState)
-        for part in (log.get_part("learning"), log.parts[entry.part_hashes["learning"]])
+        for part in (log.get_part("learning"), log.get_part("learning", entry))
     )
     committed = CommittedRound(entry.index, record.version, record.round, registry, previous)
     states = (
@@ -44,7 +44,7 @@ def compare_round(
         for votes in product(*map(sorted, choices))
     )
     # The entry may also adopt other round counts, and with them a teacher.
-    parameters = msgspec.msgpack.decode(log.parts[entry.part_hashes["parameters"]], type=ClusterParameters)
+    parameters = msgspec.msgpack.decode(log.get_part("parameters", entry), type=ClusterParameters)
     if parameters != registry.parameters and not actual.is_finished:
         states = (
             adopt_round_counts(parameters.settings, previous, replace(state, is_finished=False))
