@@ -41,6 +41,19 @@ A clock that was always slightly wrong shows neither.
 Dating every refuted file by its stamps put files that a recorder delivers late into one night. Files whose times advance faster than the stamps now keep their nights. The first version of that dated
 the rest of such a night by its arrival, so the night's first clip alone started an alarm.
 
+In 1,000 random histories, 7 labels of 4 histories were still wrong. All had bounds of several days, with a step that no measurement showed. A model of the sensor's scans, a thousand times faster than the cluster, gave these rates on tuning seeds:
+
+| Rule | Histories with a wrong label, per 1,000 | Clips without a day's label |
+|---|---|---|
+| Before | 4.4 | 9.7% |
+| The last scan's estimate is no measurement of the sensor's clock; a file outside the bounds, or a nearby wrong clock, puts the scan's other files in doubt | 1.4 | 10.0% |
+| **In bounds of over a day, any irregularity puts all files in doubt** | 0.6 | 10.8% |
+
+The remaining ones have the inputs of a history with right clocks: a recorder whose clock steps by 5 or 13 hours and also triggers the recordings, or two steps that cancel between two measurements.
+
+Dates must not depend on which wakes happen to send a report. A change of the cross-checks removed one anchor before a power cut, and hid a leak of three nights: the estimate divided the unplanned time evenly among the boots,
+and a file before that estimate counted as unexpected. Any division is now expected. The same change exposed that a scan with confirmed planned sleeps (20 minutes of range) missed the limit for a measurement (16).
+
 A boot's only anchor can be an arrival that a backhaul outage has delayed. One from 01:00 to 14:00 merged two nights of a sensor that boots for each wake, and hid a leak of three.
 A stamped batch at an unusual time of day now moves back to the usual one, if its bounds allow.
 

@@ -7,8 +7,6 @@ import pytest
 from tests.field.clock_scenarios import ENDED, OPEN, RIGHT, SCENARIOS
 from tests.field.recording_sensor import HOUR_S, INSTALLATION_HOUR, RecordingSensor, convert_hour
 
-KNOWN_FAILURES = ("power_cut-10", "power_cut-14", "date_name-0", "date_name-2", "date_name-3", "date_name-4")
-
 
 def run_scenario(sensor, scenario):
     """Return the last hour."""
@@ -38,9 +36,7 @@ def run_scenario(sensor, scenario):
 
 
 @pytest.mark.parametrize("scenario", SCENARIOS, ids=lambda scenario: scenario.name + "-")
-def test_alarms_and_labels_follow_the_true_times(request, tmp_path, monkeypatch, scenario):
-    if request.node.callspec.id in KNOWN_FAILURES:
-        request.applymarker(pytest.mark.xfail(strict=True, reason="a night or a label is missing"))
+def test_alarms_and_labels_follow_the_true_times(tmp_path, monkeypatch, scenario):
     sensor = RecordingSensor(tmp_path, monkeypatch)
     last_hour = run_scenario(sensor, scenario)
     if scenario.is_silent is not None:

@@ -16,3 +16,10 @@ def test_a_continuing_leak_raises_its_alarm_without_stamps(tmp_path, monkeypatch
     assert check_history(RecordingSensor(tmp_path, monkeypatch), seed, "generated", True) == {
         "missed_leaks": False
     }
+
+
+@pytest.mark.parametrize("seed", [20105, 20203, 20433, 20787])
+def test_clock_steps_during_days_without_contact_or_power_cause_no_wrong_label(tmp_path, monkeypatch, seed):
+    result = check_history(RecordingSensor(tmp_path, monkeypatch), seed, "generated", False)
+    assert result["right_labels_of_1_days"]
+    assert not any(count for name, count in result.items() if name.startswith("wrong"))

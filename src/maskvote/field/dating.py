@@ -12,13 +12,15 @@ from operator import attrgetter
 from typing import NamedTuple
 
 from maskvote.field.night_calendar import DAY_S, HOUR_S, NIGHT_END_HOUR, NightCalendar
-from maskvote.field.timeline import MINUTE_S, Timeline
+from maskvote.field.timeline import MAX_SLEEP_ERROR_S, MINUTE_S, Timeline
 from maskvote.protocol.reports import UNKNOWN_STAMP, Batch, BatchSource
 
 FILE_TIME_TOLERANCE_S = 600  # A file appears after the time in its name.
 CLOCK_TOLERANCE_S = 180  # Stamps, tokens, arrivals and wall clocks are each rounded to a minute.
+MAX_MEASUREMENT_RANGE_S = 2 * (MAX_SLEEP_ERROR_S + CLOCK_TOLERANCE_S)  # of a scan that measures that clock
 MIN_BACKLOG_S = 6 * HOUR_S  # by which file times must outrun the stamps to show that the files came late
 SCHEDULE_JITTER_S = 2 * HOUR_S  # of a recorder that starts at the same time each day
+MAX_DAILY_INTERVAL_S = DAY_S + SCHEDULE_JITTER_S
 MAX_ESTIMATE_ERROR_S = HOUR_S
 SCHEDULE_BATCH_COUNT = 6  # earlier batches whose times of day a stamped one is expected to repeat
 USUAL_RECORDING_HOUR = 1
@@ -59,15 +61,17 @@ class _Scan:
     `offsets` put all file times within the bounds, and `clock_offsets` the sensor's wall clock.
     """
 
-    def __init__(self, timeline: Timeline, batches: list[Batch]) -> None:
+    def __init__(self, timeline: Timeline, batches: list[Batch], previous_offset_s: int) -> None:
         self.batches, self.is_first = batches, batches[0].start == UNKNOWN_STAMP
         self.first_file_s = min(batch.declared_start_s for batch in batches)
         self.last_file_s = max(batch.declared_end_s for batch in batches)
         self.span_s, clock_s = self.last_file_s - self.first_file_s, MINUTE_S * batches[0].clock_minutes
-        earliest_end_s, self.end_s, self.latest_s = timeline.date_scan(batches[0].end)
-        self.earliest_s, self.start_s = 0, max(0, self.end_s - self.span_s - DAY_S)
-        if not self.is_first:
-            self.earliest_s, self.start_s, _ = timeline.date_scan(batches[0].start)
+        end = timeline.date_scan(batches[0].end, clock_s + previous_offset_s)
+        earliest_end_s, self.end_s, self.latest_s, _, self.planned_end_s = end
+        self.earliest_s, self.start_s, _, self.planned_start_s, _ = timeline.date_scan(batches[0].start)
+        if self.is_first:
+            self.earliest_s = 0
+            self.start_s = self.planned_start_s = max(0, self.end_s - self.span_s - DAY_S)
         self.offsets = self.get_offsets(self.first_file_s, self.last_file_s)
         self.clock_offsets = range(
             earliest_end_s - clock_s - CLOCK_TOLERANCE_S, self.latest_s - clock_s + CLOCK_TOLERANCE_S
@@ -82,14 +86,19 @@ class _Scan:
 
     def is_expected(self, batch: Batch, offset_s: int) -> bool:
         """Whether the planned sleeps agree, which matters if the bounds are wide."""
-        early_s, late_s = self.start_s - batch.declared_start_s, batch.declared_end_s - self.end_s
+        early_s, late_s = (
+            self.planned_start_s - batch.declared_start_s,
+            batch.declared_end_s - self.planned_end_s,
+        )
         return max(early_s - offset_s, late_s + offset_s) <= MAX_ESTIMATE_ERROR_S
 
 
 def date_batches(timeline: Timeline, batches: Sequence[Batch], calendar: NightCalendar) -> list[BatchDate]:
     """`batches` are those of one journal, in the order of their numbers."""
     scanned = [batch for batch in batches if batch.source == BatchSource.FILE_TIMES]
-    scans = [_Scan(timeline, list(group)) for _, group in groupby(scanned, attrgetter("start", "end"))]
+    scans: list[_Scan] = []
+    for _, group in groupby(scanned, attrgetter("start", "end")):
+        scans.append(_Scan(timeline, list(group), scans[-1].clock_offset_s if scans else 0))
     scanned_dates, dates = _date_scans(scans, calendar), []
     for batch in batches:
         if batch.source == BatchSource.FILE_TIMES:
@@ -155,13 +164,18 @@ def _date_scans(scans: list[_Scan], calendar: NightCalendar) -> Iterator[BatchDa
         for batch, offset_s in zip(scan.batches, offsets_s, strict=True):
             if evidence and offset_s is not None and batch.declared_start_s + offset_s >= previous_s:
                 previous_s, previous_offset_s = batch.declared_start_s + offset_s, offset_s
-        # The sensor's clock may have had an offset between its measurements.
-        is_unmeasured = not scan.is_clock_known or (None in offsets_s and any(known_s))
         arrivals = _date_by_arrival(scan, offsets_s.count(None), previous_s, calendar)
-        for batch, offset_s in zip(scan.batches, offsets_s, strict=True):
-            clip_times = _bound_clips(
-                scan, batch, [] if is_unmeasured else known_s, has_own_clock, schedule_times_s
-            )
+        is_trusted = scan.is_clock_known and not (has_own_clock or (None in offsets_s and any(known_s)))
+        ranges = [
+            _bound_clips(scan, batch, known_s, is_trusted, has_own_clock, schedule_times_s)
+            for batch in scan.batches
+        ]
+        # Several nights leave room for steps that no measurement shows, so any irregularity affects them all.
+        if scan.latest_s - scan.earliest_s > MAX_DAILY_INTERVAL_S and not scan.is_first:
+            widths_s = (times.latest_s - times.earliest_s - times.span_s for times in ranges)
+            if len(known_s) > 1 or any(errors) or max(widths_s) > MAX_ESTIMATE_ERROR_S:
+                ranges = [ClipTimes(min(times[0], scan.earliest_s), scan.latest_s, 0) for times in ranges]
+        for batch, offset_s, clip_times in zip(scan.batches, offsets_s, ranges, strict=True):
             if offset_s is None:
                 yield BatchDate(*next(arrivals), clip_times, Evidence.ARRIVAL)
             else:
@@ -174,14 +188,21 @@ def _list_known_offsets(scans: list[_Scan]) -> list[list[int]]:
 
     That clock may have stepped after a clip, so its measurements on both sides of the scan count.
     """
-    is_measured = [len(scan.clock_offsets) <= FILE_TIME_TOLERANCE_S + 2 * CLOCK_TOLERANCE_S for scan in scans]
-    measured = [index for index, flag in enumerate(is_measured) if flag or index == len(scans) - 1]
+    measured = [
+        index for index, scan in enumerate(scans) if len(scan.clock_offsets) <= MAX_MEASUREMENT_RANGE_S
+    ]
     results = []
     for index, scan in enumerate(scans):
-        stop = bisect_left(measured, index) + 1
-        offsets_s = [scans[other].clock_offset_s for other in reversed(measured[max(0, stop - 2) : stop])]
-        scan.is_clock_known = any(offset_s in scan.clock_offsets for offset_s in offsets_s)
-        if not scan.is_clock_known:
+        position = bisect_left(measured, index)
+        nearest = [*measured[max(0, position - 1) : position + 1], len(scans) - 1][: 1 + bool(position)]
+        offsets_s = [scans[other].clock_offset_s for other in reversed(nearest)]
+        if position < len(measured):
+            scan.is_clock_known = any(offset_s in scan.clock_offsets for offset_s in offsets_s)
+        else:  # No later measurement would show a step, so only a clock that seems right is trusted.
+            is_right = not measured or abs(offsets_s[-1]) <= CLOCK_TOLERANCE_S
+            is_narrow = len(scan.clock_offsets) <= MAX_DAILY_INTERVAL_S
+            scan.is_clock_known = is_right and is_narrow and 0 in scan.clock_offsets
+        if not any(offset_s in scan.clock_offsets for offset_s in offsets_s):
             offsets_s.insert(0, scan.clock_offset_s)
         is_steady = max(offsets_s) - min(offsets_s) <= CLOCK_TOLERANCE_S
         offsets_s = [*dict.fromkeys(value * (abs(value) > CLOCK_TOLERANCE_S) for value in (*offsets_s, 0))]
@@ -271,7 +292,12 @@ def _list_schedule_times(batches: list[Batch]) -> set[int]:
 
 
 def _bound_clips(
-    scan: _Scan, batch: Batch, known_offsets_s: list[int], has_own_clock: bool, schedule_times_s: set[int]
+    scan: _Scan,
+    batch: Batch,
+    known_offsets_s: list[int],
+    is_trusted: bool,
+    has_own_clock: bool,
+    schedule_times_s: set[int],
 ) -> ClipTimes:
     """With `has_own_clock`, a nearby scan needs an unknown offset that this one allows too."""
     start_s, end_s = batch.declared_start_s, batch.declared_end_s
@@ -280,7 +306,7 @@ def _bound_clips(
         return ClipTimes(
             scan.earliest_s if has_own_clock else min(scan.earliest_s, start_s), scan.latest_s, 0
         )
-    if has_own_clock or not (scan.is_first or any(scan.is_expected(batch, value) for value in offsets_s)):
+    if not is_trusted or not (scan.is_first or any(scan.is_expected(batch, value) for value in offsets_s)):
         return ClipTimes(scan.earliest_s, scan.latest_s, 0)
     # A schedule that has moved within the bounds may be a recorder's clock that has stepped.
     steps_s = [(time_s - start_s) % DAY_S - day_s for time_s in schedule_times_s for day_s in (0, DAY_S)]

@@ -6,6 +6,7 @@ serves old tokens can only widen them. Estimates also use the planned sleeps bet
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from maskvote.protocol.reports import Stamp
 
@@ -15,6 +16,16 @@ MAX_BURST_INTERVAL_S = 600  # between the arrivals of reports that a gateway had
 MAX_SLEEP_ERROR_S = 600
 
 Anchor = tuple[Stamp, int]
+
+
+class ScanTime(NamedTuple):
+    """The planned times hold if all unplanned time without power has followed the scan, or preceded it."""
+
+    earliest_s: int
+    estimate_s: int
+    latest_s: int
+    first_planned_s: int
+    last_planned_s: int
 
 
 def _get_duration_s(start: Stamp, end: Stamp) -> int:
@@ -58,20 +69,29 @@ class Timeline:
         earliest_s = min(self._get_earliest_s(stamp), latest_s)
         return earliest_s, min(max(self._interpolate_time_s(stamp), earliest_s), latest_s), latest_s
 
-    def date_scan(self, stamp: Stamp) -> tuple[int, int, int]:
-        """Also trust the planned sleeps, if they add up from the last token to the next arrival."""
+    def date_scan(self, stamp: Stamp, clock_s: int = 0) -> ScanTime:
+        """Also trust the planned sleeps, if they add up from the last token to the next arrival.
+
+        If a later one has ended early, it suffices that they lead to `clock_s`, the sensor's own reading.
+        """
         earliest_s, estimate_s, latest_s = self.date_stamp(stamp)
         token, arrival = bisect_right(self._token_stamps, stamp) - 1, bisect_left(self._stamps, stamp)
-        if token >= 0 and arrival < len(self._stamps):
-            forward_s = self._earliest_s[token] + _get_duration_s(self._token_stamps[token], stamp)
-            backward_s = self._latest_s[arrival] - _get_duration_s(stamp, self._stamps[arrival])
-            if (
-                max(forward_s, backward_s, estimate_s) - min(forward_s, backward_s, estimate_s)
-                < MAX_SLEEP_ERROR_S
-            ):
-                earliest_s = max(earliest_s, estimate_s - MAX_SLEEP_ERROR_S)
-                latest_s = min(latest_s, estimate_s + MAX_SLEEP_ERROR_S)
-        return earliest_s, estimate_s, latest_s
+        if token < 0 or arrival == len(self._stamps):
+            return ScanTime(earliest_s, estimate_s, latest_s, estimate_s, estimate_s)
+        forward_s = self._earliest_s[token] + _get_duration_s(self._token_stamps[token], stamp)
+        backward_s = self._latest_s[arrival] - _get_duration_s(stamp, self._stamps[arrival])
+        is_shortened = max(earliest_s, backward_s + MAX_SLEEP_ERROR_S) <= forward_s <= latest_s
+        if is_shortened and abs(forward_s - clock_s) < MAX_SLEEP_ERROR_S:
+            estimate_s = backward_s = forward_s
+        if (
+            max(forward_s, backward_s, estimate_s) - min(forward_s, backward_s, estimate_s)
+            < MAX_SLEEP_ERROR_S
+        ):
+            earliest_s = max(earliest_s, estimate_s - MAX_SLEEP_ERROR_S)
+            latest_s = min(latest_s, estimate_s + MAX_SLEEP_ERROR_S)
+        return ScanTime(
+            earliest_s, estimate_s, latest_s, min(forward_s, estimate_s), max(backward_s, estimate_s)
+        )
 
     def _get_earliest_s(self, stamp: Stamp) -> int:
         stamps, earliest_s = self._token_stamps, 0
