@@ -13,7 +13,6 @@ from tests.sensor.radio_harness import LATENCY_S, RadioNetwork
 def disable_pacing(monkeypatch):
     """The hard limit must hold by itself, and pacing would keep most of these sensors away from it."""
     monkeypatch.setattr(Pacer, "add_bytes", lambda *_: None)
-    monkeypatch.setattr(AirtimeBudget, "get_required_uptime_s", lambda _: 0)
 
 
 def run_fleet(network, hours, sensor_count=1, **overrides):
@@ -51,7 +50,8 @@ def test_default_budget_attends_nearly_every_round_at_30_percent_loss(monkeypatc
     assert len(set(network.list_event_values("vote_acknowledged", "round_number"))) >= 45
 
 
-def measure_reboot_loop_s(uptime_s, seed):
+def measure_reboot_loop_s(uptime_s, seed, is_scheduled):
+    """The scheduler delays the wake after unanswered requests, but the hard limit must not depend on that."""
     network, refusal_count = RadioNetwork(seed=seed), 0
     network.set_impairments(0.1)
     while network.clock.time_s < 2 * 3600:
@@ -59,6 +59,8 @@ def measure_reboot_loop_s(uptime_s, seed):
         agent = network.boot_sensor(
             clock_offset_s=network.random.uniform(-1e6, 1e9), seconds_per_hour=4, max_duplicates=0
         )
+        if not is_scheduled:
+            agent.budget.get_required_uptime_s = lambda: 0
         network.start_scheduler(agent)
         network.clock.advance_time(uptime_s)
         agent.host.clock.is_alive = False
@@ -66,13 +68,14 @@ def measure_reboot_loop_s(uptime_s, seed):
         network.clock.advance_time(20)
         if network.clock.time_s > network.version.deadline_s:
             network.commit_round()
-    assert refusal_count
+    assert refusal_count or is_scheduled
     return network.get_worst_hour_s()
 
 
 @pytest.mark.parametrize("uptime_s", [0.015, 0.05, 1.0, 45.0])
-def test_budget_holds_in_a_reboot_loop(uptime_s):
-    assert 1 < max(measure_reboot_loop_s(uptime_s, seed) for seed in range(3)) <= 4
+@pytest.mark.parametrize(("is_scheduled", "min_airtime_s"), [(False, 1), (True, 0.1)])
+def test_budget_holds_in_a_reboot_loop(uptime_s, is_scheduled, min_airtime_s):
+    assert min_airtime_s < max(measure_reboot_loop_s(uptime_s, seed, is_scheduled) for seed in range(3)) <= 4
 
 
 def test_downtime_does_not_refill_the_budget_but_uptime_does():

@@ -176,7 +176,7 @@ def test_a_wake_without_budget_does_not_use_up_the_cross_check():
     network.clock.advance_time(DAY_S)
     agent = network.boot_sensor(store=MemoryStore(agent.host.store.rows | {(state.LEDGER_TABLE, 0): b""}))
     assert network.run_operation(agent.fetch) is WakeResult.OVER_BUDGET
-    network.clock.advance_time(7440)
+    network.clock.advance_time(7320)
     network.transmissions.clear()
     network.run_operation(agent.fetch)
     assert {item.gateway_index for item in network.transmissions} == {1}

@@ -104,7 +104,7 @@ def test_the_planned_sleep_counts_only_if_the_wall_clock_has_not_run(
     wall_time_s, uptime_s, can_power_off, expected_s
 ):
     network = RadioNetwork()
-    host = network.boot_sensor().host
+    host = (agent := network.boot_sensor()).host
 
     def boot_clock(*times_s):
         host.schedule_clock, host.duration_clock = (
@@ -112,7 +112,9 @@ def test_the_planned_sleep_counts_only_if_the_wall_clock_has_not_run(
         )
         return PersistentClock(SensorStore(host, 0))
 
-    boot_clock(1000, 30).save_row(600 * can_power_off)
+    agent.clock = boot_clock(1000, 30)
+    agent.clock.can_power_off, agent.next_wake_s = can_power_off, 630
+    agent.stop()
     assert boot_clock(wall_time_s, uptime_s).get_time_s() == pytest.approx(1000 + expected_s)
 
 

@@ -14,11 +14,12 @@ def boot_restored_sensor(network, rows):
     return agent
 
 
-def spend_budget_after_each_restore(restore_count):
+def spend_budget_after_each_restore(restore_count, is_first_usage_needed=False):
+    """Without `is_first_usage_needed`, the first run spends both gateways' shares."""
     network = RadioNetwork(1)
     for boot_index in range(1 + restore_count):
         agent = boot_restored_sensor(network, {})
-        agent.budget.needs_usage = boot_index > 0  # The first run then spends both gateways' shares.
+        agent.budget.needs_usage = boot_index > 0 or is_first_usage_needed
         while network.run_operation(agent.fetch) is not WakeResult.OVER_BUDGET:
             pass
     return network.get_worst_hour_s()
@@ -27,11 +28,12 @@ def spend_budget_after_each_restore(restore_count):
 @pytest.mark.parametrize("restore_count", [1, 3])
 def test_the_gateways_meter_keeps_a_restored_sensor_within_its_budget(restore_count):
     assert 25 < spend_budget_after_each_restore(restore_count) <= 30
+    assert 15 < spend_budget_after_each_restore(restore_count, is_first_usage_needed=True) <= 30
 
 
 def test_each_further_restore_exceeds_the_budget_by_at_most_one_contact():
     """A restored sensor cannot learn of its usage without transmitting (docs/reference/fault-model.md)."""
-    assert spend_budget_after_each_restore(23) <= 30 + 20 * 0.16
+    assert max(spend_budget_after_each_restore(23, flag) for flag in (False, True)) <= 30 + 20 * 0.16
 
 
 def test_a_restored_sensor_leaves_an_earlier_version_at_its_first_cross_check():

@@ -83,7 +83,7 @@ def test_silence_after_a_wipe_survives_a_reboot_and_then_ends(network, tmp_path)
     agent = network.boot_sensor(start_marker_directory=tmp_path)
     network.clock.advance_time(7200)
     assert network.run_wake(agent) is WakeResult.OVER_BUDGET
-    network.clock.advance_time(240)
+    network.clock.advance_time(120)
     network.commit_round()
     assert network.run_wake(agent) is WakeResult.VOTE_SAVED
 

@@ -132,4 +132,5 @@ class Ledger(msgspec.Struct, array_like=True):
 
 def create_full_ledger(reservation_count: int = 0) -> Ledger:
     """Return the replacement of a lost ledger. It is full for as long as a lost charge can count."""
-    return Ledger(0.0, {UNKNOWN_GATEWAY: {RESERVATION_LIFETIME_S // SLOT_LENGTH_S: 2**60}}, reservation_count)
+    time_s, slot = -RESERVATION_LIFETIME_S % SLOT_LENGTH_S, RESERVATION_LIFETIME_S // SLOT_LENGTH_S
+    return Ledger(time_s, {UNKNOWN_GATEWAY: {slot: 2**60}}, reservation_count)
