@@ -1,6 +1,7 @@
 """A cloud node's Links on uvloop, against TLS clients on the loopback interface."""
 
 import asyncio
+import itertools
 import os
 import select
 import socket
@@ -8,20 +9,28 @@ import ssl
 import time
 from contextlib import suppress
 from datetime import timedelta
+from types import SimpleNamespace
 
 import pytest
 import uvloop
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from maskvote.protocol.backhaul_messages import RoundKey, SummaryReport, UncountedVotes, VersionSignature
+from maskvote.protocol.backhaul_messages import (
+    Resignation,
+    RoundKey,
+    SummaryReport,
+    UncountedVotes,
+    VersionSignature,
+)
 from maskvote.protocol.config import NodeConfig, split_address
 from maskvote.protocol.keys import Identity
 from maskvote.provisioning.addresses import allocate_local_addresses
 from maskvote.provisioning.authority import create_authority, write_credentials
-from maskvote.runtime import links
-from maskvote.runtime.credentials import create_tls_context
+from maskvote.runtime import handshake_queue, links
+from maskvote.runtime.credentials import create_tls_context, load_credentials
 from maskvote.runtime.framing import KEEPALIVE_FRAME, encode_frame
 from maskvote.runtime.host import Host
+from maskvote.runtime.redial_backoff import MIN_REDIAL_DELAY_S, DialResult
 from maskvote.runtime.shell import LoopClock
 from maskvote.runtime.store import SqliteStore
 
@@ -49,7 +58,9 @@ async def wait_until(condition):
             await asyncio.sleep(0.01)
 
 
-async def connect_client(directory, client_name, link_timeout_s=60.0, protocol=links.ALPN_PROTOCOL):
+async def connect_client(
+    directory, client_name, link_timeout_s=60.0, protocol=links.ALPN_PROTOCOL, is_connected=True
+):
     """Return the server's host and node, and the client's stream writer."""
     authority = create_authority(directory / "authority", {}, {})
     address = allocate_local_addresses(1)[0].address
@@ -75,6 +86,8 @@ async def connect_client(directory, client_name, link_timeout_s=60.0, protocol=l
     node = RecordingNode()
     await transport.start(host, node)
     node.client_config = create_config(client_name)
+    if not is_connected:
+        return host, node, None
     context = create_tls_context(node.client_config, is_server=False)
     context.set_alpn_protocols([protocol])
     node.client_reader, writer = await asyncio.open_connection(*split_address(address), ssl=context)
@@ -302,6 +315,125 @@ def test_refused_gateway_backs_off_until_a_session_lasts(tmp_path, cause):
         delays_s.clear()
         transport.disconnect("cloud-0")
         await wait_until(lambda: any(delays_s))
-        assert max(delays_s) <= links.MIN_REDIAL_DELAY_S
+        assert max(delays_s) <= MIN_REDIAL_DELAY_S
 
     uvloop.run(run_gateway())
+
+
+async def start_gateway(directory, cloud):
+    """Return the Links of a gateway that dials `cloud`."""
+    transport, clock = links.Links(cloud.client_config, "gateway", None, None), LoopClock(time.monotonic)
+    transport.node = RecordingNode()
+    transport.node.is_authorized = lambda _: True
+    transport.host = Host(SqliteStore(directory / "gateway"), transport, clock, clock, lambda *_: None)
+    transport.set_dial_targets({"cloud-0": cloud.client_config.bind_address})
+    return transport
+
+
+async def end_confirmed_session(host, cloud, gateway):
+    """A message arrives after the ticket, so the gateway then holds that too."""
+    await wait_until(lambda: cloud.peers and gateway.node.peers)
+    gateway.node.messages.clear()
+    host.send("gateway-0", Resignation())
+    await wait_until(lambda: gateway.node.messages)
+    host.transport._sessions["gateway-0"].close("the test ended it")
+
+
+def test_gateway_resumes_its_sessions_until_it_is_revoked(tmp_path):
+    async def run_gateway():
+        host, cloud, _ = await connect_client(tmp_path, "gateway-0", is_connected=False)
+        gateway = await start_gateway(tmp_path, cloud)
+        for _ in range(3):
+            await end_confirmed_session(host, cloud, gateway)
+        assert (host.counters["full_handshakes"], host.counters["resumed_handshakes"]) == (1, 2)
+        assert gateway.host.counters["resumed_handshakes"] == 2
+        identities = []
+        cloud.is_authorized = lambda identity: identities.append(identity)
+        await wait_until(lambda: host.counters["rejected_unauthorized_peer"])
+        assert host.counters["resumed_handshakes"] >= 3 and not cloud.peers
+        assert identities[0] == load_credentials(cloud.client_config, "gateway").identity
+
+    uvloop.run(run_gateway())
+
+
+def test_gateway_refuses_a_resumed_session_of_a_replaced_cloud_key(tmp_path):
+    async def run_gateway():
+        host, cloud, _ = await connect_client(tmp_path, "gateway-0", is_connected=False)
+        gateway = await start_gateway(tmp_path, cloud)
+        await end_confirmed_session(host, cloud, gateway)
+        gateway.node.is_authorized = lambda _: False
+        await wait_until(lambda: gateway.host.counters["rejected_unauthorized_peer"])
+        assert gateway.host.counters["resumed_handshakes"] >= 1 and not gateway.node.peers
+
+    uvloop.run(run_gateway())
+
+
+def test_ticket_of_a_restarted_cloud_node_leads_to_a_full_handshake(tmp_path):
+    async def run_gateway():
+        host, cloud, _ = await connect_client(tmp_path, "gateway-0", is_connected=False)
+        gateway = await start_gateway(tmp_path, cloud)
+        await wait_until(lambda: cloud.peers)
+        restarted = links.Links(host.transport._config, "cloud", None, None)
+        host.transport._server_context = restarted._server_context
+        await end_confirmed_session(host, cloud, gateway)
+        await wait_until(lambda: cloud.peers)
+        assert gateway._resumable_sessions["cloud-0"] is not None
+        assert (host.counters["full_handshakes"], host.counters["resumed_handshakes"]) == (2, 0)
+
+    uvloop.run(run_gateway())
+
+
+def test_overloaded_node_postpones_gateways_but_admits_a_cloud_node(tmp_path, monkeypatch):
+    monkeypatch.setattr(handshake_queue, "MAX_QUEUE_DELAY_S", -1.0)
+
+    async def run_dialers():
+        host, cloud, _ = await connect_client(tmp_path, "gateway-0", is_connected=False)
+        gateway, address = await start_gateway(tmp_path, cloud), cloud.client_config.bind_address
+        result, _ = await gateway._run_session("cloud-0", address)
+        assert result is DialResult.OVERLOADED
+        assert host.counters["rejected_overload"] and not host.counters["full_handshakes"]
+        gateway._client_context = links.Links(cloud.client_config, "cloud", None, None)._client_context
+        await wait_until(lambda: cloud.peers)
+
+    uvloop.run(run_dialers())
+
+
+def test_cloud_node_sends_keepalives_to_its_peers_during_a_burst_of_messages(tmp_path, monkeypatch):
+    async def run_burst():
+        host, node, _writer = await connect_client(tmp_path, "gateway-0")
+        await wait_until(lambda: node.peers)
+        frames = []
+        host.transport._sessions["cloud-1"] = SimpleNamespace(write_frame=frames.append)
+        times_s = itertools.count(time.monotonic() + 1, links.PROGRESS_INTERVAL_S / 3.5)
+        monkeypatch.setattr(links, "time", SimpleNamespace(monotonic=lambda: next(times_s)))
+        host.transport.send(["gateway-0"] * 40, Resignation())
+        del host.transport._sessions["cloud-1"]
+        assert frames == [KEEPALIVE_FRAME] * 10
+
+    uvloop.run(run_burst())
+
+
+@pytest.mark.parametrize(("name", "expected_peers"), [("cloud-1", {"cloud-1"}), ("gateway-0", set())])
+def test_only_a_cloud_nodes_keepalive_counts_as_contact(tmp_path, monkeypatch, name, expected_peers):
+    monkeypatch.setattr(RecordingNode, "is_authorized", lambda *_: True)
+
+    async def run_client():
+        host, _, writer = await connect_client(tmp_path, name)
+        writer.write(KEEPALIVE_FRAME)
+        await wait_until(lambda: host.counters["backhaul_bytes_received"])
+        assert host.partial_read_peers == expected_peers
+
+    uvloop.run(run_client())
+
+
+def test_sessions_are_checked_in_bounded_steps(tmp_path):
+    async def run_check():
+        host, _, _ = await connect_client(tmp_path, "gateway-0", is_connected=False)
+        timeouts_s, session_count = [], 3 * links.SESSIONS_CHECKED_PER_STEP
+        session = SimpleNamespace(check_liveness=timeouts_s.append)
+        host.transport._sessions = dict.fromkeys(range(session_count), session)
+        host.transport._check_sessions()
+        assert len(timeouts_s) == links.SESSIONS_CHECKED_PER_STEP
+        await wait_until(lambda: len(timeouts_s) >= session_count)
+
+    uvloop.run(run_check())

@@ -6,7 +6,7 @@ from maskvote.protocol.keys import Role
 _SHARED_NAMES = """
     backhaul_bytes_received backhaul_bytes_sent damaged_rows partial_gateway_reads rejected_failed_message
     rejected_foreign_district rejected_incompatible_release rejected_malformed_message
-    rejected_unauthorized_peer rejected_unread_messages
+    rejected_unauthorized_peer rejected_unread_messages full_handshakes rejected_overload resumed_handshakes
 """
 _CLOUD_NAMES = """
     pulled_report_rows rejected_report stored_reports unverified_reports
@@ -27,7 +27,7 @@ _GATEWAY_NAMES = """
     rejected_unknown_method rejected_unknown_option rejected_unknown_resource rejected_unknown_sensor
     rejected_unknown_session rejected_vote_conflict rejected_vote_malformed rejected_vote_not_invited
     rejected_vote_unavailable rejected_vote_wrong_round rejected_wrong_round_copy releases_deferred
-    rejected_invalid_teacher rejected_report_quota replies_suppressed votes_stored votes_uncounted
+    rejected_invalid_teacher rejected_report_quota replies_suppressed votes_deferred votes_stored votes_uncounted
 """
 
 

@@ -131,7 +131,8 @@ class Host:
         self.get_random_bytes = get_random_bytes
         self.scrub_interval_s = SCRUB_INTERVAL_S
         self.counters: defaultdict[str, int] = defaultdict(int)  # Counter's `+=` takes twice as long.
-        # The transport adds each peer whose message is still arriving, and the state machine removes it.
+        # The transport adds each peer whose message is still arriving, and each cloud node that sends any
+        # bytes. The state machine removes it.
         self.partial_read_peers: set[str] = set()
         self._observer = observer
         self._events: list[tuple[str, dict[str, Any]]] = []

@@ -2,9 +2,9 @@
 
 import asyncio
 import logging
-import random
 import socket
 import ssl
+import time
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -17,12 +17,26 @@ from cryptography import x509
 from maskvote.errors import StorageError
 from maskvote.protocol.backhaul_messages import DECODERS
 from maskvote.protocol.config import NodeConfig, split_address
-from maskvote.protocol.keys import Identity, Role, parse_node_name, read_identity
-from maskvote.runtime.credentials import create_tls_context, find_validity_problem
+from maskvote.protocol.keys import (
+    CLOUD_NODE_COUNT,
+    Identity,
+    Role,
+    get_cloud_name,
+    parse_node_name,
+    read_identity,
+)
+from maskvote.runtime.credentials import create_tls_context, enable_resumption, find_validity_problem
 from maskvote.runtime.framing import KEEPALIVE_FRAME, PROBE_BODY, FrameReader, encode_frame
+from maskvote.runtime.handshake_queue import HandshakeQueue
 from maskvote.runtime.host import Host, StateMachine
+from maskvote.runtime.redial_backoff import MAX_REDIAL_DELAY_S, DialResult, RedialBackoff
 from maskvote.runtime.sockets import bind_sockets, connect_socket
-from maskvote.runtime.tls_server import TlsServerConnection
+from maskvote.runtime.tls_connection import (
+    OVERLOAD_REASON,
+    PRIORITY_PROTOCOL,
+    TlsClientConnection,
+    TlsServerConnection,
+)
 
 # Raised with every incompatible change of a backhaul message. Nodes with different values refuse each other.
 ALPN_PROTOCOL = "maskvote/6"
@@ -35,10 +49,8 @@ KEEPALIVES_PER_TIMEOUT = 4
 GATEWAY_RECORD_SIZE_BYTES = 4096
 # Encrypting and sending takes up to 4 ms per MB, so a larger frame is written over several loop iterations.
 MAX_UNSLICED_SIZE_BYTES, SLICE_SIZE_BYTES = 5 * 2**20, 2**20
-MIN_REDIAL_DELAY_S, MAX_REDIAL_DELAY_S = 0.05, 0.8
-# A refused handshake costs a gateway 3 kB of its metered line. With this factor, the delay is about a fifth
-# of the time for which the peer has refused it.
-REFUSAL_BACKOFF_FACTOR, MAX_REFUSAL_DELAY_S = 1.25, 300.0
+SESSIONS_CHECKED_PER_STEP = 256  # A keepalive takes about 30 microseconds.
+PROGRESS_INTERVAL_S = 0.1
 DIAL_TIMEOUT_S = 20.0
 WARNING_INTERVAL_S = 30.0
 HANDSHAKE_THREAD_COUNT = 3
@@ -84,6 +96,7 @@ class Session(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         if self.peer is None:
             return
+        self.links.signal_progress(self)
         self.silent_interval_count, self.has_received = 0, True
         self.links.host.counters["backhaul_bytes_received"] += len(data)
         try:
@@ -94,7 +107,7 @@ class Session(asyncio.Protocol):
             return
         if len(messages) < len(frames):
             self.write_frame(KEEPALIVE_FRAME)
-        if self._reader.has_partial_frame:
+        if self._reader.has_partial_frame or self.role == "cloud":
             self.links.host.partial_read_peers.add(self.peer)
             self.links.host.counters["partial_gateway_reads"] += self.role == "gateway"
         for message in messages:
@@ -137,7 +150,20 @@ class Session(asyncio.Protocol):
                     [view[start : start + size_bytes] for start in range(0, len(view), size_bytes)]
                 )
 
-    def is_write_buffer_full(self) -> bool:
+    def check_liveness(self, link_timeout_s: float) -> None:
+        """Count silent intervals, not seconds, so that a pause of this process does not end its sessions."""
+        self.silent_interval_count += 1
+        if self.silent_interval_count > KEEPALIVES_PER_TIMEOUT:
+            self.close(f"no data for link_timeout_s = {link_timeout_s}")
+        elif self._is_write_buffer_full():
+            self.reject("unread_messages", "the peer does not read its messages")
+        elif self.silent_interval_count > KEEPALIVES_PER_TIMEOUT // 2:
+            self.write_frame(encode_frame(None))
+        elif not self.has_sent:
+            self.write_frame(KEEPALIVE_FRAME)
+        self.has_sent = False
+
+    def _is_write_buffer_full(self) -> bool:
         limit_bytes = MAX_BUFFERED_FRAME_COUNT * MAX_FRAME_SIZE_BYTES[self.role]
         return not self.transport.is_closing() and self.transport.get_write_buffer_size() > limit_bytes
 
@@ -153,7 +179,9 @@ class Session(asyncio.Protocol):
             self.links.close_session(self)
 
     def _authenticate_peer(self) -> Identity:
+        """A resumed session has its first handshake's certificate, so a revocation applies to it too."""
         tls = self.transport.get_extra_info("ssl_object")
+        self.links.host.counters["resumed_handshakes" if tls.session_reused else "full_handshakes"] += 1
         identity = read_identity(x509.load_der_x509_certificate(tls.getpeercert(binary_form=True)))
         if tls.selected_alpn_protocol() != ALPN_PROTOCOL:
             raise IncompatibleReleaseError(
@@ -180,22 +208,28 @@ class Links:
         self.role = role
         self._config, self._route_address, self._filter_message = config, route_address, filter_message
         self._sessions: dict[str, Session] = {}
+        self._unchecked_sessions: list[Session] = []
+        self._next_progress_s = 0.0
         self._dialers: dict[str, tuple[str, asyncio.Task[None]]] = {}
         self._next_warning_times_s: dict[str, float] = {}
         self._server_context = create_tls_context(config, is_server=True)
         self._client_context = create_tls_context(config, is_server=False)
-        for context in (self._server_context, self._client_context):
-            context.set_alpn_protocols([ALPN_PROTOCOL])
+        self._server_context.set_alpn_protocols([ALPN_PROTOCOL])
+        # An election must not wait for the handshakes of thousands of gateways.
+        self._client_context.set_alpn_protocols([ALPN_PROTOCOL] + [PRIORITY_PROTOCOL] * (role == "cloud"))
+        if role == "cloud":
+            enable_resumption(self._server_context)
+        self._resumable_sessions: dict[str, ssl.SSLSession | None] = {}  # by dialed peer
 
     async def start(self, host: Host, node: StateMachine) -> None:
         self.host, self.node = host, node
         if problem := find_validity_problem(self._config.certificate_file):
             logger.warning(problem)
-        executor = ThreadPoolExecutor(HANDSHAKE_THREAD_COUNT, "handshake")
+        queue = HandshakeQueue(ThreadPoolExecutor(HANDSHAKE_THREAD_COUNT, "handshake"), time.monotonic)
         self._servers = [
             await asyncio.get_running_loop().create_server(
                 lambda: TlsServerConnection(
-                    Session(self, None), self._server_context, executor, DIAL_TIMEOUT_S
+                    Session(self, None), self._server_context, queue, DIAL_TIMEOUT_S, self._record_overload
                 ),
                 sock=listener,
                 backlog=ACCEPT_BACKLOG,
@@ -210,6 +244,20 @@ class Links:
             if (session := self._sessions.get(peer)) is not None:
                 filtered = self._filter_message(peer, message) if self._filter_message else message
                 session.write_frame(frame if filtered is message else encode_frame(filtered))
+                self.signal_progress(session)
+
+    def signal_progress(self, served: Session) -> None:
+        """While a cloud node serves gateways, send keepalives to the other two.
+
+        A burst of thousands of messages delays its timers, and thus its Status, for longer than an election
+        timeout. An election would then repeat that burst (journal/many-gateways.md).
+        """
+        is_serving_gateway = self.role == "cloud" and served.role == "gateway"
+        if is_serving_gateway and (now_s := time.monotonic()) >= self._next_progress_s:
+            self._next_progress_s = now_s + PROGRESS_INTERVAL_S
+            for index in range(CLOUD_NODE_COUNT):
+                if (session := self._sessions.get(get_cloud_name(index))) is not None:
+                    session.write_frame(KEEPALIVE_FRAME)
 
     def set_dial_targets(self, addresses: Mapping[str, str]) -> None:
         for peer, (address, task) in list(self._dialers.items()):
@@ -256,58 +304,64 @@ class Links:
             self._next_warning_times_s[subject] = time_s + WARNING_INTERVAL_S
             logger.warning("%s: %s", subject, reason)
 
+    def _record_overload(self) -> None:
+        self.host.counters["rejected_overload"] += 1
+        self.log_warning("postponed a session", "more peers dial than this node has CPU time for")
+
     def _check_sessions(self) -> None:
-        """Count silent intervals, not seconds, so that a pause of this process does not end its sessions."""
-        for session in list(self._sessions.values()):
-            session.silent_interval_count += 1
-            if session.silent_interval_count > KEEPALIVES_PER_TIMEOUT:
-                session.close(f"no data for link_timeout_s = {self._config.link_timeout_s}")
-            elif session.is_write_buffer_full():
-                session.reject("unread_messages", "the peer does not read its messages")
-            elif session.silent_interval_count > KEEPALIVES_PER_TIMEOUT // 2:
-                session.write_frame(encode_frame(None))
-            elif not session.has_sent:
-                session.write_frame(KEEPALIVE_FRAME)
-            session.has_sent = False
         self.host.clock.call_later(self._config.link_timeout_s / KEEPALIVES_PER_TIMEOUT, self._check_sessions)
+        if not self._unchecked_sessions:
+            self._unchecked_sessions = list(self._sessions.values())
+            self._check_next_sessions()
+
+    def _check_next_sessions(self) -> None:
+        sessions = self._unchecked_sessions[:SESSIONS_CHECKED_PER_STEP]
+        del self._unchecked_sessions[:SESSIONS_CHECKED_PER_STEP]
+        if self._unchecked_sessions:
+            asyncio.get_running_loop().call_soon(self._check_next_sessions)
+        for session in sessions:
+            session.check_liveness(self._config.link_timeout_s)
 
     async def _dial_peer(self, peer: str, address: str) -> None:
         loop = asyncio.get_running_loop()
         # An address from the log may be older than the configured one, or unreachable behind a NAT.
         role, index = parse_node_name(peer)
         addresses = cycle([address, self._config.cloud_addresses[index] if role == "cloud" else address])
-        delay_s, first_warning_s = MIN_REDIAL_DELAY_S, loop.time() + 2 * MAX_REDIAL_DELAY_S
-        refusal_delay_s = MIN_REDIAL_DELAY_S
+        backoff, first_warning_s = RedialBackoff(), loop.time() + 2 * MAX_REDIAL_DELAY_S
         while True:
             address = next(addresses)
             routed_address = self._route_address(peer, address) if self._route_address else address
-            try:
-                async with asyncio.timeout(DIAL_TIMEOUT_S):
-                    _, session = await loop.create_connection(
-                        lambda: Session(self, peer),
-                        sock=await connect_socket(routed_address),
-                        ssl=self._client_context,
-                        server_hostname=split_address(routed_address)[0],
-                    )
-            except (OSError, ValueError, OverflowError) as error:
-                reason, is_refused = str(error) or type(error).__name__, isinstance(error, ssl.SSLError)
-            else:
-                opened_s = loop.time()
-                try:
-                    await session.closed.wait()
-                finally:
-                    session.close("this node stopped dialing the peer")
-                reason = session.close_reason
-                is_refused = not session.has_received or loop.time() - opened_s <= MAX_REDIAL_DELAY_S
-                if not is_refused:
-                    delay_s = refusal_delay_s = MIN_REDIAL_DELAY_S
-            if delay_s == MAX_REDIAL_DELAY_S and loop.time() >= first_warning_s:
-                self.log_warning(f"cannot keep a session to {peer} at {address}", reason)
+            result, reason = await self._run_session(peer, routed_address)
+            if result is DialResult.REFUSED and self.role == "cloud":  # Its line is not metered.
+                result = DialResult.UNREACHABLE
             is_due = asyncio.Event()
-            wait_s = delay_s
-            if is_refused and self.role == "gateway":
-                refusal_delay_s = min(REFUSAL_BACKOFF_FACTOR * refusal_delay_s, MAX_REFUSAL_DELAY_S)
-                wait_s = max(delay_s, refusal_delay_s)
-            self.host.clock.call_later(wait_s * random.uniform(0.5, 1), is_due.set)
+            self.host.clock.call_later(backoff.draw_delay_s(result), is_due.set)
+            if backoff.is_failure_persistent and loop.time() >= first_warning_s:
+                self.log_warning(f"cannot keep a session to {peer} at {address}", reason)
             await is_due.wait()
-            delay_s = min(2 * delay_s, MAX_REDIAL_DELAY_S)
+
+    async def _run_session(self, peer: str, address: str) -> tuple[DialResult, str]:
+        """Dial `peer`, and return how and why the attempt or its session has ended."""
+        loop, session = asyncio.get_running_loop(), Session(self, peer)
+        try:
+            async with asyncio.timeout(DIAL_TIMEOUT_S):
+                host_name, resumed = split_address(address)[0], self._resumable_sessions.get(peer)
+                _, connection = await loop.create_connection(
+                    lambda: TlsClientConnection(session, self._client_context, host_name, resumed),
+                    sock=await connect_socket(address),
+                )
+                await connection.wait_for_handshake()
+        except ssl.SSLError as error:
+            if error.reason == OVERLOAD_REASON:
+                return DialResult.OVERLOADED, "the peer is overloaded"
+            return DialResult.REFUSED, str(error)
+        except (OSError, ValueError, OverflowError) as error:
+            return DialResult.UNREACHABLE, str(error) or type(error).__name__
+        opened_s = loop.time()
+        try:
+            await session.closed.wait()
+        finally:
+            session.close("this node stopped dialing the peer")
+        self._resumable_sessions[peer] = connection.get_resumable_session()
+        has_lasted = session.has_received and loop.time() - opened_s > MAX_REDIAL_DELAY_S
+        return DialResult.SESSION_LASTED if has_lasted else DialResult.REFUSED, session.close_reason
