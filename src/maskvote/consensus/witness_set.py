@@ -1,5 +1,6 @@
 """The gateways that witness the next slot, and which of them have a session."""
 
+import struct
 from collections.abc import Iterable, Mapping
 from functools import lru_cache
 
@@ -54,19 +55,32 @@ def find_replaced_key(old_topology: bytes, new_topology: bytes | None) -> tuple[
     )
 
 
-def _encode_names(names: Iterable[str]) -> bytes:
-    bits = sum(1 << parse_node_name(name)[1] for name in names)
+def _compute_bits(names: Iterable[str]) -> int:
+    return sum(1 << parse_node_name(name)[1] for name in names)
+
+
+def _encode_bits(bits: int) -> bytes:
     return bits.to_bytes((bits.bit_length() + 7) // 8, "little")
 
 
 @lru_cache(maxsize=4)
 def encode_members(members: frozenset[str]) -> bytes:
-    return _encode_names(members)
+    """Return a bitmap or, if that is shorter, uint16 values: the absent indexes, the index count, and 0.
+
+    Every witness gets each header, so bitmaps would cost the square of the fleet. None ends with a 0 byte.
+    """
+    bits = _compute_bits(members)
+    bitmap, index_count = _encode_bits(bits), bits.bit_length()
+    values = [*(index for index in range(index_count) if not bits >> index & 1), index_count, 0]
+    return struct.pack(f"<{len(values)}H", *values) if 2 * len(values) < len(bitmap) else bitmap
 
 
 @lru_cache(maxsize=8)
-def decode_members(bitmap: bytes) -> frozenset[str]:
-    bits = int.from_bytes(bitmap, "little")
+def decode_members(data: bytes) -> frozenset[str]:
+    if len(data) >= 4 and data.endswith(bytes(2)):
+        *absent, index_count, _ = struct.unpack_from(f"<{len(data) // 2}H", data)
+        return frozenset(map(get_gateway_name, set(range(index_count)).difference(absent)))
+    bits = int.from_bytes(data, "little")
     return frozenset(get_gateway_name(index) for index in range(bits.bit_length()) if bits >> index & 1)
 
 
@@ -76,7 +90,7 @@ class WitnessSet:
     def __init__(self, members: frozenset[str], key_set: KeySet) -> None:
         self.sessions: dict[str, None] = {}
         self._pinged: set[str] = set()
-        self._connected_bitmap: bytes | None = None
+        self._connected_bits = 0
         self.members: frozenset[str] = frozenset()
         self.connected: dict[str, None] = {}
         self.quorum_size = 0
@@ -92,24 +106,23 @@ class WitnessSet:
             self.quorum_size = get_quorum_size(len(members))
             self.connected = {name: None for name in self.sessions if name in members}
             self._pinged &= members
-            self._connected_bitmap = None
+            self._connected_bits = _compute_bits(self.connected)
 
     def get_lost_header(self, committed: Entry) -> Header | None:
         """Return the header that shows that this node's genesis is not the log's last entry."""
         return self.named_header if committed.index == 0 else None
 
     def get_connected_bitmap(self) -> bytes:
-        if self._connected_bitmap is None:
-            self._connected_bitmap = _encode_names(self.connected)
-        return self._connected_bitmap
+        return _encode_bits(self._connected_bits)
 
     def add_session(self, name: str) -> None:
-        self.sessions[name] = self._connected_bitmap = None
+        self.sessions[name] = None
         if name in self.members:
             self.connected[name] = None
+            self._connected_bits |= _compute_bits((name,))
 
     def remove_session(self, name: str) -> None:
-        self._connected_bitmap = None
+        self._connected_bits &= ~_compute_bits((name,))
         self.sessions.pop(name, None)
         self.connected.pop(name, None)
         self._pinged.discard(name)

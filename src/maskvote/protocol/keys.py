@@ -34,7 +34,7 @@ def get_gateway_name(index: int) -> str:
     return f"gateway-{index}"
 
 
-@lru_cache(maxsize=8192)
+@lru_cache(maxsize=2**14)  # above the largest number of nodes
 def parse_node_name(name: str) -> tuple[Role, int]:
     """Return (role, index) for a name such as "gateway-7"."""
     match = re.fullmatch(r"(cloud|gateway)-(0|[1-9][0-9]{0,5})", name)

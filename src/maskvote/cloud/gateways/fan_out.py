@@ -22,7 +22,7 @@ from maskvote.protocol.backhaul_messages import (
 from maskvote.protocol.config import CloudConfig
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Identity, get_cloud_name, parse_node_name
 from maskvote.protocol.log_messages import WitnessAccept, WitnessAccepted
-from maskvote.runtime.host import Host, Timer
+from maskvote.runtime.host import Callback, Host, Timer
 
 # Small enough for the follower to start while the leader still encodes.
 BATCH_SIZE = 16
@@ -31,6 +31,8 @@ MAX_UPDATE_DURATION_S = 1.0
 # A relay times out after this share of hedge_delay_s, or this multiple of its gateways' median update time.
 HEDGE_DELAY_SHARE, UPDATE_DURATION_FACTOR = 0.5, 2.0
 READ_DELAY_S = 0.005
+# More unanswered requests than this are a backlog. While it shrinks, repeats would only add to the load.
+MAX_STRAGGLER_COUNT = 128
 # The leader serves one gateway in this many, but none in the second pass, when it decodes the tallies.
 LEADER_STRIDE = 5
 UPDATE_KEY = ("update",)
@@ -193,14 +195,23 @@ class FanOut:
         durations_s = sorted(self._get_update_duration_s(gateway) for gateway, _ in batch)
         duration_s = min(durations_s[len(durations_s) // 2], MAX_UPDATE_DURATION_S)
         timeout_s = max(HEDGE_DELAY_SHARE * self._config.hedge_delay_s, UPDATE_DURATION_FACTOR * duration_s)
-        route.timer = self._host.clock.call_later(timeout_s, partial(self._schedule_timeout, route))
+        self._start_timer(route, timeout_s)
 
-    def _schedule_timeout(self, route: Route) -> None:
+    def _start_timer(self, route: Route, timeout_s: float) -> None:
+        check_progress = partial(self._check_progress, route, timeout_s, len(route.pending))
+        route.timer = self._host.clock.call_later(
+            timeout_s, partial(self._delay_check, route, check_progress)
+        )
+
+    def _delay_check(self, route: Route, check_progress: Callback) -> None:
         """First read the replies that arrived while this node was busy."""
-        route.timer = self._host.clock.call_later(READ_DELAY_S, partial(self._handle_timeout, route))
+        route.timer = self._host.clock.call_later(READ_DELAY_S, check_progress)
 
-    def _handle_timeout(self, route: Route) -> None:
+    def _check_progress(self, route: Route, timeout_s: float, previous_pending_count: int) -> None:
         route.timer = None
+        if MAX_STRAGGLER_COUNT < len(route.pending) <= previous_pending_count - BATCH_SIZE:
+            self._start_timer(route, timeout_s)
+            return
         if len(route.pending) > 1 and not route.has_answered:
             route.suspended_until_s = self._host.clock.get_time_s() + self._config.link_timeout_s
         for gateway in list(route.pending):

@@ -77,12 +77,17 @@ class ReportService:
         That is so once its first enrolled gateway has sent all that it had, or has failed to for a day.
         """
         is_overdue = self._host.duration_clock.get_time_s() - self._boot_s > UNREPORTED_TIMEOUT_S
-        topology = self._state.topology
-        first_gateways = (
-            next((index for index in district.get_gateways() if topology.gateways[index].is_enrolled), None)
-            for district in topology.districts
-        )
-        return np.array([is_overdue or index in self._uploads.complete_gateways for index in first_gateways])
+        first_gateways = self._state.compute_cached("first_gateways", ["topology"], self._list_first_gateways)
+        return np.asarray(self._uploads.is_complete[first_gateways] | is_overdue)
+
+    def _list_first_gateways(self) -> NDArray[np.intp]:
+        """Return each district's first enrolled gateway, or -1."""
+        records = self._state.topology.gateways
+        first_gateways = [
+            next((index for index in district.get_gateways() if records[index].is_enrolled), -1)
+            for district in self._state.topology.districts
+        ]
+        return np.array(first_gateways, np.intp)
 
     def announce_digests(self) -> None:
         """Tell the peers of new rows at once, so that none of them becomes synchronized without those."""
