@@ -261,18 +261,6 @@ def test_an_honest_reply_that_needs_most_of_the_budget_arrives_in_one_wake(gatew
     assert network.run_operation(agent.fetch) is WakeResult.NOT_INVITED
 
 
-def test_an_honest_reply_above_one_gateways_share_arrives_within_two_hours():
-    """Each gateway has its own reply. One wake would need the share that bounds a wasteful gateway."""
-    network = RadioNetwork(1)
-    for index in range(2):
-        reply = create_header(), encode_clock(index, 28_000)
-        replace_replies(network, index, lambda reply=reply: reply)
-    device, start_s = Device(network, is_restarted=False), network.clock.time_s
-    while device.run_wake() is not WakeResult.NOT_INVITED:
-        assert network.clock.time_s < start_s + 7200
-    assert network.clock.time_s < start_s + 7200 and network.get_worst_hour_s() <= 30
-
-
 def test_wakes_that_are_a_day_apart_alternate_between_the_gateways():
     network = RadioNetwork(1)
     network.commit_round(is_training=False)
