@@ -31,28 +31,29 @@ def run_list_command(
     is_csv: CsvOption = False,
 ) -> None:
     """List the sensors, after all committed changes."""
-    rows = [row for row in _list_sensors(session, district) if row[3] or not revoked]
+    rows = _list_sensors(session, district, True if revoked else None)
     print_rows(
         ("sensor_id", "district_id", "index", "is_revoked", "key_generation"), rows, session.is_json, is_csv
     )
 
 
-def _list_sensors(session: Session, district: str | None) -> list[tuple[str, str, int, bool, int]]:
-    """Return (name, district, index, is_revoked, key_generation) of the sensors in one or all districts."""
+def _list_sensors(
+    session: Session, district: str | None, is_revoked: bool | None
+) -> list[tuple[str, str, int, bool, int]]:
+    """Return (name, district, index, is_revoked, key_generation) of the sensors. None selects all."""
     from maskvote.cloud.api.views import SensorTable
     from maskvote.recordings.tables import normalize_identifier
 
-    district = district and normalize_identifier(district)
-    table = session.client.get_view("sensors", SensorTable)
+    district = normalize_identifier(district) if district else None
+    if district is not None:
+        known = {entry.name.casefold() for entry in session.get_registry().topology.districts}
+        if district.casefold() not in known:
+            raise InputError(f"--district {district!r} is not in the registry")
+    query = {"district": district, "revoked": None if is_revoked is None else int(is_revoked)}
+    table = session.client.get_view("sensors", SensorTable, query)
     names = [entry.name for entry in session.get_registry().topology.districts]
-    selected = {index for index, name in enumerate(names) if (district or name).casefold() == name.casefold()}
-    if not selected:
-        raise InputError(f"--district {district!r} is not in the registry")
-    return [
-        (name, names[table.districts[index]], index, table.revoked[index], table.key_generations[index])
-        for index, name in enumerate(table.names)
-        if table.districts[index] in selected
-    ]
+    districts = map(names.__getitem__, table.districts)
+    return list(zip(table.names, districts, table.indexes, table.revoked, table.key_generations, strict=True))
 
 
 def run_enroll_command(
@@ -155,7 +156,7 @@ def run_bundle_command(
     authority: AuthorityOption = None,
 ) -> None:
     """Write the current bundles of enrolled sensors again, and give the gateways any keys that they lack."""
-    members = [] if district is None else [row[0] for row in _list_sensors(session, district) if not row[3]]
+    members = [] if district is None else [row[0] for row in _list_sensors(session, district, False)]
     if district is not None and not members:
         raise InputError(f"--district {district!r} has no active sensor")
     names = _collect_names(session, [*(sensors or ()), *members], file)
@@ -168,6 +169,7 @@ def run_bundle_command(
 
 
 def _collect_names(session: Session, sensors: list[str] | None, file: Path | None) -> list[str]:
+    from maskvote.cloud.api.sensor_lookup import fetch_sensor_rows
     from maskvote.provisioning.fleet_files import read_sensor_names
     from maskvote.recordings.tables import normalize_identifier
 
@@ -175,7 +177,7 @@ def _collect_names(session: Session, sensors: list[str] | None, file: Path | Non
     spellings: dict[str, list[str]] = {}
     if file or any(name != normalize_identifier(name) for name in arguments):
         # The API of release 0.2.0 stored an ID as it was sent, even beside its normalized spelling.
-        for name, *_ in _list_sensors(session, None):
+        for name, *_ in fetch_sensor_rows(session.client, [*arguments, *listed]):
             spellings.setdefault(normalize_identifier(name).casefold(), []).append(name)
 
     def select_spelling(name: str, is_verbatim: bool) -> str:
@@ -242,17 +244,17 @@ def _is_completed(
 
 def _write_bundles(session: Session, authority: "Authority", names: list[str], directory: Path) -> None:
     from maskvote.cloud.api.client import Request
-    from maskvote.cloud.api.views import SensorTable
+    from maskvote.cloud.api.sensor_lookup import fetch_sensor_rows
     from maskvote.provisioning.pair_keys import upload_missing_keys
     from maskvote.provisioning.sensor_bundles import SensorColumns, write_sensor_bundles
 
-    table, registry = session.client.get_view("sensors", SensorTable), session.get_registry()
-    indexes, entries = {name.casefold(): index for index, name in enumerate(table.names)}, []
+    rows, entries = {row.name.casefold(): row for row in fetch_sensor_rows(session.client, names)}, []
     for name in names:
-        if (index := indexes.get(name.casefold())) is None:
+        if (row := rows.get(name.casefold())) is None:
             raise InputError(f"sensor {name!r} is not in the registry")
-        entries.append((table.names[index], index, table.districts[index], table.key_generations[index]))
-    if revoked := [name for name, index, *_ in entries if table.revoked[index]]:
+        entries.append((row.name, row.sensor_index, row.district, row.key_generation))
+    registry = session.get_registry()
+    if revoked := [name for name, *_ in entries if rows[name.casefold()].is_revoked]:
         print(
             f"Revoked, and refused until `maskvote sensors reinstate`: {len(revoked):,} of these sensors, "
             f"such as {format_cell(revoked[0])}.",

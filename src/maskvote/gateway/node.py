@@ -10,7 +10,7 @@ from maskvote.consensus.witness import WITNESS_TABLE, Witness
 from maskvote.gateway import storage
 from maskvote.gateway.broadcast_windows import WINDOW_TABLE
 from maskvote.gateway.held_version import HeldVersion
-from maskvote.gateway.pair_keys import decrypt_assignment, list_replaced_sensors
+from maskvote.gateway.pair_keys import decrypt_assignment, list_replaced_sensors, patch_assignment
 from maskvote.gateway.report_relay import RELAY_TABLES
 from maskvote.gateway.reporter import Reporter, Request
 from maskvote.gateway.revocations import REVOCATION_TABLE, RevocationStore
@@ -42,7 +42,8 @@ class GatewayNode:
     ) -> None:
         self._node_key, self._cloud_directory = node_key, CloudDirectory(config.cloud_addresses)
         self.host, self._config, self._anchor = host, config, anchor
-        self.index = parse_node_name(identity.name)[1]
+        self.index, self._generation = parse_node_name(identity.name)[1], identity.generation
+        self._needs_whole_assignment = False  # after a patch that did not fit
         storage.prepare_store(host, anchor)
         self._witness = Witness(host, anchor)
         self._held = HeldVersion(host, anchor)
@@ -219,6 +220,10 @@ class GatewayNode:
         if reason is not None:
             self.host.counters[f"rejected_{reason}"] += 1
             return
+        if update.assignment_patch is not None and update.assignment_digest != self._held.assignment_digest:
+            patched = patch_assignment(self._held.assignment, update, self._node_key, self._generation)
+            update, self._needs_whole_assignment = replace(update, assignment=patched), patched is None
+            self.host.counters["rejected_assignment_patch"] += patched is None
         if update.assignment is None and update.assignment_digest != self._held.assignment_digest:
             self.host.transport.disconnect(peer)  # The next session starts with this gateway's true digest.
             return
@@ -228,6 +233,7 @@ class GatewayNode:
             return
         previous_round, previous_digest = self._vote_log.round_number, self._held.assignment_digest
         if update.assignment is not None:
+            self._needs_whole_assignment = False
             assignment = decrypt_assignment(
                 update.assignment, self._node_key, self._held.assignment, self.host.get_random_bytes
             )
@@ -351,7 +357,7 @@ class GatewayNode:
         schedule = self.intake.schedule
         state = messages.GatewayState(
             self._held.key.round_number - 1,
-            self._held.assignment_digest,
+            b"" if self._needs_whole_assignment else self._held.assignment_digest,
             self._nonce,
             self.is_serving,
             self.intake.radio_meter.use,

@@ -1,12 +1,15 @@
 """Decrypts the pair keys of an assignment (protocol/sealed_keys.py)."""
 
+import hashlib
 from collections.abc import Callable
 
+import msgspec
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from maskvote.protocol.backhaul_messages import Assignment, DistrictAssignment, RevokedSensors
+from maskvote.protocol.backhaul_messages import Assignment, DistrictAssignment, RevokedSensors, RoundUpdate
+from maskvote.protocol.byte_patches import apply_patch
 from maskvote.protocol.sealed_keys import (
     KEY_GENERATION_COUNT,
     KEY_TYPE,
@@ -47,6 +50,19 @@ def decrypt_assignment(
         districts=districts,
         revoked=replace(assignment.revoked, pair_keys=decrypt_keys(assignment.revoked)),
     )
+
+
+def patch_assignment(
+    held: Assignment | None, update: RoundUpdate, node_key: Ed25519PrivateKey, generation: int
+) -> Assignment | None:
+    """Return the encrypted result of the update's patch, or None if `held` is not its base."""
+    if held is None or update.assignment_patch is None:
+        return None
+    encrypted = decrypt_assignment(held, node_key, None, bytes)  # The key stream is its own inverse.
+    data = apply_patch(msgspec.msgpack.encode((generation, encrypted)), update.assignment_patch)
+    if hashlib.sha256(data).digest() != update.assignment_digest:
+        return None
+    return msgspec.msgpack.decode(data, type=tuple[int, Assignment])[1]
 
 
 def list_replaced_sensors(held: Assignment | None, assignment: Assignment) -> set[int]:

@@ -4,6 +4,7 @@ from typing import Annotated, Any
 
 import msgspec
 
+from maskvote.protocol.byte_patches import Patch
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, Role
 from maskvote.protocol.log_messages import (
     NULL_BALLOT,
@@ -220,6 +221,7 @@ class RoundUpdate(Message, frozen=True, tag=52):
     Unless `base_number` is None, the version's levels are a level diff from that version's.
     `teacher` is None if the gateway holds it or needs none. Its levels are a level diff from the version's.
     `review_plans` has each district's plan for the review rounds, while those are still to come.
+    `assignment_patch` replaces `assignment`. Its base is the held (generation, Assignment) as MessagePack.
     """
 
     log_index: int
@@ -235,6 +237,7 @@ class RoundUpdate(Message, frozen=True, tag=52):
     kind: RoundKind = msgspec.field(default_factory=RoundKind)
     teacher: CertifiedTeacher | None = None
     review_plans: dict[int, CohortPlan] = {}
+    assignment_patch: Patch | None = None
 
 
 class RoundPreparation(Message, frozen=True, tag=53):

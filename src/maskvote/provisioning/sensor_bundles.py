@@ -2,7 +2,7 @@
 
 import io
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -69,7 +69,10 @@ def write_sensor_bundles(
         enrollment, key_set=topology.key_set, shared_clips=shared_clips or enrollment.shared_clips
     )
     write_enrollment(directory / ENROLLMENT_FILE_NAME, enrollment)
-    districts = [_format_district(topology, district, budget) for district in topology.districts]
+    districts = {
+        index: _format_district(topology, topology.districts[index], budget)
+        for index in set(sensors.districts)
+    }
     if len(sensors.names) <= MAX_SEPARATE_FILE_COUNT:
         files, index = _format_bundles(authority.fleet_secret, first_named_index, districts, sensors)
         for file_name, content in files:
@@ -99,7 +102,7 @@ def write_sensor_bundles(
 def _encode_bundles(
     fleet_secret: bytes,
     first_named_index: int | None,
-    districts: Sequence[_DistrictTexts],
+    districts: Mapping[int, _DistrictTexts],
     sensors: SensorColumns,
 ) -> tuple[Chunk, bytes]:
     files, index = _format_bundles(fleet_secret, first_named_index, districts, sensors)
@@ -109,7 +112,7 @@ def _encode_bundles(
 def _format_bundles(
     fleet_secret: bytes,
     first_named_index: int | None,
-    districts: Sequence[_DistrictTexts],
+    districts: Mapping[int, _DistrictTexts],
     sensors: SensorColumns,
 ) -> tuple[list[tuple[bytes, bytes]], bytes]:
     """Return (file name, TOML of a SensorConfig) for each sensor, and their index as CSV."""

@@ -4,13 +4,16 @@ from collections.abc import Collection, Sequence
 from string import digits
 
 
-def find_respelled_sensor(existing: Collection[str], added: Sequence[str]) -> tuple[str, str] | None:
+def find_respelled_sensor(
+    existing: Collection[str], added: Sequence[str], existing_lengths: Collection[int] = ()
+) -> tuple[str, str] | None:
     """Return a name of `added` that is another one with other leading zeros, and a description of that.
 
-    `existing` is case-folded. Only an ID's last number counts, unless it is a fraction or hexadecimal.
+    `existing` is case-folded, and its names have `existing_lengths`. Only an ID's last number counts, unless
+    it is a fraction or hexadecimal.
     """
     keys = set(map(str.casefold, added))
-    lengths = {*map(len, existing), *map(len, keys)}
+    lengths = {*existing_lengths, *map(len, keys)}
     for name in reversed(added) if len(lengths) > 1 else ():
         key = name.casefold()
         prefix = key.rstrip(digits)

@@ -32,6 +32,7 @@ RETRY_DELAY_S = 0.1
 MIN_STATUS_ANSWERS = 2
 # After this many passes over the nodes that reach only followers, a change asks one of them to take over.
 TAKEOVER_PASS_COUNT = 2
+LOOKUP_PATH = "/v1/sensor-lookup"  # a read, although its method is POST
 
 ViewT = TypeVar("ViewT")
 Query = Mapping[str, str | int | None]
@@ -99,9 +100,7 @@ class ApiClient:
             raise InputError(f"{self.config_file}: cannot load the key and certificates: {error}") from error
 
     def get_view(self, path: str, view_type: type[ViewT], query: Query | None = None) -> ViewT:
-        return msgspec.json.decode(
-            self._select_and_send(Request("GET", f"/v1/{path}", query)), type=view_type
-        )
+        return msgspec.json.decode(self.select_and_send(Request("GET", f"/v1/{path}", query)), type=view_type)
 
     def get_json(self, path: str, query: Query | None = None) -> Any:
         return self.get_view(path, object, query)
@@ -113,7 +112,7 @@ class ApiClient:
         command_id = command_id or uuid.uuid4().hex
         body = msgspec.json.encode(CommandRequest(command_id, command, reason, is_immediate))
         with advise_repetition(command_id):
-            reply = self._select_and_send(Request("POST", "/v1/commands", body=body))
+            reply = self.select_and_send(Request("POST", "/v1/commands", body=body))
         return msgspec.json.decode(reply, type=CommandResult)
 
     def get_status(self) -> Status:
@@ -174,7 +173,7 @@ class ApiClient:
             return None
         return msgspec.json.decode(reply, type=Status)
 
-    def _select_and_send(self, request: Request) -> bytes:
+    def select_and_send(self, request: Request) -> bytes:
         start_s = time.monotonic()
         self.select_node()
         return self.send_request(request, time.monotonic() - start_s)
@@ -287,7 +286,7 @@ def _are_only_followers_reachable(errors: list[UnavailableError]) -> bool:
 def _add_takeover(request: Request) -> Request:
     return (
         replace(request, query={**(request.query or {}), "take_over": 1})
-        if request.method == "POST"
+        if request.method == "POST" and request.path != LOOKUP_PATH
         else request
     )
 

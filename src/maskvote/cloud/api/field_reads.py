@@ -3,20 +3,29 @@
 import asyncio
 import math
 from collections.abc import Iterator
+from typing import TypeVar
 
+import numpy as np
 from aiohttp import web
+from msgspec.structs import replace
 
 from maskvote.cloud.api.authorization import authorize_request
 from maskvote.cloud.api.barrier import OPTIONAL_BARRIER_TIMEOUT_S, pass_read_barrier
+from maskvote.cloud.api.filters import parse_district
+from maskvote.cloud.api.paging import Page, parse_page_request
 from maskvote.cloud.api.parameters import MAX_ROW_COUNT, parse_limit
 from maskvote.cloud.commands.fleet import find_sensors, prepare_sensor_indexes
+from maskvote.cloud.commands.label_import import MAX_LABEL_COUNT
 from maskvote.cloud.field import alarm_queries, queries, views
 from maskvote.cloud.field.snapshot import FieldSnapshot
+from maskvote.cloud.field.tables import LABELS
 from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.errors import InputError
 
 GAUGE_LIFETIME_S = 10.0
 DERIVATION_TIMEOUT_S, DERIVATION_POLL_INTERVAL_S = 0.25, 0.005
+
+DistrictViewT = TypeVar("DistrictViewT", views.Evaluation, views.LabelProgress)
 
 
 class FieldReader:
@@ -36,23 +45,37 @@ class FieldReader:
         limit = parse_limit(request, MAX_ROW_COUNT)
         return await asyncio.to_thread(alarm_queries.list_alarm_events, snapshot, limit)
 
-    async def get_evaluation(self, _: web.Request) -> views.Evaluation:
-        return await asyncio.to_thread(queries.evaluate_release, await self._wait_for_snapshot())
+    async def get_evaluation(self, request: web.Request) -> Page[views.Evaluation]:
+        view = await asyncio.to_thread(queries.evaluate_release, await self._wait_for_snapshot())
+        return self._select_districts(request, view)
 
-    async def get_label_progress(self, _: web.Request) -> views.LabelProgress:
-        return await asyncio.to_thread(queries.count_labels, await self._wait_for_snapshot())
+    async def get_label_progress(self, request: web.Request) -> Page[views.LabelProgress]:
+        view = await asyncio.to_thread(queries.count_labels, await self._wait_for_snapshot())
+        return self._select_districts(request, view)
 
-    async def get_labels(self, request: web.Request) -> Iterator[views.LabelRow]:
+    def _select_districts(self, request: web.Request, view: DistrictViewT) -> Page[DistrictViewT]:
+        """The row `fleet` still covers all districts."""
+        district = parse_district(request, self._node.state.topology)
+        indexes = [index for index in range(len(view.districts)) if district in (None, index)]
+        rows, next_cursor = parse_page_request(request).select_first_rows(indexes)
+        return Page(replace(view, districts=[view.districts[index] for index in indexes[rows]]), next_cursor)
+
+    async def get_labels(self, request: web.Request) -> Page[Iterator[views.LabelRow]]:
         """Without `limit` the answer is complete. `first_sensor` omits the sensors enrolled before it."""
         if "sensor" in request.query and "first_sensor" in request.query:
             raise InputError("the parameters 'sensor' and 'first_sensor' exclude each other")
-        state, limit = self._node.state, parse_limit(request) if "limit" in request.query else None
+        state, page = self._node.state, parse_page_request(request, MAX_LABEL_COUNT)
         await prepare_sensor_indexes(state)
-        sensors = range(len(state.sensor_names))
+        is_selected = np.ones(state.next_fleet.sensor_count, np.bool_)
         if (name := request.query.get("sensor", request.query.get("first_sensor"))) is not None:
             index = int(find_sensors(state, [name])[0])
-            sensors = range(index, index + 1 if "sensor" in request.query else sensors.stop)
-        return await asyncio.to_thread(queries.list_labels, self.take_snapshot(), sensors, limit)
+            is_selected[:index], is_selected[index + 1 :] = False, "sensor" not in request.query
+        if (district := parse_district(request, state.topology)) is not None:
+            is_selected &= state.next_fleet.get_districts() == district
+        names, arguments = state.sensor_names, (is_selected, page.cursor or 0, page.limit + 1)
+        labels = await asyncio.to_thread(queries.select_labels, LABELS.read_rows(state), *arguments)
+        rows, next_cursor = page.select_first_rows(queries.compute_label_keys(labels))
+        return Page(queries.describe_labels(names, labels[rows]), next_cursor)
 
     def get_gauges(self) -> dict[str, float]:
         """The values may be one scrape old, so that no scrape waits for them."""

@@ -53,7 +53,7 @@ class PageRequest:
 
 def parse_page_request(request: web.Request, default_limit: int = MAX_ROW_COUNT) -> PageRequest:
     cursor = parse_integer(request, "cursor", 0, 0, MAX_CURSOR) if "cursor" in request.query else None
-    return PageRequest(parse_limit(request, default_limit), cursor)
+    return PageRequest(parse_limit(request) if "limit" in request.query else default_limit, cursor)
 
 
 def build_page_headers(request: web.Request, next_cursor: int | None) -> dict[str, str]:

@@ -2,8 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator
-from itertools import islice
+from collections.abc import AsyncIterator, Callable
 
 import numpy as np
 from msgspec.structs import replace
@@ -30,6 +29,12 @@ from maskvote.protocol.versions import Version
 MAX_VERSIONS_SINCE_ROUND = 100
 REPAIR_TIMEOUT_S, REPAIR_POLL_INTERVAL_S = 2.0, 0.05
 RELEASING_COMMANDS = ("rollback", "restore")
+
+RowFilter = Callable[[object], bool]
+
+
+def select_any_row(_: object) -> bool:
+    return True
 
 
 async def read_record(state: ClusterState, index: int) -> EntryRecord | None:
@@ -63,9 +68,12 @@ async def scan_versions(state: ClusterState, limit: int) -> AsyncIterator[tuple[
                 return
 
 
-async def list_versions(state: ClusterState, limit: int) -> list[views.VersionRow]:
-    """Return the latest `limit` versions, oldest first."""
+async def list_versions(
+    state: ClusterState, limit: int, is_selected: RowFilter = select_any_row
+) -> list[views.VersionRow]:
+    """Return the latest `limit` selected versions, oldest first."""
     rows: list[views.VersionRow] = []
+    retained_numbers: set[int] = set()
     deployments: dict[int, EntryRecord] = {}
     verdicts: dict[int, GateRecord] = {}
     pending, successor = {job.version_number for job in state.release_jobs}, None
@@ -83,20 +91,22 @@ async def list_versions(state: ClusterState, limit: int) -> list[views.VersionRo
                         row, note=_explain_missing_release(record, row.version in pending, successor)
                     )
                 successor = row
-            rows.append(row)
+            retained_numbers.add(row.version)
+            rows += filter(is_selected, [row])
             if len(rows) == limit:
                 break
     oldest_number = rows[-1].version if len(rows) == limit else 0
     by_number = {row.version: row for row in rows}
-    archive = islice(iterate_archived_versions(state.log.get_part_view().parts), limit)
-    async for item in iterate_in_slices(archive):
-        if (number := item.version.number) < oldest_number:
+    async for item in iterate_in_slices(iterate_archived_versions(state.log.get_part_view().parts)):
+        if (number := item.version.number) < oldest_number or len(by_number) == len(rows) + limit:
             break
         source, mask_hash = (
             "round" if item.is_round else "pending_change",
             compute_mask_hash(item.version.publication),
         )
-        by_number.setdefault(number, views.VersionRow(number, item.time_s, source, False, mask_hash))
+        row = views.VersionRow(number, item.time_s, source, False, mask_hash)
+        if number not in retained_numbers and is_selected(row):
+            by_number[number] = row
     deployed = None if state.release is None else by_number.get(state.release.number)
     if deployed and deployed.trusted_accuracy is None and (release := await evaluate_deployed_release(state)):
         by_number[deployed.version] = replace(deployed, trusted_accuracy=release.trusted_accuracy)
@@ -213,9 +223,13 @@ async def list_districts(state: ClusterState) -> list[views.DistrictRow]:
     ]
 
 
-async def find_suspects(state: ClusterState, limit: int | None) -> views.Suspects:
+async def find_suspects(
+    state: ClusterState, limit: int | None, district: int | None = None
+) -> views.Suspects:
     names, districts = state.sensor_names, state.topology.districts
     sensor_districts = state.next_fleet.get_active_districts().astype(np.int64)
+    if district is not None:
+        sensor_districts[sensor_districts != district] = -1
     rule = get_rule(state.parameters.settings)
     suspects = await asyncio.to_thread(rule.list_suspects, state.learning.rule_state, sensor_districts, limit)
     sensor_rows = [
@@ -239,10 +253,12 @@ async def find_suspects(state: ClusterState, limit: int | None) -> views.Suspect
     return views.Suspects(suspects.sensor_suspect_count, sensor_rows, district_rows, uncovered_rows)
 
 
-async def trace_votes(state: ClusterState, name: str, limit: int) -> views.SensorVotes:
-    """Return what became of a sensor's vote in each of the latest `limit` rounds, oldest first."""
+async def trace_votes(
+    state: ClusterState, name: str, limit: int, is_selected: RowFilter = select_any_row
+) -> views.SensorVotes:
+    """Return what became of a sensor's vote in each of the latest `limit` selected rounds, oldest first."""
     await prepare_sensor_indexes(state)
-    index, rows = int(find_sensors(state, [name])[0]), []
+    index, rows = int(find_sensors(state, [name])[0]), list[views.VoteRow]()
     outcomes: dict[int, str] = {}
     # An uncounted vote is recorded with or after its round, so any later entry that is gone may have held it.
     default_outcome, next_index = "none", state.log.commit_index + 1
@@ -259,7 +275,7 @@ async def trace_votes(state: ClusterState, name: str, limit: int) -> views.Senso
         if record.version is not None and record.version.number > 0:
             is_counted = record.round is not None and is_bit_set(record.round.counted, index)
             outcome = "counted" if is_counted else outcomes.get(record.version.number, default_outcome)
-            rows.append(views.VoteRow(record.version.number, outcome))
+            rows += filter(is_selected, [views.VoteRow(record.version.number, outcome)])
             if len(rows) == limit:
                 break
     fleet, rule = state.next_fleet, get_rule(state.parameters.settings)
@@ -273,30 +289,27 @@ async def trace_votes(state: ClusterState, name: str, limit: int) -> views.Senso
     )
 
 
-def list_sensors(state: ClusterState) -> views.SensorTable:
-    fleet = state.next_fleet
-    return views.SensorTable(
-        state.sensor_names,
-        fleet.get_districts().tolist(),
-        fleet.get_revoked().tolist(),
-        fleet.get_key_generations().tolist(),
-    )
-
-
 async def list_commands(
-    state: ClusterState, limit: int, command_id: str | None = None
+    state: ClusterState,
+    limit: int,
+    is_selected: RowFilter = select_any_row,
+    command_id: str | None = None,
+    last_index: int | None = None,
 ) -> list[views.AuditRow]:
-    """Return the latest `limit` lines of the audit trail, oldest first."""
-    rows = []
-    commands = [
-        item for item in get_operations(state).command_indexes.items() if command_id in (None, item[0])
-    ]
-    for key, index in commands[-limit:]:
-        record = await read_record(state, index)
+    """Return the latest `limit` selected lines of the audit trail up to entry `last_index`, oldest first."""
+    rows, indexes = list[views.AuditRow](), get_operations(state).command_indexes
+    command_ids = reversed(indexes) if command_id is None else indexes.keys() & {command_id}
+    async for key in iterate_in_slices(command_ids):
+        if len(rows) == limit:
+            break
+        if last_index is not None and indexes[key] > last_index:
+            continue
+        record = await read_record(state, index := indexes[key])
         if record is None:
-            rows.append(views.AuditRow(index, None, None, "", "damaged", {}, key))
+            rows += filter(is_selected, [views.AuditRow(index, None, None, "", "damaged", {}, key)])
         elif (command := record.command) is not None:
             fields = (command.operator, command.action, command.arguments, command.command_id)
-            rows.append(views.AuditRow(index, record.time_s, record.version_number, *fields))
-        await asyncio.sleep(0)
-    return rows
+            rows += filter(
+                is_selected, [views.AuditRow(index, record.time_s, record.version_number, *fields)]
+            )
+    return rows[::-1]

@@ -15,7 +15,8 @@ from maskvote.cloud.api.configuration import describe_configuration
 from maskvote.cloud.api.dashboard import downloads
 from maskvote.cloud.api.dashboard.page import PAGE_HEADERS, render_dashboard
 from maskvote.cloud.api.field_reads import FieldReader
-from maskvote.cloud.api.parameters import MAX_ROW_COUNT, parse_integer, parse_limit
+from maskvote.cloud.api.paging import Page, parse_page_request
+from maskvote.cloud.api.parameters import parse_integer
 from maskvote.cloud.api.registry_view import Registry
 from maskvote.cloud.api.status import build_gauges, build_status
 from maskvote.cloud.commands.apply import get_operations
@@ -143,38 +144,22 @@ class Reader:
         else:
             await require_read_barrier(self._node)
             await authorize_request(self._node, request, "read-only", is_current=True)
-            body = await asyncio.to_thread(downloads.encode_suspects, await self.get_suspects(request))
+            suspects = await queries.find_suspects(self._state, None)
+            body = await asyncio.to_thread(downloads.encode_suspects, suspects)
         return web.Response(body=body, headers=downloads.get_download_headers(name))
 
-    async def get_rounds(self, request: web.Request) -> object:
-        return await queries.list_versions(self._state, parse_limit(request))
-
-    async def get_districts(self, _: web.Request) -> object:
-        return await queries.list_districts(self._state)
-
-    async def get_suspects(self, request: web.Request) -> views.Suspects:
-        return await queries.find_suspects(self._state, parse_limit(request, MAX_ROW_COUNT))
-
-    async def get_votes(self, request: web.Request) -> object:
-        return await queries.trace_votes(self._state, request.query.get("sensor", ""), parse_limit(request))
-
-    async def get_sensors(self, _: web.Request) -> object:
-        return queries.list_sensors(self._state)
-
-    async def get_audit(self, request: web.Request) -> object:
-        return await queries.list_commands(self._state, parse_limit(request), request.query.get("command_id"))
-
-    async def get_operators(self, _: web.Request) -> object:
-        return list(get_operations(self._state).operators.values())
-
     async def get_key_requests(self, request: web.Request) -> object:
+        page = parse_page_request(request)
         if "gateway" not in request.query:
             topology = add_session_keys(self._state, self._node.get_peer_identity)
             is_unchanged = topology == self._state.topology
             requests = (
                 get_missing_keys(self._state) if is_unchanged else list_missing_keys(self._state, topology)
             )
-            return [*requests, *list_missing_report_keys(self._state)]  # The last one is sealed first.
+            requests = [*requests, *list_missing_report_keys(self._state)]  # The last one is sealed first.
+            keys = [item.gateway % (MAX_GATEWAY_COUNT + 1) for item in requests]  # The cloud's is -1.
+            rows, next_cursor = page.select_first_rows(keys)
+            return Page(requests[rows], next_cursor)
         gateway = parse_integer(request, "gateway", 0, 0, MAX_GATEWAY_COUNT)
         return get_required_keys(self._state)[gateway : gateway + 1]
 

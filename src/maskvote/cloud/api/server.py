@@ -1,7 +1,7 @@
 """The operator API's server: routes, authorization and error replies. See docs/reference/api.md."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
 from http import HTTPStatus
@@ -13,13 +13,15 @@ from maskvote.cloud.api import recovery, writes
 from maskvote.cloud.api.authorization import Access, ExpiredCredentialError, ForbiddenError, authorize_request
 from maskvote.cloud.api.barrier import require_read_barrier
 from maskvote.cloud.api.dashboard.page import compile_dashboard_templates
-from maskvote.cloud.api.paging import Page, build_page_headers
+from maskvote.cloud.api.lists import ListReader
+from maskvote.cloud.api.paging import PAGE_PARAMETERS, Page, build_page_headers
 from maskvote.cloud.api.parameters import check_parameters
 from maskvote.cloud.api.preparation import CommandPreparer
 from maskvote.cloud.api.reads import Reader, ReleasePendingError
 from maskvote.cloud.api.status import build_status
 from maskvote.cloud.api.streaming import create_json_response
 from maskvote.cloud.api.views import ErrorReply
+from maskvote.cloud.commands.fleet import prepare_sensor_indexes
 from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.cloud.state.operators import Operator
 from maskvote.consensus.storage import DamagedEntryError
@@ -60,30 +62,31 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
     def write(path: str, handler: Handler, *parameters: str, needs_catch_up: bool = True) -> Route:
         return Route("POST", path, handler, "administrator", needs_catch_up, parameters)
 
-    preparer = CommandPreparer(node.state, node.anchor)
+    preparer, lists = CommandPreparer(node.state, node.anchor), ListReader(node.state)
     return [
         read("/dashboard", reader.get_dashboard, "download", access="status", needs_catch_up=False),
         read("/v1/overview", reader.get_overview, access="status", needs_catch_up=False),
         read("/v1/status", reader.get_status, "confirm", access="status", needs_catch_up=False),
         read("/v1/local-status", reader.get_local_status, access="cloud", needs_catch_up=False),
-        read("/v1/rounds", reader.get_rounds, "limit"),
-        read("/v1/districts", reader.get_districts),
-        read("/v1/suspects", reader.get_suspects, "limit"),
-        read("/v1/votes", reader.get_votes, "sensor", "limit"),
-        read("/v1/sensors", reader.get_sensors),
-        read("/v1/audit", reader.get_audit, "command_id", "limit"),
-        read("/v1/operators", reader.get_operators),
+        read("/v1/rounds", lists.get_rounds, "source", *PAGE_PARAMETERS),
+        read("/v1/districts", lists.get_districts, "district", "gateway", *PAGE_PARAMETERS),
+        read("/v1/suspects", lists.get_suspects, "district", *PAGE_PARAMETERS),
+        read("/v1/votes", lists.get_votes, "sensor", "outcome", *PAGE_PARAMETERS),
+        read("/v1/sensors", lists.get_sensors, "sensor", "district", "revoked", *PAGE_PARAMETERS),
+        Route("POST", "/v1/sensor-lookup", lambda request, _: lists.look_up_sensors(request)),
+        read("/v1/audit", lists.get_audit, "command_id", "operator", "action", *PAGE_PARAMETERS),
+        read("/v1/operators", lists.get_operators, "role", *PAGE_PARAMETERS),
         read("/v1/registry", reader.get_registry),
         read("/v1/configuration", reader.get_configuration),
         read("/v1/shared-clips", reader.get_shared_clips),
         read("/v1/alarms", reader.field.get_alarms, "limit", needs_catch_up=False),
         read("/v1/alarm-events", reader.field.get_alarm_events, "limit", needs_catch_up=False),
-        read("/v1/evaluation", reader.field.get_evaluation),
-        read("/v1/labels", reader.field.get_labels, "sensor", "first_sensor", "limit"),
-        read("/v1/label-progress", reader.field.get_label_progress),
+        read("/v1/evaluation", reader.field.get_evaluation, "district", *PAGE_PARAMETERS),
+        read("/v1/labels", reader.field.get_labels, "sensor", "first_sensor", "district", *PAGE_PARAMETERS),
+        read("/v1/label-progress", reader.field.get_label_progress, "district", *PAGE_PARAMETERS),
         read("/v1/model", reader.get_model, "version"),
         read("/v1/backup", partial(recovery.get_backup, node), access="administrator"),
-        read("/v1/pair-keys", reader.get_key_requests, "gateway"),
+        read("/v1/pair-keys", reader.get_key_requests, "gateway", *PAGE_PARAMETERS),
         write("/v1/pair-keys", partial(writes.add_pair_keys, node), "take_over"),
         write("/v1/commands", partial(writes.run_command, node, preparer), "take_over"),
         write("/v1/bootstrap", partial(recovery.bootstrap_log, node), "take_over", needs_catch_up=False),
@@ -138,6 +141,13 @@ async def handle_request(node: CloudNode, reader: Reader, route: Route, request:
     return response
 
 
+async def _index_names_in_background(node: CloudNode, _: web.Application) -> AsyncIterator[None]:
+    """The first command after a start or a failover would otherwise wait a second per million sensors."""
+    task = asyncio.create_task(prepare_sensor_indexes(node.state))
+    yield
+    task.cancel()
+
+
 async def start_api(node: CloudNode, config: CloudConfig) -> list[web.AppRunner]:
     """Start the API, and the metrics server if `metrics_bind_address` is set."""
     compile_dashboard_templates()
@@ -146,6 +156,7 @@ async def start_api(node: CloudNode, config: CloudConfig) -> list[web.AppRunner]
     reader, application = Reader(node, client_context), web.Application()
     for route in list_routes(node, reader):
         application.router.add_route(route.method, route.path, partial(handle_request, node, reader, route))
+    application.cleanup_ctx.append(partial(_index_names_in_background, node))
     context = create_tls_context(config, is_server=True)
     runners = [await serve_application(application, config.api_bind_address, "api_bind_address", context)]
     if config.metrics_bind_address is not None:

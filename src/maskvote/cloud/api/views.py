@@ -1,6 +1,6 @@
 """The JSON replies of the operator API. Accuracies are in percent; shares and trust are from 0 to 1."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -219,12 +219,20 @@ class SensorVotes(msgspec.Struct, frozen=True):
 
 
 class SensorTable(msgspec.Struct, frozen=True):
-    """One element per sensor, by index, after all committed commands."""
+    """One element per sensor, after all committed commands. `indexes` ascend."""
 
     names: list[str]
     districts: list[int]
     revoked: list[bool]
     key_generations: list[int]
+    indexes: list[int] = []
+
+
+class SensorLookup(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A request for the SensorTable of these sensors. It omits those that are not enrolled."""
+
+    names: list[str] = []
+    indexes: list[Annotated[int, msgspec.Meta(ge=0, lt=2**31)]] = []
 
 
 class AuditRow(msgspec.Struct, frozen=True):

@@ -1,8 +1,8 @@
 """The commands that change the sensors. Each returns the next fleet, and any other parts that it changes."""
 
 import asyncio
-from collections.abc import Iterator, Sequence
-from itertools import count, islice
+import math
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
@@ -13,6 +13,7 @@ from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.enrollments import ENROLLMENTS_PART, MAX_ENROLLMENT_COUNT, build_enrollment
 from maskvote.cloud.state.revocation_list import INHERITED_PART, get_enrollments, get_inherited_revocations
+from maskvote.cloud.state.sensor_names import SENSOR_NAMES_PART
 from maskvote.errors import InputError
 from maskvote.protocol.cohorts import create_planner
 from maskvote.protocol.registry import Fleet, Topology
@@ -23,29 +24,20 @@ NAMES_PER_STEP = 20_000
 
 
 def get_sensor_indexes(state: ClusterState) -> dict[str, int]:
-    """Return the index of each sensor by its case-folded name."""
-    indexes, pending = _get_partial_indexes(state)
-    indexes.update(pending)
-    return indexes
+    """Return the index of each sensor by its case-folded name. Later enrollments extend the result."""
+    index = state.name_table.index
+    index.add_names()
+    return index.indexes
 
 
 async def prepare_sensor_indexes(state: ClusterState) -> None:
     """Build the indexes in steps: 2,000,000 names at once block the event loop beyond an election timeout."""
-    indexes, pending = _get_partial_indexes(state)
-    while batch := list(islice(pending, NAMES_PER_STEP)):
-        indexes.update(batch)
+    while state.name_table.index.add_names(NAMES_PER_STEP):
         await asyncio.sleep(0)
 
 
-def _get_partial_indexes(state: ClusterState) -> tuple[dict[str, int], Iterator[tuple[str, int]]]:
-    """Return the indexes that are built so far, and the remaining items."""
-    return state.compute_cached(
-        "sensor_indexes", ["sensor_names"], lambda: ({}, zip(map(str.casefold, state.sensor_names), count()))
-    )
-
-
 def find_sensors(state: ClusterState, names: Sequence[str]) -> NDArray[np.int64]:
-    return find_indexes(get_sensor_indexes(state), names, "sensor")
+    return find_indexes(get_sensor_indexes(state), names, "sensor", len(state.sensor_names))
 
 
 def enroll_sensors(state: ClusterState, command: commands.EnrollSensors) -> dict[str, object]:
@@ -63,13 +55,13 @@ def enroll_sensors(state: ClusterState, command: commands.EnrollSensors) -> dict
     inherited = get_inherited_revocations(state)
     enrollment = build_enrollment(fleet.sensor_count, command.sensors)
     # A restore applies `nodes revoke` before the enrollments that preceded it are repeated.
-    is_repeated = enrollment in inherited.enrollments
-    if not is_repeated and (respelled := find_respelled_sensor(known, command.sensors)):
+    is_repeated, lengths = enrollment in inherited.enrollments, state.name_table.index.lengths
+    if not is_repeated and (respelled := find_respelled_sensor(known, command.sensors, lengths)):
         raise InputError(f"sensor {respelled[0]!r} {respelled[1]}")
     topology = assign_districts(
         state.topology, command.new_districts, may_reassign=False, may_name_revoked=is_repeated
     )
-    districts = _find_districts(topology, command.districts).astype("<i4")
+    districts = find_districts(topology, command.districts).astype("<i4")
     revoked, generations = inherited.build_sensor_keys(fleet.sensor_count, command.sensors)
     first_enrollment, *later_enrollments = *get_enrollments(state), enrollment
     next_fleet = Fleet(
@@ -81,7 +73,7 @@ def enroll_sensors(state: ClusterState, command: commands.EnrollSensors) -> dict
     )
     parts: dict[str, object] = {
         "next_fleet": next_fleet,
-        "sensor_names": state.sensor_names + command.sensors,
+        SENSOR_NAMES_PART: state.name_table.encode_extension(command.sensors),
         # The first one marks where the sensors of `init` end.
         ENROLLMENTS_PART: [first_enrollment, *later_enrollments[-MAX_ENROLLMENT_COUNT:]],
     }
@@ -107,7 +99,7 @@ def set_revoked(state: ClusterState, names: Sequence[str], is_revoked: bool) -> 
 
 def move_sensors(state: ClusterState, command: commands.MoveSensors) -> dict[str, object]:
     districts = state.next_fleet.get_districts().copy()
-    districts[find_sensors(state, command.sensors)] = _find_districts(state.topology, [command.district])[0]
+    districts[find_sensors(state, command.sensors)] = find_districts(state.topology, [command.district])[0]
     return _replace_fields(state.next_fleet, districts=districts.tobytes())
 
 
@@ -136,14 +128,17 @@ def _replace_fields(fleet: Fleet, **fields: bytes) -> dict[str, object]:
     return {"next_fleet": msgspec.structs.replace(fleet, epoch=fleet.epoch + 1, **fields)}
 
 
-def _find_districts(topology: Topology, names: Sequence[str]) -> NDArray[np.int64]:
+def find_districts(topology: Topology, names: Sequence[str]) -> NDArray[np.int64]:
     indexes = {district.name.casefold(): index for index, district in enumerate(topology.districts)}
     return find_indexes(indexes, names, "district")
 
 
-def find_indexes(indexes: dict[str, int], names: Sequence[str], noun: str) -> NDArray[np.int64]:
+def find_indexes(
+    indexes: dict[str, int], names: Sequence[str], noun: str, count: float = math.inf
+) -> NDArray[np.int64]:
+    """An index from `count` on is that of a later enrollment."""
     found = np.array([indexes.get(name.casefold(), -1) for name in names], np.int64)
-    if len(missing := np.flatnonzero(found < 0)):
+    if len(missing := np.flatnonzero((found < 0) | (found >= count))):
         others = f" (nor are {len(missing) - 1} more names)" if len(missing) > 1 else ""
         raise InputError(f"{noun} {names[missing[0]]!r} is not in the registry{others}")
     return found

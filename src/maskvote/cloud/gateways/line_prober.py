@@ -66,7 +66,9 @@ class LineProber:
         update = session.last_update
         assert update is not None
         level_size_bytes = 0 if update.base_number is None else len(self._state.version.publication.levels)
-        encoded = msgspec.msgpack.encode(msgspec.structs.replace(update, assignment=None, release=None))
+        encoded = msgspec.msgpack.encode(
+            msgspec.structs.replace(update, assignment=None, assignment_patch=None, release=None)
+        )
         return len(encoded) + level_size_bytes
 
     def _send_probe(self, session: GatewaySession, size_bytes: int) -> None:

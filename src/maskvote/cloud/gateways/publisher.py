@@ -12,13 +12,11 @@ from maskvote.cloud.gateways.counted_votes import get_counted_votes, split_count
 from maskvote.cloud.gateways.fan_out import FanOut
 from maskvote.cloud.gateways.gateway_session import Backhaul, GatewaySession, ReleaseView, measure_backhaul
 from maskvote.cloud.gateways.round_deadline import Deadline, read_deadline
-from maskvote.cloud.state.assignments import (
-    build_assignment,
+from maskvote.cloud.state.assignment_cache import (
     count_affordable_gateways,
-    get_assignment_digest,
-    get_district_gateways,
-    list_gateway_districts,
+    get_encoded_assignment,
 )
+from maskvote.cloud.state.assignments import get_district_gateways, list_gateway_districts
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.invitations import (
     get_district_cohorts,
@@ -45,10 +43,11 @@ from maskvote.runtime.allocator import reserve_memory
 from maskvote.runtime.host import Host, Timer
 from maskvote.training.vote import get_layout
 
-UPDATE_PARTS = (PAIR_KEYS_PART, "version", "topology", "parameters")
+UPDATE_PARTS = (PAIR_KEYS_PART, "version", "topology", "parameters")  # The keys must come first.
 PLAN_PARTS = ("version", "learning", "trusted", "parameters")
 # The preparation waits until the version has reached the gateways, which is the latency that counts.
 PREPARATION_DELAY_S = 0.2
+FOLLOWER_ENCODING_DELAY_S = 0.5  # It first relays the version to the gateways.
 MEASUREMENT_BATCH_SIZE, MEASUREMENT_INTERVAL_S = 8, 0.01
 # A gateway's deadline is late by its update's transfer time, so a slower update is followed by the schedule.
 MAX_DEADLINE_ERROR_S = 5.0
@@ -150,6 +149,7 @@ class Publisher:
         self._measured_version: int | None = None
         self._published_release: ReleaseView | None = None
         self._preparation_timer: Timer | None = None
+        self._encoding_timer: Timer | None = None
 
     def is_published(self) -> bool:
         return self._published is not None
@@ -189,11 +189,13 @@ class Publisher:
         if precompute_round(self._state):
             get_district_cohorts(self._state)
             for gateway, session in self.sessions.items():
-                get_assignment_digest(self._state, gateway, session.generation)
+                get_encoded_assignment(self._state, gateway, session.generation)
 
     def handle_state(self, gateway: int, state: GatewayState) -> None:
         session, was_available = self.sessions[gateway], self.is_available(gateway)
         was_responsive = self.is_responsive(gateway)
+        if session.state is None:
+            self._schedule_encoding()
         session.state, session.deadline = state, read_deadline(self._host, state.schedule)
         has_confirmed = not was_responsive and self.is_responsive(gateway)
         if session.update_sent_s is not None and self.is_responsive(gateway) and state.nonce is None:
@@ -216,6 +218,7 @@ class Publisher:
         """Call after each commit, certificate or change of leadership."""
         if not self._state.log.is_leader:
             self._forget_sent_state()
+            self._schedule_encoding()
             return
         is_publishable = self._certifier.certified is not None
         published = self._state.get_part_hashes(UPDATE_PARTS) if is_publishable else None
@@ -356,6 +359,7 @@ class Publisher:
                     session.is_confirming = True
                     state.log.confirm_leadership(partial(self._handle_confirmation, gateway, session))
                 continue
+            self._skip_other_gateways_keys(gateway, session)
             sent = session.sent_update, session.sent_release
             if is_measurement or sent != (self._published, self._published_release):
                 is_whole = is_measurement or session.state.nonce is not None
@@ -363,6 +367,35 @@ class Publisher:
                 self._send_update(gateway, session.state, update, is_redundant)
             if not is_measurement and self.is_available(gateway):
                 self._on_available(gateway)
+
+    def _skip_other_gateways_keys(self, gateway: int, session: GatewaySession) -> None:
+        """Count the published state as sent, if it differs only in keys that are not in the assignment."""
+        sent, published = session.sent_update, self._published
+        if sent is None or published is None or sent[0] == published[0] or sent[1:] != published[1:]:
+            return
+        if (
+            get_encoded_assignment(self._state, gateway, session.generation).digest
+            == session.assignment_digest
+        ):
+            session.sent_update = published
+            if session.sent_preparation == sent:
+                session.sent_preparation = published
+
+    def _schedule_encoding(self) -> None:
+        """A follower encodes the assignments too, so that it can send patches as soon as it leads."""
+        if self._encoding_timer is None:
+            self._encoding_timer = self._host.clock.call_later(
+                FOLLOWER_ENCODING_DELAY_S, self._encode_assignments
+            )
+
+    def _encode_assignments(self) -> None:
+        state, self._encoding_timer = self._state, None
+        if state.log.is_caught_up and not state.log.is_leader:
+            nodes = [(gateway, session.generation) for gateway, session in self.sessions.items()]
+            for node in nodes[: (count := count_affordable_gateways(state, nodes))]:
+                get_encoded_assignment(state, *node)
+            if count < len(nodes):
+                self._encoding_timer = self._host.clock.call_later(0, self._encode_assignments)
 
     def _shorten_update(self, update: RoundUpdate, base_number: int) -> RoundUpdate:
         if (diff := get_level_diff(self._state, base_number)) is None:
@@ -372,10 +405,10 @@ class Publisher:
     def _send_update(self, gateway: int, held: GatewayState, shared: RoundUpdate, is_redundant: bool) -> None:
         """Send `shared` with the gateway's own fields."""
         session, state = self.sessions[gateway], self._state
-        digest, assignment = get_assignment_digest(state, gateway, session.generation), None
-        districts = list_gateway_districts(state, gateway)
-        if digest != session.assignment_digest:
-            assignment = build_assignment(state, gateway, session.generation)
+        encoded = get_encoded_assignment(state, gateway, session.generation)
+        digest, districts = encoded.digest, list_gateway_districts(state, gateway)
+        is_reassigned = digest != session.assignment_digest
+        patch = encoded.patches.get(session.assignment_digest or b"") if is_reassigned else None
         release, nonce = self._certifier.certified_release, held.nonce
         known_round = held.version_number if nonce is None else 0
         cohorts, review_plans = get_district_cohorts(state), get_district_review_plans(state)
@@ -385,14 +418,15 @@ class Publisher:
             nonce=nonce,
             cohorts={index: cohorts[index] for index in districts},
             assignment_digest=digest,
-            assignment=assignment,
+            assignment=encoded.decode_assignment() if is_reassigned and patch is None else None,
+            assignment_patch=patch,
             counted_votes=get_counted_votes(state, gateway, known_round),
             release=None if held.release_key == get_release_key(release) else release,
             teacher=None if held.review_keys.teacher == teacher_key else self._get_shortened_teacher(),
             review_plans={index: review_plans[index] for index in districts if index < len(review_plans)},
         )
         # Only a new version for a gateway with no other update in transit may take another path.
-        is_independent = nonce is None and assignment is None and session.update_sent_s is None
+        is_independent = nonce is None and not is_reassigned and session.update_sent_s is None
         if is_independent and not self.is_responsive(gateway):
             self._fan_out.send_request(session.name, update, is_redundant)
         else:

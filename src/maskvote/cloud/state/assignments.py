@@ -1,20 +1,33 @@
 """Derives from the registry what each gateway is given: its districts, partners and sensor keys."""
 
-import hashlib
 from collections.abc import Sequence
+from typing import NamedTuple
 
-import msgspec
 import numpy as np
 
 from maskvote.cloud.state.cluster_state import ClusterState
-from maskvote.cloud.state.pair_keys import PAIR_KEYS_PART, get_sealed_keys
+from maskvote.cloud.state.district_sensors import DistrictSensors
+from maskvote.cloud.state.pair_keys import get_sealed_keys
 from maskvote.protocol.backhaul_messages import Assignment, DistrictAssignment, RevokedSensors
-from maskvote.protocol.sealed_keys import SealedKeys, compute_key_ids
-from maskvote.training.cohort import STRATUM_COUNT
+from maskvote.protocol.registry import District, NodeRecord
+from maskvote.protocol.sealed_keys import KEY_GENERATION_COUNT, KEY_ID_TYPE, SealedKeys
 
-ASSIGNMENT_PARTS = (PAIR_KEYS_PART, "parameters", "topology", "fleet")
-# A step takes about 15 ms. An assignment's fixed cost equals that of this many sensors.
-ASSIGNED_SENSORS_PER_STEP, ASSIGNMENT_OVERHEAD_SENSORS = 60_000, 1500
+
+class DistrictInputs(NamedTuple):
+    district_index: int
+    district: District
+    partner: NodeRecord | None
+    sensors: DistrictSensors
+
+
+class AssignmentInputs(NamedTuple):
+    """Equal inputs give the same assignment. Comparing them takes no pass over the sensors' columns."""
+
+    districts: list[DistrictInputs]
+    parameters_hash: bytes
+    clouds: tuple[NodeRecord, ...]
+    incarnation_counter: int
+    keys: SealedKeys
 
 
 def list_gateway_districts(state: ClusterState, gateway: int) -> list[int]:
@@ -62,77 +75,52 @@ def list_idle_gateways(state: ClusterState) -> list[int]:
     return [index for index in sorted(get_spare_gateways(state)) if not list_gateway_districts(state, index)]
 
 
-def count_affordable_gateways(state: ClusterState, nodes: Sequence[tuple[int, int]]) -> int:
-    """Return how many of `nodes`, each (gateway, generation), can get their assignments in one step."""
-    cache, sensor_count = _get_cached_assignments(state), 0
-    for count, (gateway, generation) in enumerate(nodes):
-        if sensor_count > ASSIGNED_SENSORS_PER_STEP:
-            return count
-        if (gateway, generation) not in cache:
-            rosters = (state.rosters[index] for index in list_gateway_districts(state, gateway))
-            sensor_count += ASSIGNMENT_OVERHEAD_SENSORS + sum(map(len, rosters))
-    return len(nodes)
-
-
-def _get_cached_assignments(state: ClusterState) -> dict[tuple[int, int], Assignment]:
-    return state.compute_cached("assignments", ASSIGNMENT_PARTS, dict)
-
-
-def get_assignment_digest(state: ClusterState, gateway: int, generation: int) -> bytes:
-    """Return a hash of the assignment, so that an unchanged one is not sent again."""
-    digests: dict[tuple[int, int], bytes] = state.compute_cached("assignment_digests", ASSIGNMENT_PARTS, dict)
-    if (gateway, generation) not in digests:
-        content = (generation, build_assignment(state, gateway, generation))
-        digests[gateway, generation] = hashlib.sha256(msgspec.msgpack.encode(content)).digest()
-    return digests[gateway, generation]
-
-
-def build_assignment(state: ClusterState, gateway: int, generation: int) -> Assignment:
-    cache = _get_cached_assignments(state)
-    if (gateway, generation) not in cache:
-        cache[gateway, generation] = _derive_assignment(state, gateway, generation)
-    return cache[gateway, generation]
-
-
-def _derive_assignment(state: ClusterState, gateway: int, generation: int) -> Assignment:
-    keys = get_sealed_keys(state, gateway, generation)
-    topology, districts = state.topology, []
+def get_assignment_inputs(state: ClusterState, gateway: int, generation: int) -> AssignmentInputs:
+    topology, sensors, districts = state.topology, state.split_fleet("fleet"), []
     for index in list_gateway_districts(state, gateway):
-        district, roster = topology.districts[index], state.rosters[index]
-        partners = [topology.gateways[member] for member in district.get_gateways() if member != gateway]
-        key_generations = state.fleet.get_key_generations()[roster]
-        pair_keys = keys.select_keys(compute_key_ids(roster, key_generations))
-        partner = partners[0] if partners else None
-        strata = (state.sensor_cells[roster] % STRATUM_COUNT).astype("u1").tobytes().rstrip(b"\0")
+        district = topology.districts[index]
+        partners = (topology.gateways[member] for member in district.get_gateways() if member != gateway)
+        districts.append(DistrictInputs(index, district, next(partners, None), sensors[index]))
+    return AssignmentInputs(
+        districts,
+        state.log.get_part_hash("parameters"),
+        topology.clouds,
+        state.log.incarnation_counter,
+        get_sealed_keys(state, gateway, generation),
+    )
+
+
+def build_assignment(state: ClusterState, inputs: AssignmentInputs) -> Assignment:
+    districts, revoked_ids = [], [np.empty(0, KEY_ID_TYPE)]
+    for index, district, partner, sensors in inputs.districts:
+        key_ids, is_active = sensors.compute_key_ids(), ~sensors.is_revoked
+        revoked_ids.append(key_ids[sensors.is_revoked])
         districts.append(
             DistrictAssignment(
                 index,
                 district,
                 partner,
-                roster.astype("<u4").tobytes(),
-                pair_keys,
-                strata,
-                key_generations=key_generations.tobytes(),
+                sensors.roster.astype("<u4").tobytes(),
+                inputs.keys.select_keys(key_ids[is_active]),
+                sensors.strata[is_active].tobytes().rstrip(b"\0"),
+                key_generations=sensors.key_generations[is_active].tobytes(),
             )
         )
+    key_ids = np.sort(np.concatenate(revoked_ids))
+    indexes, generations = np.divmod(key_ids, KEY_GENERATION_COUNT)
     return Assignment(
         state.parameters,
-        topology.clouds,
+        inputs.clouds,
         districts,
         _get_genesis_levels(state),
-        sealed_secret=keys.sealed_secret,
-        revoked=_select_revoked(state, keys),
-        incarnation_counter=state.log.incarnation_counter,
+        sealed_secret=inputs.keys.sealed_secret,
+        revoked=RevokedSensors(
+            indexes.astype("<u4").tobytes(),
+            generations.astype("<u2").tobytes(),
+            inputs.keys.select_keys(key_ids),
+        ),
+        incarnation_counter=inputs.incarnation_counter,
     )
-
-
-def _select_revoked(state: ClusterState, keys: SealedKeys) -> RevokedSensors:
-    fleet = state.fleet
-    revoked = state.compute_cached("revoked_sensors", ["fleet"], lambda: np.flatnonzero(fleet.get_revoked()))
-    indexes = revoked[np.isin(fleet.get_districts()[revoked], list_gateway_districts(state, keys.gateway))]
-    generations = fleet.get_key_generations()[indexes]
-    pair_keys = keys.select_keys(compute_key_ids(indexes, generations))
-    return RevokedSensors(indexes.astype("<u4").tobytes(), generations.tobytes(), pair_keys)
 
 
 def _get_genesis_levels(state: ClusterState) -> bytes:

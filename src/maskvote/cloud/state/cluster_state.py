@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any, TypeVar, cast
+from typing import Any, Literal, TypeVar, cast
 
 import msgspec
 import numpy as np
@@ -19,6 +19,7 @@ from maskvote.cloud.state.cohort_parts import (
     find_announced_cohort,
     plan_cohort_parts,
 )
+from maskvote.cloud.state.district_sensors import DistrictSensors, FleetSplitter
 from maskvote.cloud.state.enrollments import ENROLLMENTS_PART
 from maskvote.cloud.state.migration import FORMATS_PART, PART_FORMATS, encode_part
 from maskvote.cloud.state.release_state import ReleaseJob, Releases
@@ -30,6 +31,7 @@ from maskvote.cloud.state.review_state import (
     fit_round_counts,
     is_schedule_start,
 )
+from maskvote.cloud.state.sensor_names import SENSOR_NAMES_PART, NameTable
 from maskvote.cloud.state.version_lookup import CompactedVersionError, read_version_entry
 from maskvote.consensus.log import QuorumLog
 from maskvote.consensus.storage import DamagedEntryError
@@ -115,6 +117,8 @@ class ClusterState:
         self.log = log
         self._cache: dict[str, tuple[tuple[bytes, ...], Any]] = {}
         self._checked_indexes: dict[str, int] = {}
+        self._splitter = FleetSplitter()
+        self._results: dict[tuple[object, int], tuple[object, object]] = {}
 
     @property
     def parameters(self) -> ClusterParameters:
@@ -151,7 +155,15 @@ class ClusterState:
 
     @property
     def sensor_names(self) -> list[str]:
-        return self.read_part("sensor_names", list[str])
+        return self.name_table.names
+
+    @property
+    def name_table(self) -> NameTable:
+        def decode_table() -> NameTable:
+            _, previous = self._cache.get("name_table", (None, None))
+            return NameTable(self.log.get_part(SENSOR_NAMES_PART), previous)
+
+        return self.compute_cached("name_table", [SENSOR_NAMES_PART], decode_table)
 
     @property
     def version(self) -> Version:
@@ -222,13 +234,22 @@ class ClusterState:
     def rosters(self) -> list[NDArray[np.int64]]:
         """The open round's sensor indexes, by district."""
         return self.compute_cached(
-            "rosters", ["fleet", "topology"], lambda: self.fleet.build_rosters(len(self.topology.districts))
+            "rosters",
+            ["fleet", "topology"],
+            lambda: [sensors.roster for sensors in self.split_fleet("fleet")],
         )
+
+    def split_fleet(self, part_name: Literal["fleet", "next_fleet"]) -> list[DistrictSensors]:
+        def split_part() -> list[DistrictSensors]:
+            fleet = self.read_part(part_name, Fleet)
+            return self._splitter.split_fleet(fleet, len(self.topology.districts))
+
+        return self.compute_cached(f"{part_name}_by_district", [part_name, "topology"], split_part)
 
     def copy_with_log(self, log: QuorumLog) -> "ClusterState":
         """Return a view of `log` that starts with this one's cached values, and adds none to it."""
         state = ClusterState(log)
-        state._cache = dict(self._cache)
+        state._cache, state._splitter, state._results = dict(self._cache), self._splitter, self._results
         return state
 
     def read_part(self, name: str, part_type: type[T]) -> T:
@@ -247,6 +268,13 @@ class ClusterState:
                 self._cache[name] = hashes, compute()
             self._checked_indexes[name] = index
         return cast(T, self._cache[name][1])
+
+    def compute_memoized(self, compute: Callable[..., T], key: int, *arguments: object) -> T:
+        """Return the pure `compute(key, *arguments)`, and keep the last result for each `key`."""
+        last = self._results.get((compute, key))
+        result = last[1] if last is not None and last[0] == arguments else compute(key, *arguments)
+        self._results[compute, key] = arguments, result  # Equal arguments may belong to a replaced part.
+        return cast(T, result)
 
     def get_record(self, index: int) -> EntryRecord | None:
         record = self.log.get_record(index)
@@ -503,7 +531,7 @@ def build_genesis_content(
         "topology": topology,
         "fleet": fleet,
         "next_fleet": fleet,
-        "sensor_names": list(sensor_names),
+        SENSOR_NAMES_PART: list(sensor_names),
         ENROLLMENTS_PART: [],
         "version": version,
         "learning": learning,

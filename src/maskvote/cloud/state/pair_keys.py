@@ -1,17 +1,18 @@
 """The part of the state that holds each gateway's sealed pair keys. A cloud node cannot read them."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
 import numpy as np
 
 from maskvote.cloud.state.cluster_state import Change, ClusterState
 from maskvote.cloud.state.commands import EnrollNode
+from maskvote.cloud.state.district_sensors import DistrictSensors, FleetSplitter
 from maskvote.cloud.state.report_keys import REPORT_KEYS_PART, add_report_keys, get_report_key_table
 from maskvote.errors import InputError
 from maskvote.protocol.keys import Identity, get_gateway_name
 from maskvote.protocol.registry import Fleet, Topology
-from maskvote.protocol.sealed_keys import CLOUD_RECIPIENT, KEY_ID_TYPE, KEY_TYPE, SealedKeys, compute_key_ids
+from maskvote.protocol.sealed_keys import CLOUD_RECIPIENT, KEY_ID_TYPE, KEY_TYPE, SealedKeys
 
 PAIR_KEYS_PART = "pair_keys"
 
@@ -32,42 +33,58 @@ def get_sealed_keys(state: ClusterState, gateway: int, generation: int) -> Seale
 
 def list_key_requests(topology: Topology, fleets: Sequence[Fleet]) -> list[SealedKeys]:
     """Return the keys that each gateway needs. Revoked sensors count, since reinstating one adds no key."""
-    key_ids = [[np.empty(0, KEY_ID_TYPE)] for _ in topology.gateways]
-    for fleet in dict.fromkeys(fleets):
-        order = np.argsort(fleet.get_districts(), kind="stable")
-        bounds = np.searchsorted(fleet.get_districts()[order], np.arange(1, len(topology.districts)))
-        groups = np.split(compute_key_ids(order, fleet.get_key_generations()[order]), bounds)
-        for district, group in zip(topology.districts, groups, strict=True):
+    tables = [FleetSplitter().split_fleet(fleet, len(topology.districts)) for fleet in fleets]
+    return [
+        _build_key_request(gateway, topology.gateways[gateway].generation, groups)
+        for gateway, groups in enumerate(_group_by_gateway(topology, tables))
+    ]
+
+
+def _group_by_gateway(
+    topology: Topology, tables: Iterable[list[DistrictSensors]]
+) -> list[set[DistrictSensors]]:
+    groups = [set[DistrictSensors]() for _ in topology.gateways]
+    for table in tables:
+        for district, sensors in zip(topology.districts, table, strict=True):
             for gateway in district.get_gateways():
-                key_ids[gateway].append(group)
-    requests = []
-    for gateway, record in enumerate(topology.gateways):
-        ids = np.sort(np.concatenate(key_ids[gateway]))
-        requests.append(SealedKeys(gateway, record.generation, ids[np.diff(ids, prepend=-1) > 0].tobytes()))
-    return requests
+                groups[gateway].add(sensors)
+    return groups
+
+
+def _build_key_request(gateway: int, generation: int, groups: set[DistrictSensors]) -> SealedKeys:
+    ids = np.sort(np.concatenate([np.empty(0, KEY_ID_TYPE), *map(DistrictSensors.compute_key_ids, groups)]))
+    return SealedKeys(gateway, generation, ids[np.diff(ids, prepend=-1) > 0].tobytes())
 
 
 def get_required_keys(state: ClusterState) -> list[SealedKeys]:
-    return state.compute_cached(
-        "required_keys",
-        ["topology", "fleet", "next_fleet"],
-        lambda: list_key_requests(state.topology, [state.fleet, state.next_fleet]),
-    )
+    def list_requests() -> list[SealedKeys]:
+        topology, tables = state.topology, (state.split_fleet("fleet"), state.split_fleet("next_fleet"))
+        return [
+            state.compute_memoized(_build_key_request, gateway, topology.gateways[gateway].generation, groups)
+            for gateway, groups in enumerate(_group_by_gateway(topology, tables))
+        ]
+
+    return state.compute_cached("required_keys", ["topology", "fleet", "next_fleet"], list_requests)
 
 
 def list_missing_keys(state: ClusterState, topology: Topology) -> list[SealedKeys]:
     """Return a request for each enrolled gateway that lacks keys. `topology` has the public keys."""
-    requests = []
+    requests, all_required = [], get_required_keys(state)
     for gateway in topology.list_enrolled_gateways():
-        required = get_required_keys(state)[gateway]
-        key_ids = required.get_key_ids()
+        required = all_required[gateway]
         held = get_sealed_keys(state, gateway, required.generation)
-        is_present = held.find_rows(key_ids)[1]
+        missing_ids = state.compute_memoized(_find_missing_ids, gateway, required.key_ids, held.key_ids)
         # After a restore, a gateway without a district lacks only its sealed wrapping key.
-        can_seal = not held.sealed_secret and topology.gateways[gateway].public_key
-        if can_seal or not is_present.all():
-            requests.append(SealedKeys(gateway, required.generation, key_ids[~is_present].tobytes()))
+        if missing_ids or (not held.sealed_secret and topology.gateways[gateway].public_key):
+            requests.append(SealedKeys(gateway, required.generation, missing_ids))
     return requests
+
+
+def _find_missing_ids(gateway: int, required_ids: bytes, held_ids: bytes) -> bytes:
+    if required_ids == held_ids:
+        return b""
+    key_ids = np.frombuffer(required_ids, KEY_ID_TYPE)
+    return key_ids[~SealedKeys(gateway, 0, held_ids).find_rows(key_ids)[1]].tobytes()
 
 
 def get_missing_keys(state: ClusterState) -> list[SealedKeys]:
