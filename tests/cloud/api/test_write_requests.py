@@ -23,6 +23,7 @@ from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import Change
 from maskvote.cloud.state.operators import Operator
 from maskvote.cloud.state.release_state import ReleaseJob
+from maskvote.cloud.state.sensor_names import NameIndex
 from maskvote.errors import InputError, StalledError
 from maskvote.provisioning.cluster import FIRST_OPERATOR
 from maskvote.recordings.tables import normalize_identifier
@@ -100,13 +101,19 @@ def test_name_that_the_commands_send_is_accepted(text):
 
 
 def test_argument_selects_the_spelling_that_an_earlier_release_stored(monkeypatch, tmp_path):
-    monkeypatch.setattr("maskvote.cli.fleet._list_sensors", lambda *_: [("S1",), ("S1 ",), ("7.0",), ("8",)])
-    assert _collect_names(None, ["s1 ", "7.0", "8.0"], None) == ["s1 ", "7.0", "8"]
+    index = NameIndex(["S1", "S1 ", "7.0", "8"])
+    index.add_names()
+    monkeypatch.setattr(
+        "maskvote.cloud.api.sensor_lookup.fetch_sensor_rows",
+        lambda _, names: [(index.names[row],) for row in set(index.find_spellings(names))],
+    )
+    session = SimpleNamespace(client=None)
+    assert _collect_names(session, ["s1 ", "7.0", "8.0"], None) == ["s1 ", "7.0", "8"]
     (file := tmp_path / "sensors.csv").write_text("sensor_id\n7.0\n")
-    assert _collect_names(None, None, file) == ["7.0"]
+    assert _collect_names(session, None, file) == ["7.0"]
     file.write_text("sensor_id\nS1 \n")
     with pytest.raises(InputError, match="could be any of"):
-        _collect_names(None, None, file)
+        _collect_names(session, None, file)
 
 
 def test_retrain_waits_for_the_verdict_and_never_starts_from_an_unreleased_version(monkeypatch):
