@@ -12,7 +12,7 @@ from maskvote.cloud.api.streaming import BATCH_ITEM_COUNT, encode_json_pieces
 from maskvote.cloud.api.views import SensorTable
 from maskvote.cloud.commands.fleet import find_sensors
 from maskvote.cloud.field.tables import LABELS
-from maskvote.cloud.state import assignments, commands
+from maskvote.cloud.state import assignment_cache, commands
 from maskvote.cloud.state.precomputation import precompute_result
 from maskvote.consensus import proposer
 from maskvote.errors import InputError
@@ -77,10 +77,10 @@ def test_command_that_the_worker_decodes_applies_once(tmp_path, monkeypatch):
 
 
 def test_assignments_are_built_in_steps_and_reach_every_gateway(monkeypatch):
-    monkeypatch.setattr(assignments, "ASSIGNED_SENSORS_PER_STEP", 0)
+    monkeypatch.setattr(assignment_cache, "ASSIGNED_SENSORS_PER_STEP", 0)
     cluster, step_counts = Cluster(gateway_count=5, sensor_count=10), []
     monkeypatch.setattr(
-        assignments, "_derive_assignment", derive := Mock(wraps=assignments._derive_assignment)
+        assignment_cache, "build_assignment", derive := Mock(wraps=assignment_cache.build_assignment)
     )
     update_gateways = cluster.leader._publisher._update_gateways
 
@@ -92,7 +92,7 @@ def test_assignments_are_built_in_steps_and_reach_every_gateway(monkeypatch):
     monkeypatch.setattr(cluster.leader._publisher, "_update_gateways", count_assignments)
     cluster.run_command(commands.RevokeSensors(cluster.state.sensor_names[:1]), is_immediate=True)
     commit_rounds(cluster, 1)
-    assert (max(step_counts), sum(step_counts)) == (1, 5)
+    assert (max(step_counts), sum(step_counts)) == (1, 2)  # Only the sensor's two gateways
     assert cluster.list_rounds()[-1].counted == b"\xfe\x03"
 
 
