@@ -83,7 +83,7 @@ def test_a_sensor_with_one_gateway_remembers_that_a_delta_has_failed():
     network.run_wake(agent := network.boot_sensor(**options))
     publication = replace(agent.version.publication, levels=agent.version.publication.levels[::-1])
     agent.models.base = agent.models.version = replace(agent.version, publication=publication)
-    agent.save_rows()
+    agent.models._save_version()
     agent.host.flush()
     network.commit_round(changed_share=0.001)
     results = [network.run_wake(network.boot_sensor(**options)) for _ in range(2)]

@@ -67,14 +67,16 @@ class _Scan:
         self.last_file_s = max(batch.declared_end_s for batch in batches)
         self.span_s, clock_s = self.last_file_s - self.first_file_s, MINUTE_S * batches[0].clock_minutes
         end = timeline.date_scan(batches[0].end, clock_s + previous_offset_s)
-        earliest_end_s, self.end_s, self.latest_s, _, self.planned_end_s = end
-        self.earliest_s, self.start_s, _, self.planned_start_s, _ = timeline.date_scan(batches[0].start)
-        if self.is_first:
-            self.earliest_s = 0
-            self.start_s = self.planned_start_s = max(0, self.end_s - self.span_s - DAY_S)
+        self.end_s, self.latest_s, self.planned_end_s = end.estimate_s, end.latest_s, end.last_planned_s
+        self.earliest_s = 0
+        self.start_s = self.planned_start_s = max(0, self.end_s - self.span_s - DAY_S)
+        if not self.is_first:
+            start = timeline.date_scan(batches[0].start)
+            self.earliest_s, self.start_s = start.earliest_s, start.estimate_s
+            self.planned_start_s = start.first_planned_s
         self.offsets = self.get_offsets(self.first_file_s, self.last_file_s)
         self.clock_offsets = range(
-            earliest_end_s - clock_s - CLOCK_TOLERANCE_S, self.latest_s - clock_s + CLOCK_TOLERANCE_S
+            end.earliest_s - clock_s - CLOCK_TOLERANCE_S, self.latest_s - clock_s + CLOCK_TOLERANCE_S
         )
         self.clock_offset_s, self.is_clock_known = self.end_s - clock_s - MINUTE_S, True
         if 0 in self.clock_offsets[:MAX_ESTIMATE_ERROR_S]:  # Its token agrees, so the report was delayed.
@@ -86,11 +88,8 @@ class _Scan:
 
     def is_expected(self, batch: Batch, offset_s: int) -> bool:
         """Whether the planned sleeps agree, which matters if the bounds are wide."""
-        early_s, late_s = (
-            self.planned_start_s - batch.declared_start_s,
-            batch.declared_end_s - self.planned_end_s,
-        )
-        return max(early_s - offset_s, late_s + offset_s) <= MAX_ESTIMATE_ERROR_S
+        early_s = self.planned_start_s - batch.declared_start_s - offset_s
+        return max(early_s, batch.declared_end_s + offset_s - self.planned_end_s) <= MAX_ESTIMATE_ERROR_S
 
 
 def date_batches(timeline: Timeline, batches: Sequence[Batch], calendar: NightCalendar) -> list[BatchDate]:

@@ -64,7 +64,7 @@ class SensorAgent:
             enrollment.parameters.settings,
         )
         self.has_standby, self.is_abstaining, self._is_stopped = len(config.gateways) > 1, False, False
-        store = SensorStore(host, config.sensor_index)
+        self.store = store = SensorStore(host, config.sensor_index)
         self.models = HeldModels(store, config, enrollment)
         self.review = ReviewInputs(store, enrollment, self.models)
         self.clock = PersistentClock(store)
@@ -115,22 +115,11 @@ class SensorAgent:
     def handle_datagram(self, gateway_index: int, data: bytes) -> None:
         self._link.handle_datagram(gateway_index, data)
 
-    def expire_timeout(self) -> None:
-        """Retry now, as if the reply timeout had passed."""
-        self._link.expire_timeout()
-
     def stop(self) -> None:
         """Send nothing more, and record the time up to now."""
         self._is_stopped = True
         self._link.cancel_wait()
         self.listener.stop()
-        self._save_clocks()
-
-    def save_rows(self) -> None:
-        """Rewrite every stored row from memory, which repairs a damaged one."""
-        parts = self.models, self.timing, self.journal, self.review, self.reporter, self._link, self.votes
-        for part in (*parts, self.listener):
-            part.save_rows()
         self._save_clocks()
 
     def fetch(self, on_done: DoneCallback) -> None:

@@ -63,10 +63,6 @@ class HeldModels:
         except ValueError:
             return False
 
-    def save_rows(self) -> None:
-        self._save_version()
-        self._save_release()
-
     def _verify_and_store(self, sections: dict[Section, bytes]) -> str | None:
         settings, key_set = self._enrollment.parameters.settings, self.key_set
         if Section.KEY_SET in sections:

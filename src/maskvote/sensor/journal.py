@@ -157,10 +157,8 @@ class Journal:
         row.elapsed_s, row.clock_s = clock_s + self._offset_s, clock_s
         self._store.save_row(JOURNAL_TABLE, row)
 
-    def save_rows(self) -> None:
-        self.save_counter()
-        self._store.save_row(BATCH_LABEL_TABLE, self._labels)
-        for number, entry in enumerate(self.entries, self.first_number):
+    def repair_entry(self, key: int) -> None:
+        if (entry := self.get_entry(number := key - _get_key(self._store, 0))) is not None:
             self._save_entry(number, entry)
 
     def _start_boot(self, row: _JournalRow) -> None:

@@ -35,7 +35,7 @@ from maskvote.sensor.local_clips import (
 from maskvote.sensor.migration import migrate_state
 from maskvote.sensor.schedule import WakeScheduler
 from maskvote.sensor.start_marker import StartMarker
-from maskvote.sensor.state import ADDRESS_TABLE, IMPORT_OFFSET_TABLE, SensorStore
+from maskvote.sensor.state import ADDRESS_TABLE, BATCH_TABLE, IMPORT_OFFSET_TABLE
 from maskvote.sensor.votes import VoteComputer
 from maskvote.training.review_votes import NO_LABEL
 
@@ -74,8 +74,7 @@ class SensorProcess:
         )
         agent.clock.can_power_off, agent.budget.needs_usage = on_idle is not None, True
         self._start_marker.restrict_models(agent)
-        self._store = SensorStore(host, config.sensor_index)
-        addresses = self._store.load_row(ADDRESS_TABLE, dict[str, list[SocketAddress]]) or {}
+        addresses = agent.store.load_row(ADDRESS_TABLE, dict[str, list[SocketAddress]]) or {}
         self._sockets = {
             gateway.index: GatewaySocket(
                 gateway,
@@ -97,7 +96,7 @@ class SensorProcess:
             host, agent.journal, agent.reporter, config.recordings_directory, feature_version
         )
         self._history.can_power_off = agent.clock.can_power_off
-        offset_s = self._store.load_row(IMPORT_OFFSET_TABLE, int)
+        offset_s = agent.store.load_row(IMPORT_OFFSET_TABLE, int)
         self._history.import_offset_s = 0 if offset_s is None and imports_first_scan else offset_s
         self._scored: tuple[Release, ClipSet, Assessment] | None = None
         self._batch_scores: list[tuple[int, bool]] = []
@@ -136,7 +135,7 @@ class SensorProcess:
         if not self._is_stopped:
             gateways = self._config.gateways
             addresses = {gateway.address: self._sockets[gateway.index].addresses for gateway in gateways}
-            self._store.save_row(ADDRESS_TABLE, addresses)
+            self._agent.store.save_row(ADDRESS_TABLE, addresses)
 
     def _repair_row(self, table: str, key: int) -> None:
         if table == CLIP_TABLE:
@@ -145,9 +144,10 @@ class SensorProcess:
             self._files.save_labels()
         elif table == HISTORY_TABLE:
             self._history.repair_row(key)
+        elif table == BATCH_TABLE:
+            self._agent.journal.repair_entry(key)
         else:
-            self._agent.save_rows()
-            self._save_addresses()
+            self._agent.store.repair_row(table)
 
     def _get_vote_labels(self) -> NDArray[np.int8]:
         values = self._history.get_label_values()
@@ -227,7 +227,7 @@ class SensorProcess:
             agent.journal.record_scan(scan_start)
         if history.import_offset_s is not None:
             history.import_offset_s = None
-            self._store.save_row(IMPORT_OFFSET_TABLE, None)
+            agent.store.save_row(IMPORT_OFFSET_TABLE, None)
         clips = history.clips
         labels = self._get_vote_labels()
         agent.is_abstaining = not self._votes.has_enough_clips(labels, is_review=False)

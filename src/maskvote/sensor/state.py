@@ -70,16 +70,17 @@ def decode_row(data: bytes, row_type: type[RowT]) -> RowT:
 class SensorStore:
     """One sensor's rows in its host's store, and its events."""
 
-    __slots__ = ("host", "sensor_index")
+    __slots__ = ("_rows", "host", "sensor_index")
 
     def __init__(self, host: Host, sensor_index: int) -> None:
-        self.host, self.sensor_index = host, sensor_index
+        self.host, self.sensor_index, self._rows = host, sensor_index, dict[str, object]()
 
     def load_row(self, table: str, row_type: type[RowT], replacement: RowT | None = None) -> RowT | None:
         """A damaged row becomes `replacement`. A gateway sends most of them again."""
         try:
             data = self.host.store.get(table, self.sensor_index)
-            return None if data is None else decode_row(data, row_type)
+            row = self._rows[table] = None if data is None else decode_row(data, row_type)
+            return row
         except (DamagedRowError, msgspec.DecodeError):
             self.host.counters["damaged_rows"] += 1
             self.record_event("row_damaged", table=table)
@@ -88,10 +89,15 @@ class SensorStore:
 
     def save_row(self, table: str, row: object) -> None:
         """Write `row`, or delete the stored one if it is None."""
+        self._rows[table] = row
         if row is None:
             self.host.store.delete(table, self.sensor_index, self.sensor_index + 1)
         else:
             self.host.store.put(table, self.sensor_index, encode_row(row))
+
+    def repair_row(self, table: str) -> None:
+        """Rewrite the row that was loaded or saved last."""
+        self.save_row(table, self._rows.get(table))
 
     def record_event(self, kind: str, **fields: object) -> None:
         self.host.record_event(kind, sensor_index=self.sensor_index, **fields)
