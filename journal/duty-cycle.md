@@ -50,7 +50,23 @@ without that, 2,156 of 6,000 sensors missed a rollback shortly before a schedule
 
 Two districts of 2,000 sensors on one gateway, by unicast with 10% loss: 99% held the release after about 9.1 h, with a longest sleep of 11.8 h. The worst hour was 9.7%.
 
-Refusing every plan whose rollout exceeds 11 h was tried. It refused any gateway of over about 4,000 sensors without broadcast, so such a plan now prints its longer time.
+A plan whose rollout exceeds 11 h is refused, which without broadcast is any pair of gateways with over about 4,000 sensors. Accepting it and printing its longer time was tried,
+but that weakens P10: 6,780 of 200,000 sensors waited over 12 h. Clusters of 0.3.0 first kept the shorter interval under a flag. That left them the failover's bug, and the interval
+is derived, not configured, so the flag was deleted.
+
+## Voters without airtime
+
+500 voters moved to their standby, which suppressed 870 replies. Each voter retried, tried the dead primary and opened a new session, whose challenge outranked the downloads.
+The plan had omitted an adopted voter's session and its second poll. With them, the period rises from 880 to 1,180 s or more, and nothing is suppressed.
+The gateway's part was measured at the old period and at a shorter one. Votes of 516 in the round after the failover, one run each:
+
+| Without airtime for a download | 880 s | 600 s |
+|---|---|---|
+| Silence | 503 | 309 |
+| A short reply with a later slot | 474 | 294 |
+| **The same, and a download with a slot outranks short replies** | 512 | 372 |
+
+The slots alone lost votes, because the deferrals kept the credit below the level that a download needed.
 
 ## A power cut
 

@@ -56,7 +56,7 @@ def test_enrollment_beyond_a_gateways_rollout_capacity_is_refused():
     parameters = replace(cluster.state.next_parameters, radio=RadioSettings(bits_per_second=100))
     cluster.leader.submit_change(lambda _: Change({"next_parameters": parameters}), lambda _: None)
     names, district = [f"new-{index}" for index in range(2000)], cluster.state.topology.districts[0].name
-    with pytest.raises(InputError, match="to reach the 2,001 sensors of gateway 0"):
+    with pytest.raises(InputError, match=r"2,002 sensors of gateway 1 \(2,001 of them after a failover"):
         cluster.run_command(commands.EnrollSensors(names, [district] * len(names)))
     assert cluster.state.next_fleet.sensor_count == 3
 
@@ -65,7 +65,7 @@ def test_cluster_without_a_duty_cycle_gets_one_only_from_configure():
     cluster = Cluster()
     cluster.run_command(commands.Configure(rounds=900), is_immediate=True)
     radio = cluster.state.parameters.radio
-    assert (radio.gateway_duty_cycle, radio.is_sized_for_failover) == (1, False)
+    assert radio.gateway_duty_cycle == 1
     cluster.run_command(commands.Configure(gateway_duty_cycle=0.05, poll_interval_s=550))
     commit_rounds(cluster, 3)
     assert {gateway.node.get_gauges()["duty_cycle_limit"] for gateway in cluster.gateways} == {0.05}

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from maskvote.gateway.duty_cycle import Priority
 from maskvote.gateway.wakes import WakePlanner
-from maskvote.protocol.cohorts import create_planner
 from maskvote.protocol.keys import PAIR_KEY_SIZE_BYTES
 from maskvote.protocol.registry import District, create_fleet
 from maskvote.protocol.sensor_messages import Participation
@@ -24,7 +23,7 @@ class FailedOverNetwork(RadioNetwork):
 
     def __init__(self, sizes, duty_cycle, round_count):
         self.sizes, self.release_times_s = sizes, {}
-        self.radio = RadioSettings(gateway_duty_cycle=duty_cycle, is_sized_for_failover=True)
+        self.radio = RadioSettings(gateway_duty_cycle=duty_cycle)
         settings = replace(SETTINGS, round_count=round_count)
         super().__init__(sum(sizes), period_s=PERIOD_S, settings=settings, cohort_size=20, radio=self.radio)
         self.intake = self.gateways[0].node.intake
@@ -97,18 +96,6 @@ class FailedOverNetwork(RadioNetwork):
         if plan.includes_release:
             self.release_times_s[index] = self.clock.time_s
         return plan.sleep_s
-
-
-def test_rollout_that_outlasts_the_longest_sleep_ends_within_the_planned_time():
-    network = FailedOverNetwork((900, 300), 0.002, 1)
-    network.run_period()
-    network.publish_release()
-    rollout = create_planner(SETTINGS, network.radio, *network.build_registry()).rollout
-    delay_s = rollout.compute_max_delay_s(PERIOD_S)
-    assert delay_s > 86400
-    for _ in range(int(delay_s / PERIOD_S)):
-        network.run_period()
-    assert len(network.release_times_s) == 1200
 
 
 @pytest.mark.parametrize(("sizes", "duty_cycle"), [((900, 900), 0.1), ((200, 1600), 0.1), ((3000, 3000), 1)])

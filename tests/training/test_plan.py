@@ -9,11 +9,10 @@ from maskvote.simulation.scenario import draw_district_sizes
 from maskvote.training.plan import Planner, Schedule, describe_plan
 from maskvote.training.plan_radio import MAX_OCCUPANCY, RadioSettings, estimate_airtimes
 
-FULL_SIZE = draw_district_sizes(1, 200_000, 400, 1.8, 7000)
+FULL_SIZE = np.array(draw_district_sizes(1, 200_000, 400, 1.8, 7000))
 UNLICENSED = {
     "gateway_duty_cycle": 0.1,
     "broadcast_address": "127.255.255.255:5684",
-    "is_sized_for_failover": True,
 }
 
 
@@ -113,14 +112,14 @@ def test_the_description_has_the_duration_the_radio_and_the_channel():
 
 @pytest.mark.parametrize("period_s", [None, 3600, 86400])
 def test_a_rollout_beyond_the_longest_sleep_is_refused_with_a_size_that_fits(period_s):
-    with pytest.raises(InputError, match="to reach the 250,000 sensors of gateway 1") as refusal:
+    with pytest.raises(InputError, match=r"250,010 sensors of gateway 0 \(250,000 of them after") as refusal:
         create_planner([10, 250_000]).choose_valid_schedule(None, period_s, None)
-    max_count = int(re.search(r"at most ([\d,]+)", str(refusal.value))[1].replace(",", ""))
+    max_count = int(re.search(r"at most ([\d,]+)", str(refusal.value))[1].replace(",", "")) - 10
     planner = create_planner([10, max_count])
     schedule = planner.choose_valid_schedule(None, period_s, None)
     assert planner.estimate_cost(schedule).rollout_s <= planner.build_cohort(schedule, 1).plan.max_sleep_s
     with pytest.raises(InputError, match="a release would take"):
-        create_planner([10, max_count + 1]).validate_schedule(schedule)
+        create_planner([10, max_count + 11]).validate_schedule(schedule)
 
 
 def test_a_budget_in_which_a_sensor_cannot_charge_a_vote_is_refused():
@@ -131,26 +130,25 @@ def test_a_budget_in_which_a_sensor_cannot_charge_a_vote_is_refused():
 
 def test_the_longest_sleep_has_room_for_a_rollout_after_a_failover():
     planner, failed_over = (
-        create_planner([7000, 7000, 100], is_sized_for_failover=True),
+        create_planner([7000, 7000, 100]),
         create_planner([14_000, 100]),
     )
     cohort = planner.build_cohort(planner.choose_valid_schedule(None, None, None), 1)
     assert failed_over.rollout.min_rollout_s <= cohort.plan.max_sleep_s
 
 
-def test_settings_from_an_earlier_log_keep_their_plan():
+def test_settings_from_an_earlier_log_keep_their_schedule_and_get_time_for_a_failover():
     planner = create_planner(FULL_SIZE)
     assert planner.choose_valid_schedule(None, None, None) == Schedule(70, 150, 800)
-    assert planner.rollout.compute_poll_interval_s(150) == pytest.approx(
-        7000 * planner.airtimes.release_s / 0.36
-    )
+    failover_count = int((FULL_SIZE + np.roll(FULL_SIZE, 1)).max())
+    assert planner.rollout.compute_poll_interval_s(150) > failover_count * planner.airtimes.release_s / 0.36
 
 
 @pytest.mark.parametrize("sizes", [draw_district_sizes(1, 10**6, 200, 1.0, 25_000), [25_000] * 40])
 def test_a_million_sensors_need_broadcast(sizes):
     radio = UNLICENSED | {"max_datagram_bytes": 255}
     assert create_planner(sizes, **radio).choose_valid_schedule(95, None, None, 25).cohort_size == 800
-    with pytest.raises(InputError, match=r"25,000 sensors of gateway .*; set --broadcast-address"):
+    with pytest.raises(InputError, match=r"of them after a failover\).*; set --broadcast-address"):
         create_planner(sizes, **radio | {"broadcast_address": ""}).choose_valid_schedule(None, None, None)
 
 
@@ -162,15 +160,22 @@ def test_omitted_settings_fit_the_duty_cycle_in_every_phase(seed):
         sizes, **UNLICENSED | {"gateway_duty_cycle": duty_cycle}, channel_count=int(rng.choice([1, 8]))
     )
     estimate = planner.estimate_cost(planner.choose_valid_schedule(60, None, None, 20 * (seed % 2)))
-    for phase in ("first_contact", "vote", "idle"):
+    for phase in ("first_contact", "vote", "rollout", "idle"):
         assert 0 < getattr(estimate, f"{phase}_duty_cycle") <= duty_cycle
 
 
-def test_a_rollout_that_the_duty_cycle_prolongs_is_accepted_with_advice():
+def test_a_unicast_rollout_that_the_duty_cycle_prolongs_beyond_the_longest_sleep_is_refused():
     planner = create_planner(FULL_SIZE, **UNLICENSED | {"broadcast_address": ""})
-    description = describe_plan(planner, schedule := planner.choose_valid_schedule(None, None, None))
-    assert "rollout 18.2 h" in description and description.endswith("set --broadcast-address.")
-    assert planner.build_cohort(schedule, 1).plan.max_sleep_s <= 12 * 3600 < planner.rollout.min_rollout_s
+    with pytest.raises(InputError, match=r"may take 11\.0 h; set --broadcast-address, raise --gateway-duty"):
+        planner.choose_valid_schedule(None, None, None)
+
+
+@pytest.mark.parametrize("review_round_count", [0, 25])
+def test_rounds_leave_a_gateway_with_a_small_partner_airtime_for_retries(review_round_count):
+    planner = create_planner([7000, 5, 5, 5], **UNLICENSED)
+    estimate = planner.estimate_cost(planner.choose_valid_schedule(95, None, 50, review_round_count))
+    spare_duty_cycle = planner.radio.sustained_duty_cycle - estimate.idle_duty_cycle
+    assert estimate.vote_duty_cycle - estimate.idle_duty_cycle < 0.86 * spare_duty_cycle
 
 
 def test_a_duty_cycle_below_one_datagram_is_refused():

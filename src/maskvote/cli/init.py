@@ -78,7 +78,6 @@ def run_init_command(
         radio_channel_count,
         gateway_duty_cycle=gateway_duty_cycle or DEFAULT_DUTY_CYCLE,
         broadcast_address=validate_radio_options(gateway_duty_cycle, broadcast_address) or "",
-        is_sized_for_failover=True,
     )
     require_empty_directory(output_directory)
     time_zone = load_calendar(_get_local_time_zone() if time_zone is None else time_zone).zone.key

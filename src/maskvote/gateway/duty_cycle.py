@@ -22,6 +22,7 @@ class Priority(Enum):
 
     REPORT = 0.0
     BROADCAST = 0.02
+    ADMITTED = 0.06  # a download that has begun or has a slot, or else the deferrals would starve it
     REPLY = 0.12  # a short one, to a poll or a vote
     CHALLENGE = 0.14
     RELEASE = 0.16

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 from maskvote.gateway.districts import ServedDistrict
 from maskvote.gateway.duty_cycle import DutyCycleLimiter, Priority
+from maskvote.gateway.vote_queue import VoteQueue
 from maskvote.training.cohort import CohortPlan
 from maskvote.training.plan_radio import (
     ADMISSION_OCCUPANCY,
@@ -67,6 +68,7 @@ class AdmissionControl:
 
     def __init__(self, duty_cycle: DutyCycleLimiter) -> None:
         self._duty_cycle, self._spacings = duty_cycle, Spacings(0.0, 0.0, 0.0, 0.0)
+        self.votes = VoteQueue(duty_cycle)
         self._download_s = self._download_bytes = self._seconds_per_byte = self._max_sensor_s = 0.0
         self._period_end_s = self._queue_end_s = self._late_start_s = self._late_end_s = -math.inf
         self._release_s = self._polled_s = self.deadline_s = -math.inf
@@ -118,8 +120,8 @@ class AdmissionControl:
         has_slot = self._admission_times_s.get(sensor_index, math.inf) <= now_s + spacing_s
         is_last_chance = now_s <= self.deadline_s < self._find_immediate_slot_s(now_s)
         is_urgent = is_last_chance and not self._is_overloaded(now_s)
-        # A sensor without a slot leaves the airtime of one more download to those with one.
-        has_airtime = self._duty_cycle.has_airtime((2 - has_slot) * self._download_bytes, Priority.RELEASE)
+        priority = Priority.ADMITTED if has_slot else Priority.RELEASE
+        has_airtime = self._duty_cycle.has_airtime(self._download_bytes, priority)
         is_admitted = (has_airtime and (has_room or has_slot or is_urgent)) or not self._has_admitted
         if is_admitted:
             self._has_admitted, self._admission_times_s[sensor_index] = True, now_s
@@ -128,7 +130,8 @@ class AdmissionControl:
         return is_admitted
 
     def is_downloading(self, sensor_index: int, now_s: float) -> bool:
-        return abs(now_s - self._admission_times_s.get(sensor_index, math.inf)) <= MAX_DOWNLOAD_DURATION_S
+        times_s = self._admission_times_s.get(sensor_index, math.inf), self.votes.get_slot_s(sensor_index)
+        return any(abs(now_s - time_s) <= MAX_DOWNLOAD_DURATION_S for time_s in times_s)
 
     def queue_download(self, sensor_index: int, now_s: float, slots_end_s: float, duration_s: float) -> float:
         """Return the time at which a sensor that was not admitted is to ask again.

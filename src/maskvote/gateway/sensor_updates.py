@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from maskvote.gateway.broadcast_announcer import BroadcastAnnouncer
 from maskvote.gateway.vote_intake import VoteIntake
-from maskvote.gateway.wakes import MIN_OVERDUE_SLEEP, WakePlanner
+from maskvote.gateway.wakes import MIN_OVERDUE_SLEEP, WakePlan, WakePlanner
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol import updates
 from maskvote.protocol.sensor_messages import FetchReply, FetchRequest, Participation, Section
@@ -82,6 +82,12 @@ class UpdateCache:
         sections |= report_sections | label_sections | announcement
         if participation is Participation.VOTE_NEEDED:
             sections |= self._build_review_sections(sensor_index, request)
+            if not plan.includes_release and (delay_s := self._defer_vote(sensor_index, sections, plan)):
+                sections = report_sections  # An announcement counts from the planned wake.
+                participation, plan = (
+                    Participation.NOT_INVITED,
+                    plan._replace(sleep_s=delay_s, retry_periods=1),
+                )
         if request.needs_clock:
             sections = self._add_clock_sections(sections)
         if request.needs_usage:
@@ -155,6 +161,16 @@ class UpdateCache:
         return self._pinned.get(etag) or next(
             (item for item in candidates if item.data and item.etag == etag), None
         )
+
+    def _defer_vote(self, sensor_index: int, sections: dict[Section, bytes], plan: WakePlan) -> float:
+        """Return the sleep of a voter whose download has to wait, or 0."""
+        if sections.keys().isdisjoint((Section.VERSION, Section.TEACHER, Section.SHARED_CLIPS)):
+            return 0.0
+        host, size_bytes = self._intake.host, sum(map(len, sections.values()))
+        now_s = host.duration_clock.get_time_s()
+        delay_s = self._intake.admission.votes.defer_download(sensor_index, size_bytes, now_s, plan.sleep_s)
+        host.counters["votes_deferred"] += bool(delay_s)
+        return delay_s
 
     def _build_review_sections(self, sensor_index: int, request: FetchRequest) -> dict[Section, bytes]:
         intake = self._intake

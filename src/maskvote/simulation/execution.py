@@ -151,7 +151,6 @@ async def _run_cluster(
             radio.bits_per_second,
             radio.seconds_per_hour,
             radio.gateway_duty_cycle,
-            plan.release_delay_s,
         )
     )
     cluster = LocalCluster(plan, directory, fork_server, shared_state)

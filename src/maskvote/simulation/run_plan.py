@@ -45,7 +45,6 @@ class RunPlan:
     is_load_test: bool
     notes: tuple[str, ...] = ()  # for the user
     test_sensors: NDArray[np.int64] | None = None  # for recordings: number_held_out_sensors by test clip
-    release_delay_s: float = 0.0  # the plan's bound for P10
 
     @property
     def has_test_clips(self) -> bool:
@@ -171,5 +170,4 @@ def _create_plan(
         [f"district-{index}" for index in range(len(fleet.district_materials))],
         is_load_test,
         tuple(notes),
-        release_delay_s=planner.rollout.compute_max_delay_s(schedule.round_period_s),
     )

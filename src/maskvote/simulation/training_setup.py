@@ -76,7 +76,6 @@ def plan_scenario(
         table.max_datagram_bytes,
         table.gateway_duty_cycle,
         BROADCAST_ADDRESS if table.broadcast else "",
-        is_sized_for_failover=True,
     )
     cells = registry.get_cells()
     is_automatic = scenario.rounds is None and settings.round_count == scenario.get_round_count()

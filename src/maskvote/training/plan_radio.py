@@ -45,7 +45,7 @@ class RadioSettings(msgspec.Struct, frozen=True):
 
     `gateway_duty_cycle` is the share of any hour in which a gateway may transmit, summed over its channels; 1
     means no limit. Without a `broadcast_address`, releases go by unicast. A `poll_interval_s` of None is
-    fitted to the fleet. With `is_sized_for_failover`, it has room for a rollout after one gateway's failure.
+    fitted to the fleet.
     """
 
     bits_per_second: float = 20000.0
@@ -55,7 +55,6 @@ class RadioSettings(msgspec.Struct, frozen=True):
     gateway_duty_cycle: float = 1.0
     broadcast_address: str = ""
     poll_interval_s: float | None = None
-    is_sized_for_failover: bool = False
 
     @property
     def sustained_duty_cycle(self) -> float:

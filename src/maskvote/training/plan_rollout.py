@@ -9,12 +9,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.errors import InputError
-from maskvote.training.cohort import MAX_SLEEP_FACTOR, Indexes
+from maskvote.training.cohort import Indexes
 from maskvote.training.plan_broadcast import ROLLOUT_WINDOW_COUNT, select_window_interval_s
 from maskvote.training.plan_radio import (
     MAX_POLL_INTERVAL_S,
     MIN_BROADCAST_SENSOR_COUNT,
-    ROLLOUT_OCCUPANCY,
     Airtimes,
     RadioSettings,
     compute_spacings,
@@ -56,7 +55,8 @@ def format_duration(duration_s: float) -> str:
 class RolloutPlanner:
     """`district_gateways` has each district's primary, and its standby if it has one.
 
-    `min_rollout_s` is the time in which any release reaches all sensors of the slowest gateway.
+    `min_rollout_s` is the time in which any release reaches all sensors of the slowest gateway, also after
+    one gateway's failure.
     """
 
     def __init__(
@@ -69,10 +69,9 @@ class RolloutPlanner:
         self._radio, self._airtimes = radio, airtimes
         self._downlink = estimate_downlink_airtimes(radio, airtimes)
         self._spacings = spacings = compute_spacings(radio, airtimes)
-        self._own_counts, adopted_counts, self._polling_counts = _count_sensors_by_gateway(
+        self._own_counts, self._adopted_counts, self._polling_counts = _count_sensors_by_gateway(
             district_sizes, district_gateways
         )
-        self._adopted_counts = adopted_counts * radio.is_sized_for_failover
         served_counts = self._own_counts + self._adopted_counts
         self._is_broadcasting = bool(radio.broadcast_address) & (served_counts >= MIN_BROADCAST_SENSOR_COUNT)
         # An adopted sensor needs a session. By unicast, its slot is another sensor's, so one is deferred.
@@ -99,14 +98,6 @@ class RolloutPlanner:
             self._poll_downlink_s / POLL_DUTY_SHARE / self._radio.sustained_duty_cycle,
         )
         return min(max(interval_s, self.min_rollout_s), MAX_POLL_INTERVAL_S)
-
-    def compute_max_delay_s(self, round_period_s: float) -> float:
-        """Return the bound of P10: the longest sleep, unless the duty cycle makes a rollout outlast it."""
-        interval_s = self.compute_poll_interval_s(round_period_s)
-        # Each further interval has its own polls.
-        poll_share = self._poll_downlink_s / interval_s / self._radio.sustained_duty_cycle
-        excess_s = max(0.0, self.min_rollout_s - interval_s) / max(1 - poll_share, MIN_SPARE_DUTY_SHARE)
-        return MAX_SLEEP_FACTOR * (interval_s + excess_s)
 
     def estimate_cost(self, round_period_s: float) -> RolloutEstimate:
         interval_s, channel_count = self.compute_poll_interval_s(round_period_s), self._radio.channel_count
@@ -136,24 +127,25 @@ class RolloutPlanner:
         )
 
     def validate_rollout(self) -> None:
-        """Raise InputError unless the longest poll interval has room for all polls, and the channels for the
-        downloads of a unicast release. The duty cycle only prolongs a rollout."""
-        radio = self._radio
-        download_s = self._airtimes.release_s / radio.channel_count / ROLLOUT_OCCUPANCY
-        downloads_s = self._own_counts * download_s * ~self._is_broadcasting
-        polls_s = self._polling_counts * self._spacings.poll_s
-        for counts, durations_s, remedy in (
-            (self._own_counts, downloads_s, "set --broadcast-address, use more radio channels"),
-            (self._polling_counts, polls_s, "use a faster radio or a higher --gateway-duty-cycle"),
-        ):
-            if (duration_s := float(durations_s.max())) > MAX_POLL_INTERVAL_S:
-                count = int(counts[gateway := int(durations_s.argmax())])
-                raise InputError(
-                    f"a release would take at least {format_duration(duration_s)} to reach the {count:,} "
-                    f"sensors of gateway {gateway}, and may take {format_duration(MAX_POLL_INTERVAL_S)}; "
-                    f"{remedy}, or give a gateway at most {int(count * MAX_POLL_INTERVAL_S / duration_s):,} "
-                    "sensors"
-                )
+        """Raise InputError unless a release reaches every sensor within the longest poll interval (P10)."""
+        if self.min_rollout_s <= MAX_POLL_INTERVAL_S:
+            return
+        gateway, radio = int(self._rollouts_s.argmax()), self._radio
+        adopted_count = int(self._adopted_counts[gateway])
+        count = int(self._own_counts[gateway]) + adopted_count
+        remedies = [] if radio.broadcast_address else ["set --broadcast-address"]
+        remedies.append(
+            f"raise --gateway-duty-cycle from {radio.gateway_duty_cycle:g} if the band allows it"
+            if radio.gateway_duty_cycle < 1
+            else "use more radio channels"
+        )
+        max_count = int(count * MAX_POLL_INTERVAL_S / self.min_rollout_s)
+        failover = f" ({adopted_count:,} of them after a failover)" if adopted_count else ""
+        raise InputError(
+            f"a release would take {format_duration(self.min_rollout_s)} to reach the {count:,} sensors of "
+            f"gateway {gateway}{failover}, and may take {format_duration(MAX_POLL_INTERVAL_S)}; "
+            f"{', '.join(remedies)}, or let that gateway serve at most {max_count:,} sensors"
+        )
 
     def validate_poll_interval(self) -> None:
         """As `validate_rollout`, and raise InputError if the configured interval is too short."""
@@ -162,10 +154,7 @@ class RolloutPlanner:
             3600 * self._estimate_polls_s() / (MAX_POLL_BUDGET_SHARE * self._radio.seconds_per_hour)
         )
         for min_interval_s, reason in sorted(
-            [
-                (min(self.min_rollout_s, MAX_POLL_INTERVAL_S), "a release to reach every sensor"),
-                (affordable_s, "a sensor's budget"),
-            ],
+            [(self.min_rollout_s, "a release to reach every sensor"), (affordable_s, "a sensor's budget")],
             reverse=True,
         ):
             if (self._radio.poll_interval_s or math.inf) < min_interval_s:

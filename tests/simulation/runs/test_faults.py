@@ -162,9 +162,11 @@ def test_default_network_commits_the_same_masks_under_faults(tmp_path):
     assert summary["votes_counted"] == summary["votes_acknowledged"]
 
 
-def test_gateway_wiped_with_votes_in_flight_loses_none(tmp_path):
+@pytest.mark.parametrize("broadcast", [True, False])
+def test_gateway_wiped_with_votes_in_flight_loses_none(tmp_path, broadcast):
     faults = [create_fault(2, "collect", "gateway:0", "wipe_disk", after_votes=300)]
-    summary = run_scenario_keys(tmp_path, **LARGE_DISTRICT, fault=faults)
+    radio = LARGE_DISTRICT["radio"] | {"broadcast": broadcast}
+    summary = run_scenario_keys(tmp_path, **LARGE_DISTRICT | {"radio": radio}, fault=faults)
     stored = load_history(tmp_path / "run").stored_votes["gateway-0"]
     assert np.count_nonzero((stored["round"] == 2) & (stored["sensor"] < 500)) in range(297, 302)
     assert [row["votes_counted"] for row in summary["rounds"]] == [516] * 3

@@ -141,7 +141,6 @@ def _restart_learning(state: ClusterState, start: Publication) -> LearningState:
 
 
 def _list_radio_changes(command: Configure) -> dict[str, object]:
-    """A cluster that predates `is_sized_for_failover` keeps its poll interval until one of these changes."""
     changes: dict[str, object] = {}
     if command.gateway_duty_cycle is not None:
         changes["gateway_duty_cycle"] = command.gateway_duty_cycle
@@ -151,7 +150,7 @@ def _list_radio_changes(command: Configure) -> dict[str, object]:
         parse_broadcast_address(command.broadcast_address)
     if command.poll_interval_s is not None:
         changes["poll_interval_s"] = command.poll_interval_s or None
-    return changes | {"is_sized_for_failover": True} if changes or command.is_fitted else {}
+    return changes
 
 
 def configure_cluster(state: ClusterState, command: Configure) -> Parts:
@@ -165,7 +164,7 @@ def configure_cluster(state: ClusterState, command: Configure) -> Parts:
     parameters, fleet = state.next_parameters, state.next_fleet
     requested = command.rounds, command.round_period_s, command.cohort_size
     radio_changes = _list_radio_changes(command)
-    if not radio_changes and not any(requested):
+    if not (radio_changes or command.is_fitted or any(requested)):
         return parts
     if (radio := parameters.radio) is None:  # The cluster was created without a channel plan.
         budget = state.read_part(OPERATIONS_PART, Operations).radio_budget

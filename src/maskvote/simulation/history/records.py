@@ -64,7 +64,6 @@ class RunStarted(Record, frozen=True, tag="run_started"):
     bits_per_second: Annotated[float, msgspec.Meta(gt=0)]
     seconds_per_hour: float
     gateway_duty_cycle: Annotated[float, msgspec.Meta(gt=0, le=1)] = 1.0
-    planned_release_delay_s: float = 0.0  # It replaces the bound of P10 if it is longer.
 
 
 class FaultChanged(Record, frozen=True, tag="fault_changed"):

@@ -15,9 +15,7 @@ MAX_RELEASE_DELAY_S = 12 * 3600.0
 UNDELIVERED_CONTACT_FACTOR = 2
 
 
-def check_releases(
-    history: History, clock_skew_s: float, round_period_s: float, planned_delay_s: float
-) -> Iterator[Violation]:
+def check_releases(history: History, clock_skew_s: float, round_period_s: float) -> Iterator[Violation]:
     commit_times_s, release_times_s, hashes = (
         find_commit_times(history),
         dict[int, float](),
@@ -33,7 +31,7 @@ def check_releases(
     yield from check_accepted_models(history.tables["releases"], hashes, "release")
     yield from _check_teachers(history)
     for _, rollout in history.iterate_records(records.RolloutEnded):
-        yield from _check_rollout(history, rollout, round_period_s, max(MAX_RELEASE_DELAY_S, planned_delay_s))
+        yield from _check_rollout(history, rollout, round_period_s)
 
 
 def _check_teachers(history: History) -> Iterator[Violation]:
@@ -44,7 +42,7 @@ def _check_teachers(history: History) -> Iterator[Violation]:
 
 
 def _check_rollout(
-    history: History, rollout: records.RolloutEnded, round_period_s: float, max_delay_s: float
+    history: History, rollout: records.RolloutEnded, round_period_s: float
 ) -> Iterator[Violation]:
     """A sensor's wait does not include the time from a wake at which it was unreachable to its next one.
 
@@ -53,7 +51,7 @@ def _check_rollout(
     """
     if not rollout.release_number:
         return
-    wakes, hours = history.tables["rollout_wakes"], f"{max_delay_s / 3600:g} h"
+    wakes, hours = history.tables["rollout_wakes"], f"{MAX_RELEASE_DELAY_S / 3600:g} h"
     wakes = wakes[np.argsort(wakes["sensor"], kind="stable")]
     sensors, rows = np.unique(wakes["sensor"], return_inverse=True)
     next_times_s = np.where(np.diff(rows, append=-1) == 0, np.roll(wakes["time_s"], -1), rollout.end_s)
@@ -62,8 +60,8 @@ def _check_rollout(
     is_excused = gaps_s <= limits_s.take(wakes["result"], mode="clip")
     excused_s = np.bincount(rows, gaps_s * is_excused, len(sensors))
     waits_s = rollout.end_s - rollout.start_s - excused_s
-    if waits_s.max(initial=0) > max_delay_s:
-        late_count = np.count_nonzero(waits_s > max_delay_s)
+    if waits_s.max(initial=0) > MAX_RELEASE_DELAY_S:
+        late_count = np.count_nonzero(waits_s > MAX_RELEASE_DELAY_S)
         yield Violation(
             "P10",
             f"{late_count} reachable sensors waited over {hours} for release {rollout.release_number}; "
@@ -76,12 +74,12 @@ def _check_rollout(
     ]:
         yield Violation("P10", f"sensor {sensor} ended its wait without release {rollout.release_number}")
     contacts = history.tables["contacts"]
-    is_late = contacts["time_s"] > rollout.start_s + UNDELIVERED_CONTACT_FACTOR * max_delay_s
+    is_late = contacts["time_s"] > rollout.start_s + UNDELIVERED_CONTACT_FACTOR * MAX_RELEASE_DELAY_S
     for sensor in np.setdiff1d(contacts["sensor"][is_late], holders)[:1]:
-        delay_h = UNDELIVERED_CONTACT_FACTOR * max_delay_s / 3600
+        delay_h = UNDELIVERED_CONTACT_FACTOR * MAX_RELEASE_DELAY_S / 3600
         contact = f"sensor {sensor} reached its gateway after {delay_h:g} h"
         yield Violation("P10", f"{contact}, but lacks release {rollout.release_number}")
-    if rollout.end_s - rollout.start_s > max_delay_s:
+    if rollout.end_s - rollout.start_s > MAX_RELEASE_DELAY_S:
         for sensor in np.setdiff1d(contacts["sensor"], np.union1d(sensors, holders))[:1]:
             description = f"release {rollout.release_number}"
             yield Violation("P10", f"sensor {sensor} did not wake within {hours} of {description}")
