@@ -87,6 +87,10 @@ groups:
         for: 1h
         labels: {severity: ticket}
         annotations: {summary: "Delete fleet.secret from {{ $labels.instance }}, and restart it."}
+      - alert: MaskvoteLeakAlarm
+        expr: max(maskvote_new_leaks) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} new leaks or failed repairs await a dispatcher; run `maskvote alarms`."}
       - alert: MaskvoteDrift
         expr: max(maskvote_drift_alerts) > 0
         for: 1h

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from itertools import pairwise
 
+from maskvote.cloud.dispatch.alarm_list import AlarmFilter, AlarmList
 from maskvote.cloud.field import alarm_queries, queries
 from maskvote.cloud.state import commands
 from maskvote.field.night_calendar import DAY_S, HOUR_S
@@ -120,10 +121,14 @@ class AlarmCluster(ReportCluster):
         assert set(self.fetch_labels(sensor)) == {value}
 
     def take_snapshot(self, cloud=None):
-        return (self.find_leader() if cloud is None else self.clouds[cloud]).node.field.take_snapshot()
+        return self.get_node(cloud).field.take_snapshot()
 
-    def list_alarms(self, cloud=None):
-        return alarm_queries.list_alarms(self.take_snapshot(cloud), 99)
+    def get_node(self, cloud=None):
+        return (self.find_leader() if cloud is None else self.clouds[cloud]).node
+
+    def list_alarms(self, cloud=None, **filters):
+        alarms = AlarmList(self.get_node(cloud).dispatch.take_snapshot())
+        return alarms.build_view(alarms.select_ranks(AlarmFilter(**filters)))
 
     def get_alarm(self, sensor=0, cloud=None):
         rows = self.list_alarms(cloud).alarms
@@ -131,10 +136,10 @@ class AlarmCluster(ReportCluster):
 
     def list_history(self, sensor=0, cloud=None):
         """Return "ID state" for each event, without the sensor's name, and with any cause but scores."""
-        name = self.sensors[sensor].name
+        name, snapshot = self.sensors[sensor].name, self.take_snapshot(cloud)
         return [
             f"{row.alarm_id.removeprefix(f'{name}-')} {row.state} {row.cause}".removesuffix(" scores")
-            for row in alarm_queries.list_alarm_events(self.take_snapshot(cloud), 999)
+            for row in alarm_queries.list_alarm_events(snapshot, alarm_queries.sort_alarm_events(snapshot))
             if row.sensor_id == name
         ]
 

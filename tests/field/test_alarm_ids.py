@@ -6,7 +6,7 @@ import pytest
 
 from maskvote.cloud.field import alarm_changes, alarm_events
 from maskvote.cloud.field.alarm_history import EVENT_TABLE
-from maskvote.cloud.field.alarm_queries import list_alarm_events
+from maskvote.cloud.field.alarm_queries import list_alarm_events, sort_alarm_events
 from maskvote.cloud.field.summaries import SUMMARY_TABLE
 from maskvote.cloud.state import commands
 from maskvote.field.nights import AlarmRule, AlarmState, Night
@@ -219,6 +219,7 @@ def test_an_alarm_that_survives_a_restore_keeps_its_id_in_later_events():
     cluster.report_nights(0, "QQQ", last_day=3)
     cluster.scheduler.run_for(20)
     for cloud in cluster.clouds:
-        events = list_alarm_events(cloud.node.field.take_snapshot(), 100)
+        snapshot = cloud.node.field.take_snapshot()
+        events = list_alarm_events(snapshot, sort_alarm_events(snapshot))
         rows = [(event.alarm_id, event.state) for event in events if event.alarm_id.startswith(expected)]
         assert rows == [(expected, "leak"), (expected, "clear")]

@@ -5,7 +5,9 @@ import random
 import msgspec
 import pytest
 
-from maskvote.cloud.field import alarm_queries, queries
+from maskvote.cloud.dispatch.alarm_list import build_field_overview
+from maskvote.cloud.dispatch.snapshot import DispatchSnapshot
+from maskvote.cloud.field import alarm_queries
 from maskvote.protocol.label_pages import decode_label_page
 from maskvote.protocol.report_backhaul import MigratedState
 from maskvote.protocol.reports import (
@@ -49,7 +51,12 @@ def test_arbitrary_reports_and_migrated_states_give_every_node_the_same_valid_vi
         cluster.clouds[0].node.reports.migrated.merge_row(day, row)
     cluster.scheduler.run_for(30)
     snapshots = list(map(cluster.take_snapshot, range(3)))
-    histories = [list(alarm_queries.list_alarm_events(snapshot, 999)) for snapshot in snapshots]
+    histories = [
+        list(alarm_queries.list_alarm_events(snapshot, alarm_queries.sort_alarm_events(snapshot)))
+        for snapshot in snapshots
+    ]
     assert histories[0] and histories == histories[:1] * 3
-    assert all(queries.build_field_overview(snapshot, 9).alarms.is_current for snapshot in snapshots)
+    assert all(
+        build_field_overview(DispatchSnapshot(snapshot), 9).alarms.is_current for snapshot in snapshots
+    )
     assert [decode_label_page(page) for page in map(cluster.get_label_section, range(12)) if page]

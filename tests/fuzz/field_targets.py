@@ -8,7 +8,9 @@ import msgspec
 import numpy as np
 
 from maskvote.cloud.commands import label_import
-from maskvote.cloud.field import alarm_queries, queries
+from maskvote.cloud.dispatch.alarm_list import build_field_overview
+from maskvote.cloud.dispatch.snapshot import DispatchSnapshot
+from maskvote.cloud.field import alarm_queries
 from maskvote.cloud.field.views import list_alarm_cells
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import Change
@@ -53,10 +55,10 @@ def check_field_reports(data):
     cluster.scheduler.run_for(0.1)
     snapshot = cluster.take_snapshot()
     assert snapshot.contacts[1] == foreign_contact
-    overview = queries.build_field_overview(snapshot, 10)
+    overview = build_field_overview(DispatchSnapshot(snapshot), 10)
     assert msgspec.json.decode(msgspec.json.encode(overview), type=type(overview)) == overview
     list_alarm_cells(overview.alarms)
-    list(alarm_queries.list_alarm_events(snapshot, 10))
+    list(alarm_queries.list_alarm_events(snapshot, alarm_queries.sort_alarm_events(snapshot)))
 
 
 def build_exchange_seeds():

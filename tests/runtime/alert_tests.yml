@@ -13,6 +13,8 @@ tests:
       - {series: 'maskvote_rejected_total{instance="a",reason="incompatible_release"}', values: 0+1x90 90x110}
       - {series: 'maskvote_gateways_without_keys{instance="a"}', values: 1x90 0x110}
       - {series: 'maskvote_holds_fleet_secret{instance="a"}', values: 1x200}
+      - {series: 'maskvote_new_leaks{instance="a"}', values: 0x78 2x20 0x100}
+      - {series: 'maskvote_new_leaks{instance="b"}', values: 0x200}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 80m
@@ -20,6 +22,7 @@ tests:
           - {labels: '{alertname="MaskvoteComputationFailed"}', value: 1}
           - {labels: '{alertname="MaskvoteDamagedData"}', value: 2}
           - {labels: '{alertname="MaskvoteIncompatibleRelease"}', value: 1}
+          - {labels: '{alertname="MaskvoteLeakAlarm"}', value: 1}
           - {labels: '{alertname="MaskvoteRefusedCredentials"}', value: 1}
           - {labels: '{alertname="MaskvoteSensorKeysMissing"}', value: 1}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

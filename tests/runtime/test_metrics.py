@@ -46,6 +46,7 @@ def test_running_nodes_export_every_metric_of_the_alert_rules(tmp_path):
         wait_until(
             lambda: cluster.get_metrics("cloud-1").get("maskvote_suspect_sensors") == 0, "the suspects"
         )
+        wait_until(lambda: cluster.get_metrics("cloud-1").get("maskvote_new_leaks") == 0, "the alarms")
         cloud, gateway = cluster.get_metrics("cloud-1"), cluster.get_metrics("gateway-0")
         assert cluster.fetch_monitoring_path("gateway-0", "/healthz") == (200, "healthy\n")
         cluster.kill_nodes("cloud-0", "cloud-1", "cloud-2")

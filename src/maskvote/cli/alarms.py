@@ -1,18 +1,25 @@
 """`maskvote alarms` and `maskvote evaluate`."""
 
 import sys
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 from msgspec.structs import astuple
 
+from maskvote.cli.dispatch import GroupRadiusOption
 from maskvote.cli.operator_options import CsvOption, LimitOption, Session
-from maskvote.cli.output import format_cell, print_rows, print_table
+from maskvote.cli.output import format_cell, print_encoded_json, print_rows, print_table
+from maskvote.errors import InputError
 from maskvote.time_format import format_time
+
+if TYPE_CHECKING:
+    from maskvote.cloud.field.views import Alarms
 
 _NOT_CURRENT_WARNING = (
     "This list is not current: its cloud node may lack recent reports and commands; see `maskvote status`."
 )
+_OMITTED_COLUMNS = ("latitude", "longitude", "material")
+_OPTIONAL_COLUMNS = ("assignee", "work_order", "comment", "outcome", "address")
 _EVENT_HEADER = ("sensor_id", "sequence", "state", "start", "logged", "alarm_id", "cause", "is_current")
 _EVALUATION_HEADER = (
     *(
@@ -31,23 +38,42 @@ _EVALUATION_HEADER = (
 
 def run_alarms_command(
     session: Session,
+    context: typer.Context,
     limit: LimitOption = 2_000_000,
+    district: Annotated[str | None, typer.Option(help="Only this district.")] = None,
+    sensor: Annotated[str | None, typer.Option(help="Only this sensor.")] = None,
+    state: Annotated[str | None, typer.Option(help="Only leak, uncertain, silent or clear.")] = None,
+    status: Annotated[
+        str | None,
+        typer.Option(help="all, or some of open,acknowledged,assigned,reopened,closed. Default: not closed."),
+    ] = None,
+    assignee: Annotated[str | None, typer.Option(help="Only this crew.")] = None,
+    group_radius_m: GroupRadiusOption = None,
     is_history: Annotated[
         bool, typer.Option("--history", help="List each start and end of an alarm.")
     ] = False,
     is_csv: CsvOption = False,
+    is_geojson: Annotated[bool, typer.Option("--geojson", help="Print GeoJSON (RFC 7946).")] = False,
 ) -> None:
     """List the sensors with a persistent leak or uncertain sound, and the silent ones, most urgent first."""
     from maskvote.cloud.field.views import ALARM_COLUMNS, AlarmEventRow, Alarms, list_alarm_cells
+    from maskvote.recordings.tables import normalize_identifier
 
+    if context.invoked_subcommand is not None:
+        return _refuse_leading_options(context)
+    if is_geojson and (session.is_json or is_csv or is_history):
+        raise InputError("--geojson excludes --json, --csv and --history")
+    query = {"limit": limit, "district": district and normalize_identifier(district), "sensor": sensor}
     if is_history:
-        events = session.client.get_view("alarm-events", list[AlarmEventRow], {"limit": limit})
+        if (state, status, assignee) != (None, None, None):
+            raise InputError("--history excludes --state, --status and --assignee")
+        events = session.client.get_view("alarm-events", list[AlarmEventRow], query)
         if events and not events[0].is_current:
             print(_NOT_CURRENT_WARNING, file=sys.stderr)
         cells = [(*row[:3], *map(format_time, row[3:5]), *row[5:]) for row in map(astuple, events)]
-        print_rows(_EVENT_HEADER, cells, session.is_json, is_csv)
-        return
-    view = session.client.get_view("alarms", Alarms, {"limit": limit})
+        return print_rows(_EVENT_HEADER, cells, session.is_json, is_csv)
+    query |= {"state": state, "status": status, "assignee": assignee, "group_radius_m": group_radius_m}
+    view = session.client.get_view("alarms", Alarms, query)
     if not view.is_current:
         print(_NOT_CURRENT_WARNING, file=sys.stderr)
     if not view.has_release:
@@ -58,15 +84,39 @@ def run_alarms_command(
             "so their alarms may be missing or outdated; see `maskvote districts list`.",
             file=sys.stderr,
         )
-    rows = list_alarm_cells(view)
-    if not (session.is_json or is_csv):
-        print(
-            f"Leaks: {view.leak_count:,}; uncertain: {view.uncertain_count:,}; silent: {view.silent_count:,}"
-        )
-        if not rows:
-            return
+    if is_geojson:
+        from maskvote.cloud.dispatch.geojson import encode_geojson
+
+        print_encoded_json(encode_geojson(view))
+    elif session.is_json or is_csv:
+        print_rows(ALARM_COLUMNS, list_alarm_cells(view), session.is_json, is_csv)
+    else:
+        _print_alarm_table(view)
+
+
+def _refuse_leading_options(context: typer.Context) -> None:
+    """The subcommand would ignore them, even --credentials."""
+    for parameter in context.command.params:
+        source = context.get_parameter_source(parameter.name or "")
+        if source is not None and source.name == "COMMANDLINE":
+            raise InputError(f"put {parameter.opts[0]} after `alarms {context.invoked_subcommand}`")
+
+
+def _print_alarm_table(view: "Alarms") -> None:
+    """Omit the columns that only programs need, and the dispatchers' columns that are empty."""
+    from maskvote.cloud.field.views import ALARM_COLUMNS, list_alarm_cells
+
+    counts = f"Leaks: {view.leak_count:,}; uncertain: {view.uncertain_count:,}; silent: {view.silent_count:,}"
+    counts += f"; ended, without an outcome: {view.clear_count:,}" * bool(view.clear_count)
+    print(counts + f"; closed, and not ended: {view.closed_count:,}" * bool(view.closed_count))
+    if view.alarms:
+        columns = {
+            name: cells
+            for name, *cells in zip(ALARM_COLUMNS, *list_alarm_cells(view), strict=True)
+            if name not in _OMITTED_COLUMNS and (name not in _OPTIONAL_COLUMNS or any(cells))
+        }
         print()
-    print_rows(ALARM_COLUMNS, rows, session.is_json, is_csv)
+        print_table(list(columns), list(zip(*columns.values(), strict=True)))
 
 
 def run_evaluate_command(session: Session, is_csv: CsvOption = False) -> None:

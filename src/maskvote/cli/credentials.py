@@ -34,6 +34,7 @@ RequiredAuthorityOption = Annotated[
 
 class Role(StrEnum):
     READ_ONLY = "read-only"
+    DISPATCHER = "dispatcher"
     ADMINISTRATOR = "administrator"
 
 

@@ -6,6 +6,7 @@ import tempfile
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
+import msgspec
 import typer
 
 from maskvote.atomic_files import create_directory
@@ -77,7 +78,7 @@ def run_enroll_command(
     for note in file.notes:
         print(note, file=sys.stderr)
     districts = tuple(DistrictAssignment(name, *gateways) for name, gateways in file.gateways.items())
-    command = EnrollSensors(file.sensors, file.districts, districts)
+    command = EnrollSensors(file.sensors, file.districts, districts, file.sites or msgspec.UNSET)
     _commit_with_bundles(session, command, "Sensors enrolled", authority, output_directory, f"{fleet}: ")
 
 
@@ -94,8 +95,9 @@ def _report_open_alarms(session: Session, names: list[str]) -> None:
     """`alarms` omits revoked sensors, but their leaks may be real."""
     from maskvote.cloud.field.views import AlarmEventRow
 
+    query = {"sensor": names[0] if len(names) == 1 else None}
     try:
-        events = session.client.get_view("alarm-events", list[AlarmEventRow])
+        events = session.client.get_view("alarm-events", list[AlarmEventRow], query)
     except (InputError, StalledError) as error:  # The command has committed, so its exit status stays 0.
         print(f"Cannot check these sensors for open alarms: {error}", file=sys.stderr)
         return

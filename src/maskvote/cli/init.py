@@ -16,7 +16,7 @@ from maskvote.training.plan_radio import DEFAULT_DUTY_CYCLE, RadioSettings
 
 def run_init_command(
     fleet: Annotated[
-        Path, typer.Argument(help="CSV: sensor_id, district_id[, primary_gateway, standby_gateway].")
+        Path, typer.Argument(help="CSV: sensor_id, district_id; optional gateways, coordinates and address.")
     ],
     trusted: Annotated[Path, typer.Argument(help="CSV: path, label. The utility's own labelled clips.")],
     output_directory: Annotated[Path, typer.Option("--output-directory", "-o", help="Absent or empty.")],
@@ -169,7 +169,7 @@ def run_example_command(
         write_example(staged, seed, sensors, districts)
     print(
         f"Wrote to {output_directory}:\n"
-        f"  fleet.csv           {sensors} sensors in {districts} districts\n"
+        f"  fleet.csv           {sensors} sensors in {districts} districts, with locations\n"
         "  trusted/labels.csv  the trusted clips\n"
         "  recordings/SENSOR/  each sensor's clips and labels\n"
         "  orders.csv          the true labels of the last nights, for `maskvote labels import`\n"

@@ -11,12 +11,14 @@ from maskvote.cli import (
     control,
     credentials,
     dashboard,
+    dispatch,
     districts,
     fleet,
     history,
     init,
     labels,
     membership,
+    sensor_details,
     start,
     status,
 )
@@ -24,6 +26,7 @@ from maskvote.cli.operator_options import expand_session
 
 Commands = dict[str, Callable[..., None]]
 
+DEFAULT_COMMAND = ""  # runs if no subcommand follows the group
 COMMANDS: Commands = {
     "example": init.run_example_command,
     "init": init.run_init_command,
@@ -32,7 +35,6 @@ COMMANDS: Commands = {
     "renew": credentials.run_renew_command,
     "status": status.run_status_command,
     "dashboard": dashboard.run_dashboard_command,
-    "alarms": alarms.run_alarms_command,
     "evaluate": alarms.run_evaluate_command,
     "rounds": history.run_rounds_command,
     "suspects": history.run_suspects_command,
@@ -49,9 +51,17 @@ COMMANDS: Commands = {
     "restore": backup.run_restore_command,
 }
 GROUPS: dict[tuple[str, str], Commands] = {
+    ("alarms", "List the alarms, most urgent first; acknowledge, assign and close them."): {
+        DEFAULT_COMMAND: alarms.run_alarms_command,
+        "acknowledge": dispatch.run_acknowledge_command,
+        "assign": dispatch.run_assign_command,
+        "close": dispatch.run_close_command,
+        "reopen": dispatch.run_reopen_command,
+    },
     ("sensors", "List, enroll, revoke and move sensors, and issue their bundles."): {
         "list": fleet.run_list_command,
         "enroll": fleet.run_enroll_command,
+        "update": sensor_details.run_update_command,
         "revoke": fleet.run_revoke_command,
         "reinstate": fleet.run_reinstate_command,
         "move": fleet.run_move_command,
@@ -87,11 +97,16 @@ GROUPS: dict[tuple[str, str], Commands] = {
 def register_operator_commands(app: typer.Typer) -> None:
     _add_commands(app, COMMANDS)
     for (name, description), commands in GROUPS.items():
-        group = typer.Typer(help=description, no_args_is_help=True, rich_markup_mode=None)
+        group = typer.Typer(
+            help=description, no_args_is_help=DEFAULT_COMMAND not in commands, rich_markup_mode=None
+        )
         _add_commands(group, commands)
         app.add_typer(group, name=name)
 
 
 def _add_commands(app: typer.Typer, commands: Commands) -> None:
     for name, command in commands.items():
-        app.command(name)(expand_session(command))
+        if name == DEFAULT_COMMAND:
+            app.callback(invoke_without_command=True)(expand_session(command))
+        else:
+            app.command(name)(expand_session(command))

@@ -29,8 +29,12 @@ def redirect_messages(output_file: Path) -> AbstractContextManager[object]:
 
 
 def print_json(value: object) -> None:
+    print_encoded_json(msgspec.json.format(msgspec.json.encode(value)))
+
+
+def print_encoded_json(data: bytes) -> None:
     _select_utf8_output()
-    print(msgspec.json.format(msgspec.json.encode(value)).decode())
+    print(data.decode())
 
 
 def format_cell(value: object) -> str:

@@ -9,6 +9,7 @@ from typing import Any
 import msgspec
 
 from maskvote.cloud.commands.open_labels import OpenLabelMigration
+from maskvote.cloud.dispatch.service import DispatchService
 from maskvote.cloud.field.service import FieldCoordinator
 from maskvote.cloud.gateways.certifier import Certifier
 from maskvote.cloud.gateways.counted_votes import find_latest_round
@@ -121,6 +122,7 @@ class CloudNode:
         self._proposer: Proposer = Proposer(host, self.state, self._coordinator, self._publisher)
         self.reports = ReportService(host, self.state, credentials)
         self.field = FieldCoordinator(host, self.state, self._proposer, credentials, self.reports)
+        self.dispatch = DispatchService(host, self.state, self._proposer, self.reports, self.field)
         self._heartbeats = HeartbeatMonitor(host.clock, self.log.suspect_peer)
         self._open_labels = OpenLabelMigration(host, self.state, self._proposer, self.reports.clock)
         self.releaser = Releaser(host, self.state, self._proposer, self._stalls)
@@ -410,6 +412,7 @@ class CloudNode:
         self._adopter.request_releases(self._publisher.sessions.values())
         self.reports.handle_log_change()
         self.field.monitor.handle_log_change()
+        self.dispatch.verdicts.handle_log_change()
         self._proposer.advance_log()
 
     def _announce_entry(self, index: int, record: bytes) -> None:

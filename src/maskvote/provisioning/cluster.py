@@ -16,10 +16,12 @@ from maskvote.aggregation.rounds import LearningState
 from maskvote.atomic_files import PRIVATE_DIRECTORY_MODE
 from maskvote.cloud.field.tables import POLICY_PART, AlarmPolicy
 from maskvote.cloud.state.cluster_state import build_genesis_content
+from maskvote.cloud.state.commands import SiteColumns
 from maskvote.cloud.state.operators import OPERATIONS_PART, Operations, Operator, RadioBudget
 from maskvote.cloud.state.pair_keys import PAIR_KEYS_PART, list_key_requests
 from maskvote.cloud.state.release_state import INITIAL_RELEASE_PART
 from maskvote.cloud.state.report_keys import REPORT_KEYS_PART, ReportKeyTable, build_report_key_request
+from maskvote.cloud.state.sites import SiteTable
 from maskvote.cloud.state.trusted_clips import RETIRED_PART
 from maskvote.consensus.genesis import create_genesis
 from maskvote.field.night_calendar import DEFAULT_TIME_ZONE
@@ -55,6 +57,7 @@ class ClusterPlan:
     sensor_names: Sequence[str]
     strata: bytes = b""  # as in Fleet
     revoked: bytes = b""  # as in Fleet, or empty
+    sites: SiteColumns | None = None
     districts: Sequence[District]
     clouds: Sequence[NodeAddresses]
     gateways: Sequence[NodeAddresses]
@@ -148,6 +151,8 @@ def provision_cluster(plan: ClusterPlan, output_directory: Path) -> ProvisionedC
     parts[REPORT_KEYS_PART] = msgspec.msgpack.encode(ReportKeyTable(report_keys))
     parts[POLICY_PART] = msgspec.msgpack.encode(AlarmPolicy(time_zone=plan.time_zone))
     parts[RETIRED_PART] = plan.retired_fingerprints
+    if plan.sites is not None:
+        parts |= SiteTable().build_parts(np.arange(fleet.sensor_count), plan.sites)
     if plan.initial_release is not None:
         parts[INITIAL_RELEASE_PART] = msgspec.msgpack.encode(plan.initial_release)
     genesis = create_genesis(

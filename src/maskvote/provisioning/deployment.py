@@ -64,6 +64,7 @@ def build_cluster_plan(
         sensor_districts=np.array([district_indexes[name] for name in fleet.districts]),
         sensor_names=fleet.sensors,
         revoked=fleet.revoked,
+        sites=fleet.sites,
         districts=districts,
         clouds=clouds,
         gateways=gateways,

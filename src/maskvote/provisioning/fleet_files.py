@@ -7,10 +7,11 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from maskvote.cloud.commands.district_names import find_respelled_district
-from maskvote.cloud.state.commands import MAX_DISTRICT_COUNT, MAX_GATEWAY_COUNT, MAX_SENSOR_COUNT
+from maskvote.cloud.state.commands import MAX_DISTRICT_COUNT, MAX_GATEWAY_COUNT, MAX_SENSOR_COUNT, SiteColumns
 from maskvote.errors import InputError
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name, get_gateway_name
 from maskvote.provisioning.addresses import NodeAddresses, find_address_problem
+from maskvote.provisioning.site_files import SITE_COLUMNS, parse_sites
 from maskvote.recordings.hidden_rows import SHAPE_ROW_COUNT, get_shape
 from maskvote.recordings.sensor_ids import find_respelled_sensor
 from maskvote.recordings.tables import Table, read_table, sort_naturally
@@ -36,6 +37,7 @@ class FleetFile:
     gateways: dict[str, tuple[int, int | None]]
     revoked: bytes = b""  # bool by sensor, or empty if none is
     notes: tuple[str, ...] = ()  # for the user
+    sites: SiteColumns | None = None
 
     def list_districts(self) -> list[str]:
         return sort_naturally(set(self.districts))
@@ -43,7 +45,7 @@ class FleetFile:
 
 def read_fleet_file(path: Path, existing_districts: Collection[str] = ()) -> FleetFile:
     """A district in `existing_districts` need not name its gateways, even if other districts do."""
-    table = read_table(path, ("sensor_id", "district_id"), (*GATEWAY_COLUMNS, "is_revoked"))
+    table = read_table(path, ("sensor_id", "district_id"), (*GATEWAY_COLUMNS, "is_revoked", *SITE_COLUMNS))
     _refuse_omitted_cells(table)
     if len(table) > MAX_SENSOR_COUNT:
         raise InputError(f"{path}: {len(table)} sensors exceed the limit of {MAX_SENSOR_COUNT}")
@@ -67,7 +69,7 @@ def read_fleet_file(path: Path, existing_districts: Collection[str] = ()) -> Fle
     if ignored := [name for name in table.ignored_columns if name not in ("index", "key_generation")]:
         notes.append(f"Ignoring these columns of {path}: {', '.join(map(repr, ignored[:20]))}.")
     gateways = _read_gateways(table, districts, existing)
-    return FleetFile(path, sensors, districts, gateways, revoked, tuple(notes))
+    return FleetFile(path, sensors, districts, gateways, revoked, tuple(notes), parse_sites(table))
 
 
 def _read_gateways(

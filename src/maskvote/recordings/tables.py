@@ -23,7 +23,7 @@ MAX_IDENTIFIER_LENGTH = 200
 _FORMULA_PREFIXES = ("=", "+", "-", "@", "\t", "\r", "\n")
 _FORMULA_CELL = re.compile(f"\0'* *[{re.escape(''.join(_FORMULA_PREFIXES))}]")
 _WRITE_BATCH_ROW_COUNT = 1024
-_CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f]")
+CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f]")
 # Spreadsheets and dataframes write long integers as 1.23E+11 or 9e+18, which drops digits, and 7 as 7.0.
 # 1E10 is left alone, because it is also a hexadecimal serial number.
 _SCIENTIFIC_NUMBER = re.compile(r"-?\d([.,]\d+e\+?|e\+)\d+", re.IGNORECASE)
@@ -35,6 +35,8 @@ _MISSING_VALUES = {"null", "(null)", "[null]", "<null>", "(blank)", "\\n", "nan"
 # Such as #REF! and #DIV/0! in any language, #N/A and its usual translations, and LibreOffice's Err:502.
 _FORMULA_ERROR = re.compile(r"#[^\W\d_]+(/0)?[!?]|#[^\W\d_]/[^\W\d_]|#NV|Err:5\d\d", re.IGNORECASE)
 _SUMMARY_TITLES = {"total", "totals", "subtotal", "grand total", "sum"}
+_DISTINCT_TITLES = {"altitude", "ipaddress", "materialid"}  # They only resemble a column of the fleet file.
+_TEXT_COLUMNS = ("address", "material")
 _DIGIT_RUN = re.compile(r"([0-9]+)")
 
 T = TypeVar("T")
@@ -44,6 +46,10 @@ def normalize_identifier(text: str) -> str:
     """Return the spelling under which an ID from a file or from an argument is stored and looked up."""
     name = unicodedata.normalize("NFC", " ".join(text.split()))
     return name[:-2] if name.endswith(".0") and _INTEGER_AS_FLOAT.fullmatch(name) else name
+
+
+def is_missing_value(cell: str) -> bool:
+    return cell.casefold() in _MISSING_VALUES or bool(_FORMULA_ERROR.fullmatch(cell))
 
 
 def _find_rounded_number(cells: Iterable[str]) -> str | None:
@@ -103,9 +109,9 @@ class Table:
             name, problem = normalize_identifier(unescape_formula(cell)), None
             if len(name) > MAX_IDENTIFIER_LENGTH:
                 problem = f"has {len(name)} characters, expected at most {MAX_IDENTIFIER_LENGTH}"
-            elif not name.isprintable() and _CONTROL_CHARACTER.search(name):
+            elif not name.isprintable() and CONTROL_CHARACTER.search(name):
                 problem = "contains a control character"
-            elif name.casefold() in _MISSING_VALUES or _FORMULA_ERROR.fullmatch(name):
+            elif is_missing_value(name):
                 problem = "stands for a missing value; write the ID, or leave an optional cell empty"
             elif name.casefold().rstrip(":") in _SUMMARY_TITLES:
                 problem = "starts a summary row; delete that row"
@@ -179,7 +185,7 @@ def _refuse_misspelled_columns(
         is_similar = title == name.partition("_")[0] or get_close_matches(
             title, [normalize_name(name)], 1, 0.85
         )
-        if is_similar and index not in indexes.values():
+        if is_similar and title not in _DISTINCT_TITLES and index not in indexes.values():
             raise InputError(
                 f"{path}: line {line_number}: column {quote_value(cell)} resembles {name!r}; give it that "
                 "name, or another one if it is to be ignored"
@@ -200,7 +206,11 @@ class _TableBuilder:
         self._table = Table(path, {name: [] for name in indexes}, [], list(filter(None, ignored)))
         self._appenders = [(index, self._table.columns[name].append) for name, index in indexes.items()]
         self._filled_indexes, self._last_index = [indexes[name] for name in filled], max(indexes.values())
-        self._has_leading_text = self._last_index >= len(indexes)  # An ignored column precedes a used one.
+        # An ignored column, or one of free text, precedes a used one.
+        self._has_text_column = any(
+            indexes.get(name, self._last_index) < self._last_index for name in _TEXT_COLUMNS
+        )
+        self._has_leading_text = self._last_index >= len(indexes) or self._has_text_column
         self._titles = [cells for cells in header.titles if has_cells(cells, self._filled_indexes)]
         self._partial_titles = {"".join(cells) for cells in header.titles if cells not in self._titles}
         self._required_names = set(map(normalize_name, required))
@@ -287,7 +297,7 @@ class _TableBuilder:
             self._min_cell_count = min(self._min_cell_count, len(cells))
             if self._has_leading_text:
                 self._table.short_rows[line_number] = cells
-        elif "".join(cells[self._last_index + 1 :]).strip():
+        elif self._has_text_column or "".join(cells[self._last_index + 1 :]).strip():
             self._long_lines.setdefault(len(cells), line_number)
         return (cells + [""] * width)[:width]
 

@@ -9,6 +9,7 @@ import numpy as np
 import soundfile
 
 from maskvote.protocol.field_messages import NIGHT_LENGTH_S
+from maskvote.provisioning.site_files import SITE_COLUMNS
 from maskvote.recordings.manifests import LABEL_NAMES
 from maskvote.recordings.tables import write_table
 from maskvote.sensor.local_clips import LABELS_FILE_NAME
@@ -23,6 +24,9 @@ from maskvote.simulation.signals import DEFAULT_FAMILY
 
 TAMPERED_SHARE, LEAKING_SHARE = 0.08, 0.05
 RECENT_NIGHT_COUNT, LABELLED_CLIP_AGE_NIGHTS = 4, 30
+ORIGIN_DEGREES, SENSORS_PER_STREET = (59.9, 10.7), 6
+STREET_NAMES = ("Storgata", "Kirkeveien", "Sjøgata", "Møllebakken", "Parkveien", "Åsveien", "Fjordgata")
+MATERIALS = ("cast iron", "ductile iron", "PE", "PVC")
 
 
 def write_example(directory: Path, seed: int, sensor_count: int, district_count: int) -> None:
@@ -39,7 +43,9 @@ def write_example(directory: Path, seed: int, sensor_count: int, district_count:
     order = np.random.default_rng(seed).permutation(sensor_count)
     tampered = sorted(order[: int(TAMPERED_SHARE * sensor_count)].tolist())
     directory.mkdir(parents=True, exist_ok=True)
-    _write_csv(directory / "fleet.csv", ("sensor_id", "district_id"), zip(names, districts, strict=True))
+    sites = (_create_site_cells(index, number) for index, size in enumerate(sizes) for number in range(size))
+    fleet_rows = ((*ids, *site) for *ids, site in zip(names, districts, sites, strict=True))
+    _write_csv(directory / "fleet.csv", ("sensor_id", "district_id", *SITE_COLUMNS), fleet_rows)
     _write_csv(directory / "tampered.csv", ("sensor_id",), ([names[index]] for index in tampered))
     trusted_rows, order_rows = [], []
     leaking = order[-1 - int(LEAKING_SHARE * sensor_count) :].tolist()
@@ -54,6 +60,15 @@ def write_example(directory: Path, seed: int, sensor_count: int, district_count:
         trusted_rows += _write_clips(source, index, "trusted", directory / "trusted", False)
     _write_csv(directory / "trusted" / LABELS_FILE_NAME, ("path", "label"), trusted_rows)
     _write_csv(directory / "orders.csv", ("sensor_id", "start", "end", "label"), order_rows)
+
+
+def _create_site_cells(district: int, number: int) -> tuple[float, float, str, str]:
+    """A district is a column of streets, each with SENSORS_PER_STREET sensors that are about 150 m apart."""
+    street, position = divmod(number, SENSORS_PER_STREET)
+    latitude = ORIGIN_DEGREES[0] + 0.0015 * street
+    longitude = ORIGIN_DEGREES[1] + 0.0027 * (position + (SENSORS_PER_STREET + 1) * district)
+    address = f"{STREET_NAMES[street % len(STREET_NAMES)]} {1 + 12 * position}, district {district + 1}"
+    return round(latitude, 6), round(longitude, 6), address, MATERIALS[(district + street) % len(MATERIALS)]
 
 
 def _write_clips(
@@ -91,6 +106,6 @@ def _write_recent_nights(
     )
 
 
-def _write_csv(path: Path, header: Sequence[str], rows: Iterable[Sequence[str]]) -> None:
+def _write_csv(path: Path, header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
     with path.open("w", encoding="utf-8", newline="") as file:
         write_table(file, header, rows)

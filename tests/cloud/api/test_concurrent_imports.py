@@ -27,7 +27,7 @@ class ImportCluster(Cluster):
     def __init__(self, monkeypatch):
         super().__init__(round_count=0)
         self.preceding_commands, self.resolving_threads = [], []
-        self._preparer = preparation.CommandPreparer(self.state, self.leader.anchor)
+        self._preparer = preparation.CommandPreparer(self.state, self.leader.anchor, self.leader.dispatch)
         resolve_import = preparation.resolve_import
 
         def record_resolution(*arguments, **options):

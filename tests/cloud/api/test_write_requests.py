@@ -129,7 +129,7 @@ def test_retrain_waits_for_the_verdict_and_never_starts_from_an_unreleased_versi
     request = create_request(
         lambda: msgspec.json.encode(commands.CommandRequest("retrain-1", commands.Retrain()))
     )
-    preparer = CommandPreparer(cluster.state, cluster.leader.anchor)
+    preparer = CommandPreparer(cluster.state, cluster.leader.anchor, cluster.leader.dispatch)
     with pytest.raises(ReleasePendingError, match=f"version {job.version_number}"):
         asyncio.run(writes.run_command(cluster.leader, preparer, request, FIRST_OPERATOR))
     cluster.run_command(commands.Retrain())
@@ -164,7 +164,7 @@ def test_revocation_is_acknowledged_only_once_the_gateways_have_stored_it(monkey
         return results[0]
 
     def send_command():
-        preparer = CommandPreparer(cluster.state, cluster.leader.anchor)
+        preparer = CommandPreparer(cluster.state, cluster.leader.anchor, cluster.leader.dispatch)
         request = create_request(lambda: msgspec.json.encode(body))
         return asyncio.run(writes.run_command(cluster.leader, preparer, request, FIRST_OPERATOR))
 
@@ -198,7 +198,10 @@ def test_only_a_change_of_sensors_or_plan_ends_a_delayed_round(command, ends_rou
     with pytest.raises(NotLeaderError):
         asyncio.run(
             writes.run_command(
-                cluster.leader, CommandPreparer(cluster.state, ANCHOR), request, FIRST_OPERATOR
+                cluster.leader,
+                CommandPreparer(cluster.state, ANCHOR, cluster.leader.dispatch),
+                request,
+                FIRST_OPERATOR,
             )
         )
     assert "next_fleet" in changes[0].parts and ("version" in changes[0].parts) == ends_round

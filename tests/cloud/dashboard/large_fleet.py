@@ -3,9 +3,10 @@
 import numpy as np
 
 from maskvote.cloud.api import views
+from maskvote.cloud.dispatch.alarm_list import build_field_overview
+from maskvote.cloud.dispatch.snapshot import DispatchSnapshot
 from maskvote.cloud.field.alarm_events import AlarmEvent, encode_events
 from maskvote.cloud.field.alarm_history import LATEST_EVENT_ROW
-from maskvote.cloud.field.queries import build_field_overview
 from maskvote.cloud.field.snapshot import FieldSnapshot
 from maskvote.cloud.field.summaries import SUMMARY_ROW
 from maskvote.cloud.field.tables import AlarmPolicy
@@ -120,5 +121,5 @@ def create_overview(withheld_reason=""):
         suspects,
         release,
         note,
-        build_field_overview(create_snapshot(), 100),
+        build_field_overview(DispatchSnapshot(create_snapshot()), 100),
     )

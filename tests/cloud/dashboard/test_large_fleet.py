@@ -10,7 +10,8 @@ from msgspec.structs import replace
 from maskvote.cloud.api.dashboard import relay as relay_module
 from maskvote.cloud.api.dashboard.page import render_dashboard
 from maskvote.cloud.api.views import VersionRow
-from maskvote.cloud.field.queries import build_field_overview
+from maskvote.cloud.dispatch.alarm_list import build_field_overview
+from maskvote.cloud.dispatch.snapshot import DispatchSnapshot
 from maskvote.errors import InputError, StalledError
 from tests.cloud.dashboard import browser
 from tests.cloud.dashboard.browser import read_figures, read_table, wait_for_banner
@@ -186,7 +187,7 @@ def test_a_district_shows_the_figures_that_are_known_and_no_others(relay, page):
     snapshot.summaries[snapshot.districts == 200] = 0
     snapshot.contacts[snapshot.districts == 200], snapshot.reported_districts[200] = 0, False
     snapshot.summaries["evaluation"][snapshot.districts == 201] = (2, 0, 2, 0)
-    show_overview(relay, page, field=build_field_overview(snapshot, 100))
+    show_overview(relay, page, field=build_field_overview(DispatchSnapshot(snapshot), 100))
     rows = {row[0]: row for row in read_table(page, "districts")}
     assert (rows["district-200"][1], rows["district-200"][6]) == ("no report", "n/a")
     assert rows["district-201"][7:10] == ["n/a", "n/a", "50.0%"]
@@ -231,7 +232,7 @@ def test_a_clusters_alarm_and_silence_follow_the_time(relay, page):
 
     def show_snapshot(day):
         cluster.set_time(day, 8.5)
-        show_overview(relay, page, field=build_field_overview(cluster.take_snapshot(), 100))
+        show_overview(relay, page, field=build_field_overview(DispatchSnapshot(cluster.take_snapshot()), 100))
         ((name, _, _, _, night_count, *_),) = read_table(page, "alarms")
         assert name == cluster.sensors[0].name
         return int(night_count), [row[-1] for row in read_table(page, "silent")].count("no radio contact")

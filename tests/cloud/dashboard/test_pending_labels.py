@@ -3,14 +3,15 @@
 from msgspec.structs import replace
 
 from maskvote.cloud.api.dashboard.page import render_dashboard
-from maskvote.cloud.field import queries
+from maskvote.cloud.dispatch.alarm_list import build_field_overview
+from maskvote.cloud.dispatch.snapshot import DispatchSnapshot
 from maskvote.protocol.field_messages import LabelValue
 from tests.cloud.dashboard.large_fleet import create_overview
 from tests.field.alarm_harness import AlarmCluster
 
 
 def render_page(cluster):
-    overview, field = create_overview(), queries.build_field_overview(cluster.take_snapshot(), 9)
+    overview, field = create_overview(), build_field_overview(DispatchSnapshot(cluster.take_snapshot()), 9)
     field = replace(overview.field, alarms=field.alarms, labels=field.labels)
     return render_dashboard(replace(overview, field=field))
 

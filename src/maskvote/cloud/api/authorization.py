@@ -25,6 +25,12 @@ ROOT_KEY_PATHS = (
     "/v1/override",
 )
 ROOT_KEY_REFUSAL = "the root key is accepted only for recovery; run `maskvote operators recover`"
+# All that a dispatcher may request. Its only commands are those of DispatchCommand.
+DISPATCHER_PATHS = (
+    *("/dashboard", "/v1/overview", "/v1/status", "/v1/commands"),
+    *("/v1/alarms", "/v1/alarms.geojson", "/v1/alarm-events"),
+)
+DISPATCHER_REFUSAL = "is a dispatcher, and may only read and handle alarms"
 
 Access = Literal["cloud", "status", "read-only", "administrator"]
 
@@ -84,6 +90,9 @@ async def authorize_request(
             raise ForbiddenError(f"{subject} is not enrolled; repeat `maskvote operators issue`")
         if identity.is_provisional or access != "status":
             raise NotLeaderError(f"this cloud node cannot confirm {subject} without a quorum")
-    if access == "administrator" and operator.role != access:
+    if operator.role == "dispatcher":
+        if request.path not in DISPATCHER_PATHS:
+            raise ForbiddenError(f"operator {operator.name!r} {DISPATCHER_REFUSAL}")
+    elif access == "administrator" and operator.role != access:
         raise ForbiddenError(f"operator {operator.name!r} is read-only; this requires an administrator")
     return operator

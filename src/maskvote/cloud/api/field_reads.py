@@ -1,4 +1,4 @@
-"""The API's GET handlers for alarms, the field evaluation and labels."""
+"""The API's GET handlers for the field evaluation and labels, and the snapshots behind the alarms."""
 
 import asyncio
 import math
@@ -13,10 +13,11 @@ from maskvote.cloud.api.authorization import authorize_request
 from maskvote.cloud.api.barrier import OPTIONAL_BARRIER_TIMEOUT_S, pass_read_barrier
 from maskvote.cloud.api.filters import parse_district
 from maskvote.cloud.api.paging import Page, parse_page_request
-from maskvote.cloud.api.parameters import MAX_ROW_COUNT, parse_limit
 from maskvote.cloud.commands.fleet import find_sensors, prepare_sensor_indexes
 from maskvote.cloud.commands.label_import import MAX_LABEL_COUNT
-from maskvote.cloud.field import alarm_queries, queries, views
+from maskvote.cloud.dispatch.alarm_list import AlarmList
+from maskvote.cloud.dispatch.snapshot import DispatchSnapshot
+from maskvote.cloud.field import queries, views
 from maskvote.cloud.field.snapshot import FieldSnapshot
 from maskvote.cloud.field.tables import LABELS
 from maskvote.cloud.node import CloudNode, NotLeaderError
@@ -35,15 +36,9 @@ class FieldReader:
         self._gauge_task: asyncio.Task[None] | None = None
         self._gauge_expiry_s = -math.inf
 
-    async def get_alarms(self, request: web.Request) -> views.Alarms:
+    async def wait_for_alarms(self, request: web.Request) -> DispatchSnapshot:
         snapshot = await self._wait_for_snapshot(await self._authorize_alarm_read(request))
-        limit = parse_limit(request, MAX_ROW_COUNT)
-        return await asyncio.to_thread(alarm_queries.list_alarms, snapshot, limit)
-
-    async def get_alarm_events(self, request: web.Request) -> Iterator[views.AlarmEventRow]:
-        snapshot = await self._wait_for_snapshot(await self._authorize_alarm_read(request))
-        limit = parse_limit(request, MAX_ROW_COUNT)
-        return await asyncio.to_thread(alarm_queries.list_alarm_events, snapshot, limit)
+        return self._node.dispatch.take_snapshot(snapshot)
 
     async def get_evaluation(self, request: web.Request) -> Page[views.Evaluation]:
         view = await asyncio.to_thread(queries.evaluate_release, await self._wait_for_snapshot())
@@ -93,14 +88,19 @@ class FieldReader:
         """Let the derivation finish, unless it has a backlog, so that a read shows the preceding command."""
         node, monitor = self._node, self._node.field.monitor
         deadline_s = node.host.clock.get_time_s() + DERIVATION_TIMEOUT_S
-        while not (monitor.is_idle or monitor.has_backlog) and node.host.clock.get_time_s() < deadline_s:
+        while node.host.clock.get_time_s() < deadline_s and not (
+            (monitor.is_idle and node.dispatch.verdicts.is_idle) or monitor.has_backlog
+        ):
             await asyncio.sleep(DERIVATION_POLL_INTERVAL_S)
         if not node.reports.is_synchronized:
             raise NotLeaderError("this cloud node is still copying the other nodes' reports")
         return self.take_snapshot(is_current)
 
     async def _refresh_gauges(self) -> None:
-        self._gauges = await asyncio.to_thread(queries.build_field_gauges, self.take_snapshot())
+        snapshot = self._node.dispatch.take_snapshot(self.take_snapshot())
+        gauges = await asyncio.to_thread(queries.build_field_gauges, snapshot.field)
+        alarms = await asyncio.to_thread(AlarmList, snapshot)
+        self._gauges = gauges | {"new_leaks": alarms.count_new_leaks()}
 
     async def _authorize_alarm_read(self, request: web.Request) -> bool:
         """Return whether the request has passed a read barrier.

@@ -8,6 +8,7 @@ from typing import NamedTuple, NoReturn, TypeVar
 
 import msgspec
 
+from maskvote.cloud.api.streaming import iterate_in_slices
 from maskvote.cloud.commands.apply import (
     Parts,
     PreparedCommand,
@@ -22,6 +23,7 @@ from maskvote.cloud.commands.label_import import (
     build_label_rows,
     resolve_import,
 )
+from maskvote.cloud.dispatch.service import DispatchService
 from maskvote.cloud.rounds.proposer import NotLeaderError
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import ClusterState
@@ -79,9 +81,9 @@ def _defer_import(_: ClusterState) -> NoReturn:
 class CommandPreparer:
     """It has its own worker, since the node's may be busy with a release for many seconds."""
 
-    def __init__(self, state: ClusterState, anchor: TrustAnchor) -> None:
+    def __init__(self, state: ClusterState, anchor: TrustAnchor, dispatch: DispatchService) -> None:
         self._state, self._anchor, self._worker = state, anchor, ProcessWorker()
-        self._import_lock = asyncio.Lock()
+        self._dispatch, self._import_lock = dispatch, asyncio.Lock()
 
     @asynccontextmanager
     async def prepare_command(
@@ -99,6 +101,12 @@ class CommandPreparer:
         build_parts = partial(build_command_parts, anchor=self._anchor, command=command)
         # A client that timed out during the preparation would do so again on each retry.
         is_new = decoded.request.command_id not in get_operations(state).command_indexes
+        if is_new and isinstance(command, commands.DispatchCommand):
+            await prepare_sensor_indexes(state)
+            context, find_keys = self._dispatch.plan_command(command, decoded.record.operator)
+            keys = iterate_in_slices(await asyncio.to_thread(find_keys))
+            facts = {key: self._dispatch.read_facts(context, key) async for key in keys}
+            return lambda _: self._dispatch.build_parts(context, facts)
         if decoded.label_rows is not None:
             resolve = partial(resolve_import, rows=decoded.label_rows, names=state.sensor_names)
             get_import = await precompute_result(state, resolve, _defer_import) if is_new else resolve

@@ -9,6 +9,7 @@ import msgspec
 from aiohttp import web
 
 from maskvote.cloud.api import queries, views
+from maskvote.cloud.api.alarm_reads import AlarmReader
 from maskvote.cloud.api.authorization import authorize_request
 from maskvote.cloud.api.barrier import OPTIONAL_BARRIER_TIMEOUT_S, pass_read_barrier, require_read_barrier
 from maskvote.cloud.api.configuration import describe_configuration
@@ -21,7 +22,7 @@ from maskvote.cloud.api.registry_view import Registry
 from maskvote.cloud.api.status import build_gauges, build_status
 from maskvote.cloud.commands.apply import get_operations
 from maskvote.cloud.commands.training import find_release, find_version
-from maskvote.cloud.field.queries import build_field_overview
+from maskvote.cloud.dispatch.alarm_list import build_field_overview
 from maskvote.cloud.field.views import FieldOverview
 from maskvote.cloud.node import CloudNode, NotLeaderError
 from maskvote.cloud.state.commands import MAX_GATEWAY_COUNT
@@ -60,6 +61,7 @@ class Reader:
         self._node, self._state, self._client_context = node, node.state, client_context
         self._overview: tuple[int, asyncio.Task[OverviewData]] | None = None
         self.field = FieldReader(node)
+        self.alarms = AlarmReader(node, self.field)
         self._latest_data: OverviewData | None = None
 
     def get_leader_address(self) -> str | None:
@@ -110,7 +112,10 @@ class Reader:
         time_s = self._node.host.schedule_clock.get_time_s()
         if not status.is_current:
             return views.Overview(status, time_s, field=await self._build_unconfirmed_field(request))
-        withheld_note, snapshot = state.releases.note, self.field.take_snapshot()
+        withheld_note, snapshot = (
+            state.releases.note,
+            self._node.dispatch.take_snapshot(self.field.take_snapshot()),
+        )
         training, release, field = await asyncio.gather(
             asyncio.shield(self._refresh_overview_data()),
             queries.evaluate_deployed_release(state),
@@ -126,7 +131,7 @@ class Reader:
             await authorize_request(self._node, request, "read-only", is_current=False)
         except NotLeaderError:
             return None
-        snapshot = self.field.take_snapshot()
+        snapshot = self._node.dispatch.take_snapshot(self.field.take_snapshot(is_current=False))
         return await asyncio.to_thread(build_field_overview, snapshot, OVERVIEW_ALARMS_PER_STATE)
 
     async def get_dashboard(self, request: web.Request) -> web.Response:
@@ -140,7 +145,8 @@ class Reader:
         if name not in downloads.DOWNLOAD_NAMES:
             raise InputError(f"download = {name!r}: expected one of {', '.join(downloads.DOWNLOAD_NAMES)}")
         if name == "alarms":
-            body = await asyncio.to_thread(downloads.encode_alarms, await self.field.get_alarms(request))
+            page = await self.alarms.get_alarms(request)
+            body = await asyncio.to_thread(downloads.encode_alarms, page.body)
         else:
             await require_read_barrier(self._node)
             await authorize_request(self._node, request, "read-only", is_current=True)

@@ -10,6 +10,7 @@ import msgspec
 from aiohttp import web
 
 from maskvote.cloud.api import recovery, writes
+from maskvote.cloud.api.alarm_reads import ALARM_PARAMETERS, HISTORY_PARAMETERS
 from maskvote.cloud.api.authorization import Access, ExpiredCredentialError, ForbiddenError, authorize_request
 from maskvote.cloud.api.barrier import require_read_barrier
 from maskvote.cloud.api.dashboard.page import compile_dashboard_templates
@@ -62,7 +63,7 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
     def write(path: str, handler: Handler, *parameters: str, needs_catch_up: bool = True) -> Route:
         return Route("POST", path, handler, "administrator", needs_catch_up, parameters)
 
-    preparer, lists = CommandPreparer(node.state, node.anchor), ListReader(node.state)
+    preparer, lists = CommandPreparer(node.state, node.anchor, node.dispatch), ListReader(node.state)
     return [
         read("/dashboard", reader.get_dashboard, "download", access="status", needs_catch_up=False),
         read("/v1/overview", reader.get_overview, access="status", needs_catch_up=False),
@@ -79,8 +80,9 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
         read("/v1/registry", reader.get_registry),
         read("/v1/configuration", reader.get_configuration),
         read("/v1/shared-clips", reader.get_shared_clips),
-        read("/v1/alarms", reader.field.get_alarms, "limit", needs_catch_up=False),
-        read("/v1/alarm-events", reader.field.get_alarm_events, "limit", needs_catch_up=False),
+        read("/v1/alarms", reader.alarms.get_alarms, *ALARM_PARAMETERS, needs_catch_up=False),
+        read("/v1/alarms.geojson", reader.alarms.get_geojson, *ALARM_PARAMETERS, needs_catch_up=False),
+        read("/v1/alarm-events", reader.alarms.get_history, *HISTORY_PARAMETERS, needs_catch_up=False),
         read("/v1/evaluation", reader.field.get_evaluation, "district", *PAGE_PARAMETERS),
         read("/v1/labels", reader.field.get_labels, "sensor", "first_sensor", "district", *PAGE_PARAMETERS),
         read("/v1/label-progress", reader.field.get_label_progress, "district", *PAGE_PARAMETERS),

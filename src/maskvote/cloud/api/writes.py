@@ -6,7 +6,7 @@ from typing import TypeVar
 import msgspec
 from aiohttp import web
 
-from maskvote.cloud.api.authorization import ROOT_KEY_REFUSAL, ForbiddenError
+from maskvote.cloud.api.authorization import DISPATCHER_REFUSAL, ROOT_KEY_REFUSAL, ForbiddenError
 from maskvote.cloud.api.parameters import parse_integer
 from maskvote.cloud.api.preparation import CommandPreparer, decode_json
 from maskvote.cloud.api.reads import ReleasePendingError
@@ -22,6 +22,7 @@ from maskvote.cloud.state.cluster_state import Change, ClusterState
 from maskvote.cloud.state.commands import (
     CommandRequest,
     CommandResult,
+    DispatchCommand,
     EnrollOperator,
     ImportLabels,
     RecordRecovery,
@@ -34,7 +35,7 @@ from maskvote.errors import InputError
 from maskvote.protocol.entries import CommandRecord
 from maskvote.protocol.sealed_keys import SealedKeys
 
-MAX_COMMAND_SIZE_BYTES = 128 * 2**20
+MAX_COMMAND_SIZE_BYTES, MAX_DISPATCH_SIZE_BYTES = 128 * 2**20, 2**20
 COMMIT_TIMEOUT_S, RECEIPT_POLL_INTERVAL_S = 8.0, 0.01
 TAKEOVER_TIMEOUT_S = 2.0
 # Around a large fleet's deadline the followers expect frequent heartbeats (cloud/rounds/heartbeats.py),
@@ -139,7 +140,10 @@ async def run_command(
     node: CloudNode, preparer: CommandPreparer, request: web.Request, operator: Operator
 ) -> CommandResult:
     await require_leadership(node, request)
-    content = await read_body(request, MAX_COMMAND_SIZE_BYTES)
+    is_dispatcher = operator.role == "dispatcher"
+    content = await read_body(request, MAX_DISPATCH_SIZE_BYTES if is_dispatcher else MAX_COMMAND_SIZE_BYTES)
+    if is_dispatcher and not isinstance(decode_json(content, CommandRequest).command, DispatchCommand):
+        raise ForbiddenError(f"operator {operator.name!r} {DISPATCHER_REFUSAL}")
     now_s = node.reports.clock.get_time_s()
     async with preparer.prepare_command(content, operator, now_s) as (body, prepared):
         result = await _commit_command(node, body, prepared, operator)

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import Any, NamedTuple, assert_never
 
 import msgspec
+import numpy as np
 
 from maskvote.aggregation.rounds import LearningState
 from maskvote.cloud.commands import fleet as fleet_commands
@@ -18,6 +19,7 @@ from maskvote.cloud.state.cluster_state import Change, ClusterState, build_versi
 from maskvote.cloud.state.former_assignments import record_former_assignments, removes_vote_holders
 from maskvote.cloud.state.operators import OPERATIONS_PART, CloudRegistry, Operations, Operator
 from maskvote.cloud.state.pair_keys import replace_gateway_keys
+from maskvote.cloud.state.sites import get_sites
 from maskvote.cloud.state.trusted_clips import change_trusted_clips
 from maskvote.errors import InputError
 from maskvote.protocol.entries import CommandRecord
@@ -70,9 +72,12 @@ def build_command_change(
     if not operations.is_authorized(operator):
         raise InputError(f"the credential of operator {operator.name!r} is revoked")
     parts = prepared.build_parts(state) if prepared else build_command_parts(state, anchor, request.command)
-    fleet_commands.validate_rollout(state, parts)
+    # A dispatcher's labels change only the strata, which can wait for the next version.
+    is_dispatch = isinstance(request.command, commands.DispatchCommand)
+    if not is_dispatch:
+        fleet_commands.validate_rollout(state, parts)
     parts = parts | record_former_assignments(state, parts)
-    learning, next_fleet = parts.get("learning"), parts.get("next_fleet")
+    learning, next_fleet = parts.get("learning"), None if is_dispatch else parts.get("next_fleet")
     next_parameters = parts.get("next_parameters")
     has_pending_strata = (
         isinstance(request.command, commands.ImportLabels) and state.next_fleet.strata != state.fleet.strata
@@ -119,6 +124,8 @@ def _may_change_revocations(command: commands.Command) -> bool:
         | commands.ApproveRelease
         | commands.Configure
         | commands.ImportLabels
+        | commands.DispatchCommand
+        | commands.UpdateSensors
         | commands.MoveSensors
         | commands.AssignDistrict,
     )
@@ -139,13 +146,15 @@ def build_command_record(operator: Operator, request: commands.CommandRequest) -
     for name, value in msgspec.structs.asdict(command).items():
         if isinstance(value, commands.DistrictAssignment):
             arguments |= msgspec.structs.asdict(value)
+        elif isinstance(value, commands.SiteColumns):
+            arguments |= _describe_sites(value)
         elif isinstance(value, CloudRegistry):
             arguments["key_set_generation"] = value.key_set.generation
         elif name == "public_key":
             arguments[name] = value.hex()
         elif isinstance(value, bytes) and value:
             arguments[f"{name}_size_bytes"] = len(value)
-        elif isinstance(command, commands.ImportLabels) and name == "sensors":
+        elif isinstance(command, commands.ImportLabels | commands.UpdateSensors) and name == "sensors":
             names = list(dict.fromkeys(value))
             arguments |= {"row_count": len(value), "sensor_count": len(names)}
             arguments[name] = names[:MAX_AUDITED_IMPORT_NAMES]
@@ -160,6 +169,11 @@ def build_command_record(operator: Operator, request: commands.CommandRequest) -
         hashlib.sha256(msgspec.msgpack.encode(command)).digest(),
     )
     return CommandRecord(request.command_id, operator.name, action, arguments, digest)
+
+
+def _describe_sites(sites: commands.SiteColumns) -> dict[str, list[str]]:
+    columns = msgspec.structs.asdict(sites).items()
+    return {name: list(map(str, values[:MAX_AUDITED_IMPORT_NAMES])) for name, values in columns if values}
 
 
 def build_command_parts(state: ClusterState, anchor: TrustAnchor, command: commands.Command) -> Parts:
@@ -183,7 +197,12 @@ def build_command_parts(state: ClusterState, anchor: TrustAnchor, command: comma
         case commands.Restore():
             return restore_training(state, command)
         case commands.EnrollSensors():
-            return fleet_commands.enroll_sensors(state, command)
+            return fleet_commands.enroll_sensors(state, command) | _add_sites(state, command)
+        case commands.UpdateSensors():
+            sensors = fleet_commands.find_sensors(state, command.sensors)
+            return {**get_sites(state).build_parts(sensors, command.sites)}
+        case commands.DispatchCommand():
+            raise TypeError("the log lacks the alarms, so a DispatchCommand needs a PreparedCommand")
         case commands.RevokeSensors() | commands.ReinstateSensors():
             return fleet_commands.set_revoked(
                 state, command.sensors, isinstance(command, commands.RevokeSensors)
@@ -208,6 +227,13 @@ def build_command_parts(state: ClusterState, anchor: TrustAnchor, command: comma
             return {}
         case _:
             assert_never(command)
+
+
+def _add_sites(state: ClusterState, command: commands.EnrollSensors) -> Parts:
+    if command.sites is msgspec.UNSET:
+        return {}
+    sensors = state.next_fleet.sensor_count + np.arange(len(command.sensors))
+    return {**get_sites(state).build_parts(sensors, command.sites)}
 
 
 def _start_schedule(state: ClusterState, command: commands.Retrain) -> Parts:

@@ -8,7 +8,8 @@ from maskvote.time_format import format_time
 
 ALARM_COLUMNS = (
     *("sensor_id", "district_id", "state", "start", "nights", "score", "label", "note"),
-    *("alarm_id", "is_current"),
+    *("alarm_id", "is_current", "group_id", "status", "assignee", "work_order", "comment", "outcome"),
+    *("latitude", "longitude", "address", "material"),
 )
 
 
@@ -17,11 +18,12 @@ class AlarmRow(msgspec.Struct, frozen=True, gc=False):
 
     `score` is the latest night's margin over the release's per-clip threshold. `label` is what a crew has
     found since the start. `night_count` nights since then have clips, or for a silent sensor lack them.
+    An alarm in the state "clear" has ended, and still awaits its crew's outcome. A silence has no `group_id`.
     """
 
     sensor_id: str
     district_id: str
-    state: Literal["leak", "uncertain", "silent"]
+    state: Literal["leak", "uncertain", "silent", "clear"]
     start_s: int | None
     night_count: int | None
     score: float | None
@@ -29,10 +31,20 @@ class AlarmRow(msgspec.Struct, frozen=True, gc=False):
     note: str
     alarm_id: str
     is_current: bool
+    group_id: str | None
+    status: Literal["open", "acknowledged", "assigned", "closed", "reopened"]
+    assignee: str
+    work_order: str
+    comment: str
+    outcome: str | None
+    latitude: float | None
+    longitude: float | None
+    address: str
+    material: str
 
 
 class Alarms(msgspec.Struct, frozen=True):
-    """The counts cover all alarms, also those beyond the request's limit.
+    """The counts ignore the request's filters and limit. Only `closed_count` includes closed alarms.
 
     Sensors detect with version 0 until `has_release` is true. No gateway of `unreported_districts` has sent
     its reports since this node started. Unless `is_current`, this node may lack reports or commands.
@@ -47,6 +59,8 @@ class Alarms(msgspec.Struct, frozen=True):
     unreported_districts: list[str] = []
     unlabelled_leak_count: int = 0
     is_current: bool = True
+    clear_count: int = 0
+    closed_count: int = 0
 
 
 def list_alarm_cells(view: Alarms) -> list[tuple[object, ...]]:

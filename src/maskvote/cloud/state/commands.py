@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Sequence
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -20,6 +20,8 @@ MAX_GATEWAY_COUNT = 10_000
 MAX_TRUSTED_CLIP_COUNT = 10_000
 MAX_IMPORTED_LABEL_COUNT = 1_000_000
 MAX_NAME_LENGTH = 200
+MAX_TEXT_LENGTH = 500
+DEFAULT_GROUP_RADIUS_M, MAX_GROUP_RADIUS_M = 200, 2000
 
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 
@@ -32,6 +34,8 @@ PublicKey = Annotated[bytes, msgspec.Meta(max_length=32)]
 RoundCount = Annotated[int, msgspec.Meta(ge=1, le=1_000_000)]
 Generation = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
 UnixTime = Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
+Text = Annotated[str, msgspec.Meta(max_length=MAX_TEXT_LENGTH)]
+Outcome = Literal["leak", "no_leak", "unknown"]
 
 
 class BaseCommand(msgspec.Struct, frozen=True, forbid_unknown_fields=True, tag_field="action"):
@@ -113,12 +117,30 @@ class DistrictAssignment(msgspec.Struct, frozen=True, forbid_unknown_fields=True
     standby: GatewayIndex | None
 
 
+class SiteColumns(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """One element per sensor, in WGS 84 degrees. A column that is None keeps its values.
+
+    An element that is None or empty clears that value.
+    """
+
+    latitudes: list[float | None] | None = None
+    longitudes: list[float | None] | None = None
+    addresses: list[Text] | None = None
+    materials: list[Text] | None = None
+
+
+class UpdateSensors(BaseCommand, frozen=True, tag="update_sensors"):
+    sensors: SensorNames
+    sites: SiteColumns
+
+
 class EnrollSensors(BaseCommand, frozen=True, tag="enroll_sensors"):
     """`districts[i]` is the district of `sensors[i]`. `new_districts` are created unless they exist."""
 
     sensors: SensorNames
     districts: SensorNames
     new_districts: tuple[DistrictAssignment, ...] = ()
+    sites: SiteColumns | msgspec.UnsetType = msgspec.UNSET
 
 
 class RevokeSensors(BaseCommand, frozen=True, tag="revoke_sensors"):
@@ -151,6 +173,34 @@ class ImportLabels(BaseCommand, frozen=True, tag="import_labels"):
 
     sensors: SensorNames
     ranges: LabelRanges
+
+
+class DispatchCommand(BaseCommand, frozen=True, kw_only=True):
+    """`alarm_ids` may name groups, as linked by `group_radius_m`. A text that is None keeps its value."""
+
+    alarm_ids: Annotated[list[Text], msgspec.Meta(min_length=1, max_length=1000)]
+    work_order: Text | None = None
+    comment: Text | None = None
+    group_radius_m: Annotated[int, msgspec.Meta(ge=0, le=MAX_GROUP_RADIUS_M)] = DEFAULT_GROUP_RADIUS_M
+
+
+class AcknowledgeAlarms(DispatchCommand, frozen=True, kw_only=True, tag="acknowledge_alarms"):
+    pass
+
+
+class AssignAlarms(DispatchCommand, frozen=True, kw_only=True, tag="assign_alarms"):
+    assignee: Name
+
+
+class CloseAlarms(DispatchCommand, frozen=True, kw_only=True, tag="close_alarms"):
+    """`repaired` is an ISO 8601 date or time, by default in the cluster's zone; now, today or yesterday."""
+
+    outcome: Outcome
+    repaired: Annotated[str, msgspec.Meta(max_length=64)] | None = None
+
+
+class ReopenAlarms(DispatchCommand, frozen=True, kw_only=True, tag="reopen_alarms"):
+    """Undo a closure, and withdraw its labels."""
 
 
 class AssignDistrict(BaseCommand, frozen=True, tag="assign_district"):
@@ -211,7 +261,12 @@ Command = (
     | ReinstateSensors
     | RotateSensorKeys
     | MoveSensors
+    | UpdateSensors
     | ImportLabels
+    | AcknowledgeAlarms
+    | AssignAlarms
+    | CloseAlarms
+    | ReopenAlarms
     | AssignDistrict
     | EnrollNode
     | RevokeGateways

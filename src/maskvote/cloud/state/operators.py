@@ -14,7 +14,7 @@ OPERATIONS_PART = "operations"
 CLOUD_SERVER_NAME = "cloud.maskvote"
 OPERATOR_NAME_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._@-]{0,47}"
 
-OperatorRole = Literal["administrator", "read-only"]
+OperatorRole = Literal["administrator", "dispatcher", "read-only"]
 OperatorName = Annotated[str, msgspec.Meta(pattern=rf"\A{OPERATOR_NAME_PATTERN}\Z")]
 
 

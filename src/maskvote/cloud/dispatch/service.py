@@ -1,0 +1,89 @@
+"""Joins the parts of this package, and prepares the dispatchers' commands."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from maskvote.cloud.commands.fleet import find_sensors
+from maskvote.cloud.dispatch.actions import get_actions
+from maskvote.cloud.dispatch.alarm_keys import SENSOR_SHIFT, format_key, parse_id
+from maskvote.cloud.dispatch.closures import AlarmFacts, parse_repair_time
+from maskvote.cloud.dispatch.records import AlarmRecords
+from maskvote.cloud.dispatch.snapshot import DispatchSnapshot
+from maskvote.cloud.dispatch.targets import find_targets
+from maskvote.cloud.dispatch.transitions import CommandContext, build_action
+from maskvote.cloud.dispatch.verdicts import VerdictWatcher
+from maskvote.cloud.field.service import FieldCoordinator
+from maskvote.cloud.field.snapshot import FieldSnapshot
+from maskvote.cloud.field.tables import get_calendar
+from maskvote.cloud.reports.service import ReportService
+from maskvote.cloud.rounds.proposer import NotLeaderError, Proposer
+from maskvote.cloud.state.cluster_state import ClusterState
+from maskvote.cloud.state.commands import CloseAlarms, DispatchCommand
+from maskvote.cloud.state.sites import get_sites
+from maskvote.errors import InputError
+from maskvote.protocol.field_messages import MAX_TIME_S
+from maskvote.recordings.tables import normalize_identifier
+from maskvote.runtime.host import Host
+
+
+class CommandPlan(NamedTuple):
+    """`find_keys` returns the alarms that the command changes, and may run in a thread."""
+
+    context: CommandContext
+    find_keys: Callable[[], list[int]]
+
+
+class DispatchService:
+    def __init__(
+        self,
+        host: Host,
+        state: ClusterState,
+        proposer: Proposer,
+        reports: ReportService,
+        field: FieldCoordinator,
+    ) -> None:
+        self._state, self._reports, self._field = state, reports, field
+        self.records = AlarmRecords(state, reports, field.deriver)
+        self.verdicts = VerdictWatcher(host, state, proposer, reports, field.deriver, self.records)
+
+    def take_snapshot(self, field: FieldSnapshot | None = None) -> DispatchSnapshot:
+        field = field or self._field.take_snapshot()
+        return DispatchSnapshot(field, get_sites(self._state), self.verdicts.get_shown_actions())
+
+    def plan_command(self, command: DispatchCommand, operator_name: str) -> CommandPlan:
+        if not self._reports.is_synchronized:
+            raise NotLeaderError("this cloud node is still copying the other nodes' alarms")
+        calendar, now_s = get_calendar(self._state), self._reports.clock.get_time_s()
+        repair_range_s = None
+        if isinstance(command, CloseAlarms) and command.repaired is not None:
+            if command.outcome != "leak":
+                raise InputError(f"repaired is given, but outcome is {command.outcome}; expected leak")
+            repair_range_s = parse_repair_time(command.repaired, calendar, now_s)
+        parsed_ids, snapshot = list(map(parse_id, command.alarm_ids)), self.take_snapshot()
+        sensors = find_sensors(self._state, [normalize_identifier(id_.sensor_id) for id_ in parsed_ids])
+        ids = list(zip(sensors.tolist(), parsed_ids, strict=True))
+        return CommandPlan(
+            CommandContext(command, operator_name, calendar, now_s, repair_range_s),
+            lambda: find_targets(snapshot, command, ids, repair_range_s[0] if repair_range_s else MAX_TIME_S),
+        )
+
+    def read_facts(self, context: CommandContext, key: int) -> AlarmFacts:
+        """It takes up to 5 ms for a closure."""
+        if not isinstance(context.command, CloseAlarms):
+            return self.records.read_facts(key, [])
+        history = self.records.read_nights(key >> SENSOR_SHIFT)
+        return self.records.read_facts(key, history.nights + history.pending)
+
+    def build_parts(self, context: CommandContext, facts: dict[int, AlarmFacts]) -> dict[str, object]:
+        """Return the parts of the log's next entry. `facts` is by alarm."""
+        if any(map(self.verdicts.has_pending_verdict, facts)):
+            raise NotLeaderError("the leader is committing a verdict on this alarm's closure")
+        actions = []
+        for previous in get_actions(self._state).read_latest_actions(list(facts)):
+            alarm = facts[previous.key]
+            try:
+                actions.append(build_action(context, previous, alarm, self._state.log.next_index))
+            except InputError as error:
+                alarm_id = format_key(self._state.sensor_names, previous.key, alarm.events[0].restore_index)
+                raise InputError(f"alarm {alarm_id!r} {error}") from error
+        return self.records.build_parts(actions)

@@ -1,0 +1,69 @@
+"""The effect of a dispatcher's command on one alarm's record."""
+
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from maskvote.cloud.dispatch.actions import Action, ActionKind, Status
+from maskvote.cloud.dispatch.alarm_keys import SILENCE_BIT
+from maskvote.cloud.dispatch.closures import AlarmFacts, plan_labels
+from maskvote.cloud.state.commands import AssignAlarms, CloseAlarms, DispatchCommand, ReopenAlarms
+from maskvote.errors import InputError
+from maskvote.field.night_calendar import NightCalendar
+from maskvote.time_format import format_time
+
+
+class CommandContext(NamedTuple):
+    command: DispatchCommand
+    operator_name: str
+    calendar: NightCalendar
+    now_s: int
+    repair_range_s: tuple[int, int] | None
+
+
+def build_action(context: CommandContext, previous: Action, facts: AlarmFacts, entry: int) -> Action:
+    """Raise InputError, whose message continues the alarm's ID, if the command does not apply to it."""
+    command, held = context.command, previous.details
+    details = replace(
+        held,
+        operator=context.operator_name,
+        work_order=held.work_order if command.work_order is None else command.work_order,
+        comment=held.comment if command.comment is None else command.comment,
+    )
+    step = max(previous.step, facts.events[-1].step)
+    action = previous._replace(entry=entry, time_s=context.now_s, step=step, details=details)
+    if isinstance(command, CloseAlarms):
+        return _close_alarm(context, command, action, facts)
+    if isinstance(command, ReopenAlarms):
+        if previous.status is not Status.CLOSED:
+            raise InputError("is not closed")
+        details = replace(details, outcome=None, repair_range_s=None, labels=())
+        status = Status.ASSIGNED if details.assignee else Status.ACKNOWLEDGED
+        return action._replace(kind=ActionKind.REOPENED, status=status, awaits_verdict=False, details=details)
+    if previous.status is Status.CLOSED:
+        raise InputError("is closed; `maskvote alarms reopen` undoes that")
+    if isinstance(command, AssignAlarms):
+        details = replace(details, assignee=command.assignee)
+        return action._replace(kind=ActionKind.ASSIGNED, status=Status.ASSIGNED, details=details)
+    status = Status.ASSIGNED if previous.status is Status.ASSIGNED else Status.ACKNOWLEDGED
+    return action._replace(kind=ActionKind.ACKNOWLEDGED, status=status)
+
+
+def _close_alarm(context: CommandContext, command: CloseAlarms, action: Action, facts: AlarmFacts) -> Action:
+    if action.key & SILENCE_BIT and command.outcome != "unknown":
+        raise InputError(
+            f"is a silence, which has no clips to label {command.outcome}; use the outcome unknown"
+        )
+    repair_range_s, min_label_s = context.repair_range_s, action.details.min_label_s
+    if repair_range_s is not None and repair_range_s[1] <= (earliest_s := max(facts.start_s, min_label_s)):
+        raise InputError(
+            f"has lasted since {format_time(earliest_s)}, but repaired = {command.repaired!r} is not later"
+        )
+    details = replace(action.details, outcome=command.outcome, repair_range_s=repair_range_s)
+    return action._replace(
+        kind=ActionKind.CLOSED,
+        status=Status.CLOSED,
+        is_urgent=False,
+        awaits_verdict=repair_range_s is not None,
+        details=replace(details, labels=plan_labels(details, facts, context.calendar, context.now_s)),
+    )

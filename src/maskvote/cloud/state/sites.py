@@ -1,0 +1,130 @@
+"""Where each sensor is installed: fixed-width rows by sensor index, and a heap of their texts.
+
+An update overwrites its rows and appends its texts, so the log replicates only those bytes.
+"""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from maskvote.cloud.state.cluster_state import ClusterState
+from maskvote.cloud.state.commands import SiteColumns
+from maskvote.errors import InputError
+from maskvote.protocol.field_messages import Rows
+from maskvote.recordings.coordinates import find_position_problem
+from maskvote.recordings.tables import CONTROL_CHARACTER
+
+ROWS_PART, TEXTS_PART = "site_rows1", "site_texts1"
+UNITS_PER_DEGREE = 10**7
+MAX_TEXTS_SIZE_BYTES = 96 * 2**20  # With 2,000,000 sensors, the genesis entry then still fits its limit.
+MIN_COMPACTED_SIZE_BYTES = 2**16
+TEXT_COLUMNS = ("address", "material")
+# A text is offset << 16 | size. The position (0, 0) means that it is unknown.
+SITE_ROW = np.dtype([("latitude", "<i4"), ("longitude", "<i4"), *((name, "<i8") for name in TEXT_COLUMNS)])
+
+
+class SiteLists(NamedTuple):
+    latitudes: list[float | None]
+    longitudes: list[float | None]
+    addresses: list[str]
+    materials: list[str]
+
+
+@dataclass(frozen=True)
+class SiteTable:
+    """`data` has a SITE_ROW for the first sensors. The others have no site."""
+
+    data: bytes = b""
+    texts: bytes = b""
+
+    def take_rows(self, sensors: NDArray[np.integer]) -> Rows:
+        held, rows = np.frombuffer(self.data, SITE_ROW), np.zeros(len(sensors), SITE_ROW)
+        rows[sensors < len(held)] = held.take(sensors[sensors < len(held)])
+        return rows
+
+    def get_degrees(self, sensors: NDArray[np.integer]) -> NDArray[np.float64]:
+        """Return float64[2, n] with the latitudes and longitudes, which are NaN if unknown."""
+        rows = self.take_rows(sensors)
+        units = np.stack([rows["latitude"], rows["longitude"]])
+        return np.where(units.any(axis=0), units / UNITS_PER_DEGREE, np.nan)
+
+    def list_columns(self, sensors: NDArray[np.integer]) -> SiteLists:
+        rows, degrees, texts = self.take_rows(sensors), self.get_degrees(sensors), self.texts
+        latitudes, longitudes = np.where(np.isnan(degrees), np.array(None), degrees).tolist()
+        addresses, materials = (
+            [texts[text >> 16 : (text >> 16) + (text & 0xFFFF)].decode() for text in rows[name].tolist()]
+            for name in TEXT_COLUMNS
+        )
+        return SiteLists(latitudes, longitudes, addresses, materials)
+
+    def build_parts(self, sensors: NDArray[np.integer], columns: SiteColumns) -> dict[str, bytes]:
+        """Return the changed parts. Element i of each column belongs to `sensors[i]`."""
+        _validate_columns(len(sensors), columns)
+        if (is_repeated := np.diff(ordered := np.sort(sensors)) == 0).any():
+            positions = np.flatnonzero(sensors == ordered[is_repeated.argmax()])
+            raise InputError(f"sensors[{positions[1]}] repeats sensors[{positions[0]}]")
+        rows, texts = self.take_rows(sensors), bytearray(self.texts)
+        if columns.latitudes is not None:
+            degrees = np.nan_to_num(np.array([columns.latitudes, columns.longitudes], np.float64))
+            rows["latitude"], rows["longitude"] = np.rint(degrees * UNITS_PER_DEGREE)
+        for name, values in zip(TEXT_COLUMNS, (columns.addresses, columns.materials), strict=True):
+            if values is not None:
+                rows[name] = _append_texts(texts, rows[name].tolist(), list(map(str.encode, values)))
+        if not (is_changed := rows != self.take_rows(sensors)).any():
+            return {}
+        size_bytes = (int(sensors[is_changed].max()) + 1) * SITE_ROW.itemsize
+        table = np.frombuffer(bytearray(self.data.ljust(size_bytes, b"\0")), SITE_ROW)
+        table[sensors[is_changed]] = rows[is_changed]
+        if len(texts) > max(MIN_COMPACTED_SIZE_BYTES, len(self.texts)):
+            used_size_bytes = sum(int((table[name] & 0xFFFF).sum()) for name in TEXT_COLUMNS)
+            if len(texts) > min(2 * used_size_bytes, MAX_TEXTS_SIZE_BYTES):
+                texts = _compact_texts(table, texts)
+        if len(texts) > MAX_TEXTS_SIZE_BYTES:
+            raise InputError(
+                f"the addresses and materials would take {len(texts)} bytes, expected at most "
+                f"{MAX_TEXTS_SIZE_BYTES}; shorten them"
+            )
+        return {ROWS_PART: table.tobytes(), TEXTS_PART: bytes(texts)}
+
+
+def get_sites(state: ClusterState) -> SiteTable:
+    if not state.log.has_part(ROWS_PART):
+        return SiteTable()
+    return SiteTable(state.log.get_part(ROWS_PART), state.log.get_part(TEXTS_PART))
+
+
+def _append_texts(texts: bytearray, references: list[int], values: list[bytes]) -> list[int]:
+    """Append the `values` that differ from the referenced ones, each once, and return their references."""
+    appended = {b"": 0}
+    for index, (held, value) in enumerate(zip(references, values, strict=True)):
+        if texts[held >> 16 : (held >> 16) + (held & 0xFFFF)] != value:
+            if value not in appended:
+                appended[value] = len(texts) << 16 | len(value)
+                texts += value
+            references[index] = appended[value]
+    return references
+
+
+def _compact_texts(table: Rows, texts: bytearray) -> bytearray:
+    """Return the texts that are in use, and change the references of `table` in place."""
+    compacted, held = bytearray(), bytes(texts)
+    for name in TEXT_COLUMNS:
+        values = [held[text >> 16 : (text >> 16) + (text & 0xFFFF)] for text in table[name].tolist()]
+        table[name] = _append_texts(compacted, [0] * len(table), values)
+    return compacted
+
+
+def _validate_columns(sensor_count: int, columns: SiteColumns) -> None:
+    if (columns.latitudes is None) != (columns.longitudes is None):
+        raise InputError("sites has only one of latitudes and longitudes; expected both or neither")
+    for name in columns.__struct_fields__:
+        if (values := getattr(columns, name)) is not None and len(values) != sensor_count:
+            raise InputError(f"sites.{name} has {len(values)} elements, but sensors has {sensor_count}")
+    for index, position in enumerate(zip(columns.latitudes or (), columns.longitudes or (), strict=True)):
+        if problem := find_position_problem(*position):
+            raise InputError(f"sites: the {problem[0]} of position {index}, {position}, {problem[1]}")
+    for name, texts in (("addresses", columns.addresses), ("materials", columns.materials)):
+        if text := next(filter(CONTROL_CHARACTER.search, texts or ()), None):
+            raise InputError(f"sites.{name}: {text!r} contains a control character")
