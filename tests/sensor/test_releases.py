@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from maskvote.errors import DamagedRowError
 from maskvote.protocol import sensor_messages as messages
+from maskvote.protocol.reports import Batch, BatchSource
 from maskvote.sensor import state
 from maskvote.sensor.agent import WakeResult
 from maskvote.sensor.fetching import Fetcher
@@ -48,7 +49,8 @@ def test_a_sensor_that_cannot_compute_a_vote_declares_that_in_the_same_wake():
     assert set(results) == {WakeResult.NOT_INVITED} and not network.events["vote_sent"]
 
 
-def test_a_sensor_with_another_specification_is_refused_with_the_reason(monkeypatch):
+@pytest.mark.parametrize("starts_with_query", [False, True])
+def test_a_sensor_with_another_specification_is_refused_with_the_reason(starts_with_query, monkeypatch):
     network, build_request = RadioNetwork(), Fetcher._build_request
     monkeypatch.setattr(
         Fetcher,
@@ -56,6 +58,12 @@ def test_a_sensor_with_another_specification_is_refused_with_the_reason(monkeypa
         lambda *arguments: replace(build_request(*arguments), specification=b"othr"),
     )
     agent = network.boot_sensor()
+    if starts_with_query:  # It opens a session without the specification.
+        now = agent.journal.get_stamp()
+        agent.journal.add_batch(Batch(BatchSource.STAMPS, now, now, 1, 0, 0, 20), 0)
+        agent.send_reports(lambda: None)
+        network.clock.advance_time(1)
+        assert network.events["report_acknowledged"]
     assert network.run_wake(agent) is network.run_wake(agent) is WakeResult.UNREACHABLE
     assert "specification differs" in network.list_event_values("gateway_incompatible", "reason")[0]
 
