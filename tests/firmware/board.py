@@ -69,6 +69,11 @@ def get_default_settings():
     return fix_whitening(create_model(width=None)).settings
 
 
+@cache
+def get_small_settings():
+    return fix_whitening(create_model(width=8)).settings
+
+
 def create_blank_model(settings):
     """The sensor takes version 0 from its image, so one build serves each network with these settings."""
     return Model(settings, Publication(bytes(settings.weight_count), 0, 0.0), 0)
@@ -199,6 +204,7 @@ class CSensor:
                 return method(*arguments)
             except Exception as error:
                 self._errors.append(error)
+                self.flash.has_power = False  # so that the C function returns soon
                 return 0
 
         return run_callback

@@ -9,12 +9,10 @@ from maskvote.protocol import coap
 from maskvote.protocol.oscore import SecurityContext
 from maskvote.protocol.reports import decode_report
 from maskvote.protocol.sensor_messages import RequestSection, decode_fetch_request, decode_vote_request
-from tests.export.runners import fix_whitening
-from tests.firmware.board import Flash, Status, create_network, load_library
+from tests.firmware.board import Flash, Status, create_network, get_small_settings, load_library
 from tests.firmware.layers import Layers, ModelKind, generate_pcm16
-from tests.recordings.clip_files import create_model
 
-SETTINGS = fix_whitening(create_model(width=8)).settings
+SETTINGS = get_small_settings()
 SHARD_COUNT = 4
 
 

@@ -8,6 +8,16 @@ int probe_get_sensor_size(void)
     return sizeof(maskvote_sensor);
 }
 
+int probe_get_reply_limit(void)
+{
+    return MASKVOTE_MAX_REPLY_BYTES;
+}
+
+int probe_get_used_bytes(maskvote_sensor *sensor, uint32_t slot)
+{
+    return (int)maskvote_get_used_bytes(&sensor->budget, slot);
+}
+
 maskvote_status probe_start_layers(maskvote_sensor *sensor, const maskvote_board *board, const uint8_t *image,
                                    size_t size_bytes)
 {

@@ -64,6 +64,12 @@ static void write_block_options(maskvote_writer *writer, maskvote_span if_match,
     maskvote_write_option(writer, number - (if_match.data ? MASKVOTE_OPTION_IF_MATCH : 0u), MASKVOTE_WRITTEN(option));
 }
 
+static uint32_t get_request_flags(const maskvote_client *client)
+{
+    const bool is_known = client->session->is_specification_accepted || client->request.flags == MASKVOTE_FLAG_QUERY;
+    return client->request.flags | (is_known ? 0 : MASKVOTE_FLAG_SPECIFICATION | MASKVOTE_FLAG_SECTIONS);
+}
+
 /* All attempts in one session carry one report, since any may get the receipt. */
 static void extend_request(maskvote_client *client)
 {
@@ -74,8 +80,7 @@ static void extend_request(maskvote_client *client)
     if (request->flags != MASKVOTE_FLAG_QUERY) { /* A bare query has a short reply, and all room is for its report. */
         maskvote_writer limit = MASKVOTE_WRITER(client->reply_limit, sizeof client->reply_limit);
         maskvote_write_varint(&limit, MASKVOTE_MAX_REPLY_BYTES);
-        if (!session->is_specification_accepted)
-            request->flags |= MASKVOTE_FLAG_SPECIFICATION | MASKVOTE_FLAG_SECTIONS;
+        request->flags = get_request_flags(client);
         if (!session->is_reply_limit_accepted && maskvote_get_request_size(request) + limit.size_bytes < max_size_bytes)
             request->sections[MASKVOTE_REQUEST_REPLY_LIMIT] = MASKVOTE_WRITTEN(limit);
         max_size_bytes -= BLOCK_OPTION_BYTES;
@@ -103,6 +108,7 @@ static void write_fetch(maskvote_client *client, maskvote_writer *writer)
         if (!client->is_extended)
             extend_request(client);
         request = client->extended_request;
+        request.flags = get_request_flags(client);
     }
     if (maskvote_get_request_size(&request))
         maskvote_write_integer(writer, MASKVOTE_COAP_PAYLOAD_MARKER, 1);
@@ -194,10 +200,6 @@ static maskvote_progress add_block(maskvote_client *client, const maskvote_coap_
         const bool is_valid = maskvote_parse_fetch_reply(MASKVOTE_SPAN(download->data, end), &client->reply);
         return is_valid ? MASKVOTE_PROGRESS_DONE : MASKVOTE_PROGRESS_UNAVAILABLE;
     }
-    const bool has_one_source = !offset || (download->source_index == session->gateway->index &&
-                                            download->source_generation == session->generation);
-    download->source_index = has_one_source ? session->gateway->index : UINT32_MAX;
-    download->source_generation = session->generation;
     download->size_bytes = end;
     memcpy(download->etag, reply->etag.data, sizeof download->etag);
     return MASKVOTE_PROGRESS_CONTINUE;
@@ -210,7 +212,8 @@ static maskvote_progress handle_fetch_reply(maskvote_client *client, const maskv
     const bool is_content = reply->code == MASKVOTE_COAP_CONTENT;
     const bool has_same_etag = reply->etag.size_bytes == sizeof download->etag &&
                                !memcmp(reply->etag.data, download->etag, sizeof download->etag);
-    if (reply->code == MASKVOTE_COAP_PRECONDITION_FAILED || (is_content && download->size_bytes && !has_same_etag)) {
+    client->has_changed_update = is_content && download->size_bytes && !has_same_etag;
+    if (reply->code == MASKVOTE_COAP_PRECONDITION_FAILED || client->has_changed_update) {
         download->size_bytes = 0;
         return restart_transfer(client, 0);
     }
@@ -283,7 +286,7 @@ maskvote_progress maskvote_handle_datagram(maskvote_client *client, size_t size_
 {
     maskvote_session *session = client->session;
     maskvote_coap_message outer, inner;
-    client->is_authenticated = client->has_header = false;
+    client->is_authenticated = client->has_header = client->has_changed_update = false;
     if (size_bytes > MASKVOTE_MIN(session->max_datagram_bytes, sizeof client->datagram) ||
         !maskvote_parse_datagram(MASKVOTE_SPAN(client->datagram, size_bytes), &outer))
         return MASKVOTE_PROGRESS_IGNORED;

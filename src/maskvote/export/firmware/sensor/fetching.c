@@ -1,150 +1,211 @@
 #include "fetching.h"
 
+#include "downloads.h"
 #include "labels.h"
+#include "pending_votes.h"
+#include "report_queries.h"
 
-#define DOWNLOAD_RECORD "download"
-#define MAX_QUERY_COUNT 32
-#define MAX_REPEAT_COUNT 6 /* for resumed replies and omitted sections, which a gateway could claim forever */
+#define MAX_REPEAT_COUNT 6 /* for omitted sections, which a gateway could claim forever */
+#define CLOCK_ID_SIZE_BYTES 4
 
-static void add_report(void *context, maskvote_fetch_request *request, size_t max_size_bytes)
+/* The gateways take turns, from `slot` on. Only the first has a limit on its attempts. */
+typedef struct {
+    uint32_t slot, turn_count, max_attempt_count;
+} attempt_plan;
+
+static attempt_plan plan_attempts(const maskvote_sensor *sensor)
 {
-    maskvote_sensor *sensor = context;
-    const uint32_t slot = sensor->workspace.radio.client.session->gateway->slot;
-    sensor->sent_report =
-        maskvote_add_report(&sensor->reporter, slot, request, sensor->workspace.radio.report, max_size_bytes);
-}
-
-static maskvote_link_result run_fetch(maskvote_sensor *sensor, uint32_t slot, const maskvote_fetch_request *request,
-                                      maskvote_download *download, maskvote_operation operation)
-{
-    sensor->sent_report.stamp.boot = 0;
-    maskvote_start_fetch(&sensor->workspace.radio.client, &sensor->sessions[slot], request, download, add_report,
-                         sensor);
-    return maskvote_run_operation(sensor, operation);
-}
-
-/* Return whether the gateway has answered, and has acknowledged the request's report if there was one. */
-static bool apply_receipt(maskvote_sensor *sensor, uint32_t slot, maskvote_link_result result)
-{
-    const maskvote_client *client = &sensor->workspace.radio.client;
-    const bool is_accepted =
-        (result == MASKVOTE_LINK_DONE || client->has_refusal_sections) &&
-        (maskvote_apply_receipt(&sensor->reporter, slot, &sensor->sent_report, client->reply.sections) ||
-         !sensor->sent_report.stamp.boot);
-    if (!is_accepted && result != MASKVOTE_LINK_OVER_BUDGET)
-        maskvote_skip_gateway(&sensor->reporter, slot);
-    return is_accepted;
-}
-
-/* Batches that are not urgent leave half of the budget for votes and releases. */
-static void send_backlog(maskvote_sensor *sensor, uint32_t slot)
-{
-    const maskvote_fetch_request query = {.flags = MASKVOTE_FLAG_QUERY};
-    maskvote_download *download = &sensor->workspace.radio.query_download;
-    for (int query_count = 0; query_count < MAX_QUERY_COUNT && maskvote_has_backlog(&sensor->reporter, slot);
-         query_count++) {
-        maskvote_operation operation = {MASKVOTE_MAX_ATTEMPT_COUNT, 0, MASKVOTE_CONTINUATION_SHARE, true};
-        if (!maskvote_is_report_urgent(&sensor->reporter, slot))
-            operation = (maskvote_operation){MASKVOTE_OPTIONAL_ATTEMPT_COUNT, sensor->budget.capacity_bytes / 2,
-                                             MASKVOTE_START_SHARE, true};
-        download->size_bytes = 0;
-        if (!apply_receipt(sensor, slot, run_fetch(sensor, slot, &query, download, operation)))
-            return;
+    const maskvote_version *version = &sensor->models.version;
+    const uint32_t due = maskvote_find_due_slot(sensor), fallback = sensor->listener.fallback_slot;
+    attempt_plan plan = {due, sensor->config.gateway_count, MASKVOTE_MAX_ATTEMPT_COUNT};
+    if (due == MASKVOTE_NO_SLOT) {
+        plan.slot = fallback == MASKVOTE_NO_FALLBACK ? maskvote_get_preferred_slot(sensor) : fallback;
+        if (maskvote_has_failed(sensor, plan.slot) &&
+            !maskvote_has_failed(sensor, maskvote_get_other_slot(sensor, plan.slot)))
+            plan.max_attempt_count = 1;
+    } else if (version->invites_everyone && version->is_training && !maskvote_is_in_outage(&sensor->timing) &&
+               !maskvote_is_any_report_urgent(&sensor->reporter)) { /* The other is tried in time for the vote. */
+        plan.turn_count++;
+        plan.max_attempt_count = MASKVOTE_OPTIONAL_ATTEMPT_COUNT;
     }
+    return plan;
 }
 
-static maskvote_link_result fetch_from_gateway(maskvote_sensor *sensor, uint32_t slot, uint32_t attempt_count,
-                                               bool *is_resumed)
+/* The fetch carries the first gateway's report, unless it resumes a download. */
+static void send_urgent_reports(maskvote_sensor *sensor, uint32_t first)
 {
-    const bool is_abstaining = !maskvote_has_enough_clips(&sensor->clips, false);
+    const uint32_t other = maskvote_get_other_slot(sensor, first);
+    const bool is_other_urgent = other != first && maskvote_is_report_urgent(&sensor->reporter, other);
+    if (maskvote_is_report_urgent(&sensor->reporter, first) &&
+        maskvote_load_download(sensor, first, &sensor->workspace.radio.download))
+        maskvote_send_backlog(sensor, first);
+    if (is_other_urgent)
+        maskvote_send_backlog(sensor, other);
+}
+
+/* Whether a fetch that finds no budget at that gateway may go to the other one. It must not take the budget that this
+ * one awaits, or a share that a restored ledger may have spent. */
+static bool can_divert(maskvote_sensor *sensor, uint32_t slot)
+{
+    const bool is_other_unknown = sensor->gateways[slot].is_consulted && !sensor->gateways[1 - slot].is_consulted;
+    return !maskvote_has_share(sensor, slot, MASKVOTE_START_SHARE) && !is_other_unknown;
+}
+
+/* `inputs` is the buffer of a section. */
+static maskvote_fetch_request build_request(maskvote_sensor *sensor, uint32_t slot, bool is_last_resort,
+                                            uint8_t inputs[MASKVOTE_MAX_REVIEW_INPUTS_BYTES])
+{
+    const bool prefers_broadcast = maskvote_prefers_broadcast(&sensor->listener, slot);
     maskvote_fetch_request request = {
-        .flags = (is_abstaining ? MASKVOTE_FLAG_ABSTENTION : 0u) |
+        .flags = (maskvote_has_enough_clips(&sensor->clips, false) ? 0u : MASKVOTE_FLAG_ABSTENTION) |
+                 (is_last_resort ? MASKVOTE_FLAG_LAST_RESORT : 0u) |
+                 (prefers_broadcast ? MASKVOTE_FLAG_BROADCAST | MASKVOTE_FLAG_SECTIONS : 0u) |
+                 (maskvote_needs_clock(&sensor->budget) ? MASKVOTE_FLAG_CLOCK : 0u) |
+                 (sensor->gateways[slot].is_consulted ? 0u : MASKVOTE_FLAG_USAGE) |
                  (sensor->timing.record.was_sleep_limited ? MASKVOTE_FLAG_VERSION : 0u),
         .held_version = sensor->models.base_number,
-        .acknowledged_round = sensor->acknowledged_round,
+        .acknowledged_round = sensor->votes.acknowledged_round,
         .key_generation = sensor->models.key_set.generation,
+        .unlogged_round = sensor->votes.unlogged_count ? sensor->votes.unlogged_rounds[0] : 0,
         .held_release = sensor->models.release_number,
         .label_cursor = sensor->journal.header.labels.cursor,
     };
-    uint8_t inputs[MASKVOTE_MAX_REVIEW_INPUTS_BYTES];
     request.sections[MASKVOTE_REQUEST_REVIEW_INPUTS] =
         maskvote_encode_review_inputs(&sensor->models, !maskvote_has_enough_clips(&sensor->clips, true), inputs);
-    /* A round is skipped unless its vote is affordable too; the cap lets a tiny budget get versions. */
-    const uint32_t vote_cost = sensor->budget.copy_count * MASKVOTE_VOTE_SIZE_BYTES +
-                               3 * maskvote_get_cost_bytes(&sensor->budget, MASKVOTE_MAX_SHORT_REPLY_BYTES);
-    const maskvote_operation operation = {attempt_count, MASKVOTE_MIN(vote_cost, sensor->budget.capacity_bytes / 4),
-                                          MASKVOTE_START_SHARE, false};
-    maskvote_download *download = &sensor->workspace.radio.download;
-    *is_resumed = maskvote_load_record(&sensor->storage, DOWNLOAD_RECORD, download, sizeof *download) &&
-                  download->source_index == sensor->config.gateways[slot].index;
-    if (!*is_resumed)
-        download->size_bytes = 0;
-    const maskvote_link_result result = run_fetch(sensor, slot, &request, download, operation);
-    if (*is_resumed || download->size_bytes)
-        maskvote_save_record(&sensor->storage, DOWNLOAD_RECORD, download, MASKVOTE_DOWNLOAD_SIZE(download));
-    return result;
+    return request;
 }
 
-static bool apply_updates(maskvote_sensor *sensor, uint32_t slot, const maskvote_span *sections)
+/* A round is skipped unless its vote is affordable too; the cap lets a tiny budget get versions. */
+static uint32_t get_spare_bytes(const maskvote_budget *budget)
 {
-    maskvote_update_result result =
-        maskvote_apply_model_sections(&sensor->models, sections, &sensor->workspace.radio.update);
+    const uint32_t vote_cost = budget->copy_count * MASKVOTE_VOTE_SIZE_BYTES +
+                               3 * maskvote_get_cost_bytes(budget, MASKVOTE_MAX_SHORT_REPLY_BYTES);
+    return MASKVOTE_MIN(vote_cost, budget->capacity_bytes / 4);
+}
+
+/* Return false if the reply is refused. */
+static bool apply_updates(maskvote_sensor *sensor, uint32_t slot, const maskvote_fetch_request *request)
+{
+    const maskvote_span *sections = sensor->workspace.radio.client.reply.sections;
+    maskvote_models *models = &sensor->models;
+    maskvote_confirm_unanswered(&sensor->unanswered);
+    maskvote_update_result result = maskvote_apply_model_sections(models, sections, &sensor->workspace.radio.update);
     if (result == MASKVOTE_UPDATE_ACCEPTED)
-        result = maskvote_apply_review_sections(&sensor->models, sections, &sensor->workspace.radio.update);
+        result = maskvote_apply_review_sections(models, sections, &sensor->workspace.radio.update);
     if (result != MASKVOTE_UPDATE_ACCEPTED) {
         maskvote_record_event(sensor->board, "update_rejected", sensor->config.gateways[slot].index, result);
         maskvote_record_failure(sensor, slot);
     }
+    if (models->base_number > request->held_version || models->release_number > request->held_release) {
+        maskvote_discard_downloads(sensor); /* The other gateway's is coded against the earlier models. */
+        maskvote_save_contacts(sensor);
+    }
     return result == MASKVOTE_UPDATE_ACCEPTED;
+}
+
+/* Return whether the other gateway's clock is needed. A forged usage fills only this one's share. */
+static bool correct_ledger(maskvote_sensor *sensor, uint32_t slot, const maskvote_span *sections, int64_t start_ms)
+{
+    maskvote_budget *budget = &sensor->budget;
+    maskvote_reader usage = MASKVOTE_READER(sections[MASKVOTE_SECTION_USAGE]);
+    maskvote_reader clock = MASKVOTE_READER(sections[MASKVOTE_SECTION_CLOCK]);
+    const bool has_clock = budget->has_missed_time && clock.rest.data;
+    const uint32_t usage_bytes = usage.rest.data ? maskvote_read_varint(&usage) : 0;
+    maskvote_clock_reading reading = {.own_time_ms = maskvote_get_time_ms(&sensor->timing),
+                                      .clock_id = maskvote_read_integer(&clock, CLOCK_ID_SIZE_BYTES)};
+    reading.time_ms = INT64_C(1000) * maskvote_read_varint(&clock);
+    reading.error_ms = 1000 + reading.own_time_ms - start_ms; /* The reading is rounded down. */
+    if (!maskvote_is_read_complete(&usage) || (has_clock && !maskvote_is_read_complete(&clock)))
+        return true;
+    const uint32_t max_bytes = maskvote_get_share_bytes(sensor, slot, MASKVOTE_CONTINUATION_SHARE);
+    sensor->gateways[slot].is_consulted = usage_bytes <= max_bytes;
+    budget->has_missed_time = false;
+    maskvote_update_ledger(&budget->ledger);
+    /* Without planned sleeps, the sensor's own clock may stop. */
+    const bool is_unconfirmed =
+        has_clock && maskvote_apply_clock_reading(&budget->ledger, slot, &reading, !sensor->board->can_power_off);
+    maskvote_apply_usage(budget, slot, MASKVOTE_MIN(usage_bytes, max_bytes));
+    return is_unconfirmed;
+}
+
+/* Return whether all gateways have said, with authentication, that the sensor is revoked. */
+static bool record_refusals(maskvote_sensor *sensor)
+{
+    bool has_refusal = false, is_revoked = true;
+    for (uint32_t slot = 0; slot < sensor->config.gateway_count; slot++) {
+        const bool is_forbidden = sensor->gateways[slot].error_code == MASKVOTE_COAP_FORBIDDEN;
+        has_refusal |= is_forbidden;
+        is_revoked &= is_forbidden && sensor->gateways[slot].is_refusal_authentic;
+    }
+    if (has_refusal) /* A revoked sensor gets this code instead of MASKVOTE_OUTCOME_PENDING. */
+        maskvote_rotate_unlogged_rounds(sensor);
+    return is_revoked;
+}
+
+static void finish_failed_fetch(maskvote_sensor *sensor, maskvote_receipts *receipts, int64_t wake_ms,
+                                bool is_unreachable)
+{
+    maskvote_wake_timing *timing = &sensor->timing;
+    const bool is_revoked = record_refusals(sensor);
+    maskvote_finish_reports(sensor, receipts, false);
+    maskvote_schedule_after_failure(timing, wake_ms, is_unreachable);
+    if (is_revoked && maskvote_is_in_outage(timing) && !sensor->votes.unlogged_count)
+        timing->next_wake_ms = maskvote_get_time_ms(timing) + maskvote_convert_to_ms(maskvote_get_max_sleep_s(timing));
 }
 
 maskvote_link_result maskvote_fetch_updates(maskvote_sensor *sensor, uint32_t *slot, maskvote_fetch_reply *reply)
 {
     const maskvote_client *client = &sensor->workspace.radio.client;
     const int64_t wake_ms = maskvote_get_time_ms(&sensor->timing);
-    const uint32_t preferred = maskvote_get_preferred_slot(sensor), unused = maskvote_get_other_slot(sensor, preferred);
-    *slot = maskvote_is_check_due(sensor, unused) ? unused : preferred;
-    uint32_t other = maskvote_get_other_slot(sensor, *slot), attempt_count = MASKVOTE_MAX_ATTEMPT_COUNT;
-    if (!maskvote_is_in_outage(&sensor->timing) && other != *slot &&
-        maskvote_is_report_urgent(&sensor->reporter, other))
-        send_backlog(sensor, other);
-    if (sensor->contacts[*slot].failed_ms && !sensor->contacts[other].failed_ms &&
-        !maskvote_is_check_due(sensor, *slot))
-        attempt_count = 1;
+    attempt_plan plan = plan_attempts(sensor);
+    if (!maskvote_is_in_outage(&sensor->timing))
+        send_urgent_reports(sensor, plan.slot);
 
     maskvote_link_result failure = MASKVOTE_LINK_UNREACHABLE;
-    for (uint32_t failure_count = 0, repeat_count = 0; failure_count < sensor->config.gateway_count;
-         attempt_count = MASKVOTE_MAX_ATTEMPT_COUNT) {
-        bool is_resumed;
-        const maskvote_link_result result = fetch_from_gateway(sensor, *slot, attempt_count, &is_resumed);
-        other = maskvote_get_other_slot(sensor, *slot);
-        if (result != MASKVOTE_LINK_DONE || !apply_updates(sensor, *slot, client->reply.sections)) {
-            maskvote_record_event(sensor->board, result == MASKVOTE_LINK_OVER_BUDGET ? "over_budget" : "fetch_failed",
-                                  sensor->config.gateways[*slot].index, client->error_code);
-            failure = MASKVOTE_MAX(failure, result);
-            if (result == MASKVOTE_LINK_OVER_BUDGET && maskvote_has_share(sensor, *slot, MASKVOTE_START_SHARE))
-                break; /* The other gateway must not take the budget that this one awaits. */
-            if (client->has_refusal_sections && apply_receipt(sensor, *slot, result))
-                send_backlog(sensor, *slot);
-            failure_count++;
-            *slot = other;
+    maskvote_receipts receipts = {0};
+    bool is_suspect = false;
+    for (uint32_t repeat_count = 0; plan.turn_count;) {
+        const maskvote_operation operation = {plan.max_attempt_count, get_spare_bytes(&sensor->budget),
+                                              MASKVOTE_START_SHARE, false};
+        *slot = plan.slot;
+        plan = (attempt_plan){maskvote_get_other_slot(sensor, *slot), plan.turn_count - 1, MASKVOTE_MAX_ATTEMPT_COUNT};
+        uint8_t inputs[MASKVOTE_MAX_REVIEW_INPUTS_BYTES];
+        const bool is_last_resort = receipts.count || sensor->timing.record.outage_length > 0;
+        const maskvote_fetch_request request = build_request(sensor, *slot, is_last_resort, inputs);
+        const bool is_resumed = maskvote_load_download(sensor, *slot, &sensor->workspace.radio.download);
+        const int64_t start_ms = maskvote_get_time_ms(&sensor->timing);
+        const maskvote_link_result result = maskvote_run_fetch(sensor, *slot, &request, operation);
+        if (result == MASKVOTE_LINK_OVER_BUDGET) {
+            maskvote_record_event(sensor->board, "over_budget", sensor->config.gateways[*slot].index, 0);
+            failure = result;
+            plan.turn_count *= can_divert(sensor, *slot);
+            continue;
+        }
+        if (result != MASKVOTE_LINK_DONE || !apply_updates(sensor, *slot, &request)) {
+            maskvote_record_event(sensor->board, "fetch_failed", sensor->config.gateways[*slot].index,
+                                  client->error_code);
+            maskvote_keep_receipt(&receipts, *slot, client->has_refusal_sections ? client->reply.sections : NULL);
             continue;
         }
         *reply = client->reply;
         const maskvote_label_result labels =
             maskvote_apply_label_page(&sensor->journal, &sensor->clips, &sensor->models, reply->sections);
-        sensor->contacts[other].is_due |= labels == MASKVOTE_LABELS_REFUSED;
-        if (apply_receipt(sensor, *slot, result))
-            send_backlog(sensor, *slot);
-        const bool is_partial = is_resumed || reply->sections[MASKVOTE_SECTION_OMITTED].data;
-        if (labels == MASKVOTE_LABELS_INCOMPLETE || (is_partial && repeat_count++ < MAX_REPEAT_COUNT))
+        is_suspect |= labels == MASKVOTE_LABELS_REFUSED; /* The gateway may forge labels in every reply. */
+        if (!is_resumed && !sensor->gateways[*slot].is_consulted)
+            is_suspect |= correct_ledger(sensor, *slot, reply->sections, start_ms);
+        maskvote_keep_receipt(&receipts, *slot, reply->sections);
+        maskvote_finish_reports(sensor, &receipts, true);
+        /* A resumed reply's header is old, and a newer version may exist. */
+        if (is_resumed || labels == MASKVOTE_LABELS_INCOMPLETE ||
+            (reply->sections[MASKVOTE_SECTION_OMITTED].data && repeat_count++ < MAX_REPEAT_COUNT)) {
+            plan = (attempt_plan){*slot, sensor->config.gateway_count, MASKVOTE_MAX_ATTEMPT_COUNT};
             continue;
-        sensor->contacts[other].is_due |= maskvote_schedule_after_reply(&sensor->timing, reply);
-        sensor->contacts[*slot].is_due = false;
-        sensor->contacts[*slot].checked_ms = maskvote_get_time_ms(&sensor->timing);
-        maskvote_save_contacts(sensor);
+        }
+        maskvote_record_check(sensor, *slot, maskvote_schedule_after_reply(&sensor->timing, reply) || is_suspect);
+        maskvote_plan_windows(&sensor->listener, *slot, reply, (uint64_t)sensor->header_counter_ms,
+                              request.flags & MASKVOTE_FLAG_BROADCAST);
         return MASKVOTE_LINK_DONE;
     }
-    maskvote_schedule_after_failure(&sensor->timing, wake_ms, failure == MASKVOTE_LINK_UNREACHABLE);
+    finish_failed_fetch(sensor, &receipts, wake_ms, failure == MASKVOTE_LINK_UNREACHABLE);
     return failure;
 }

@@ -1,10 +1,11 @@
-/* Fetches from one gateway after the other; the references are maskvote.sensor.fetching and report_queries. */
+/* Fetches from one gateway after the other, until one's reply is verified and current. The reference is
+ * maskvote.sensor.fetching. */
 #ifndef MASKVOTE_FETCHING_H
 #define MASKVOTE_FETCHING_H
 
 #include "link.h"
 
-/* Send the due reports, apply a reply, and schedule the next wake. The sections of `reply` are no longer valid. */
+/* Send the due reports, apply a reply, and schedule the next wake. Write that `reply` and its gateway's `slot`. */
 maskvote_link_result maskvote_fetch_updates(maskvote_sensor *sensor, uint32_t *slot, maskvote_fetch_reply *reply);
 
 #endif

@@ -5,8 +5,7 @@
 
 static uint32_t read_counter_s(const maskvote_journal *journal)
 {
-    const maskvote_board *board = journal->storage->board;
-    return (uint32_t)(board->read_counter_ms(board->context) / 1000);
+    return (uint32_t)((uint64_t)maskvote_read_counter_ms(journal->storage) / 1000);
 }
 
 maskvote_stamp maskvote_get_stamp(const maskvote_journal *journal)

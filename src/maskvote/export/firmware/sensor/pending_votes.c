@@ -1,68 +1,131 @@
 #include "pending_votes.h"
 
-#define VOTE_RECORD "vote"
-#define ACKNOWLEDGED_RECORD "acknowledged"
+#define UPLOAD_RECORD "vote"
+#define OUTCOMES_RECORD "outcomes"
+/* With more pending votes, the oldest could be evicted here or at the gateway before it is declared again. */
+#define MAX_ROTATED_VOTE_COUNT (MASKVOTE_MAX_UNLOGGED_VOTE_COUNT / 2)
 
-void maskvote_load_acknowledged_round(maskvote_sensor *sensor)
+void maskvote_load_vote_record(maskvote_sensor *sensor)
 {
-    maskvote_load_record(&sensor->storage, ACKNOWLEDGED_RECORD, &sensor->acknowledged_round,
-                         sizeof sensor->acknowledged_round);
+    maskvote_load_record(&sensor->storage, OUTCOMES_RECORD, &sensor->votes, sizeof sensor->votes);
 }
 
-static void save_acknowledged_round(maskvote_sensor *sensor, uint32_t round_number)
+static void save_vote_record(maskvote_sensor *sensor)
 {
-    sensor->acknowledged_round = round_number;
-    maskvote_save_record(&sensor->storage, ACKNOWLEDGED_RECORD, &round_number, sizeof round_number);
+    maskvote_save_record(&sensor->storage, OUTCOMES_RECORD, &sensor->votes, sizeof sensor->votes);
 }
 
-/* A second copy goes only to the other gateway. */
-static maskvote_vote_status send_vote(maskvote_sensor *sensor, uint32_t first_slot, maskvote_span upload,
-                                      bool is_second_copy)
+bool maskvote_load_vote(maskvote_sensor *sensor, maskvote_upload *upload)
+{
+    upload->size_bytes = maskvote_load_record(&sensor->storage, UPLOAD_RECORD, upload->data, sizeof upload->data);
+    upload->round_number = maskvote_read_varint(&MASKVOTE_READER(MASKVOTE_SPAN(upload->data, upload->size_bytes)));
+    return upload->round_number == sensor->models.version.number + 1;
+}
+
+bool maskvote_create_vote(maskvote_sensor *sensor, maskvote_upload *upload)
+{
+    upload->round_number = sensor->models.version.number + 1;
+    upload->size_bytes = maskvote_compute_vote(&sensor->models, &sensor->clips, &sensor->workspace.voting, upload->data);
+    if (!upload->size_bytes)
+        return false;
+    sensor->votes.status = 0; /* In this order, a power cut cannot give it the previous vote's status. */
+    save_vote_record(sensor);
+    return maskvote_save_record(&sensor->storage, UPLOAD_RECORD, upload->data, upload->size_bytes);
+}
+
+static void delete_vote(maskvote_sensor *sensor)
+{
+    maskvote_save_record(&sensor->storage, UPLOAD_RECORD, NULL, 0);
+    sensor->votes.status = 0;
+}
+
+void maskvote_record_vote_status(maskvote_sensor *sensor, uint32_t round_number, maskvote_vote_status status)
+{
+    maskvote_vote_record *record = &sensor->votes;
+    if (status <= MASKVOTE_VOTE_SAVED) {
+        if (status <= record->status)
+            return;
+        record->status = (uint8_t)status;
+        record->acknowledged_round = round_number;
+        save_vote_record(sensor);
+    } else if ((status == MASKVOTE_VOTE_CONFLICT || status == MASKVOTE_VOTE_MALFORMED) && !record->status) {
+        delete_vote(sensor); /* A later acknowledgment would be for another payload. */
+    }
+    maskvote_record_event(sensor->board, "vote_status", round_number, status);
+}
+
+maskvote_link_result maskvote_send_vote(maskvote_sensor *sensor, const maskvote_upload *upload, uint32_t inviting_slot,
+                                        bool is_second_copy)
 {
     maskvote_client *client = &sensor->workspace.radio.client;
-    for (uint32_t index = is_second_copy; index < sensor->config.gateway_count; index++) {
+    maskvote_link_result result = MASKVOTE_LINK_UNREACHABLE;
+    /* Over budget, the upload continues at the same gateway in a later wake. */
+    for (uint32_t index = is_second_copy; index < sensor->config.gateway_count && result == MASKVOTE_LINK_UNREACHABLE;
+         index++) {
+        const uint32_t slot = inviting_slot ^ index;
         const maskvote_operation operation = {
-            is_second_copy ? MASKVOTE_OPTIONAL_ATTEMPT_COUNT : MASKVOTE_MAX_ATTEMPT_COUNT, 0,
+            is_second_copy ? maskvote_count_optional_attempts(sensor, slot) : MASKVOTE_MAX_ATTEMPT_COUNT, 0,
             index ? MASKVOTE_DIVERTED_VOTE_SHARE : MASKVOTE_CONTINUATION_SHARE, false};
-        maskvote_start_vote(client, &sensor->sessions[first_slot ^ index], upload);
-        const maskvote_link_result result = maskvote_run_operation(sensor, operation);
-        if (result != MASKVOTE_LINK_UNREACHABLE)
-            return result == MASKVOTE_LINK_DONE ? client->vote_status : MASKVOTE_VOTE_UNAVAILABLE;
+        maskvote_start_vote(client, &sensor->sessions[slot], MASKVOTE_SPAN(upload->data, upload->size_bytes));
+        result = maskvote_run_operation(sensor, operation);
     }
-    return MASKVOTE_VOTE_UNAVAILABLE;
+    if (result == MASKVOTE_LINK_DONE)
+        maskvote_record_vote_status(sensor, upload->round_number, client->vote_status);
+    return result;
 }
 
-void maskvote_handle_round(maskvote_sensor *sensor, uint32_t slot, const maskvote_fetch_reply *reply)
+static uint32_t remove_first_round(maskvote_vote_record *record)
 {
-    const uint32_t round_number = sensor->models.version.number + 1;
-    if (sensor->acknowledged_round && reply->outcome != MASKVOTE_OUTCOME_PENDING) {
-        maskvote_record_event(sensor->board, "vote_outcome", sensor->acknowledged_round, reply->outcome);
-        save_acknowledged_round(sensor, 0);
-    }
-    /* A gateway that was told an older version may have answered for that version's round. */
-    const bool is_needed =
-        reply->participation == MASKVOTE_PARTICIPATION_VOTE_NEEDED || sensor->models.base_number + 1 < round_number;
-    if (reply->participation == MASKVOTE_PARTICIPATION_NOT_INVITED || !sensor->models.version.is_training)
-        return;
-    if (!is_needed)
-        save_acknowledged_round(sensor, round_number);
-    if (!is_needed && reply->participation == MASKVOTE_PARTICIPATION_SAVED)
-        return;
+    const uint32_t round_number = record->unlogged_rounds[0];
+    memmove(record->unlogged_rounds, record->unlogged_rounds + 1, --record->unlogged_count * sizeof round_number);
+    return round_number;
+}
 
-    uint8_t data[MASKVOTE_MAX_UPLOAD_BYTES];
-    maskvote_span upload = {data, maskvote_load_record(&sensor->storage, VOTE_RECORD, data, sizeof data)};
-    if (maskvote_read_varint(&MASKVOTE_READER(upload)) != round_number) {
-        upload.size_bytes =
-            is_needed ? maskvote_compute_vote(&sensor->models, &sensor->clips, &sensor->workspace.voting, data) : 0;
-        if (!upload.size_bytes || !maskvote_save_record(&sensor->storage, VOTE_RECORD, data, upload.size_bytes))
-            return;
+static void sort_rounds(maskvote_vote_record *record)
+{
+    uint32_t *rounds = record->unlogged_rounds;
+    for (uint32_t count = 1; count < record->unlogged_count; count++) {
+        const uint32_t round_number = rounds[count];
+        uint32_t index = count;
+        for (; index && rounds[index - 1] > round_number; index--)
+            rounds[index] = rounds[index - 1];
+        rounds[index] = round_number;
     }
-    const maskvote_vote_status status = send_vote(sensor, slot, upload, !is_needed);
-    maskvote_record_event(sensor->board, "vote_status", round_number, status);
-    if (status <= MASKVOTE_VOTE_SAVED)
-        save_acknowledged_round(sensor, round_number);
-    else if (is_needed) /* The invitation may last another round. */
-        maskvote_advance_wake(&sensor->timing, maskvote_convert_to_ms(sensor->timing.record.round_period_s));
-    if (status == MASKVOTE_VOTE_UNAVAILABLE || (status == MASKVOTE_VOTE_RECEIVED && sensor->config.gateway_count > 1))
-        maskvote_schedule_vote_retry(&sensor->timing);
+}
+
+void maskvote_rotate_unlogged_rounds(maskvote_sensor *sensor)
+{
+    maskvote_vote_record *record = &sensor->votes;
+    if (record->unlogged_count > 1 && record->unlogged_count <= MAX_ROTATED_VOTE_COUNT) {
+        const uint32_t round_number = remove_first_round(record);
+        record->unlogged_rounds[record->unlogged_count++] = round_number;
+        save_vote_record(sensor);
+    }
+}
+
+void maskvote_record_outcomes(maskvote_sensor *sensor, const maskvote_fetch_reply *reply)
+{
+    maskvote_vote_record *record = &sensor->votes;
+    const uint32_t round_number = record->acknowledged_round;
+    const bool is_pending = reply->outcome == MASKVOTE_OUTCOME_PENDING;
+    if (record->unlogged_count && reply->unlogged_outcome != MASKVOTE_OUTCOME_PENDING)
+        maskvote_record_event(sensor->board, "vote_outcome", remove_first_round(record), reply->unlogged_outcome);
+    else
+        maskvote_rotate_unlogged_rounds(sensor);
+    if (round_number && (!is_pending || round_number <= sensor->models.version.number)) {
+        if (is_pending)
+            record->unlogged_rounds[record->unlogged_count++] = round_number;
+        else
+            maskvote_record_event(sensor->board, "vote_outcome", round_number, reply->outcome);
+        if (is_pending && record->unlogged_count > MAX_ROTATED_VOTE_COUNT)
+            sort_rounds(record);
+        if (record->unlogged_count > MASKVOTE_MAX_UNLOGGED_VOTE_COUNT)
+            maskvote_record_event(sensor->board, "vote_outcome", remove_first_round(record), MASKVOTE_OUTCOME_UNKNOWN);
+        maskvote_upload upload;
+        maskvote_load_vote(sensor, &upload);
+        if (upload.round_number == round_number)
+            delete_vote(sensor);
+        record->acknowledged_round = 0;
+    }
+    save_vote_record(sensor);
 }

@@ -1,12 +1,31 @@
-/* Stores a vote before it is sent, and sends only those bytes in its round. */
+/* Stores a vote before it is sent, sends only those bytes in its round, and follows each acknowledged vote to its
+ * outcome. The reference is maskvote.sensor.pending_votes. */
 #ifndef MASKVOTE_PENDING_VOTES_H
 #define MASKVOTE_PENDING_VOTES_H
 
 #include "link.h"
 
-void maskvote_load_acknowledged_round(maskvote_sensor *sensor);
+/* `size_bytes` is 0 if there is none. */
+typedef struct {
+    uint32_t round_number;
+    size_t size_bytes;
+    uint8_t data[MASKVOTE_MAX_UPLOAD_BYTES];
+} maskvote_upload;
 
-/* Record the last vote's outcome, and vote if the `reply` of that gateway asks for it. */
-void maskvote_handle_round(maskvote_sensor *sensor, uint32_t slot, const maskvote_fetch_reply *reply);
+void maskvote_load_vote_record(maskvote_sensor *sensor);
+
+/* Each returns whether `upload` is a stored vote on the held version. */
+bool maskvote_load_vote(maskvote_sensor *sensor, maskvote_upload *upload);
+bool maskvote_create_vote(maskvote_sensor *sensor, maskvote_upload *upload);
+
+/* Return MASKVOTE_LINK_DONE once a gateway has acknowledged or refused it. A second copy goes only to the other. */
+maskvote_link_result maskvote_send_vote(maskvote_sensor *sensor, const maskvote_upload *upload, uint32_t inviting_slot,
+                                        bool is_second_copy);
+void maskvote_record_vote_status(maskvote_sensor *sensor, uint32_t round_number, maskvote_vote_status status);
+
+/* An uncounted vote is declared until the log has it, since the gateway may lose its disk first. */
+void maskvote_record_outcomes(maskvote_sensor *sensor, const maskvote_fetch_reply *reply);
+/* Declare the next one, since the declared round's entry may be damaged. */
+void maskvote_rotate_unlogged_rounds(maskvote_sensor *sensor);
 
 #endif

@@ -1,11 +1,31 @@
+/* The wakes; the references are maskvote.sensor.agent, schedule and process. */
 #include "fetching.h"
 #include "pending_votes.h"
 #include "recorder.h"
 #include "startup.h"
+#include "windows.h"
+
+/* The first four equal maskvote_participation. */
+typedef enum {
+    WAKE_VOTE_NEEDED,
+    WAKE_VOTE_RECEIVED,
+    WAKE_VOTE_SAVED,
+    WAKE_NOT_INVITED,
+    WAKE_VOTE_REFUSED,
+    WAKE_UNREACHABLE, /* WAKE_VOTE_REFUSED plus a maskvote_link_result */
+    WAKE_OVER_BUDGET
+} wake_result;
 
 static maskvote_status get_storage_status(const maskvote_sensor *sensor)
 {
     return sensor->storage.has_failed ? MASKVOTE_FLASH_FAILED : MASKVOTE_OK;
+}
+
+static void schedule_alarm_report(maskvote_sensor *sensor)
+{
+    if (maskvote_is_any_report_urgent(&sensor->reporter) && !maskvote_is_in_outage(&sensor->timing) &&
+        !sensor->awaits_first_wake)
+        maskvote_schedule_report(&sensor->timing);
 }
 
 maskvote_status maskvote_start_sensor(maskvote_sensor *sensor, const maskvote_board *board, const uint8_t *image,
@@ -15,17 +35,16 @@ maskvote_status maskvote_start_sensor(maskvote_sensor *sensor, const maskvote_bo
     if (status != MASKVOTE_OK)
         return status;
     const bool is_first_start = !maskvote_load_timing(&sensor->timing, &sensor->models);
-    maskvote_load_budget(&sensor->budget, &sensor->config, &sensor->storage, is_first_start);
+    maskvote_load_budget(&sensor->budget, &sensor->timing, is_first_start);
     maskvote_save_timing(&sensor->timing);
+    maskvote_load_unanswered(&sensor->unanswered, &sensor->timing);
     maskvote_load_contacts(sensor);
-    maskvote_load_acknowledged_round(sensor);
+    maskvote_load_vote_record(sensor);
+    sensor->awaits_first_wake = !maskvote_load_windows(sensor);
+    if (sensor->awaits_first_wake)
+        sensor->timing.next_wake_ms += maskvote_get_required_uptime_ms(&sensor->budget);
+    schedule_alarm_report(sensor);
     return get_storage_status(sensor);
-}
-
-static void schedule_alarm_report(maskvote_sensor *sensor)
-{
-    if (maskvote_is_any_report_urgent(&sensor->reporter) && !maskvote_is_in_outage(&sensor->timing))
-        maskvote_schedule_report(&sensor->timing);
 }
 
 maskvote_status maskvote_record_clip(maskvote_sensor *sensor, uint32_t sample_rate_hz, maskvote_label label,
@@ -34,17 +53,27 @@ maskvote_status maskvote_record_clip(maskvote_sensor *sensor, uint32_t sample_ra
     maskvote_result unused_result;
     if (sensor->storage.has_failed)
         return MASKVOTE_FLASH_FAILED;
+    sensor->listener.has_fragments = false;
     const maskvote_status status =
         maskvote_add_recording(sensor, sample_rate_hz, label, result ? result : &unused_result);
     schedule_alarm_report(sensor);
     return sensor->storage.has_failed ? MASKVOTE_FLASH_FAILED : status;
 }
 
+static void save_clocks(maskvote_sensor *sensor)
+{
+    const uint32_t sleep_ms = sensor->board->can_power_off ? (uint32_t)maskvote_get_power_off_ms(sensor) : 0;
+    maskvote_save_ledger(&sensor->budget.ledger);
+    maskvote_save_clock(&sensor->timing, sleep_ms);
+    maskvote_save_planned_sleep(&sensor->journal, (sleep_ms + 499 + sleep_ms / 1000 % 2) / 1000); /* half to even */
+    maskvote_save_windows(sensor);
+}
+
 /* The pacing that one gateway causes delays the other's cross-check by at most a longest sleep. */
 static void pace_wake(maskvote_sensor *sensor, int64_t wake_ms)
 {
     maskvote_wake_timing *timing = &sensor->timing;
-    int64_t paced_ms = maskvote_compute_paced_wake_ms(timing, &sensor->budget);
+    int64_t paced_ms = maskvote_compute_paced_wake_ms(&sensor->budget);
     const uint32_t cheapest = maskvote_get_used_bytes(&sensor->budget, 1) < maskvote_get_used_bytes(&sensor->budget, 0);
     const int64_t check_ms =
         maskvote_get_check_time_ms(sensor, cheapest) + maskvote_convert_to_ms(maskvote_get_max_sleep_s(timing));
@@ -54,31 +83,100 @@ static void pace_wake(maskvote_sensor *sensor, int64_t wake_ms)
         timing->next_wake_ms = paced_ms;
 }
 
-maskvote_status maskvote_run_wake(maskvote_sensor *sensor)
+static wake_result run_vote(maskvote_sensor *sensor, const maskvote_upload *upload, uint32_t slot, bool is_second_copy)
 {
+    const maskvote_link_result result = maskvote_send_vote(sensor, upload, slot, is_second_copy);
+    if (sensor->votes.status)
+        return (wake_result)sensor->votes.status;
+    /* The invitation may last another round. */
+    maskvote_advance_wake(&sensor->timing, maskvote_convert_to_ms(sensor->timing.record.round_period_s));
+    return (wake_result)(WAKE_VOTE_REFUSED + result);
+}
+
+/* Send the reports, learn what is new and the last vote's outcome, and resend an unsaved vote. */
+static wake_result run_fetch(maskvote_sensor *sensor, uint32_t *slot, maskvote_upload *upload)
+{
+    const maskvote_models *models = &sensor->models;
     maskvote_fetch_reply reply;
+    const maskvote_link_result result = maskvote_fetch_updates(sensor, slot, &reply);
+    if (result != MASKVOTE_LINK_DONE)
+        return (wake_result)(WAKE_VOTE_REFUSED + result);
+    schedule_alarm_report(sensor);
+    maskvote_record_outcomes(sensor, &reply);
+    if (reply.participation == MASKVOTE_PARTICIPATION_NOT_INVITED || !models->version.is_training)
+        return WAKE_NOT_INVITED;
+    const bool has_vote = maskvote_load_vote(sensor, upload);
+    /* A gateway that was told an older version may have answered for that version's round. */
+    if (reply.participation == MASKVOTE_PARTICIPATION_VOTE_NEEDED || models->base_number < models->version.number)
+        return has_vote ? run_vote(sensor, upload, *slot, false) : WAKE_VOTE_NEEDED;
+    if (!has_vote) /* The gateway has a vote that this flash has lost. */
+        return (wake_result)reply.participation;
+    maskvote_record_vote_status(sensor, upload->round_number, (maskvote_vote_status)reply.participation);
+    return sensor->votes.status == MASKVOTE_VOTE_SAVED ? WAKE_VOTE_SAVED : run_vote(sensor, upload, *slot, true);
+}
+
+static void run_exchanges(maskvote_sensor *sensor)
+{
+    maskvote_upload upload;
     uint32_t slot;
-    if (sensor->storage.has_failed)
-        return MASKVOTE_FLASH_FAILED;
-    const int64_t wake_ms = maskvote_get_time_ms(&sensor->timing);
-    maskvote_update_batches(sensor);
-    if (maskvote_fetch_updates(sensor, &slot, &reply) == MASKVOTE_LINK_DONE) {
-        maskvote_handle_round(sensor, slot, &reply);
-        maskvote_update_batches(sensor);
-        schedule_alarm_report(sensor);
+    int64_t wake_ms = maskvote_get_time_ms(&sensor->timing);
+    wake_result result = run_fetch(sensor, &slot, &upload);
+    if (result == WAKE_VOTE_NEEDED) {
+        pace_wake(sensor, wake_ms);
+        save_clocks(sensor);
+        if (maskvote_create_vote(sensor, &upload)) {
+            result = run_vote(sensor, &upload, slot, false);
+        } else { /* It abstains, since the round would otherwise wait for this invitation. */
+            wake_ms = maskvote_get_time_ms(&sensor->timing);
+            result = run_fetch(sensor, &slot, &upload);
+        }
     }
     pace_wake(sensor, wake_ms);
-    maskvote_save_timing(&sensor->timing);
-    maskvote_save_counter(&sensor->journal);
-    maskvote_save_budget(&sensor->budget);
+    if (result == WAKE_UNREACHABLE || (result == WAKE_VOTE_RECEIVED && sensor->config.gateway_count > 1))
+        maskvote_schedule_vote_retry(&sensor->timing);
+    sensor->is_over_budget = result == WAKE_OVER_BUDGET;
+}
+
+maskvote_status maskvote_run_wake(maskvote_sensor *sensor)
+{
+    if (sensor->storage.has_failed)
+        return MASKVOTE_FLASH_FAILED;
+    const uint32_t release_number = sensor->models.release_number;
+    if (maskvote_get_window_delay_ms(sensor) <= 0) {
+        maskvote_receive_window(sensor);
+    } else {
+        sensor->listener.has_fragments = sensor->awaits_first_wake = false;
+        maskvote_update_batches(sensor);
+        run_exchanges(sensor);
+    }
+    if (sensor->models.release_number != release_number) {
+        const bool was_urgent = maskvote_is_any_report_urgent(&sensor->reporter);
+        maskvote_update_batches(sensor); /* The new release scores them again. */
+        if (!was_urgent)
+            schedule_alarm_report(sensor);
+    }
+    if (!sensor->listener.awaits_fragments) /* They follow within a second. */
+        save_clocks(sensor);
     return get_storage_status(sensor);
 }
 
 uint32_t maskvote_get_sleep_ms(const maskvote_sensor *sensor)
 {
-    const int64_t sleep_ms =
-        sensor->storage.has_failed ? 0 : sensor->timing.next_wake_ms - maskvote_get_time_ms(&sensor->timing);
+    if (sensor->storage.has_failed)
+        return 0;
+    int64_t sleep_ms = maskvote_get_window_delay_ms(sensor);
+    if (sleep_ms == INT64_MAX)
+        sleep_ms = sensor->timing.next_wake_ms - maskvote_get_time_ms(&sensor->timing);
     return (uint32_t)MASKVOTE_MAX(sleep_ms, 0);
+}
+
+uint32_t maskvote_prepare_power_off(maskvote_sensor *sensor)
+{
+    if (sensor->storage.has_failed || !sensor->board->can_power_off || sensor->is_over_budget ||
+        maskvote_get_required_uptime_ms(&sensor->budget) || !maskvote_get_power_off_ms(sensor))
+        return 0;
+    save_clocks(sensor);
+    return sensor->storage.has_failed ? 0 : sensor->timing.record.sleep_ms;
 }
 
 uint32_t maskvote_get_release_number(const maskvote_sensor *sensor)

@@ -2,7 +2,7 @@
 
 #define OWNER_RECORD "owner"
 /* Records are structures as this build lays them out. A change of one needs a new format, and a migration. */
-#define STATE_FORMAT 1
+#define STATE_FORMAT 2
 #define MIN_BLOCK_SIZE_BYTES 512u
 /* Bounds the names and the small records. littlefs fills at most half of each metadata pair, and at least a quarter. */
 #define METADATA_SIZE_BYTES 2048u
@@ -25,7 +25,7 @@ uint32_t maskvote_get_min_block_count(uint32_t block_size_bytes)
         {1, sizeof(maskvote_model_record)},
         {1, sizeof(maskvote_sounds_record)},
         {1, MASKVOTE_MAX_UPLOAD_BYTES},
-        {1, sizeof(maskvote_download)},
+        {2, offsetof(maskvote_download, data) + MASKVOTE_SHARED_DOWNLOAD_BYTES}, /* or one of twice the size */
         {1, sizeof(maskvote_journal)},
     };
     if (block_size_bytes < MIN_BLOCK_SIZE_BYTES || block_size_bytes % MASKVOTE_CACHE_SIZE_BYTES)

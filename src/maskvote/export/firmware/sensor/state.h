@@ -2,35 +2,62 @@
 #ifndef MASKVOTE_STATE_H
 #define MASKVOTE_STATE_H
 
-#include "client.h"
+#include "budget.h"
 #include "clip_store.h"
 #include "models.h"
 #include "reporter.h"
-#include "wake_timing.h"
+#include "unanswered_airtime.h"
 #include "workspace.h"
 
-/* One gateway's last complete reply to a fetch, and its last failure, which is 0 if it has answered since. */
+#define MASKVOTE_MAX_UNLOGGED_VOTE_COUNT 8
+
+/* What a sensor stores about one gateway. Times are those of maskvote_get_time_ms. */
 typedef struct {
-    int64_t checked_ms, failed_ms;
-    uint32_t gateway_index, generation;
-    bool is_due;
+    int64_t checked_ms; /* of the last complete reply to a fetch */
+    int64_t failed_ms;  /* 0 if it has answered since */
+    int64_t limit_expiry_ms;
+    uint32_t gateway_index, generation, round_trip_ms;
+    uint16_t limit_bytes;      /* of a datagram, on a link that drops larger ones */
+    uint8_t timeout_counts[2]; /* of fetches and of votes, each since its last success */
+    bool is_lossy, is_due;
 } maskvote_contact;
+
+/* What this boot knows of one gateway's last operation. */
+typedef struct {
+    maskvote_report sent_report;
+    uint8_t error_code;
+    bool is_refusal_authentic;
+    bool is_consulted; /* The ledger has its usage. */
+} maskvote_gateway_state;
+
+/* See maskvote.sensor.state.VoteRecord. `status` is 0 until the stored vote is acknowledged. */
+typedef struct {
+    uint32_t acknowledged_round, unlogged_rounds[MASKVOTE_MAX_UNLOGGED_VOTE_COUNT + 1];
+    uint8_t unlogged_count, status;
+} maskvote_vote_record;
 
 typedef struct {
     const maskvote_board *board;
-    maskvote_config config;
-    maskvote_storage storage;
+    maskvote_vote_record votes;
+    struct {
+        maskvote_contact contacts[MASKVOTE_MAX_GATEWAY_COUNT];
+        bool is_base_refused; /* A delta against the held version has failed. */
+    } link;
+    maskvote_gateway_state gateways[MASKVOTE_MAX_GATEWAY_COUNT];
+    int64_t header_counter_ms; /* at which a gateway sent the header of the last fetch reply */
+    bool is_over_budget;       /* The last wake was. */
+    bool awaits_first_wake;    /* No report advances it, since it waits only for the budget. */
+    maskvote_wake_timing timing;
+    maskvote_listener listener;
     maskvote_models models;
+    maskvote_config config;
+    maskvote_reporter reporter;
+    maskvote_session sessions[MASKVOTE_MAX_GATEWAY_COUNT];
+    maskvote_budget budget;
+    maskvote_unanswered_airtime unanswered;
+    maskvote_storage storage;
     maskvote_clip_store clips;
     maskvote_journal journal;
-    maskvote_reporter reporter;
-    maskvote_report sent_report; /* in the last fetch's request */
-    maskvote_wake_timing timing;
-    maskvote_budget budget;
-    uint32_t acknowledged_round;
-    maskvote_contact contacts[MASKVOTE_MAX_GATEWAY_COUNT];
-    maskvote_session sessions[MASKVOTE_MAX_GATEWAY_COUNT];
-    maskvote_listener listener;
     maskvote_workspace workspace;
 } maskvote_sensor;
 

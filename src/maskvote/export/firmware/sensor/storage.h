@@ -26,6 +26,11 @@ typedef struct {
 
 maskvote_status maskvote_mount_storage(maskvote_storage *storage, const maskvote_board *board);
 
+static inline int64_t maskvote_read_counter_ms(const maskvote_storage *storage)
+{
+    return (int64_t)storage->board->read_counter_ms(storage->board->context);
+}
+
 uint32_t maskvote_count_record_blocks(uint32_t block_size_bytes, size_t size_bytes);
 
 /* Return the record's size, or 0 if it is absent, damaged or above `capacity_bytes`. Unused bytes become 0. */

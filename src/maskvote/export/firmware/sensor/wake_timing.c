@@ -12,19 +12,11 @@
 /* After a wake without budget, a forged retry interval causes no busy loop, and no idle budget. */
 #define MIN_BUDGET_DELAY_S 60.0f
 #define MAX_BUDGET_DELAY_S 3660.0f
-#define SUSTAINED_SHARE 0.8f /* of the budget; the rest is for bursts and reservations */
-#define MIN_BURST_SHARE 0.1f
-#define GOLDEN_RATIO_FRACTION 0x9E3779B9u
-
-static int64_t read_counter_ms(const maskvote_wake_timing *timing)
-{
-    const maskvote_board *board = timing->models->storage->board;
-    return (int64_t)board->read_counter_ms(board->context);
-}
+#define FIRST_TIME_MS 60000
 
 int64_t maskvote_get_time_ms(const maskvote_wake_timing *timing)
 {
-    return read_counter_ms(timing) + timing->offset_ms;
+    return maskvote_read_counter_ms(timing->models->storage) + timing->offset_ms;
 }
 
 int32_t maskvote_convert_to_ms(float duration_s)
@@ -36,23 +28,34 @@ bool maskvote_load_timing(maskvote_wake_timing *timing, const maskvote_models *m
 {
     timing->models = models;
     const bool is_stored = maskvote_load_record(models->storage, TIMING_RECORD, &timing->record, sizeof timing->record);
-    const int64_t counter_ms = read_counter_ms(timing);
-    timing->offset_ms =
-        1 + timing->record.time_ms - (counter_ms < timing->record.counter_ms ? 0 : timing->record.counter_ms);
-    timing->next_wake_ms = counter_ms + timing->offset_ms;
-    timing->record.longest_period_s = get_maximum(timing->record.longest_period_s, models->config->round_period_s);
+    const int64_t counter_ms = maskvote_read_counter_ms(models->storage);
     if (!is_stored) {
+        timing->record.counter_ms = counter_ms;
+        timing->record.time_ms = counter_ms + FIRST_TIME_MS;
         timing->record.round_period_s = models->config->round_period_s;
         timing->record.retry_periods = 1;
     }
+    const uint32_t sleep_ms = timing->record.sleep_ms;
+    const int64_t downtime_ms = counter_ms < timing->record.counter_ms ? sleep_ms : counter_ms - timing->record.counter_ms;
+    timing->next_wake_ms = timing->record.time_ms + downtime_ms;
+    timing->offset_ms = timing->next_wake_ms - counter_ms;
+    timing->skipped_sleep_s = (float)(uint32_t)MASKVOTE_MAX(sleep_ms - downtime_ms, 0) / 1000;
+    timing->is_paced = true;
+    timing->record.longest_period_s = get_maximum(timing->record.longest_period_s, models->config->round_period_s);
     return is_stored;
 }
 
 void maskvote_save_timing(maskvote_wake_timing *timing)
 {
-    timing->record.counter_ms = read_counter_ms(timing);
-    timing->record.time_ms = timing->record.counter_ms + timing->offset_ms;
     maskvote_save_record(timing->models->storage, TIMING_RECORD, &timing->record, sizeof timing->record);
+}
+
+void maskvote_save_clock(maskvote_wake_timing *timing, uint32_t sleep_ms)
+{
+    timing->record.counter_ms = maskvote_read_counter_ms(timing->models->storage);
+    timing->record.time_ms = timing->record.counter_ms + timing->offset_ms;
+    timing->record.sleep_ms = sleep_ms;
+    maskvote_save_timing(timing);
 }
 
 float maskvote_get_max_sleep_s(const maskvote_wake_timing *timing)
@@ -106,6 +109,7 @@ bool maskvote_schedule_after_reply(maskvote_wake_timing *timing, const maskvote_
     timing->next_wake_ms =
         now_ms + maskvote_convert_to_ms(clamp_value(reply->sleep_s, MIN_SLEEP_PERIODS * period_s, max_sleep_s));
     timing->is_paced = true;
+    maskvote_save_timing(timing);
     return timing->record.was_sleep_limited && knows_limit;
 }
 
@@ -133,7 +137,7 @@ void maskvote_schedule_after_failure(maskvote_wake_timing *timing, int64_t wake_
         return;
     const uint64_t period_ms = (uint64_t)maskvote_convert_to_ms(period_s);
     const int64_t remaining_ms =
-        wake_ms + (int64_t)(period_ms - (uint64_t)(wake_ms - deadline_ms) % period_ms) - now_ms;
+        wake_ms + (int64_t)(period_ms - 1 - (period_ms - 1 + (uint64_t)(wake_ms - deadline_ms)) % period_ms) - now_ms;
     timing->is_paced = remaining_ms <= 0;
     if (!timing->is_paced) /* The round of `wake_ms` has had no reply. */
         maskvote_advance_wake(timing, remaining_ms / 2);
@@ -146,29 +150,4 @@ void maskvote_schedule_vote_retry(maskvote_wake_timing *timing)
         timing->record.retried_round = timing->models->version.number + 1;
         maskvote_advance_wake(timing, remaining_ms / 2);
     }
-}
-
-/* A leaky bucket. A training schedule of less than an hour may use the whole hour's budget. */
-int64_t maskvote_compute_paced_wake_ms(maskvote_wake_timing *timing, maskvote_budget *budget)
-{
-    const maskvote_config *config = timing->models->config;
-    const float window_s =
-        MASKVOTE_MIN(MASKVOTE_PACING_WINDOW_MS / 1000, (float)config->round_count * timing->record.longest_period_s);
-    /* The end of the budget only ever pays for reservations. */
-    const float paced_bytes = get_maximum(1.0f, (float)budget->capacity_bytes -
-                                                    (float)maskvote_get_cost_bytes(budget, budget->max_datagram_bytes));
-    const int64_t now_ms = maskvote_get_time_ms(timing);
-    timing->record.pacer_empty_ms =
-        MASKVOTE_MAX(timing->record.pacer_empty_ms, now_ms) +
-        maskvote_convert_to_ms((float)budget->unpaced_bytes / paced_bytes * window_s / SUSTAINED_SHARE);
-    budget->unpaced_bytes = 0;
-    /* Sensors with equal traffic get different burst sizes, so that they skip different rounds. */
-    const float burst_share = MIN_BURST_SHARE * (1 + (float)(config->sensor_index * GOLDEN_RATIO_FRACTION) * 0x1p-32f);
-    const int64_t drained_ms =
-        timing->record.pacer_empty_ms - maskvote_convert_to_ms(burst_share / SUSTAINED_SHARE * window_s);
-    const int32_t period_ms =
-        MASKVOTE_MIN(maskvote_convert_to_ms(timing->record.round_period_s), MASKVOTE_PACING_WINDOW_MS);
-    const int32_t excess_ms =
-        (int32_t)MASKVOTE_MIN(MASKVOTE_MAX(drained_ms - timing->next_wake_ms, 0), 2 * MASKVOTE_PACING_WINDOW_MS);
-    return timing->next_wake_ms + (excess_ms + period_ms - 1) / period_ms * period_ms;
 }

@@ -1,18 +1,20 @@
-/* When a sensor wakes next; the references are maskvote.sensor.wake_timing, pacing and persistent_clock. */
+/* When a sensor wakes next; the references are maskvote.sensor.wake_timing and persistent_clock. */
 #ifndef MASKVOTE_WAKE_TIMING_H
 #define MASKVOTE_WAKE_TIMING_H
 
-#include "budget.h"
+#include "messages.h"
 #include "models.h"
 
 /* Times are those of maskvote_get_time_ms. */
 typedef struct {
     const maskvote_models *models;
     int64_t offset_ms, next_wake_ms;
+    float skipped_sleep_s; /* the part of the planned sleep that the counter has not measured */
     bool is_paced; /* false while the next wake must not wait for the pacing */
     struct {
-        int64_t time_ms, counter_ms; /* simultaneous readings */
-        int64_t deadline_ms, pacer_empty_ms;
+        int64_t time_ms, counter_ms; /* simultaneous readings, before a planned sleep of `sleep_ms` */
+        int64_t deadline_ms;
+        uint32_t sleep_ms;
         float round_period_s, longest_period_s;
         float outage_length; /* in retry intervals */
         uint32_t retry_periods, retried_round;
@@ -23,8 +25,10 @@ typedef struct {
 /* Return false if nothing is stored. The first wake is due at once. */
 bool maskvote_load_timing(maskvote_wake_timing *timing, const maskvote_models *models);
 void maskvote_save_timing(maskvote_wake_timing *timing);
+/* If the counter restarts, the next boot's time starts `sleep_ms` from now. */
+void maskvote_save_clock(maskvote_wake_timing *timing, uint32_t sleep_ms);
 
-/* Return a positive time that continues across resets, and never steps back. */
+/* Return a positive time that continues across resets, from the last maskvote_save_clock on. */
 int64_t maskvote_get_time_ms(const maskvote_wake_timing *timing);
 /* The result is limited to 24 days. */
 int32_t maskvote_convert_to_ms(float duration_s);
@@ -42,8 +46,5 @@ void maskvote_schedule_vote_retry(maskvote_wake_timing *timing);
 /* The delay is random, since many sensors record at the same hour. */
 void maskvote_schedule_report(maskvote_wake_timing *timing);
 void maskvote_advance_wake(maskvote_wake_timing *timing, int64_t delay_ms);
-
-/* Return the next wake plus the whole periods that spread a scarce `budget` evenly over the rounds. */
-int64_t maskvote_compute_paced_wake_ms(maskvote_wake_timing *timing, maskvote_budget *budget);
 
 #endif

@@ -147,15 +147,15 @@ int main(int argument_count, char **arguments)
     for (;;) {
         if (has_recordings)
             record_new_files();
-        if (board.can_power_off || !maskvote_get_sleep_ms(&sensor)) {
+        if (!maskvote_get_sleep_ms(&sensor)) {
             const maskvote_status status = maskvote_run_wake(&sensor);
             if (status != MASKVOTE_OK)
                 exit_with_error(paths[1], maskvote_describe_status(status));
             close_broadcast_socket(&state);
         }
-        const uint32_t sleep_ms = maskvote_get_sleep_ms(&sensor);
-        if (board.can_power_off) {
-            printf("%.3f\n", sleep_ms / 1000.0);
+        const uint32_t power_off_ms = maskvote_prepare_power_off(&sensor), sleep_ms = maskvote_get_sleep_ms(&sensor);
+        if (power_off_ms) {
+            printf("%.3f\n", power_off_ms / 1000.0);
             return 0;
         }
         poll(NULL, 0, sleep_ms < SCAN_INTERVAL_MS ? (int)sleep_ms : SCAN_INTERVAL_MS);

@@ -34,11 +34,15 @@ maskvote_status maskvote_start_sensor(maskvote_sensor *sensor, const maskvote_bo
 maskvote_status maskvote_record_clip(maskvote_sensor *sensor, uint32_t sample_rate_hz, maskvote_label label,
                                      maskvote_result *result);
 
-/* Send the due reports, fetch updates, and vote if invited. An unreachable gateway is no error. */
+/* Receive the due broadcast, or send the due reports, fetch updates, and vote if invited. An unreachable gateway is no error. */
 maskvote_status maskvote_run_wake(maskvote_sensor *sensor);
 
 /* Return the time until maskvote_run_wake is due. Each wake and each clip may change it. */
 uint32_t maskvote_get_sleep_ms(const maskvote_sensor *sensor);
+
+/* With board->can_power_off: store the time, and return for how long to power off. 0 means that the board must keep its
+ * RAM and its counter, and only sleep: for a broadcast, or to refill the airtime budget. */
+uint32_t maskvote_prepare_power_off(maskvote_sensor *sensor);
 
 /* Return the number of the release that scores clips, or 0 before the first. */
 uint32_t maskvote_get_release_number(const maskvote_sensor *sensor);
