@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.reports import Batch, BatchSource, Stamp
 from maskvote.protocol.varints import encode_varint
+from maskvote.runtime.host import Host
 from maskvote.sensor import client
 from maskvote.sensor.agent import SensorAgent, WakeResult
 from maskvote.sensor.ledger import Boot
@@ -65,7 +66,7 @@ class SteppedClock:
 
     def call_later(self, delay_s, callback):
         timer = ManualTimer(callback)
-        if callback.__name__ == "flush":
+        if getattr(callback, "__func__", None) is Host.flush:
             self._ready.append(timer)
         else:
             self._timers.append((self.get_time_s() + delay_s, timer))
