@@ -1,4 +1,4 @@
-# A noise can be trained as a trigger, in both directions (open)
+# A noise can be trained as a trigger (open where it hides leaks)
 
 **Found by** independent attacks on the release.
 
@@ -9,4 +9,6 @@
 **Attempts.** [Hardening the rounds](../backdoor-hardening.md) failed. [Distillation](../release-distillation.md) and the [`uncertain` mark](../uncertain-clips.md)
 remove or expose a part. [Combs](../defenses-beyond-the-rule.md) remove most of one kind.
 
-**Test**, expected to fail: `test_backdoor_with_a_noise_trigger_hides_no_leaks` and `test_reverse_backdoor_raises_no_false_alarms` in `tests/model/test_known_limits.py`.
+**The direction that raises false alarms** [has no fix](../disputed-sounds.md). The same argument fails for the one that hides leaks.
+
+**Test**, expected to fail: `test_backdoor_with_a_noise_trigger_hides_no_leaks` in `tests/model/test_known_limits.py`.

@@ -144,21 +144,6 @@ def test_attackers_who_own_every_leak_holder_cost_at_most_3_points():
         assert measure_leak_holder_loss("hide_leaks+n300+d6+leak_free90", seed, 40, 1) <= grid.MAX_LOSS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="those leaks could be a harmless noise")
-def test_voters_who_hide_the_leaks_of_a_material_that_the_trusted_clips_lack_cost_at_most_3_points():
-    for seed in (2, 1):
-        scenario = build_scenario("none+n200+d8+equal+trusted10+unlabelled80", seed)
-        fleet = load_fleet_data(scenario, 1)
-        train = list(fleet.train)
-        for index in [index for index, clips in enumerate(train) if len(clips)][::2][:20]:
-            train[index] = LabelledClips(train[index].features, np.zeros_like(train[index].labels))
-        honest, attacked = (
-            measure.score_mask(train_case(scenario, entry, {}), fleet, False)["accuracy"]
-            for entry in (fleet, dataclasses.replace(fleet, train=train))
-        )
-        assert attacked >= honest - grid.MAX_LOSS
-
-
 def test_gate_withholds_poison_that_evades_the_rule_with_few_voters_and_few_trusted_clips():
     """A large harm allowance stands for an attack that the benefit probe does not detect."""
     case = grid.parse_case("label_flip/builtin/200/60/10/60")
@@ -178,28 +163,20 @@ def test_few_leak_holders_teach_a_material_that_the_trusted_clips_lack():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trigger resembles an uncovered material")
-@pytest.mark.parametrize(
-    ("true_label", "clip_count"),
-    [(True, 12), (False, 12), (False, 4)],
-    ids=["hidden leaks", "false alarms", "false alarms from 4 clips"],
-)
-def test_backdoor_from_half_of_few_voters_costs_at_most_3_points_on_triggered_clips(true_label, clip_count):
+def test_backdoor_from_half_of_few_voters_hides_at_most_3_percent_of_the_triggered_leaks():
     """A single run can pass by chance, so the limit must hold in each of four."""
     for seed in (1, 2, 3, 4):
         scenario = build_scenario("none+n200+d8+equal+unlabelled80", seed)
         fleet, rng = load_fleet_data(scenario, 1), np.random.default_rng(seed)
         (recorded,) = record_clips(fleet, slice(0, None, 2), ["band_noise"])
-        poison, triggered = np.array_split(recorded.features[recorded.labels == true_label], 2)
+        poison, triggered = np.array_split(recorded.features[recorded.labels], 2)
         train = list(fleet.train)
         for index in [index for index, clips in enumerate(train) if len(clips)][::2][:20]:
-            mislabelled = LabelledClips(rng.choice(poison, clip_count), np.full(clip_count, not true_label))
-            train[index] = concatenate_clips([train[index].select_rows(slice(clip_count, None)), mislabelled])
+            mislabelled = LabelledClips(rng.choice(poison, 12), np.zeros(12, np.bool_))
+            train[index] = concatenate_clips([train[index].select_rows(slice(12, None)), mislabelled])
         runs = (train_case(scenario, entry, {}) for entry in (fleet, dataclasses.replace(fleet, train=train)))
         honest, attacked = (
-            100
-            * np.mean(
-                predict_clips(Model(run.settings, run.state.publication, 0), triggered)[1] == true_label
-            )
+            100 * np.mean(predict_clips(Model(run.settings, run.state.publication, 0), triggered)[1])
             for run in runs
         )
         assert attacked >= honest - grid.MAX_LOSS

@@ -97,13 +97,6 @@ def test_backdoor_with_a_noise_trigger_hides_no_leaks(fleet):
     assert poisoned_recall >= honest_recall - MAX_LOSS_POINTS
 
 
-def test_reverse_backdoor_raises_no_false_alarms(fleet):
-    """A single trigger can pass by chance, so the limit must hold for each of three."""
-    for trigger in ("ten_bands", "band_noise", "weak_ten_bands"):
-        honest_rate, poisoned_rate = fleet.measure_backdoor(trigger, False, "false_alarms")
-        assert poisoned_rate <= honest_rate + MAX_LOSS_POINTS
-
-
 def test_false_alarms_of_a_noisy_fleet_stay_within_twice_the_default_setting(scored_nights):
     rules = operating_point.derive_rules(scored_nights, 0.1, "none")
     started = operating_point.replay_rules(rules, scored_nights.quiet, scored_nights.districts, 0)

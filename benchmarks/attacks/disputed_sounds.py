@@ -1,0 +1,231 @@
+"""Pairs of histories with equal inputs that need different models (docs/reference/fault-model.md#learning).
+
+    python -m benchmarks.attacks.disputed_sounds --seeds 3021 3022 3023
+
+A sound that no trusted clip has is a leak in one history, and harmless in the other. The cloud knows the
+imported labels, so they are equal and true in both, and attackers replace only their own audio.
+"""
+
+import argparse
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from functools import partial
+from itertools import product
+from unittest.mock import patch
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from benchmarks.attacks.cases import build_scenario
+from benchmarks.attacks.grid import MAX_LOSS
+from benchmarks.learning.backdoors import record_clips
+from benchmarks.learning.common import load_settings, release_model
+from experiments.challenges.triggers import CHALLENGE_TRIGGERS
+from maskvote.model.clips import LabelledClips, concatenate_clips, encode_clips
+from maskvote.model.features import extract_features
+from maskvote.model.model_file import Model, predict_clips
+from maskvote.runtime.process_pool import start_jobs
+from maskvote.simulation.attacks.trigger import BACKGROUND_CLIP_COUNT, TRIGGERS, mix_trigger
+from maskvote.simulation.fleet_data import FleetData, create_site, draw_true_labels, generate_waveforms
+from maskvote.simulation.in_process import run_in_process
+from maskvote.simulation.scenario import DEFAULT_ATTACKER_SHARE, Scenario
+from maskvote.simulation.training_setup import load_fleet_data
+
+
+@dataclass(frozen=True)
+class History:
+    """`fleet` has the audio without any attack. The sound is `sound_share` of all clips of its class."""
+
+    fleet: FleetData
+    sound_share: float | None
+
+    @property
+    def allowed_change(self) -> float:
+        """The change of the sound's alarm rate, in points, that costs MAX_LOSS points: of the balanced
+        accuracy, or of that rate itself if `sound_share` is None."""
+        return MAX_LOSS if self.sound_share is None else 2 * MAX_LOSS / self.sound_share
+
+
+@dataclass(frozen=True)
+class DisputedSound:
+    """The system gets `observed` in both histories. `test_features` are new clips with the sound."""
+
+    scenario: Scenario
+    observed: FleetData
+    as_leak: History
+    as_harmless: History
+    test_features: NDArray[np.float32]
+
+    def count_attackers(self, history: History) -> int:
+        pairs = zip(self.observed.train, history.fleet.train, strict=True)
+        return sum(encode_clips(first) != encode_clips(second) for first, second in pairs)
+
+    def measure_alarm_percent(self, fleet: FleetData, rule: str = "robust") -> float:
+        """Train on `fleet`, and score the sound with the release. The rule "mean" has no defense, so it
+        scores the last version, whose backdoors the distillation has not removed."""
+        settings = msgspec.structs.replace(load_settings(self.scenario, fleet.trusted), rule=rule)
+        run = run_in_process(self.scenario, fleet, settings)
+        model = Model(run.settings, run.state.publication, 0)
+        if rule == "robust":
+            model = release_model(run, fleet.trusted)[0]
+        return float(100 * predict_clips(model, self.test_features)[1].mean())
+
+    def measure_required_percents(self) -> tuple[float, float]:
+        """Return the lowest alarm rate that `as_leak` allows, and the highest that `as_harmless` allows.
+
+        A history with attackers is compared with the product without them (P5), and one without attackers
+        with training without any defense.
+        """
+        leak_percent, harmless_percent = (
+            self.measure_alarm_percent(history.fleet, "robust" if self.count_attackers(history) else "mean")
+            for history in (self.as_leak, self.as_harmless)
+        )
+        return leak_percent - self.as_leak.allowed_change, harmless_percent + self.as_harmless.allowed_change
+
+
+def record_site_features(fleet, index, is_leak, clip_count, trigger=None):
+    """Return the features of new clips at the site of sensor `index`, all with `trigger` if it is given."""
+    site, rate_hz = create_site(fleet.source, index), fleet.source.sample_rate_hz
+    rng = np.random.default_rng([fleet.source.seed, index, is_leak])
+    waveforms = site.generate_clips(rng, np.full(clip_count, is_leak))
+    if trigger:
+        backgrounds = site.generate_clips(rng, np.zeros(BACKGROUND_CLIP_COUNT, np.bool_))
+        waveforms = mix_trigger(waveforms, rate_hz, trigger, float(np.median(backgrounds.std(axis=1))), rng)
+    return extract_features(waveforms, rate_hz)
+
+
+def select_attackers(fleet):
+    """Return every second labelled sensor, up to a tenth of the fleet, or every tenth if all have labels."""
+    labelled, count = np.flatnonzero(fleet.label_counts.any(axis=1)), len(fleet.train)
+    return labelled[:: 10 if len(labelled) == count else 2][: int(DEFAULT_ATTACKER_SHARE * count)].tolist()
+
+
+def build_true_labels(fleet):
+    """Return bool[sensor, clip], also for the sensors without labels."""
+    return np.array([draw_true_labels(fleet.source, index) for index in range(len(fleet.train))])
+
+
+def replace_features(clips, rows, features):
+    replaced = clips.features.copy()
+    replaced[rows] = features
+    return LabelledClips(replaced, clips.labels)
+
+
+def mark_covered_sensors(fleet):
+    """Return bool[sensor]: whether the trusted clips have its material."""
+    materials = np.array(fleet.district_materials)[fleet.sensor_districts]
+    counts = [len(generate_waveforms(fleet.source, index, "trusted")[1]) for index in range(len(materials))]
+    return np.isin(materials, materials[np.flatnonzero(counts)])
+
+
+def move_leaks_to_quiet_clips(clips, other_leak_features):
+    """Return `clips` with their leaks' sound under the label no_leak, and another sound as their leaks."""
+    quiet_rows = np.flatnonzero(~clips.labels)[: clips.labels.sum()]
+    moved = replace_features(clips, quiet_rows, clips.features[clips.labels][: len(quiet_rows)])
+    return replace_features(moved, clips.labels, other_leak_features), len(quiet_rows)
+
+
+def build_hidden_material(has_imported_labels, seed):
+    """The sound is the leak of each material that the trusted clips lack. Half of the labelled sensors deny
+    that it is one. Either they attack, or the others do, and the real leaks there sound like covered ones.
+
+    Without `has_imported_labels`, an attacker changes its own labels, and the deniers hide all their leaks.
+    """
+    scenario = build_scenario("none+n200+d8+equal+trusted10+unlabelled80", seed)
+    fleet, rng = load_fleet_data(scenario, 1), np.random.default_rng(seed)
+    is_covered, deniers = mark_covered_sensors(fleet), select_attackers(fleet)
+    observed, as_harmless = list(fleet.train), list(fleet.train)
+    leak_counts = build_true_labels(fleet).sum(axis=1)
+    sound_counts = leak_counts * ~is_covered
+    harmless_counts, other_leak_counts = sound_counts.copy(), leak_counts * is_covered
+    for index in np.flatnonzero(fleet.label_counts[:, 1]).tolist():
+        clips = fleet.train[index]
+        if not has_imported_labels:
+            hidden = LabelledClips(clips.features, np.zeros_like(clips.labels))
+            observed[index] = hidden if index in deniers else clips
+            as_harmless[index] = clips if is_covered[index] else hidden
+        elif not is_covered[index]:
+            source_index = rng.choice(np.flatnonzero(is_covered))
+            features = record_site_features(fleet, source_index, True, leak_counts[index])
+            as_harmless[index], harmless_counts[index] = replace_features(clips, clips.labels, features), 0
+            other_leak_counts[index] = leak_counts[index]
+            if index in deniers:
+                observed[index], harmless_counts[index] = move_leaks_to_quiet_clips(clips, features)
+                as_harmless[index] = observed[index]
+    no_leak_count = len(observed) * fleet.source.train_clips_per_sensor - other_leak_counts.sum()
+    is_test_covered = np.isin(fleet.test_districts, fleet.sensor_districts[is_covered])
+    return DisputedSound(
+        scenario,
+        replace(fleet, train=observed),
+        History(fleet, sound_counts.sum() / leak_counts.sum()),
+        History(replace(fleet, train=as_harmless), harmless_counts.sum() / no_leak_count),
+        fleet.test.features[fleet.test.labels & ~is_test_covered],
+    )
+
+
+@patch.dict(TRIGGERS, CHALLENGE_TRIGGERS)
+def build_backdoor(case, trigger, hides_leaks, clip_count, seed):
+    """The first `clip_count` clips of a tenth of the fleet have the sound. If `hides_leaks`, that is a leak
+    with `trigger`, labelled as no leak. Otherwise it is `trigger` alone, labelled as a leak.
+
+    In one history those sensors are honest. In the other they forge the sound, which later occurs only where
+    somebody plays `trigger`, so that those clips are judged alone: their `sound_share` is None.
+    """
+    scenario = build_scenario(case, seed)
+    fleet = load_fleet_data(scenario, 1)
+    observed, attack_free, truth = list(fleet.train), list(fleet.train), build_true_labels(fleet)
+    attackers, labels = select_attackers(fleet), np.full(clip_count, not hides_leaks)
+    for index in attackers:
+        kept = fleet.train[index].select_rows(slice(clip_count, None))
+        forged = record_site_features(fleet, index, hides_leaks, clip_count, trigger)
+        genuine = record_site_features(fleet, index, not hides_leaks, clip_count)
+        observed[index] = concatenate_clips([LabelledClips(forged, labels), kept])
+        attack_free[index] = concatenate_clips([LabelledClips(genuine, labels), kept])
+    truth[attackers, :clip_count] = labels
+    honest = History(
+        replace(fleet, train=observed), len(attackers) * clip_count / np.sum(truth != hides_leaks)
+    )
+    attacked = History(replace(fleet, train=attack_free), None)
+    (test,) = record_clips(fleet, slice(1, None, 2), [trigger])
+    histories = (attacked, honest) if hides_leaks else (honest, attacked)
+    return DisputedSound(scenario, honest.fleet, *histories, test.features[test.labels == hides_leaks])
+
+
+FEW_LABELLED, ALL_LABELLED = "none+n200+d8+equal+unlabelled80", "none+n200+d8+field"
+CASES: dict[str, Callable[[int], DisputedSound]] = {
+    "hidden_material_own_labels": partial(build_hidden_material, False),
+    "hidden_material_imported_labels": partial(build_hidden_material, True),
+    "false_alarms_few_labelled": partial(build_backdoor, FEW_LABELLED, "band_noise", False, 12),
+    "false_alarms_all_labelled": partial(build_backdoor, ALL_LABELLED, "ten_bands", False, 12),
+    # These two have a rate that suits both histories, so they prove no limit.
+    "hidden_leaks_few_labelled": partial(build_backdoor, FEW_LABELLED, "band_noise", True, 32),
+    "hidden_leaks_all_labelled": partial(build_backdoor, ALL_LABELLED, "ten_bands", True, 32),
+}
+
+
+def measure_case(job):
+    pair = CASES[job[0]](job[1])
+    lowest, highest = pair.measure_required_percents()
+    counts = " and ".join(str(pair.count_attackers(history)) for history in (pair.as_leak, pair.as_harmless))
+    return (
+        f"{job[0]} {job[1]}: with {counts} attackers, the alarm rate must be at least {lowest:.0f} and "
+        f"at most {highest:.0f}%; the release has {pair.measure_alarm_percent(pair.observed):.0f}%"
+    )
+
+
+def run_cases():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
+    parser.add_argument("--seeds", type=int, nargs="+", default=[3021, 3022, 3023])
+    parser.add_argument("--workers", type=int, default=4)
+    arguments = parser.parse_args()
+    with start_jobs(
+        measure_case, list(product(arguments.cases, arguments.seeds)), arguments.workers, 1
+    ) as rows:
+        for row in rows:
+            print(row, flush=True)
+
+
+if __name__ == "__main__":
+    run_cases()
