@@ -123,13 +123,15 @@ class RestoreProposer(RecoveryProposer):
         """Those above `last` are true if a gateway has lied, unless a quorum shows the key's replacement."""
         headers, members = [], decode_members(self._list_witness_sets(last)[-1])
         for (key_set, signer), header in self._highest_headers.items():
+            if header.get_rank() <= last.get_rank():
+                continue
             refusers = [
                 name
                 for name, held in self._witness_key_sets.items()
                 if held.generation > key_set.generation
                 and key_set.public_keys[signer] not in held.public_keys
             ]
-            if header.get_rank() > last.get_rank() and not has_quorum(refusers, members):
+            if not has_quorum(refusers, members):
                 headers.append(header)
         return headers
 

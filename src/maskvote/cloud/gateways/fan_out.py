@@ -31,14 +31,17 @@ MAX_UPDATE_DURATION_S = 1.0
 # A relay times out after this share of hedge_delay_s, or this multiple of its gateways' median update time.
 HEDGE_DELAY_SHARE, UPDATE_DURATION_FACTOR = 0.5, 2.0
 READ_DELAY_S = 0.005
-# More unanswered requests than this are a backlog. While it shrinks, repeats would only add to the load.
-MAX_STRAGGLER_COUNT = 128
+MAX_STRAGGLER_COUNT = 128  # More unanswered gateways than this are a backlog.
 # The leader serves one gateway in this many, but none in the second pass, when it decodes the tallies.
 LEADER_STRIDE = 5
 UPDATE_KEY = ("update",)
 
 RequestKey = tuple[object, ...]
 Batch = list[tuple[str, RelayableRequest]]
+
+
+def is_backlog_shrinking(previous_count: float, count: int) -> bool:
+    return MAX_STRAGGLER_COUNT < count <= previous_count - BATCH_SIZE
 
 
 def _get_key(message: RelayableRequest | RelayableReply) -> RequestKey:
@@ -209,7 +212,7 @@ class FanOut:
 
     def _check_progress(self, route: Route, timeout_s: float, previous_pending_count: int) -> None:
         route.timer = None
-        if MAX_STRAGGLER_COUNT < len(route.pending) <= previous_pending_count - BATCH_SIZE:
+        if is_backlog_shrinking(previous_pending_count, len(route.pending)):  # Repeats would add to it.
             self._start_timer(route, timeout_s)
             return
         if len(route.pending) > 1 and not route.has_answered:

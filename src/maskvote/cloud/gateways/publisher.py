@@ -1,7 +1,9 @@
 """Tracks the connected gateways and, on the leader, brings each one up to the committed state."""
 
-from collections.abc import Callable
+import math
+from collections.abc import Callable, Iterator
 from functools import partial
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -9,7 +11,7 @@ from maskvote.aggregation.rounds import prepare_round
 from maskvote.aggregation.rule import RoundPlan
 from maskvote.cloud.gateways.certifier import Certifier
 from maskvote.cloud.gateways.counted_votes import get_counted_votes, split_counted_sensors
-from maskvote.cloud.gateways.fan_out import FanOut
+from maskvote.cloud.gateways.fan_out import FanOut, is_backlog_shrinking
 from maskvote.cloud.gateways.gateway_session import Backhaul, GatewaySession, ReleaseView, measure_backhaul
 from maskvote.cloud.gateways.round_deadline import Deadline, read_deadline
 from maskvote.cloud.state.assignment_cache import (
@@ -47,6 +49,7 @@ UPDATE_PARTS = (PAIR_KEYS_PART, "version", "topology", "parameters")  # The keys
 PLAN_PARTS = ("version", "learning", "trusted", "parameters")
 # The preparation waits until the version has reached the gateways, which is the latency that counts.
 PREPARATION_DELAY_S = 0.2
+UPDATES_PER_STEP = 512  # They take about 40 ms, after which the first confirmations are read.
 FOLLOWER_ENCODING_DELAY_S = 0.5  # It first relays the version to the gateways.
 MEASUREMENT_BATCH_SIZE, MEASUREMENT_INTERVAL_S = 8, 0.01
 # A gateway's deadline is late by its update's transfer time, so a slower update is followed by the schedule.
@@ -126,7 +129,8 @@ def precompute_round(state: ClusterState) -> bool:
     get_invited_sensors(state, 0)
     get_district_gateways(state)
     get_layout(state.parameters.settings, state.version.number + 1)
-    reserve_memory(TEMPORARY_BYTES_PER_DISTRICT * len(state.topology.districts))
+    size_bytes = TEMPORARY_BYTES_PER_DISTRICT * len(state.topology.districts)
+    state.compute_cached("reserved_memory", ["version"], partial(reserve_memory, size_bytes))
     return True
 
 
@@ -150,6 +154,8 @@ class Publisher:
         self._published_release: ReleaseView | None = None
         self._preparation_timer: Timer | None = None
         self._encoding_timer: Timer | None = None
+        self._unencoded_gateways: list[int] = []
+        self._confirmed_gateways: list[int] = []
 
     def is_published(self) -> bool:
         return self._published is not None
@@ -188,13 +194,12 @@ class Publisher:
         """On a follower, fill the caches that a new leader needs first."""
         if precompute_round(self._state):
             get_district_cohorts(self._state)
-            for gateway, session in self.sessions.items():
-                get_encoded_assignment(self._state, gateway, session.generation)
 
     def handle_state(self, gateway: int, state: GatewayState) -> None:
         session, was_available = self.sessions[gateway], self.is_available(gateway)
         was_responsive = self.is_responsive(gateway)
         if session.state is None:
+            self._unencoded_gateways.append(gateway)
             self._schedule_encoding()
         session.state, session.deadline = state, read_deadline(self._host, state.schedule)
         has_confirmed = not was_responsive and self.is_responsive(gateway)
@@ -218,6 +223,7 @@ class Publisher:
         """Call after each commit, certificate or change of leadership."""
         if not self._state.log.is_leader:
             self._forget_sent_state()
+            self._unencoded_gateways = list(self.sessions)
             self._schedule_encoding()
             return
         is_publishable = self._certifier.certified is not None
@@ -246,7 +252,7 @@ class Publisher:
                 self._send_shared_clips(session)
         if self._measured_version != state.version.number:
             self._measured_version = state.version.number
-            self._measure_lines(list(self.sessions))
+            self._measure_lines(iter(list(self.sessions)))
 
     def send_request(self, gateway: int, request: SummaryRequest | TallyRequest) -> None:
         """A request that the gateway holds until the deadline is not relayed, since a relay times out."""
@@ -300,7 +306,7 @@ class Publisher:
         diff = state.compute_cached("teacher_diff", ["version"], partial(encode_level_diff, *levels))
         return replace_teacher_levels(certified, diff)
 
-    def _measure_lines(self, gateways: list[int]) -> None:
+    def _measure_lines(self, gateways: Iterator[int]) -> None:
         """Repeat the update with its whole levels where a line's rate is in doubt.
 
         The batches are small, so that the times do not include a wait for this node's CPU.
@@ -309,15 +315,15 @@ class Publisher:
         is_current = self._published is not None and self._measured_version == state.version.number
         if not is_current or self._get_schedule().remaining_s < state.parameters.round_period_s / 2:
             return
-        gateways = [
+        due = (
             gateway for gateway in gateways if gateway in sessions and sessions[gateway].needs_measurement()
-        ]
-        batch, others = gateways[:MEASUREMENT_BATCH_SIZE], gateways[MEASUREMENT_BATCH_SIZE:]
+        )
+        batch = list(islice(due, MEASUREMENT_BATCH_SIZE))
         self._update_gateways(
             [gateway for gateway in batch if sessions[gateway].update_sent_s is None], is_measurement=True
         )
-        if others:
-            self._host.clock.call_later(MEASUREMENT_INTERVAL_S, partial(self._measure_lines, others))
+        if len(batch) == MEASUREMENT_BATCH_SIZE:
+            self._host.clock.call_later(MEASUREMENT_INTERVAL_S, partial(self._measure_lines, gateways))
 
     def _forget_sent_state(self) -> None:
         self._published = None
@@ -328,12 +334,16 @@ class Publisher:
             session.is_confirming = session.is_confirmed = False
             session.assignment_digest = session.state.assignment_digest if session.state else None
 
-    def _update_gateways(self, gateways: list[int], is_measurement: bool = False) -> None:
+    def _update_gateways(
+        self, gateways: list[int], is_measurement: bool = False, is_redundant: bool | None = None
+    ) -> None:
+        """Update the first of `gateways` now, and the others in later iterations of the event loop."""
         state, certified = self._state, self._certifier.certified
         # A confirmation can arrive between a commit and the `publish_state` that follows it.
         if certified is None or self._published != state.get_part_hashes(UPDATE_PARTS):
             return
-        is_redundant = len(gateways) > 1 and not is_measurement and self.is_redundant()
+        if is_redundant is None:
+            is_redundant = len(gateways) > 1 and not is_measurement and self.is_redundant()
         shared = RoundUpdate(
             state.log.commit_index,
             None,
@@ -346,11 +356,12 @@ class Publisher:
             self._get_schedule(),
             kind=get_round_kind(state),
         )
-        gateways = [gateway for gateway in gateways if gateway in self.sessions]
-        nodes = [(gateway, self.sessions[gateway].generation) for gateway in gateways]
-        if (count := count_affordable_gateways(state, nodes)) < len(gateways):
-            self._host.clock.call_later(0, partial(self._update_gateways, gateways[count:], is_measurement))
-        for gateway in gateways[:count]:
+        selected, others = self._select_step(gateways)
+        if others:
+            self._host.clock.call_later(
+                0, partial(self._update_gateways, others, is_measurement, is_redundant)
+            )
+        for gateway in selected:
             session = self.sessions[gateway]
             if session.state is None:
                 continue
@@ -367,6 +378,14 @@ class Publisher:
                 self._send_update(gateway, session.state, update, is_redundant)
             if not is_measurement and self.is_available(gateway):
                 self._on_available(gateway)
+
+    def _select_step(self, gateways: list[int]) -> tuple[list[int], list[int]]:
+        """Return the connected gateways that one step can serve, and those that remain."""
+        sessions = self.sessions
+        connected = [gateway for gateway in gateways[:UPDATES_PER_STEP] if gateway in sessions]
+        nodes = [(gateway, sessions[gateway].generation) for gateway in connected]
+        count = count_affordable_gateways(self._state, nodes)
+        return connected[:count], connected[count:] + gateways[UPDATES_PER_STEP:]
 
     def _skip_other_gateways_keys(self, gateway: int, session: GatewaySession) -> None:
         """Count the published state as sent, if it differs only in keys that are not in the assignment."""
@@ -391,11 +410,13 @@ class Publisher:
     def _encode_assignments(self) -> None:
         state, self._encoding_timer = self._state, None
         if state.log.is_caught_up and not state.log.is_leader:
-            nodes = [(gateway, session.generation) for gateway, session in self.sessions.items()]
-            for node in nodes[: (count := count_affordable_gateways(state, nodes))]:
-                get_encoded_assignment(state, *node)
-            if count < len(nodes):
+            selected, self._unencoded_gateways = self._select_step(self._unencoded_gateways)
+            for gateway in selected:
+                get_encoded_assignment(state, gateway, self.sessions[gateway].generation)
+            if self._unencoded_gateways:
                 self._encoding_timer = self._host.clock.call_later(0, self._encode_assignments)
+        else:
+            self._unencoded_gateways = []
 
     def _shorten_update(self, update: RoundUpdate, base_number: int) -> RoundUpdate:
         if (diff := get_level_diff(self._state, base_number)) is None:
@@ -442,10 +463,22 @@ class Publisher:
     def _handle_confirmation(self, gateway: int, session: GatewaySession) -> None:
         if self.sessions.get(gateway) is session and session.is_confirming:
             session.is_confirmed = True
-            self._update_gateways([gateway])
+            if not self._confirmed_gateways:  # One leadership check can confirm thousands.
+                self._host.clock.call_later(0, self._update_confirmed_gateways)
+            self._confirmed_gateways.append(gateway)
 
-    def _handle_preparation_timer(self) -> None:
+    def _update_confirmed_gateways(self) -> None:
+        gateways, self._confirmed_gateways = self._confirmed_gateways, []
+        self._update_gateways(gateways, is_redundant=False)
+
+    def _handle_preparation_timer(self, previous_unconfirmed_count: float = math.inf) -> None:
         """After the deadline, only the gateways that get a request need the preparation."""
         self._preparation_timer = None
-        if self._published is not None and self._get_schedule().remaining_s > 0:
+        if self._published is None or self._get_schedule().remaining_s <= 0:
+            return
+        unconfirmed_count = len(self.sessions) - sum(map(self.is_responsive, self.sessions))
+        if is_backlog_shrinking(previous_unconfirmed_count, unconfirmed_count):
+            check_again = partial(self._handle_preparation_timer, unconfirmed_count)
+            self._preparation_timer = self._host.clock.call_later(PREPARATION_DELAY_S, check_again)
+        else:
             self.prepare_round()

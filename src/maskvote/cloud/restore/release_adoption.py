@@ -48,6 +48,7 @@ class ReleaseAdopter:
     ) -> None:
         self._host, self._anchor, self._state, self._proposer = host, anchor, state, proposer
         self._offers: dict[int, Release] = {}  # by gateway
+        self._pending_numbers: set[int] = set()  # Every gateway offers the same release.
         self._sessions, self._rejected_gateways = sessions, set[int]()
 
     def request_releases(self, sessions: Iterable[GatewaySession]) -> None:
@@ -63,7 +64,9 @@ class ReleaseAdopter:
         self._offers[gateway] = offered.release
         if is_release_certificate_valid(self._anchor, offered) and self._was_committed(offered):
             self._rejected_gateways.discard(gateway)
-            self._adopt_release(offered.release, self._host.clock.get_time_s() + OFFER_TIMEOUT_S)
+            if offered.release.number not in self._pending_numbers:
+                self._pending_numbers.add(offered.release.number)
+                self._adopt_release(offered.release, self._host.clock.get_time_s() + OFFER_TIMEOUT_S)
         else:
             self._rejected_gateways.add(gateway)
             self._host.counters["rejected_release_offer"] += 1
@@ -71,11 +74,13 @@ class ReleaseAdopter:
     def _adopt_release(self, release: Release, deadline_s: float) -> None:
         """Wait for any later one, which a gateway may have held before it lost its disk."""
         if not (self._state.log.is_leader and _is_release_lost(self._state, release.number)):
-            return
-        if self._host.clock.get_time_s() < deadline_s and self._may_get_later_release(release.number):
+            self._pending_numbers.discard(release.number)
+        elif self._host.clock.get_time_s() < deadline_s and self._may_get_later_release(release.number):
             self._host.clock.call_later(POLL_INTERVAL_S, partial(self._adopt_release, release, deadline_s))
         else:
-            self._proposer.submit_change(partial(_build_adoption, release), lambda _: None)
+            self._proposer.submit_change(
+                partial(_build_adoption, release), lambda _: self._pending_numbers.discard(release.number)
+            )
 
     def _may_get_later_release(self, number: int) -> bool:
         return any(
