@@ -16,7 +16,8 @@ from maskvote.cloud.state.enrollments import ENROLLMENTS_PART
 from maskvote.cloud.state.migration import FORMATS_PART, PART_FORMATS, encode_part, upgrade_parts
 from maskvote.cloud.state.operators import Operator
 from maskvote.cloud.state.pair_keys import get_missing_keys
-from maskvote.cloud.state.revocation_list import RevocationList, encode_revocations
+from maskvote.cloud.state.revocation_codec import encode_revocations
+from maskvote.cloud.state.revocation_list import RevocationList
 from maskvote.errors import InputError, StalledError
 from maskvote.gateway.revocations import REVOCATION_TABLE
 from maskvote.model.clips import encode_clips
@@ -138,10 +139,10 @@ def test_list_is_not_stored_while_a_quorum_lacks_it(monkeypatch):
 
 def test_list_of_a_replaced_cloud_key_counts_only_if_most_gateways_hold_it():
     old_keys, new_keys = create_key_set((0, 0, 0)), create_key_set((1, 0, 0))
-    data = encode_revocations(RevocationList())
+    data = encode_revocations(RevocationList(), ())
     replaced, current = SignedRevocations(9, data, old_keys, 0), SignedRevocations(5, data, old_keys, 1)
-    assert select_revocations(new_keys, [replaced, current, current], 3)[0] == current.index
-    assert select_revocations(new_keys, [replaced, replaced, current], 3)[0] == replaced.index
+    assert select_revocations(new_keys, [replaced, current, current], 3, ())[0] == current.index
+    assert select_revocations(new_keys, [replaced, replaced, current], 3, ())[0] == replaced.index
 
 
 def test_override_restores_although_the_backup_lacks_the_lost_gateways():

@@ -32,6 +32,7 @@ from maskvote.cloud.rounds.stalls import STALL_TABLE, StallRegister
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.migration import upgrade_parts
 from maskvote.cloud.state.pair_keys import get_sealed_keys, list_gateways_without_keys
+from maskvote.cloud.state.revocation_codec import read_genesis_gateways
 from maskvote.cloud.state.version_archive import archive_versions
 from maskvote.consensus.log import QuorumLog
 from maskvote.consensus.storage import LOG_TABLES
@@ -132,9 +133,14 @@ class CloudNode:
         self._watchdog = GatewayWatchdog(
             host, config.election_timeout_s, self.state, self._publisher, self._coordinator
         )
-        self.revocations = RevocationPublisher(host, credentials, self.state, self._publisher.sessions)
+        genesis_gateways = read_genesis_gateways(genesis)
+        self.revocations = RevocationPublisher(
+            host, credentials, self.state, self._publisher.sessions, genesis_gateways
+        )
         identities = ChainMap(self._peers, {credentials.identity.name: credentials.identity})
-        self.recoverer = Recoverer(host, config, self.anchor, self.state, identities, self._apply_topology)
+        self.recoverer = Recoverer(
+            host, config, self.anchor, self.state, identities, self._apply_topology, genesis_gateways
+        )
         self._applied_topology = b"", False  # the part's hash, and `log.is_started`
         self._announced_index = self.log.commit_index
         self._was_leader = self._has_log_changed = False
@@ -176,6 +182,8 @@ class CloudNode:
         if not (self.log.is_started or identity.is_provisional) and identity.name.startswith("gateway-"):
             return True
         topology = self.state.topology
+        if identity.name.startswith("gateway-"):
+            return topology.is_authorized(identity)
         return identity.name != get_cloud_name(self.index) and (
             topology.is_authorized(identity)
             or self._attestations.is_attested(identity, topology.clouds, topology.list_enrolled_gateways())

@@ -18,6 +18,10 @@ class GenesisFile(msgspec.Struct, frozen=True):
     signature: bytes
 
 
+class _RawParts(msgspec.Struct):
+    parts: dict[str, msgspec.Raw]
+
+
 def _get_signed_content(cluster_id: bytes, entry: Entry) -> bytes:
     return b"maskvote genesis 1" + cluster_id + entry.hash
 
@@ -43,3 +47,8 @@ def read_genesis(anchor: TrustAnchor, data: bytes) -> tuple[Entry, dict[bytes, b
             f"genesis_file is not signed by the root key of cluster_id {anchor.cluster_id.hex()}"
         )
     return entry, parts
+
+
+def read_genesis_part(data: bytes, name: str) -> bytes:
+    """Return one part of a file that read_genesis has accepted, without a copy of the others."""
+    return msgspec.msgpack.decode(msgspec.msgpack.decode(data, type=_RawParts).parts[name], type=bytes)

@@ -22,7 +22,7 @@ from maskvote.protocol.keys import CLOUD_NODE_COUNT, Identity, TrustAnchor, get_
 from maskvote.protocol.log_messages import WitnessAccept
 from maskvote.protocol.registry import CloudDirectory
 from maskvote.protocol.report_backhaul import GatewayReportRequest
-from maskvote.protocol.revocation_messages import RevocationsRequest, SignedRevocations
+from maskvote.protocol.revocation_messages import RevocationsPatch, RevocationsRequest, SignedRevocations
 from maskvote.runtime.host import Host
 from maskvote.runtime.scrubbing import start_scrubbing
 
@@ -119,6 +119,8 @@ class GatewayNode:
                     self.host.send(peer, messages.ReleaseOffer(self._held.release))
             case SignedRevocations():
                 self._revocations.store_list(message, CLOUD_NAMES)
+            case RevocationsPatch():
+                self._revocations.apply_patch(peer, message, CLOUD_NAMES)
             case RevocationsRequest():
                 self._revocations.send_list(peer)
             case messages.RoundPreparation():

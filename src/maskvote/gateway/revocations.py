@@ -6,9 +6,10 @@ from functools import partial
 import msgspec
 
 from maskvote.gateway import storage
+from maskvote.protocol.byte_patches import apply_patch
 from maskvote.protocol.keys import TrustAnchor
 from maskvote.protocol.log_messages import Header
-from maskvote.protocol.revocation_messages import RevocationsReceipt, SignedRevocations
+from maskvote.protocol.revocation_messages import RevocationsPatch, RevocationsReceipt, SignedRevocations
 from maskvote.runtime.host import Host
 from maskvote.runtime.migrations import migrate_table
 
@@ -38,9 +39,21 @@ class RevocationStore:
             self.write_row()
             self.send_receipt(clouds)
 
+    def apply_patch(self, cloud: str, message: RevocationsPatch, clouds: Sequence[str]) -> None:
+        if self._held is not None and message.signed.rank <= self._held.rank:
+            return
+        content = apply_patch(b"" if self._held is None else self._held.content, message.patch)
+        offered = msgspec.structs.replace(message.signed, content=content)
+        if offered.is_valid(self._anchor):
+            self.store_list(offered, clouds)
+        else:  # Another node's list came in between. The next session starts with its receipt.
+            self._host.transport.disconnect(cloud)
+
     def send_receipt(self, clouds: Sequence[str]) -> None:
         if self._held is not None:
-            self._host.broadcast(clouds, RevocationsReceipt(self._held.rank))
+            self._host.broadcast(
+                clouds, RevocationsReceipt(self._held.rank, self._held.compute_content_digest())
+            )
 
     def send_list(self, cloud: str) -> None:
         if self._held is not None:

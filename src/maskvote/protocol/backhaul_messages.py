@@ -20,6 +20,7 @@ from maskvote.protocol.releases import CertifiedRelease
 from maskvote.protocol.report_backhaul import CloudReportMessage, GatewayReportReply, GatewayReportRequest
 from maskvote.protocol.review_messages import CertifiedTeacher, RoundKind, SharedClips
 from maskvote.protocol.revocation_messages import (
+    RevocationsPatch,
     RevocationsReceipt,
     RevocationsRequest,
     SignedRevocations,
@@ -465,6 +466,7 @@ CloudToGatewayMessage = (
     | LineProbe
     | ReleaseRequest
     | SignedRevocations
+    | RevocationsPatch
     | RevocationsRequest
     | RoundUpdate
     | RoundPreparation

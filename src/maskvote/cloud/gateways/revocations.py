@@ -1,6 +1,6 @@
 """Builds the revocation list of the committed state, and brings each gateway's copy up to it."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import msgspec
 import numpy as np
@@ -9,21 +9,30 @@ from maskvote.cloud.gateways.gateway_session import GatewaySession
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.enrollments import compute_name_hash
 from maskvote.cloud.state.operators import OPERATIONS_PART, Operations
+from maskvote.cloud.state.revocation_codec import encode_revocations
 from maskvote.cloud.state.revocation_list import (
     MAX_REVOKED_NAME_COUNT,
     RevocationList,
-    encode_revocations,
     get_enrollments,
     get_inherited_revocations,
     summarize_fingerprints,
 )
 from maskvote.cloud.state.trusted_clips import list_exposed_fingerprints
+from maskvote.protocol.byte_patches import create_patch, measure_patch
 from maskvote.protocol.keys import get_gateway_name
-from maskvote.protocol.revocation_messages import Rank, RevocationsReceipt, SignedRevocations
+from maskvote.protocol.registry import NodeRecord
+from maskvote.protocol.revocation_messages import (
+    Rank,
+    RevocationsPatch,
+    RevocationsReceipt,
+    SignedRevocations,
+)
 from maskvote.runtime.credentials import Credentials
 from maskvote.runtime.host import Host
 
 NO_RANK = (0, 0)
+NO_RECEIPT = RevocationsReceipt(NO_RANK, b"")
+PATCH_BASE_COUNT = 16  # A gateway with an earlier list gets the whole one.
 
 
 def _hash_revoked_names(state: ClusterState, inherited: RevocationList) -> tuple[list[bytes], int]:
@@ -78,20 +87,29 @@ class RevocationPublisher:
         credentials: Credentials,
         state: ClusterState,
         sessions: Mapping[int, GatewaySession],
+        genesis_gateways: Sequence[NodeRecord],
     ) -> None:
+        self._genesis_gateways = genesis_gateways
         self._host, self._credentials, self._state, self._sessions = host, credentials, state, sessions
         self._public_key = credentials.signing_key.public_key().public_bytes_raw()
         self._held_ranks: dict[int, Rank] = {}  # by gateway
-        self._sent_ranks: dict[int, Rank] = {}
+        self._latest: dict[int, RevocationsReceipt] = {}  # by gateway: its list, or one in transit to it
         self._signed: SignedRevocations | None = None
+        self._receipt = NO_RECEIPT  # of `_signed`
+        self._contents: dict[bytes, bytes] = {}  # of the recent lists, by digest
+        self._messages: dict[bytes, RevocationsPatch | SignedRevocations] = {}  # by the base's digest
         self._published_rank = NO_RANK
 
     def handle_receipt(self, gateway: int, receipt: RevocationsReceipt) -> None:
         self._held_ranks[gateway] = receipt.rank
+        if receipt.rank >= self._latest.get(gateway, NO_RECEIPT).rank:
+            self._latest[gateway] = receipt
+        if receipt.rank == self._get_rank():
+            self._sign_list()  # A follower thus has the base for a patch, should it lead next.
 
     def handle_disconnect(self, gateway: int) -> None:
         self._held_ranks.pop(gateway, None)
-        self._sent_ranks.pop(gateway, None)
+        self._latest.pop(gateway, None)
 
     def publish_list(self) -> None:
         """Call after each commit or change of leadership."""
@@ -102,11 +120,10 @@ class RevocationPublisher:
 
     def update_gateway(self, gateway: int) -> None:
         """A session's receipt precedes its first state, so a gateway without a state may hold the list."""
-        session, rank = self._sessions[gateway], self._published_rank
-        known_rank = max(ranks.get(gateway, NO_RANK) for ranks in (self._held_ranks, self._sent_ranks))
-        if session.state is not None and known_rank < rank:
-            self._sent_ranks[gateway] = rank
-            self._host.send(get_gateway_name(gateway), self._sign_list())
+        latest = self._latest.get(gateway, NO_RECEIPT)
+        if self._sessions[gateway].state is not None and latest.rank < self._published_rank:
+            self._host.send(get_gateway_name(gateway), self._build_message(latest.content_digest))
+            self._latest[gateway] = self._receipt
 
     def is_list_stored(self) -> bool:
         """Whether a restore would find the list, or else every connected gateway has it.
@@ -132,12 +149,25 @@ class RevocationPublisher:
         is_responsible = self._state.log.leader_index in (None, self._credentials.index)
         return self._get_rank() if is_responsible and self._is_key_enrolled() else NO_RANK
 
+    def _build_message(self, base_digest: bytes) -> RevocationsPatch | SignedRevocations:
+        signed = self._sign_list()
+        if (base := self._contents.get(base_digest)) is None:
+            return signed
+        if base_digest not in self._messages:
+            patch = RevocationsPatch(
+                msgspec.structs.replace(signed, content=b""), create_patch(base, signed.content)
+            )
+            self._messages[base_digest] = (
+                patch if measure_patch(patch.patch) < len(signed.content) else signed
+            )
+        return self._messages[base_digest]
+
     def _sign_list(self) -> SignedRevocations:
         if self._signed is None or self._signed.rank != self._get_rank():
             rank, credentials = self._get_rank(), self._credentials
             unsigned = SignedRevocations(
                 rank[1],
-                encode_revocations(build_revocations(self._state)),
+                encode_revocations(build_revocations(self._state), self._genesis_gateways),
                 self._state.topology.key_set,
                 credentials.index,
             )
@@ -145,4 +175,7 @@ class RevocationPublisher:
                 unsigned.get_signed_content(credentials.anchor.cluster_id)
             )
             self._signed = msgspec.structs.replace(unsigned, signature=signature)
+            self._receipt, self._messages = RevocationsReceipt(rank, unsigned.compute_content_digest()), {}
+            self._contents = dict(list(self._contents.items())[1 - PATCH_BASE_COUNT :])
+            self._contents[self._receipt.content_digest] = unsigned.content
         return self._signed

@@ -68,7 +68,9 @@ class Recoverer:
         state: ClusterState,
         peers: Mapping[str, Identity],
         check_sessions: Callback,
+        genesis_gateways: Sequence[NodeRecord],
     ) -> None:
+        self._select_revocations = partial(select_revocations, genesis_gateways=genesis_gateways)
         self._host, self._config, self._anchor, self._state = host, config, anchor, state
         self._log, self._peers, self._check_sessions = state.log, peers, check_sessions
         self._unused_backup: VerifiedBackup | None = None
@@ -183,7 +185,7 @@ class Recoverer:
         is_new, self._revocations[gateway] = offered not in offers, offered
         if is_new:
             key_set = max(offers, key=lambda offer: offer.rank).key_set
-            self._listed_gateways = select_revocations(key_set, offers, len(self._peers))[1].gateways
+            self._listed_gateways = self._select_revocations(key_set, offers, len(self._peers))[1].gateways
             self._check_sessions()
 
     def find_entry_index(self, command_id: str) -> int | None:
@@ -224,7 +226,7 @@ class Recoverer:
         command = request.command
         lost = command.gateways if isinstance(command, commands.RevokeGateways) else ()
         gateway_count = len(self._revocations.keys() | self.cohort_positions.keys())
-        list_index, listed = select_revocations(key_set, self._revocations.values(), gateway_count)
+        list_index, listed = self._select_revocations(key_set, self._revocations.values(), gateway_count)
         is_partial = bool(lost) or not has_full_quorum or listed.may_lack_entry(reader.commit_index)
         adopted = adopt_revocations(state, list_index, listed, operator, self._peers, lost, is_partial)
         state = amend_state(state, adopted)

@@ -10,10 +10,10 @@ from maskvote.cloud.state.cluster_state import ClusterState, encode_parts
 from maskvote.cloud.state.enrollments import build_enrollment
 from maskvote.cloud.state.operators import OPERATIONS_PART, Operations, Operator
 from maskvote.cloud.state.pair_keys import get_sealed_keys
+from maskvote.cloud.state.revocation_codec import decode_revocations
 from maskvote.cloud.state.revocation_list import (
     INHERITED_PART,
     RevocationList,
-    decode_revocations,
     get_inherited_revocations,
     mark_names,
     raise_generations,
@@ -32,7 +32,10 @@ def amend_state(state: ClusterState, parts: Parts) -> ClusterState:
 
 
 def select_revocations(
-    key_set: KeySet, offers: Collection[SignedRevocations], gateway_count: int
+    key_set: KeySet,
+    offers: Collection[SignedRevocations],
+    gateway_count: int,
+    genesis_gateways: Sequence[NodeRecord],
 ) -> tuple[int, RevocationList]:
     """Return the index and content of the latest list that `key_set` signed, or that most gateways hold.
 
@@ -44,7 +47,9 @@ def select_revocations(
         if offer.signer_key in key_set.public_keys or 2 * count > gateway_count
     )
     latest = max(trusted, key=lambda offer: offer.rank, default=None)
-    return (latest.index, decode_revocations(latest.content)) if latest else (0, RevocationList())
+    if latest is None:
+        return 0, RevocationList()
+    return latest.index, decode_revocations(latest.content, genesis_gateways)
 
 
 def adopt_revocations(

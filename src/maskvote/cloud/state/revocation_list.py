@@ -4,7 +4,6 @@ Every gateway stores a signed copy, and a restore after disk loss applies the la
 (journal/bugs/revocations-lost-with-disks.md).
 """
 
-import zlib
 from collections.abc import Sequence
 from typing import Literal
 
@@ -18,7 +17,6 @@ from maskvote.cloud.state.operators import Operator
 from maskvote.model.clip_copies import FINGERPRINT_SIZE, FINGERPRINT_TOLERANCE, Fingerprints, mark_known
 from maskvote.protocol.keys import select_secret_ids
 from maskvote.protocol.registry import NodeRecord
-from maskvote.protocol.revocation_messages import MAX_CONTENT_SIZE_BYTES
 
 # The list that the last restore applied, and the reinstatements since. It also describes sensors and clips
 # that the backup lacked.
@@ -125,16 +123,6 @@ def mark_names(names: Sequence[str], name_hashes: Sequence[bytes]) -> NDArray[np
 
 def raise_generations(generations: NDArray[np.uint16]) -> NDArray[np.uint16]:
     return np.asarray(np.minimum(generations, np.iinfo(np.uint16).max - 1) + 1, np.uint16)
-
-
-def encode_revocations(revocations: RevocationList) -> bytes:
-    return zlib.compress(msgspec.msgpack.encode(revocations))
-
-
-def decode_revocations(content: bytes) -> RevocationList:
-    """`content` must have a valid signature, which may be a replaced key's."""
-    data = zlib.decompressobj().decompress(content, MAX_CONTENT_SIZE_BYTES)
-    return msgspec.msgpack.decode(data, type=RevocationList)
 
 
 def get_inherited_revocations(state: ClusterState) -> RevocationList:

@@ -1,0 +1,105 @@
+"""The work of the cloud nodes grows linearly with the gateways, and comes in bounded steps."""
+
+import itertools
+import sys
+from collections import Counter
+from contextlib import contextmanager
+from functools import partial
+
+import msgspec
+
+from maskvote.cloud.gateways import fan_out, publisher
+from maskvote.cloud.state import commands
+from maskvote.protocol.backhaul_messages import RoundPreparation, RoundUpdate
+from maskvote.simulation.deterministic.backhaul import SimulatedTransport
+from tests.cloud.cluster_harness import Cluster
+from tests.simulation.deterministic.scenarios import commit_rounds
+
+SMALL_COUNT, LARGE_COUNT = 36, 144
+# A linear cost grows 4 times, and a quadratic one 16 times. Costs below the minimum are constants.
+MAX_GROWTH_FACTOR, MIN_COST = 8, 20 * LARGE_COUNT
+
+
+@contextmanager
+def count_costs(costs, monkeypatch):
+    """Add the executed lines of each function of a cloud node, and the bytes of each message type."""
+
+    def count_line(frame, _event, _argument):
+        costs[frame.f_code.co_qualname] += 1
+        return count_line
+
+    def select_frame(frame, _event, _argument):
+        module = frame.f_globals.get("__name__", "")
+        is_counted = module.startswith(("maskvote.cloud", "maskvote.consensus", "maskvote.protocol.registry"))
+        return count_line if is_counted else None
+
+    def send_counted(transport, peers, message):
+        costs[type(message).__name__] += len(peers) * len(msgspec.msgpack.encode(message))
+        send(transport, peers, message)
+
+    send, previous_trace = SimulatedTransport.send, sys.gettrace()
+    with monkeypatch.context() as patches:
+        patches.setattr(SimulatedTransport, "send", send_counted)
+        sys.settrace(select_frame)
+        try:
+            yield
+        finally:
+            sys.settrace(previous_trace)
+
+
+def measure_costs(gateway_count, monkeypatch):
+    costs = Counter()
+    with count_costs(costs, monkeypatch):
+        cluster = Cluster(gateway_count, gateway_count, round_period_s=6.0, round_count=1, is_relayed=True)
+        cluster.find_leader().kill()
+        for gateway in cluster.gateways:
+            gateway.kill()
+        for gateway in cluster.gateways:
+            gateway.boot()
+            cluster.scheduler.run_for(1 / gateway_count)
+        commit_rounds(cluster, 1)
+        backup = cluster.take_backup()
+        cluster.run_command(commands.RevokeSensors(["sensor-1"]))
+        cluster.scheduler.run_for(1)
+        cluster.restore_after_disk_loss(backup)
+        cluster.run_command(commands.RevokeGateways(tuple(range(gateway_count // 4))))
+        cluster.scheduler.run_for(2)
+    return costs
+
+
+def test_no_function_and_no_message_type_costs_the_square_of_the_gateway_count(monkeypatch):
+    small, large = (measure_costs(count, monkeypatch) for count in (SMALL_COUNT, LARGE_COUNT))
+    assert large["Publisher._send_update"] > 3 * small["Publisher._send_update"] > 0
+    growth = {name: (small[name], cost) for name, cost in large.items() if cost > MIN_COST}
+    assert not {name: pair for name, pair in growth.items() if pair[1] > MAX_GROWTH_FACTOR * pair[0]}
+
+
+def test_version_goes_out_in_bounded_steps_and_precedes_the_preparations(monkeypatch):
+    monkeypatch.setattr(publisher, "UPDATES_PER_STEP", 4)
+    monkeypatch.setattr(fan_out, "MAX_STRAGGLER_COUNT", 0)
+    monkeypatch.setattr(fan_out, "BATCH_SIZE", 1)
+    cluster = Cluster(12, 12, round_period_s=6.0, is_relayed=False)
+    leader, step_sizes, delays_s, kinds = cluster.leader, [], itertools.count(0.1, 0.1), []
+    select_step, send = leader._publisher._select_step, leader.host.transport.send
+
+    def record_step(gateways):
+        selected, others = select_step(gateways)
+        step_sizes.append(len(selected))
+        return selected, others
+
+    def send_recorded(peers, message):
+        kinds.append(type(message))
+        send(peers, message)
+
+    def send_slowly(peers, message):
+        if isinstance(message, RoundUpdate) and message.base_number is not None:
+            leader.host.clock.call_later(next(delays_s), partial(send_recorded, peers, message))
+        else:
+            (send_recorded if isinstance(message, RoundPreparation) else send)(peers, message)
+
+    monkeypatch.setattr(leader._publisher, "_select_step", record_step)
+    monkeypatch.setattr(leader.host.transport, "send", send_slowly)
+    commit_rounds(cluster, 1)
+    cluster.scheduler.run_for(2)
+    assert max(step_sizes) == 4
+    assert kinds[-24:] == [RoundUpdate] * 12 + [RoundPreparation] * 12
