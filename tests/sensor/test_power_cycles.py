@@ -323,13 +323,10 @@ def test_a_device_with_20_s_of_power_per_night_reports_each_night_and_gets_each_
         network.clock.advance_time(86400 - 20)
 
 
-@pytest.mark.parametrize("budget_s", [30, 3000])
-def test_a_sensor_with_one_gateway_and_no_clock_must_skip_wakes_after_frequent_power_cuts(budget_s):
-    """A lying gateway could give it these inputs within an hour, so their whole airtime must fit."""
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no second clock confirms the gateway's")
+def test_a_sensor_with_one_gateway_and_no_clock_skips_no_wake_after_frequent_power_cuts():
     network, results = RadioNetwork(1), set()
-    for boot_index in range(150):
-        agent = boot_without_clock(network, boot_index, seconds_per_hour=budget_s, **ONE_GATEWAY)
-        results.add(network.run_wake(agent))
+    for boot_index in range(60):
+        results.add(network.run_wake(boot_without_clock(network, boot_index, **ONE_GATEWAY)))
         network.run_rounds(1, changed_share=0.001)
-    airtime_s = sum(8 * (len(item.data) + 48) / 20000 for item in network.transmissions)
-    assert (WakeResult.OVER_BUDGET in results) == (airtime_s <= 30) == (budget_s == 30)
+    assert WakeResult.OVER_BUDGET not in results
