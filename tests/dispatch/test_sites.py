@@ -48,7 +48,7 @@ def test_the_usual_spellings_of_a_position_are_read(tmp_path, cells):
     [
         ("91.0;10", "'latitude': value '91.0' is not from -90 to 90"),
         ("60;597000", "'longitude': value '597000' is not from -180 to 180"),
-        ("60;", "'longitude': value '' is empty, but the latitude is not"),
+        ("60;", "'longitude': value '' is missing, but the latitude is given"),
         ("0;0.0", "'latitude': value '0' and the longitude 0 stand for a missing position"),
         ("inf;10", "'latitude': value 'inf' is not a latitude"),
         ("10 E;60 N", "'latitude': value '10 E' is not a latitude"),

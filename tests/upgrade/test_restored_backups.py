@@ -34,6 +34,12 @@ from tests.upgrade.test_cluster import ACTIVE_SENSOR_COUNT, cluster, wait_for_se
 SEEDS = range(*map(int, os.environ.get("MASKVOTE_RESTORE_SEEDS", "0:1").split(":")))
 
 
+def list_registered_sensors(cluster):
+    """Omit the health columns, which no earlier release has, and which change with each contact."""
+    names = ("sensor_id", "district_id", "index", "is_revoked", "key_generation")
+    return [{name: row[name] for name in names} for row in cluster.run_json("sensors", "list")]
+
+
 def read_last_release(backup_file):
     entries = decode_snapshot(BACKUP_FORMAT.load_body(backup_file).log).entries
     return next(filter(None, (decode_record(entry.record).release for entry in reversed(entries))))
@@ -60,11 +66,11 @@ def test_backup_of_an_earlier_release_revives_no_key_after_disk_loss(cluster, fi
     cluster.run("sensors", "revoke", "S0")
     cluster.run("operators", "revoke", "viewer")
     last_number = cluster.run_json("rollback", 0)["version"]
-    expected = cluster.run_json("sensors", "list"), cluster.run_json("operators", "list")
+    expected = list_registered_sensors(cluster), cluster.run_json("operators", "list")
     lose_cloud_disks(cluster)
     arguments = ("restore", fixture_directory / "cluster.backup", "--after-disk-loss")
     assert wait_until(lambda: cluster.run_json(*arguments), "a restore")["version"] > last_number
-    assert (cluster.run_json("sensors", "list"), cluster.run_json("operators", "list")) == expected
+    assert (list_registered_sensors(cluster), cluster.run_json("operators", "list")) == expected
     cluster.run("download", fixture_directory / "restored.model")
     release = read_last_release(fixture_directory / "cluster.backup")
     assert load_model(fixture_directory / "restored.model").publication == release.publication
@@ -76,7 +82,7 @@ def test_backup_of_an_earlier_release_returns_after_the_loss_of_all_disks(cluste
     cluster.wait_for_nodes()
     lose_all_disks(cluster)
     cluster.run("restore", fixture_directory / "cluster.backup", "--after-disk-loss")
-    assert cluster.run_json("sensors", "list") == cluster.expected["sensors"]
+    assert list_registered_sensors(cluster) == cluster.expected["sensors"]
     cluster.assert_field_data_is_kept()
     expected = [row["command_id"] for row in cluster.expected["audit"]]
     assert [row["command_id"] for row in cluster.run_json("audit")][:-1] == expected
@@ -151,7 +157,7 @@ def restore_after_random_commands(cluster, backup_file, seed, is_disk_lost):
         )
         cluster.run("backup", fixture_directory / f"{step}.backup")
         exposed |= read_roles(fixture_directory / f"{step}.backup")[0]
-    expected = cluster.run_json("sensors", "list"), cluster.run_json("operators", "list")
+    expected = list_registered_sensors(cluster), cluster.run_json("operators", "list")
     masks = {row["version"]: row["mask_sha256"] for row in cluster.list_versions()}
 
     if is_disk_lost:
@@ -160,7 +166,7 @@ def restore_after_random_commands(cluster, backup_file, seed, is_disk_lost):
     number = wait_until(lambda: cluster.run_json(*arguments), "a restore")["version"]
     row = cluster.list_versions()[-1]
     assert number > max(masks) and (row["version"], row["mask_sha256"]) == (number, masks[backup.version])
-    assert (cluster.run_json("sensors", "list"), cluster.run_json("operators", "list")) == expected
+    assert (list_registered_sensors(cluster), cluster.run_json("operators", "list")) == expected
     with pytest.raises(InputError, match="revoked"):
         cluster.run("rounds", credentials=cluster.directory / "operators/former")
     cluster.run("backup", fixture_directory / "restored.backup")

@@ -7,6 +7,7 @@ import typer
 from msgspec.structs import astuple
 
 from maskvote.cli.dispatch import GroupRadiusOption
+from maskvote.cli.events import print_events
 from maskvote.cli.operator_options import CsvOption, LimitOption, Session
 from maskvote.cli.output import format_cell, print_encoded_json, print_rows, print_table
 from maskvote.errors import InputError
@@ -52,6 +53,11 @@ def run_alarms_command(
     is_history: Annotated[
         bool, typer.Option("--history", help="List each start and end of an alarm.")
     ] = False,
+    is_events: Annotated[
+        bool, typer.Option("--events", help="Print the event stream as JSON Lines.")
+    ] = False,
+    is_following: Annotated[bool, typer.Option("--follow", help="Likewise, and wait for more.")] = False,
+    after: Annotated[str | None, typer.Option(metavar="CURSOR", help="Likewise, after that event.")] = None,
     is_csv: CsvOption = False,
     is_geojson: Annotated[bool, typer.Option("--geojson", help="Print GeoJSON (RFC 7946).")] = False,
 ) -> None:
@@ -61,6 +67,17 @@ def run_alarms_command(
 
     if context.invoked_subcommand is not None:
         return _refuse_leading_options(context)
+    if is_events or is_following or after is not None:
+        if (
+            is_csv
+            or is_geojson
+            or limit != 2_000_000
+            or {district, sensor, state, status, assignee} != {None}
+        ):
+            raise InputError(
+                "--events, --follow and --after exclude --csv, --geojson, --limit and the filters"
+            )
+        return print_events(session, after, is_following, group_radius_m)
     if is_geojson and (session.is_json or is_csv or is_history):
         raise InputError("--geojson excludes --json, --csv and --history")
     query = {"limit": limit, "district": district and normalize_identifier(district), "sensor": sensor}

@@ -3,6 +3,7 @@
 import filecmp
 import sys
 import tempfile
+from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -11,8 +12,9 @@ import typer
 
 from maskvote.atomic_files import create_directory
 from maskvote.cli.operator_options import AuthorityOption, CsvOption, FleetSession, Session
-from maskvote.cli.output import format_cell, print_json, print_rows
+from maskvote.cli.output import format_cell, print_columns, print_json
 from maskvote.errors import InputError, StalledError
+from maskvote.time_format import format_times
 
 if TYPE_CHECKING:
     from maskvote.cloud.state.commands import EnrollSensors, MoveSensors, RotateSensorKeys
@@ -31,18 +33,38 @@ def run_list_command(
     revoked: Annotated[bool, typer.Option("--revoked", help="Only revoked sensors.")] = False,
     is_csv: CsvOption = False,
 ) -> None:
-    """List the sensors, after all committed changes."""
-    rows = _list_sensors(session, district, True if revoked else None)
-    print_rows(
-        ("sensor_id", "district_id", "index", "is_revoked", "key_generation"), rows, session.is_json, is_csv
+    """List the sensors and their health, after all committed changes. CSV and JSON add their locations."""
+    from maskvote.cloud.api.views import SensorSiteTable
+
+    has_sites = session.is_json or is_csv
+    query = _build_sensor_query(session, district, True if revoked else None)
+    table = session.client.get_view(
+        "sensors", SensorSiteTable, query | {"details": "all" if has_sites else "health"}
     )
+    names = [entry.name for entry in session.get_registry().topology.districts]
+    times_s = list(set(filter(None, table.last_contacts_s)))
+    times = dict(zip(times_s, format_times(times_s), strict=True))
+    columns: dict[str, Sequence[object]] = {
+        "sensor_id": table.names,
+        "district_id": list(map(names.__getitem__, table.districts)),
+        "index": table.indexes,
+        "is_revoked": table.revoked,
+        "key_generation": table.key_generations,
+        "last_contact": list(map(times.get, table.last_contacts_s)),  # type: ignore[arg-type]
+        "release": table.releases,
+        "battery_percent": table.battery_percents,
+        "software_version": table.software_versions,
+    }
+    if has_sites:
+        columns |= {"latitude": table.latitudes, "longitude": table.longitudes}
+        columns |= {"address": table.addresses, "material": table.materials}
+    print_columns(columns, session.is_json, is_csv)
 
 
-def _list_sensors(
+def _build_sensor_query(
     session: Session, district: str | None, is_revoked: bool | None
-) -> list[tuple[str, str, int, bool, int]]:
-    """Return (name, district, index, is_revoked, key_generation) of the sensors. None selects all."""
-    from maskvote.cloud.api.views import SensorTable
+) -> dict[str, str | int | None]:
+    """None selects all."""
     from maskvote.recordings.tables import normalize_identifier
 
     district = normalize_identifier(district) if district else None
@@ -50,11 +72,7 @@ def _list_sensors(
         known = {entry.name.casefold() for entry in session.get_registry().topology.districts}
         if district.casefold() not in known:
             raise InputError(f"--district {district!r} is not in the registry")
-    query = {"district": district, "revoked": None if is_revoked is None else int(is_revoked)}
-    table = session.client.get_view("sensors", SensorTable, query)
-    names = [entry.name for entry in session.get_registry().topology.districts]
-    districts = map(names.__getitem__, table.districts)
-    return list(zip(table.names, districts, table.indexes, table.revoked, table.key_generations, strict=True))
+    return {"district": district, "revoked": None if is_revoked is None else int(is_revoked)}
 
 
 def run_enroll_command(
@@ -158,9 +176,15 @@ def run_bundle_command(
     authority: AuthorityOption = None,
 ) -> None:
     """Write the current bundles of enrolled sensors again, and give the gateways any keys that they lack."""
-    members = [] if district is None else [row[0] for row in _list_sensors(session, district, False)]
-    if district is not None and not members:
-        raise InputError(f"--district {district!r} has no active sensor")
+    from maskvote.cloud.api.views import SensorTable
+
+    members: list[str] = []
+    if district is not None:
+        members = session.client.get_view(
+            "sensors", SensorTable, _build_sensor_query(session, district, False)
+        ).names
+        if not members:
+            raise InputError(f"--district {district!r} has no active sensor")
     names = _collect_names(session, [*(sensors or ()), *members], file)
     with create_directory(output_directory, is_private=True) as staged:
         _write_bundles(session, session.load_authority(authority), names, staged)

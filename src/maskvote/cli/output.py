@@ -3,7 +3,7 @@
 import io
 import os
 import sys
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext, redirect_stdout, suppress
 from pathlib import Path
 
@@ -69,6 +69,10 @@ def print_rows(header: Sequence[str], rows: Sequence[Row], is_json: bool, is_csv
         write_table(sys.stdout, header, rows)
     else:
         print_table(header, rows)
+
+
+def print_columns(columns: Mapping[str, Sequence[object]], is_json: bool, is_csv: bool) -> None:
+    print_rows(list(columns), list(zip(*columns.values(), strict=True)), is_json, is_csv)
 
 
 def print_structs(

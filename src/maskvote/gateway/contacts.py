@@ -3,6 +3,7 @@
 import struct
 from collections.abc import Callable, Container
 
+from maskvote.protocol.device_status import encode_device_row
 from maskvote.protocol.report_backhaul import MAX_CLOCK_DIFFERENCE_S, limit_time_s
 from maskvote.runtime.host import Host
 from maskvote.runtime.migrations import migrate_table
@@ -16,12 +17,17 @@ _CONTACT = struct.Struct("<IIII")  # one CONTACT_ROW
 
 
 class ContactLog:
-    """`rows` has a packed CONTACT_ROW by sensor, and `on_change(sensor)` follows each change of one."""
+    """`rows` has a packed CONTACT_ROW by sensor, and `devices` a DEVICE_ROW, which is stored after it.
 
-    def __init__(self, host: Host, on_change: Callable[[int], None]) -> None:
+    `on_change(sensor, is_device_changed)` follows each change.
+    """
+
+    def __init__(self, host: Host, on_change: Callable[[int, bool], None]) -> None:
         self._host, self._on_change = host, on_change
         migrate_table(host.store, CONTACT_TABLE)
-        self.rows = dict(scan_intact_rows(host.store, CONTACT_TABLE)[0])
+        stored = scan_intact_rows(host.store, CONTACT_TABLE)[0]
+        self.rows = {sensor: row[: _CONTACT.size] for sensor, row in stored}
+        self.devices = {sensor: row[_CONTACT.size :] for sensor, row in stored if len(row) > _CONTACT.size}
         self._unsaved: set[int] = set()
         self._offset_s = host.schedule_clock.get_time_s() - host.duration_clock.get_time_s()
         self._last_step_s: int | None = None  # of the cloud's time; None before the first token
@@ -53,21 +59,33 @@ class ContactLog:
         contact_s = max(now_s, contact_s + 1) if is_recent else now_s  # The cloud keeps the later row.
         self._set_row(sensor, _CONTACT.pack(sensor, contact_s, held_release, label_cursor))
 
-    def _set_row(self, sensor: int, row: bytes) -> None:
+    def record_device(self, sensor: int, section: bytes) -> None:
+        """Call it after `record_fetch`. A malformed `section` is ignored, so the fetch gets its reply."""
+        held_s, now_s = (
+            int.from_bytes(self.devices.get(sensor, b"")[4:8], "little"),
+            max(self.get_time_s(), 1),
+        )
+        time_s = held_s + 1 if 0 <= held_s - now_s < MAX_CLOCK_DIFFERENCE_S else now_s  # The later row wins.
+        if row := encode_device_row(sensor, limit_time_s(time_s), section):
+            self.devices[sensor] = row
+            self._set_row(sensor, self.rows[sensor], is_device_changed=True)
+
+    def _set_row(self, sensor: int, row: bytes, is_device_changed: bool = False) -> None:
         self.rows[sensor] = row
         if not self._unsaved:
             self._host.clock.call_later(WRITE_DELAY_S, self.write_rows)
         self._unsaved.add(sensor)
-        self._on_change(sensor)
+        self._on_change(sensor, is_device_changed)
 
     def retain_sensors(self, sensors: Container[int]) -> None:
         for sensor in [index for index in self.rows if index not in sensors]:
             del self.rows[sensor]
+            self.devices.pop(sensor, None)
             self.write_row(sensor)
 
     def write_row(self, sensor: int) -> None:
         if sensor in self.rows:
-            self._host.store.put(CONTACT_TABLE, sensor, self.rows[sensor])
+            self._host.store.put(CONTACT_TABLE, sensor, self.rows[sensor] + self.devices.get(sensor, b""))
         else:
             self._host.store.delete(CONTACT_TABLE, sensor, sensor + 1)
 

@@ -53,6 +53,8 @@ class ReportRelay:
                     uploader.schedule_upload()
         if not request.is_query:
             self.contacts.record_fetch(sensor, request.held_release, request.label_cursor)
+            if (device := request.sections.get(RequestSection.DEVICE)) is not None:
+                self.contacts.record_device(sensor, device)
         if self._token and RequestSection.TOKEN_REQUEST in request.sections:
             sections[Section.TOKEN] = self._token
         return sections
@@ -111,6 +113,6 @@ class ReportRelay:
             self._label_entry_index = message.entry_index
             self._host.record_event("labels_held", entry_index=message.entry_index)
 
-    def _forward_contact(self, sensor: int) -> None:
+    def _forward_contact(self, sensor: int, is_device_changed: bool) -> None:
         for uploader in self._uploaders.values():
-            uploader.add_contact(sensor)
+            uploader.add_contact(sensor, is_device_changed)

@@ -1,7 +1,5 @@
 """Sends the queued reports and the changed contacts to one cloud node, one upload at a time."""
 
-from itertools import islice
-
 from maskvote.gateway.contacts import ContactLog
 from maskvote.gateway.report_queue import ReportQueue
 from maskvote.protocol.report_backhaul import (
@@ -25,13 +23,13 @@ class ReportUploader:
         self._host, self._cloud, self._queue, self._contacts = host, cloud, queue, contacts
         self._attempt: int | None = None  # None without a request
         self._sequence = 0  # of the next report to send
-        self._unsent_contacts = dict.fromkeys(contacts.rows)  # an ordered set of sensors
-        self._sent_contacts: list[int] | None = None  # None unless an upload awaits its receipt
+        self._unsent_contacts = dict.fromkeys(contacts.rows, True)  # by sensor: whether its device row is too
+        self._sent_contacts: dict[int, bool] | None = None  # None unless an upload awaits its receipt
         self._sent_s, self._sent_bytes, self._is_slow = 0.0, 0, True
         self._timer: Timer | None = None
 
-    def add_contact(self, sensor: int) -> None:
-        self._unsent_contacts[sensor] = None
+    def add_contact(self, sensor: int, is_device_changed: bool) -> None:
+        self._unsent_contacts[sensor] = is_device_changed or self._unsent_contacts.get(sensor, False)
         self.schedule_upload()
 
     def schedule_upload(self, delay_s: float = UPLOAD_DELAY_S) -> None:
@@ -42,7 +40,7 @@ class ReportUploader:
         """A node with an empty disk, or one that asks again within a session, also gets all contacts."""
         sequence = self._queue.find_sequence(request.cursor)
         if sequence is None or self._attempt is not None:
-            self._unsent_contacts = dict.fromkeys(self._contacts.rows)
+            self._unsent_contacts = dict.fromkeys(self._contacts.rows, True)
         self.stop_uploads()
         self._attempt = request.attempt
         self._sequence = self._queue.stored_sequences[self._cloud] = sequence or 0
@@ -60,7 +58,7 @@ class ReportUploader:
             self.schedule_upload(self._is_slow * min(PAUSE_ROUND_TRIP_COUNT * round_trip_s, MAX_PAUSE_S))
 
     def stop_uploads(self) -> None:
-        self._unsent_contacts |= dict.fromkeys(self._sent_contacts or ())
+        self._unsent_contacts |= dict.fromkeys(self._sent_contacts or (), True)
         self._attempt = self._sent_contacts = None
 
     def _has_backlog(self) -> bool:
@@ -72,13 +70,22 @@ class ReportUploader:
             return
         size_bytes = SLOW_UPLOAD_SIZE_BYTES if self._is_slow else FAST_UPLOAD_SIZE_BYTES
         reports, self._sequence = self._queue.read_reports(self._sequence, size_bytes)
-        report_bytes = sum(len(report.data) for report in reports)
-        contact_count = -(min(0, report_bytes - size_bytes) // CONTACT_ROW.itemsize)
-        self._sent_contacts = list(islice(self._unsent_contacts, contact_count))
+        self._sent_s, self._sent_bytes = (
+            self._host.clock.get_time_s(),
+            sum(len(report.data) for report in reports),
+        )
+        self._sent_contacts, contacts, devices = {}, [], []
+        for sensor, has_device in self._unsent_contacts.items():
+            if self._sent_bytes >= size_bytes:
+                break
+            self._sent_contacts[sensor] = has_device
+            contacts.append(self._contacts.rows.get(sensor, b""))
+            devices.append(self._contacts.devices.get(sensor, b"") * has_device)
+            self._sent_bytes += CONTACT_ROW.itemsize + len(devices[-1])
         for sensor in self._sent_contacts:
             del self._unsent_contacts[sensor]
-        contacts = b"".join(self._contacts.rows.get(sensor, b"") for sensor in self._sent_contacts)
-        self._sent_s, self._sent_bytes = self._host.clock.get_time_s(), report_bytes + len(contacts)
-        cursor = QueueCursor(self._queue.boot_id, self._sequence)
-        upload = ReportUpload(self._attempt, cursor, reports, contacts, not self._has_backlog())
+        cursor, is_complete = QueueCursor(self._queue.boot_id, self._sequence), not self._has_backlog()
+        upload = ReportUpload(
+            self._attempt, cursor, reports, b"".join(contacts), is_complete, b"".join(devices)
+        )
         self._host.send(self._cloud, upload)

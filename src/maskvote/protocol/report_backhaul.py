@@ -5,6 +5,7 @@ from typing import Annotated
 import msgspec
 import numpy as np
 
+from maskvote.protocol.device_status import DEVICE_ROW
 from maskvote.protocol.reports import TOKEN_SIZE_BYTES
 
 MAX_UPLOAD_REPORT_COUNT, MAX_UPLOAD_CONTACT_COUNT = 32, 512
@@ -92,13 +93,17 @@ class UploadRequest(_Message, frozen=True, tag=104):
 
 
 class ReportUpload(_Message, frozen=True, tag=105):
-    """The next reports, up to `cursor`, and packed CONTACT_ROWs. With `is_complete`, nothing else waits."""
+    """The next reports, up to `cursor`, and packed CONTACT_ROWs and DEVICE_ROWs.
+
+    With `is_complete`, nothing else waits.
+    """
 
     attempt: int
     cursor: QueueCursor
     reports: Annotated[list[ForwardedReport], msgspec.Meta(max_length=MAX_UPLOAD_REPORT_COUNT)]
     contacts: Annotated[bytes, msgspec.Meta(max_length=MAX_UPLOAD_CONTACT_COUNT * CONTACT_ROW.itemsize)]
     is_complete: bool
+    devices: Annotated[bytes, msgspec.Meta(max_length=MAX_UPLOAD_CONTACT_COUNT * DEVICE_ROW.itemsize)] = b""
 
 
 class UploadReceipt(_Message, frozen=True, tag=106):

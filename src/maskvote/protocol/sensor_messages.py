@@ -92,6 +92,7 @@ class RequestSection(IntEnum):
     TOKEN_REQUEST = 1
     REVIEW_INPUTS = 2
     REPLY_LIMIT = 3
+    DEVICE = 4
     UNANSWERED = 7
 
 

@@ -17,6 +17,8 @@ from maskvote.recordings.sensor_ids import find_respelled_sensor
 from maskvote.recordings.tables import Table, read_table, sort_naturally
 
 GATEWAY_COLUMNS = ("primary_gateway", "standby_gateway")
+# `sensors list --csv` also writes these, and no file can set them.
+LISTED_COLUMNS = ("index", "key_generation", "last_contact", "release", "battery_percent", "software_version")
 BIND_COLUMNS = ("bind_address", "client_bind_address", "metrics_bind_address")
 
 _PLACEHOLDER_CHARACTERS = "-\u2013\u2014?. "
@@ -66,7 +68,7 @@ def read_fleet_file(path: Path, existing_districts: Collection[str] = ()) -> Fle
             raise InputError(f"{path}: column 'is_revoked' is true in every row; expected an active sensor")
         revoked = bytes(flags)
         notes.append(f"Sensors that stay revoked, and get no bundle: {sum(flags):,}.")
-    if ignored := [name for name in table.ignored_columns if name not in ("index", "key_generation")]:
+    if ignored := [name for name in table.ignored_columns if name not in LISTED_COLUMNS]:
         notes.append(f"Ignoring these columns of {path}: {', '.join(map(repr, ignored[:20]))}.")
     gateways = _read_gateways(table, districts, existing)
     return FleetFile(path, sensors, districts, gateways, revoked, tuple(notes), parse_sites(table))

@@ -24,7 +24,7 @@ def find_position_problem(latitude: float | None, longitude: float | None) -> tu
     """Return the offending column and the problem. A position without either value is valid."""
     if latitude is None or longitude is None:
         missing, given = COLUMNS if latitude is None else reversed(COLUMNS)
-        return None if latitude is longitude else (missing, f"is empty, but the {given} is not")
+        return None if latitude is longitude else (missing, f"is missing, but the {given} is given")
     if not -90 <= latitude <= 90:
         return "latitude", "is not from -90 to 90; expected WGS 84 degrees, in the right columns"
     if not -180 <= longitude <= 180:

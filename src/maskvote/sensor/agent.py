@@ -12,6 +12,7 @@ from maskvote.runtime.host import Host
 from maskvote.sensor.broadcast_listener import BroadcastListener
 from maskvote.sensor.budget import AirtimeBudget
 from maskvote.sensor.config import Enrollment, SensorConfig
+from maskvote.sensor.device_status import DeviceStatus
 from maskvote.sensor.fetching import Fetcher
 from maskvote.sensor.held_models import HeldModels
 from maskvote.sensor.journal import Journal
@@ -70,7 +71,7 @@ class SensorAgent:
         self.clock = PersistentClock(store)
         self.budget = AirtimeBudget(store, config, self.clock, boot or Boot())
         self.timing = WakeTiming(store, self.clock, enrollment.parameters.round_period_s, self.models)
-        self.journal = Journal(store)
+        self.journal, self.device = Journal(store), DeviceStatus(store, self.clock)
         self.reporter = Reporter(store, config, self.journal)
         self._update_pacing()
         self._link = link = RadioLink(
@@ -88,6 +89,7 @@ class SensorAgent:
             self.reporter,
             self.votes,
             self.listener,
+            self.device,
         )
         self._last_gateway: int | None = None
         self._wake_s = self.next_wake_s

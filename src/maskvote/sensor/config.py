@@ -68,6 +68,7 @@ class SensorConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     state_directory: Path = Path("state")
     start_marker_directory: Path = Path("started")
     recordings_directory: Path = Path("recordings")
+    battery_path: Path | None = None
     bits_per_second: Annotated[float, msgspec.Meta(gt=0, le=1e12)] = 20000.0
     seconds_per_hour: Annotated[float, msgspec.Meta(gt=0, le=3600)] = 30.0
     max_datagram_bytes: Annotated[int, msgspec.Meta(ge=64, le=65000)] = 1024

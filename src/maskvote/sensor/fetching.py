@@ -13,6 +13,7 @@ from maskvote.protocol.updates import decode_key_set
 from maskvote.sensor.broadcast_listener import BroadcastListener
 from maskvote.sensor.client import MAX_SHORT_REPLY_BYTES
 from maskvote.sensor.config import Enrollment
+from maskvote.sensor.device_status import DeviceStatus
 from maskvote.sensor.held_models import HeldModels
 from maskvote.sensor.journal import Journal
 from maskvote.sensor.link import (
@@ -48,6 +49,7 @@ class Fetcher:
     reporter: Reporter
     votes: PendingVotes
     listener: BroadcastListener
+    device: DeviceStatus
     is_revoked: bool = False  # All gateways have said so, with authentication, in the last failed fetch.
     _consulted: tuple[int, ...] = ()  # the gateways whose usage this run has applied
 
@@ -142,7 +144,8 @@ class Fetcher:
         self, gateway_index: int, request: FetchRequest, max_size_bytes: int
     ) -> tuple[FetchRequest, Report | None]:
         request, report = self.reporter.extend_request(gateway_index, request, max_size_bytes)
-        return self.link.unanswered.extend_request(request, max_size_bytes), report
+        request = self.link.unanswered.extend_request(request, max_size_bytes)
+        return self.device.extend_request(request, max_size_bytes), report
 
     def _apply_updates(
         self, gateway_index: int, request: FetchRequest, sections: dict[Section, bytes]
@@ -150,6 +153,7 @@ class Fetcher:
         """Return False if the reply is refused."""
         models = self.models
         self.link.unanswered.confirm_request()
+        self.device.confirm_request()
         if reason := models.apply_sections(sections) or self.review.apply_sections(sections):
             self.store.host.counters[f"rejected_{reason}"] += 1
             self.link.failover.record_failure(gateway_index)

@@ -15,6 +15,7 @@ from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.releases import Release
 from maskvote.protocol.reports import NO_SCORE_BIN
 from maskvote.protocol.versions import Version
+from maskvote.runtime.device import read_device_status
 from maskvote.runtime.host import Host
 from maskvote.runtime.logs import log_event
 from maskvote.runtime.scrubbing import start_scrubbing
@@ -73,6 +74,7 @@ class SensorProcess:
             host, config, enrollment, self._send_datagram, self._count_addresses, boot
         )
         agent.clock.can_power_off, agent.budget.needs_usage = on_idle is not None, True
+        agent.device.read_section = partial(read_device_status, config.battery_path)
         self._start_marker.restrict_models(agent)
         addresses = agent.store.load_row(ADDRESS_TABLE, dict[str, list[SocketAddress]]) or {}
         self._sockets = {

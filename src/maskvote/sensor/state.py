@@ -16,7 +16,7 @@ VERSION_TABLE, RELEASE_TABLE, VOTE_TABLE = "version", "release", "vote"
 DOWNLOAD_TABLE, GENERATION_TABLE, LEDGER_TABLE = "download", "generations", "ledger"
 WAKE_TABLE, CLOCK_TABLE, ADDRESS_TABLE, CONTACT_TABLE = "wakes", "clock", "addresses", "contacts"
 JOURNAL_TABLE, BATCH_TABLE, REPORT_TABLE = "journal", "batches", "report_cursors"
-UNANSWERED_TABLE = "unanswered_airtime"
+UNANSWERED_TABLE, DEVICE_TABLE = "unanswered_airtime", "device_status"
 DATAGRAM_LIMIT_TABLE, IMPORT_OFFSET_TABLE = "datagram_limits", "import_offset"
 
 _ROW_FORMAT = b"\x01"

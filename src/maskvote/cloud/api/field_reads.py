@@ -37,7 +37,9 @@ class FieldReader:
         self._gauge_expiry_s = -math.inf
 
     async def wait_for_alarms(self, request: web.Request) -> DispatchSnapshot:
-        snapshot = await self._wait_for_snapshot(await self._authorize_alarm_read(request))
+        if self._node.field.monitor.has_backlog:
+            self._node.field.monitor.slow_routine_updates()
+        snapshot = await self._wait_for_snapshot(await self.authorize_alarm_read(request))
         return self._node.dispatch.take_snapshot(snapshot)
 
     async def get_evaluation(self, request: web.Request) -> Page[views.Evaluation]:
@@ -92,9 +94,12 @@ class FieldReader:
             (monitor.is_idle and node.dispatch.verdicts.is_idle) or monitor.has_backlog
         ):
             await asyncio.sleep(DERIVATION_POLL_INTERVAL_S)
-        if not node.reports.is_synchronized:
-            raise NotLeaderError("this cloud node is still copying the other nodes' reports")
+        self.require_synchronization()
         return self.take_snapshot(is_current)
+
+    def require_synchronization(self) -> None:
+        if not self._node.reports.is_synchronized:
+            raise NotLeaderError("this cloud node is still copying the other nodes' reports")
 
     async def _refresh_gauges(self) -> None:
         snapshot = self._node.dispatch.take_snapshot(self.take_snapshot())
@@ -102,13 +107,11 @@ class FieldReader:
         alarms = await asyncio.to_thread(AlarmList, snapshot)
         self._gauges = gauges | {"new_leaks": alarms.count_new_leaks()}
 
-    async def _authorize_alarm_read(self, request: web.Request) -> bool:
+    async def authorize_alarm_read(self, request: web.Request) -> bool:
         """Return whether the request has passed a read barrier.
 
         Reports need no consensus, so a node without a quorum answers too, if it has caught up since its boot.
         """
-        if self._node.field.monitor.has_backlog:
-            self._node.field.monitor.slow_routine_updates()
         is_current = await pass_read_barrier(self._node, OPTIONAL_BARRIER_TIMEOUT_S)
         if not self._node.log.is_caught_up:
             raise NotLeaderError("this cloud node has not caught up with the log since its start")

@@ -3,11 +3,12 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
-from typing import TypeVar, get_args
+from typing import Any, TypeVar, get_args
 
 import msgspec
 import numpy as np
 from aiohttp import web
+from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from maskvote.cloud.api import queries, views
@@ -17,22 +18,31 @@ from maskvote.cloud.api.parameters import DEFAULT_ROW_COUNT, parse_integer
 from maskvote.cloud.api.writes import decode_body
 from maskvote.cloud.commands.apply import get_operations
 from maskvote.cloud.commands.fleet import find_sensors, prepare_sensor_indexes
+from maskvote.cloud.dispatch.health import list_health_columns
+from maskvote.cloud.node import NotLeaderError
+from maskvote.cloud.reports.service import ReportService
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.commands import MAX_GATEWAY_COUNT, Command, OverrideCloudNode
 from maskvote.cloud.state.operators import Operator, OperatorRole
+from maskvote.cloud.state.sites import get_sites
 
 MAX_LOOKUP_SIZE_BYTES = 5 * 2**20
 ROWS_PER_STEP = 50_000
 VOTE_OUTCOMES = ("counted", "late", "lost", "none", "unknown")
 ACTIONS = (*(str(kind.__struct_config__.tag) for kind in (*get_args(Command), OverrideCloudNode)), "damaged")
 VERSION_SOURCES = ("round", "genesis", "pending_change", "no_labels", *ACTIONS[:-1])
+SENSOR_TABLE_TYPES = {
+    None: views.SensorTable,
+    "health": views.SensorHealthTable,
+    "all": views.SensorSiteTable,
+}
 
 RowT = TypeVar("RowT")
 
 
 class ListReader:
-    def __init__(self, state: ClusterState) -> None:
-        self._state = state
+    def __init__(self, state: ClusterState, reports: ReportService) -> None:
+        self._state, self._reports = state, reports
 
     async def get_rounds(self, request: web.Request) -> Page[list[views.VersionRow]]:
         values = {"source": parse_choice(request, "source", VERSION_SOURCES)}
@@ -94,7 +104,10 @@ class ListReader:
         if "revoked" in request.query:
             indexes = indexes[fleet.get_revoked()[indexes] == parse_integer(request, "revoked", 0, 0, 1)]
         rows, next_cursor = parse_page_request(request).select_first_rows(indexes)
-        return Page(await self._describe_sensors(indexes[rows]), next_cursor)
+        table_type = SENSOR_TABLE_TYPES[parse_choice(request, "details", ("health", "all"))]
+        if table_type is not views.SensorTable and not self._reports.is_synchronized:
+            raise NotLeaderError("this cloud node is still copying the other nodes' reports")
+        return Page(await self._describe_sensors(indexes[rows], table_type), next_cursor)
 
     async def look_up_sensors(self, request: web.Request) -> views.SensorTable:
         lookup = await decode_body(request, views.SensorLookup, MAX_LOOKUP_SIZE_BYTES)
@@ -103,9 +116,11 @@ class ListReader:
         indexes = np.unique(np.array([*named, *lookup.indexes], np.int64))
         return await self._describe_sensors(indexes[indexes < self._state.next_fleet.sensor_count])
 
-    async def _describe_sensors(self, indexes: NDArray[np.int64]) -> views.SensorTable:
+    async def _describe_sensors(
+        self, indexes: NDArray[np.int64], table_type: type[views.SensorTable] = views.SensorTable
+    ) -> views.SensorTable:
         names, fleet = self._state.sensor_names, self._state.next_fleet
-        table = views.SensorTable([], [], [], [], [])
+        table, sites = table_type([], [], [], [], []), get_sites(self._state)
         for start in range(0, len(indexes), ROWS_PER_STEP):
             rows = indexes[start : start + ROWS_PER_STEP]
             table.indexes.extend(batch := rows.tolist())
@@ -113,6 +128,13 @@ class ListReader:
             table.districts.extend(fleet.get_districts()[rows].tolist())
             table.revoked.extend(fleet.get_revoked()[rows].tolist())
             table.key_generations.extend(fleet.get_key_generations()[rows].tolist())
+            details: list[list[Any]] = []
+            if isinstance(table, views.SensorHealthTable):
+                details += list_health_columns(self._reports, rows)
+            if isinstance(table, views.SensorSiteTable):
+                details += sites.list_columns(rows)
+            for column, values in zip(astuple(table)[5:], details, strict=True):
+                column.extend(values)
             await asyncio.sleep(0)
         return table
 

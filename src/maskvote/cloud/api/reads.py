@@ -15,6 +15,7 @@ from maskvote.cloud.api.barrier import OPTIONAL_BARRIER_TIMEOUT_S, pass_read_bar
 from maskvote.cloud.api.configuration import describe_configuration
 from maskvote.cloud.api.dashboard import downloads
 from maskvote.cloud.api.dashboard.page import PAGE_HEADERS, render_dashboard
+from maskvote.cloud.api.event_reads import EventReader
 from maskvote.cloud.api.field_reads import FieldReader
 from maskvote.cloud.api.paging import Page, parse_page_request
 from maskvote.cloud.api.parameters import parse_integer
@@ -61,7 +62,7 @@ class Reader:
         self._node, self._state, self._client_context = node, node.state, client_context
         self._overview: tuple[int, asyncio.Task[OverviewData]] | None = None
         self.field = FieldReader(node)
-        self.alarms = AlarmReader(node, self.field)
+        self.alarms, self.events = AlarmReader(node, self.field), EventReader(node, self.field)
         self._latest_data: OverviewData | None = None
 
     def get_leader_address(self) -> str | None:

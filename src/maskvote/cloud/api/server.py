@@ -14,6 +14,7 @@ from maskvote.cloud.api.alarm_reads import ALARM_PARAMETERS, HISTORY_PARAMETERS
 from maskvote.cloud.api.authorization import Access, ExpiredCredentialError, ForbiddenError, authorize_request
 from maskvote.cloud.api.barrier import require_read_barrier
 from maskvote.cloud.api.dashboard.page import compile_dashboard_templates
+from maskvote.cloud.api.event_reads import EVENT_PARAMETERS, SENSOR_PARAMETERS
 from maskvote.cloud.api.lists import ListReader
 from maskvote.cloud.api.paging import PAGE_PARAMETERS, Page, build_page_headers
 from maskvote.cloud.api.parameters import check_parameters
@@ -63,7 +64,11 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
     def write(path: str, handler: Handler, *parameters: str, needs_catch_up: bool = True) -> Route:
         return Route("POST", path, handler, "administrator", needs_catch_up, parameters)
 
-    preparer, lists = CommandPreparer(node.state, node.anchor, node.dispatch), ListReader(node.state)
+    preparer, lists = (
+        CommandPreparer(node.state, node.anchor, node.dispatch),
+        ListReader(node.state, node.reports),
+    )
+    events = reader.events
     return [
         read("/dashboard", reader.get_dashboard, "download", access="status", needs_catch_up=False),
         read("/v1/overview", reader.get_overview, access="status", needs_catch_up=False),
@@ -73,7 +78,7 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
         read("/v1/districts", lists.get_districts, "district", "gateway", *PAGE_PARAMETERS),
         read("/v1/suspects", lists.get_suspects, "district", *PAGE_PARAMETERS),
         read("/v1/votes", lists.get_votes, "sensor", "outcome", *PAGE_PARAMETERS),
-        read("/v1/sensors", lists.get_sensors, "sensor", "district", "revoked", *PAGE_PARAMETERS),
+        read("/v1/sensors", lists.get_sensors, "sensor", "district", "revoked", "details", *PAGE_PARAMETERS),
         Route("POST", "/v1/sensor-lookup", lambda request, _: lists.look_up_sensors(request)),
         read("/v1/audit", lists.get_audit, "command_id", "operator", "action", *PAGE_PARAMETERS),
         read("/v1/operators", lists.get_operators, "role", *PAGE_PARAMETERS),
@@ -83,6 +88,8 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
         read("/v1/alarms", reader.alarms.get_alarms, *ALARM_PARAMETERS, needs_catch_up=False),
         read("/v1/alarms.geojson", reader.alarms.get_geojson, *ALARM_PARAMETERS, needs_catch_up=False),
         read("/v1/alarm-events", reader.alarms.get_history, *HISTORY_PARAMETERS, needs_catch_up=False),
+        read("/v1/events", events.get_events, *EVENT_PARAMETERS, needs_catch_up=False),
+        read("/v1/sensor", events.get_sensor, *SENSOR_PARAMETERS, needs_catch_up=False),
         read("/v1/evaluation", reader.field.get_evaluation, "district", *PAGE_PARAMETERS),
         read("/v1/labels", reader.field.get_labels, "sensor", "first_sensor", "district", *PAGE_PARAMETERS),
         read("/v1/label-progress", reader.field.get_label_progress, "district", *PAGE_PARAMETERS),

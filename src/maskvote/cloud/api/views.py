@@ -228,6 +228,22 @@ class SensorTable(msgspec.Struct, frozen=True):
     indexes: list[int] = []
 
 
+class SensorHealthTable(SensorTable, frozen=True):
+    """An element is None until the sensor has reported it. A last contact may be 6 hours early."""
+
+    last_contacts_s: list[int | None] = []
+    releases: list[int | None] = []
+    battery_percents: list[int | None] = []
+    software_versions: list[str | None] = []
+
+
+class SensorSiteTable(SensorHealthTable, frozen=True):
+    latitudes: list[float | None] = []
+    longitudes: list[float | None] = []
+    addresses: list[str] = []
+    materials: list[str] = []
+
+
 class SensorLookup(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A request for the SensorTable of these sensors. It omits those that are not enrolled."""
 

@@ -45,6 +45,16 @@ class DispatchService:
         self._state, self._reports, self._field = state, reports, field
         self.records = AlarmRecords(state, reports, field.deriver)
         self.verdicts = VerdictWatcher(host, state, proposer, reports, field.deriver, self.records)
+        self._event_change_count = 0
+        field.deriver.history.table.add_listener(self._count_event_change)
+
+    def get_stream_version(self) -> object:
+        """Return a value that changes with any input of EventStream."""
+        actions = self.verdicts.get_shown_actions()
+        return self._event_change_count, self._state.log.commit_index, len(actions.data)
+
+    def _count_event_change(self, _: int) -> None:
+        self._event_change_count += 1
 
     def take_snapshot(self, field: FieldSnapshot | None = None) -> DispatchSnapshot:
         field = field or self._field.take_snapshot()

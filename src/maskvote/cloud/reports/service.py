@@ -6,7 +6,7 @@ from numpy.typing import NDArray
 from maskvote.cloud.reports.admission import ReportAdmission
 from maskvote.cloud.reports.anti_entropy import AntiEntropy
 from maskvote.cloud.reports.cluster_clock import ClusterClock
-from maskvote.cloud.reports.contacts import ContactTable
+from maskvote.cloud.reports.contacts import CONTACT_TABLE, DEVICE_TABLE, ContactTable
 from maskvote.cloud.reports.keyring import Keyring
 from maskvote.cloud.reports.label_pages import PageDistributor
 from maskvote.cloud.reports.records import Journal, Record
@@ -17,6 +17,7 @@ from maskvote.cloud.reports.uploads import CURSOR_TABLE, UploadReader
 from maskvote.cloud.state.assignments import list_sensor_gateways
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.protocol import report_backhaul as messages
+from maskvote.protocol.device_status import DEVICE_ROW
 from maskvote.protocol.keys import parse_node_name
 from maskvote.runtime.credentials import Credentials
 from maskvote.runtime.host import Callback, Host
@@ -33,9 +34,12 @@ class ReportService:
         self.clock, self._tokens = ClusterClock(host), TokenKeys(host, credentials)
         admission = ReportAdmission(host, state, Keyring(state, credentials.signing_key), self._tokens)
         self.records, self.migrated = admission.records, admission.migrated
-        self.contacts, self.pages = ContactTable(host, state, self.clock), PageDistributor(host, state)
-        self.tables = {table.name: table for table in (self.records, self.migrated, self.contacts.table)}
-        self._uploads = UploadReader(host, state, self.clock, admission, self.contacts)
+        self.contacts = ContactTable(host, state, self.clock, CONTACT_TABLE, messages.CONTACT_ROW)
+        self.devices = ContactTable(host, state, self.clock, DEVICE_TABLE, DEVICE_ROW)
+        self.pages = PageDistributor(host, state)
+        tables = self.records, self.migrated, self.contacts.table, self.devices.table
+        self.tables = {table.name: table for table in tables}
+        self._uploads = UploadReader(host, state, self.clock, admission, self.contacts, self.devices)
         self._anti_entropy = AntiEntropy(host, self.tables)
         self.records.add_listener(self._request_deleted_record)
         self._gateways: dict[str, None] = {}  # an ordered set

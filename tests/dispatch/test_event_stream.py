@@ -1,0 +1,107 @@
+"""The event stream's cursors, and the forwarder's outbox."""
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from maskvote.cloud.api.webhook_forwarder import Webhook
+from maskvote.cloud.api.webhook_outbox import Message, Outbox
+from maskvote.cloud.dispatch import cursors
+from maskvote.cloud.dispatch.event_stream import EventStream
+from maskvote.cloud.state import commands
+from maskvote.errors import InputError
+from tests.dispatch.dispatch_harness import DispatchCluster, format_day
+
+
+def read_page(cluster, cloud, after=None, limit=99):
+    node = cluster.get_node(cloud)
+    stream = EventStream(node.dispatch.take_snapshot(), node.state.next_fleet.get_districts())
+    return stream.read_page(after, limit, 200, True)
+
+
+def list_types(page, cluster):
+    return [f"{event.alarm_id.removeprefix(cluster.prefix)} {event.type}" for event in page.events]
+
+
+@given(st.lists(st.tuples(st.lists(st.integers(0, 60), unique=True), st.integers(1, 60)), min_size=1))
+def test_a_cursor_skips_no_event_whichever_streams_it_was_read_from(reads):
+    cursor, received = None, set()
+    for stream, limit in reads:
+        digests = cursors.compute_prefix_digests(np.array(stream, np.int64))
+        start = 0 if cursor is None else cursors.find_position(digests, cursor)
+        assert received >= set(stream[:start])
+        received |= set(stream[start : start + limit])
+        (cursor,) = cursors.encode_cursors(digests, np.array([min(start + limit, len(stream))]))
+
+
+@pytest.mark.parametrize(("lateness", "repeated_count"), [(0, 0), (3, 4), (100, 256), (9000, 10_000)])
+def test_a_late_event_repeats_only_the_events_near_it(lateness, repeated_count):
+    stream = np.arange(10_000)
+    (cursor,) = cursors.encode_cursors(cursors.compute_prefix_digests(stream), np.array([len(stream)]))
+    digests = cursors.compute_prefix_digests(np.insert(stream, len(stream) - lateness, -1))
+    assert len(stream) - cursors.find_position(digests, cursor) == repeated_count
+
+
+@given(st.text() | st.text("AQ_-", min_size=71, max_size=71))
+def test_any_text_is_a_position_or_an_input_error(text):
+    try:
+        assert cursors.find_position(cursors.compute_prefix_digests(np.arange(9)), text) == 0
+    except InputError as error:
+        assert "expected the `cursor`" in str(error)
+
+
+def test_a_cursor_continues_on_another_node_with_every_change_and_action():
+    cluster = DispatchCluster((0, 150, 5000))
+    cluster.report_nights(0, "LLL")
+    cluster.report_nights(1, "LLL")
+    first = read_page(cluster, 0, limit=1)
+    assert (list_types(first, cluster), first.has_more) == (["0-1 leak"], True)
+    cluster.run_action(commands.AssignAlarms, "0-1", assignee="North")
+    cluster.close_alarms("0-g1", repaired=format_day(0, 7))
+    cluster.report_nights(2, "Q")
+    cluster.add_night(1, "LQQ")
+    cluster.add_night(2, "LQQ")
+    cluster.scheduler.run_for(10)
+    rest = read_page(cluster, 1, first.cursor)
+    assert list_types(rest, cluster) == [
+        *("1-1 leak", "0-1 assigned", "0-1 closed", "1-1 closed"),
+        *("0-1 repair_failed", "1-1 clear", "1-1 repair_confirmed"),
+    ]
+    assert {event.group_id for event in rest.events} == {f"{cluster.prefix}0-g1"}
+    assert [event.sequence - 2**16 for event in rest.events if event.sensor_id[-1] == "0"] == [1, 2, 3]
+    assert (rest.events[2].assignee, rest.events[2].outcome) == ("North", "leak")
+    assert read_page(cluster, 2, rest.events[3].cursor).events == rest.events[4:]
+    assert read_page(cluster, 2, rest.cursor).events == []
+
+
+def deliver_messages(outbox, refused=()):
+    delivered = []
+    for _ in range(9):
+        if (message := outbox.find_next_message()) is not None:
+            (outbox.record_failure if message.id in refused else outbox.record_delivery)(message)
+            delivered += [message.id] * (message.id not in refused)
+    return delivered
+
+
+def test_the_outbox_keeps_each_alarms_order_and_repeats_what_follows_a_late_event(tmp_path):
+    messages = {name: Message(name, name[0], int(name[1]), b"") for name in ("a1", "a2", "a3", "b1", "b2")}
+    outbox = Outbox(tmp_path / "state")
+    outbox.add_messages([messages[name] for name in ("a1", "a3", "b1", "b2")], "first")
+    assert deliver_messages(outbox, refused=["a1"]) == ["b1", "b2"]
+    with pytest.raises(InputError, match="another forwarder"):
+        Outbox(tmp_path / "state")
+    outbox.close()
+    outbox = Outbox(tmp_path / "state")
+    assert (outbox.get_cursor(), deliver_messages(outbox)) == ("first", ["a1", "a3"])
+    outbox.add_messages(messages.values(), "second")
+    assert deliver_messages(outbox) == ["a2", "a3"]
+
+
+@pytest.mark.parametrize(
+    "url",
+    ["ftp://localhost/", "localhost/a", "http://a:b@localhost/", "http://localhost:x/", "http://localhost/ø"],
+)
+def test_a_malformed_url_is_refused(url):
+    with pytest.raises(InputError, match="URL"):
+        Webhook(url, None)
