@@ -2,8 +2,8 @@
 
 Usage: python -m benchmarks.change_costs [--sensors 2000000] [--districts 80] [--gateways 80] [--trace]
 
-All cloud nodes and gateways run as processes, and no sensor does. Each command has `--now`, so its figures
-include the new version. They cover SETTLING_S after it, and include the nodes' heartbeats in that time.
+All cloud nodes and gateways run as processes, and no sensor does. With `--now`, a command's figures
+include the new version. They cover SETTLING_S after it, and include the nodes' idle work in that time.
 The commands run again after the leader is killed and has returned with an empty disk.
 """
 
@@ -85,7 +85,7 @@ class Benchmark:
     def measure_command(self, command: str) -> list[float]:
         """Return the values of COLUMNS. An empty `command` gives those of an idle cluster."""
         before, start_s = self.read_samples(), time.monotonic()
-        duration_s = time_command(*command.split(), "--now", *OPTIONS) if command else 0.0
+        duration_s = time_command(*command.split(), *OPTIONS) if command else 0.0
         time.sleep(SETTLING_S)
         after = self.read_samples()
         added = {name: np.subtract(sample[1:], before[name][1:]) for name, sample in after.items()}
@@ -110,10 +110,10 @@ class Benchmark:
             write_labels(Path("labels.csv"), 100, self._sensor_count, number)
             for command in (
                 "",
-                f"sensors enroll added.csv -o enrolled-{number}",
-                f"sensors revoke {name}",
-                f"sensors reinstate {name}",
-                f"sensors rotate {name} -o rotated-{number}",
+                f"sensors enroll added.csv -o enrolled-{number} --now",
+                f"sensors revoke {name} --now",
+                f"sensors reinstate {name} --now",
+                f"sensors rotate {name} -o rotated-{number} --now",
                 "labels import labels.csv",
             ):
                 results[" ".join(command.split()[:2]) or "(idle)"].append(self.measure_command(command))

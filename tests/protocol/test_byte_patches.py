@@ -71,3 +71,15 @@ def test_differences_beyond_the_search_limit_become_literals(monkeypatch):
     target = b"+".join(RANDOM[start : start + 1024] for start in range(0, len(RANDOM), 1024))
     patch = create_patch(RANDOM, target)
     assert apply_patch(RANDOM, patch) == target and len(patch) < 12
+
+
+def test_column_that_grows_by_zeros_costs_only_its_other_bytes():
+    base, target = (encode([RANDOM, column]) for column in (b"", (bytes(10**5) + b"\2") * 10))
+    patch = create_patch(base, target)
+    assert apply_patch(base, patch) == target and len(encode(patch)) < 150
+
+
+@pytest.mark.parametrize("patch", [[-1], [2**40], [(5, 1)], [(0, 2**62)]])
+def test_patch_with_an_invalid_length_is_refused(patch):
+    with pytest.raises(ValueError, match="negative length"):
+        apply_patch(b"base", msgspec.msgpack.decode(encode(patch), type=Patch))

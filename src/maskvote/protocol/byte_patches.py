@@ -5,20 +5,22 @@ The structure of a MessagePack value only suggests which ranges to compare. Any 
 
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator
-from itertools import accumulate
+from itertools import accumulate, chain
 from typing import Annotated
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 Offset = Annotated[int, msgspec.Meta(ge=0)]
 Span = tuple[Offset, Offset]  # start, and exclusive stop
-# The result is the concatenation of the pieces: spans of the base, and literal bytes.
-Piece = Span | bytes
+# The result is the concatenation of the pieces: spans of the base, literal bytes, and counts of zero bytes.
+# msgspec 0.23 crashes if that integer has a constraint, so apply_patch checks it.
+Piece = Span | bytes | int
 Patch = list[Piece]
 
 SPAN_SIZE_BYTES = 12  # Encoded, with the next literal's header. A shorter match stays in the literal.
-ANCHOR_SIZE_BYTES = 16
+ANCHOR_SIZE_BYTES, MAX_TARGET_SIZE_BYTES = 16, 2**30
 # The elements of a container are compared one by one if they have this mean size.
 MIN_ELEMENT_SIZE_BYTES, MAX_NESTING_DEPTH = 64, 8
 # A search takes about 20 us. A patch that needs more has the remaining differences as literals.
@@ -31,20 +33,26 @@ _ARRAY_MARKERS, _MAP_MARKERS = {*range(0x90, 0xA0), 0xDC, 0xDD}, {*range(0x80, 0
 
 
 def create_patch(base: bytes, target: bytes) -> Patch:
-    return _join_pieces(_Comparison(base, target).compare_values((0, len(base)), (0, len(target)), 0))
+    pieces = _join_pieces(_Comparison(base, target).compare_values((0, len(base)), (0, len(target)), 0))
+    return list(filter(_get_length, chain.from_iterable(map(_extract_zeros, pieces))))
 
 
 def apply_patch(base: bytes, patch: Patch) -> bytes:
     """A span beyond the base is cut off, so the receiver of a patch must verify a hash of the result."""
+    lengths = list(map(_get_length, patch))
+    if min(lengths, default=0) < 0 or sum(lengths) > MAX_TARGET_SIZE_BYTES:
+        raise ValueError(f"a patch has a negative length, or gives over {MAX_TARGET_SIZE_BYTES} bytes")
     view = memoryview(base)
-    return b"".join([piece if isinstance(piece, bytes) else view[piece[0] : piece[1]] for piece in patch])
+    return b"".join(
+        [view[piece[0] : piece[1]] if isinstance(piece, tuple) else bytes(piece) for piece in patch]
+    )
 
 
 def compose_patches(first: Patch, second: Patch) -> Patch:
     """Return one patch with the effect of `first`, followed by `second`."""
     starts, composed = [0, *accumulate(map(_get_length, first))], Patch()
     for piece in second:
-        if isinstance(piece, bytes):
+        if not isinstance(piece, tuple):
             composed.append(piece)
             continue
         start, stop = piece
@@ -62,11 +70,34 @@ def measure_patch(patch: Patch) -> int:
 
 
 def _get_length(piece: Piece) -> int:
-    return len(piece) if isinstance(piece, bytes) else piece[1] - piece[0]
+    if isinstance(piece, tuple):
+        return piece[1] - piece[0]
+    return piece if isinstance(piece, int) else len(piece)
 
 
 def _slice_piece(piece: Piece, start: int, stop: int) -> Piece:
-    return piece[start:stop] if isinstance(piece, bytes) else (piece[0] + start, piece[0] + stop)
+    if isinstance(piece, tuple):
+        return piece[0] + start, piece[0] + stop
+    return stop - start if isinstance(piece, int) else piece[start:stop]
+
+
+def _find_unmarked_spans(is_marked: NDArray[np.bool_]) -> list[Span] | None:
+    """Return those that are worth a piece, or None if too many bytes are marked."""
+    if np.count_nonzero(is_marked) > len(is_marked) // SPAN_SIZE_BYTES + ANCHOR_SIZE_BYTES:
+        return None
+    bounds = np.concatenate([[-1], np.flatnonzero(is_marked), [len(is_marked)]])
+    rows = np.flatnonzero(np.diff(bounds) > SPAN_SIZE_BYTES)
+    return list(zip((bounds[rows] + 1).tolist(), bounds[rows + 1].tolist(), strict=True))
+
+
+def _extract_zeros(piece: Piece) -> Iterator[Piece]:
+    """A column that is stored without its trailing zeros grows by many of them."""
+    offset = 0
+    if isinstance(piece, bytes) and len(piece) > SUFFICIENT_SIZE_BYTES:
+        for start, stop in _find_unmarked_spans(np.frombuffer(piece, np.uint8) > 0) or ():
+            yield from (piece[offset:start], stop - start)
+            offset = stop
+    yield _slice_piece(piece, offset, _get_length(piece))
 
 
 def _join_pieces(pieces: Iterable[Piece]) -> Patch:
@@ -78,7 +109,12 @@ def _join_pieces(pieces: Iterable[Piece]) -> Patch:
         elif literals:
             joined += (b"".join(literals), piece)
             literals = []
-        elif joined and not isinstance(last := joined[-1], bytes) and last[1] == piece[0]:
+        elif (
+            joined
+            and isinstance(piece, tuple)
+            and isinstance(last := joined[-1], tuple)
+            and last[1] == piece[0]
+        ):
             joined[-1] = last[0], piece[1]
         else:
             joined.append(piece)
@@ -160,11 +196,10 @@ class _Comparison:
         is_changed = np.frombuffer(self._base, np.uint8, length, old[0]) != np.frombuffer(
             self._target, np.uint8, length, new[0]
         )
-        if np.count_nonzero(is_changed) > length // SPAN_SIZE_BYTES + ANCHOR_SIZE_BYTES:
+        if (spans := _find_unmarked_spans(is_changed)) is None:
             return None
-        bounds = np.concatenate([[-1], np.flatnonzero(is_changed), [length]])
-        rows, patch, offset = np.flatnonzero(np.diff(bounds) > SPAN_SIZE_BYTES), Patch(), new[0]
-        for start, stop in zip((bounds[rows] + 1).tolist(), bounds[rows + 1].tolist(), strict=True):
+        patch, offset = Patch(), new[0]
+        for start, stop in spans:
             patch += (self._target[offset : new[0] + start], (old[0] + start, old[0] + stop))
             offset = new[0] + stop
         return [*patch, self._target[offset : new[1]]]

@@ -26,8 +26,8 @@ def create_planner(
     districts: Sequence[District],
     shared_clips_size_bytes: int = 0,
 ) -> Planner:
-    radio, cells = radio or UNLIMITED_RADIO, fleet.get_cells()
-    cell_sizes = np.bincount(cells[cells >= 0], minlength=STRATUM_COUNT * len(districts))
+    radio = radio or UNLIMITED_RADIO
+    cell_sizes = np.pad(fleet.cell_sizes, (0, STRATUM_COUNT * len(districts) - len(fleet.cell_sizes)))
     airtimes = estimate_airtimes(
         radio, settings.vote_bit_count, settings.mask_bit_count, shared_clips_size_bytes
     )

@@ -1,6 +1,7 @@
 """The enrolled nodes, districts and sensors, and the cluster's fixed parameters."""
 
 from collections.abc import Sequence
+from functools import cached_property
 
 import msgspec
 import numpy as np
@@ -8,7 +9,7 @@ from numpy.typing import NDArray
 
 from maskvote.model.settings import TrainingSettings
 from maskvote.protocol.keys import Identity, KeySet, parse_node_name
-from maskvote.training.cohort import get_cell_indexes
+from maskvote.training.cohort import count_cell_sensors, get_cell_indexes
 from maskvote.training.plan_radio import RadioSettings
 
 QUORUM_PERCENT = 60
@@ -93,7 +94,7 @@ class Topology(msgspec.Struct, frozen=True):
         return index < len(records) and records[index].accepts_identity(identity)
 
 
-class Fleet(msgspec.Struct, frozen=True):
+class Fleet(msgspec.Struct, frozen=True, dict=True):
     """Sensors by index: districts int32[N], revoked bool[N], key_generations uint16[N], all little-endian.
 
     `strata` is uint8 for the first sensors (0 neither, 1 confirmed no-leak, 2 confirmed leak); the others
@@ -125,7 +126,12 @@ class Fleet(msgspec.Struct, frozen=True):
 
     def get_cells(self) -> NDArray[np.int64]:
         """Return each sensor's cell of the cohort plan, which is negative if the sensor is revoked."""
-        return get_cell_indexes(self.get_active_districts(), self.get_strata())
+        return get_cell_indexes(np.where(self.get_revoked(), -1, self.get_districts()), self.get_strata())
+
+    @cached_property
+    def cell_sizes(self) -> NDArray[np.int64]:
+        """The active sensors of each cell, up to the last cell that has any."""
+        return count_cell_sensors(self.get_cells())
 
     def get_active_districts(self) -> NDArray[np.int64]:
         """Return each sensor's district, or -1 if it is revoked."""

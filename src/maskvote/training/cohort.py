@@ -121,7 +121,14 @@ def count_extension_rounds(attempt: int, step: int) -> int:
 
 def get_cell_indexes(districts: NDArray[np.integer], strata: NDArray[np.uint8]) -> Indexes:
     """A sensor whose district is -1 gets a negative index."""
-    return districts.astype(np.int64) * STRATUM_COUNT + strata
+    cells: Indexes = np.multiply(districts, STRATUM_COUNT, dtype=np.int64)
+    cells += strata
+    return cells
+
+
+def count_cell_sensors(sensor_cells: Indexes, cell_count: int = 0) -> Indexes:
+    """Return the number of active sensors in each of at least `cell_count` cells."""
+    return np.bincount(sensor_cells + STRATUM_COUNT, minlength=STRATUM_COUNT + cell_count)[STRATUM_COUNT:]
 
 
 def compute_phases(key: int, sensor_indexes: Indexes) -> Indexes:
@@ -217,16 +224,17 @@ def estimate_missed_share(
     round_count: int,
     closes_round: bool,
     period_ratio: float = 1.0,
+    index: "CohortIndex | None" = None,
 ) -> float:
     """Return the share of the votes that `plan` invites while their sensors still sleep as `previous` told.
 
     The result is the maximum over windows that start with the next round and have up to `round_count` rounds.
     `previous` and `previous_cells` describe the open round. `period_ratio` is its period over the next one's.
-    Polls are ignored, and so are newly enrolled sensors, which were given no wake.
+    Polls are ignored, and so are newly enrolled sensors, which were given no wake. `index` is that of the
+    open round, and saves a pass over the fleet.
     """
-    indexes = np.flatnonzero(sensor_cells[: len(previous_cells)] >= 0)
-    cells = plan.get_cells()
-    cell_sizes = np.bincount(sensor_cells[indexes], minlength=len(cells))
+    cells, sensor_cells = plan.get_cells(), sensor_cells[: len(previous_cells)]
+    cell_sizes, indexes = count_cell_sensors(sensor_cells, len(cells)), np.zeros(0, np.int64)
     votes_per_round = int((cell_sizes * cells["rate"] * cells["vote_limit"]).sum()) / RING_SIZE
     votes_per_round = max(votes_per_round, MIN_WINDOW_VOTES_PER_ROUND)
 
@@ -236,7 +244,12 @@ def estimate_missed_share(
             continue_cohort(unchanged, plan), indexes, sensor_cells[indexes]
         )
 
-    # Only this pass visits the whole fleet.
+    index = index or CohortIndex(previous.plan.key, previous_cells)
+    candidates = index.list_candidates(
+        continue_cohort(compute_next_invitations(indexes)[0], plan), round_count
+    )
+    indexes = np.union1d(candidates, np.flatnonzero(sensor_cells != previous_cells))
+    indexes = indexes[sensor_cells[indexes] >= 0]
     _, new = compute_next_invitations(indexes[:0])
     indexes = indexes[(new.remaining_rounds > 0) | (new.wait_rounds < round_count)]
     is_voter = compute_invitations(previous, indexes, previous_cells[indexes]).remaining_votes > 0
@@ -282,19 +295,39 @@ def split_cohort(cohort: Cohort, sensor_cells: Indexes) -> list[Cohort]:
 class CohortIndex:
     """The fleet sorted by cell and phase, to list a round's invited sensors without visiting the others."""
 
-    def __init__(self, key: int, sensor_cells: Indexes) -> None:
-        self._sensor_cells = sensor_cells
-        positions = sensor_cells * RING_SIZE + compute_phases(key, np.arange(len(sensor_cells)))
-        self._order = np.argsort(positions)
-        self._positions = positions[self._order]
+    def __init__(self, key: int, sensor_cells: Indexes, previous: "CohortIndex | None" = None) -> None:
+        """Only the sensors that differ from those of `previous` are sorted."""
+        self._key, self._sensor_cells = key, sensor_cells
+        if previous is None or previous._key != key or len(previous._sensor_cells) > len(sensor_cells):
+            positions = sensor_cells * RING_SIZE + compute_phases(key, np.arange(len(sensor_cells)))
+            self._order: Indexes = np.argsort(positions)
+            self._positions: Indexes = positions[self._order]
+            return
+        order, positions, count = previous._order, previous._positions, len(previous._sensor_cells)
+        is_changed = previous._sensor_cells != sensor_cells[:count]
+        if is_changed.any():
+            is_kept = ~is_changed[order]
+            order, positions = order[is_kept], positions[is_kept]
+        added = np.concatenate([np.flatnonzero(is_changed), np.arange(count, len(sensor_cells))])
+        added_positions = sensor_cells[added] * RING_SIZE + compute_phases(key, added)
+        ranks = np.argsort(added_positions)
+        rows = positions.searchsorted(added_positions[ranks])
+        self._order = np.insert(order, rows, added[ranks])
+        self._positions = np.insert(positions, rows, added_positions[ranks])
 
     def list_invited(self, cohort: Cohort, attempt: int) -> Indexes:
         """Return the ascending indexes of the sensors that may vote in the open round."""
         cells = cohort.plan.get_cells()
         if (cells["rate"] == RING_SIZE).all() and not cohort.progress.used_votes:
             return np.flatnonzero(self._sensor_cells >= 0)
+        candidates = self.list_candidates(cohort, count_extension_rounds(attempt, cohort.plan.extension_step))
+        invitations = compute_invitations(cohort, candidates, self._sensor_cells[candidates])
+        return candidates[invitations.mark_invited(attempt)]
+
+    def list_candidates(self, cohort: Cohort, extension: int) -> Indexes:
+        """Return the ascending sensors whose invitation is open, or starts within `extension` rounds."""
+        cells = cohort.plan.get_cells()
         rates = cells["rate"].astype(np.int64)
-        extension = count_extension_rounds(attempt, cohort.plan.extension_step)
         widths = np.minimum(rates * cells["length"] + rates * extension, RING_SIZE)
         ends = (compute_cursors(cohort) + rates * extension) % RING_SIZE + 1
         # An arc that crosses phase 0 is two ranges; otherwise the second one is empty.
@@ -302,6 +335,4 @@ class CohortIndex:
         rows = self._positions.searchsorted(ranges + np.arange(len(cells)) * RING_SIZE)
         starts, counts = rows[::2].ravel(), (rows[1::2] - rows[::2]).ravel()
         selected = np.repeat(starts - np.cumsum(counts) + counts, counts) + np.arange(counts.sum())
-        candidates = np.sort(self._order[selected])
-        invitations = compute_invitations(cohort, candidates, self._sensor_cells[candidates])
-        return candidates[invitations.mark_invited(attempt)]
+        return np.sort(self._order[selected])

@@ -32,7 +32,7 @@ class MigratedAlarms:
     def __init__(self, state: ClusterState, reports: ReportService) -> None:
         self._logged, self._table = SensorRowIndex(state, LOGGED_ALARMS), reports.migrated
 
-    def select_logged_sensors(self, sensors: slice) -> NDArray[np.bool_]:
+    def select_logged_sensors(self, sensors: slice | NDArray[np.intp]) -> NDArray[np.bool_]:
         return self._logged.get_latest_entries()[sensors] > 0
 
     def read_sensor(self, sensor: int, now_s: int) -> tuple[list[AlarmEvent], list[Night]]:

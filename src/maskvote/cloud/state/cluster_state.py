@@ -50,7 +50,7 @@ from maskvote.protocol.registry import ClusterParameters, Fleet, Topology, get_q
 from maskvote.protocol.releases import Release
 from maskvote.protocol.versions import Version, compute_version_hash
 from maskvote.release.computation import RELEASE_INTERVAL, is_release_due
-from maskvote.training.cohort import Cohort, CohortProgress, estimate_missed_share
+from maskvote.training.cohort import Cohort, CohortIndex, CohortProgress, estimate_missed_share
 from maskvote.training.optimizer import is_schedule_finished
 from maskvote.training.plan import Planner
 
@@ -160,8 +160,7 @@ class ClusterState:
     @property
     def name_table(self) -> NameTable:
         def decode_table() -> NameTable:
-            _, previous = self._cache.get("name_table", (None, None))
-            return NameTable(self.log.get_part(SENSOR_NAMES_PART), previous)
+            return NameTable(self.log.get_part(SENSOR_NAMES_PART), self._get_outdated_value("name_table"))
 
         return self.compute_cached("name_table", [SENSOR_NAMES_PART], decode_table)
 
@@ -238,6 +237,19 @@ class ClusterState:
             ["fleet", "topology"],
             lambda: [sensors.roster for sensors in self.split_fleet("fleet")],
         )
+
+    def get_cohort_index(self, key: int) -> CohortIndex:
+        """`key` is that of the open round's plan, or of the announced review plan."""
+        name = "cohort_index" if key == self.cohort.plan.key else "review_index"
+
+        def update_index() -> CohortIndex:
+            return CohortIndex(key, self.sensor_cells, self._get_outdated_value(name))
+
+        return self.compute_cached(name, [PLAN_PART, "fleet"], update_index)
+
+    def _get_outdated_value(self, name: str) -> Any:
+        """Return what `compute_cached` is about to replace, or None."""
+        return self._cache[name][1] if name in self._cache else None
 
     def split_fleet(self, part_name: Literal["fleet", "next_fleet"]) -> list[DistrictSensors]:
         def split_part() -> list[DistrictSensors]:
@@ -350,6 +362,7 @@ def _estimate_added_missed_share(
             round_count,
             closes_round,
             period_ratio,
+            state.get_cohort_index(previous.plan.key),
         )
 
     if announced is not None:

@@ -21,7 +21,6 @@ from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.training.cohort import (
     STRATUM_COUNT,
     Cohort,
-    CohortIndex,
     CohortPlan,
     advance_cohort,
     count_extension_rounds,
@@ -52,11 +51,7 @@ class InvitedSensors:
 def get_invited_sensors(state: ClusterState, attempt: int) -> InvitedSensors:
     cache: dict[int, InvitedSensors] = state.compute_cached("invited_sensors", _INVITATION_PARTS, dict)
     if (extension := count_extension_rounds(attempt, state.cohort.plan.extension_step)) not in cache:
-        index = state.compute_cached(
-            "cohort_index",
-            [PLAN_PART, "fleet"],
-            lambda: CohortIndex(state.cohort.plan.key, state.sensor_cells),
-        )
+        index = state.get_cohort_index(state.cohort.plan.key)
         cache[extension] = InvitedSensors(state, index.list_invited(state.cohort, attempt))
     return cache[extension]
 
