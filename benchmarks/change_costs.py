@@ -3,7 +3,7 @@
 Usage: python -m benchmarks.change_costs [--sensors 2000000] [--districts 80] [--gateways 80] [--trace]
 
 All cloud nodes and gateways run as processes, and no sensor does. With `--now`, a command's figures
-include the new version. They cover SETTLING_S after it, and include the nodes' idle work in that time.
+include the new version. All cover SETTLING_S after it, and include the nodes' idle work in that time.
 The commands run again after the leader is killed and has returned with an empty disk.
 """
 
@@ -107,16 +107,20 @@ class Benchmark:
             self._number = number = self._number + 1
             name = f"S{number * 7919 % self._sensor_count}"
             Path("added.csv").write_text(f"sensor_id,district_id\nN{number},d1\n")
+            Path("other.csv").write_text(f"sensor_id,district_id\nM{number},d2\n")
             write_labels(Path("labels.csv"), 100, self._sensor_count, number)
-            for command in (
-                "",
-                f"sensors enroll added.csv -o enrolled-{number} --now",
-                f"sensors revoke {name} --now",
-                f"sensors reinstate {name} --now",
-                f"sensors rotate {name} -o rotated-{number} --now",
-                "labels import labels.csv",
-            ):
-                results[" ".join(command.split()[:2]) or "(idle)"].append(self.measure_command(command))
+            for label, command in {
+                "(idle)": "",
+                "enroll": f"sensors enroll added.csv -o enrolled-{number}",
+                "revoke": f"sensors revoke {name}",
+                "reinstate --now": f"sensors reinstate {name} --now",
+                "enroll --now": f"sensors enroll other.csv -o other-{number} --now",
+                "revoke --now": f"sensors revoke {name} --now",
+                "rotate --now": f"sensors rotate N{number} -o rotated-{number} --now",
+                "import 100 labels": "labels import labels.csv",
+                "the version that adopts them": f"sensors reinstate {name} --now",
+            }.items():
+                results[label].append(self.measure_command(command))
         print(f"Median (worst) of {REPEAT_COUNT}: {COLUMNS}")
         for label, rows in results.items():
             cells = zip(np.median(rows, axis=0), np.max(rows, axis=0), strict=True)
@@ -149,7 +153,7 @@ def run_benchmark() -> None:
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--trace", action="store_true", help="Print the code of the longest stalls.")
     options = parser.parse_args()
-    sensor_count = options.sensors - 2 * REPEAT_COUNT
+    sensor_count = options.sensors - 4 * REPEAT_COUNT
     benchmark = Benchmark(sensor_count, options.trace)
     with tempfile.TemporaryDirectory() as directory, chdir(directory):
         create_cluster(sensor_count, options.districts, options.gateways)

@@ -61,6 +61,9 @@ class Session:
 
         config_file = find_operator_config(self.credentials)
         client = ApiClient(config_file, self.timeout_s)
+        client.keeps_selection = isinstance(
+            self, FleetSession
+        )  # These commands are brief, and replace no node.
         if problem := find_validity_problem(load_config(config_file, OperatorConfig).certificate_file):
             raise InputError(problem)
         return client

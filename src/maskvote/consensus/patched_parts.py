@@ -15,7 +15,7 @@ from maskvote.consensus.chain import compute_hash
 from maskvote.protocol.byte_patches import Patch, apply_patch, compose_patches, create_patch
 
 SEPARATOR = "+"
-MIN_PATCHED_SIZE_BYTES = 16 * 2**10
+MIN_PATCHED_SIZE_BYTES = 4 * 2**10
 # A new patch absorbs a predecessor that is small, or at most this many times as large, but no sealed one.
 # An entry thus names few patches, and carries less than twice the sealed size beyond its own change.
 GROWTH_FACTOR, SMALL_PATCH_SIZE_BYTES, SEALED_PATCH_SIZE_BYTES = 8, 2**10, 2**17

@@ -59,7 +59,10 @@ def patch_assignment(
     if held is None or update.assignment_patch is None:
         return None
     encrypted = decrypt_assignment(held, node_key, None, bytes)  # The key stream is its own inverse.
-    data = apply_patch(msgspec.msgpack.encode((generation, encrypted)), update.assignment_patch)
+    try:
+        data = apply_patch(msgspec.msgpack.encode((generation, encrypted)), update.assignment_patch)
+    except ValueError:
+        return None
     if hashlib.sha256(data).digest() != update.assignment_digest:
         return None
     return msgspec.msgpack.decode(data, type=tuple[int, Assignment])[1]

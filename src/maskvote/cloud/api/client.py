@@ -73,6 +73,9 @@ class Request:
 class ApiClient:
     """Raises InputError if a request is refused, and StalledError if no node answers within `timeout_s`."""
 
+    # A survey before each request finds replaced nodes, but fetches every gateway's status twice.
+    keeps_selection = _has_selection = False
+
     def __init__(self, config_file: Path, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
         config = load_config(config_file, OperatorConfig)
         self.config_file, self.timeout_s = config_file, timeout_s
@@ -175,7 +178,8 @@ class ApiClient:
 
     def select_and_send(self, request: Request) -> bytes:
         start_s = time.monotonic()
-        self.select_node()
+        if not (self.keeps_selection and self._has_selection):
+            self._has_selection = self.select_node() is not None
         return self.send_request(request, time.monotonic() - start_s)
 
     def send_request(self, request: Request, elapsed_s: float = 0.0) -> bytes:

@@ -32,8 +32,7 @@ def fetch_sensor_rows(
     for start in range(0, max(len(names), len(indexes)), LOOKUP_BATCH_SIZE):
         batch = slice(start, start + LOOKUP_BATCH_SIZE)
         body = msgspec.json.encode(SensorLookup(list(names[batch]), list(indexes[batch])))
-        send = client.send_request if start else client.select_and_send
-        reply = send(Request("POST", LOOKUP_PATH, body=body))
+        reply = client.select_and_send(Request("POST", LOOKUP_PATH, body=body))
         table = msgspec.json.decode(reply, type=SensorTable)
         rows.update(zip(table.indexes, iterate_sensor_rows(table), strict=True))
     return list(rows.values())

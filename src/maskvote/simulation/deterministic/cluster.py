@@ -182,7 +182,7 @@ class SimulatedCluster:
         generation = self.clouds[CLOUD_NAMES.index(name)].generation
         credentials = Credentials(Identity(name, generation), ANCHOR, defaults.derive_key(name, generation))
         node = CloudNode(host, self.cloud_config, credentials, self.deployment.genesis)
-        node.log.min_patched_size_bytes = 0  # These fleets are small.
+        node.log.min_patched_size_bytes = 128  # Small fleets then have patches, and `control` none.
         node.start()
         return node
 
