@@ -3,7 +3,7 @@
 import ctypes
 import random
 from collections import defaultdict, deque
-from ctypes import CFUNCTYPE, POINTER, c_bool, c_char_p, c_size_t, c_uint32, c_uint64, c_void_p
+from ctypes import CFUNCTYPE, POINTER, c_bool, c_char_p, c_size_t, c_uint8, c_uint32, c_uint64, c_void_p
 from enum import IntEnum
 from functools import cache
 
@@ -61,6 +61,8 @@ class Board(ctypes.Structure):
         ("fill_random", CFUNCTYPE(None, c_void_p, c_void_p, c_size_t)),
         ("read_audio", CFUNCTYPE(c_size_t, c_void_p, c_void_p, c_size_t)),
         ("record_event", CFUNCTYPE(None, c_void_p, c_char_p, c_uint32, c_uint32)),
+        ("read_battery_percent", CFUNCTYPE(c_uint8, c_void_p)),
+        ("software_version", c_char_p),
     )
 
 

@@ -94,6 +94,7 @@ class SensorPair(Layers):
         self.config, self.counts = create_config(network, **config_overrides), Counter()
         self.agent, self._kernel_id, self._store = None, b"", MemoryStore()
         self._clip_count = self._labelled_count = 0
+        self.battery_percent, self.board.software_version = 100, b"1.0"
 
     def power_on(self, restarts_counter):
         """The Python sensor is set up as in SensorProcess, with the counter as all of its clocks."""
@@ -113,6 +114,7 @@ class SensorPair(Layers):
         )
         agent.clock.can_power_off = self.board.can_power_off
         agent.budget.needs_usage = agent.reporter.has_recorder = True
+        agent.device.read_section = lambda: bytes([self.battery_percent]) + self.board.software_version
         agent.budget.save_rows()
         self._scheduler = WakeScheduler(agent, self._get_payload, self._handle_wake_end)
         self._scheduler.start()
@@ -194,6 +196,9 @@ class SensorPair(Layers):
     def _draw_bytes(self, size_bytes):
         """The result depends on the time, and not on the number of earlier draws."""
         return hashlib.sha256(f"{size_bytes} {self.network.clock.time_s}".encode()).digest()[:size_bytes]
+
+    def _read_battery_percent(self):
+        return self.battery_percent
 
     def _fill_random(self, buffer, size_bytes):
         ctypes.memmove(buffer, self._draw_bytes(size_bytes), size_bytes)

@@ -87,6 +87,7 @@ class History:
 
     def _restart_sensor(self, downtime_s):
         self._advance_time(downtime_s + STEP_S)
+        self.pair.board.software_version = self.rng.choice([b"1.0"] * 8 + [b"", b"sixteen letters!"])
         self.pair.power_on(self.rng.random() < self.counter_restart_rate)
 
     def _advance_time(self, duration_s):
@@ -107,6 +108,7 @@ class History:
         self.loss_rates = [rng.choice([0, 0, 0.1, 0.4, 1]) for _ in range(2)]
         self.lie_rates = [rng.choice([0, 0, 0.2, 0.7]) for _ in range(2)]
         self.max_step_count, self.cut_rate = rng.choice([1, 1, 30]), rng.choice([0, 0, 0.02, 0.2])
+        self.pair.battery_percent -= rng.randrange(3)
         self.max_size_bytes = rng.choice([math.inf] * 5 + [150])
         self.refusal_code = rng.choice([None] * 8 + [coap.FORBIDDEN])
         if rng.random() < 0.15 and network.are_partners_connected:

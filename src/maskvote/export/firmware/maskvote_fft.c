@@ -4,17 +4,33 @@
 
 #define MAX_ODD_FACTOR 15
 
+/* Taylor's series. The library's sinf would add 4 kB for the reduction of large angles. */
+float maskvote_compute_sine(float angle)
+{
+    float sum = 0.0f;
+    for (int degree = 13; degree > 1; degree -= 2)
+        sum = (sum + 1.0f) * (-angle * angle / (float)(degree * (degree - 1)));
+    return angle + angle * sum;
+}
+
+/* Return exp(-i angle), for an `angle` of at most pi / 4. */
+static maskvote_complex compute_root(float angle)
+{
+    const float sine = maskvote_compute_sine(angle);
+    const maskvote_complex root = {sqrtf(1.0f - sine * sine), -sine};
+    return root;
+}
+
 void maskvote_build_roots(maskvote_clip *clip)
 {
     const float step = 2.0f * MASKVOTE_PI / (float)clip->frame_length;
     for (uint32_t index = 0; index <= clip->frame_length / 8; index++) {
-        clip->cosines[index] = cosf(step * (float)index);
-        clip->cosines[clip->frame_length / 4 - index] = sinf(step * (float)index);
+        const maskvote_complex root = compute_root(step * (float)index);
+        clip->cosines[index] = root.real;
+        clip->cosines[clip->frame_length / 4 - index] = -root.imaginary;
     }
-    for (int index = 0; index < MASKVOTE_BLOCK_FRAME_COUNT; index++) {
-        clip->fine_roots[index].real = cosf(step * (float)index / MASKVOTE_BLOCK_FRAME_COUNT);
-        clip->fine_roots[index].imaginary = -sinf(step * (float)index / MASKVOTE_BLOCK_FRAME_COUNT);
-    }
+    for (int index = 0; index < MASKVOTE_BLOCK_FRAME_COUNT; index++)
+        clip->fine_roots[index] = compute_root(step * (float)index / MASKVOTE_BLOCK_FRAME_COUNT);
 }
 
 float maskvote_get_cosine(const maskvote_clip *clip, uint32_t index)

@@ -164,7 +164,7 @@ static float compute_taper(uint32_t index, uint32_t count)
 {
     const float center = (float)(2 * index < count ? index : count - 1 - index) + 0.5f;
     const float position = center * MASKVOTE_TAPER_DIVISOR / (float)count;
-    const float sine = position < 1.0f ? sinf(MASKVOTE_PI / 2.0f * position) : 1.0f;
+    const float sine = position < 1.0f ? maskvote_compute_sine(MASKVOTE_PI / 2.0f * position) : 1.0f;
     return sine * sine;
 }
 

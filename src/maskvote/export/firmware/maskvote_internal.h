@@ -35,6 +35,8 @@ static inline float compute_mean(const float *values, uint32_t count)
 
 /* maskvote_fft.c. A `length` divides MASKVOTE_BLOCK_FRAME_COUNT * frame_length, and is a multiple of 2. */
 void maskvote_build_roots(maskvote_clip *clip);
+/* `angle` is from 0 to pi / 2. */
+float maskvote_compute_sine(float angle);
 /* Return cos(2 pi index / frame_length). */
 float maskvote_get_cosine(const maskvote_clip *clip, uint32_t index);
 /* Replace real `values` by their spectrum, and back. Bins 0 and length / 2 are real, and share the first pair. */

@@ -89,6 +89,7 @@ static bool apply_updates(maskvote_sensor *sensor, uint32_t slot, const maskvote
     const maskvote_span *sections = sensor->workspace.radio.client.reply.sections;
     maskvote_models *models = &sensor->models;
     maskvote_confirm_unanswered(&sensor->unanswered);
+    maskvote_confirm_device_status(&sensor->device, &sensor->timing);
     maskvote_update_result result = maskvote_apply_model_sections(models, sections, &sensor->workspace.radio.update);
     if (result == MASKVOTE_UPDATE_ACCEPTED)
         result = maskvote_apply_review_sections(models, sections, &sensor->workspace.radio.update);

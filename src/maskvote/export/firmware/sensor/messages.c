@@ -50,6 +50,14 @@ size_t maskvote_get_request_size(const maskvote_fetch_request *request)
     return counter.size_bytes;
 }
 
+bool maskvote_attach_section(maskvote_fetch_request *request, size_t kind, maskvote_span section, size_t max_size_bytes)
+{
+    request->sections[kind] = section;
+    if (maskvote_get_request_size(request) > max_size_bytes)
+        request->sections[kind] = MASKVOTE_SPAN(NULL, 0);
+    return request->sections[kind].data;
+}
+
 bool maskvote_parse_sections(maskvote_span data, maskvote_span sections[MASKVOTE_SECTION_KIND_COUNT])
 {
     maskvote_reader reader = MASKVOTE_READER(data);

@@ -21,6 +21,7 @@ enum {
     MASKVOTE_REQUEST_TOKEN = 1,
     MASKVOTE_REQUEST_REVIEW_INPUTS = 2,
     MASKVOTE_REQUEST_REPLY_LIMIT = 3,
+    MASKVOTE_REQUEST_DEVICE = 4,
     MASKVOTE_REQUEST_UNANSWERED = 7,
     MASKVOTE_REQUEST_KIND_COUNT
 };
@@ -75,6 +76,9 @@ typedef struct {
 
 void maskvote_write_fetch_request(maskvote_writer *writer, const maskvote_fetch_request *request);
 size_t maskvote_get_request_size(const maskvote_fetch_request *request);
+/* Return false, and leave `request` without a section of that `kind`, unless it fits. */
+bool maskvote_attach_section(maskvote_fetch_request *request, size_t kind, maskvote_span section,
+                             size_t max_size_bytes);
 
 /* Each returns false if `data` is malformed. The resulting spans refer to `data`. */
 bool maskvote_parse_sections(maskvote_span data, maskvote_span sections[MASKVOTE_SECTION_KIND_COUNT]);

@@ -8,8 +8,10 @@ static void extend_request(void *context, maskvote_fetch_request *request, size_
     const uint32_t slot = sensor->workspace.radio.client.session->gateway->slot;
     sensor->gateways[slot].sent_report =
         maskvote_add_report(&sensor->reporter, slot, request, sensor->workspace.radio.report, max_size_bytes);
-    if (!(request->flags & MASKVOTE_FLAG_QUERY))
-        maskvote_attach_unanswered(&sensor->unanswered, request, max_size_bytes);
+    if (request->flags & MASKVOTE_FLAG_QUERY)
+        return;
+    maskvote_attach_unanswered(&sensor->unanswered, request, max_size_bytes);
+    maskvote_attach_device_status(&sensor->device, &sensor->timing, request, max_size_bytes);
 }
 
 maskvote_link_result maskvote_run_fetch(maskvote_sensor *sensor, uint32_t slot, const maskvote_fetch_request *request,

@@ -18,7 +18,8 @@ typedef struct {
     maskvote_receipt entries[MASKVOTE_MAX_GATEWAY_COUNT];
 } maskvote_receipts;
 
-/* Run a fetch or query that carries the due report. A fetch also carries the unanswered airtime. */
+/* Run a fetch or query that carries the due report. A fetch also carries the unanswered airtime and the device's
+ * status. */
 maskvote_link_result maskvote_run_fetch(maskvote_sensor *sensor, uint32_t slot, const maskvote_fetch_request *request,
                                         maskvote_operation operation);
 

@@ -39,11 +39,20 @@ uint32_t maskvote_get_min_block_count(uint32_t block_size_bytes)
     return block_count + spare_count;
 }
 
+static bool is_version_valid(const char *version)
+{
+    size_t length = 0;
+    while (length < MASKVOTE_MAX_VERSION_LENGTH && version[length] >= ' ' && version[length] <= '~')
+        length++;
+    return !version[length];
+}
+
 static bool is_board_valid(const maskvote_board *board)
 {
     const uint32_t program_bytes = board->flash_program_size_bytes;
     return board->send_datagram && board->receive_datagram && board->read_flash && board->program_flash &&
            board->erase_flash && board->read_counter_ms && board->fill_random && board->read_audio && program_bytes &&
+           (!board->software_version || is_version_valid(board->software_version)) &&
            MASKVOTE_CACHE_SIZE_BYTES % program_bytes == 0 &&
            board->flash_block_count >= maskvote_get_min_block_count(board->flash_block_size_bytes) &&
            (uint64_t)board->flash_block_count * board->flash_block_size_bytes <= INT32_MAX;

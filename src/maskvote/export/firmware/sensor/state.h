@@ -4,6 +4,7 @@
 
 #include "budget.h"
 #include "clip_store.h"
+#include "device_status.h"
 #include "models.h"
 #include "reporter.h"
 #include "unanswered_airtime.h"
@@ -55,6 +56,7 @@ typedef struct {
     maskvote_session sessions[MASKVOTE_MAX_GATEWAY_COUNT];
     maskvote_budget budget;
     maskvote_unanswered_airtime unanswered;
+    maskvote_device_status device;
     maskvote_storage storage;
     maskvote_clip_store clips;
     maskvote_journal journal;

@@ -40,7 +40,6 @@ void maskvote_add_unanswered(maskvote_unanswered_airtime *airtime, uint32_t size
 void maskvote_attach_unanswered(maskvote_unanswered_airtime *airtime, maskvote_fetch_request *request,
                                 size_t max_size_bytes)
 {
-    maskvote_span *section = &request->sections[MASKVOTE_REQUEST_UNANSWERED];
     maskvote_writer writer = MASKVOTE_WRITER(airtime->section, sizeof airtime->section);
     uint32_t total_bytes = 0, age_sum = 0;
     expire_minutes(airtime);
@@ -50,10 +49,8 @@ void maskvote_attach_unanswered(maskvote_unanswered_airtime *airtime, maskvote_f
     }
     maskvote_write_integer(&writer, 256u * airtime->record.serial + age_sum / MASKVOTE_MAX(total_bytes, 1), 2);
     maskvote_write_varint(&writer, MASKVOTE_MIN(total_bytes, MAX_TOTAL_BYTES));
-    *section = MASKVOTE_WRITTEN(writer);
-    airtime->is_attached = total_bytes && maskvote_get_request_size(request) <= max_size_bytes;
-    if (!airtime->is_attached)
-        *section = MASKVOTE_SPAN(NULL, 0);
+    airtime->is_attached = total_bytes && maskvote_attach_section(request, MASKVOTE_REQUEST_UNANSWERED,
+                                                                  MASKVOTE_WRITTEN(writer), max_size_bytes);
 }
 
 void maskvote_confirm_unanswered(maskvote_unanswered_airtime *airtime)

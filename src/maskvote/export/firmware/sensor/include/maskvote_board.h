@@ -12,6 +12,7 @@
 #endif
 
 #define MASKVOTE_MAX_GATEWAY_COUNT 2
+#define MASKVOTE_MAX_VERSION_LENGTH 16
 
 typedef struct {
     uint32_t index;             /* in the cluster */
@@ -58,6 +59,10 @@ typedef struct {
 
     /* For logs; may be NULL. docs/reference/firmware.md lists the events. */
     void (*record_event)(void *context, const char *name, uint32_t first_value, uint32_t second_value);
+
+    /* For `maskvote sensors list`; each may be NULL. A level above 100 means that it is unknown. */
+    uint8_t (*read_battery_percent)(void *context);
+    const char *software_version; /* at most MASKVOTE_MAX_VERSION_LENGTH printable ASCII characters */
 } maskvote_board;
 
 #endif
