@@ -35,6 +35,7 @@ INPUT_COUNTS = {
     "fetch_reply": 200_000,
     "signed_section": 1200,
     "receipt": 5000,
+    "wake": 600,
     "broadcast": 1500,
 }
 UNSIGNED_SECTIONS = {
@@ -95,6 +96,20 @@ def encode_broadcast(data, fragment_bytes):
     return b"".join(bytes([len(part)]) + part for part in parts)
 
 
+def list_wake_replies():
+    ledger_sections = {
+        Section.CLOCK: messages.encode_clock_reading(messages.ClockReading(b"boot", 2**32 - 1)),
+        Section.USAGE: messages.encode_usage(40_000),
+        Section.OMITTED: b"\x01",
+    }
+    replies = [
+        coap.Message(coap.CONTENT, {}, encode_reply(ledger_sections)),
+        coap.Message(coap.CONTENT, {}, encode_reply(UNSIGNED_SECTIONS)),
+        coap.Message(coap.FORBIDDEN, {}, messages.encode_sections(UNSIGNED_SECTIONS)),
+    ]
+    return list(map(coap.encode_message, replies))
+
+
 @cache
 def create_examples():
     """Return a sensor, and each target's valid inputs with whether that sensor stores them."""
@@ -128,6 +143,7 @@ def create_examples():
             encode_broadcast(bytes(range(130)), 1): False,
             encode_broadcast(b"\x12no", 2): False,
         },
+        "wake": dict.fromkeys(list_wake_replies(), True),
         "receipt": {messages.encode_sections(UNSIGNED_SECTIONS): True},
     }
 

@@ -40,6 +40,12 @@ def test_image_of_another_model_is_refused():
     assert sensor.start() is Status.WRONG_MODEL
 
 
+@pytest.mark.parametrize("version", [b"seventeen letters", b"1.0\n", "1.0\u00df".encode()])
+def test_invalid_software_version_is_refused(version):
+    (sensor := Layers(create_network())).board.software_version = version
+    assert sensor.start() is Status.INVALID_BOARD
+
+
 @pytest.mark.parametrize(
     "geometry", [(8, 4096, 16), (999, 256, 16), (99, 4000, 16), (99, 4096, 3), (99, 4096, 0)]
 )

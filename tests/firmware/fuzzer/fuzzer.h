@@ -3,6 +3,13 @@
 
 #include "maskvote_sensor.h"
 
+#define BLOCK_SIZE_BYTES 4096
+
+typedef struct {
+    uint8_t data[64 * BLOCK_SIZE_BYTES];
+    size_t size_bytes;
+} buffer;
+
 /* Return true if `input` is well-formed and needs no signature, so that it may change the stored state. */
 typedef bool fuzz_function(maskvote_sensor *sensor, maskvote_span input);
 
@@ -18,6 +25,7 @@ size_t receive_fuzzed_datagram(void *context, const maskvote_gateway *gateway, u
                                uint32_t timeout_ms);
 
 extern uint64_t counter_ms;
+extern buffer image;
 
 uint32_t draw_below(size_t limit);
 

@@ -7,17 +7,11 @@
 #include "fuzzer.h"
 #include "startup.h"
 
-#define BLOCK_SIZE_BYTES 4096
-#define MAX_FILE_BYTES (64 * BLOCK_SIZE_BYTES)
 #define MAX_INPUT_BYTES MASKVOTE_MAX_REPLY_BYTES
 
-typedef struct {
-    uint8_t data[MAX_FILE_BYTES];
-    size_t size_bytes;
-} buffer;
-
 uint64_t counter_ms;
-static buffer image, flash, initial_flash, valid_flash, example, input;
+buffer image;
+static buffer flash, initial_flash, valid_flash, example, input;
 static bool is_flash_written;
 static uint64_t random_key, random_position;
 

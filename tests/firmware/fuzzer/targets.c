@@ -19,11 +19,20 @@ static size_t protect_reply(maskvote_session session, maskvote_span plaintext, u
     return writer.has_failed ? 0 : writer.size_bytes;
 }
 
+static maskvote_span wake_reply; /* the plaintext with which both gateways answer each request of a wake */
+
 size_t receive_fuzzed_datagram(void *context, const maskvote_gateway *gateway, uint8_t *data, size_t capacity_bytes,
                                uint32_t timeout_ms)
 {
+    const maskvote_session *session = &((maskvote_sensor *)context)->sessions[gateway->slot];
     counter_ms += timeout_ms;
-    return 0;
+    if (session->is_open)
+        return protect_reply(*session, wake_reply, data, capacity_bytes);
+    maskvote_writer writer = MASKVOTE_WRITER(data, capacity_bytes);
+    maskvote_write_integer(&writer, 0x50450000u | session->message_id, 4);
+    maskvote_write_integer(&writer, MASKVOTE_COAP_PAYLOAD_MARKER, 1);
+    maskvote_write_bytes(&writer, CHALLENGE);
+    return writer.size_bytes;
 }
 
 /* Send the next request of a fetch or a vote. The session and the transfers keep their state between inputs. */
@@ -110,6 +119,28 @@ static bool fuzz_receipt(maskvote_sensor *sensor, maskvote_span input)
            (!sections[MASKVOTE_SECTION_RECEIPT].data && sections[MASKVOTE_SECTION_TOKEN].size_bytes == 4);
 }
 
+/* A whole start and wake, which also parse the clock and the usage. They store the airtime and the next wake, but an
+ * unsigned reply must change no model, label or batch, and must end the wake within the budget. */
+static bool fuzz_wake(maskvote_sensor *sensor, maskvote_span input)
+{
+    static maskvote_sensor before;
+    wake_reply = input;
+    counter_ms = 0;
+    maskvote_status status = maskvote_start_sensor(sensor, sensor->board, image.data, image.size_bytes);
+    before = *sensor;
+    status |= maskvote_run_wake(sensor);
+    const uint32_t sleep_ms = maskvote_get_sleep_ms(sensor);
+    assert(status == MASKVOTE_OK && sleep_ms && sleep_ms <= 2 * 86400000);
+    assert(maskvote_get_used_bytes(&sensor->budget, 0) <= sensor->budget.capacity_bytes);
+    status = maskvote_start_sensor(sensor, sensor->board, image.data, image.size_bytes);
+    assert(status == MASKVOTE_OK && sensor->models.version.number == before.models.version.number &&
+           sensor->models.release_number == before.models.release_number &&
+           !memcmp(&sensor->models.key_set, &before.models.key_set, sizeof before.models.key_set) &&
+           !memcmp(sensor->clips.entries, before.clips.entries, sizeof before.clips.entries) &&
+           sensor->journal.header.labels.cursor == before.journal.header.labels.cursor);
+    return true;
+}
+
 static maskvote_reader broadcast_frames;
 static uint64_t broadcast_time_ms;
 
@@ -161,5 +192,6 @@ const fuzz_target fuzz_targets[] = {
     {"fetch_reply", fuzz_fetch_reply},
     {"signed_section", fuzz_signed_section},
     {"receipt", fuzz_receipt},
+    {"wake", fuzz_wake},
     {NULL, NULL},
 };

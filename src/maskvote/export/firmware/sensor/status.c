@@ -22,7 +22,7 @@ const char *maskvote_describe_status(maskvote_status status)
     case MASKVOTE_WRONG_MODEL:
         return "the library was exported from another cluster's model than the image's";
     case MASKVOTE_INVALID_BOARD:
-        return "a required function of the board is NULL, or its flash geometry is invalid or too small";
+        return "a required function of the board is NULL, or its software_version or flash geometry is invalid";
     case MASKVOTE_FOREIGN_STATE:
         return "the flash has the state of another sensor, cluster, geometry or MASKVOTE_CLIP_PAGE_COUNT";
     case MASKVOTE_FLASH_FAILED:
