@@ -20,7 +20,8 @@ class DeviceStatus:
     def extend_request(self, request: FetchRequest, max_size_bytes: int) -> FetchRequest:
         section, (sent, sent_s), self._attached = self.read_section(), self._sent or (b"", 0.0), b""
         if not section or (
-            section[1:] == sent[1:]
+            sent
+            and section[1:] == sent[1:]
             and abs(section[0] - sent[0]) < MIN_BATTERY_CHANGE_PERCENT
             and self._clock.get_time_s() - sent_s < REFRESH_INTERVAL_S
         ):
