@@ -70,5 +70,5 @@ Only new trusted clips help, and not against a trigger that is silent during the
 
 ## Rarely online districts
 
-The rule removes 97% of these attackers' weight, yet the material's recall falls from 80 to 70.5 (seeds 1 to 3). A filter that knows the attackers reaches only 72.5, so the loss is that of their honest votes.
+The rule removes 97% of these attackers' weight, yet the material's recall falls from 80 to 70.5 (seeds 1 to 3). A filter that knows the attackers reaches only 72.5, so we took the loss for that of their honest votes. [That was wrong](bugs/rarely-online-attackers.md).
 Counting rejected voters as absent in the district's weight gained nothing, also with a factor of up to 5. The trusted clips' own vote, at a tenth of the weight, gave 72.9.

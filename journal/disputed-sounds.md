@@ -23,6 +23,8 @@ The second history's requirement must come from P5 or the target accuracy, and n
 | All labelled | 84 | 90 | Open |
 
 On seed 1 the hidden material gives 31 and 62. The product does not learn it there even without attackers, so hiding it costs nothing.
+Seeds 3021 to 3023 are like that too: a rate suits both histories, and the release has one. So the limit binds where the attack-free run learns the material well.
+Both backdoors that raise false alarms have no such rate on any of those seeds.
 
 **Failed.** Our first construction with imported labels gave the deniers no real leak. Its attack-free run then had half of the leak holders, and alarmed on only 16% of the sound, against 60% with all of them.
 

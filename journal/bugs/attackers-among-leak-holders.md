@@ -27,5 +27,8 @@ With an outage as well, an independent test measured a fall from 87.2 to 79.3 in
 
 **Still open.** With 100 trusted clips, `label_flip` by every leak holder costs 8 points before and after; the result is 3 above version 0. No honest sensor is left that has heard a leak.
 
+With 40 trusted clips, `hide_leaks` by every leak holder costs the last version 0.1, 4.1 and 3.1 points at the trusted clips' threshold (seeds 1 to 3), and each ends above version 0.
+A quarter of version 0 in the mask makes that 1.1, 1.7 and 2.5, but about half of the gain is a lower attack-free accuracy. The mean or the maximum of the two models' scores lowers that by 1 to 5 points.
+
 **Tests.** `test_attackers_among_the_leak_holders_of_a_sampled_fleet_cost_at_most_3_points`, `test_colluders_cannot_widen_the_scale_of_a_small_stratum_to_include_them`,
 `test_attacker_vote_share_is_the_largest_share_that_a_tenth_of_the_fleet_can_hold`.
