@@ -164,6 +164,9 @@ def generate_resets():
     for days, hours in ((1, 6), (1, 12), (1, 16), (2, 48), (3, 72), (4, 96)):
         error = lambda hour, days=days, hours=hours: -240 - hour // (24 * days) * hours  # noqa: E731
         yield Scenario("loses_time_repeatedly", "QQQQQQQQLLLQQQ", error, file_name=TIME_NAME)
+    for hours in (20, 24):
+        error = lambda hour, hours=hours: hour // 24 * (1 / 60 - hours) - 240  # noqa: E731
+        yield Scenario("stalled_clock", "QQQQQQQLLLQQQQ", error, **scan_each_clip(2, 3))
     for days, day in ((0, 3), *product((-30, 30), (3, 6))):
         errors = (lambda hour: -(hour // 24) * (24 - 1 / 15)), step_at(24 * day, 24 * days)
         yield Scenario("sensor_clock_is_stopped", "QQQQQQLLLLQQQQ", *errors)
@@ -173,6 +176,9 @@ def generate_separate_clocks():
     for days, first_wake_day in product((-30, -6, 2, 6), (0, 5)):
         options = {"days_without_wake": range(first_wake_day), "is_silent": False, "start_hour": 146}
         yield Scenario("constant_recorder_error", "QQQQQQLLLL", RIGHT, keep_error(24 * days), **options)
+    for days, nights in ((30, "QQ    "), (-5, "QQQQQQ")):
+        options = {"wakes": (126, 127, 128), "is_silent": " " in nights}
+        yield Scenario("wrong_before_the_first_contact", nights, keep_error(24 * days), **options)
     for days, nights in product((-5, 5, 30), ("Q" * 9 + "L" * 8, "QQ" + "L" * 6 + "Q" * 9)):
         yield Scenario("corrected_recorder", nights, RIGHT, step_at(24, 24 * days + ODD_HOURS, 312))
     yield Scenario("one_misdated_night", "QQLLLQQQ", RIGHT, step_at(48, 72, 72))
