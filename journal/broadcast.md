@@ -31,8 +31,20 @@ Only the chosen design was built. The others' figures are calculated.
 
 ## Authentication
 
-A group key is on every tampered sensor. Hashes of the fragments in the announcement would filter forged ones, but cannot precede the release, and a device that
-its neighbors hear can jam a window anyway. So an allowance bounds the cost, and unicast repairs.
+At first only an allowance bounded the cost of forged frames, and unicast repaired. But one forged fragment per window then forces 25,000 downloads, which take 81 h.
+
+| Option | Result |
+|---|---|
+| A group key | It is on every tampered sensor |
+| Hashes in the first announcement | They cannot precede the release |
+| A signature per fragment, or a signed list in each beacon | Calculated: 26% more listening for everyone, or beacons of over 200 bytes, which 64-byte frames cannot carry |
+| A keyed tag per transmitted fragment, in the poll after the release | Later windows have new fragments, so they would have to repeat a few rows; twice the bytes |
+| **A keyed linear check per data row, in that poll** | Chosen: 22 bytes at 255-byte frames, and nothing for a sensor that the first windows reach. A forgery passes with probability 2⁻¹⁶, and then only fails the certificate |
+
+No check covers a beacon's times, so a sensor stops using beacons once one has misled it. Doing so always would add the guard time, 0.5 s or more, to every rollback.
+Doing so after any incomplete window used up the allowance on objects that span several windows.
+
+The plan reserved unicast repairs for 1% of the sensors. None of 28,500 needed one at 10% loss and 40% missed windows, so it now reserves 0.2%, which pays for the checks.
 
 ## Failures
 

@@ -96,16 +96,18 @@ def test_the_listener_stores_an_announced_release(datagram_bytes, loss_rate, del
 
 
 @pytest.mark.parametrize("attack", ATTACKS)
-def test_injected_frames_end_in_a_download(attack):
-    network = (sensor := ListeningLayers()).network
-    network.alter_frame = ATTACKS[attack]
+@pytest.mark.parametrize("datagram_bytes", [64, 255])
+def test_only_jamming_ends_in_a_download(attack, datagram_bytes):
+    network = (sensor := ListeningLayers(datagram_bytes)).network
+    network.alter_frame = lambda data: ATTACKS[attack](data) * (network.random.random() >= 0.1)
     network.end_schedule()
     network.publish_release()
     sensor.fetch_announcement()
     flash = bytes(sensor.flash.data)
     charged_s, falls_back = sensor.run_windows()
-    assert falls_back and sensor.flash.data == flash
-    assert 0 < sensor.receiver.sum_listening_s() <= charged_s < 5
+    assert falls_back == (sensor.flash.data == flash) == (attack == "jamming")
+    assert sensor.get_release_number() == (not falls_back)
+    assert 0 < sensor.receiver.sum_listening_s() <= charged_s < (5 if falls_back else 12)
     sensor.start()
     sensor.call("probe_load_listener")
-    assert not sensor.call("probe_prefers_broadcast")
+    assert sensor.call("probe_prefers_broadcast") == (not falls_back)

@@ -11,6 +11,7 @@ from maskvote.errors import InputError
 from maskvote.protocol import broadcasts
 from maskvote.protocol.broadcast_address import parse_broadcast_address
 from maskvote.protocol.erasure_code import FragmentSet, compute_layout, encode_fragments, select_layout
+from maskvote.protocol.fragment_checks import compute_checks
 
 LARGEST_OBJECT_BYTES = 65536 * 3 // 8 + 4096  # three bits for each weight that the mask codec takes
 CONTENT = broadcasts.BroadcastObject(b"\1\2\3\4", 2, 95, compute_layout(1650, 236))
@@ -60,6 +61,23 @@ def test_any_sufficient_fragments_give_the_object(size_bytes, datagram_bytes, se
             received.add_fragment(index, bytes(layout.fragment_size_bytes))
     assert received.missing_count == 0
     assert received.decode_object() == data
+
+
+@settings(max_examples=25, deadline=None, derandomize=True)
+@given(st.integers(1, 8000), st.sampled_from([53, 244, 1013]), st.integers(0, 99))
+def test_announced_checks_accept_every_fragment_and_no_altered_one(size_bytes, fragment_bytes, seed):
+    rng = random.Random(seed)
+    data, layout = rng.randbytes(size_bytes), select_layout(size_bytes, fragment_bytes)
+    announcement = broadcasts.Announcement(5, 60, 3, True, compute_checks(data, layout, rng.randbytes(3)), 4)
+    encoded, fragments = broadcasts.encode_announcement(announcement), encode_fragments(data, layout)
+    assert broadcasts.decode_announcement(encoded) == announcement
+    with pytest.raises(ValueError):
+        broadcasts.decode_announcement(encoded[:-1])
+    is_valid = announcement.checks.is_fragment_valid
+    assert all(map(is_valid, range(len(fragments)), fragments))
+    assert not is_valid(len(fragments), fragments[0]) and not is_valid(0, fragments[0] + b"\0")
+    altered = [fragment[:-1] + bytes([fragment[-1] ^ 1]) for fragment in fragments]
+    assert not any(map(is_valid, range(len(fragments)), altered))
 
 
 @pytest.mark.parametrize(("encoded", "frame"), FRAMES.items())

@@ -28,7 +28,17 @@ def inject_beacon(beacon):
     return lambda data: [encode_frame(beacon, 0), data]
 
 
+def inject_wrong_times(**times):
+    def alter_frame(data):
+        frame = decode_frame(data)
+        return [encode_frame(replace(frame, **times), 0), data] if isinstance(frame, Beacon) else [data]
+
+    return alter_frame
+
+
 ATTACKS = {
+    "wrong_delay": inject_wrong_times(delay_ticks=2000),
+    "short_duration": inject_wrong_times(duration_ticks=12),
     "forged_fragments": inject_fragment,
     "endless_object": inject_beacon(Beacon(0, 0, ENDLESS_OBJECT, 0, 65535)),
     "late_object": inject_beacon(Beacon(0, 0, ENDLESS_OBJECT, 8191, 1)),
@@ -180,15 +190,33 @@ def test_an_object_larger_than_a_window_is_combined_from_several():
 
 
 @pytest.mark.parametrize("attack", ATTACKS)
-def test_injected_frames_cost_a_bounded_time_and_no_wrong_model(attack):
+@pytest.mark.parametrize("is_announced", [False, True])
+def test_injected_frames_cost_a_bounded_time_and_no_download_or_wrong_model(attack, is_announced):
     network = BroadcastNetwork()
     network.alter_frame = ATTACKS[attack]
-    agent = start_rollback(network)
+    agent = network.start_listener() if is_announced else start_rollback(network)
     assert agent.release is None
-    network.clock.advance_time(13 * PERIOD_S)
+    if is_announced:
+        network.end_schedule()
+        network.publish_release()
+    network.clock.advance_time(network.version.max_sleep_s if is_announced else 13 * PERIOD_S)
     assert agent.release == network.release and len(network.events["release_accepted"]) == 1
-    assert agent.host.counters["broadcast_fallbacks"] == 1
-    assert agent.listener.receiver.sum_listening_s() < 3
+    assert agent.host.counters["broadcast_fallbacks"] == (attack == "jamming")
+    assert agent.host.counters["broadcasts_received"] == (attack != "jamming")
+    assert agent.listener.receiver.sum_listening_s() < (5 if is_announced else 3)
+
+
+@pytest.mark.parametrize("attack", sorted(ATTACKS.keys() - {"jamming"}))
+def test_injected_frames_do_not_spoil_the_only_window_before_the_deadline(attack):
+    network = BroadcastNetwork()
+    network.alter_frame = ATTACKS[attack]
+    network.end_schedule()
+    network.publish_release()
+    network.clock.advance_time(network.plan_cohort().plan.max_sleep_s - 3.2 * PERIOD_S)
+    agent = network.start_listener()
+    assert agent.listener.plan.window_count == 1
+    network.clock.advance_time(3 * PERIOD_S)
+    assert agent.host.counters["broadcasts_received"] == 1
 
 
 @pytest.mark.parametrize("budget_s", [6, 30])

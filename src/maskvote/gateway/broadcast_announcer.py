@@ -1,14 +1,24 @@
 """Decides which sensors get a release in broadcast windows, and which download it (broadcast.md)."""
 
+import hmac
 import math
 from collections import Counter
 from functools import partial
 
-from maskvote.gateway.broadcast_windows import Audience, BroadcastWindows
+from maskvote.gateway.broadcast_object import EncodedRelease, encode_release_object
+from maskvote.gateway.broadcast_windows import MAX_RELATIVE_DRIFT, Audience, BroadcastWindows
 from maskvote.gateway.vote_intake import VoteIntake
 from maskvote.gateway.wakes import WakePlan, WakePlanner
-from maskvote.protocol.broadcasts import TICKS_PER_SECOND, WINDOW_COUNT, Announcement, encode_announcement
+from maskvote.protocol.broadcasts import (
+    TICKS_PER_SECOND,
+    WINDOW_COUNT,
+    Announcement,
+    compute_beacon_timeout_s,
+    encode_announcement,
+)
+from maskvote.protocol.fragment_checks import KEY_SIZE_BYTES, FragmentChecks, compute_checks
 from maskvote.protocol.registry import ClusterParameters
+from maskvote.protocol.releases import CertifiedRelease
 from maskvote.protocol.sensor_messages import MAX_SLEEP_S, FetchRequest, Section
 from maskvote.training.plan_broadcast import ROLLOUT_WINDOW_COUNT, select_window_interval_s
 from maskvote.training.plan_radio import (
@@ -54,6 +64,7 @@ class BroadcastAnnouncer:
         self._sensor_counts: Counter[int] = Counter()  # by primary gateway; empty without an address
         self._interval_s, self._download_spacing_s = 1, 0.0
         self._request_times_s: dict[int, float] = {}  # of the last sensors that lacked the release
+        self._encoded: tuple[CertifiedRelease | None, EncodedRelease] | None = None
 
     @property
     def _windows(self) -> BroadcastWindows:
@@ -69,7 +80,7 @@ class BroadcastAnnouncer:
         wake_s = min(MAX_WAKE_DURATION_S, WAKE_DURATION_PERIODS * self._intake.parameters.round_period_s)
         if lacks_release and request.prefers_broadcast and self._has_demand(sensor_index):
             plan, count = plan_wake(False), self._count_timely_windows(wake_s)
-            if sections := self._announce_windows(request, plan, wake_s, count, replaces_download=True):
+            if sections := self._announce_windows(request, plan, wake_s, count, sensor_index):
                 return plan, sections
         plan = plan_wake(lacks_release)
         if lacks_release and not plan.includes_release:  # The download is deferred.
@@ -83,9 +94,12 @@ class BroadcastAnnouncer:
         plan: WakePlan,
         delay_s: float,
         count: int = WINDOW_COUNT,
-        replaces_download: bool = False,
+        checking_sensor: int | None = None,
     ) -> dict[Section, bytes]:
-        """Announce up to `count` windows between `delay_s` from now and the next fetch."""
+        """Announce up to `count` windows between `delay_s` from now and the next fetch.
+
+        With `checking_sensor`, they replace that sensor's download.
+        """
         windows, interval_s = self._windows, self._interval_s
         now_s, first_s = windows.get_time_s(), windows.find_window_s(delay_s, interval_s)
         lead_s = (
@@ -93,11 +107,27 @@ class BroadcastAnnouncer:
         )
         if (count := min(count, math.ceil(lead_s / interval_s))) < 1:
             return {}
-        audience = Audience(int(now_s), request.held_release, request.key_generation)
+        audience = Audience(int(now_s), request.held_release)
         windows.add_windows(first_s, interval_s, count, audience)
         self._intake.host.counters["broadcast_announcements"] += 1
-        announcement = Announcement(round(lead_s * TICKS_PER_SECOND), interval_s, count, replaces_download)
+        checks, listening_s = (None, 0) if checking_sensor is None else self._build_checks(checking_sensor)
+        lead_ticks = round(lead_s * TICKS_PER_SECOND)
+        announcement = Announcement(lead_ticks, interval_s, count, checks is not None, checks, listening_s)
         return {Section.BROADCAST: encode_announcement(announcement)}
+
+    def _build_checks(self, sensor_index: int) -> tuple[FragmentChecks, int]:
+        """Also return the longest time from the sensor's start of a window to the last fragment's end."""
+        intake, windows = self._intake, self._windows
+        if self._encoded is None or self._encoded[0] is not intake.release:
+            self._encoded = intake.release, encode_release_object(intake, self._interval_s)
+        content, data, fragment_count, spacing_s = self._encoded[1]
+        pair_key = intake.get_pair_key(sensor_index)
+        assert pair_key is not None
+        # A repeated reply has the same key, and therefore the same ETag.
+        key = hmac.digest(pair_key, b"maskvote checks 1" + content.object_id, "sha256")[:KEY_SIZE_BYTES]
+        guards_s = 2 * windows.config.broadcast_guard_s + MAX_RELATIVE_DRIFT * MAX_SLEEP_S
+        lead_s = guards_s + compute_beacon_timeout_s(intake.duty_cycle.radio.bits_per_second)
+        return compute_checks(data, content.layout, key), math.ceil(lead_s + fragment_count * spacing_s)
 
     def _has_demand(self, sensor_index: int) -> bool:
         """Record that the sensor lacks the release. Return whether enough did so within one interval."""
@@ -142,5 +172,6 @@ class BroadcastAnnouncer:
         self._parameters, self._interval_s = intake.parameters, get_window_interval_s(intake)
         self._download_spacing_s = compute_spacings(radio, _estimate_airtimes(intake)).download_s
         self._sensor_counts.clear()
+        self._encoded = None
         for district in intake.districts if self._windows.get_address(radio) else ():
             self._sensor_counts[district.primary] += len(district.roster)

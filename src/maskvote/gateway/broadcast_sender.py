@@ -8,19 +8,17 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from maskvote.gateway.broadcast_announcer import estimate_release_delay_s, get_window_interval_s
+from maskvote.gateway.broadcast_object import encode_release_object
 from maskvote.gateway.broadcast_windows import Audience
 from maskvote.gateway.duty_cycle import Priority
 from maskvote.gateway.vote_intake import VoteIntake
-from maskvote.protocol import broadcasts, updates
+from maskvote.protocol import broadcasts
 from maskvote.protocol.broadcasts import TICKS_PER_SECOND, Beacon, BroadcastObject, Fragment
 from maskvote.protocol.coap import DATAGRAM_OVERHEAD_BYTES
-from maskvote.protocol.erasure_code import ROW_COUNT, encode_fragments, select_layout
-from maskvote.protocol.sensor_messages import MAX_SLEEP_S, Section, encode_sections
+from maskvote.protocol.erasure_code import ROW_COUNT, encode_fragments
+from maskvote.protocol.sensor_messages import MAX_SLEEP_S
 from maskvote.runtime.host import Timer
-from maskvote.training.plan_broadcast import FRAGMENT_REDUNDANCY, compute_window_share
 
-MIN_DURATION_LIMIT_S = 1.0  # of a window's fragments, also with a short broadcast_interval_s
-SPARE_FRAGMENT_COUNT = 1  # per block and window, beyond FRAGMENT_REDUNDANCY
 # Each postponement lasts one more interval after this many, so a long wait costs a sensor few beacons.
 POSTPONEMENTS_PER_STEP, MAX_POSTPONEMENT_COUNT = 2, 16
 MAX_LATENESS_S = 1.0  # Nobody listens to a later frame, as after a pause of the process.
@@ -97,11 +95,10 @@ class WindowBuilder:
         intake, release = self._intake, self._intake.release
         if release is None or release.release.number <= audience.held_release or self._may_be_withdrawn():
             return None, []
-        bases = intake.get_levels(0), None
-        sections = {Section.RELEASE: updates.encode_release(release, intake.parameters.settings, bases)}
-        if audience.key_generation < release.key_set.generation:
-            sections[Section.KEY_SET] = updates.encode_key_set(release.key_set)
-        return self._encode_object(encode_sections(sections), Section.RELEASE, release.release.number)
+        content, data, count, _ = encode_release_object(intake, get_window_interval_s(intake))
+        indexes = [(self._next_index + i) % (ROW_COUNT * content.layout.block_count) for i in range(count)]
+        self._next_index, fragments = indexes[-1] + 1, encode_fragments(data, content.layout)
+        return content, [self._encode_frame(Fragment(content.object_id, i, fragments[i])) for i in indexes]
 
     def _may_be_withdrawn(self) -> bool:
         """Whether a download would be refused too: the partner may hold a rollback, or a key is replaced."""
@@ -109,24 +106,6 @@ class WindowBuilder:
         if intake.release is None or intake.release.key_set != intake.certified.key_set:
             return True
         return intake.is_stale and any(replicator.can_partner_be_ahead for replicator in replicators)
-
-    def _encode_object(self, data: bytes, kind: Section, number: int) -> tuple[BroadcastObject, list[bytes]]:
-        radio = self._intake.duty_cycle.radio
-        datagram_bytes = min(radio.max_datagram_bytes, self._windows.config.max_datagram_bytes)
-        layout = select_layout(len(data), datagram_bytes - broadcasts.FRAGMENT_OVERHEAD_BYTES)
-        content = BroadcastObject(broadcasts.compute_object_id(data), kind, number, layout)
-        frame_bytes = layout.fragment_size_bytes + broadcasts.FRAGMENT_OVERHEAD_BYTES
-        max_duration_s = max(
-            MIN_DURATION_LIMIT_S, compute_window_share(radio) * get_window_interval_s(self._intake)
-        )
-        count = min(
-            layout.block_count
-            * (math.ceil(FRAGMENT_REDUNDANCY * layout.source_count) + SPARE_FRAGMENT_COUNT),
-            math.ceil(max_duration_s / broadcasts.compute_spacing_s(frame_bytes, radio.bits_per_second)),
-        )
-        indexes = [(self._next_index + i) % (ROW_COUNT * layout.block_count) for i in range(count)]
-        self._next_index, fragments = indexes[-1] + 1, encode_fragments(data, layout)
-        return content, [self._encode_frame(Fragment(content.object_id, i, fragments[i])) for i in indexes]
 
     def _encode_frame(self, frame: Beacon | Fragment) -> bytes:
         self._message_id = self._message_id + 1 & 0xFFFF

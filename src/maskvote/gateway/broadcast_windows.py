@@ -19,18 +19,16 @@ _GOLDEN_RATIO = (1 + math.sqrt(5)) / 2  # Its multiples spread the windows of ne
 
 
 class Audience(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The sensors that wait for one window: the earliest announcement, and the lowest numbers they hold."""
+    """The sensors that wait for one window: the earliest announcement, and the lowest release held."""
 
     announced_s: int
     held_release: int
-    key_generation: int
     postponement_count: int = 0
 
     def merge_audience(self, other: "Audience") -> "Audience":
         return Audience(
             min(self.announced_s, other.announced_s),
             min(self.held_release, other.held_release),
-            min(self.key_generation, other.key_generation),
             min(self.postponement_count, other.postponement_count),
         )
 

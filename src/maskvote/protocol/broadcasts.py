@@ -7,6 +7,7 @@ import msgspec
 
 from maskvote.protocol import coap
 from maskvote.protocol.erasure_code import Layout, compute_layout
+from maskvote.protocol.fragment_checks import CHECK_SIZE_BYTES, KEY_SIZE_BYTES, FragmentChecks
 from maskvote.protocol.sensor_messages import MAX_SLEEP_S, SLEEP_TICKS_PER_SECOND
 from maskvote.protocol.varints import PayloadReader, encode_varints
 
@@ -23,12 +24,15 @@ class Announcement(msgspec.Struct, frozen=True, gc=False):
     same in a repeated reply, which therefore keeps its ETag.
 
     `replaces_download`: the gateway has omitted a release, so the sensor fetches early if the windows fail.
+    With `checks` it needs no beacon, and a window's fragments end within `listening_s`.
     """
 
     lead_ticks: int
     interval_s: int
     window_count: int
     replaces_download: bool
+    checks: FragmentChecks | None = None
+    listening_s: int = 0
 
 
 class BroadcastObject(msgspec.Struct, frozen=True, gc=False):
@@ -74,16 +78,27 @@ def compute_beacon_timeout_s(bits_per_second: float) -> float:
 
 def encode_announcement(announcement: Announcement) -> bytes:
     count_field = 2 * announcement.window_count + announcement.replaces_download
-    return encode_varints(announcement.lead_ticks, announcement.interval_s, count_field)
+    data = encode_varints(announcement.lead_ticks, announcement.interval_s, count_field)
+    if (checks := announcement.checks) is not None:
+        sizes = checks.layout.size_bytes, checks.layout.fragment_size_bytes
+        data += encode_varints(announcement.listening_s, *sizes) + checks.key + checks.values
+    return data
 
 
 def decode_announcement(data: bytes) -> Announcement:
     """Further bytes are ignored."""
-    lead_ticks, interval_s, count_field = map(PayloadReader(data).read_varint, (24, 32, 32))
+    reader = PayloadReader(data)
+    lead_ticks, interval_s, count_field = map(reader.read_varint, (24, 32, 32))
     window_count = count_field // 2
     if not (1 <= interval_s <= MAX_SLEEP_S and 1 <= window_count <= WINDOW_COUNT):
         raise ValueError(f"the announcement's {interval_s=} or {window_count=} is out of range")
-    return Announcement(lead_ticks, interval_s, window_count, bool(count_field % 2))
+    if reader.is_at_end or not count_field % 2:
+        return Announcement(lead_ticks, interval_s, window_count, bool(count_field % 2))
+    listening_s, size_bytes, fragment_bytes = map(reader.read_varint, (16, 24, 16))
+    layout, key = compute_layout(size_bytes, fragment_bytes), reader.read_bytes(KEY_SIZE_BYTES)
+    values = reader.read_bytes(CHECK_SIZE_BYTES * layout.block_count * layout.source_count)
+    checks = FragmentChecks(layout, key, values)
+    return Announcement(lead_ticks, interval_s, window_count, True, checks, listening_s)
 
 
 def encode_frame(frame: Beacon | Fragment, message_id: int) -> bytes:

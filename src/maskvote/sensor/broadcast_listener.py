@@ -1,6 +1,7 @@
 """Follows the broadcast windows that a gateway has announced, without I/O (docs/reference/broadcast.md).
 
-No frame is authenticated. The certificate protects the result, and an allowance bounds the time.
+Anyone can send a frame. The certificate protects the result, and an allowance bounds the time. Windows that
+replace a download have checks, with which the sensor ignores all beacons once one has led to nothing.
 """
 
 import math
@@ -10,7 +11,7 @@ from functools import partial
 from maskvote.model.settings import TrainingSettings
 from maskvote.protocol import broadcasts
 from maskvote.protocol.broadcasts import FRAGMENT_OVERHEAD_BYTES, WINDOW_COUNT, BroadcastObject
-from maskvote.protocol.erasure_code import FragmentSet
+from maskvote.protocol.erasure_code import FragmentSet, Layout
 from maskvote.protocol.sensor_messages import FetchReply, Section, decode_sections
 from maskvote.sensor.broadcast_plan import BroadcastPlan, load_plan, save_plan
 from maskvote.sensor.broadcast_window import Receiver, WindowReception
@@ -23,6 +24,8 @@ from maskvote.sensor.wake_timing import WakeTiming
 # An announcement's allowance pays for this many objects of one bit per weight and of these further bytes.
 ALLOWED_OBJECT_COUNT, OBJECT_OVERHEAD_BYTES = 3, 512
 MAX_SILENT_WINDOW_COUNT = 4
+CHECKED_ALLOWANCE_FACTOR = 3  # Without beacons, a sensor also listens to the guard time.
+FINAL_WINDOW_COUNT = 2  # In these, no time is left to find out whether the beacons are forged.
 MAX_LATENESS_S = 1.0  # A later sensor, as after a long wake, skips the window.
 BOOT_LEAD_S = 30.0  # A device that powers off starts this long before a window.
 
@@ -61,7 +64,7 @@ class BroadcastListener:
         if self.plan and all(gateway.index != self.plan.gateway_index for gateway in config.gateways):
             self.plan = None
         self._reception: WindowReception | None = None
-        self._partial_object: tuple[BroadcastObject, FragmentSet] | None = None
+        self._partial_object: tuple[BroadcastObject | None, FragmentSet] | None = None
 
     @property
     def fallback_gateway(self) -> int | None:
@@ -120,6 +123,9 @@ class BroadcastListener:
             announcement.replaces_download and was_asked,
             self._compute_allowance_s(),
         )
+        checks = announcement.checks
+        if was_asked and checks and announcement.listening_s and self._can_receive(checks.layout):
+            plan.checks, plan.listening_s = checks, announcement.listening_s
         self._set_plan(plan)
 
     def start_window(self, on_done: WindowCallback) -> None:
@@ -128,6 +134,8 @@ class BroadcastListener:
         assert plan is not None and self.receiver is not None
         if host.duration_clock.get_time_s() > plan.window_s + MAX_LATENESS_S:
             return self.skip_window(on_done)
+        if plan.window_count <= FINAL_WINDOW_COUNT:
+            self._ignore_beacons(plan)
         reservation = self._budget.reserve_listening(
             plan.gateway_index, int(plan.allowance_s * bytes_per_second)
         )
@@ -140,9 +148,14 @@ class BroadcastListener:
             reservation.size_bytes / bytes_per_second,
             self._select_fragments,
             partial(self._end_window, plan, reservation, on_done),
+            plan.checks,
         )
+        start: Callable[[], None] = reception.start
+        if plan.checks is not None and plan.ignores_beacons:
+            fragments = self._find_fragment_set(plan.checks.layout, None)
+            start = partial(reception.start_without_beacon, fragments, plan.listening_s)
         self.save_rows()
-        host.call_after_sync(lambda: reception.start() if self._reception is reception else None)
+        host.call_after_sync(lambda: start() if self._reception is reception else None)
 
     def skip_window(self, on_done: WindowCallback) -> None:
         assert self.plan is not None
@@ -177,11 +190,26 @@ class BroadcastListener:
     def _select_fragments(self, content: BroadcastObject) -> FragmentSet | None:
         if content.kind != Section.RELEASE or content.number <= self._models.verified_release_number:
             return None
-        if content.layout.fragment_size_bytes + FRAGMENT_OVERHEAD_BYTES > self._config.max_datagram_bytes:
+        if not self._can_receive(content.layout):
             return None
+        checks = self.plan.checks if self.plan else None
+        is_checked = checks is not None and checks.layout == content.layout
+        return self._find_fragment_set(content.layout, None if is_checked else content)
+
+    def _find_fragment_set(self, layout: Layout, content: BroadcastObject | None) -> FragmentSet:
+        """A `content` of None is the object of the plan's checks."""
         if self._partial_object is None or self._partial_object[0] != content:
-            self._partial_object = content, FragmentSet(content.layout)
+            self._partial_object = content, FragmentSet(layout)
         return self._partial_object[1]
+
+    def _can_receive(self, layout: Layout) -> bool:
+        return layout.fragment_size_bytes + FRAGMENT_OVERHEAD_BYTES <= self._config.max_datagram_bytes
+
+    def _ignore_beacons(self, plan: BroadcastPlan) -> None:
+        """A forged beacon may have used up the allowance, so it is renewed, once."""
+        if plan.checks is not None and not plan.ignores_beacons:
+            plan.ignores_beacons = True
+            plan.allowance_s = CHECKED_ALLOWANCE_FACTOR * self._compute_allowance_s()
 
     def _end_window(self, plan: BroadcastPlan, reservation: Reservation, on_done: WindowCallback) -> None:
         reception, self._reception, bits_per_second = self._reception, None, self._config.bits_per_second
@@ -189,14 +217,19 @@ class BroadcastListener:
         self._budget.settle_listening(reservation, math.ceil(reception.listening_s * bits_per_second / 8))
         plan.allowance_s -= reception.listening_s
         beacon, fragments = reception.beacon, reception.fragments
-        plan.silent_count = plan.silent_count + 1 if beacon is None else 0
+        plan.silent_count = 0 if beacon or reception.has_checked_fragment else plan.silent_count + 1
         is_received = fragments is not None and not fragments.missing_count and self._apply_object(fragments)
         plan.replaces_download &= not is_received
-        if beacon is not None and (fragments is None or is_received):
+        if is_received and plan.checks is not None:
+            plan.checks, plan.window_count = None, 0
+        min_allowance_s = broadcasts.compute_beacon_timeout_s(bits_per_second)
+        if beacon is not None and plan.checks is not None:
+            if not reception.has_checked_fragment or plan.allowance_s < min_allowance_s:
+                self._ignore_beacons(plan)
+        elif beacon is not None and (fragments is None or is_received):
             plan.window_s += beacon.postponement_s - plan.interval_s
             plan.window_count = WINDOW_COUNT if beacon.postponement_s and not plan.replaces_download else 0
-        is_exhausted = plan.allowance_s < broadcasts.compute_beacon_timeout_s(bits_per_second)
-        if is_exhausted or plan.silent_count >= MAX_SILENT_WINDOW_COUNT:
+        if plan.allowance_s < min_allowance_s or plan.silent_count >= MAX_SILENT_WINDOW_COUNT:
             plan.window_count = 0
         self._finish_window(plan)
         on_done(is_received)

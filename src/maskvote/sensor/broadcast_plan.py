@@ -3,6 +3,7 @@
 import msgspec
 from msgspec.structs import replace
 
+from maskvote.protocol.fragment_checks import FragmentChecks
 from maskvote.sensor.state import SensorStore
 
 BROADCAST_TABLE = "broadcast"
@@ -12,6 +13,7 @@ class BroadcastPlan(msgspec.Struct, array_like=True, gc=False):
     """`window_s`, the next window, and `wake_s`, the next fetch, are on the host's `duration_clock`.
 
     `allowance_s` is the remaining time for listening. `silent_count` consecutive windows had no beacon.
+    `checks` and `listening_s` are those of the announcement.
     """
 
     gateway_index: int
@@ -21,7 +23,10 @@ class BroadcastPlan(msgspec.Struct, array_like=True, gc=False):
     window_count: int
     replaces_download: bool
     allowance_s: float
+    checks: FragmentChecks | None = None
+    listening_s: int = 0
     silent_count: int = 0
+    ignores_beacons: bool = False
 
 
 def load_plan(store: SensorStore) -> BroadcastPlan | None:

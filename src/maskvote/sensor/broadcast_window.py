@@ -4,9 +4,10 @@ from collections.abc import Callable
 from typing import Protocol
 
 from maskvote.protocol import broadcasts
-from maskvote.protocol.broadcasts import TICKS_PER_SECOND, Beacon, BroadcastObject
+from maskvote.protocol.broadcasts import TICKS_PER_SECOND, Beacon, BroadcastObject, Fragment
 from maskvote.protocol.coap import LISTENING_BYTES
 from maskvote.protocol.erasure_code import FragmentSet
+from maskvote.protocol.fragment_checks import FragmentChecks
 from maskvote.runtime.host import Callback, Clock, Timer
 from maskvote.sensor.config import SensorConfig
 
@@ -23,6 +24,7 @@ class WindowReception:
     """`select_fragments` returns where to collect an object's fragments, or None if it is not needed.
 
     `listening_s` includes the radio's start-ups, and stays within `limit_s`. `on_end` is called once.
+    An object with the layout of `checks` gets only the fragments that pass them.
     """
 
     def __init__(
@@ -34,6 +36,7 @@ class WindowReception:
         limit_s: float,
         select_fragments: Callable[[BroadcastObject], FragmentSet | None],
         on_end: Callback,
+        checks: FragmentChecks | None,
     ) -> None:
         self._clock, self._config, self._receiver, self._gateway_index = (
             clock,
@@ -42,6 +45,8 @@ class WindowReception:
             gateway_index,
         )
         self._limit_s, self._select_fragments, self._on_end = limit_s, select_fragments, on_end
+        self._checks = checks
+        self.has_checked_fragment = False
         self.beacon: Beacon | None = None
         self.fragments: FragmentSet | None = None
         self.listening_s = 0.0
@@ -51,6 +56,10 @@ class WindowReception:
     def start(self) -> None:
         timeout_s = broadcasts.compute_beacon_timeout_s(self._config.bits_per_second)
         self._start_radio(timeout_s + self._config.broadcast_jitter_s)
+
+    def start_without_beacon(self, fragments: FragmentSet, duration_s: float) -> None:
+        self.fragments = fragments
+        self._start_radio(duration_s)
 
     def stop_radio(self) -> None:
         if self._timer is not None:
@@ -74,20 +83,25 @@ class WindowReception:
             frame = broadcasts.decode_frame(data)
         except ValueError:
             return
-        content = self.beacon.content if self.beacon else None
         if isinstance(frame, Beacon):
-            if self.beacon is None and frame.gateway_index == self._gateway_index:
+            if self.fragments is None and frame.gateway_index == self._gateway_index:
                 self._handle_beacon(frame, len(data))
-        elif self.fragments is not None and content is not None and frame.object_id == content.object_id:
+        elif self.fragments is not None and self._check_fragment(frame):
             self.fragments.add_fragment(frame.index, frame.data)
             if not self.fragments.missing_count:
                 self._end_window()
 
+    def _check_fragment(self, fragment: Fragment) -> bool:
+        content, checks = self.beacon.content if self.beacon else None, self._checks
+        if checks is not None and (content is None or content.layout == checks.layout):
+            is_valid = checks.is_fragment_valid(fragment.index, fragment.data)
+            self.has_checked_fragment |= is_valid
+            return is_valid
+        return content is not None and fragment.object_id == content.object_id
+
     def _handle_beacon(self, beacon: Beacon, size_bytes: int) -> None:
-        self.beacon, self.fragments = (
-            beacon,
-            self._select_fragments(beacon.content) if beacon.content else None,
-        )
+        self.beacon = beacon
+        self.fragments = self._select_fragments(beacon.content) if beacon.content else None
         if self.fragments is None:
             return self._end_window()
         self.stop_radio()

@@ -13,8 +13,10 @@ SESSION_BYTES, POLL_BYTES, VOTE_OVERHEAD_BYTES, CERTIFICATE_BYTES, BLOCK_OVERHEA
     140,
     75,
 )
-# The gateway's part of a session's, a poll's and a vote's bytes, and what a broadcast's announcement adds.
-CHALLENGE_BYTES, POLL_REPLY_BYTES, VOTE_REPLY_BYTES, ANNOUNCEMENT_BYTES = 64, 72, 65, 15
+# The gateway's part of a session's, a poll's and a vote's bytes, and what a broadcast's announcement adds
+# before the checks of its fragments.
+CHALLENGE_BYTES, POLL_REPLY_BYTES, VOTE_REPLY_BYTES, ANNOUNCEMENT_BYTES = 64, 72, 65, 17
+FRAGMENT_CHECK_BYTES = 2
 # Generous sizes of the deltas from version 0, per voted weight and per mask bit (journal/radio-plan.md).
 VERSION_BITS_PER_WEIGHT, RELEASE_BITS_PER_MASK_BIT = 2.2, 0.8
 
@@ -36,7 +38,7 @@ PLANNED_DUTY_SHARE = 0.85  # of the sustained duty cycle; the rest is for retrie
 
 MAX_POLL_INTERVAL_S = 11 * 3600.0  # Sensors accept a sleep of at most 12 h.
 MIN_BROADCAST_SENSOR_COUNT = 128  # A gateway that serves fewer sensors sends releases by unicast.
-BROADCAST_REPAIR_SHARE = 0.01  # of the sensors, which download a broadcast release by unicast
+BROADCAST_REPAIR_SHARE = 0.002  # of the sensors, which download a broadcast release by unicast
 
 
 class RadioSettings(msgspec.Struct, frozen=True):
@@ -123,7 +125,9 @@ def estimate_downlink_airtimes(radio: RadioSettings, airtimes: Airtimes) -> Airt
 
 def compute_spacings(radio: RadioSettings, airtimes: Airtimes) -> Spacings:
     downlink = estimate_downlink_airtimes(radio, airtimes)
-    announcement_s = 8 * ANNOUNCEMENT_BYTES / radio.bits_per_second
+    release_bytes = (airtimes.release_s - airtimes.poll_s) * radio.bits_per_second / 8
+    fragment_count = math.ceil(release_bytes / (radio.max_datagram_bytes + 48))
+    announcement_s = 8 * (ANNOUNCEMENT_BYTES + FRAGMENT_CHECK_BYTES * fragment_count) / radio.bits_per_second
 
     def list_durations_s(times: Airtimes) -> tuple[float, ...]:
         broadcast_s = times.poll_s + announcement_s + BROADCAST_REPAIR_SHARE * times.release_s

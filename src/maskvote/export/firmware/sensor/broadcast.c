@@ -8,6 +8,8 @@
 #define ALLOWED_OBJECT_COUNT 3u
 #define ALLOWED_OBJECT_BYTES (MASKVOTE_WEIGHT_COUNT / 8u + 512u)
 #define MAX_SILENT_WINDOW_COUNT 4u
+#define CHECKED_ALLOWANCE_FACTOR 3u
+#define FINAL_WINDOW_COUNT 2u
 #define MAX_LATENESS_MS 1000u
 #define TICK_MS 8u
 
@@ -23,6 +25,7 @@ typedef struct {
     maskvote_broadcast_workspace *workspace;
     uint64_t start_ms, end_ms; /* of the present listening */
     uint32_t limit_ms, listening_ms;
+    bool has_checked_fragment;
 } window_reception;
 
 static uint64_t read_counter(const maskvote_board *board)
@@ -44,6 +47,31 @@ static uint32_t compute_spacing_ms(const maskvote_config *config, size_t size_by
 static uint32_t compute_beacon_timeout_ms(const maskvote_config *config)
 {
     return AWAITED_BEACON_COUNT * compute_spacing_ms(config, NOMINAL_BEACON_BYTES);
+}
+
+static uint32_t compute_allowance_ms(const maskvote_config *config)
+{
+    const uint32_t count =
+        (ALLOWED_OBJECT_BYTES - 1) / (config->max_datagram_bytes - MASKVOTE_FRAGMENT_OVERHEAD_BYTES) + 1;
+    const uint32_t frame_ms =
+        compute_spacing_ms(config, ALLOWED_OBJECT_BYTES / count + MASKVOTE_FRAGMENT_OVERHEAD_BYTES);
+    const uint32_t silent_ms = compute_beacon_timeout_ms(config) + 3 * MASKVOTE_BROADCAST_JITTER_MS;
+    return ALLOWED_OBJECT_COUNT * count * frame_ms + MAX_SILENT_WINDOW_COUNT * silent_ms;
+}
+
+static bool can_receive(const maskvote_config *config, const maskvote_layout *layout)
+{
+    return layout->fragment_size_bytes + MASKVOTE_FRAGMENT_OVERHEAD_BYTES <= config->max_datagram_bytes &&
+           maskvote_get_fragment_buffer_size(layout) <= MASKVOTE_FRAGMENT_BUFFER_BYTES;
+}
+
+/* A forged beacon may have used up the allowance, so it is renewed, once. */
+static void ignore_beacons(maskvote_listener *listener)
+{
+    if (listener->checked_duration_ms && !listener->ignores_beacons) {
+        listener->ignores_beacons = true;
+        listener->allowance_ms = CHECKED_ALLOWANCE_FACTOR * compute_allowance_ms(listener->models->config);
+    }
 }
 
 static void set_fallback(maskvote_listener *listener, uint32_t slot)
@@ -90,20 +118,21 @@ void maskvote_plan_windows(maskvote_listener *listener, uint32_t slot, const mas
     set_fallback(listener, announcement.replaces_download && was_asked ? slot : MASKVOTE_NO_FALLBACK);
 
     const uint64_t wake_ms = header_ms + (uint32_t)(reply->sleep_s * 128.0f) * 125 / 16;
-    const uint32_t count =
-        (ALLOWED_OBJECT_BYTES - 1) / (config->max_datagram_bytes - MASKVOTE_FRAGMENT_OVERHEAD_BYTES) + 1;
-    const uint32_t frame_ms =
-        compute_spacing_ms(config, ALLOWED_OBJECT_BYTES / count + MASKVOTE_FRAGMENT_OVERHEAD_BYTES);
-    const uint32_t silent_ms = compute_beacon_timeout_ms(config) + 3 * MASKVOTE_BROADCAST_JITTER_MS;
     *listener = (maskvote_listener){
         .models = listener->models,
         .window_ms = wake_ms - MASKVOTE_MIN(wake_ms, announcement.lead_ms),
         .interval_ms = 1000 * announcement.interval_s,
-        .allowance_ms = ALLOWED_OBJECT_COUNT * count * frame_ms + MAX_SILENT_WINDOW_COUNT * silent_ms,
+        .allowance_ms = compute_allowance_ms(config),
+        .checked_layout = announcement.layout,
         .slot = (uint8_t)slot,
         .window_count = (uint8_t)announcement.window_count,
         .fallback_slot = listener->fallback_slot,
     };
+    if (was_asked && announcement.checks.data && announcement.checks.size_bytes <= sizeof listener->checks &&
+        can_receive(config, &announcement.layout)) {
+        memcpy(listener->checks, announcement.checks.data, announcement.checks.size_bytes);
+        listener->checked_duration_ms = announcement.listening_ms;
+    }
 }
 
 uint64_t maskvote_get_window_ms(const maskvote_listener *listener)
@@ -152,20 +181,27 @@ static size_t receive_beacon(window_reception *reception, maskvote_beacon *beaco
     return 0;
 }
 
-/* Return whether the sensor needs `content`, and can hold it. */
-static bool select_object(maskvote_listener *listener, maskvote_broadcast_workspace *workspace,
-                          const maskvote_broadcast_object *content)
+static void select_object(maskvote_listener *listener, maskvote_broadcast_workspace *workspace,
+                          maskvote_broadcast_object content)
 {
-    const maskvote_models *models = listener->models;
-    if (content->kind != MASKVOTE_SECTION_RELEASE || content->number <= models->release_number ||
-        content->layout.fragment_size_bytes + MASKVOTE_FRAGMENT_OVERHEAD_BYTES > models->config->max_datagram_bytes ||
-        maskvote_get_fragment_buffer_size(&content->layout) > sizeof workspace->buffer)
-        return false;
-    if (!listener->has_fragments || memcmp(content, &workspace->content, sizeof *content))
-        maskvote_init_fragment_set(&workspace->fragments, &content->layout, workspace->buffer);
-    workspace->content = *content;
+    if (listener->checked_duration_ms && !memcmp(&content.layout, &listener->checked_layout, sizeof content.layout))
+        content.object_id = content.kind = content.number = 0;
+    if (!listener->has_fragments || memcmp(&content, &workspace->content, sizeof content))
+        maskvote_init_fragment_set(&workspace->fragments, &content.layout, workspace->buffer);
+    workspace->content = content;
     listener->has_fragments = true;
-    return true;
+}
+
+static bool check_fragment(const maskvote_listener *listener, window_reception *reception,
+                           const maskvote_fragment *fragment)
+{
+    const maskvote_broadcast_object *content = &reception->workspace->content;
+    if (content->kind)
+        return fragment->object_id == content->object_id;
+    const bool is_valid = fragment->data.size_bytes == content->layout.fragment_size_bytes &&
+                          maskvote_is_fragment_valid(&content->layout, listener->checks, fragment->index, fragment->data);
+    reception->has_checked_fragment |= is_valid;
+    return is_valid;
 }
 
 /* Return whether the fragments complete a certified release. Anything else changes nothing. */
@@ -176,7 +212,7 @@ static bool receive_object(maskvote_listener *listener, window_reception *recept
     maskvote_fragment fragment;
     start_radio(reception, workspace->duration_ms);
     while (workspace->fragments.missing_count && receive_frame(reception, &frame)) {
-        if (maskvote_parse_fragment(frame, &fragment) && fragment.object_id == workspace->content.object_id)
+        if (maskvote_parse_fragment(frame, &fragment) && check_fragment(listener, reception, &fragment))
             maskvote_add_fragment(&workspace->fragments, fragment.index, fragment.data);
     }
     listener->has_fragments = workspace->fragments.missing_count;
@@ -207,14 +243,30 @@ static void start_window(maskvote_listener *listener, window_reception *receptio
     listener->window_count--;
     if (is_late)
         return;
+    if (listener->window_count < FINAL_WINDOW_COUNT)
+        ignore_beacons(listener);
+    if (listener->ignores_beacons) {
+        select_object(listener, workspace, (maskvote_broadcast_object){.layout = listener->checked_layout});
+        listener->fragments_ms = read_counter(reception->board);
+        listener->silent_count++;
+        workspace->duration_ms = listener->checked_duration_ms;
+        workspace->postponement_s = 0;
+        listener->awaits_fragments = true;
+        return;
+    }
     const size_t size_bytes = receive_beacon(reception, &beacon);
     listener->silent_count = size_bytes ? 0 : (uint8_t)(listener->silent_count + 1);
-    if (size_bytes && select_object(listener, workspace, &beacon.content)) {
+    if (size_bytes && beacon.content.kind == MASKVOTE_SECTION_RELEASE &&
+        beacon.content.number > listener->models->release_number &&
+        can_receive(reception->config, &beacon.content.layout)) {
+        select_object(listener, workspace, beacon.content);
         const uint32_t lead_ms = compute_spacing_ms(reception->config, size_bytes) + MASKVOTE_BROADCAST_JITTER_MS;
         listener->fragments_ms = reception->start_ms + beacon.delay_ms - MASKVOTE_MIN(beacon.delay_ms, lead_ms);
         workspace->duration_ms = beacon.duration_ms + 2 * (TICK_MS + MASKVOTE_BROADCAST_JITTER_MS);
         workspace->postponement_s = beacon.postponement_s;
         listener->awaits_fragments = true;
+    } else if (size_bytes && listener->checked_duration_ms) {
+        ignore_beacons(listener);
     } else if (size_bytes) {
         follow_postponement(listener, beacon.postponement_s);
     }
@@ -225,9 +277,10 @@ maskvote_window_result maskvote_run_window(maskvote_listener *listener, maskvote
 {
     const maskvote_config *config = listener->models->config;
     const maskvote_board *board = listener->models->storage->board;
-    window_reception reception = {board, config, &config->gateways[listener->slot], workspace, 0, 0, limit_ms, 0};
+    window_reception reception = {board, config, &config->gateways[listener->slot], workspace, 0, 0, limit_ms, 0, 0};
     maskvote_window_result result = {0};
-    if (listener->awaits_fragments) {
+    const bool is_receiving = listener->awaits_fragments;
+    if (is_receiving) {
         listener->awaits_fragments = false;
         result.has_new_release = listener->has_fragments && receive_object(listener, &reception);
     } else if (listener->window_count) {
@@ -236,10 +289,16 @@ maskvote_window_result maskvote_run_window(maskvote_listener *listener, maskvote
     if (result.has_new_release) {
         maskvote_record_event(board, "broadcast_received", listener->models->release_number, 0);
         set_fallback(listener, MASKVOTE_NO_FALLBACK);
+        listener->checked_duration_ms = listener->ignores_beacons = 0;
         follow_postponement(listener, workspace->postponement_s);
     }
     result.listening_ms = reception.listening_ms;
     listener->allowance_ms -= MASKVOTE_MIN(listener->allowance_ms, reception.listening_ms);
+    if (reception.has_checked_fragment)
+        listener->silent_count = 0;
+    if ((is_receiving && !reception.has_checked_fragment) ||
+        (!listener->silent_count && listener->allowance_ms < compute_beacon_timeout_ms(config)))
+        ignore_beacons(listener);
     if (listener->allowance_ms < compute_beacon_timeout_ms(config) || listener->silent_count >= MAX_SILENT_WINDOW_COUNT)
         listener->window_count = 0;
     if (maskvote_get_window_ms(listener) == UINT64_MAX && listener->fallback_slot != MASKVOTE_NO_FALLBACK) {

@@ -8,10 +8,11 @@
 
 /* Holds a key set and a release, with the code's padding and a byte per fragment. */
 #define MASKVOTE_FRAGMENT_BUFFER_BYTES (MASKVOTE_MAX_REPLY_BYTES + MASKVOTE_MAX_REPLY_BYTES / 16)
+#define MASKVOTE_MAX_CHECKED_FRAGMENT_COUNT 64u
 #define MASKVOTE_NO_FALLBACK 0xFFu
 
 typedef struct {
-    maskvote_broadcast_object content;
+    maskvote_broadcast_object content; /* For the object of the checks, only the layout is not 0. */
     maskvote_fragment_set fragments;
     uint32_t duration_ms, postponement_s; /* of the window whose fragments are awaited */
     uint8_t datagram[MASKVOTE_MAX_DATAGRAM_BYTES], buffer[MASKVOTE_FRAGMENT_BUFFER_BYTES];
@@ -23,6 +24,10 @@ typedef struct {
     maskvote_models *models;
     uint64_t window_ms, fragments_ms; /* on the board's counter */
     uint32_t interval_ms, allowance_ms;
+    uint32_t checked_duration_ms; /* of a window without beacons; 0 unless `checks` is valid */
+    maskvote_layout checked_layout;
+    uint8_t checks[MASKVOTE_CHECK_KEY_BYTES + MASKVOTE_CHECK_BYTES * MASKVOTE_MAX_CHECKED_FRAGMENT_COUNT];
+    bool ignores_beacons;
     uint8_t slot, window_count, silent_count;
     uint8_t fallback_slot; /* The next fetch tries this gateway first, unless a cross-check is due. */
     bool awaits_fragments; /* A beacon has announced them for `fragments_ms`. */

@@ -15,6 +15,12 @@ static uint32_t read_duration_ms(maskvote_reader *reader, unsigned bit_count)
     return read_bounded_varint(reader, bit_count) * 125 / 16;
 }
 
+static bool read_layout(maskvote_reader *reader, maskvote_layout *layout)
+{
+    const uint32_t size_bytes = read_bounded_varint(reader, 24);
+    return maskvote_compute_layout(size_bytes, read_bounded_varint(reader, 16), layout);
+}
+
 /* Return a reader of the payload. It has failed unless the frame has `code`, and no token or options. */
 static maskvote_reader open_frame(maskvote_span data, uint8_t code)
 {
@@ -28,11 +34,20 @@ static maskvote_reader open_frame(maskvote_span data, uint8_t code)
 bool maskvote_parse_announcement(maskvote_span data, maskvote_announcement *announcement)
 {
     maskvote_reader reader = MASKVOTE_READER(data);
-    announcement->lead_ms = read_duration_ms(&reader, 24);
+    *announcement = (maskvote_announcement){.lead_ms = read_duration_ms(&reader, 24)};
     announcement->interval_s = maskvote_read_varint(&reader);
     const uint32_t count_field = maskvote_read_varint(&reader);
     announcement->window_count = count_field / 2;
     announcement->replaces_download = count_field % 2;
+    if (announcement->replaces_download && !maskvote_is_read_complete(&reader)) {
+        maskvote_layout *layout = &announcement->layout;
+        announcement->listening_ms = 1000 * read_bounded_varint(&reader, 16);
+        if (!read_layout(&reader, layout))
+            return false;
+        const size_t size_bytes =
+            MASKVOTE_CHECK_KEY_BYTES + MASKVOTE_CHECK_BYTES * layout->block_count * layout->source_count;
+        announcement->checks = MASKVOTE_SPAN(maskvote_read_bytes(&reader, size_bytes), size_bytes);
+    }
     return !reader.has_failed && announcement->interval_s && announcement->interval_s <= MAX_INTERVAL_S &&
            announcement->window_count && announcement->window_count <= MASKVOTE_WINDOW_COUNT;
 }
@@ -47,11 +62,10 @@ bool maskvote_parse_beacon(maskvote_span data, maskvote_beacon *beacon)
     beacon->content.object_id = maskvote_read_integer(&reader, 4);
     beacon->content.kind = maskvote_read_varint(&reader);
     beacon->content.number = maskvote_read_varint(&reader);
-    const uint32_t size_bytes = read_bounded_varint(&reader, 24);
-    const uint32_t fragment_size_bytes = read_bounded_varint(&reader, 16);
+    const bool has_layout = read_layout(&reader, &beacon->content.layout);
     beacon->delay_ms = read_duration_ms(&reader, 13);
     beacon->duration_ms = read_duration_ms(&reader, 16);
-    return !reader.has_failed && maskvote_compute_layout(size_bytes, fragment_size_bytes, &beacon->content.layout);
+    return !reader.has_failed && has_layout;
 }
 
 bool maskvote_parse_fragment(maskvote_span data, maskvote_fragment *fragment)

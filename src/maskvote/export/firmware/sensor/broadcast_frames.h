@@ -8,8 +8,10 @@
 #define MASKVOTE_FRAGMENT_OVERHEAD_BYTES 11u
 
 typedef struct {
-    uint32_t lead_ms, interval_s, window_count;
+    uint32_t lead_ms, interval_s, window_count, listening_ms;
     bool replaces_download;
+    maskvote_layout layout;
+    maskvote_span checks; /* the key and the values; empty if there are none */
 } maskvote_announcement;
 
 /* It has no padding, so memcmp compares it. */

@@ -2,6 +2,8 @@
  * and P(x) is the product of x + j over the other source rows j. Lagrange interpolation thus gives the source rows. */
 #include "erasure_decoder.h"
 
+#include "crypto.h"
+
 #define ROW_COUNT 256u
 #define FIELD_POLYNOMIAL 0x11Du
 #define INVERSE_OF_TWO 0x8Eu
@@ -87,6 +89,34 @@ void maskvote_add_fragment(maskvote_fragment_set *set, uint32_t index, maskvote_
     set->rows[first + count] = (uint8_t)row;
     set->received_counts[block]++;
     set->missing_count--;
+}
+
+bool maskvote_is_fragment_valid(const maskvote_layout *layout, const uint8_t *checks, uint32_t index,
+                                maskvote_span fragment)
+{
+    const uint32_t row = index / layout->block_count, count = layout->source_count;
+    const uint8_t *values =
+        checks + MASKVOTE_CHECK_KEY_BYTES + MASKVOTE_CHECK_BYTES * count * (index % layout->block_count);
+    uint8_t factors[32], sums[MASKVOTE_CHECK_BYTES] = {0};
+    for (size_t position = 0; position < MASKVOTE_CHECK_BYTES * fragment.size_bytes; position++) {
+        const size_t column = position / MASKVOTE_CHECK_BYTES;
+        const uint8_t counter[] = {(uint8_t)(column >> 8), (uint8_t)column};
+        if (position % sizeof factors == 0 &&
+            !maskvote_compute_mac(MASKVOTE_SPAN(checks, MASKVOTE_CHECK_KEY_BYTES), MASKVOTE_SPAN(counter, 1),
+                                  MASKVOTE_SPAN(counter + 1, 1), factors, sizeof factors))
+            return false;
+        sums[position % MASKVOTE_CHECK_BYTES] ^=
+            multiply_elements(fragment.data[column], factors[position % sizeof factors]);
+    }
+    if (row < count)
+        return !memcmp(sums, values + MASKVOTE_CHECK_BYTES * row, sizeof sums);
+    /* Each sum plus values[j] / (row + j) over all j must be 0. A common denominator avoids the inverses. */
+    for (unsigned source = 0, denominator = 1; source < count && row < ROW_COUNT; source++) {
+        for (unsigned part = 0; part < MASKVOTE_CHECK_BYTES; part++)
+            sums[part] = multiply_elements(sums[part], row ^ source) ^ multiply_elements(*values++, denominator);
+        denominator = multiply_elements(denominator, row ^ source);
+    }
+    return row < ROW_COUNT && !(sums[0] | sums[1]);
 }
 
 maskvote_span maskvote_decode_object(maskvote_fragment_set *set)

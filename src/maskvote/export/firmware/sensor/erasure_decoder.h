@@ -7,6 +7,8 @@
 
 #define MASKVOTE_MAX_SOURCE_COUNT 128u
 #define MASKVOTE_MAX_CODE_BLOCK_COUNT 16u
+#define MASKVOTE_CHECK_KEY_BYTES 3u
+#define MASKVOTE_CHECK_BYTES 2u
 
 typedef struct {
     uint32_t size_bytes, fragment_size_bytes, block_count, source_count;
@@ -30,6 +32,10 @@ void maskvote_init_fragment_set(maskvote_fragment_set *set, const maskvote_layou
 
 /* Ignore a fragment that is repeated or superfluous, or has an invalid index or size. */
 void maskvote_add_fragment(maskvote_fragment_set *set, uint32_t index, maskvote_span fragment);
+
+/* `checks` has the key, and then the check of each data row (maskvote.protocol.fragment_checks). */
+bool maskvote_is_fragment_valid(const maskvote_layout *layout, const uint8_t *checks, uint32_t index,
+                                maskvote_span fragment);
 
 /* Return the object, which replaces the fragments. `missing_count` must be 0. It takes about 800 bytes of stack. */
 maskvote_span maskvote_decode_object(maskvote_fragment_set *set);
