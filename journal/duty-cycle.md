@@ -14,8 +14,8 @@ also across a crash loop, an old or empty disk, and a clock step.
 
 Tokens are intervals of time, not a level, because the simulator delivers a failed-over sensor's request after later ones. Each interval is spent once, in any order.
 
-A suppressed reply is silent, since a "retry later" reply costs as much as a poll's. A hello is not authenticated, so an alarm's hello has no priority over
-another sensor's. After a flood that names its sensor, it shares the lowest priority with that flood.
+A suppressed reply is silent, since a "retry later" reply costs as much as a poll's. A hello is not authenticated, so the hello of a sensor with an urgent report
+has a 4-byte tag under its pair key. A mere flag would let anyone take four challenges per enrolled sensor at the highest priority.
 
 ## The plan
 

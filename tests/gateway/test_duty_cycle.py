@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from maskvote.gateway.duty_cycle import DutyCycleLimiter, Priority
 from maskvote.protocol import coap
 from maskvote.protocol import sensor_messages as messages
+from maskvote.protocol.urgent_hello import compute_urgency_tag
 from maskvote.sensor.agent import WakeResult
 from maskvote.simulation.history.radio_checks import measure_duty_cycles
 from maskvote.simulation.history.records import TRANSMISSION_ROW
@@ -42,8 +43,10 @@ def create_limiter(times_s):
     return limiter
 
 
-def send_hello(network, sensor_index):
-    hello = coap.Message(coap.POST, {coap.URI_PATH: messages.HELLO_PATH}, bytes([sensor_index]))
+def send_hello(network, sensor_index, options=()):
+    hello = coap.Message(
+        coap.POST, {coap.URI_PATH: messages.HELLO_PATH} | dict(options), bytes([sensor_index])
+    )
     data = coap.encode_message(hello, coap.encode_header(coap.NON_CONFIRMABLE, coap.POST, 1, b""))
     network.gateways[0].service.handle_datagram(data, -1)
 
@@ -153,6 +156,31 @@ def test_report_is_acknowledged_when_a_poll_is_not():
     network.get_delays = lambda _: exhaust_credit(network, Priority.BROADCAST) or [0.01]
     assert network.run_wake(agent) is WakeResult.NOT_INVITED and len(network.batches[0]) == 4
     assert network.run_wake(quiet_agent) is WakeResult.UNREACHABLE
+
+
+def test_alarm_gets_a_session_when_other_hellos_get_none_and_a_flood_has_named_its_sensor():
+    network = create_field_network(radio=RADIO)
+    network.commit_round(is_training=False)
+    network.run_wake(network.boot_sensor())
+    network.clock.advance_time(CREDIT_LIFETIME_S)
+    for _ in range(10):
+        send_hello(network, 0)
+    record_nights(agent := network.boot_sensor(), LEAK_NIGHTS)
+    network.get_delays = lambda _: exhaust_credit(network, Priority.ADMITTED) or [0.01]
+    assert network.run_wake(network.boot_sensor(1)) is WakeResult.UNREACHABLE
+    network.run_wake(agent)
+    assert [len(batches) for batches in network.batches] == [4, 4]
+
+
+@pytest.mark.parametrize(("key_owner", "expected"), [(0, 4), (1, 0)])
+def test_a_replayed_urgency_tag_gets_four_challenges_and_another_sensors_none(key_owner, expected):
+    network = RadioNetwork(radio=RADIO)
+    network.clock.advance_time(CREDIT_LIFETIME_S)
+    exhaust_credit(network, Priority.REPLY)
+    tag = compute_urgency_tag(network.gateways[0].node.intake.get_pair_key(key_owner))
+    for _ in range(10):
+        send_hello(network, 0, {coap.ETAG: tag})
+    assert len(list_downlink(network)) == expected
 
 
 def test_sensor_above_its_budget_leaves_airtime_to_the_others():

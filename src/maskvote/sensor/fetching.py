@@ -58,6 +58,7 @@ class Fetcher:
         link, plan = self.link, self._plan_attempts()
         urgent = [] if link.timing.is_in_outage else self.reporter.list_urgent_gateways()
         for index in link.failover.list_gateways(plan[0][0]):
+            link.clients[index].is_urgent = index in self.reporter.list_urgent_gateways()
             # The fetch carries the first gateway's report, unless it resumes a download.
             if index in urgent and (index != plan[0][0] or link.downloads.get(index)):
                 yield from send_backlog(link, self.reporter, index)
