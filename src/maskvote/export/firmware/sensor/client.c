@@ -143,7 +143,12 @@ size_t maskvote_build_datagram(maskvote_client *client)
     maskvote_write_integer(&writer, ++session->message_id, 2);
     if (!session->is_open) {
         const uint32_t sensor_index = session->config->sensor_index;
-        maskvote_write_option(&writer, MASKVOTE_OPTION_URI_PATH, MASKVOTE_TEXT("v2"));
+        uint8_t tag[MASKVOTE_URGENCY_TAG_SIZE_BYTES];
+        const bool has_tag = session->is_urgent && maskvote_compute_urgency_tag(session, tag);
+        if (has_tag)
+            maskvote_write_option(&writer, MASKVOTE_OPTION_ETAG, MASKVOTE_SPAN(tag, sizeof tag));
+        maskvote_write_option(&writer, MASKVOTE_OPTION_URI_PATH - (has_tag ? MASKVOTE_OPTION_ETAG : 0u),
+                              MASKVOTE_TEXT("v2"));
         maskvote_write_integer(&writer, MASKVOTE_COAP_PAYLOAD_MARKER, 1);
         maskvote_write_integer(&writer, sensor_index, maskvote_get_integer_size(sensor_index));
         return writer.size_bytes;

@@ -34,13 +34,13 @@ static attempt_plan plan_attempts(const maskvote_sensor *sensor)
 /* The fetch carries the first gateway's report, unless it resumes a download. */
 static void send_urgent_reports(maskvote_sensor *sensor, uint32_t first)
 {
-    const uint32_t other = maskvote_get_other_slot(sensor, first);
-    const bool is_other_urgent = other != first && maskvote_is_report_urgent(&sensor->reporter, other);
-    if (maskvote_is_report_urgent(&sensor->reporter, first) &&
-        maskvote_load_download(sensor, first, &sensor->workspace.radio.download))
-        maskvote_send_backlog(sensor, first);
-    if (is_other_urgent)
-        maskvote_send_backlog(sensor, other);
+    for (uint32_t index = 0; index < sensor->config.gateway_count; index++) {
+        const uint32_t slot = first ^ index;
+        sensor->sessions[slot].is_urgent = maskvote_is_report_urgent(&sensor->reporter, slot);
+        if (sensor->sessions[slot].is_urgent && !maskvote_is_in_outage(&sensor->timing) &&
+            (index || maskvote_load_download(sensor, slot, &sensor->workspace.radio.download)))
+            maskvote_send_backlog(sensor, slot);
+    }
 }
 
 /* Whether a fetch that finds no budget at that gateway may go to the other one. It must not take the budget that this
@@ -159,8 +159,7 @@ maskvote_link_result maskvote_fetch_updates(maskvote_sensor *sensor, uint32_t *s
     const maskvote_client *client = &sensor->workspace.radio.client;
     const int64_t wake_ms = maskvote_get_time_ms(&sensor->timing);
     attempt_plan plan = plan_attempts(sensor);
-    if (!maskvote_is_in_outage(&sensor->timing))
-        send_urgent_reports(sensor, plan.slot);
+    send_urgent_reports(sensor, plan.slot);
 
     maskvote_link_result failure = MASKVOTE_LINK_UNREACHABLE;
     maskvote_receipts receipts = {0};

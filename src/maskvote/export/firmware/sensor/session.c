@@ -60,15 +60,28 @@ static bool derive_parameter(const maskvote_session *session, const uint8_t *roo
                                size_bytes);
 }
 
-static bool derive_keys(maskvote_session *session)
+static bool derive_pair_key(const maskvote_session *session, uint32_t generation, uint8_t key[MASKVOTE_KEY_SIZE_BYTES])
 {
-    uint8_t info[24], master_secret[MASKVOTE_KEY_SIZE_BYTES], root_key[MASKVOTE_HASH_SIZE_BYTES];
+    uint8_t info[24];
     maskvote_writer writer = MASKVOTE_WRITER(info, sizeof info);
     maskvote_write_bytes(&writer, MASKVOTE_TEXT("maskvote pair 1"));
     maskvote_write_integer(&writer, session->gateway->index, 4);
-    maskvote_write_integer(&writer, session->challenge_generation, 4);
-    return maskvote_expand_key(session->config->secret, MASKVOTE_WRITTEN(writer), master_secret,
-                               sizeof master_secret) &&
+    maskvote_write_integer(&writer, generation, 4);
+    return maskvote_expand_key(session->config->secret, MASKVOTE_WRITTEN(writer), key, MASKVOTE_KEY_SIZE_BYTES);
+}
+
+bool maskvote_compute_urgency_tag(const maskvote_session *session, uint8_t tag[MASKVOTE_URGENCY_TAG_SIZE_BYTES])
+{
+    uint8_t key[MASKVOTE_KEY_SIZE_BYTES];
+    return derive_pair_key(session, session->generation, key) &&
+           maskvote_compute_mac(MASKVOTE_SPAN(key, sizeof key), MASKVOTE_TEXT(""),
+                                MASKVOTE_TEXT("maskvote urgent hello 1"), tag, MASKVOTE_URGENCY_TAG_SIZE_BYTES);
+}
+
+static bool derive_keys(maskvote_session *session)
+{
+    uint8_t master_secret[MASKVOTE_KEY_SIZE_BYTES], root_key[MASKVOTE_HASH_SIZE_BYTES];
+    return derive_pair_key(session, session->challenge_generation, master_secret) &&
            maskvote_compute_mac(MASKVOTE_TEXT("maskvote 2"), MASKVOTE_TEXT(""),
                                 MASKVOTE_SPAN(master_secret, sizeof master_secret), root_key, sizeof root_key) &&
            derive_parameter(session, root_key, true, session->sender_key, sizeof session->sender_key) &&

@@ -6,6 +6,7 @@
 #include "crypto.h"
 
 #define MASKVOTE_MIN_DATAGRAM_BYTES 64
+#define MASKVOTE_URGENCY_TAG_SIZE_BYTES 4
 #define MASKVOTE_SESSION_NONCE_SIZE_BYTES 8
 #define MASKVOTE_ID_CONTEXT_SIZE_BYTES (2 * MASKVOTE_SESSION_NONCE_SIZE_BYTES + 2)
 
@@ -17,6 +18,7 @@ typedef struct {
     uint32_t upload_offset; /* how much of an unfinished vote the gateway has acknowledged */
     uint16_t message_id;    /* of the last request */
     bool is_open;
+    bool is_urgent; /* Its hello then asks for priority. */
     /* The other fields are private to session.c and client.c. */
     bool is_confirmed, is_specification_accepted, is_reply_limit_accepted;
     uint32_t challenge_generation, sequence_number, pending_count, max_datagram_bytes, upload_limit_bytes;
@@ -30,6 +32,9 @@ void maskvote_init_session(maskvote_session *session, const maskvote_board *boar
 void maskvote_end_session(maskvote_session *session);
 /* A change ends the session, whose keys depend on the limit. */
 void maskvote_set_datagram_limit(maskvote_session *session, uint32_t max_datagram_bytes);
+
+/* See maskvote.protocol.urgent_hello. */
+bool maskvote_compute_urgency_tag(const maskvote_session *session, uint8_t tag[MASKVOTE_URGENCY_TAG_SIZE_BYTES]);
 
 /* Return false, and keep the session, if `challenge` is malformed or of an old generation. */
 bool maskvote_open_session(maskvote_session *session, maskvote_span challenge);
