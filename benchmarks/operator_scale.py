@@ -26,6 +26,7 @@ import numpy as np
 from benchmarks.field.scale import count_elections, store_reports, write_labels
 from benchmarks.loop_stalls import Stall, read_stalls, start_recording
 from maskvote.cloud.api.client import ApiClient, Request
+from maskvote.cloud.api.dashboard.relay import DashboardRelay
 from maskvote.cloud.api.server import list_routes
 from maskvote.cloud.field.views import Alarms
 from maskvote.cloud.state.commands import MAX_IMPORTED_LABEL_COUNT
@@ -40,7 +41,8 @@ OFFLINE_COMMANDS = ("example", "init", "renew", "operators recover")
 ALARM_STRIDE = 10
 COMMANDS = """
 labels import labels.csv; labels import more-labels.csv; labels status; labels list --csv; status; configure;
-alarms; alarms --csv; evaluate; rounds; suspects; votes S0; audit; sensors list --csv; districts list;
+alarms; alarms --csv; alarms --geojson; evaluate; sensors show S0; sensors list --district d1;
+sensors enroll one.csv -o enrolled-one; sensors revoke S1; sensors reinstate S1; rounds; suspects; votes S0; audit; sensors list --csv; districts list;
 nodes list; operators list; pause; resume; configure --rounds 50 --now;
 sensors revoke --file named.csv --now; sensors reinstate --file named.csv --now;
 sensors rotate --file named.csv -o rotated --now; sensors move --file named.csv --to d1 -o moved --now;
@@ -50,7 +52,7 @@ trusted add added/trusted/labels.csv; retrain; download model.maskvote; operator
 operators revoke guest; operators recover spare -o spare --authority cluster/authority;
 renew guest --authority cluster/authority; backup saved.bin; restore saved.bin
 """
-ROUTE_QUERIES = {"/v1/votes": {"sensor": "S0"}}
+ROUTE_QUERIES = {"/v1/votes": {"sensor": "S0"}, "/v1/sensor": {"id": "S0"}}
 
 
 class Benchmark:
@@ -113,6 +115,7 @@ def create_cluster(benchmark: Benchmark, sensor_count: int, district_count: int,
     for name, prefix in (("named.csv", "S"), ("added.csv", "N")):
         rows = (f"{prefix}{97 * index},d{index % district_count}\n" for index in range(named_count))
         Path(name).write_text("sensor_id,district_id\n" + "".join(rows))
+    Path("one.csv").write_text("sensor_id,district_id\nM1,d1\n")
     for seed, name in enumerate(("labels.csv", "more-labels.csv")):
         write_labels(Path(name), min(5 * sensor_count, MAX_IMPORTED_LABEL_COUNT), initial_count, seed)
     benchmark.measure_command("example example --sensors 20")
@@ -125,6 +128,11 @@ def create_cluster(benchmark: Benchmark, sensor_count: int, district_count: int,
     for index in range(3):
         store_reports(CLUSTER / f"nodes/cloud-{index}/state", initial_count, initial_count // ALARM_STRIDE)
     return initial_count
+
+
+def fetch_dashboard(relay: DashboardRelay) -> None:
+    if b"Unreachable" in relay.fetch_page():
+        raise SystemExit("the dashboard calls the cluster unreachable")
 
 
 def measure_operations(benchmark: Benchmark, sensor_count: int) -> None:
@@ -143,6 +151,12 @@ def measure_operations(benchmark: Benchmark, sensor_count: int) -> None:
         if route.method == "GET":
             request = Request("GET", route.path, ROUTE_QUERIES.get(route.path))
             benchmark.measure_action(route.path, partial(client.send_request, request))
+        if "cursor" in route.parameters:
+            request = Request("GET", route.path, ROUTE_QUERIES.get(route.path, {}) | {"limit": 100})
+            benchmark.measure_action(f"{route.path}?limit=100", partial(client.send_request, request))
+    with DashboardRelay(client, 0) as relay:
+        for _ in range(3):
+            benchmark.measure_action("dashboard", partial(fetch_dashboard, relay))
 
 
 def measure_recovery(benchmark: Benchmark, gateway_count: int) -> None:

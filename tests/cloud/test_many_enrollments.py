@@ -1,5 +1,7 @@
 """A restore after more enrollments than the revocation list describes."""
 
+from itertools import compress
+
 import pytest
 
 from maskvote.cloud.commands import fleet as fleet_commands
@@ -70,3 +72,63 @@ def test_swapped_sensors_of_unlisted_enrollments_get_new_keys(monkeypatch, are_g
 
 def test_lost_enrollment_of_an_earlier_release_keeps_its_secrets():
     assert RevocationList(key_generations=bytes(10)).start_named_secrets(3).first_named_index == 5
+
+
+CHANGES = {"-": commands.RevokeSensors, "+": commands.ReinstateSensors, "*": commands.RotateSensorKeys}
+
+
+@pytest.mark.parametrize("order", ["abcd", "acbd"])
+@pytest.mark.parametrize(
+    ("earlier", "later"),
+    [
+        ("", "-b"),
+        ("", "*b"),
+        ("-b", ""),
+        ("-b", "+b"),
+        ("-b", "+b -c"),
+        ("-b -c", "+b"),
+        ("*b", "*c"),
+        ("*b -b", ""),
+        ("*b", "*b"),
+        ("-c", "*b -b"),
+    ],
+)
+def test_newer_backup_gets_the_changes_of_swapped_sensors_by_name(monkeypatch, earlier, later, order):
+    """An older backup is restored first, and the enrollments that the list omits are repeated in `order`."""
+    monkeypatch.setattr(fleet_commands, "MAX_ENROLLMENT_COUNT", 1)
+    cluster = Cluster(round_count=0)
+    backup, revoked_names, issued, replaced = cluster.take_backup(), set(), set(), set()
+    for names, changes in (("abcd", earlier), (order, later)):
+        for name in names:
+            enroll_sensors(cluster, name)
+        for symbol, name in changes.split():
+            issued |= set(list_secrets(cluster.state).items())
+            cluster.run_command(CHANGES[symbol]([name]))
+            replaced |= {item for item in issued if item[0] == name and symbol == "*"}
+            revoked_names = {"-": revoked_names | {name}, "+": revoked_names - {name}}.get(
+                symbol, revoked_names
+            )
+        wait_for_receipts(cluster)
+        secrets, restored, backup = list_secrets(cluster.state), backup, cluster.take_backup()
+        issued |= set(secrets.items())
+        cluster.restore_after_disk_loss(restored)
+    state = cluster.state
+    assert set(compress(state.sensor_names, state.next_fleet.get_revoked())) == revoked_names
+    assert replaced.isdisjoint(current := list_secrets(state).items())
+    assert len(dict(map(reversed, issued | set(current)))) == len(issued | set(current))
+    assert order != "abcd" or list_secrets(state) == secrets
+
+
+def test_rotation_replaces_the_bundle_of_an_index_that_the_sensor_gets_again(monkeypatch):
+    monkeypatch.setattr(fleet_commands, "MAX_ENROLLMENT_COUNT", 1)
+    cluster = Cluster(round_count=0)
+    backup, secrets = cluster.take_backup(), []
+    for order in ("abcd", "acbd", "abcd", "abcd"):
+        for name in order:
+            enroll_sensors(cluster, name)
+        secrets.append(list_secrets(cluster.state)["b"])
+        if order == "acbd":
+            cluster.run_command(commands.RotateSensorKeys(["b"]))
+        wait_for_receipts(cluster)
+        cluster.restore_after_disk_loss(backup)
+    assert secrets[2] not in secrets[:2] and secrets[3] == secrets[2]

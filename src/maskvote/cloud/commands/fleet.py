@@ -77,9 +77,8 @@ def enroll_sensors(state: ClusterState, command: commands.EnrollSensors) -> dict
         # The first one marks where the sensors of `init` end.
         ENROLLMENTS_PART: [first_enrollment, *later_enrollments[-MAX_ENROLLMENT_COUNT:]],
     }
-    if (
-        updated := inherited.remove_names(command.sensors).start_named_secrets(fleet.sensor_count)
-    ) != inherited:
+    updated, _ = inherited.remove_names(command.sensors).move_rotations(fleet.sensor_count, command.sensors)
+    if (updated := updated.start_named_secrets(fleet.sensor_count)) != inherited:
         parts[INHERITED_PART] = updated
     return parts if topology == state.topology else parts | {"topology": topology}
 
@@ -89,10 +88,8 @@ def set_revoked(state: ClusterState, names: Sequence[str], is_revoked: bool) -> 
     revoked[indexes] = is_revoked
     if revoked.all():
         raise InputError(f"revoking these {len(names)} sensors would leave no active sensor")
-    # The sensors of `init` have the same indexes in every backup.
-    first_index = min((entry.start for entry in get_enrollments(state)), default=len(revoked))
-    inherited, later_rows = get_inherited_revocations(state), np.flatnonzero(indexes >= first_index)
-    updated = inherited.update_reinstated_names([names[row] for row in later_rows.tolist()], is_revoked)
+    inherited, later_rows = get_inherited_revocations(state), _find_added_rows(state, indexes)
+    updated = inherited.update_reinstated_names([names[row] for row in later_rows], is_revoked)
     parts = _replace_fields(state.next_fleet, revoked=revoked.tobytes())
     return parts if updated == inherited else parts | {INHERITED_PART: updated}
 
@@ -109,7 +106,17 @@ def rotate_sensor_keys(state: ClusterState, names: Sequence[str]) -> dict[str, o
         name = names[int(generations[indexes].argmax())]
         raise InputError(f"sensor {name!r} has reached the last key generation, {MAX_KEY_GENERATION}")
     generations[indexes] += 1
-    return _replace_fields(state.next_fleet, key_generations=generations.tobytes())
+    parts = _replace_fields(state.next_fleet, key_generations=generations.tobytes())
+    if rows := _find_added_rows(state, indexes):
+        inherited = get_inherited_revocations(state)
+        parts[INHERITED_PART] = inherited.add_rotations([names[row] for row in rows], indexes[rows].tolist())
+    return parts
+
+
+def _find_added_rows(state: ClusterState, indexes: NDArray[np.int64]) -> list[int]:
+    """Omit the sensors of `init`, which have the same indexes in every backup."""
+    first_index = min((entry.start for entry in get_enrollments(state)), default=math.inf)
+    return list(map(int, np.flatnonzero(indexes >= first_index)))
 
 
 def validate_rollout(state: ClusterState, parts: dict[str, object]) -> None:

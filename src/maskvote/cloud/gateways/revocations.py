@@ -75,6 +75,7 @@ def build_revocations(state: ClusterState) -> RevocationList:
         unknown_indexes=inherited.unknown_indexes,
         reinstated_name_hashes=inherited.reinstated_name_hashes,
         first_named_index=inherited.first_named_index,
+        rotated_indexes=inherited.rotated_indexes,
     )
 
 

@@ -7,7 +7,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from maskvote.cloud.state.cluster_state import ClusterState, encode_parts
-from maskvote.cloud.state.enrollments import build_enrollment
 from maskvote.cloud.state.operators import OPERATIONS_PART, Operations, Operator
 from maskvote.cloud.state.pair_keys import get_sealed_keys
 from maskvote.cloud.state.revocation_codec import decode_revocations
@@ -101,7 +100,8 @@ def _inherit_list(state: ClusterState, later: RevocationList) -> RevocationList:
     index = get_inherited_revocations(state).first_named_index
     if index is None and later.first_named_index is not None:
         index = max(later.first_named_index, state.next_fleet.sensor_count)
-    return replace(later.remove_names(state.sensor_names), first_named_index=index)
+    later, _ = later.remove_names(state.sensor_names).move_rotations(0, state.sensor_names)
+    return replace(later, first_named_index=index)
 
 
 def _merge_fleet(saved: Fleet, names: Sequence[str], later: RevocationList, is_union: bool) -> Fleet:
@@ -109,12 +109,12 @@ def _merge_fleet(saved: Fleet, names: Sequence[str], later: RevocationList, is_u
     revoked, generations = saved_revoked.copy(), saved_generations.copy()
     count = min(saved.sensor_count, len(later.get_key_generations()))
     revoked[:count], generations[:count] = later.get_revoked()[:count], later.get_key_generations()[:count]
-    for entry in later.enrollments:
-        rows = slice(entry.start, entry.stop)
-        # After the restore of an older backup, other sensors took these indexes, and have their keys.
-        if entry.start < count and entry != build_enrollment(entry.start, names[rows]):
-            revoked[rows] = saved_revoked[rows] & ~mark_names(names[rows], later.reinstated_name_hashes)
-            generations[rows] = raise_generations(np.maximum(generations[rows], saved_generations[rows]))
+    # After the restore of an older backup, other sensors took these indexes, and have their keys.
+    foreign = np.flatnonzero(later.mark_foreign(0, names))
+    is_reinstated = mark_names([names[index] for index in foreign.tolist()], later.reinstated_name_hashes)
+    revoked[foreign] = saved_revoked[foreign] & ~is_reinstated
+    rows = [*foreign.tolist(), *later.move_rotations(0, names)[1]]
+    generations[rows] = raise_generations(np.maximum(generations[rows], saved_generations[rows]))
     revoked |= mark_names(names, later.revoked_name_hashes)
     if is_union:
         revoked, generations = revoked | saved_revoked, np.maximum(generations, saved_generations)

@@ -34,6 +34,7 @@ class RevocationList(msgspec.Struct, frozen=True):
     `first_hashed_index` on, so that they stay revoked at any other index. Restores without a full quorum
     may have lost the revocations of the entries between each pair of `unknown_indexes`.
     `reinstated_name_hashes` identify the latest reinstated sensors, which a backup may have at other indexes.
+    `rotated_indexes` has, by that hash, the index at which each of the latest rotations replaced a key.
     From `first_named_index` on, a secret also derives from the sensor's ID, so another sensor that gets the
     index after a restore has another secret. It is None until `sensors enroll` of release 0.4.0 or later.
     """
@@ -50,6 +51,7 @@ class RevocationList(msgspec.Struct, frozen=True):
     unknown_indexes: list[tuple[int, int]] = []
     reinstated_name_hashes: list[bytes] = []
     first_named_index: int | None = None
+    rotated_indexes: list[tuple[bytes, int]] = []
 
     def get_key_generations(self) -> NDArray[np.uint16]:
         return np.frombuffer(self.key_generations, "<u2")
@@ -75,6 +77,36 @@ class RevocationList(msgspec.Struct, frozen=True):
         hashes = [value for value in self.reinstated_name_hashes if value not in changed]
         hashes += [] if is_revoked else changed
         return msgspec.structs.replace(self, reinstated_name_hashes=hashes[-MAX_REVOKED_NAME_COUNT:])
+
+    def add_rotations(self, names: Sequence[str], indexes: Sequence[int]) -> "RevocationList":
+        recent = slice(-MAX_REVOKED_NAME_COUNT, None)
+        added = dict(zip(map(compute_name_hash, names[recent]), indexes[recent], strict=True))
+        rotations = [*(item for item in self.rotated_indexes if item[0] not in added), *added.items()]
+        return msgspec.structs.replace(self, rotated_indexes=rotations[recent])
+
+    def move_rotations(self, start: int, names: Sequence[str]) -> tuple["RevocationList", list[int]]:
+        """Follow the sensors `names` to the indexes from `start` on. Also return the rows that have moved.
+
+        Those need a later key, since a bundle that a rotation has replaced may be one for their new index.
+        """
+        indexes = dict(self.rotated_indexes)
+        hashes = enumerate(map(compute_name_hash, names) if indexes else (), start)
+        moved = {value: index for index, value in hashes if indexes.get(value, index) != index}
+        updated = msgspec.structs.replace(self, rotated_indexes=list((indexes | moved).items()))
+        return updated, [index - start for index in moved.values()]
+
+    def mark_foreign(self, start: int, names: Sequence[str]) -> NDArray[np.bool_]:
+        """Return which of the indexes from `start` on are known to have had other sensors than `names`."""
+        stop, is_foreign = start + len(names), np.zeros(len(names), np.bool_)
+        # Between the listed enrollments, only a revoked index shows that another sensor has had it.
+        rows = np.flatnonzero(self.get_revoked()[start:stop] & bool(self.enrollments))
+        rows = rows[start + rows >= self.first_hashed_index]
+        is_foreign[rows] = ~mark_names([names[row] for row in rows.tolist()], self.revoked_name_hashes)
+        for entry in self.enrollments:
+            if entry.stop > start and entry.start < stop:
+                batch = slice(max(0, entry.start - start), entry.stop - start)
+                is_foreign[batch] = entry != build_enrollment(entry.start, names[batch])
+        return is_foreign
 
     def remove_names(self, names: Sequence[str]) -> "RevocationList":
         """Drop the hashes of enrolled sensors, whose state the fleet has from now on."""
@@ -105,13 +137,9 @@ class RevocationList(msgspec.Struct, frozen=True):
         revoked[: len(earlier)], generations[: len(earlier)] = self.get_revoked()[start:stop], earlier
         is_hashed = np.arange(start, stop) >= self.first_hashed_index
         has_revoked_name = mark_names(names, self.revoked_name_hashes)
-        # Between the listed enrollments, only a revoked index shows that another sensor has had it.
-        is_foreign = revoked & is_hashed & ~has_revoked_name & bool(self.enrollments)
-        for entry in self.enrollments:
-            if entry.stop > start and entry.start < stop:
-                rows = slice(max(0, entry.start - start), entry.stop - start)
-                is_foreign[rows] = entry != build_enrollment(entry.start, names[rows])
-        generations[is_foreign] = raise_generations(generations[is_foreign])
+        is_foreign = self.mark_foreign(start, names)
+        rows = [*np.flatnonzero(is_foreign).tolist(), *self.move_rotations(start, names)[1]]
+        generations[rows] = raise_generations(generations[rows])
         return revoked & ~(is_foreign & is_hashed) | has_revoked_name, generations
 
 
