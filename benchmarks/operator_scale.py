@@ -42,7 +42,8 @@ ALARM_STRIDE = 10
 COMMANDS = """
 labels import labels.csv; labels import more-labels.csv; labels status; labels list --csv; status; configure;
 alarms; alarms --csv; alarms --geojson; evaluate; sensors show S0; sensors list --district d1;
-sensors enroll one.csv -o enrolled-one; sensors revoke S1; sensors reinstate S1; rounds; suspects; votes S0; audit; sensors list --csv; districts list;
+sensors enroll one.csv -o enrolled-one; sensors revoke S1; sensors reinstate S1;
+rounds; suspects; votes S0; audit; sensors list --csv; districts list;
 nodes list; operators list; pause; resume; configure --rounds 50 --now;
 sensors revoke --file named.csv --now; sensors reinstate --file named.csv --now;
 sensors rotate --file named.csv -o rotated --now; sensors move --file named.csv --to d1 -o moved --now;
