@@ -1,17 +1,28 @@
 """The C sensor's start, records and clip store."""
 
 import random
+import re
 
 import pytest
 from msgspec.structs import replace
 
+from maskvote.export.c_source import generate_c_sources
 from maskvote.export.provisioning_image import build_image
 from maskvote.protocol.field_messages import LabelValue
-from tests.firmware.board import Flash, Status, create_config, create_network, get_default_settings
+from tests.firmware.board import (
+    Flash,
+    Status,
+    create_blank_model,
+    create_config,
+    create_network,
+    get_default_settings,
+    load_library,
+)
 from tests.firmware.layers import Layers, ModelKind, get_site_features, start_layers
 
 CLIPS_PER_PAGE = 7  # with the 80 bands of the default settings
 CLIP_CAPACITY = 8 * CLIPS_PER_PAGE
+MAX_INLINE_BYTES = 252  # A larger record takes whole blocks.
 
 
 def test_image_omits_a_version_0_that_the_library_has():
@@ -109,3 +120,48 @@ def test_a_damaged_page_loses_only_its_clips_and_gives_no_vote():
     assert sensor.compute_vote()[0] is None
     assert [clip.serial for clip in sensor.list_clips()] == [*range(CLIPS_PER_PAGE + 1, 21)]
     assert sensor.compute_vote()[0] is not None
+
+
+def list_record_sizes(sensor):
+    sources = generate_c_sources(create_blank_model(sensor.network.parameters.settings))
+    names = re.findall(r'_RECORD "(\w+)"', "".join(sources.values()))
+    names += ["version", "release", "teacher", "download_0", "download_1"]
+    names += [f"clips_{index:03}" for index in range(CLIP_CAPACITY // CLIPS_PER_PAGE)]
+    sizes_bytes = {
+        name: sensor.library.probe_get_record_size(name.rstrip("0123456789").encode()) for name in names
+    }
+    assert all(sizes_bytes.values()), "probes/records.c lacks a record"
+    return sizes_bytes
+
+
+def fill_records(sensor, rng):
+    """The first passes split the metadata while blocks are still free."""
+    sizes_bytes = list_record_sizes(sensor)
+    for pass_index in range(8):
+        for name in rng.sample(sorted(sizes_bytes), len(sizes_bytes)):
+            size_bytes = sizes_bytes[name]
+            if pass_index < 6 and size_bytes > MAX_INLINE_BYTES:
+                size_bytes = rng.choice([0, MAX_INLINE_BYTES]) * name.startswith(("batches", "download"))
+            contents = rng.randbytes(size_bytes * (pass_index >= 4 or rng.random() < 0.5))
+            is_stored = sensor.save_record(name, contents) and sensor.load_record(name) == contents
+            assert is_stored, f"{name=}"
+
+
+def start_with_flash(geometry, extra_block_count=0):
+    network = create_network()
+    block_count = load_library(network.parameters.settings).maskvote_get_min_block_count(geometry[0])
+    return start_layers(network, flash=Flash(block_count + extra_block_count, *geometry))
+
+
+@pytest.mark.parametrize("geometry", [(4096, 16), (4096, 256), (2048, 8), (512, 256), (8192, 16)], ids=str)
+def test_the_least_flash_holds_all_records_at_their_largest(geometry):
+    for seed in range(4):
+        fill_records(start_with_flash(geometry), random.Random(seed))
+
+
+@pytest.mark.parametrize("extra_block_count", [0, 2])
+def test_a_worn_flash_still_holds_all_records(extra_block_count):
+    sensor, rng = start_with_flash((4096, 256), extra_block_count), random.Random(3)
+    while sensor.flash.erase_count < 600:  # littlefs would move its metadata after 500.
+        sensor.save_record("ledger", rng.randbytes(MAX_INLINE_BYTES))
+    fill_records(sensor, rng)

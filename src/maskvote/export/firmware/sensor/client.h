@@ -9,7 +9,6 @@
 
 /* Holds any one section, beside the small ones. A level has 3 bits, and its code at most 4. */
 #define MASKVOTE_MAX_REPLY_BYTES (MASKVOTE_MAX(MASKVOTE_WEIGHT_COUNT / 2, MASKVOTE_SOUNDS_SIZE_BYTES) + 576)
-#define MASKVOTE_SHARED_DOWNLOAD_BYTES (MASKVOTE_MAX_REPLY_BYTES / 2) /* stored of each, if both gateways have one */
 #define MASKVOTE_MAX_SHORT_REPLY_BYTES 24 /* every reply but that to a fetch */
 
 typedef enum {
@@ -36,7 +35,7 @@ typedef void maskvote_request_extender(void *context, maskvote_fetch_request *re
 
 /* The first blocks of a fetch reply. To resume in a later wake, store its first MASKVOTE_DOWNLOAD_SIZE bytes. */
 typedef struct {
-    uint32_t size_bytes;                      /* 0 if there is none */
+    uint32_t size_bytes; /* 0 if there is none */
     uint8_t etag[4];
     uint8_t data[MASKVOTE_MAX_REPLY_BYTES];
 } maskvote_download;

@@ -1,6 +1,5 @@
 #include "fetching.h"
 
-#include "downloads.h"
 #include "labels.h"
 #include "pending_votes.h"
 #include "report_queries.h"
@@ -31,6 +30,13 @@ static attempt_plan plan_attempts(const maskvote_sensor *sensor)
     return plan;
 }
 
+/* Return whether that gateway has an unfinished reply. No gateway continues the other's. */
+static bool load_download(maskvote_sensor *sensor, uint32_t slot)
+{
+    return maskvote_load_record(&sensor->storage, maskvote_download_names[slot], &sensor->workspace.radio.download,
+                                sizeof(maskvote_download));
+}
+
 /* The fetch carries the first gateway's report, unless it resumes a download. */
 static void send_urgent_reports(maskvote_sensor *sensor, uint32_t first)
 {
@@ -38,7 +44,7 @@ static void send_urgent_reports(maskvote_sensor *sensor, uint32_t first)
         const uint32_t slot = first ^ index;
         sensor->sessions[slot].is_urgent = maskvote_is_report_urgent(&sensor->reporter, slot);
         if (sensor->sessions[slot].is_urgent && !maskvote_is_in_outage(&sensor->timing) &&
-            (index || maskvote_load_download(sensor, slot, &sensor->workspace.radio.download)))
+            (index || load_download(sensor, slot)))
             maskvote_send_backlog(sensor, slot);
     }
 }
@@ -98,7 +104,7 @@ static bool apply_updates(maskvote_sensor *sensor, uint32_t slot, const maskvote
         maskvote_record_failure(sensor, slot);
     }
     if (models->base_number > request->held_version || models->release_number > request->held_release) {
-        maskvote_discard_downloads(sensor); /* The other gateway's is coded against the earlier models. */
+        maskvote_discard_downloads(&sensor->storage); /* The other gateway's is coded against the earlier models. */
         maskvote_save_contacts(sensor);
     }
     return result == MASKVOTE_UPDATE_ACCEPTED;
@@ -172,7 +178,7 @@ maskvote_link_result maskvote_fetch_updates(maskvote_sensor *sensor, uint32_t *s
         uint8_t inputs[MASKVOTE_MAX_REVIEW_INPUTS_BYTES];
         const bool is_last_resort = receipts.count || sensor->timing.record.outage_length > 0;
         const maskvote_fetch_request request = build_request(sensor, *slot, is_last_resort, inputs);
-        const bool is_resumed = maskvote_load_download(sensor, *slot, &sensor->workspace.radio.download);
+        const bool is_resumed = load_download(sensor, *slot);
         const int64_t start_ms = maskvote_get_time_ms(&sensor->timing);
         const maskvote_link_result result = maskvote_run_fetch(sensor, *slot, &request, operation);
         if (result == MASKVOTE_LINK_OVER_BUDGET) {

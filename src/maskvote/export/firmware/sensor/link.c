@@ -1,6 +1,5 @@
 #include "link.h"
 
-#include "downloads.h"
 #include "maskvote_internal.h"
 
 #define DEFAULT_REPLY_TIMEOUT_S 2.0f
@@ -138,7 +137,8 @@ static void record_reply(maskvote_sensor *sensor, const sent_attempt *attempt, b
         contact->timeout_counts[is_vote] = 0;
     }
     if (!is_query && !is_vote)
-        maskvote_save_download(sensor, session->gateway->slot);
+        maskvote_save_record(&sensor->storage, maskvote_download_names[session->gateway->slot], client->download,
+                             MASKVOTE_DOWNLOAD_SIZE(client->download));
     maskvote_save_contacts(sensor);
 }
 

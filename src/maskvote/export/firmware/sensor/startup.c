@@ -5,7 +5,8 @@
 #define STATE_FORMAT 2
 #define MIN_BLOCK_SIZE_BYTES 512u
 /* Bounds the names and the small records. littlefs fills at most half of each metadata pair, and at least a quarter. */
-#define METADATA_SIZE_BYTES 2048u
+#define METADATA_SIZE_BYTES 3072u
+#define WEAR_LEVELLING_BLOCK_COUNT 2
 
 typedef struct {
     uint32_t format, clip_capacity, sensor_index;
@@ -25,12 +26,12 @@ uint32_t maskvote_get_min_block_count(uint32_t block_size_bytes)
         {1, sizeof(maskvote_model_record)},
         {1, sizeof(maskvote_sounds_record)},
         {1, MASKVOTE_MAX_UPLOAD_BYTES},
-        {2, offsetof(maskvote_download, data) + MASKVOTE_SHARED_DOWNLOAD_BYTES}, /* or one of twice the size */
         {1, sizeof(maskvote_journal)},
     };
     if (block_size_bytes < MIN_BLOCK_SIZE_BYTES || block_size_bytes % MASKVOTE_CACHE_SIZE_BYTES)
         return UINT32_MAX;
-    uint32_t block_count = 2 * MASKVOTE_MAX(2, 4 * METADATA_SIZE_BYTES / block_size_bytes), spare_count = 0;
+    uint32_t block_count = 2 * MASKVOTE_MAX(2, 4 * METADATA_SIZE_BYTES / block_size_bytes);
+    uint32_t spare_count = maskvote_count_record_blocks(block_size_bytes, sizeof(maskvote_download));
     for (size_t index = 0; index < sizeof groups / sizeof *groups; index++) {
         const uint32_t record_blocks = maskvote_count_record_blocks(block_size_bytes, groups[index].size_bytes);
         block_count += groups[index].record_count * record_blocks;
@@ -81,7 +82,10 @@ maskvote_status maskvote_load_sensor(maskvote_sensor *sensor, const maskvote_boa
         return MASKVOTE_CRYPTO_FAILED;
     maskvote_status status = maskvote_parse_image(&sensor->config, image);
     if (status == MASKVOTE_OK)
-        status = maskvote_mount_storage(storage, board);
+        status = maskvote_mount_storage(storage, board,
+                                        board->flash_block_count >=
+                                            maskvote_get_min_block_count(board->flash_block_size_bytes) +
+                                                WEAR_LEVELLING_BLOCK_COUNT);
     if (status != MASKVOTE_OK)
         return status;
     if (!claim_storage(storage, &sensor->config)) {

@@ -4,6 +4,8 @@
 #define READ_SIZE_BYTES 16
 #define ERASE_CYCLES_PER_RELOCATION 500
 
+const char *const maskvote_download_names[] = {"download_0", "download_1"};
+
 static int record_result(maskvote_storage *storage, bool has_succeeded)
 {
     storage->has_failed |= !has_succeeded;
@@ -41,7 +43,7 @@ static int sync_blocks(const struct lfs_config *config)
     return record_result(config->context, true);
 }
 
-maskvote_status maskvote_mount_storage(maskvote_storage *storage, const maskvote_board *board)
+maskvote_status maskvote_mount_storage(maskvote_storage *storage, const maskvote_board *board, bool levels_wear)
 {
     memset(storage, 0, sizeof *storage);
     storage->board = board;
@@ -55,7 +57,7 @@ maskvote_status maskvote_mount_storage(maskvote_storage *storage, const maskvote
         .prog_size = board->flash_program_size_bytes,
         .block_size = board->flash_block_size_bytes,
         .block_count = board->flash_block_count,
-        .block_cycles = ERASE_CYCLES_PER_RELOCATION,
+        .block_cycles = levels_wear ? ERASE_CYCLES_PER_RELOCATION : -1,
         .cache_size = MASKVOTE_CACHE_SIZE_BYTES,
         .lookahead_size = sizeof storage->lookahead,
         .read_buffer = storage->read_cache,
@@ -98,11 +100,6 @@ static bool read_file(maskvote_storage *storage, void *data, size_t size_bytes)
            (lfs_ssize_t)size_bytes;
 }
 
-static bool write_file(maskvote_storage *storage, const void *data, size_t size_bytes)
-{
-    return lfs_file_write(&storage->file_system, &storage->file, data, (lfs_size_t)size_bytes) >= 0;
-}
-
 /* An empty file, which a power cut leaves of a new record, gives a size above any capacity. */
 static size_t get_record_size(maskvote_storage *storage)
 {
@@ -139,6 +136,25 @@ static bool is_record_unchanged(maskvote_storage *storage, const char *name, mas
     return close_file(storage) && is_equal;
 }
 
+/* Return a littlefs error. littlefs commits the truncation and the writes together, when the file is closed. */
+static int write_file(maskvote_storage *storage, const char *name, maskvote_span content, uint32_t checksum)
+{
+    lfs_t *file_system = &storage->file_system;
+    if (!open_file(storage, name, LFS_O_WRONLY | LFS_O_CREAT | LFS_O_TRUNC))
+        return LFS_ERR_IO;
+    lfs_ssize_t result = lfs_file_write(file_system, &storage->file, &checksum, sizeof checksum);
+    if (result >= 0)
+        result = lfs_file_write(file_system, &storage->file, content.data, (lfs_size_t)content.size_bytes);
+    const int error = lfs_file_close(file_system, &storage->file);
+    return result < 0 ? result : error;
+}
+
+void maskvote_discard_downloads(maskvote_storage *storage)
+{
+    for (uint32_t slot = 0; slot < MASKVOTE_MAX_GATEWAY_COUNT; slot++)
+        maskvote_save_record(storage, maskvote_download_names[slot], NULL, 0);
+}
+
 bool maskvote_save_record(maskvote_storage *storage, const char *name, const void *data, size_t size_bytes)
 {
     if (storage->has_failed)
@@ -150,9 +166,10 @@ bool maskvote_save_record(maskvote_storage *storage, const char *name, const voi
     const uint32_t checksum = lfs_crc(UINT32_MAX, data, size_bytes);
     if (is_record_unchanged(storage, name, MASKVOTE_SPAN(data, size_bytes), checksum))
         return true;
-    /* littlefs commits the truncation and the writes together, when the file is closed. */
-    if (!open_file(storage, name, LFS_O_WRONLY | LFS_O_CREAT | LFS_O_TRUNC))
-        return false;
-    record_result(storage, write_file(storage, &checksum, sizeof checksum) && write_file(storage, data, size_bytes));
-    return close_file(storage);
+    int error = write_file(storage, name, MASKVOTE_SPAN(data, size_bytes), checksum);
+    if (error == LFS_ERR_NOSPC) {
+        maskvote_discard_downloads(storage);
+        error = write_file(storage, name, MASKVOTE_SPAN(data, size_bytes), checksum);
+    }
+    return !record_result(storage, !error);
 }

@@ -24,7 +24,11 @@ typedef struct {
     uint8_t file_cache[MASKVOTE_CACHE_SIZE_BYTES], lookahead[16];
 } maskvote_storage;
 
-maskvote_status maskvote_mount_storage(maskvote_storage *storage, const maskvote_board *board);
+/* The gateways' unfinished downloads. They use free blocks, and are deleted when any record needs those. */
+extern const char *const maskvote_download_names[MASKVOTE_MAX_GATEWAY_COUNT];
+
+/* With `levels_wear`, littlefs moves its metadata at intervals, and eventually takes two more blocks. */
+maskvote_status maskvote_mount_storage(maskvote_storage *storage, const maskvote_board *board, bool levels_wear);
 
 static inline int64_t maskvote_read_counter_ms(const maskvote_storage *storage)
 {
@@ -38,5 +42,7 @@ size_t maskvote_load_record(maskvote_storage *storage, const char *name, void *d
 
 /* Return true once the record is durable. Unchanged content is not written again, and size 0 deletes the record. */
 bool maskvote_save_record(maskvote_storage *storage, const char *name, const void *data, size_t size_bytes);
+
+void maskvote_discard_downloads(maskvote_storage *storage);
 
 #endif

@@ -1,7 +1,5 @@
 #include "windows.h"
 
-#include "downloads.h"
-
 #define WINDOWS_RECORD "windows"
 #define BOOT_LEAD_MS 2000 /* A board that powers off starts this long before a window. */
 
@@ -18,7 +16,8 @@ bool maskvote_load_windows(maskvote_sensor *sensor)
     maskvote_load_listener(listener, &sensor->models);
     if (!maskvote_load_record(&sensor->storage, WINDOWS_RECORD, &record, sizeof record) ||
         maskvote_read_counter_ms(&sensor->storage) <= record.counter_ms || !sensor->board->receive_broadcast ||
-        record.listener.slot >= sensor->config.gateway_count || record.listener.fallback_slot != listener->fallback_slot)
+        record.listener.slot >= sensor->config.gateway_count ||
+        record.listener.fallback_slot != listener->fallback_slot)
         return false;
     *listener = record.listener;
     listener->models = &sensor->models;
@@ -64,10 +63,11 @@ void maskvote_receive_window(maskvote_sensor *sensor)
         maskvote_reserve_listening(&sensor->budget, slot, (uint32_t)allowance_bytes);
     const maskvote_window_result result = maskvote_run_window(listener, &sensor->workspace.broadcast,
                                                               (uint32_t)((float)reservation.size_bytes / bytes_per_ms));
-    const float used_bytes = MASKVOTE_MIN((float)result.listening_ms * bytes_per_ms, (float)sensor->budget.capacity_bytes);
+    const float used_bytes =
+        MASKVOTE_MIN((float)result.listening_ms * bytes_per_ms, (float)sensor->budget.capacity_bytes);
     maskvote_settle_listening(&sensor->budget, slot, reservation, (uint32_t)used_bytes + 1);
     if (result.has_new_release)
-        maskvote_discard_downloads(sensor);
+        maskvote_discard_downloads(&sensor->storage);
     if (result.fallback_delay_ms)
         maskvote_advance_wake(&sensor->timing, result.fallback_delay_ms);
 }
