@@ -44,12 +44,12 @@ def run_benchmark(directory, entry_count, record_size_bytes):
 
     def commit_entry():
         record = bytes([reader.next_index % PERMANENT_INTERVAL]) * record_size_bytes
-        changes = reader._complete_changes(record, {})
+        changes = reader.complete_changes(record, {})
         entry, parts = create_entry(storage.committed, reader.next_index, record, changes)
         storage.add_parts(parts)
         storage.commit(entry)
         host.flush()
-        return MANIFEST_PART in changes
+        return any(name.startswith(MANIFEST_PART) for name in changes)
 
     commits = np.array([time_call(commit_entry) for _ in range(entry_count)])
     for label, is_compacting in (("commit", False), ("commit with a new manifest", True)):

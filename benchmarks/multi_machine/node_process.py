@@ -13,6 +13,7 @@ from benchmarks.multi_machine.event_log import EventLog
 from benchmarks.multi_machine.injected_faults import KINDS, FaultInjector
 from benchmarks.multi_machine.lying_gateway import forge_sensor_updates, invert_tally
 from maskvote.cloud.field.alarm_events import Cause
+from maskvote.cloud.gateways.relay import list_requests
 from maskvote.cloud.main import run_cloud
 from maskvote.field.nights import DEFERRING_RULE
 from maskvote.gateway.main import run_gateway
@@ -118,8 +119,8 @@ class NodeProcess:
         handle_message(peer, message, **options)
         if not isinstance(message, RelayRequests):
             return
-        self._relayed_request_count += len(message.requests)
-        request, round_number = message.requests[0][1], self._node.state.version.number + 1
+        self._relayed_request_count += len(requests := list_requests(message))
+        request, round_number = requests[0][1], self._node.state.version.number + 1
         kind = RELAY_KINDS.get(type(request))
         if isinstance(request, RoundUpdate):
             round_number = request.certified.version.number

@@ -201,3 +201,22 @@ def test_gateway_whose_assignment_does_not_fit_a_patch_gets_the_whole_one():
     assert cluster.gateways[1].node.host.counters["rejected_assignment_patch"] > 0
     cluster.assert_current_gateways({SENSOR_COUNT})
     check_changes(cluster, 1)
+
+
+def test_compaction_does_not_repeat_the_hashes_of_earlier_commands():
+    cluster = Cluster(round_count=0)
+    for cloud in cluster.clouds:
+        cloud.node.log.retained_entry_count = 1
+    for command in (commands.Pause(), commands.Resume()) * 100:
+        parts = set(cluster.log.parts)
+        cluster.run_command(command)
+    # 200 commands have 7 kB of hashes, and 4 kB of IDs.
+    assert sum(len(cluster.log.parts[key]) for key in cluster.log.parts.keys() - parts) < 3000
+    assert "manifest+1" in cluster.log.last.part_hashes
+    indexes = cluster.leader.log.list_indexes()
+    for disrupt in (wipe_follower, restore_backup):
+        disrupt(cluster)
+        cluster.scheduler.run_for(8)
+        for cloud in cluster.clouds:
+            log = cloud.node.log
+            assert all(log.get_record(index) for index in indexes) and not log.list_damaged_entries()

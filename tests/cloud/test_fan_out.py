@@ -76,6 +76,15 @@ def test_followers_relay_the_second_pass_and_four_fifths_of_the_other_exchanges(
     assert leader.host.counters["relay_fallbacks"] == 0
 
 
+def test_large_fleets_batches_are_compressed(monkeypatch):
+    monkeypatch.setattr("maskvote.cloud.gateways.fan_out.MIN_COMPRESSED_GATEWAY_COUNT", GATEWAY_COUNT)
+    cluster, leader, sent = start_relaying_cluster()
+    check_full_round(cluster, cluster.log.version_number + 1, 5)
+    batches = [message for _, message in sent if isinstance(message, RelayRequests)]
+    assert batches and all(batch.compressed and not batch.requests for batch in batches)
+    assert leader.host.counters["relay_fallbacks"] == 0
+
+
 @pytest.mark.parametrize("request_type", ["SummaryRequest", "TallyRequest", "WitnessAccept", "RoundUpdate"])
 @pytest.mark.parametrize("fault", ["kill", "cut_from_leader", "cut_from_gateways"])
 def test_failed_follower_costs_less_than_the_hedge_delay_per_exchange(request_type, fault):

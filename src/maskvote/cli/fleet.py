@@ -20,6 +20,8 @@ if TYPE_CHECKING:
     from maskvote.cloud.state.commands import EnrollSensors, MoveSensors, RotateSensorKeys
     from maskvote.provisioning.authority import Authority
 
+MAX_ALARM_QUERY_COUNT = 16  # For more sensors, one list of all events is faster.
+
 NamesArgument = Annotated[list[str] | None, typer.Argument(help="Sensor IDs.", show_default=False)]
 FileOption = Annotated[Path | None, typer.Option("--file", help="A CSV file with a sensor_id column.")]
 BundlesOption = Annotated[
@@ -113,14 +115,16 @@ def _report_open_alarms(session: Session, names: list[str]) -> None:
     """`alarms` omits revoked sensors, but their leaks may be real."""
     from maskvote.cloud.field.views import AlarmEventRow
 
-    query = {"sensor": names[0] if len(names) == 1 else None}
+    queries = [{"sensor": name} for name in names] if len(names) <= MAX_ALARM_QUERY_COUNT else [{}]
     try:
-        events = session.client.get_view("alarm-events", list[AlarmEventRow], query)
+        replies = [session.client.get_view("alarm-events", list[AlarmEventRow], query) for query in queries]
     except (InputError, StalledError) as error:  # The command has committed, so its exit status stays 0.
         print(f"Cannot check these sensors for open alarms: {error}", file=sys.stderr)
         return
     revoked = {name.casefold() for name in names}
-    states = {event.sensor_id: event.state for event in events if event.cause != "revocation"}
+    states = {
+        event.sensor_id: event.state for events in replies for event in events if event.cause != "revocation"
+    }
     for name, state in states.items():
         if state in ("leak", "uncertain") and name.casefold() in revoked:
             message = f"{format_cell(name)} has an open {state} alarm, which ends with the revocation."

@@ -49,6 +49,12 @@ def _get_layer_name(name: str, index: int) -> str:
     return f"{name}{SEPARATOR}{index}" if index else name
 
 
+def select_layers(part_hashes: Mapping[str, bytes], name: str) -> dict[str, bytes]:
+    """Return the hashes of the stored parts that make up part `name`, the base first."""
+    layer_names = takewhile(part_hashes.__contains__, (_get_layer_name(name, index) for index in count()))
+    return {layer_name: part_hashes[layer_name] for layer_name in layer_names}
+
+
 class PatchedParts(Mapping[str, bytes]):
     """An entry's parts by name. Each is assembled at its first use, or shared with `previous`."""
 
@@ -63,9 +69,7 @@ class PatchedParts(Mapping[str, bytes]):
             earlier = None if previous is None else previous._tops.get(name)
             known = {layer.hash: layer for layer in earlier.list_layers()} if earlier else {}
             top: Layer | None = None
-            layer_names = (_get_layer_name(name, index) for index in count())
-            for layer_name in takewhile(part_hashes.__contains__, layer_names):
-                part_hash = part_hashes[layer_name]
+            for part_hash in select_layers(part_hashes, name).values():
                 layer_hash = part_hash if top is None else compute_hash(top.hash + part_hash)
                 top = self._tops[name] = known.get(layer_hash) or Layer(layer_hash, stored[part_hash], top)
         self.hashes = {name: top.hash for name, top in self._tops.items()}

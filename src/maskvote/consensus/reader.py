@@ -8,7 +8,7 @@ import msgspec
 
 from maskvote.consensus.chain import compute_hash
 from maskvote.consensus.part_view import PartUpgrade, PartView
-from maskvote.consensus.patched_parts import MIN_PATCHED_SIZE_BYTES
+from maskvote.consensus.patched_parts import MIN_PATCHED_SIZE_BYTES, PatchedParts, select_layers
 from maskvote.consensus.snapshot import (
     MANIFEST_PART,
     RETAINED_ENTRY_COUNT,
@@ -154,7 +154,11 @@ class LogReader:
         if replaced_key := find_replaced_key(self.get_part(TOPOLOGY_PART), parts.get(TOPOLOGY_PART)):
             manifest = msgspec.structs.replace(manifest, replaced_key=replaced_key)
         if manifest is not snapshot.manifest or MANIFEST_PART not in snapshot.head.part_hashes:
-            changes[MANIFEST_PART] = msgspec.msgpack.encode(manifest)
+            stored = PatchedParts(
+                select_layers(snapshot.head.part_hashes, MANIFEST_PART), self._storage.parts
+            )
+            data = msgspec.msgpack.encode(manifest)
+            changes |= stored.patch_part(MANIFEST_PART, data, self.min_patched_size_bytes)
         size_bytes = len(record) + sum(len(data or b"") for data in changes.values())
         if size_bytes > MAX_ENTRY_SIZE_BYTES:
             raise InputError(f"the log entry has {size_bytes} bytes; the limit is {MAX_ENTRY_SIZE_BYTES}")

@@ -9,6 +9,7 @@ from collections.abc import Mapping
 import msgspec
 
 from maskvote.consensus.chain import create_entry
+from maskvote.consensus.patched_parts import select_layers
 from maskvote.consensus.proposer import ProposerContext
 from maskvote.consensus.recovery import Recovery, RecoveryProposer, has_quorum, list_gateway_indexes
 from maskvote.consensus.snapshot import MANIFEST_PART, Manifest
@@ -196,7 +197,8 @@ class RestoreProposer(RecoveryProposer):
         manifest = Manifest(
             self.ballot, index, previous.examined_index, base.hashes, index, replaced_key, signed.number
         )
-        changes = {**parts, MANIFEST_PART: msgspec.msgpack.encode(manifest)}
+        layers = select_layers({**base.head.part_hashes, **dict.fromkeys(parts, b"")}, MANIFEST_PART)
+        changes = {**parts, **dict.fromkeys(layers), MANIFEST_PART: msgspec.msgpack.encode(manifest)}
         self.entry, new_parts = create_entry(base.head, index, record, changes)
         storage.add_parts(new_parts)
         self._phase_1_witnesses = frozenset(self._acceptors)

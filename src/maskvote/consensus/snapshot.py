@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from maskvote.consensus.patched_parts import PatchedParts, select_layers
 from maskvote.protocol.log_messages import NULL_BALLOT, Ballot, Entry, Natural
 
 MANIFEST_PART = "manifest"
@@ -71,8 +72,8 @@ def _is_match(link: Link | None, expected_hash: bytes) -> bool:
 
 
 def read_manifest(entry: Entry, parts: Mapping[bytes, bytes]) -> Manifest:
-    part_hash = entry.part_hashes.get(MANIFEST_PART)
-    return Manifest() if part_hash is None else msgspec.msgpack.decode(parts[part_hash], type=Manifest)
+    data = PatchedParts(select_layers(entry.part_hashes, MANIFEST_PART), parts).get(MANIFEST_PART)
+    return Manifest() if data is None else msgspec.msgpack.decode(data, type=Manifest)
 
 
 def trace_snapshot(head: Entry, parts: Mapping[bytes, bytes], links: Mapping[int, Link]) -> Snapshot:

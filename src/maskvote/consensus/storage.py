@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 
 from maskvote.consensus.chain import compute_hash, is_entry_intact
+from maskvote.consensus.patched_parts import select_layers
 from maskvote.consensus.snapshot import (
     MANIFEST_PART,
     Link,
@@ -157,7 +158,8 @@ class LogStorage:
         self.damaged_indexes = set(snapshot.list_missing_indexes(self.links))
 
     def _has_same_manifest(self, entry: Entry) -> bool:
-        return entry.part_hashes.get(MANIFEST_PART) == self.committed.part_hashes.get(MANIFEST_PART)
+        own_layers = select_layers(self.committed.part_hashes, MANIFEST_PART)
+        return select_layers(entry.part_hashes, MANIFEST_PART) == own_layers
 
     def get_manifest(self, entry: Entry) -> Manifest:
         return self.snapshot.manifest if self._has_same_manifest(entry) else read_manifest(entry, self.parts)

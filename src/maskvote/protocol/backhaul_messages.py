@@ -426,10 +426,12 @@ class RelayRequests(Message, frozen=True, tag=64):
     """The leader's requests, by gateway name, which a follower passes on.
 
     `shared_probes` stands for that empty field of each TallyRequest, which would all repeat it.
+    If `compressed` is set, it replaces `requests`, as their MessagePack in zlib's format.
     """
 
     requests: list[tuple[str, RelayableRequest]]
     shared_probes: bytes = b""
+    compressed: bytes = b""
 
 
 class RelayedRequest(Message, frozen=True, tag=65):

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 
-from maskvote.cloud.gateways.relay import pack_requests
+from maskvote.cloud.gateways.relay import compress_requests, pack_requests
 from maskvote.protocol.backhaul_messages import (
     RelayableReply,
     RelayableRequest,
@@ -34,6 +34,8 @@ READ_DELAY_S = 0.005
 MAX_STRAGGLER_COUNT = 128  # More unanswered gateways than this are a backlog.
 # The leader serves one gateway in this many, but none in the second pass, when it decodes the tallies.
 LEADER_STRIDE = 5
+# From this fleet on, the batches of one entry would take over 0.3 MB per follower (journal/part-patches.md).
+MIN_COMPRESSED_GATEWAY_COUNT = 512
 UPDATE_KEY = ("update",)
 
 RequestKey = tuple[object, ...]
@@ -84,13 +86,13 @@ class FanOut:
             Route(get_cloud_name(index)) for index in range(CLOUD_NODE_COUNT) if index != node_index
         ]
         self._unsent_batches: list[tuple[Route, Batch]] = []
+        self._gateway_count = 0  # up to the highest index that has had a request
 
     def send_request(self, gateway: str, request: RelayableRequest, is_redundant: bool = False) -> None:
         """A redundant request takes both paths, so that one lost packet does not delay it."""
-        route, is_own_share = (
-            self._get_route(gateway),
-            parse_node_name(gateway)[1] % LEADER_STRIDE == LEADER_STRIDE - 1,
-        )
+        route, index = self._get_route(gateway), parse_node_name(gateway)[1]
+        is_own_share = index % LEADER_STRIDE == LEADER_STRIDE - 1
+        self._gateway_count = max(self._gateway_count, index + 1)
         if (
             (is_own_share and not is_redundant and not isinstance(request, TallyRequest))
             or not self._is_follower_usable(route.follower)
@@ -189,7 +191,8 @@ class FanOut:
             self._send_batch(route, batch)
 
     def _send_batch(self, route: Route, batch: Batch) -> None:
-        self._host.transport.send((route.follower,), pack_requests(batch))
+        message, is_large = pack_requests(batch), self._gateway_count >= MIN_COMPRESSED_GATEWAY_COUNT
+        self._host.transport.send((route.follower,), compress_requests(message) if is_large else message)
         if route.batch is not batch:
             return
         route.batch, route.has_answered = None, False

@@ -1,5 +1,6 @@
 """A follower's part of the fan-out (fan_out.py): it passes requests and replies on, and stores nothing."""
 
+import zlib
 from collections import Counter, deque
 from collections.abc import Mapping
 
@@ -22,6 +23,8 @@ BATCH_SIZE = 16
 # A larger reply is asked for directly, so that no gateway can fill a link between cloud nodes.
 MAX_REPLY_SIZE_BYTES = 2**20
 
+_decode_requests = msgspec.msgpack.Decoder(list[tuple[str, RelayableRequest]]).decode
+
 
 def _set_shared_probes(request: RelayableRequest, shared_probes: bytes) -> RelayableRequest:
     if not isinstance(request, TallyRequest):
@@ -37,6 +40,17 @@ def pack_requests(requests: list[tuple[str, RelayableRequest]]) -> RelayRequests
     return RelayRequests(
         [(name, _set_shared_probes(request, b"")) for name, request in requests], values.pop()
     )
+
+
+def compress_requests(message: RelayRequests) -> RelayRequests:
+    """The requests of a batch differ in a few bytes, if at all."""
+    return replace(
+        message, requests=[], compressed=zlib.compress(msgspec.msgpack.encode(message.requests), 1)
+    )
+
+
+def list_requests(message: RelayRequests) -> list[tuple[str, RelayableRequest]]:
+    return _decode_requests(zlib.decompress(message.compressed)) if message.compressed else message.requests
 
 
 class Relay:
@@ -79,7 +93,7 @@ class Relay:
         if leader != self._leader:
             self._send_batch()
             self._leader, self._awaited_counts = leader, Counter()
-        for gateway, request in message.requests:
+        for gateway, request in list_requests(message):
             if gateway not in self._peers:
                 self._open_batch().failed_gateways.append(gateway)
                 continue

@@ -3,7 +3,7 @@
 import msgspec
 
 from maskvote.consensus.genesis import read_genesis
-from maskvote.consensus.patched_parts import PatchedParts
+from maskvote.consensus.patched_parts import PatchedParts, select_layers
 from maskvote.protocol.bitmaps import decode_bitmap
 from maskvote.protocol.entries import EntryRecord, decode_record
 from maskvote.protocol.log_messages import Accept, Entry
@@ -50,9 +50,7 @@ class CommittedLog:
 
     def get_part(self, name: str, entry: Entry | None = None) -> bytes:
         """Return the part after `entry`, or after `last`."""
-        part_hashes = (entry or self.last).part_hashes
-        layers = {key: part_hash for key, part_hash in part_hashes.items() if key.startswith(name)}
-        return PatchedParts(layers, self.parts)[name]
+        return PatchedParts(select_layers((entry or self.last).part_hashes, name), self.parts)[name]
 
     def append_entry(self, entry: Entry, record: EntryRecord) -> None:
         self.last = self.entries[entry.index] = entry
