@@ -44,7 +44,7 @@ def relay(monkeypatch):
 @pytest.fixture
 def page(relay):
     with browser.open_page() as tab:
-        tab.goto(relay.url)
+        tab.goto(f"{relay.url}?page=cluster")
         yield tab
 
 
@@ -63,7 +63,12 @@ def test_every_view_is_complete_readable_and_explained(page):
     assert [row[0] for row in read_table(page, "suspect-districts")] == DISTRICT_NAMES[:135]
     districts = read_table(page, "districts")
     assert len(districts) == 400 and sum(int(row[3]) for row in districts) == 200
-    assert sorted(row[1] for row in districts[:137]) == ["drift", *["suspect"] * 135, "uncovered"]
+    has_leak = [row[1].startswith("leak") for row in districts]
+    assert has_leak == [int(row[3]) > 0 for row in districts] == sorted(has_leak, reverse=True)
+    findings = [word for row in districts for word in row[1].split() if word not in ("leak", "none")]
+    assert sorted(findings) == ["drift", *["suspect"] * 135, "uncovered"]
+    has_finding = [row[1] != "none" for row in districts]
+    assert has_finding == sorted(has_finding, reverse=True)
     assert read_figures(page, "evaluation")["Field accuracy"] == "95.0%"
     assert read_figures(page, "operating-point")["False alarms, set"] == "0.1"
     assert page.inner_text("#release .gauge b") == "75.0%"
@@ -189,7 +194,7 @@ def test_a_district_shows_the_figures_that_are_known_and_no_others(relay, page):
     snapshot.summaries["evaluation"][snapshot.districts == 201] = (2, 0, 2, 0)
     show_overview(relay, page, field=build_field_overview(DispatchSnapshot(snapshot), 100))
     rows = {row[0]: row for row in read_table(page, "districts")}
-    assert (rows["district-200"][1], rows["district-200"][6]) == ("no report", "n/a")
+    assert (rows["district-200"][1], rows["district-200"][6]) == ("leak no report", "n/a")
     assert rows["district-201"][7:10] == ["n/a", "n/a", "50.0%"]
 
 

@@ -30,7 +30,7 @@ def test_dashboard_asks_to_inspect_only_the_alarms_without_a_label():
     cluster = AlarmCluster()
     for sensor in (0, 1):
         cluster.report_nights(sensor, "LLL")
-    assert "Inspect them, and import" in render_page(cluster)
+    assert "Inspect them, and close" in render_page(cluster)
     cluster.import_labels((0, -2, 0, LabelValue.LEAK))
     assert "Inspect the 1 without a label" in render_page(cluster)
     cluster.import_labels((1, -2, 0, LabelValue.NO_LEAK))

@@ -50,7 +50,7 @@ def page(cluster):
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
             with browser.open_page() as tab:
-                tab.goto(process.stdout.readline().split()[1])
+                tab.goto(process.stdout.readline().split()[1] + "?page=cluster")
                 yield tab
         finally:
             process.terminate()
@@ -62,7 +62,8 @@ def list_unavailable_nodes(page):
 
 @needs_chromium
 def test_dashboard_follows_commands(cluster, page, tmp_path):
-    for url in (page.url.rpartition("/")[0] + "/?download=suspects", f"{page.url}?download=backup"):
+    relay_url = page.url.partition("?")[0]
+    for url in (page.url.rpartition("/")[0] + "/?download=suspects", f"{relay_url}?download=backup"):
         assert fetch_url(url)[0] == 404
     assert page.title() == "maskvote: paused"
     assert {row[0] for row in read_table(page, "districts")} == set(DISTRICT_NAMES)
@@ -87,7 +88,7 @@ def test_dashboard_follows_commands(cluster, page, tmp_path):
     shown_s = float(page.locator("#radio b").nth(1).inner_text().removesuffix(" of 600 s"))
     assert 0 < round(airtime_s, 2) <= shown_s < 3 * airtime_s
     for name in ("alarms", "suspects"):
-        assert fetch_url(f"{page.url}?download={name}") == (200, cluster.run(name, "--csv"))
+        assert fetch_url(f"{relay_url}?download={name}") == (200, cluster.run(name, "--csv"))
 
 
 @needs_chromium

@@ -48,6 +48,7 @@ class Alarms(msgspec.Struct, frozen=True):
 
     Sensors detect with version 0 until `has_release` is true. No gateway of `unreported_districts` has sent
     its reports since this node started. Unless `is_current`, this node may lack reports or commands.
+    `release_share` of the sensors are known to hold the release.
     """
 
     time_s: float
@@ -61,6 +62,7 @@ class Alarms(msgspec.Struct, frozen=True):
     is_current: bool = True
     clear_count: int = 0
     closed_count: int = 0
+    release_share: float | None = None
 
 
 def list_alarm_cells(view: Alarms) -> list[tuple[object, ...]]:

@@ -1,7 +1,7 @@
 """Coordinates for the page's line charts, which the template draws as inline SVG."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 WIDTH, HEIGHT = 640, 220
@@ -29,8 +29,12 @@ def compute_ticks(low: float, high: float, min_step: float) -> list[float]:
     return [index * step for index in range(first, max(first + 1, math.ceil(high / step)) + 1)]
 
 
-def build_chart(series: Mapping[str, Sequence[Point]], min_y_step: float) -> Chart | None:
-    """Scale (version, value) points to the plot area; return None if there are none."""
+def build_chart(
+    series: Mapping[str, Sequence[Point]],
+    min_y_step: float,
+    format_x: Callable[[float], str] = "{:.0f}".format,
+) -> Chart | None:
+    """Scale (x, value) points to the plot area; return None if there are none."""
     points = [point for values in series.values() for point in values]
     if not points:
         return None
@@ -45,6 +49,6 @@ def build_chart(series: Mapping[str, Sequence[Point]], min_y_step: float) -> Cha
 
     return Chart(
         {name: [(scale_x(x), scale_y(y)) for x, y in values] for name, values in series.items() if values},
-        [(scale_x(tick), f"{tick:.0f}") for tick in x_ticks],
+        [(scale_x(tick), format_x(tick)) for tick in x_ticks],
         [(scale_y(tick), f"{tick:g}") for tick in y_ticks],
     )

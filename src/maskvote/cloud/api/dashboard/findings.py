@@ -38,11 +38,11 @@ def iterate_findings(overview: Overview) -> Iterator[Finding]:
     if field is None or suspects is None or progress is None:
         return
     if count := field.alarms.leak_count:
-        detail = "Inspect them, and import the results as labels."
+        detail = "Inspect them, and close each with its outcome."
         if not (unlabelled_count := field.alarms.unlabelled_leak_count):
             detail = "Each has a label. An alarm ends after two quiet nights."
         elif unlabelled_count < count:
-            detail = f"Inspect the {unlabelled_count:,} without a label, and import the results as labels."
+            detail = f"Inspect the {unlabelled_count:,} without a label, and close each with its outcome."
         severity: Severity = "critical" if unlabelled_count else "warning"
         yield Finding(severity, format_count(count, "leak alarm"), "alarms", detail)
     if overview.release is None:
@@ -94,6 +94,9 @@ def summarize_districts(overview: Overview) -> list[DistrictSummary]:
         index for index, row in enumerate(overview.status.gateways) if row.state not in ("down", "revoked")
     }
     names_by_finding = {
+        Finding("critical", "leak", "alarms"): {
+            row.district_id for row in field.evaluation.districts if row.leak_count
+        },
         Finding("critical", "no gateway", "nodes"): {
             row.district_id
             for row in overview.districts

@@ -19,17 +19,24 @@ REFRESH_INTERVAL_S = 5
 MAX_CHART_VERSION_GAP = 1000
 REFRESH_SCRIPT = (files(__package__) / "templates" / "refresh.js").read_text(encoding="utf-8")
 _SCRIPT_HASH = base64.b64encode(hashlib.sha256(REFRESH_SCRIPT.encode()).digest()).decode()
+SCRIPT_SOURCE = f"'sha256-{_SCRIPT_HASH}'"
 CONTENT_SECURITY_POLICY = (
     "default-src 'none'; style-src 'unsafe-inline'; img-src data:; base-uri 'none'; "
-    f"script-src 'sha256-{_SCRIPT_HASH}'; connect-src 'self'"
+    f"script-src {SCRIPT_SOURCE}; connect-src 'self'"
 )
-PAGE_HEADERS = {
-    "Content-Type": "text/html; charset=utf-8",
-    "Content-Security-Policy": f"{CONTENT_SECURITY_POLICY}; frame-ancestors 'none'",
-    "Cache-Control": "no-store",
-    "Referrer-Policy": "no-referrer",
-    "X-Content-Type-Options": "nosniff",
-}
+
+
+def build_page_headers(security_policy: str) -> dict[str, str]:
+    return {
+        "Content-Type": "text/html; charset=utf-8",
+        "Content-Security-Policy": f"{security_policy}; frame-ancestors 'none'",
+        "Cache-Control": "no-store",
+        "Referrer-Policy": "no-referrer",
+        "X-Content-Type-Options": "nosniff",
+    }
+
+
+PAGE_HEADERS = build_page_headers(CONTENT_SECURITY_POLICY)
 
 
 def format_number(value: float | None, digits: int = 0, unit: str = "") -> str:
@@ -61,7 +68,7 @@ def _load_environment() -> jinja2.Environment:
 
 def compile_dashboard_templates() -> None:
     """Fill the cache, so that the first request does not wait for the compiler."""
-    for name in ("dashboard", "base", "components", "cluster", "field", "training"):
+    for name in ("dashboard", "live", "base", "components", "cluster", "field", "training"):
         _load_environment().get_template(f"{name}.html")
 
 
@@ -78,6 +85,7 @@ def list_trusted_accuracies(overview: Overview | None) -> list[charts.Point]:
 
 def render_page(template: str, overview: Overview | None, **values: Any) -> str:
     districts = summarize_districts(overview) if overview else []
+    values |= {"refresh_interval_s": REFRESH_INTERVAL_S, "refresh_script": REFRESH_SCRIPT}
     return _load_environment().get_template(template).render(overview=overview, districts=districts, **values)
 
 
@@ -90,6 +98,4 @@ def render_dashboard(overview: Overview | None, failure: str = "", is_refused: b
         is_refused=is_refused,
         findings=list(iterate_findings(overview)) if overview else [],
         accuracy_chart=charts.build_chart({"trusted clips": list_trusted_accuracies(overview)}, min_y_step=1),
-        refresh_interval_s=REFRESH_INTERVAL_S,
-        refresh_script=REFRESH_SCRIPT,
     )

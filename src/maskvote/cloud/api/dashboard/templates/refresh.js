@@ -3,6 +3,8 @@
 
 const REFRESH_INTERVAL_MS = 1000 * document.currentScript.dataset.intervalS;
 const FETCH_TIMEOUT_MS = 30000;
+let refreshTimer = null;
+let refreshCount = 0;
 
 function patchNode(current, next) {
   if (current.isEqualNode(next)) return;
@@ -39,17 +41,21 @@ function containsSelection(section) {
 }
 
 // A section keeps its content, labelled with its time, if it has selected text or `page` lacks it.
+// One with `data-static` holds a form or the map, and is never replaced.
 function patchSections(page) {
   const main = document.querySelector("main");
   const time = document.querySelector("header time")?.textContent;
   for (const section of main.children) {
-    if (time && !page.getElementById(section.id)) section.dataset.stale ??= `Not current: as of ${time}`;
+    const isMissing = !page.getElementById(section.id) && !("static" in section.dataset);
+    if (time && isMissing) section.dataset.stale ??= `Not current: as of ${time}`;
   }
   let previous = null;
   for (const next of page.querySelectorAll("section")) {
     const current = document.getElementById(next.id);
     if (!current) {
       previous.after(next);
+    } else if ("static" in current.dataset) {
+      // Its script updates it.
     } else if (current.id !== "health" && containsSelection(current)) {
       if (!current.isEqualNode(next)) current.dataset.stale ??= `Text is selected: as of ${time}`;
     } else {
@@ -61,7 +67,7 @@ function patchSections(page) {
 
 async function fetchPage() {
   try {
-    const response = await fetch(location.pathname, { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) });
+    const response = await fetch(location.pathname + location.search, { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) });
     return response.ok ? new DOMParser().parseFromString(await response.text(), "text/html") : null;
   } catch {
     return null;
@@ -69,11 +75,15 @@ async function fetchPage() {
 }
 
 async function refreshPage() {
+  clearTimeout(refreshTimer);
+  const count = ++refreshCount;
   const page = await fetchPage();
-  setTimeout(refreshPage, REFRESH_INTERVAL_MS);
+  if (count !== refreshCount) return; // An action has started a later refresh.
+  refreshTimer = setTimeout(refreshPage, REFRESH_INTERVAL_MS);
   patchSections(page ?? document.getElementById("disconnected").content.cloneNode(true));
   if (page) patchNode(document.querySelector("header"), page.querySelector("header"));
   document.title = page?.title ?? "maskvote: disconnected";
+  document.dispatchEvent(new Event("page-refreshed"));
 }
 
 // A browser shows no reason if a link's download fails.
@@ -97,4 +107,4 @@ document.addEventListener("click", (event) => {
   }
 });
 // An earlier refresh would add the sections that the browser is still loading a second time.
-document.addEventListener("DOMContentLoaded", () => setTimeout(refreshPage, REFRESH_INTERVAL_MS));
+document.addEventListener("DOMContentLoaded", () => (refreshTimer = setTimeout(refreshPage, REFRESH_INTERVAL_MS)));
