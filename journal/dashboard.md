@@ -39,3 +39,22 @@ Rows are matched by position, so a view with selected text is not patched: an ID
 Cards colored by the last round's trust were amber for honest districts too, and turnout per active sensor is below 1% when a
 round invites 800 of 200,000. A table with findings first replaced them. A 150-character name filled a whole alarm table when
 it wrapped freely, so names outside the district table stop at three lines.
+
+## The dispatcher's pages
+
+In a trial of a utility's daily jobs, the one page had no location, no filter and no action.
+
+| Option | Result |
+|---|---|
+| Add the map and the list to the cluster's page | Every filter and refresh would wait for the evaluation and the label counts, 2.2 s at 1,000,000 sensors. Not built |
+| Render the list in the browser from JSON | Escaping, names and tables would exist twice, in Jinja and in JavaScript. Not built |
+| The relay renders `/v1/status`, `/v1/alarms` and `/v1/sensor` with the same templates and refresh script | Chosen. The cloud needs no new route, and the tile server stays a setting of the operator's machine |
+
+Rows are patched by position, so a checked box would move to another alarm when the ranking changes. The script keeps the selection by ID, and sets the boxes after each refresh.
+An action bar that was always pinned to the window's bottom hid the list on a 800-pixel window; it is now pinned only while something is selected.
+
+The secret path already stops other sites. In case it leaks, a POST also needs JSON, and an `Origin` that equals a loopback `Host`; that excludes forms and DNS rebinding.
+The port is not compared, because an SSH tunnel changes it.
+
+Leaflet works without WebGL and without tiles, and has 147 kB. Its makers publish only on npm, which `make demo` cannot assume. `django-leaflet` requires Django, and `folium` loads from a CDN.
+`XStatic-Leaflet` has only the files. They equal those of npm's `leaflet@1.9.3` byte for byte, and a test pins their hashes.

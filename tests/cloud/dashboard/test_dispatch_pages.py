@@ -24,7 +24,10 @@ from tests.provisioning.running_cluster import RunningCluster, wait_until
 from tests.reports.test_real_cluster import list_leaks, report_leak
 
 SCRIPT, IMAGE, _, TEMPLATE = HOSTILE_NAMES
-ACKNOWLEDGMENT = {"command_id": "ticket-4711", "command": {"action": "acknowledge_alarms", "alarm_ids": ["s0-0-1"]}}
+ACKNOWLEDGMENT = {
+    "command_id": "ticket-4711",
+    "command": {"action": "acknowledge_alarms", "alarm_ids": ["s0-0-1"]},
+}
 
 
 @contextmanager
@@ -186,7 +189,11 @@ def test_only_the_own_page_can_send_an_action_and_only_a_dispatchers(mock_relay)
     run_command.assert_not_called()
     assert post_action(relay, body, Host="localhost:8080") == (200, "")
     (command,), options = run_command.call_args
-    assert (command.alarm_ids, command.group_radius_m, options) == (["s0-0-1"], 50, {"command_id": "ticket-4711"})
+    assert (command.alarm_ids, command.group_radius_m, options) == (
+        ["s0-0-1"],
+        50,
+        {"command_id": "ticket-4711"},
+    )
     run_command.side_effect = StalledError("no quorum")
     status, text = post_action(relay, body)
     assert status == 503 and "applies only once" in text
