@@ -14,12 +14,16 @@ An independent test of that fix showed the bug again with enrollments that 0.2.0
 
 **Cost.** One more enrollment in the list.
 
-**Still open.** In the enrollments that the list omits, two active sensors that swap their indexes also swap their keys, as do two revoked ones. Until the new bundles
-are installed, each old bundle counts as the other sensor. These options were rejected without being built:
+**Swapped sensors.** In the enrollments that the list omits, two sensors that swapped their indexes also swapped their keys. The secrets of added sensors now derive from
+their IDs too. One gap remained, in a second restore: an old backup is restored, the enrollments are repeated in another order, and then the newer backup is restored.
+That merge went by index. In 7 of 8 histories with swapped sensors, it revoked a sensor that nobody had revoked, or made a replaced key valid again. The merge and the
+enrollment now share `mark_foreign`, and the list has the index of each of the last 1,024 rotations, by name. A sensor that is found at another index gets a later key.
+
+These options were rejected without being built:
 
 | Option | Why not |
 |---|---|
-| List every enrollment | Each adds about 14 bytes to a list that every revocation sends to every gateway: a minute at 20 kbit/s for 10,000 |
+| List every enrollment | Each adds about 14 bytes to a list that every gateway rewrites with each command, and that a new one downloads: a minute at 20 kbit/s for 10,000 |
 | Give all omitted ones later keys | Sensors that are enrolled again in the right order would need new bundles |
 | Merge the old enrollments into one hash | It cannot be checked until the last of them is repeated, when the others have their keys |
 
