@@ -38,3 +38,14 @@ which a sensor hears late or lost before the log has it.
 
 A gateway remembers each sensor's 8 highest uncounted rounds. Evicting the oldest insertion would let a tampered
 sensor cycle through 9 rounds and add a log record with each fetch.
+
+## Withheld releases
+
+A primary that withholds a release delays it until the next cross-check, 2.9 longest sleeps at most. This is open: `lying_gateway_does_not_delay`.
+
+| Option | Result |
+|---|---|
+| Fetch from each gateway once per longest sleep | Built and measured with a district of 7,000 (`scenarios/load/broadcast.toml` at its fitted period, seed 1, one run each): 1.78 s of radio per sensor against 1.44, and 987 suppressed replies against none. Not kept |
+| The standby signs its release number and time, and the primary relays that | Calculated: 72 bytes per poll, as much as the standby's own reply |
+| The cloud authenticates the sensor's nonce with the report key | A round trip over the backhaul in every poll. It would also give a sensor without a clock the time |
+| A hash chain, whose end is signed with each release and with version 0 | Not built, and the cheapest: the cloud reveals one link per interval while that release is the latest, and each reply carries the newest, about 10 bytes. A sensor whose link lags its own clock cross-checks at once. It changes the certificates, and the three nodes must share the seeds |

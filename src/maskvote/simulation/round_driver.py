@@ -70,14 +70,7 @@ class RoundDriver:
         plan, cluster, held_indexes = self._plan, self._cluster, self._observed.label_indexes
         client = ApiClient(cluster.provisioned.operator_config_file, cluster.timeouts.stall_timeout_s)
         districts, report_count = cluster.provisioned.topology.districts, await self._sensors.send_reports()
-        limit_s = time.monotonic() + cluster.timeouts.stall_timeout_s
-        while any(
-            status.counters.get("stored_reports", 0) < report_count
-            for status in (await cluster.fetch_statuses(cluster.clouds)).values()
-        ):
-            if time.monotonic() > limit_s:
-                raise StalledError(f"the cloud nodes wait for {report_count} reports")
-            await self._clock.sleep(POLL_INTERVAL_S)
+        await self._wait_for_reports(report_count)
 
         def has_labels(gateway: int, entry_index: int) -> bool:
             return held_indexes.get(gateway, 0) >= entry_index
@@ -89,6 +82,20 @@ class RoundDriver:
                     await self._wait_until(
                         partial(has_labels, gateway, index), f"gateway {gateway} waits for its labels"
                     )
+
+    async def _wait_for_reports(self, report_count: int) -> None:
+        """Only a time without any newly stored report counts as a stall."""
+        cluster, previous_counts, limit_s = self._cluster, list[int](), 0.0
+        while True:
+            statuses = await cluster.fetch_statuses(cluster.clouds)
+            counts = [status.counters.get("stored_reports", 0) for status in statuses.values()]
+            if all(count >= report_count for count in counts):
+                return
+            if counts != previous_counts:
+                previous_counts, limit_s = counts, time.monotonic() + cluster.timeouts.stall_timeout_s
+            if time.monotonic() > limit_s:
+                raise StalledError(f"the cloud nodes have {min(counts)} of {report_count} reports")
+            await self._clock.sleep(POLL_INTERVAL_S)
 
     async def run_rounds(self, on_commit: Callable[[], None]) -> None:
         """`on_commit` runs after each round."""
