@@ -180,11 +180,14 @@ class SensorPair(Layers):
 
     def _get_payload(self, _):
         """The two votes differ in a few bits by rounding, which test_votes.py bounds."""
-        upload = b"" if self.agent.is_abstaining else self.load_record("vote")
-        return messages.decode_vote_request(upload).payload if upload else None
+        review = self.agent.review
+        if not (review.has_clips if review.get_teachers() else not self.agent.is_abstaining):
+            return None
+        return messages.decode_vote_request(self.load_record("vote")).payload
 
     def _handle_wake_end(self, result):
         self._result = result
+        self._update_clip_flags()
 
     def _run_python_sensor(self):
         """It runs after the C sensor, whose vote it needs."""

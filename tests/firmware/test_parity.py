@@ -17,6 +17,7 @@ from maskvote.protocol import sensor_messages as messages
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.label_pages import Boundary, LabelPage
 from maskvote.protocol.reports import Receipt, encode_receipt
+from maskvote.protocol.review_messages import RoundKind, encode_round_kind
 from maskvote.protocol.sensor_messages import Participation, Section
 from maskvote.protocol.votes import Outcome
 from maskvote.sensor.config import GatewayAddress
@@ -30,6 +31,12 @@ REFUSAL_CODES = (
     coap.FORBIDDEN,
     coap.REQUEST_ENTITY_INCOMPLETE,
     coap.NOT_ACCEPTABLE,
+    coap.CONTINUE,
+)
+CONSTANT_LIES = (
+    {"outcome": Outcome.PENDING, "unlogged_outcome": Outcome.PENDING},
+    {"outcome": Outcome.PENDING, "unlogged_outcome": Outcome.PENDING},
+    {"participation": Participation.VOTE_NEEDED},
 )
 
 
@@ -54,13 +61,15 @@ class History:
             can_power_off=rng.random() < 0.4,
             is_cut_due=lambda: rng.random() < self.cut_rate,
             gateways=gateways[: rng.choice([1, 2, 2, 2])],
-            seconds_per_hour=rng.choice([2, 5, 10, 30, 30, 100]),
+            seconds_per_hour=rng.choice([2, 5, 10, 30, 30, 100, 100]),
             max_duplicates=rng.choice([0, 1]),
             reply_timeout_s=rng.choice([None, None, 1.0]),
             attempts_per_gateway=rng.choice([2, 4]),
             max_burst_length=1,
         )
         self.counter_restart_rate, self.label_cursor = rng.choice([0, 0.5, 1]), 0
+        self.constant_lie = rng.choice([{}] * 6 + list(CONSTANT_LIES))
+        self.labels = rng.choice([(0, 1, 1, 2, 2)] * 4 + [(0,)])
         for gateway in network.gateways.values():
             self._intercept_replies(gateway)
 
@@ -71,7 +80,7 @@ class History:
             if not wake_index or rng.random() < 0.15:
                 self._change_conditions()
             if wake_index < 8:
-                pair.add_vote_clip(rng.choice([0, 1, 1, 2, 2]))
+                pair.add_vote_clip(rng.choice(self.labels))
             self._advance_time(pair.get_sleep_s() + rng.choice([0, 0, 1]))
             if not pair.run_wake():
                 pair.counts["cuts_in_a_wake"] += 1
@@ -127,6 +136,8 @@ class History:
 
     def _draw_delays(self, transmission):
         rng, loss_rate = self.rng, self.loss_rates[transmission.gateway_index]
+        if transmission.is_uplink and rng.random() < self.lie_rates[transmission.gateway_index] / 10:
+            self._inject_reply(transmission)
         if len(transmission.data) > self.max_size_bytes:
             return []
         return [
@@ -134,13 +145,27 @@ class History:
             for _ in range(1 + (rng.random() < 0.05))
         ]
 
+    def _inject_reply(self, request):
+        """Anyone can send an unprotected reply."""
+        rng, challenge = self.rng, messages.encode_challenge(messages.Challenge(b"12345678", 64, 0))
+        code = rng.choice([coap.CONTENT, coap.UNAUTHORIZED, coap.FORBIDDEN, coap.CHANGED])
+        reply = coap.Message(code, rng.choice([{}, {}, {coap.OSCORE: b""}]), rng.choice([challenge, b"?"]))
+        data = coap.encode_datagram(
+            coap.NON_CONFIRMABLE, coap.decode_datagram(request.data).message_id, b"", reply
+        )
+        self.network.clock.call_later(STEP_S, partial(self.pair.handle_datagram, request.gateway_index, data))
+
     def _intercept_replies(self, gateway):
         gateway.service._send_protected = partial(self._alter_reply, gateway, gateway.service._send_protected)
 
     def _alter_reply(self, gateway, send_reply, exchange, reply, *arguments):
         rng, is_lie = self.rng, self.rng.random() < self.lie_rates[gateway.index]
-        if self.refusal_code or (is_lie and rng.random() < 0.2):
-            reply = coap.Message(self.refusal_code or rng.choice(REFUSAL_CODES))
+        if self.refusal_code or (is_lie and (reply.code != coap.CONTENT or rng.random() < 0.2)):
+            block = coap.encode_block(coap.Block(rng.choice([0, 20]), coap.BYTE_RANGE))
+            options = rng.choice([{}, {}, {coap.BLOCK1: block}, {coap.BLOCK2: block}, {9999: b""}])
+            reply = coap.Message(
+                self.refusal_code or rng.choice(REFUSAL_CODES), options, rng.choice([b""] * 5 + [b"\x80"])
+            )
         elif reply.code == coap.CONTENT and not reply.options:
             content = self._add_cloud_sections(messages.decode_fetch_reply(reply.payload))
             payload = messages.encode_fetch_reply(self._forge_reply(content) if is_lie else content)
@@ -153,7 +178,7 @@ class History:
         send_reply(exchange, reply, *arguments)
 
     def _add_cloud_sections(self, reply):
-        """The scripted cloud sends neither tokens nor labels."""
+        """The scripted cloud sends no tokens, labels or review rounds."""
         rng, journal, sections = self.rng, self.pair.agent.journal, dict(reply.sections)
         if rng.random() < 0.2:
             sections[Section.TOKEN] = rng.randbytes(4)
@@ -164,7 +189,9 @@ class History:
             sections[Section.LABEL_PAGE] = encode_signed_page(
                 replace(page, has_more=rng.random() < 0.3), journal
             )
-        return replace(reply, sections=sections)
+        if reply.participation is Participation.VOTE_NEEDED and rng.random() < 0.3:
+            sections[Section.ROUND] = encode_round_kind(RoundKind(rng.choice([0, 0, 5]), rng.random() < 0.5))
+        return replace(reply, sections=sections, **self.constant_lie)
 
     def _forge_reply(self, reply):
         rng, sections = self.rng, dict(reply.sections)

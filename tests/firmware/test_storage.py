@@ -165,3 +165,14 @@ def test_a_worn_flash_still_holds_all_records(extra_block_count):
     while sensor.flash.erase_count < 600:  # littlefs would move its metadata after 500.
         sensor.save_record("ledger", rng.randbytes(MAX_INLINE_BYTES))
     fill_records(sensor, rng)
+
+
+def test_a_damaged_ledger_silences_the_sensor_for_two_hours():
+    sensor = Layers(network := create_network())
+    assert sensor.start("maskvote_start_sensor") is Status.OK
+    sensor.save_record("ledger", b"")  # A damaged record counts as absent.
+    assert sensor.start("maskvote_start_sensor") is Status.OK
+    while not network.transmissions:
+        network.clock.advance_time(sensor.call("maskvote_get_sleep_ms") / 1000)
+        assert sensor.call("maskvote_run_wake") == Status.OK and network.clock.time_s < 3 * 3600
+    assert network.transmissions[0].time_s >= 7260
