@@ -26,6 +26,7 @@ from an emulated Cortex-M4. It already took 195 kB of flash, without a file syst
 Debian 13's source package has Mbed TLS 3.6.6, but a point release replaces it, which breaks a pinned hash, and it needs apt. A Python source distribution never changes, and pip runs everywhere.
 That of `pynng` has 3.6.3. We compared the two versions' change log and their AES, CCM, SHA and PSA driver files. Two fixes touch them: a tag length that differs between
 calls, and an uncleared union in the one-shot MAC. The sensor uses one tag length, and clears its own multipart operations.
+Debian 12 has 2.28, which is unmaintained and allocates its key slots. conda-forge has only binaries for hosts, and Mbed TLS's makers publish no Python package.
 
 ## Flash
 
@@ -36,9 +37,28 @@ calls, and an uncleared union in the one-shot MAC. The sensor uses one tag lengt
 | A stored version | 15.1 kB | 1.8 kB | Only the voted layers |
 | A clip at 8 kHz | 1,792 B | 560 B | Only the features that the network reads, at 16 bits. Scoring it again differs by under 0.02 |
 | Trusted clips in the bundle | 359 kB | 3.4 kB | Two substitutes and eight sounds |
+| Code, before the wake logic was complete | 115.8 kB | 110.6 kB | Link-time optimization. Its inlining costs stack |
+| `sinf`, `cosf` | 4 kB | 0.1 kB | No angle exceeds a right one, so a series needs no reduction |
 
 A file per clip would take a whole 4 KiB block, so clips share pages. A fixed count per page fell from 8 to 4 between 64 and 80 bands, which would have doubled the store; the page count is fixed instead.
 The open batch is a small record of its own, since rewriting the journal would erase a second block per clip.
+
+We first reserved two metadata pairs and two blocks for downloads. A test that fills every record in random orders showed that littlefs may split off a third pair, and after 500 erases it
+takes another for its superblock. The flash was then full, and the sensor stopped for good. A third pair costs 8 kB, which the limit lacks, so downloads now use only free blocks, and wear
+levelling needs two extra ones. Halving each gateway's stored download to fit two of them worked too, but this deleted that code.
+
+The ledger is one record, so that counting time without power is atomic. As 66 words it would erase a block per save; as varints it is about 120 bytes, and stays in the metadata.
+
+## Parity with the Python sensor
+
+| Test design | Result |
+|---|---|
+| Two networks with one seed | Milliseconds against floats accumulate until a wake crosses a boundary, and the histories part. Not built |
+| Compare only outcomes | Misses a wrong flag or share. Used for broadcasts, whose timing is in milliseconds |
+| **Lockstep** | The Python sensor gets the C sensor's inputs at the same instants, on a grid of 1/8 s. Random bytes depend on the time, not on the number of draws. Datagrams must be equal byte for byte |
+
+The first C sensor had a simpler budget, which counted only uptime: a board that powers off would have run out of budget for good. The lockstep test found two bugs in Python
+(a session that a query had opened never sent the specification; an empty software version crashed), and two in the new C (a report advanced the first wake past its required uptime; every release advanced an urgent report).
 
 ## RAM
 
@@ -56,9 +76,10 @@ No transaction spans two records, so each pair has a safe order:
 | The counter | Anything with a stamp | Stamps that never go backward |
 | The open batch | The clip | A counted clip without features. In the other order, the clip would get a later batch's labels |
 | The cursors | Rescored batches | A needless resend |
+| The ledger | Its checkpoint | Missed time that is not counted twice |
 | The clips' labels | The label cursor | The page is fetched again |
 
 ## The demo
 
 An alarm needs three nights. The bridge skips a day between clips before the sensor's first contact, so the first time token dates them in the past. The cluster has only this sensor,
-so a round waits for its vote under any load.
+so a round waits for its vote under any load. It first timed out, and we blamed the rollout's slots. The cause was a leader that added the next schedule's wait to the last deadline.

@@ -1,6 +1,7 @@
 """The whole sensor on an emulated Cortex-M4; run with -s to print its sizes and instruction counts."""
 
 import shutil
+import socket
 import struct
 import subprocess
 
@@ -9,9 +10,11 @@ import pytest
 from maskvote.export.firmware.ports.cortex_m4.bridge import Clip, Peripherals, run_emulator
 from maskvote.model.features import extract_features
 from maskvote.model.model_file import Model, predict_clips
-from tests.firmware.board import create_blank_model, create_network
+from tests.firmware.board import create_blank_model, create_network, get_default_settings
 from tests.firmware.builds import build_target
 from tests.firmware.layers import encode_version, generate_pcm16, start_layers
+from tests.firmware.test_broadcast_wakes import schedule_release
+from tests.firmware.test_broadcasts import ListeningLayers
 
 FLASH_LIMIT_BYTES, RAM_LIMIT_BYTES, CLIP_COUNT = 224_000, 96_000, 6
 
@@ -22,18 +25,18 @@ pytestmark = pytest.mark.skipif(
 
 
 class SimulatedPeripherals(Peripherals):
-    """The radio and the counter are those of a RadioNetwork's sensor 0."""
+    """The radio and the counter are those of one sensor of a RadioNetwork."""
 
-    def __init__(self, network):
+    def __init__(self, network, sensor_index=0):
         super().__init__()
-        self.network, self.inbox = network, []
-        network.agents[0] = self
+        self.network, self.sensor_index, self.inbox = network, sensor_index, []
+        network.agents[sensor_index] = self
 
     def handle_datagram(self, _, data):
         self.inbox.append(data)
 
     def send_datagram(self, gateway_index, host, port, data):
-        self.network.transmit(0, gateway_index, True, data)
+        self.network.transmit(self.sensor_index, gateway_index, True, data)
 
     def receive_datagram(self, gateway_index, timeout_ms):
         self.wait_for_wake(min(timeout_ms, 100))
@@ -47,6 +50,24 @@ class SimulatedPeripherals(Peripherals):
 
     def list_values(self, name):
         return [event.first_value for event in self.events if event.name == name]
+
+
+class ListeningPeripherals(SimulatedPeripherals):
+    def __init__(self, host_sensor):
+        super().__init__(host_sensor.network, host_sensor.sensor_index)
+        self.receiver, self.frames = host_sensor.receiver, []
+
+    def receive_broadcast(self, host, port, timeout_ms):
+        assert f"{host}:{port}" == self.network.parameters.radio.broadcast_address
+        if self.receiver.start_s is None:
+            self.receiver.start_listening(0, self.frames.append)
+        self.wait_for_wake(min(timeout_ms, 5))
+        return self.frames.pop(0) if self.frames else b""
+
+    def stop_listening(self):
+        if self.receiver.start_s is not None:
+            self.receiver.stop_listening()
+        self.frames.clear()
 
 
 def run_until(sleeps, is_done):
@@ -96,3 +117,27 @@ def test_sensor_fits_and_agrees_with_the_host_and_with_predict(tmp_path):
     print(f"\nflash of code, image and storage: {flash_bytes} B; static RAM and stack: {ram_bytes} B")
     print("instructions:", {name: peripherals.list_values(name) for name in ("clip_cost", "wake_cost")})
     assert sum(flash_bytes) <= FLASH_LIMIT_BYTES and sum(ram_bytes) <= RAM_LIMIT_BYTES
+
+
+def test_sensor_receives_a_broadcast_release(tmp_path):
+    peripherals = ListeningPeripherals(host_sensor := ListeningLayers())
+    firmware = build_target(create_blank_model(get_default_settings()), "maskvote_cortex_m4", "cortex_m4")
+    (tmp_path / "image").write_bytes(host_sensor.image)
+    schedule_release(peripherals.network)
+    with run_emulator(firmware, tmp_path / "image", peripherals) as sleeps:
+        run_until(sleeps, lambda: peripherals.list_values("broadcast_received") == [1])
+    assert max(event.second_value for event in peripherals.events if event.name == "wake_cost") < 8000
+
+
+def test_bridge_listens_only_until_the_next_sleep():
+    peripherals = Peripherals()
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        sender.bind(("127.0.0.1", 0))  # No other test gets its port.
+        sender.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, True)
+        address = "127.255.255.255", sender.getsockname()[1]
+        for frame in (b"first", b"second"):
+            assert peripherals.receive_broadcast(*address, 0) == b""
+            sender.sendto(frame, address)
+            assert peripherals.receive_broadcast(*address, 60_000) == frame
+            sender.sendto(b"unread", address)
+            peripherals.stop_listening()

@@ -2,15 +2,18 @@
 
 import asyncio
 import fcntl
+import socket
 import subprocess
 
 import pytest
+from msgspec.structs import replace
 
 from maskvote.export.provisioning_image import build_image
 from maskvote.sensor.config import GatewayAddress
 from tests.firmware.board import create_blank_model, create_config, create_network, get_default_settings
 from tests.firmware.builds import build_target
 from tests.firmware.layers import generate_pcm16
+from tests.sensor.broadcast_harness import BroadcastNetwork
 from tests.sensor.radio_harness import serve_udp
 
 
@@ -44,6 +47,40 @@ def test_records_each_file_once_votes_and_keeps_the_release(run_port, tmp_path):
     )
     assert "release_accepted 1" in first.stderr and network.list_voters() == [0]
     assert "clip_scored" not in second.stderr and "release_accepted" not in second.stderr
+
+
+def test_receives_a_broadcast_at_the_bundle_s_address(run_port, tmp_path):
+    async def run_sensor(address):
+        # The guard and the jitter allow for a loaded machine.
+        options = {"broadcast_address": address, "broadcast_guard_s": 2, "broadcast_interval_s": 6}
+        network = BroadcastNetwork(settings=get_default_settings(), period_s=10, **options)
+        network.gateways[0].sender.stop()
+        network.end_schedule()
+        network.publish_release()
+        enrollment = replace(network.enrollment, shared_clips=create_network().enrollment.shared_clips)
+        async with serve_udp(network) as ports:
+            config = create_config(
+                network,
+                network.idle_sensors[0],
+                gateways=(GatewayAddress(0, f"127.0.0.1:{ports[0]}"),),
+                seconds_per_hour=200,
+                broadcast_address=address,
+                broadcast_jitter_s=2,
+            )
+            (tmp_path / "image").write_bytes(build_image(config, enrollment))
+            events = ""
+            while "release_accepted" not in events:
+                result = await asyncio.to_thread(run_port, "image", "flash")
+                if "release_accepted" not in (events := events + result.stderr):
+                    assert float(result.stdout) < 60, events
+                    await asyncio.sleep(float(result.stdout))
+            return events
+
+    with socket.socket(type=socket.SOCK_DGRAM) as reserved:  # No other test gets its port.
+        reserved.bind(("127.0.0.1", 0))
+        assert "broadcast_received 1" in asyncio.run(
+            run_sensor(f"127.255.255.255:{reserved.getsockname()[1]}")
+        )
 
 
 def test_bad_arguments_name_their_cause_and_destroy_nothing(run_port, tmp_path):

@@ -79,6 +79,8 @@ def _encode_address(address: str) -> bytes:
 
 
 def _encode_gateways(config: SensorConfig, broadcast_address: str) -> bytes:
+    if config.broadcast_address is not None:
+        broadcast_address = config.broadcast_address
     data = encode_varint(len(config.gateways))
     for gateway in config.gateways:
         data += encode_varints(gateway.index, gateway.generation)
@@ -89,7 +91,7 @@ def _encode_gateways(config: SensorConfig, broadcast_address: str) -> bytes:
 def _encode_radio_settings(config: SensorConfig, round_period_s: float) -> bytes:
     rates = round_period_s, config.bits_per_second, config.seconds_per_hour, config.reply_timeout_s or 0
     counts = config.max_datagram_bytes, config.max_duplicates, config.attempts_per_gateway
-    return struct.pack(">4f", *rates) + encode_varints(*counts)
+    return struct.pack(">4f", *rates) + encode_varints(*counts, round(1000 * config.broadcast_jitter_s))
 
 
 def _encode_genesis(enrollment: Enrollment) -> bytes:

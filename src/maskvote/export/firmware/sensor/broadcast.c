@@ -13,11 +13,6 @@
 #define MAX_LATENESS_MS 1000u
 #define TICK_MS 8u
 
-/* The link's variation in latency, for which the receiver is on earlier and longer. */
-#ifndef MASKVOTE_BROADCAST_JITTER_MS
-#define MASKVOTE_BROADCAST_JITTER_MS 20u
-#endif
-
 typedef struct {
     const maskvote_board *board;
     const maskvote_config *config;
@@ -55,7 +50,7 @@ static uint32_t compute_allowance_ms(const maskvote_config *config)
         (ALLOWED_OBJECT_BYTES - 1) / (config->max_datagram_bytes - MASKVOTE_FRAGMENT_OVERHEAD_BYTES) + 1;
     const uint32_t frame_ms =
         compute_spacing_ms(config, ALLOWED_OBJECT_BYTES / count + MASKVOTE_FRAGMENT_OVERHEAD_BYTES);
-    const uint32_t silent_ms = compute_beacon_timeout_ms(config) + 3 * MASKVOTE_BROADCAST_JITTER_MS;
+    const uint32_t silent_ms = compute_beacon_timeout_ms(config) + 3 * config->broadcast_jitter_ms;
     return ALLOWED_OBJECT_COUNT * count * frame_ms + MAX_SILENT_WINDOW_COUNT * silent_ms;
 }
 
@@ -173,7 +168,7 @@ static bool receive_frame(window_reception *reception, maskvote_span *frame)
 static size_t receive_beacon(window_reception *reception, maskvote_beacon *beacon)
 {
     maskvote_span frame;
-    start_radio(reception, compute_beacon_timeout_ms(reception->config) + MASKVOTE_BROADCAST_JITTER_MS);
+    start_radio(reception, compute_beacon_timeout_ms(reception->config) + reception->config->broadcast_jitter_ms);
     while (receive_frame(reception, &frame)) {
         if (maskvote_parse_beacon(frame, beacon) && beacon->gateway_index == reception->gateway->index)
             return frame.size_bytes;
@@ -198,8 +193,9 @@ static bool check_fragment(const maskvote_listener *listener, window_reception *
     const maskvote_broadcast_object *content = &reception->workspace->content;
     if (content->kind)
         return fragment->object_id == content->object_id;
-    const bool is_valid = fragment->data.size_bytes == content->layout.fragment_size_bytes &&
-                          maskvote_is_fragment_valid(&content->layout, listener->checks, fragment->index, fragment->data);
+    const bool is_valid =
+        fragment->data.size_bytes == content->layout.fragment_size_bytes &&
+        maskvote_is_fragment_valid(&content->layout, listener->checks, fragment->index, fragment->data);
     reception->has_checked_fragment |= is_valid;
     return is_valid;
 }
@@ -260,9 +256,10 @@ static void start_window(maskvote_listener *listener, window_reception *receptio
         beacon.content.number > listener->models->release_number &&
         can_receive(reception->config, &beacon.content.layout)) {
         select_object(listener, workspace, beacon.content);
-        const uint32_t lead_ms = compute_spacing_ms(reception->config, size_bytes) + MASKVOTE_BROADCAST_JITTER_MS;
+        const uint32_t lead_ms =
+            compute_spacing_ms(reception->config, size_bytes) + reception->config->broadcast_jitter_ms;
         listener->fragments_ms = reception->start_ms + beacon.delay_ms - MASKVOTE_MIN(beacon.delay_ms, lead_ms);
-        workspace->duration_ms = beacon.duration_ms + 2 * (TICK_MS + MASKVOTE_BROADCAST_JITTER_MS);
+        workspace->duration_ms = beacon.duration_ms + 2 * (TICK_MS + reception->config->broadcast_jitter_ms);
         workspace->postponement_s = beacon.postponement_s;
         listener->awaits_fragments = true;
     } else if (size_bytes && listener->checked_duration_ms) {

@@ -56,6 +56,7 @@ static void read_radio_settings(maskvote_reader *reader, maskvote_config *config
     config->max_datagram_bytes = MASKVOTE_MIN(max_datagram_bytes, MASKVOTE_MAX_DATAGRAM_BYTES);
     config->max_duplicates = maskvote_read_varint(reader);
     config->attempts_per_gateway = maskvote_read_varint(reader);
+    config->broadcast_jitter_ms = maskvote_read_varint(reader);
 }
 
 void maskvote_read_version(maskvote_reader *reader, bool is_training, maskvote_version *version)

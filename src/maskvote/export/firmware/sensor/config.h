@@ -29,7 +29,7 @@ typedef struct {
     const uint8_t *genesis_novelty;
     float round_period_s, bits_per_second, seconds_per_hour;
     float reply_timeout_s; /* 0 for the default */
-    uint32_t max_datagram_bytes, max_duplicates, attempts_per_gateway;
+    uint32_t max_datagram_bytes, max_duplicates, attempts_per_gateway, broadcast_jitter_ms;
     maskvote_span substitute_clips[2]; /* by is_leak; empty if the trusted clips lack that label */
     maskvote_span shared_sounds;
 } maskvote_config;

@@ -11,6 +11,7 @@ from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from enum import IntEnum
+from ipaddress import ip_address
 from pathlib import Path
 from typing import IO, NamedTuple
 
@@ -33,6 +34,7 @@ class Command(IntEnum):
     READ_AUDIO = 4  # largest size -> samples
     RECORD_EVENT = 5  # two values; the name
     SLEEP = 6  # milliseconds -> nothing, the maskvote_label of a clip to record, or RESET_REPLY
+    RECEIVE_BROADCAST = 7  # port, timeout in ms; the host -> the datagram, if any
 
 
 class Event(NamedTuple):
@@ -48,6 +50,23 @@ class Clip(NamedTuple):
     label: int = 0
 
 
+def join_group(udp_socket: socket.socket, host: str) -> None:
+    """The routing table selects the interface."""
+    if (group := ip_address(host)).is_multicast:
+        options = {
+            4: (socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP),
+            6: (socket.IPPROTO_IPV6, socket.IPV6_JOIN_GROUP),
+        }
+        udp_socket.setsockopt(*options[group.version], group.packed + bytes(4))
+
+
+def read_socket(udp_socket: socket.socket | None, timeout_ms: int) -> bytes:
+    with suppress(OSError):
+        for ready in select.select([udp_socket] if udp_socket else [], [], [], timeout_ms / 1000)[0]:
+            return bytes(ready.recv(2**16))
+    return b""
+
+
 class Peripherals:
     """When the sensor next sleeps, it records the `clips`, or resets if `is_reset_due`."""
 
@@ -56,6 +75,7 @@ class Peripherals:
         self.events: list[Event] = []
         self.is_reset_due = False
         self._sockets: dict[int, socket.socket] = {}
+        self._broadcast_socket: socket.socket | None = None
         self._audio = b""
 
     def send_datagram(self, gateway_index: int, host: str, port: int, data: bytes) -> None:
@@ -67,11 +87,22 @@ class Peripherals:
             self._sockets[gateway_index].send(data)
 
     def receive_datagram(self, gateway_index: int, timeout_ms: int) -> bytes:
-        sockets = [self._sockets[gateway_index]] if gateway_index in self._sockets else []
-        with suppress(OSError):
-            for udp_socket in select.select(sockets, [], [], timeout_ms / 1000)[0]:
-                return bytes(udp_socket.recv(2**16))
-        return b""
+        return read_socket(self._sockets.get(gateway_index), timeout_ms)
+
+    def receive_broadcast(self, host: str, port: int, timeout_ms: int) -> bytes:
+        if self._broadcast_socket is None:
+            family, kind, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_DGRAM)[0]
+            self._broadcast_socket = udp_socket = socket.socket(family, kind)
+            udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, True)
+            with suppress(OSError):  # The window is then silent.
+                udp_socket.bind(address)
+                join_group(udp_socket, host)
+        return read_socket(self._broadcast_socket, timeout_ms)
+
+    def stop_listening(self) -> None:
+        if self._broadcast_socket is not None:
+            self._broadcast_socket.close()
+            self._broadcast_socket = None
 
     def read_counter_ms(self) -> int:
         return time.monotonic_ns() // 10**6
@@ -88,6 +119,8 @@ class Peripherals:
                 self.send_datagram(first, host.decode(), second, datagram)
             case Command.RECEIVE:
                 return self.receive_datagram(first, second)
+            case Command.RECEIVE_BROADCAST:
+                return self.receive_broadcast(data.decode(), first, second)
             case Command.READ_COUNTER:
                 return self.read_counter_ms().to_bytes(8, "little")
             case Command.READ_RANDOM:
@@ -118,6 +151,7 @@ def serve_requests(reader: IO[bytes], writer: IO[bytes], peripherals: Peripheral
         if frame.endswith(b"\xc0"):
             request, frame = frame[:-1].replace(b"\xdb\xdc", b"\xc0").replace(b"\xdb\xdd", b"\xdb"), b""
             if request[0] == Command.SLEEP:
+                peripherals.stop_listening()
                 yield REQUEST_HEADER.unpack(request)[1]
             reply = peripherals.answer_request(request)
             writer.write(reply.replace(b"\xdb", b"\xdb\xdd").replace(b"\xc0", b"\xdb\xdc") + b"\xc0")

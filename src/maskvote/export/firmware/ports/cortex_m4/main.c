@@ -24,6 +24,15 @@ static size_t receive_datagram(void *context, const maskvote_gateway *gateway, u
     return finish_request(data, capacity_bytes);
 }
 
+static size_t receive_broadcast(void *context, const maskvote_gateway *gateway, uint8_t *data, size_t capacity_bytes,
+                                uint32_t timeout_ms)
+{
+    (void)context;
+    begin_request(COMMAND_RECEIVE_BROADCAST, gateway->broadcast_port, timeout_ms);
+    append_bytes(gateway->broadcast_host, strlen(gateway->broadcast_host));
+    return finish_request(data, capacity_bytes);
+}
+
 static bool read_flash(void *context, uint32_t offset, void *data, size_t size_bytes)
 {
     (void)context;
@@ -81,6 +90,7 @@ static maskvote_sensor sensor;
 static maskvote_board board = {
     .send_datagram = send_datagram,
     .receive_datagram = receive_datagram,
+    .receive_broadcast = receive_broadcast,
     .flash_block_size_bytes = FLASH_BLOCK_SIZE_BYTES,
     .flash_program_size_bytes = 4,
     .read_flash = read_flash,

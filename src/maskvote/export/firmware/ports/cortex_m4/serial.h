@@ -13,7 +13,8 @@ typedef enum {
     COMMAND_READ_RANDOM,
     COMMAND_READ_AUDIO,
     COMMAND_RECORD_EVENT,
-    COMMAND_SLEEP
+    COMMAND_SLEEP,
+    COMMAND_RECEIVE_BROADCAST
 } bridge_command;
 
 void start_serial(void);
