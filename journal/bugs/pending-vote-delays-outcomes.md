@@ -15,8 +15,10 @@ one vote of that round with each batch, or every 5 s. A sensor declares up to 4 
 **Rejected.** Rotating the whole queue would repeat 512 votes four times a second on a slow line. Undoing the earlier fix would leave those votes without an outcome.
 A sensor that rotates all 8 asks for its oldest too late: in 100 simulated runs with a log up to 7.5 rounds slow, it recorded 190 outcomes as `unknown` instead of 30. With 4, no run was worse.
 
-**Open.** A sensor with over 4 pending votes asks only for its oldest. Starting the third node ends the wait. If its disk is empty, the votes of the damaged round become `unknown`.
+**Over 4 pending votes.** Such a sensor asks for its oldest until that was pending 8 times in a row, and then takes turns again. If the log is only slow and the sensor votes
+in each wake, the oldest is evicted by then anyway. With 40 late votes and a log 0.5 to 9 rounds slow, the numbers of outcomes and of `unknown` ones are the same as without that rule.
+Alternating between the oldest and the others from the start needs no counter, but it needs a ninth slot, and delivered outcomes one wake later in 5 of those 18 runs.
 
 **Tests.** `test_gateway_logs_outcomes_behind_a_damaged_round` and `test_gateway_retries_one_vote_of_a_damaged_round_until_all_have_outcomes`.
 For the sensor, `test_sensor_learns_outcomes_behind_a_damaged_round` and `test_revoked_sensor_learns_outcomes_behind_a_damaged_round`.
-`test_sensor_learns_many_outcomes_behind_a_damaged_round` is expected to fail.
+`test_sensor_learns_many_outcomes_behind_a_damaged_round` has over 4.

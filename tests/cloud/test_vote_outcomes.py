@@ -298,7 +298,6 @@ def test_revoked_sensor_learns_outcomes_behind_a_damaged_round():
     assert agent.votes.record.unlogged_rounds == [round_number]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/pending-vote-delays-outcomes.md")
 def test_sensor_learns_many_outcomes_behind_a_damaged_round():
     cluster, round_number = start_cluster_with_damaged_round()
     for _ in range(2):

@@ -9,6 +9,8 @@ from maskvote.sensor.state import VOTE_TABLE, SensorStore, VoteRecord
 
 # With more pending votes, the oldest could be evicted here or at the gateway before it is declared again.
 MAX_ROTATED_VOTE_COUNT = messages.MAX_UNLOGGED_VOTE_COUNT // 2
+# The oldest has then outlasted the time in which further votes would evict it, so its entry may be damaged.
+MAX_PENDING_REPLY_COUNT = messages.MAX_UNLOGGED_VOTE_COUNT
 # Of the budget. A gateway that refuses votes, or saves none, must not use up the other one's share.
 DIVERTED_VOTE_SHARE = 0.375
 
@@ -90,8 +92,11 @@ class PendingVotes:
 
     def rotate_unlogged_rounds(self) -> None:
         """The declared round's entry may be damaged. Call this only while no fetch awaits its reply."""
-        rounds = self.record.unlogged_rounds
-        if 1 < len(rounds) <= MAX_ROTATED_VOTE_COUNT:
+        record, rounds = self.record, self.record.unlogged_rounds
+        if len(rounds) > MAX_ROTATED_VOTE_COUNT and record.pending_reply_count < MAX_PENDING_REPLY_COUNT:
+            record.pending_reply_count += 1
+            self.save_rows()
+        elif len(rounds) > 1:
             rounds.append(rounds.pop(0))
             self.save_rows()
 
@@ -99,6 +104,12 @@ class PendingVotes:
         self._store.save_row(VOTE_TABLE, self.record)
 
     def _settle_unlogged_vote(self, round_number: int, outcome: Outcome) -> None:
-        self.record.unlogged_rounds.remove(round_number)
+        rounds = self.record.unlogged_rounds
+        is_oldest = round_number == min(rounds)
+        rounds.remove(round_number)
+        if is_oldest:
+            self.record.pending_reply_count = 0
+            if len(rounds) > MAX_ROTATED_VOTE_COUNT:
+                rounds.sort()
         self._store.record_event("vote_outcome", round_number=round_number, outcome=outcome)
         self.save_rows()

@@ -48,13 +48,14 @@ class VoteRecord(msgspec.Struct, array_like=True):
 
     `acknowledged_round` is the round of the last acknowledged vote while it may still be counted, else 0.
     `unlogged_rounds` are the rounds of uncounted votes whose outcome the log may still lack, in the order
-    in which they are declared.
+    in which they are declared. `pending_reply_count` is how often in a row the oldest of many was pending.
     """
 
     vote: Vote | None = None
     status: VoteStatus | None = None
     acknowledged_round: int = 0
     unlogged_rounds: list[int] = []
+    pending_reply_count: int = 0
 
 
 def encode_row(row: object) -> bytes:

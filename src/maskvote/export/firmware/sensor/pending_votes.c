@@ -4,6 +4,8 @@
 #define OUTCOMES_RECORD "outcomes"
 /* With more pending votes, the oldest could be evicted here or at the gateway before it is declared again. */
 #define MAX_ROTATED_VOTE_COUNT (MASKVOTE_MAX_UNLOGGED_VOTE_COUNT / 2)
+/* The oldest has then outlasted the time in which further votes would evict it, so its entry may be damaged. */
+#define MAX_PENDING_REPLY_COUNT MASKVOTE_MAX_UNLOGGED_VOTE_COUNT
 
 void maskvote_load_vote_record(maskvote_sensor *sensor)
 {
@@ -93,10 +95,27 @@ static void sort_rounds(maskvote_vote_record *record)
     }
 }
 
+static void settle_first_round(maskvote_sensor *sensor, maskvote_outcome outcome)
+{
+    maskvote_vote_record *record = &sensor->votes;
+    const uint32_t round_number = remove_first_round(record);
+    maskvote_record_event(sensor->board, "vote_outcome", round_number, outcome);
+    for (uint32_t index = 0; index < record->unlogged_count; index++) {
+        if (record->unlogged_rounds[index] < round_number)
+            return;
+    }
+    record->pending_reply_count = 0;
+    if (record->unlogged_count > MAX_ROTATED_VOTE_COUNT)
+        sort_rounds(record);
+}
+
 void maskvote_rotate_unlogged_rounds(maskvote_sensor *sensor)
 {
     maskvote_vote_record *record = &sensor->votes;
-    if (record->unlogged_count > 1 && record->unlogged_count <= MAX_ROTATED_VOTE_COUNT) {
+    if (record->unlogged_count > MAX_ROTATED_VOTE_COUNT && record->pending_reply_count < MAX_PENDING_REPLY_COUNT) {
+        record->pending_reply_count++;
+        save_vote_record(sensor);
+    } else if (record->unlogged_count > 1) {
         const uint32_t round_number = remove_first_round(record);
         record->unlogged_rounds[record->unlogged_count++] = round_number;
         save_vote_record(sensor);
@@ -109,7 +128,7 @@ void maskvote_record_outcomes(maskvote_sensor *sensor, const maskvote_fetch_repl
     const uint32_t round_number = record->acknowledged_round;
     const bool is_pending = reply->outcome == MASKVOTE_OUTCOME_PENDING;
     if (record->unlogged_count && reply->unlogged_outcome != MASKVOTE_OUTCOME_PENDING)
-        maskvote_record_event(sensor->board, "vote_outcome", remove_first_round(record), reply->unlogged_outcome);
+        settle_first_round(sensor, reply->unlogged_outcome);
     else
         maskvote_rotate_unlogged_rounds(sensor);
     if (round_number && (!is_pending || round_number <= sensor->models.version.number)) {
@@ -120,7 +139,7 @@ void maskvote_record_outcomes(maskvote_sensor *sensor, const maskvote_fetch_repl
         if (is_pending && record->unlogged_count > MAX_ROTATED_VOTE_COUNT)
             sort_rounds(record);
         if (record->unlogged_count > MASKVOTE_MAX_UNLOGGED_VOTE_COUNT)
-            maskvote_record_event(sensor->board, "vote_outcome", remove_first_round(record), MASKVOTE_OUTCOME_UNKNOWN);
+            settle_first_round(sensor, MASKVOTE_OUTCOME_UNKNOWN);
         maskvote_upload upload;
         maskvote_load_vote(sensor, &upload);
         if (upload.round_number == round_number)

@@ -34,7 +34,7 @@ typedef struct {
 /* See maskvote.sensor.state.VoteRecord. `status` is 0 until the stored vote is acknowledged. */
 typedef struct {
     uint32_t acknowledged_round, unlogged_rounds[MASKVOTE_MAX_UNLOGGED_VOTE_COUNT + 1];
-    uint8_t unlogged_count, status;
+    uint8_t unlogged_count, status, pending_reply_count;
 } maskvote_vote_record;
 
 typedef struct {
