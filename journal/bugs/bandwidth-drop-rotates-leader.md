@@ -10,7 +10,11 @@ With a period of 180 s, three rounds had 11 changes, and the fourth none. One sl
 so it resigns. In the test's trace, each successor has measured only a small update, at 0.42 s, which does not show the line's rate.
 It collects the overdue round at once, checks after 6 times that duration, and resigns too.
 
-**Fix.** None. The bug costs only time, and each option delays the failover after a silent link failure.
+**Fix.** The leader lacked a fact, not a better timeout: whether its bytes still arrive. A gateway that has waited 0.2 s for the rest of a message, and has received bytes meanwhile, sends
+`DownloadProgress`. That, and any part of a gateway's own message, ends the watchdog's silence and counts as the reply to a ping. A part of a TLS record counts too, since one takes 1.6 s at 20 kbit/s.
+A failed link carries no bytes, so its failover takes as long as before.
+
+**Cost.** At most one notice of 6 bytes, plus headers, per packet of a slow download.
 
 | Rejected by reasoning | Why |
 |---|---|
@@ -18,4 +22,4 @@ It collects the overdue round at once, checks after 6 times that duration, and r
 | No check before a whole update is measured | The same delay for every new leader, also on fast lines |
 | A longer timeout after a check whose answers came late | Each of the three nodes first resigns once, and a short cut lengthens the next failover |
 
-**Test.** `test_bandwidth_drop_replaces_the_leader_at_most_once` is expected to fail.
+**Tests.** `tests/cloud/test_bandwidth_drop.py`: no change of the leader with 3 or 5 slow lines of 5, with and without relaying.

@@ -437,3 +437,17 @@ def test_sessions_are_checked_in_bounded_steps(tmp_path):
         await wait_until(lambda: len(timeouts_s) >= session_count)
 
     uvloop.run(run_check())
+
+
+def test_part_of_a_tls_record_is_a_partial_read(tmp_path):
+    async def run_client():
+        host, node, writer = await connect_client(tmp_path, "gateway-0")
+        peers = []
+        host.on_partial_read = peers.append
+        writer.write(encode_frame(UncountedVotes([])))
+        await wait_until(lambda: node.messages)
+        assert peers == []
+        host.transport._sessions["gateway-0"].transport.data_received(b"\x17\x03\x03\x10\x00" + bytes(1400))
+        assert peers == node.peers == ["gateway-0"]
+
+    uvloop.run(run_client())

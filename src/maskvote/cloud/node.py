@@ -264,6 +264,8 @@ class CloudNode:
                 self.recoverer.handle_revocations(index, message)
             case messages.ReleaseOffer():
                 self._adopter.handle_offer(index, message.release)
+            case messages.DownloadProgress():
+                self.host.record_partial_read(peer)
             case messages.LineProbeReceipt():
                 self._watchdog.prober.handle_receipt(index)
             case messages.RadioReport():

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from maskvote.consensus.witness import WITNESS_TABLE, Witness
 from maskvote.gateway import storage
 from maskvote.gateway.broadcast_windows import WINDOW_TABLE
+from maskvote.gateway.download_progress import ProgressNotifier
 from maskvote.gateway.held_version import HeldVersion
 from maskvote.gateway.pair_keys import decrypt_assignment, list_replaced_sensors, patch_assignment
 from maskvote.gateway.report_relay import RELAY_TABLES
@@ -55,6 +56,8 @@ class GatewayNode:
         self._peers: dict[str, Identity] = {}
         self._attestations = CloudKeyAttestations()
         self._uninformed_clouds: tuple[str, ...] = ()
+        self._progress = ProgressNotifier(host)
+        host.on_partial_read = self._progress.handle_partial_read
         self._reporter = Reporter(self._held, self.intake)
 
     @property
@@ -99,6 +102,7 @@ class GatewayNode:
         if peer not in CLOUD_NAMES:
             self._handle_partner_message(peer, message)
             return
+        self._progress.handle_message(peer)
         match message:
             case messages.RoundUpdate():
                 self._handle_update(peer, message)

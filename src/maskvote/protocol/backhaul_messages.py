@@ -192,6 +192,10 @@ class LineProbe(Message, frozen=True, tag=72):
     padding: bytes
 
 
+class DownloadProgress(Message, frozen=True, tag=88):
+    """More bytes of a message have reached the gateway, which still awaits the rest."""
+
+
 class LineProbeReceipt(Message, frozen=True, tag=73):
     """A session has at most one unanswered LineProbe."""
 
@@ -485,6 +489,7 @@ GatewayToCloudMessage = (
     | CloudAddresses
     | RadioReport
     | LineProbeReceipt
+    | DownloadProgress
     | ReleaseOffer
     | SignedRevocations
     | RevocationsReceipt

@@ -134,6 +134,7 @@ class Host:
         # The transport adds each peer whose message is still arriving, and each cloud node that sends any
         # bytes. The state machine removes it.
         self.partial_read_peers: set[str] = set()
+        self.on_partial_read: Callable[[str], None] = lambda peer: None
         self._observer = observer
         self._events: list[tuple[str, dict[str, Any]]] = []
         self._outputs: list[Callback] = []
@@ -145,6 +146,10 @@ class Host:
 
     def broadcast(self, peers: Sequence[str], message: object) -> None:
         self.call_after_sync(partial(self.transport.send, peers, message))
+
+    def record_partial_read(self, peer: str) -> None:
+        self.partial_read_peers.add(peer)
+        self.on_partial_read(peer)
 
     def record_event(self, kind: str, **fields: Any) -> None:
         """Pass an event to the observer: the structured log, or the simulator's history."""

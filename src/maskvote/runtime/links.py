@@ -94,6 +94,7 @@ class Session(asyncio.Protocol):
         self.links.open_session(self, identity)
 
     def data_received(self, data: bytes) -> None:
+        """`data` is empty if only a part of a TLS record has arrived."""
         if self.peer is None:
             return
         self.links.signal_progress(self)
@@ -107,12 +108,14 @@ class Session(asyncio.Protocol):
             return
         if len(messages) < len(frames):
             self.write_frame(KEEPALIVE_FRAME)
-        if self._reader.has_partial_frame or self.role == "cloud":
+        if self.role == "cloud":
             self.links.host.partial_read_peers.add(self.peer)
-            self.links.host.counters["partial_gateway_reads"] += self.role == "gateway"
         for message in messages:
             if self.peer is not None:
                 self.links.deliver_message(self, self.peer, message)
+        if self.peer is not None and (self._reader.has_partial_frame or not data):
+            self.links.host.record_partial_read(self.peer)
+            self.links.host.counters["partial_gateway_reads"] += self.role == "gateway"
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.close(str(exc) if exc else self.close_reason)

@@ -87,7 +87,8 @@ class TlsConnection(asyncio.Protocol, asyncio.Transport):
             self._transport.close()
 
     def _deliver_plaintext(self) -> None:
-        chunks, is_ended = [], False
+        """A slow line takes seconds for a record, so `protocol` gets empty data for each part of one."""
+        chunks, is_ended, has_input = [], False, self._incoming.pending > 0
         try:
             while self._incoming.pending and not is_ended:
                 chunks.append(self._tls.read(READ_SIZE_BYTES))
@@ -96,7 +97,8 @@ class TlsConnection(asyncio.Protocol, asyncio.Transport):
             pass
         except ssl.SSLError as error:
             self._error, is_ended = error, True
-        if (plaintext := b"".join(chunks)) and not self.is_closing():
+        plaintext = b"".join(chunks)
+        if (plaintext or (has_input and not is_ended)) and not self.is_closing():
             self._protocol.data_received(plaintext)
         if is_ended:
             self.abort()

@@ -12,7 +12,7 @@ from maskvote.cloud.rounds.coordinator import Coordinator
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.consensus.election import TICKS_PER_TIMEOUT
 from maskvote.protocol.backhaul_messages import GatewayState, SummaryReport, TallyReport
-from maskvote.protocol.log_messages import WitnessAccepted, WitnessConfirmed
+from maskvote.protocol.log_messages import WitnessAccepted, WitnessConfirmed, WitnessPing
 from maskvote.runtime.host import Host
 
 MIN_SILENT_TICK_COUNT = 2
@@ -55,6 +55,8 @@ class GatewayWatchdog:
         senders = {peer for peer in self._host.partial_read_peers if peer.startswith("gateway-")}
         self._host.partial_read_peers -= senders
         self._heard_gateways |= senders
+        for gateway in sorted(senders):  # A ping, or its reply, queues behind the message in transit.
+            self._state.log.handle_message(gateway, WitnessPing())
         # While the silent gateways could form a quorum, they can also answer a ping at once.
         silent_count = len(self._publisher.sessions) - len(self._heard_gateways)
         is_awaiting = self._is_awaiting_gateways()

@@ -225,7 +225,7 @@ class SimulatedTransport:
 
     def record_partial_read(self, endpoint: Endpoint) -> None:
         if endpoint.is_open and self.process.is_alive:
-            self._machine.host.partial_read_peers.add(endpoint.remote.transport.name)
+            self._machine.host.record_partial_read(endpoint.remote.transport.name)
 
     def close(self, endpoint: Endpoint) -> None:
         if endpoint.is_closed:
