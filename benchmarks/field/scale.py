@@ -1,9 +1,10 @@
-"""Times `labels import`, `alarms`, `evaluate` and the dashboard on a running cluster of the target size.
+"""Times the field and dispatch commands, and the dashboard, on a running cluster of the target size.
 
 Usage: python -m benchmarks.field.scale [--sensors 1000000] [--districts 200] [--alarms 20000] [--rows 100000]
 
 All cloud nodes and gateways run as processes. Each cloud node starts with 90 nights of every sensor. It has
 the summaries of the quiet sensors, as after a restart, and derives the alarms of the others.
+The sensors form a grid with 100 m between neighbors, and two neighbors hear each leak.
 """
 
 import argparse
@@ -20,7 +21,7 @@ import numpy as np
 from maskvote.cloud.api.client import ApiClient
 from maskvote.cloud.api.dashboard.relay import DashboardRelay
 from maskvote.cloud.field import summaries
-from maskvote.cloud.field.views import Alarms
+from maskvote.cloud.field.views import AlarmRow, Alarms
 from maskvote.cloud.reports.admission import RECORD_TABLE
 from maskvote.cloud.reports.contacts import CONTACT_TABLE, SENSORS_PER_KEY
 from maskvote.cloud.reports.records import Record
@@ -35,6 +36,10 @@ from maskvote.runtime.store import SqliteStore
 
 NIGHT_COUNT, LEAK_NIGHT_COUNT, REPEAT_COUNT = 90, 14, 5
 QUIET_BIN, LEAK_BIN = 100, 170
+READ_COMMANDS = (
+    *("alarms", "alarms --csv", "alarms --json", "alarms --geojson", "alarms --events"),
+    *("evaluate", "labels status", "sensors list --district d1 --csv", "sensors list", "sensors list --csv"),
+)
 
 
 def time_command(*arguments: object) -> float:
@@ -73,7 +78,7 @@ def encode_record(last_night: int, has_leak: bool) -> bytes:
 def store_reports(state_directory: Path, sensor_count: int, alarm_count: int) -> None:
     last_night = int(time.time() - 5 * HOUR_S) // DAY_S
     records = [encode_record(last_night, has_leak) for has_leak in (False, True)]
-    has_leak = np.arange(sensor_count) * alarm_count % sensor_count < alarm_count
+    has_leak = np.arange(sensor_count) // 2 * alarm_count % sensor_count < alarm_count
     rows, contacts = np.zeros(sensor_count, summaries.SUMMARY_ROW), np.zeros(sensor_count, CONTACT_ROW)
     rows["sensor"] = contacts["sensor"] = np.arange(sensor_count)
     rows["first_contact_s"] = contacts["contact_s"] = last_night * DAY_S + 4 * HOUR_S
@@ -102,6 +107,25 @@ def write_labels(path: Path, row_count: int, sensor_count: int, seed: int) -> No
     path.write_text("sensor_id,start,end,label\n" + "".join("S{},{},{},{}\n".format(*row) for row in rows))
 
 
+def format_fleet_row(index: int, district: int) -> str:
+    street, number = divmod(index, 1013)
+    position = f"{59 + 0.0009 * street:.6f},{10 + 0.00175 * number:.6f}"
+    return f"S{index},d{district},{position},Street {street} no. {number},cast iron\n"
+
+
+def list_dispatch_commands(directory: Path, alarm: AlarmRow) -> dict[str, list[object]]:
+    """Return the arguments by title, to run in this order."""
+    (directory / "site.csv").write_text(f"sensor_id,address\n{alarm.sensor_id},New Street 1\n")
+    return {
+        "sensors update": ["sensors", "update", directory / "site.csv"],
+        "alarms acknowledge": ["alarms", "acknowledge", alarm.group_id],
+        "alarms assign": ["alarms", "assign", alarm.group_id, "--to", "North"],
+        "alarms close": ["alarms", "close", alarm.group_id, "--outcome", "leak", "--repaired", "now"],
+        "sensors show": ["sensors", "show", alarm.sensor_id],
+        "alarms reopen": ["alarms", "reopen", alarm.group_id],
+    }
+
+
 def count_elections(directory: Path) -> int:
     return sum(path.read_text().count("leader_ready") for path in directory.glob("run/cloud-*.log"))
 
@@ -123,8 +147,10 @@ def measure_cluster(
             time_command("labels", "import", directory / "labels.csv", *options)
         )
         time.sleep(5)
-        for command in ("alarms", "alarms --csv", "alarms --json", "evaluate", "labels status"):
-            timings.setdefault(command, []).append(time_command(*command.split(), *options))
+        alarm = client.get_view("alarms", Alarms, {"limit": 1, "status": "open"}).alarms[0]
+        commands = {command: command.split() for command in READ_COMMANDS}
+        for name, arguments in (commands | list_dispatch_commands(directory, alarm)).items():
+            timings.setdefault(name, []).append(time_command(*arguments, *options))
         for name, duration_s in time_dashboard(client).items():
             timings.setdefault(name, []).append(duration_s)
         print({name: round(values[-1], 2) for name, values in timings.items()}, flush=True)
@@ -143,8 +169,10 @@ def run_benchmark() -> None:
     with tempfile.TemporaryDirectory() as temporary_directory:
         example, cluster = Path(temporary_directory, "example"), Path(temporary_directory, "cluster")
         time_command("example", example, "--sensors", 20, "--districts", 3)
-        rows = "".join(f"S{index},d{district}\n" for index, district in enumerate(districts))
-        (example / "fleet.csv").write_text(f"sensor_id,district_id\n{rows}")
+        rows = "".join(map(format_fleet_row, range(options.sensors), districts.tolist()))
+        (example / "fleet.csv").write_text(
+            f"sensor_id,district_id,latitude,longitude,address,material\n{rows}"
+        )
         time_command(
             "init",
             example / "fleet.csv",

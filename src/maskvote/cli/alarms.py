@@ -9,7 +9,7 @@ from msgspec.structs import astuple
 from maskvote.cli.dispatch import GroupRadiusOption
 from maskvote.cli.events import print_events
 from maskvote.cli.operator_options import CsvOption, LimitOption, Session
-from maskvote.cli.output import format_cell, print_encoded_json, print_rows, print_table
+from maskvote.cli.output import format_cell, print_columns, print_encoded_json, print_rows, print_table
 from maskvote.errors import InputError
 from maskvote.time_format import format_time
 
@@ -133,7 +133,7 @@ def _print_alarm_table(view: "Alarms") -> None:
             if name not in _OMITTED_COLUMNS and (name not in _OPTIONAL_COLUMNS or any(cells))
         }
         print()
-        print_table(list(columns), list(zip(*columns.values(), strict=True)))
+        print_columns(list(columns), list(columns.values()), is_json=False, is_csv=False)
 
 
 def run_evaluate_command(session: Session, is_csv: CsvOption = False) -> None:

@@ -60,7 +60,7 @@ def run_list_command(
     if has_sites:
         columns |= {"latitude": table.latitudes, "longitude": table.longitudes}
         columns |= {"address": table.addresses, "material": table.materials}
-    print_columns(columns, session.is_json, is_csv)
+    print_columns(list(columns), list(columns.values()), session.is_json, is_csv)
 
 
 def _build_sensor_query(

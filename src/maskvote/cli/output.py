@@ -3,8 +3,9 @@
 import io
 import os
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import AbstractContextManager, nullcontext, redirect_stdout, suppress
+from itertools import chain, repeat
 from pathlib import Path
 
 import msgspec
@@ -12,6 +13,7 @@ import msgspec
 from maskvote.errors import InputError
 
 Row = Sequence[object]
+_SAMPLE_SIZE = 4096  # values, which show whether a column has few distinct ones
 
 
 def _select_utf8_output() -> None:
@@ -46,33 +48,41 @@ def format_cell(value: object) -> str:
 
 
 def print_table(header: Sequence[str], rows: Sequence[Row]) -> None:
-    titles = [name.replace("_", " ").upper() for name in header]
-    columns = map(_format_column, zip(titles, *rows, strict=True))
-    print("\n".join(map(str.rstrip, map("  ".join, zip(*columns, strict=True)))))
-
-
-def _format_column(values: Sequence[object]) -> list[str]:
-    cells = [value if type(value) is str and value.isprintable() else format_cell(value) for value in values]
-    width = max(map(len, cells))
-    return [cell.ljust(width) for cell in cells]
+    print_rows(header, rows, is_json=False, is_csv=False)
 
 
 def print_rows(header: Sequence[str], rows: Sequence[Row], is_json: bool, is_csv: bool) -> None:
+    print_columns(header, list(zip(*rows, strict=True)) or [()] * len(header), is_json, is_csv)
+
+
+def print_columns(header: Sequence[str], columns: Sequence[Row], is_json: bool, is_csv: bool) -> None:
     if is_json and is_csv:
         raise InputError("--json and --csv exclude each other")
     if is_json:
-        print_json([dict(zip(header, row, strict=True)) for row in rows])
+        print_json([dict(zip(header, row, strict=True)) for row in zip(*columns, strict=True)])
     elif is_csv:
         from maskvote.recordings.tables import write_table
 
         _select_utf8_output()
-        write_table(sys.stdout, header, rows)
+        write_table(sys.stdout, header, zip(*columns, strict=True))
     else:
-        print_table(header, rows)
+        titles = [name.replace("_", " ").upper() for name in header]
+        cells = [_format_column(*pair) for pair in zip(titles, columns, strict=True)]
+        print("\n".join(map(str.rstrip, map("  ".join, zip(*cells, strict=True)))))
 
 
-def print_columns(columns: Mapping[str, Sequence[object]], is_json: bool, is_csv: bool) -> None:
-    print_rows(list(columns), list(zip(*columns.values(), strict=True)), is_json, is_csv)
+def _format_column(title: str, values: Sequence[object]) -> Iterable[str]:
+    """Return the padded cells. No Python code runs per cell, since a table can have 2,000,000 rows."""
+    types = set(map(type, values)) - {type(None)}
+    if types in ({str}, {int}, {bool}, set()) and 4 * len(set(values[:_SAMPLE_SIZE])) <= _SAMPLE_SIZE:
+        cells = {value: format_cell(value) for value in set(values)}
+        width = max(map(len, [title, *cells.values()]))
+        padded = {value: cell.ljust(width) for value, cell in cells.items()}
+        return chain([title.ljust(width)], map(padded.__getitem__, values))
+    texts = [title, *map(str, values)]
+    if bool in types or None in values or not "".join(texts).isprintable():
+        texts = [title, *map(format_cell, values)]
+    return map(str.ljust, texts, repeat(max(map(len, texts))))
 
 
 def print_structs(

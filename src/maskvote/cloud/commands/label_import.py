@@ -92,12 +92,17 @@ def get_day_end_s(state: ClusterState, time_s: float) -> int:
     return min(calendar.get_time_s(calendar.get_day(time_s) + 1, 0), MAX_TIME_S)
 
 
-def resolve_import(state: ClusterState, rows: Rows, names: list[str]) -> ResolvedImport:
-    """The result stays valid when more sensors than `names` are enrolled."""
-    return resolve_rows(rows, LABELS.read_rows(state), names)
+def resolve_import(
+    state: ClusterState, rows: Rows, names: list[str], may_compact: bool = True
+) -> ResolvedImport:
+    """The result stays valid when more sensors than `names` are enrolled.
+
+    A compaction takes seconds, so without `may_compact` only a limit causes one.
+    """
+    return resolve_rows(rows, LABELS.read_rows(state), names, may_compact)
 
 
-def resolve_rows(rows: Rows, held: Rows, names: list[str]) -> ResolvedImport:
+def resolve_rows(rows: Rows, held: Rows, names: list[str], may_compact: bool = True) -> ResolvedImport:
     is_named = np.zeros(len(names), np.bool_)
     is_named[rows["sensor"]] = True
     earlier = held[is_named[held["sensor"]]]
@@ -110,7 +115,11 @@ def resolve_rows(rows: Rows, held: Rows, names: list[str]) -> ResolvedImport:
         or len(held) + len(changes) > MAX_LABEL_COUNT
     )
     min_freed_count = 0 if is_over_limit else MIN_COMPACTION_GAIN * len(held)
-    compacted = compact_labels(held) if len(changes) and (is_compaction_due or is_over_limit) else held
+    compacted = (
+        compact_labels(held)
+        if len(changes) and ((may_compact and is_compaction_due) or is_over_limit)
+        else held
+    )
     if len(held) - len(compacted) > min_freed_count and len(compacted) + len(changes) <= MAX_ENTRY_ROW_COUNT:
         kept = compacted
     return ResolvedImport(changes, is_named, compute_strata(combined, len(names)), kept)
