@@ -42,6 +42,7 @@ from maskvote.model.clip_copies import encode_fingerprints
 from maskvote.model.clips import encode_clips
 from maskvote.model.model_file import Model
 from maskvote.model.settings import select_enrollment_clips
+from maskvote.protocol.sealed_keys import SealedKeys
 
 OVERVIEW_VERSION_COUNT, OVERVIEW_SUSPECT_COUNT, OVERVIEW_ALARMS_PER_STATE = 200, 100, 100
 LEADER_TIMEOUT_S = 0.5
@@ -155,7 +156,7 @@ class Reader:
             body = await asyncio.to_thread(downloads.encode_suspects, suspects)
         return web.Response(body=body, headers=downloads.get_download_headers(name))
 
-    async def get_key_requests(self, request: web.Request) -> object:
+    async def get_key_requests(self, request: web.Request) -> Page[list[SealedKeys]]:
         page = parse_page_request(request)
         if "gateway" not in request.query:
             topology = add_session_keys(self._state, self._node.get_peer_identity)
@@ -168,15 +169,15 @@ class Reader:
             rows, next_cursor = page.select_first_rows(keys)
             return Page(requests[rows], next_cursor)
         gateway = parse_integer(request, "gateway", 0, 0, MAX_GATEWAY_COUNT)
-        return get_required_keys(self._state)[gateway : gateway + 1]
+        return Page(get_required_keys(self._state)[gateway : gateway + 1])
 
-    async def get_registry(self, _: web.Request) -> object:
+    async def get_registry(self, _: web.Request) -> Registry:
         budget = get_operations(self._state).radio_budget
         topology = add_session_keys(self._state, self._node.get_peer_identity)
         first_named_index = get_inherited_revocations(self._state).first_named_index
         return Registry(self._node.anchor.cluster_id.hex(), topology, budget, first_named_index)
 
-    async def get_model(self, request: web.Request) -> object:
+    async def get_model(self, request: web.Request) -> Model:
         """A version's model is its release if it has one. A release that is being computed is awaited."""
         for _ in range(RELEASE_POLL_COUNT):
             with suppress(NotLeaderError):
@@ -184,7 +185,7 @@ class Reader:
             await asyncio.sleep(RELEASE_POLL_INTERVAL_S)
         return self._find_model(request)
 
-    async def get_configuration(self, _: web.Request) -> object:
+    async def get_configuration(self, _: web.Request) -> views.Configuration:
         return describe_configuration(self._state)
 
     async def get_shared_clips(self, _: web.Request) -> bytes:

@@ -8,6 +8,7 @@ from aiohttp import web
 
 from maskvote.cloud.api.backup import BACKUP_FORMAT, Backup, encode_backup
 from maskvote.cloud.api.barrier import QUORUM_CHECK_INTERVAL_S, READ_BARRIER_TIMEOUT_S
+from maskvote.cloud.api.parameters import parse_integer
 from maskvote.cloud.api.recovery_client import (
     BootstrapRequest,
     BootstrapResult,
@@ -52,6 +53,7 @@ async def get_backup(node: CloudNode, _: web.Request) -> web.Response:
 
 
 async def bootstrap_log(node: CloudNode, request: web.Request, _: Operator) -> BootstrapResult:
+    parse_integer(request, "take_over", 0, 0, 1)  # Clients add it to any POST. It has no effect here.
     body = await decode_body(request, BootstrapRequest, MAX_REQUEST_SIZE_BYTES)
     return BootstrapResult(node.log.bootstrap(body.incarnation))
 

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable
-from dataclasses import dataclass
 from functools import partial
 from http import HTTPStatus
 
@@ -16,39 +15,23 @@ from maskvote.cloud.api.barrier import require_read_barrier
 from maskvote.cloud.api.dashboard.page import compile_dashboard_templates
 from maskvote.cloud.api.event_reads import EVENT_PARAMETERS, SENSOR_PARAMETERS
 from maskvote.cloud.api.lists import ListReader
+from maskvote.cloud.api.openapi import Schema, build_description
 from maskvote.cloud.api.paging import PAGE_PARAMETERS, Page, build_page_headers
 from maskvote.cloud.api.parameters import check_parameters
 from maskvote.cloud.api.preparation import CommandPreparer
 from maskvote.cloud.api.reads import Reader, ReleasePendingError
+from maskvote.cloud.api.routes import Handler, Route, ignore_operator
 from maskvote.cloud.api.status import build_status
 from maskvote.cloud.api.streaming import create_json_response
 from maskvote.cloud.api.views import ErrorReply
 from maskvote.cloud.commands.fleet import prepare_sensor_indexes
 from maskvote.cloud.node import CloudNode, NotLeaderError
-from maskvote.cloud.state.operators import Operator
 from maskvote.consensus.storage import DamagedEntryError
 from maskvote.errors import InputError, StalledError, StorageError
 from maskvote.protocol.config import CloudConfig
 from maskvote.protocol.incarnations import IncarnationRequiredError
 from maskvote.runtime.credentials import create_tls_context
 from maskvote.runtime.metrics import serve_application, start_metrics_server
-
-Handler = Callable[[web.Request, Operator], Awaitable[object]]
-
-
-@dataclass(frozen=True)
-class Route:
-    """`access` is the least role that may call it. `needs_catch_up`: it waits for a read barrier.
-
-    `parameters` names the query parameters that the handler reads; any other gets status 400.
-    """
-
-    method: str
-    path: str
-    handler: Handler
-    access: Access = "read-only"
-    needs_catch_up: bool = True
-    parameters: tuple[str, ...] = ()
 
 
 def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
@@ -59,7 +42,7 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
         access: Access = "read-only",
         needs_catch_up: bool = True,
     ) -> Route:
-        return Route("GET", path, lambda request, _: handler(request), access, needs_catch_up, parameters)
+        return Route("GET", path, ignore_operator(handler), access, needs_catch_up, parameters)
 
     def write(path: str, handler: Handler, *parameters: str, needs_catch_up: bool = True) -> Route:
         return Route("POST", path, handler, "administrator", needs_catch_up, parameters)
@@ -69,7 +52,12 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
         ListReader(node.state, node.reports),
     )
     events = reader.events
-    return [
+
+    async def get_description(_: web.Request) -> Schema:
+        return await asyncio.to_thread(build_description, routes)
+
+    routes = [
+        read("/v1/openapi.json", get_description, access="status", needs_catch_up=False),
         read("/dashboard", reader.get_dashboard, "download", access="status", needs_catch_up=False),
         read("/v1/overview", reader.get_overview, access="status", needs_catch_up=False),
         read("/v1/status", reader.get_status, "confirm", access="status", needs_catch_up=False),
@@ -79,7 +67,7 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
         read("/v1/suspects", lists.get_suspects, "district", *PAGE_PARAMETERS),
         read("/v1/votes", lists.get_votes, "sensor", "outcome", *PAGE_PARAMETERS),
         read("/v1/sensors", lists.get_sensors, "sensor", "district", "revoked", "details", *PAGE_PARAMETERS),
-        Route("POST", "/v1/sensor-lookup", lambda request, _: lists.look_up_sensors(request)),
+        Route("POST", "/v1/sensor-lookup", ignore_operator(lists.look_up_sensors)),
         read("/v1/audit", lists.get_audit, "command_id", "operator", "action", *PAGE_PARAMETERS),
         read("/v1/operators", lists.get_operators, "role", *PAGE_PARAMETERS),
         read("/v1/registry", reader.get_registry),
@@ -102,6 +90,7 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
         write("/v1/override", partial(recovery.override_quorum, node), needs_catch_up=False),
         write("/v1/recovery", partial(recovery.restore_log, node), "options", needs_catch_up=False),
     ]
+    return routes
 
 
 def _create_error_response(reply: ErrorReply, status: HTTPStatus) -> web.Response:
