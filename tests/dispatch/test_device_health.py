@@ -106,6 +106,9 @@ def test_the_commands_show_a_sensors_health_and_history(tmp_path):
             "",
             "0",
         )
+        for percent, expected in ((14, []), (15, ["s0-1"]), (100, ["s0-1"])):
+            listed = cluster.run_json("sensors", "list", "--max-battery-percent", percent)
+            assert [row["sensor_id"] for row in listed] == expected
         assert "BATTERY PERCENT" in cluster.run("sensors", "list")
         with pytest.raises(InputError, match="'nobody' is not in the registry"):
             cluster.run("sensors", "show", "nobody")

@@ -55,7 +55,14 @@ def test_the_api_conforms_to_its_description(tmp_path):
         bundle = cluster.provisioned.operator_config_file.parent
         arguments = [
             *(Path(sys.executable).with_name("schemathesis"), "run", "openapi.json", "--no-color"),
-            *("--url", f"https://{cluster.client.select_node()}", "--phases", "coverage,fuzzing", "--request-timeout", "120"),
+            *(
+                "--url",
+                f"https://{cluster.client.select_node()}",
+                "--phases",
+                "coverage,fuzzing",
+                "--request-timeout",
+                "120",
+            ),
             # The certificate names cloud.maskvote, and not the loopback address.
             *("--tls-verify", "false", "--request-cert", bundle / "operator.crt"),
             *("--request-cert-key", bundle / "operator.key", "--suppress-health-check", "all"),

@@ -19,14 +19,10 @@ from maskvote.errors import InputError
 
 def print_events(session: Session, cursor: str | None, is_following: bool, radius_m: int | None) -> None:
     """Print JSON Lines, up to the latest event or without end."""
-    from maskvote.cloud.api.webhook_forwarder import POLL_INTERVAL_S, fetch_event_page
-    from maskvote.cloud.dispatch.views import EventPage
+    from maskvote.cloud.api.webhook_forwarder import POLL_INTERVAL_S, fetch_event_page, request_event_page
 
     while True:
-        if is_following:
-            page = fetch_event_page(session.client, cursor, radius_m)
-        else:
-            page = session.client.get_view("events", EventPage, {"after": cursor, "group_radius_m": radius_m})
+        page = (fetch_event_page if is_following else request_event_page)(session.client, cursor, radius_m)
         if page is not None and page.events:
             print_encoded_json(b"\n".join(map(msgspec.json.encode, page.events)))
             sys.stdout.flush()

@@ -11,7 +11,7 @@ import msgspec
 import typer
 
 from maskvote.atomic_files import create_directory
-from maskvote.cli.operator_options import AuthorityOption, CsvOption, FleetSession, Session
+from maskvote.cli.operator_options import AuthorityOption, CsvOption, FleetSession, LimitOption, Session
 from maskvote.cli.output import format_cell, print_columns, print_json
 from maskvote.errors import InputError, StalledError
 from maskvote.time_format import format_times
@@ -33,6 +33,10 @@ def run_list_command(
     session: Session,
     district: Annotated[str | None, typer.Option(help="Only this district.")] = None,
     revoked: Annotated[bool, typer.Option("--revoked", help="Only revoked sensors.")] = False,
+    max_battery_percent: Annotated[
+        int | None, typer.Option(min=0, max=100, help="Only sensors at or below this level.")
+    ] = None,
+    limit: LimitOption = 2_000_000,
     is_csv: CsvOption = False,
 ) -> None:
     """List the sensors and their health, after all committed changes. CSV and JSON add their locations."""
@@ -40,6 +44,7 @@ def run_list_command(
 
     has_sites = session.is_json or is_csv
     query = _build_sensor_query(session, district, True if revoked else None)
+    query |= {"max_battery_percent": max_battery_percent, "limit": limit}
     table = session.client.get_view(
         "sensors", SensorSiteTable, query | {"details": "all" if has_sites else "health"}
     )

@@ -2,18 +2,20 @@
 
 import io
 import os
+import re
 import sys
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from contextlib import AbstractContextManager, nullcontext, redirect_stdout, suppress
-from itertools import chain, repeat
+from itertools import chain
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
 from maskvote.errors import InputError
 
 Row = Sequence[object]
-_SAMPLE_SIZE = 4096  # values, which show whether a column has few distinct ones
+_BATCH_ROW_COUNT = 4096
 
 
 def _select_utf8_output() -> None:
@@ -66,23 +68,33 @@ def print_columns(header: Sequence[str], columns: Sequence[Row], is_json: bool, 
         _select_utf8_output()
         write_table(sys.stdout, header, zip(*columns, strict=True))
     else:
-        titles = [name.replace("_", " ").upper() for name in header]
-        cells = [_format_column(*pair) for pair in zip(titles, columns, strict=True)]
-        print("\n".join(map(str.rstrip, map("  ".join, zip(*cells, strict=True)))))
+        _print_aligned_columns([name.replace("_", " ").upper() for name in header], columns)
 
 
-def _format_column(title: str, values: Sequence[object]) -> Iterable[str]:
-    """Return the padded cells. No Python code runs per cell, since a table can have 2,000,000 rows."""
-    types = set(map(type, values)) - {type(None)}
-    if types in ({str}, {int}, {bool}, set()) and 4 * len(set(values[:_SAMPLE_SIZE])) <= _SAMPLE_SIZE:
+def _print_aligned_columns(titles: list[str], columns: Sequence[Row]) -> None:
+    """One format operation fills many rows, since a table can have 2,000,000."""
+    columns, cell_widths = zip(*map(_format_column, columns), strict=True)
+    widths = [max(len(title), width) for title, width in zip(titles, cell_widths, strict=True)]
+    row_format = "".join(f"%-{width}s  " for width in widths[:-1]) + "%s\n"
+    sys.stdout.write(row_format % tuple(titles))
+    for start in range(0, len(columns[0]), _BATCH_ROW_COUNT):
+        batch = [column[start : start + _BATCH_ROW_COUNT] for column in columns]
+        text = row_format * len(batch[0]) % tuple(chain.from_iterable(zip(*batch, strict=True)))
+        sys.stdout.write(re.sub(r"(?<! ) +\n", "\n", text) if " \n" in text else text)
+
+
+def _format_column(values: Sequence[Any]) -> tuple[Row, int]:
+    """Return objects whose `str` is the cell, and the longest cell's length."""
+    types = set(map(type, values))
+    if types == {int}:
+        return values, max(len(str(extreme(values))) for extreme in (min, max))
+    if types == {str} and "".join(values).isprintable():
+        return values, max(map(len, values))
+    if types - {type(None)} in ({str}, {int}, {bool}, set()):  # Equal values of other types may differ.
         cells = {value: format_cell(value) for value in set(values)}
-        width = max(map(len, [title, *cells.values()]))
-        padded = {value: cell.ljust(width) for value, cell in cells.items()}
-        return chain([title.ljust(width)], map(padded.__getitem__, values))
-    texts = [title, *map(str, values)]
-    if bool in types or None in values or not "".join(texts).isprintable():
-        texts = [title, *map(format_cell, values)]
-    return map(str.ljust, texts, repeat(max(map(len, texts))))
+        return list(map(cells.__getitem__, values)), max(map(len, cells.values()), default=0)
+    texts = list(map(format_cell, values))
+    return texts, max(map(len, texts))
 
 
 def print_structs(

@@ -103,6 +103,12 @@ class ListReader:
             indexes = indexes[fleet.get_districts()[indexes] == district]
         if "revoked" in request.query:
             indexes = indexes[fleet.get_revoked()[indexes] == parse_integer(request, "revoked", 0, 0, 1)]
+        if "max_battery_percent" in request.query:
+            devices, percent = (
+                self._reports.devices.take_rows(indexes),
+                parse_integer(request, "max_battery_percent", 0, 0, 100),
+            )
+            indexes = indexes[(devices["contact_s"] > 0) & (devices["battery_percent"] <= percent)]
         rows, next_cursor = parse_page_request(request).select_first_rows(indexes)
         table_type = SENSOR_TABLE_TYPES[parse_choice(request, "details", ("health", "all"))]
         if table_type is not views.SensorTable and not self._reports.is_synchronized:

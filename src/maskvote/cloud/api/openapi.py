@@ -29,6 +29,7 @@ _MAXIMUMS = {
     "limit": MAX_ROW_COUNT,
     "cursor": MAX_CURSOR,
     "gateway": MAX_GATEWAY_COUNT,
+    "max_battery_percent": 100,
     "version": 2**32 - 1,
     "group_radius_m": MAX_GROUP_RADIUS_M,
     **dict.fromkeys(("confirm", "revoked", "take_over"), 1),

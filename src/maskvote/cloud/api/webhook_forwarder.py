@@ -15,7 +15,7 @@ from maskvote.cloud.api.webhook_outbox import Message, Outbox
 from maskvote.cloud.dispatch.views import Event, EventPage
 from maskvote.errors import InputError, StalledError
 
-POLL_INTERVAL_S = 2.0
+POLL_INTERVAL_S, PAGE_SIZE = 2.0, 10_000
 REQUEST_TIMEOUT_S = 30.0
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.25, 30.0
 MEDIA_TYPE = "application/cloudevents+json; charset=utf-8"
@@ -55,10 +55,15 @@ class Webhook:
         return None if 200 <= status < 300 else f"HTTP status {status}"
 
 
+def request_event_page(client: ApiClient, cursor: str | None, group_radius_m: int | None) -> EventPage:
+    query = {"after": cursor, "limit": PAGE_SIZE, "group_radius_m": group_radius_m}
+    return client.get_view("events", EventPage, query)
+
+
 def fetch_event_page(client: ApiClient, cursor: str | None, group_radius_m: int | None) -> EventPage | None:
     """Return None while no cloud node answers."""
     try:
-        return client.get_view("events", EventPage, {"after": cursor, "group_radius_m": group_radius_m})
+        return request_event_page(client, cursor, group_radius_m)
     except StalledError as error:
         print(f"Retrying, since {error}", file=sys.stderr, flush=True)
         return None
