@@ -37,8 +37,6 @@ class FieldReader:
         self._gauge_expiry_s = -math.inf
 
     async def wait_for_alarms(self, request: web.Request) -> DispatchSnapshot:
-        if self._node.field.monitor.has_backlog:
-            self._node.field.monitor.slow_routine_updates()
         snapshot = await self._wait_for_snapshot(await self.authorize_alarm_read(request))
         return self._node.dispatch.take_snapshot(snapshot)
 
@@ -83,7 +81,6 @@ class FieldReader:
         return self._gauges
 
     def take_snapshot(self, is_current: bool = True) -> FieldSnapshot:
-        self._node.field.monitor.slow_routine_updates()
         return self._node.field.take_snapshot(is_current)
 
     async def _wait_for_snapshot(self, is_current: bool = True) -> FieldSnapshot:
@@ -103,8 +100,9 @@ class FieldReader:
 
     async def _refresh_gauges(self) -> None:
         snapshot = self._node.dispatch.take_snapshot(self.take_snapshot())
-        gauges = await asyncio.to_thread(queries.build_field_gauges, snapshot.field)
-        alarms = await asyncio.to_thread(AlarmList, snapshot)
+        with self._node.field.monitor.slow_routine_updates():
+            gauges = await asyncio.to_thread(queries.build_field_gauges, snapshot.field)
+            alarms = await asyncio.to_thread(AlarmList, snapshot)
         self._gauges = gauges | {"new_leaks": alarms.count_new_leaks()}
 
     async def authorize_alarm_read(self, request: web.Request) -> bool:

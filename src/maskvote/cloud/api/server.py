@@ -107,6 +107,13 @@ def _create_error_response(reply: ErrorReply, status: HTTPStatus) -> web.Respons
 
 
 async def handle_request(node: CloudNode, reader: Reader, route: Route, request: web.Request) -> web.Response:
+    with node.field.monitor.slow_routine_updates():
+        return await _build_response(node, reader, route, request)
+
+
+async def _build_response(
+    node: CloudNode, reader: Reader, route: Route, request: web.Request
+) -> web.Response:
     try:
         # The barrier comes first, since an old registry may still list a revoked credential.
         if route.needs_catch_up:
