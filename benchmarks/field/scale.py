@@ -51,14 +51,18 @@ def time_command(*arguments: object) -> float:
 
 
 def time_dashboard(client: ApiClient) -> dict[str, float]:
+    timings = {}
     with DashboardRelay(client, 0) as relay:
-        start_s = time.perf_counter()
-        page = relay.fetch_page()
-        page_end_s = time.perf_counter()
-        relay.fetch_download("alarms")
-    if b'id="alarm-table"' not in page:
-        return {"dashboard that lacks the alarms": page_end_s - start_s}
-    return {"dashboard": page_end_s - start_s, "alarms.csv download": time.perf_counter() - page_end_s}
+        for name, fetch, expected in (
+            ("alarm page", lambda: relay.fetch_alarm_page({}), b'id="alarm-table"'),
+            ("sensor page", lambda: relay.fetch_sensor_page("S1"), b"cast iron"),
+            ("cluster page", relay.fetch_page, b'id="evaluation"'),
+            ("alarms.csv download", lambda: relay.fetch_download("alarms"), b"S1-1"),
+        ):
+            start_s = time.perf_counter()
+            is_complete = expected in fetch()
+            timings[name if is_complete else f"incomplete {name}"] = time.perf_counter() - start_s
+    return timings
 
 
 def encode_record(last_night: int, has_leak: bool) -> bytes:

@@ -2,7 +2,11 @@
 
 import time
 
+import pytest
+
 from maskvote.model.settings import DEFAULT_MIN_VOTE_CLIP_COUNT
+from tests.cloud.dashboard.browser import needs_chromium
+from tests.cloud.dashboard.test_dispatch_pages import open_dashboard, run_action
 from tests.provisioning.running_cluster import RunningCluster, wait_until
 from tests.recordings.clip_files import generate_samples, write_clip
 
@@ -12,7 +16,20 @@ def list_outcomes(cluster, first_round):
     return [row["outcome"] for row in votes if row["round"] >= first_round]
 
 
-def test_a_sensor_without_labels_votes_once_its_alarm_is_closed(tmp_path):
+def close_by_command(cluster, alarm):
+    cluster.run("alarms", "close", alarm["group_id"], "--outcome", "leak", "--repaired", "now")
+
+
+def close_in_browser(cluster, alarm):
+    with open_dashboard(cluster, "dispatcher") as (page, _):
+        page.select_option("[name=outcome]", "leak")
+        run_action(page, alarm["alarm_id"], "Close")
+
+
+@pytest.mark.parametrize(
+    "close_alarm", [close_by_command, pytest.param(close_in_browser, marks=needs_chromium)]
+)
+def test_a_sensor_without_labels_votes_once_its_alarm_is_closed(tmp_path, close_alarm):
     with RunningCluster(
         tmp_path / "cluster", districts=("d0",), round_count=1, round_period_s=0.15
     ) as cluster:
@@ -23,7 +40,7 @@ def test_a_sensor_without_labels_votes_once_its_alarm_is_closed(tmp_path):
         cluster.wait_for_status(lambda status: status.progress.phase == "finished")
         (alarm,) = wait_until(lambda: cluster.run_json("alarms", "--sensor", "s0-1"), "an alarm")
         assert list_outcomes(cluster, 1) == ["none"]
-        cluster.run("alarms", "close", alarm["group_id"], "--outcome", "leak", "--repaired", "now")
+        close_alarm(cluster, alarm)
         wait_until(lambda: "1 of 1 labels have arrived" in cluster.run("labels", "status"), "the label")
         cluster.run("sensors", "revoke", "s0-0")  # So no round can close without the vote of s0-1.
         first_round = cluster.run_json("retrain")["version"] + 1
