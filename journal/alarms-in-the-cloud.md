@@ -47,9 +47,12 @@ In 1,000 random histories, 7 labels of 4 histories were still wrong. All had bou
 |---|---|---|
 | Before | 4.4 | 9.7% |
 | The last scan's estimate is no measurement of the sensor's clock; a file outside the bounds, or a nearby wrong clock, puts the scan's other files in doubt | 1.4 | 10.0% |
-| **In bounds of over a day, any irregularity puts all files in doubt** | 0.6 | 10.8% |
+| In bounds of over a day, any irregularity puts all files in doubt | 0.6 | 10.8% |
+| **The same by the planned times, which old tokens do not widen; a file from the future puts every scan in doubt that allows its error** | 0.5 | 10.7% |
 
 The remaining ones have the inputs of a history with right clocks: a recorder whose clock steps by 5 or 13 hours and also triggers the recordings, or two steps that cancel between two measurements.
+
+One history missed a continuing leak: after days without power and two steps, the files without a usable time all joined the night of the scan's one dated file. They now take the scan's unused nights.
 
 Dates must not depend on which wakes happen to send a report. A change of the cross-checks removed one anchor before a power cut, and hid a leak of three nights: the estimate divided the unplanned time evenly among the boots,
 and a file before that estimate counted as unexpected. Any division is now expected. The same change exposed that a scan with confirmed planned sleeps (20 minutes of range) missed the limit for a measurement (16).

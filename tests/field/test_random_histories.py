@@ -11,15 +11,15 @@ def test_stamped_clips_give_the_right_alarms_and_no_wrong_label(tmp_path, monkey
     assert not any(count for name, count in result.items() if name.startswith("wrong"))
 
 
-@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("seed", [0, 1, 2, 3, 4, 30752])
 def test_a_continuing_leak_raises_its_alarm_without_stamps(tmp_path, monkeypatch, seed):
     assert check_history(RecordingSensor(tmp_path, monkeypatch), seed, "generated", True) == {
         "missed_leaks": False
     }
 
 
-@pytest.mark.parametrize("seed", [20105, 20203, 20433, 20787])
-def test_clock_steps_during_days_without_contact_or_power_cause_no_wrong_label(tmp_path, monkeypatch, seed):
+@pytest.mark.parametrize("seed", [20105, 20203, 20433, 20787, 30695])
+def test_unmeasured_clock_steps_cause_no_wrong_label(tmp_path, monkeypatch, seed):
     result = check_history(RecordingSensor(tmp_path, monkeypatch), seed, "generated", False)
     assert result["right_labels_of_1_days"]
     assert not any(count for name, count in result.items() if name.startswith("wrong"))

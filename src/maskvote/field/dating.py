@@ -4,6 +4,7 @@ A night is an estimate, since an alarm must start whatever the clocks say. A ran
 evidence allows, since no label is better than a wrong one. An offset is the true time less the file time.
 """
 
+import math
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from enum import IntEnum
@@ -144,6 +145,8 @@ def _date_scans(scans: list[_Scan], calendar: NightCalendar) -> Iterator[BatchDa
         if known_s[0] not in scan.offsets or not known_s[0]
     )
     schedule_times_s = _list_schedule_times([batch for scan in unshifted for batch in scan.batches])
+    # A file from the future proves a wrong clock, whose error can be as old as the journal.
+    max_lead_stop_s = max((error.stop for error in errors if error and error.stop < 0), default=-math.inf)
     previous_s = previous_offset_s = 0  # of the latest batch that is not dated by its arrival
     for index, (scan, known_s) in enumerate(zip(scans, known_offsets_s, strict=True)):
         neighbors = errors[max(0, index - NEIGHBOR_SCAN_COUNT) : index]
@@ -160,17 +163,18 @@ def _date_scans(scans: list[_Scan], calendar: NightCalendar) -> Iterator[BatchDa
         elif set(offsets_s) == {None}:
             offsets_s = _guess_offsets(scan, previous_offset_s, previous_s, calendar)
             evidence = Evidence(has_own_clock or previous_offset_s in offsets_s)
+        arrivals = _date_by_arrival(scan, offsets_s, previous_s, calendar)
         for batch, offset_s in zip(scan.batches, offsets_s, strict=True):
             if evidence and offset_s is not None and batch.declared_start_s + offset_s >= previous_s:
                 previous_s, previous_offset_s = batch.declared_start_s + offset_s, offset_s
-        arrivals = _date_by_arrival(scan, offsets_s.count(None), previous_s, calendar)
         is_trusted = scan.is_clock_known and not (has_own_clock or (None in offsets_s and any(known_s)))
+        is_trusted &= scan.is_first or scan.offsets.start >= max_lead_stop_s
         ranges = [
             _bound_clips(scan, batch, known_s, is_trusted, has_own_clock, schedule_times_s)
             for batch in scan.batches
         ]
         # Several nights leave room for steps that no measurement shows, so any irregularity affects them all.
-        if scan.latest_s - scan.earliest_s > MAX_DAILY_INTERVAL_S and not scan.is_first:
+        if scan.planned_end_s - scan.planned_start_s > MAX_DAILY_INTERVAL_S and not scan.is_first:
             widths_s = (times.latest_s - times.earliest_s - times.span_s for times in ranges)
             if len(known_s) > 1 or any(errors) or max(widths_s) > MAX_ESTIMATE_ERROR_S:
                 ranges = [ClipTimes(min(times[0], scan.earliest_s), scan.latest_s, 0) for times in ranges]
@@ -178,7 +182,7 @@ def _date_scans(scans: list[_Scan], calendar: NightCalendar) -> Iterator[BatchDa
             if offset_s is None:
                 yield BatchDate(*next(arrivals), clip_times, Evidence.ARRIVAL)
             else:
-                night = calendar.get_night((batch.declared_start_s + batch.declared_end_s) // 2 + offset_s)
+                night = _get_night(batch, offset_s, calendar)
                 yield BatchDate(night, max(0, batch.declared_start_s + offset_s), clip_times, evidence)
 
 
@@ -266,14 +270,25 @@ def _guess_offsets(
 
 
 def _date_by_arrival(
-    scan: _Scan, batch_count: int, previous_s: int, calendar: NightCalendar
+    scan: _Scan, offsets_s: list[int | None], previous_s: int, calendar: NightCalendar
 ) -> Iterator[tuple[int, int]]:
-    """Yield the scan's last `batch_count` nights that follow `previous_s`, each with a time."""
-    first_night = calendar.get_night(scan.start_s)
+    """Yield a night and a time for each batch without an offset, from the scan's last unused nights."""
+    pairs = zip(scan.batches, offsets_s, strict=True)
+    used = {_get_night(batch, offset_s, calendar) for batch, offset_s in pairs if offset_s is not None}
+    first_night = calendar.get_night(scan.planned_start_s)
     last_night = max(first_night, calendar.get_day(scan.end_s - USUAL_RECORDING_HOUR * HOUR_S))
-    for age in reversed(range(batch_count)):
-        night = min(max(last_night - age, first_night, calendar.get_night(previous_s) + 1), last_night)
-        yield night, min(max(calendar.get_time_s(night, USUAL_RECORDING_HOUR), scan.start_s), scan.end_s)
+    first_night = max(first_night, calendar.get_night(previous_s) + 1, last_night + 1 - len(offsets_s))
+    nights = [night for night in range(first_night, last_night + 1) if night not in used] or [last_night]
+    for age in reversed(range(offsets_s.count(None))):
+        night = nights[max(0, len(nights) - 1 - age)]
+        yield (
+            night,
+            min(max(calendar.get_time_s(night, USUAL_RECORDING_HOUR), scan.planned_start_s), scan.end_s),
+        )
+
+
+def _get_night(batch: Batch, offset_s: int, calendar: NightCalendar) -> int:
+    return calendar.get_night((batch.declared_start_s + batch.declared_end_s) // 2 + offset_s)
 
 
 def _get_hour_distance(first_s: int, second_s: int) -> int:

@@ -89,9 +89,8 @@ class Timeline:
         ):
             earliest_s = max(earliest_s, estimate_s - MAX_SLEEP_ERROR_S)
             latest_s = min(latest_s, estimate_s + MAX_SLEEP_ERROR_S)
-        return ScanTime(
-            earliest_s, estimate_s, latest_s, min(forward_s, estimate_s), max(backward_s, estimate_s)
-        )
+        first_s = max(earliest_s, min(forward_s, estimate_s))
+        return ScanTime(earliest_s, estimate_s, latest_s, first_s, min(latest_s, max(backward_s, estimate_s)))
 
     def _get_earliest_s(self, stamp: Stamp) -> int:
         stamps, earliest_s = self._token_stamps, 0
