@@ -2,7 +2,7 @@
 
 import pytest
 
-from maskvote.cloud.dispatch.actions import Status
+from maskvote.cloud.dispatch.actions import ActionKind, Status, get_actions
 from maskvote.cloud.dispatch.alarm_list import AlarmList
 from maskvote.cloud.dispatch.closures import parse_repair_time
 from maskvote.cloud.state import commands
@@ -108,6 +108,18 @@ def test_one_loud_night_or_rain_after_a_repair_does_not_reopen_it(cluster, lette
         cluster.add_night(day, letter)
         assert cluster.list_cells() == []
     assert cluster.fetch_labels(0)[4:] == [0] * (len(letters) - 2) + [NO_LEAK] * 2
+
+
+def test_a_limit_on_the_labels_blocks_no_verdict(cluster, monkeypatch):
+    cluster.close_alarms("0-1", repaired="now")
+    monkeypatch.setattr("maskvote.cloud.commands.label_import.MAX_SENSOR_LABEL_COUNT", 1)
+    cluster.add_night(1, "Q")
+    cluster.add_night(2, "Q")
+    assert get_actions(cluster.state).rows["kind"].tolist() == [
+        ActionKind.CLOSED,
+        ActionKind.REPAIR_CONFIRMED,
+    ]
+    assert cluster.list_ranges() == [("leak", -60, 8)]
 
 
 def test_a_lone_cloud_node_shows_a_failed_repair(cluster):

@@ -1,5 +1,6 @@
 """Follows the nights of closed alarms. Every node shows its verdicts at once, and the leader commits them."""
 
+from contextlib import suppress
 from itertools import islice
 
 import numpy as np
@@ -14,6 +15,7 @@ from maskvote.cloud.field.tables import get_calendar
 from maskvote.cloud.reports.service import ReportService
 from maskvote.cloud.rounds.proposer import Proposer
 from maskvote.cloud.state.cluster_state import Change, ClusterState
+from maskvote.errors import InputError
 from maskvote.runtime.host import Host, Timer
 
 SWEEP_INTERVAL_S, STEP_DELAY_S = 2.0, 0.005
@@ -115,7 +117,10 @@ class VerdictWatcher:
         if not self._pending:
             raise NoChangeError
         verdicts = [verdict for _, verdict in islice(self._pending.values(), VERDICTS_PER_ENTRY)]
-        return Change(self._records.build_parts(verdicts))
+        for batch in (verdicts, verdicts[:1]):
+            with suppress(InputError):  # A limit on the labels must block neither this verdict nor others.
+                return Change(self._records.build_parts(batch))
+        return Change(self._committed.append_actions(verdicts[:1]).get_parts())
 
     def _end_proposal(self, _: int | Exception) -> None:
         self._is_proposing = False
