@@ -83,6 +83,12 @@ def measure_command(cluster: Cluster, *arguments: str) -> None:
         run_command(*arguments, "-c", cluster.directory, "--timeout-s", 150)
 
 
+def measure_revocations(cluster: Cluster) -> None:
+    """The first sends each gateway the whole revocation list."""
+    for sensor in ("S5", "S6"):
+        measure_command(cluster, "sensors", "revoke", sensor)
+
+
 def measure_idle_time(cluster: Cluster) -> None:
     with measure_step(cluster, "idle"):
         time.sleep(IDLE_DURATION_S)
@@ -129,7 +135,7 @@ STEPS: dict[str, Callable[[Cluster], None]] = {
     "pause": lambda cluster: measure_command(cluster, "pause"),
     "resume": lambda cluster: measure_command(cluster, "resume"),
     "status": lambda cluster: measure_command(cluster, "status"),
-    "revoke": lambda cluster: measure_command(cluster, "sensors", "revoke", "S5"),
+    "revoke": measure_revocations,
     "idle": measure_idle_time,
     "reconnect": measure_reconnect,
     "stall": measure_stall,
