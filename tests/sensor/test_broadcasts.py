@@ -5,14 +5,16 @@ import pytest
 from msgspec.structs import replace
 
 from maskvote.gateway.broadcast_announcer import BroadcastAnnouncer
+from maskvote.gateway.broadcast_object import encode_release_object
 from maskvote.gateway.broadcast_windows import WINDOW_TABLE
 from maskvote.model.clips import LabelledClips
 from maskvote.model.settings import MAX_WIDTH, create_settings
 from maskvote.protocol import broadcasts
 from maskvote.protocol.broadcasts import Beacon, Fragment, decode_frame, encode_frame
-from maskvote.protocol.erasure_code import compute_layout
+from maskvote.protocol.erasure_code import compute_layout, encode_fragments
 from maskvote.protocol.sensor_messages import Section
-from tests.sensor.broadcast_harness import PERIOD_S, POLL_INTERVAL_S, BroadcastNetwork
+from maskvote.protocol.updates import THRESHOLD
+from tests.sensor.broadcast_harness import NOVELTY, PERIOD_S, POLL_INTERVAL_S, BroadcastNetwork
 from tests.sensor.radio_harness import CLOUD, FEATURES, create_key_set
 
 ENDLESS_OBJECT = broadcasts.BroadcastObject(b"none", Section.RELEASE, 99, compute_layout(100_000, 50))
@@ -217,6 +219,34 @@ def test_injected_frames_do_not_spoil_the_only_window_before_the_deadline(attack
     assert agent.listener.plan.window_count == 1
     network.clock.advance_time(3 * PERIOD_S)
     assert agent.host.counters["broadcasts_received"] == 1
+
+
+@pytest.mark.parametrize("is_forged", [False, True])
+def test_a_whole_injected_release_is_stored_only_with_a_valid_certificate(is_forged):
+    network = BroadcastNetwork()
+    agent = network.start_listener()
+    network.end_schedule()
+    network.publish_release()
+    intake = network.gateways[0].node.intake
+    content, data, *_ = encode_release_object(intake, PERIOD_S)
+    threshold = THRESHOLD.pack(network.release.publication.threshold)
+    data = data.replace(
+        NOVELTY + threshold, NOVELTY + THRESHOLD.pack(9.0) if is_forged else NOVELTY + threshold
+    )
+    fragments = encode_fragments(data, content.layout)
+
+    def replace_fragment(data):
+        frame = decode_frame(data)
+        return [
+            data
+            if isinstance(frame, Beacon)
+            else encode_frame(replace(frame, data=fragments[frame.index]), 0)
+        ]
+
+    network.alter_frame = replace_fragment
+    network.clock.advance_time(2 * PERIOD_S)
+    assert agent.release == (None if is_forged else network.release)
+    assert bool(agent.host.counters["rejected_broadcast"]) == is_forged
 
 
 @pytest.mark.parametrize("budget_s", [6, 30])

@@ -1,6 +1,8 @@
 """Fault schedules in which every release is broadcast among injected frames."""
 
+from maskvote.protocol.fragment_checks import FragmentChecks
 from maskvote.sensor import held_models
+from maskvote.simulation.deterministic import broadcasts
 from maskvote.simulation.deterministic.schedule import run_schedule
 from maskvote.simulation.deterministic.sweep import check_seed
 
@@ -18,5 +20,7 @@ def test_an_unverified_broadcast_is_caught(monkeypatch):
             return apply_broadcast(models, sections)
 
     monkeypatch.setattr(held_models.HeldModels, "apply_broadcast", apply_unverified)
+    monkeypatch.setattr(FragmentChecks, "is_fragment_valid", lambda *_: True)  # or few forgeries get that far
+    monkeypatch.setattr(broadcasts, "INJECTION_RATE", 0.5)
     failures = (check_seed(seed, has_broadcasts=True).failure or "" for seed in range(100))
     assert any(failure.startswith("ViolationError: P2") for failure in failures)
