@@ -22,6 +22,7 @@ UNCOVERED_EVIDENCE = (
 )
 DISPUTED_LEAK_EVIDENCE = (
     "its sensors with a labelled leak kept voting for a change that the trusted clips do not confirm; "
+    "a few unusual leaks can cause that even on a covered material; "
     "record those leaks, and add them with `maskvote trusted add`"
 )
 
@@ -48,7 +49,7 @@ class DistrictFinding(msgspec.Struct, frozen=True):
 class Suspects(msgspec.Struct, frozen=True):
     """Each list starts with its strongest case, and `sensor_suspect_count` ignores `sensor_limit`.
 
-    The `uncovered_districts` are no suspects: they sound unlike the trusted clips.
+    The `uncovered_districts` are no suspects: the trusted clips do not confirm their votes.
     """
 
     sensors: list[SensorSuspect]

@@ -66,7 +66,7 @@ def run_suspects_command(session: Session, limit: LimitOption = 2_000_000, is_cs
                 print()
                 print_structs(row_type, rows, False, False)
         if suspects.uncovered_districts:
-            print("\nNot covered by the trusted clips; add clips from there with `maskvote trusted add`:")
+            print("\nPossibly not covered by the trusted clips; `maskvote trusted add` clips from there:")
             print_structs(SuspectDistrictRow, suspects.uncovered_districts, False, False)
 
 

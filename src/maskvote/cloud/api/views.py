@@ -191,7 +191,7 @@ class SuspectDistrictRow(msgspec.Struct, frozen=True):
 class Suspects(msgspec.Struct, frozen=True):
     """`sensor_count` counts all suspects; `sensors` may be cut off at a limit.
 
-    The `uncovered_districts` are no suspects: they sound unlike any trusted clip.
+    The `uncovered_districts` are no suspects: the trusted clips do not confirm their votes.
     """
 
     sensor_count: int
