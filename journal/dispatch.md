@@ -30,6 +30,8 @@ A dispatcher usually closes on the day of the repair, when no later clip exists.
 | Only up to the closure | Usually labels nothing |
 | **Up to the closure unless a night was loud, and later the quiet nights that end the alarm** | The model's own verdict selects those nights, which flatters `evaluate` slightly. The pair of one site before and after is worth that |
 
+The rehearsal showed an alarm whose first night was a month older than the next. Labelling from there would have overridden the sensor's own labels of those clips, so a label starts after the last long gap.
+
 One loud night may be the crew's flushing, so two reopen. Storing that as one more `leak` event would race with the end of the alarm on another node. It is an action instead:
 every node derives and shows it, and the leader commits it with its labels. A closure changes the strata but publishes no version, since `retrain` adopts them, and a dispatcher must not be able to end a round.
 

@@ -75,6 +75,12 @@ def test_a_leak_without_a_repair_date_labels_no_quiet_night(cluster):
     assert cluster.fetch_labels(0) == [0, LEAK, LEAK, LEAK, 0]
 
 
+def test_a_closure_labels_no_night_before_a_long_gap_in_the_recordings(cluster):
+    cluster.report_nights(1, "L" + " " * 20 + "L      L")
+    cluster.close_alarms("1-1")
+    assert cluster.fetch_labels(1) == [0, LEAK, LEAK]
+
+
 def test_a_leak_that_goes_on_opens_again_at_the_top_and_loses_its_no_leak_label(cluster):
     cluster.report_nights(1, "LLL")
     cluster.close_alarms("0-1", repaired=format_day(0, 7))

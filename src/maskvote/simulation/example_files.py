@@ -67,7 +67,8 @@ def _create_site_cells(district: int, number: int) -> tuple[float, float, str, s
     street, position = divmod(number, SENSORS_PER_STREET)
     latitude = ORIGIN_DEGREES[0] + 0.0015 * street
     longitude = ORIGIN_DEGREES[1] + 0.0027 * (position + (SENSORS_PER_STREET + 1) * district)
-    address = f"{STREET_NAMES[street % len(STREET_NAMES)]} {1 + 12 * position}, district {district + 1}"
+    block, name_index = divmod(street, len(STREET_NAMES))
+    address = f"{STREET_NAMES[name_index]} {1 + 100 * block + 12 * position}, district {district + 1}"
     return round(latitude, 6), round(longitude, 6), address, MATERIALS[(district + street) % len(MATERIALS)]
 
 
