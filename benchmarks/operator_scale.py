@@ -3,8 +3,8 @@
 Usage: python -m benchmarks.operator_scale [--sensors 200000] [--districts 400] [--gateways N] [--trace]
 
 All cloud nodes and gateways run as processes, and no sensor does. Each sensor has a stored status, and every
-tenth an alarm. Fleet commands name a hundredth of the sensors, and an import has five rows per sensor, up to
-its limit. The POST routes are timed through their commands.
+50th an alarm. Fleet commands name a hundredth of the sensors, and the last imports have five rows per sensor,
+up to their limit. The POST routes are timed through their commands.
 """
 
 import argparse
@@ -38,9 +38,9 @@ from maskvote.simulation.fleet_data import draw_district_sizes
 TIMEOUT_S = 300
 CLUSTER, STALLS_FILE = Path("cluster"), Path("stalls.jsonl")
 OFFLINE_COMMANDS = ("example", "init", "renew", "operators recover")
-ALARM_STRIDE = 10
+ALARM_STRIDE = 50
 COMMANDS = """
-labels import labels.csv; labels import more-labels.csv; labels status; labels list --csv; status; configure;
+status; configure;
 alarms; alarms --csv; alarms --geojson; evaluate; sensors show S0; sensors list --district d1;
 sensors enroll one.csv -o enrolled-one; sensors revoke S1; sensors reinstate S1;
 rounds; suspects; votes S0; audit; sensors list --csv; districts list;
@@ -51,7 +51,8 @@ sensors enroll added.csv -o enrolled --now; sensors bundle --file named.csv -o b
 districts assign d1 --primary 1 --standby 3; sensors bundle --district d1 -o assigned;
 trusted add added/trusted/labels.csv; retrain; download model.maskvote; operators issue guest -o guest;
 operators revoke guest; operators recover spare -o spare --authority cluster/authority;
-renew guest --authority cluster/authority; backup saved.bin; restore saved.bin
+renew guest --authority cluster/authority; labels import labels.csv; labels import more-labels.csv;
+labels status; labels list --csv; backup saved.bin; restore saved.bin
 """
 ROUTE_QUERIES = {"/v1/votes": {"sensor": "S0"}, "/v1/sensor": {"id": "S0"}}
 
@@ -131,8 +132,8 @@ def create_cluster(benchmark: Benchmark, sensor_count: int, district_count: int,
     return initial_count
 
 
-def fetch_dashboard(relay: DashboardRelay) -> None:
-    if b"Unreachable" in relay.fetch_page():
+def check_page(fetch_page: Callable[[], bytes]) -> None:
+    if b"Unreachable" in fetch_page():
         raise SystemExit("the dashboard calls the cluster unreachable")
 
 
@@ -141,13 +142,11 @@ def measure_operations(benchmark: Benchmark, sensor_count: int) -> None:
 
     def wait_for_alarms() -> None:
         while client.get_view("alarms", Alarms, {"limit": 1}).leak_count < sensor_count // ALARM_STRIDE:
-            time.sleep(1)
+            time.sleep(10)  # A read slows the derivation for 2 s.
 
     for command in ("status --wait", "rollback 0", "download first-release.maskvote"):
         benchmark.measure_command(command)
     benchmark.measure_action("(all alarms arrive)", wait_for_alarms)
-    for command in COMMANDS.split(";"):
-        benchmark.measure_command(command.strip())
     for route in list_routes(Mock(), Mock()):
         if route.method == "GET":
             request = Request("GET", route.path, ROUTE_QUERIES.get(route.path))
@@ -156,8 +155,14 @@ def measure_operations(benchmark: Benchmark, sensor_count: int) -> None:
             request = Request("GET", route.path, ROUTE_QUERIES.get(route.path, {}) | {"limit": 100})
             benchmark.measure_action(f"{route.path}?limit=100", partial(client.send_request, request))
     with DashboardRelay(client, 0) as relay:
-        for _ in range(3):
-            benchmark.measure_action("dashboard", partial(fetch_dashboard, relay))
+        for name, fetch_page in 3 * [
+            ("alarms", partial(relay.fetch_alarm_page, {})),
+            ("sensor", partial(relay.fetch_sensor_page, "S0")),
+            ("cluster", relay.fetch_page),
+        ]:
+            benchmark.measure_action(f"dashboard, {name} page", partial(check_page, fetch_page))
+    for command in COMMANDS.split(";"):
+        benchmark.measure_command(command.strip())
 
 
 def measure_recovery(benchmark: Benchmark, gateway_count: int) -> None:

@@ -19,7 +19,7 @@ MIN_PATCHED_SIZE_BYTES = 4 * 2**10
 # A new patch absorbs a predecessor that is small, or at most this many times as large, but no sealed one.
 # An entry thus names few patches, and carries less than twice the sealed size beyond its own change.
 GROWTH_FACTOR, SMALL_PATCH_SIZE_BYTES, SEALED_PATCH_SIZE_BYTES = 8, 2**10, 2**17
-# Beyond this the part is stored whole again. That takes about 30,000 single enrollments.
+# Beyond this the part is stored whole again. That takes over 50,000 single enrollments.
 MAX_PATCH_COUNT = 24
 
 
