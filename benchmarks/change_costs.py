@@ -1,6 +1,7 @@
 """Measures what a change of one sensor costs on a running cluster: time, bytes and the cloud's CPU.
 
-Usage: python -m benchmarks.change_costs [--sensors 2000000] [--districts 80] [--gateways 80] [--trace]
+Usage: python -m benchmarks.change_costs [--sensors 2000000] [--districts 80] [--gateways 80] [--repeats 3]
+                                        [--trace]
 
 All cloud nodes and gateways run as processes, and no sensor does. With `--now`, a command's figures
 include the new version. All cover SETTLING_S after it, and include the nodes' idle work in that time.
@@ -31,7 +32,7 @@ from maskvote.runtime.shell import ShellHooks
 
 CLUSTER, SAMPLE_DIRECTORY, STALLS_FILE = Path("cluster"), Path("samples"), Path("stalls.jsonl")
 OPTIONS = ("-c", CLUSTER, "--timeout-s", 300)
-SETTLING_S, REPEAT_COUNT = 2.0, 3
+SETTLING_S = 2.0
 COLUMNS = "seconds; follower: kB received, kB written; gateway, kB received: median, most; leader's CPU s"
 
 
@@ -99,11 +100,11 @@ class Benchmark:
             print(f"    {command}: {1000 * stall.busy_s:.0f} ms: {stall.traces}")
         return [duration_s, *(size_bytes / 1000 for size_bytes in sizes_bytes), leader_cpu_s]
 
-    def measure_commands(self) -> None:
+    def measure_commands(self, repeat_count: int) -> None:
         time_command("status", "--wait", *OPTIONS)
         time.sleep(5 * SETTLING_S)
         results = defaultdict(list)
-        for _ in range(REPEAT_COUNT):
+        for _ in range(repeat_count):
             self._number = number = self._number + 1
             name = f"S{number * 7919 % self._sensor_count}"
             Path("added.csv").write_text(f"sensor_id,district_id\nN{number},d1\n")
@@ -121,10 +122,17 @@ class Benchmark:
                 "the version that adopts them": f"sensors reinstate {name} --now",
             }.items():
                 results[label].append(self.measure_command(command))
-        print(f"Median (worst) of {REPEAT_COUNT}: {COLUMNS}")
+        print(f"Median (worst) of {repeat_count}: {COLUMNS}")
         for label, rows in results.items():
             cells = zip(np.median(rows, axis=0), np.max(rows, axis=0), strict=True)
-            print(f"| {label} |", *(f"{median:.2f} ({worst:.2f}) |" for median, worst in cells), flush=True)
+            print(
+                f"| {label} |",
+                *(
+                    f"{round(median, 2):g}{f' ({round(worst, 2):g})' * (repeat_count > 1)} |"
+                    for median, worst in cells
+                ),
+                flush=True,
+            )
 
     def replace_leader(self) -> None:
         name = next(name for name, sample in self.read_samples().items() if sample.is_leader)
@@ -149,20 +157,20 @@ def create_cluster(sensor_count: int, district_count: int, gateway_count: int) -
 
 def run_benchmark() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    for name, default in {"sensors": 2_000_000, "districts": 80, "gateways": 80}.items():
+    for name, default in {"sensors": 2_000_000, "districts": 80, "gateways": 80, "repeats": 3}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--trace", action="store_true", help="Print the code of the longest stalls.")
     options = parser.parse_args()
-    sensor_count = options.sensors - 4 * REPEAT_COUNT
+    sensor_count = options.sensors - 4 * options.repeats
     benchmark = Benchmark(sensor_count, options.trace)
     with tempfile.TemporaryDirectory() as directory, chdir(directory):
         create_cluster(sensor_count, options.districts, options.gateways)
         try:
             benchmark.start_nodes()
             bootstrap_cluster(CLUSTER)
-            benchmark.measure_commands()
+            benchmark.measure_commands(options.repeats)
             benchmark.replace_leader()
-            benchmark.measure_commands()
+            benchmark.measure_commands(options.repeats)
         finally:
             local_cluster.stop_processes(list(benchmark.processes.values()))
 

@@ -27,6 +27,7 @@ from benchmarks.many_gateways.cluster import CLOUD_NAMES, Cluster, provision_clu
 from maskvote.provisioning.incarnations import bootstrap_cluster
 
 STALL_DURATION_S, IDLE_DURATION_S = 15.0, 15.0  # The first exceeds link_timeout_s.
+SETTLING_S = 3.0
 DEFAULT_STEPS = "round,round,round,round,kill_leader,pause,idle,revoke,reconnect,stall,restart_clouds"
 
 
@@ -89,6 +90,31 @@ def measure_revocations(cluster: Cluster) -> None:
         measure_command(cluster, "sensors", "revoke", sensor)
 
 
+def measure_changes(cluster: Cluster) -> None:
+    """Run it after `pause`, so that no round's traffic counts."""
+    fleet_file, leader = cluster.directory / "added.csv", cluster.find_leader()
+    for number, options in enumerate([(), ("--now",)] * 2):
+        fleet_file.write_text(f"sensor_id,district_id\nN{number},d1\n")
+        bundles = cluster.directory / f"added-{number}"
+        for arguments in (("enroll", fleet_file, "-o", bundles), ("revoke", f"S{100 + number}")):
+            before, start_cpu_s, start_s = cluster.read_samples(), cluster.read_cpu_s(), time.monotonic()
+            run_command("sensors", *arguments, *options, "-c", cluster.directory, "--timeout-s", 150)
+            duration_s, pid = time.monotonic() - start_s, cluster.processes[leader].pid
+            time.sleep(SETTLING_S)
+            after = cluster.read_samples()
+            gateway_bytes = sum(
+                sum(after[name].gateway_bytes.values()) - sum(before[name].gateway_bytes.values())
+                for name in CLOUD_NAMES
+            )
+            print(
+                f"{' '.join([arguments[0], *options])}: {duration_s:.2f} s; kB per follower "
+                f"{(after[leader].cloud_bytes - before[leader].cloud_bytes) / 2000:.0f}, per gateway "
+                f"{gateway_bytes / cluster.gateway_count / 1000:.1f}; "
+                f"leader's CPU {cluster.read_cpu_s()[pid] - start_cpu_s[pid]:.2f} s",
+                flush=True,
+            )
+
+
 def measure_idle_time(cluster: Cluster) -> None:
     with measure_step(cluster, "idle"):
         time.sleep(IDLE_DURATION_S)
@@ -136,6 +162,7 @@ STEPS: dict[str, Callable[[Cluster], None]] = {
     "resume": lambda cluster: measure_command(cluster, "resume"),
     "status": lambda cluster: measure_command(cluster, "status"),
     "revoke": measure_revocations,
+    "changes": measure_changes,
     "idle": measure_idle_time,
     "reconnect": measure_reconnect,
     "stall": measure_stall,

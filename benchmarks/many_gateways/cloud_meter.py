@@ -25,6 +25,7 @@ class Sample(msgspec.Struct):
     closed_session_count: int = 0
     ballot_count: int = 0
     gateway_bytes: dict[str, int] = {}
+    cloud_bytes: int = 0  # sent to both other cloud nodes
     stalls: list[tuple[float, float]] = []
 
 
@@ -51,6 +52,8 @@ class CloudMeter:
             self._sample.gateway_bytes[type(message).__name__] += (
                 counters["backhaul_bytes_sent"] - previous_bytes
             )
+        else:
+            self._sample.cloud_bytes += counters["backhaul_bytes_sent"] - previous_bytes
 
     def _count_event(self, kind: str, **fields: object) -> None:
         self._event_counts[kind] += 1
