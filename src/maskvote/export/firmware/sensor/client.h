@@ -51,6 +51,7 @@ typedef struct {
     bool is_authenticated;     /* The last datagram handled was authentic, and answers `authenticated_id`. */
     bool has_header;           /* It was the first block of a fetch reply. */
     bool has_changed_update;   /* It was a block of another update than the earlier ones. */
+    bool is_extended;          /* The present session's request has the extender's sections. */
     uint16_t authenticated_id;
     uint8_t datagram[MASKVOTE_MAX_DATAGRAM_BYTES]; /* for both directions */
     /* The other fields are private. */
@@ -62,7 +63,7 @@ typedef struct {
     maskvote_span upload;
     uint32_t upload_end, restart_count;
     uint8_t reply_limit[3];
-    bool is_extended, is_pinned;
+    bool is_pinned;
 } maskvote_client;
 
 /* Resume `download` unless its size is 0. The client adds the specification, the sections flag and the reply limit

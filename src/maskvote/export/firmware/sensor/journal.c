@@ -13,12 +13,17 @@ maskvote_stamp maskvote_get_stamp(const maskvote_journal *journal)
     return (maskvote_stamp){journal->header.boot, (read_counter_s(journal) + journal->offset_s) / 60};
 }
 
+void maskvote_save_journal_header(maskvote_journal *journal)
+{
+    maskvote_save_record(journal->storage, HEADER_RECORD, &journal->header, sizeof journal->header);
+}
+
 void maskvote_save_planned_sleep(maskvote_journal *journal, uint32_t sleep_s)
 {
     journal->header.counter_s = read_counter_s(journal);
     journal->header.elapsed_s = journal->header.counter_s + journal->offset_s;
     journal->header.sleep_s = sleep_s;
-    maskvote_save_record(journal->storage, HEADER_RECORD, &journal->header, sizeof journal->header);
+    maskvote_save_journal_header(journal);
 }
 
 void maskvote_save_counter(maskvote_journal *journal)

@@ -52,7 +52,8 @@ void maskvote_reset_journal(maskvote_journal *journal);
 /* Call maskvote_save_counter before a stamp is sent or stored, so that the next boot's stamps are no earlier. */
 maskvote_stamp maskvote_get_stamp(const maskvote_journal *journal);
 
-/* Store the header. The next boot's counter starts at the planned wake, or `sleep_s` from now. */
+void maskvote_save_journal_header(maskvote_journal *journal);
+/* Store the header with the present time. The next boot's counter starts at the planned wake, or `sleep_s` from now. */
 void maskvote_save_counter(maskvote_journal *journal);
 void maskvote_save_planned_sleep(maskvote_journal *journal, uint32_t sleep_s);
 

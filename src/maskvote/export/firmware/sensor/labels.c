@@ -121,7 +121,7 @@ maskvote_label_result maskvote_apply_label_page(maskvote_journal *journal, maskv
     maskvote_save_clip_labels(store);
     journal->header.labels =
         (maskvote_label_position){page.cursor, page.log_index, page.first.number, page.first.offset_s};
-    maskvote_save_counter(journal);
+    maskvote_save_journal_header(journal);
     maskvote_record_event(journal->storage->board, "labels_received", page.cursor,
                           page.last.number - page.first.number);
     const label_boundary held_first = {.number = held.batch_number, .offset_s = held.offset_s};

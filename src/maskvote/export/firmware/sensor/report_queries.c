@@ -20,9 +20,10 @@ maskvote_link_result maskvote_run_fetch(maskvote_sensor *sensor, uint32_t slot, 
     maskvote_client *client = &sensor->workspace.radio.client;
     maskvote_download *download =
         operation.is_query ? &sensor->workspace.radio.query_download : &sensor->workspace.radio.download;
-    sensor->gateways[slot].sent_report.stamp.boot = 0;
     maskvote_start_fetch(client, &sensor->sessions[slot], request, download, extend_request, sensor);
     const maskvote_link_result result = maskvote_run_operation(sensor, operation);
+    if (!client->is_extended) /* The last session has only resumed a download. */
+        sensor->gateways[slot].sent_report.stamp.boot = 0;
     sensor->gateways[slot].is_refusal_authentic = client->has_refusal_sections;
     return result;
 }

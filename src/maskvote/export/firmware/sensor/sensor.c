@@ -132,6 +132,7 @@ static void run_exchanges(maskvote_sensor *sensor)
         }
     }
     pace_wake(sensor, wake_ms);
+    save_clocks(sensor);
     if (result == WAKE_UNREACHABLE || (result == WAKE_VOTE_RECEIVED && sensor->config.gateway_count > 1))
         maskvote_schedule_vote_retry(&sensor->timing);
     sensor->is_over_budget = result == WAKE_OVER_BUDGET;
@@ -144,6 +145,8 @@ maskvote_status maskvote_run_wake(maskvote_sensor *sensor)
     const uint32_t release_number = sensor->models.release_number;
     if (maskvote_get_window_delay_ms(sensor) <= 0) {
         maskvote_receive_window(sensor);
+        if (!sensor->listener.awaits_fragments) /* They follow within a second. */
+            save_clocks(sensor);
     } else {
         sensor->listener.has_fragments = sensor->awaits_first_wake = false;
         maskvote_update_batches(sensor);
@@ -155,8 +158,6 @@ maskvote_status maskvote_run_wake(maskvote_sensor *sensor)
         if (!was_urgent)
             schedule_alarm_report(sensor);
     }
-    if (!sensor->listener.awaits_fragments) /* They follow within a second. */
-        save_clocks(sensor);
     return get_storage_status(sensor);
 }
 

@@ -36,7 +36,8 @@ bool maskvote_load_timing(maskvote_wake_timing *timing, const maskvote_models *m
         timing->record.retry_periods = 1;
     }
     const uint32_t sleep_ms = timing->record.sleep_ms;
-    const int64_t downtime_ms = counter_ms < timing->record.counter_ms ? sleep_ms : counter_ms - timing->record.counter_ms;
+    const int64_t downtime_ms =
+        counter_ms < timing->record.counter_ms ? sleep_ms : counter_ms - timing->record.counter_ms;
     timing->next_wake_ms = timing->record.time_ms + downtime_ms;
     timing->offset_ms = timing->next_wake_ms - counter_ms;
     timing->skipped_sleep_s = (float)(uint32_t)MASKVOTE_MAX(sleep_ms - downtime_ms, 0) / 1000;
@@ -148,6 +149,7 @@ void maskvote_schedule_vote_retry(maskvote_wake_timing *timing)
     const int64_t remaining_ms = timing->record.deadline_ms - maskvote_get_time_ms(timing);
     if (remaining_ms > 0 && timing->record.retried_round != timing->models->version.number + 1) {
         timing->record.retried_round = timing->models->version.number + 1;
+        maskvote_save_timing(timing);
         maskvote_advance_wake(timing, remaining_ms / 2);
     }
 }
