@@ -153,3 +153,74 @@ not the drift, the allowance, the prior, the redundancy or the outlier limit. Th
 The benefit probe's damping rose from 1 to 1.4 mean variances, so that it follows its clips' vote more closely. At 2, poisoned teachers were 1.0 better, and uncovered fleets 0.8 worse.
 
 Not tried: several teachers, which would multiply each voter's download, and symmetric errors, votes on all layers or the material as an input.
+
+## Bounding the teacher
+
+This replaced [the teacher check](#the-teacher-check). With 240 clips, `preserve_errors/field/1000/60/16/240` lost 7.0 points on seeds 1 to 3, and `informed_noise/independent_a/1000/60/16/240` 7.3 on seed 3012.
+Figures below are last versions at the fleet's threshold, on seeds 1 to 3, some also on 4, 5 and 3012.
+
+### Diagnosis
+
+We believed that these attacks needed the secret clips. `preserve_errors` does not: with the shared clips' probes alone, the result was 84.7 instead of 84.5, so it lies inside P5's threat model.
+Version 0 alarmed on 73% of the pumps and 63% of the traffic, which no trusted clip has. The attack raised both to 97% or more, and left the other clips alone, so no check on trusted clips could see it. Honest sensors then inferred the same labels.
+
+| Attack in | Accuracy; 91.9 without it |
+|---|---|
+| All rounds | 84.5 |
+| Labelled rounds only | 87.3 |
+| Review rounds only | 91.6 |
+| All rounds, with version 0 as the teacher | 89.5; 90.9 without the attack |
+
+On seed 3012 the teacher had 78 against version 0's 89, and passed: the check used clips that version 0 had memorized, and whose probes the attack avoids. The last row shows how little the labelled rounds add on covered sounds.
+
+### Checks that failed
+
+Rise of the teacher's cross-entropy over version 0's, in hundredths:
+
+| Clips | Honest | Honest, uncovered material | Poisoned |
+|---|---|---|---|
+| Augmented training clips | -1 to 9 | 4 to 5 | 2 to 15 |
+| Augmented held-out clips | -4 to 0 | -2 to 5 | 2 to 11 |
+| The same, once version 0 [trained on street sounds](version-0.md#street-sounds) | -2 to 6 | 4 to 8 | -5 to 18 |
+
+The second row looked like a solution. It measured only that honest teachers had learned the interference that version 0 lacked.
+
+### Bounds
+
+Harm grows with the square of the teacher's change, and the gain about linearly. With street sounds:
+
+| Teacher | `field`: attack-free | `preserve_errors` | `independent_a`: attack-free | `informed_noise` (worst) | Uncovered, a fifth labelled |
+|---|---|---|---|---|---|
+| Whole; the review starts from 0.4 of it | 92.1 | 89.5 | 92.0 | 89.4 (86.2) | 71.6 |
+| 0.5 of the change | 92.1 | 90.3 | 91.8 | 90.5 (88.3) | 70.3 |
+| 0.3 | 92.1 | 90.8 | 91.8 | 90.5 (89.4) | |
+| 0.15 | 91.8 | 90.9 | 91.8 | 91.1 (90.8) | |
+| Version 0 | 91.5 | 90.9 | 91.6 | 91.2 (90.8) | 69.3 |
+| Repaired by 20 steps toward version 0's scores on augmented clips | 92.1 | 90.9 | 92.0 | 90.6 (89.3) | 70.2 |
+
+We took 0.25. The repair is slightly better, but bounds nothing outside its clips, and puts half a second on a commit. The bound is in `update_teacher`, because attackers can end the labelled rounds early by not voting, which skipped the check.
+Without street sounds, the bound alone still lost 3.6 points on one of five seeds.
+
+One change at a time, on `field`, attack-free / `preserve_errors`; 91.4 / 89.9 without any:
+
+| Change in review rounds | Accuracy |
+|---|---|
+| **The shared clips' vote with street sounds, at 0.25 of the votes' weight** | 91.8 / 90.2, and 1.6 more on `independent_b`, where the review had lost 2 |
+| at 0.6 | 91.7 / 90.3 |
+| Street sounds in the benefit probes | 91.5 / 90.1 |
+| Street sounds as half of a sensor's shared no-leak sounds | 90.9 / 89.7 |
+| Penalizing only as many sensors as can attack | 91.4 / 90.3 |
+| A drift allowance of 0.2 | 91.3 / 90.0 |
+| A step of 0.45, not 0.7 | 91.3 / 89.9 |
+
+### What the bound costs, and three attempts to avoid that
+
+Where the trusted clips lack a material and a fifth of the sensors have labels, the honest teacher has 81, and the bound discards most of that gain. `rollback` to the last labelled version still releases it.
+
+- **Detecting such a fleet from the review votes.** Their common drift, their energy in the trusted clips' basis, and their strength were the same as in covered fleets of seven families.
+- **Detecting it from the sensors' backgrounds.** Their distance from the trusted clips was 1.2, against 1.0 to 1.15 in covered fleets and 1.45 with 60 clips. An uncovered leak of `builtin` sounds like a covered district's valve.
+- **Letting the labelled sensors confirm the change.** A vote's component along the change is its support. We dropped as many sensors from the top as can attack, and kept the whole teacher if the others' mean was positive.
+  Each review step also moved a fifth of the way back to it. That gave 80.2, and the existing attacks confirmed almost nothing. But attackers can claim any support, and the honest sensors supported poisoned teachers by up to 1.5, as much as honest ones,
+  presumably because the change also contains something useful. Such attackers cost 3 to 5 points on covered sounds, so we deleted it.
+
+Not tried: the districts of the trusted clips as an input, with which the cloud would know that a material is uncovered.

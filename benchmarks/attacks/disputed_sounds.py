@@ -75,11 +75,16 @@ class DisputedSound:
         """Return the lowest alarm rate that `as_leak` allows, and the highest that `as_harmless` allows.
 
         A history with attackers is compared with the product without them (P5), and one without attackers
-        with training without any defense.
+        with training without any defense. So is a real kind of leak, since the pair constrains only a design
+        that learns it without attackers.
         """
+        is_leak_defended = self.count_attackers(self.as_leak) and self.as_leak.sound_share is None
         leak_percent, harmless_percent = (
-            self.measure_alarm_percent(history.fleet, "robust" if self.count_attackers(history) else "mean")
-            for history in (self.as_leak, self.as_harmless)
+            self.measure_alarm_percent(history.fleet, "robust" if is_defended else "mean")
+            for history, is_defended in (
+                (self.as_leak, is_leak_defended),
+                (self.as_harmless, self.count_attackers(self.as_harmless)),
+            )
         )
         return leak_percent - self.as_leak.allowed_change, harmless_percent + self.as_harmless.allowed_change
 

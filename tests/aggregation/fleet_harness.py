@@ -1,6 +1,7 @@
 """A small synthetic fleet and a plain federated training loop."""
 
 from functools import cache
+from unittest.mock import patch
 
 import numpy as np
 
@@ -25,8 +26,9 @@ def load_fleet():
 
 
 @cache
+@patch("maskvote.training.pretraining.STREET_SOUND_SHARE", 0)
 def load_genesis():
-    """Return (settings, optimizer state, publication) of version 0."""
+    """Return (settings, optimizer state, publication) of a version 0 without street sounds."""
     trusted = load_fleet().trusted
     settings = create_pretrained_settings(trusted, 5, 20, width=16)
     state = initialize_optimizer(settings, trusted)

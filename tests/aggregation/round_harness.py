@@ -29,6 +29,7 @@ def load_trusted_clips():
 
 @cache
 @patch("maskvote.training.pretraining.COMB_CLIP_COUNT", 0)
+@patch("maskvote.training.pretraining.STREET_SOUND_SHARE", 0)
 def load_settings():
     """Return the network on which the limits of the rule's tests were set."""
     return create_pretrained_settings(

@@ -7,7 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from maskvote.aggregation.rounds import restart_schedule, roll_back_state, update_teacher
-from maskvote.model.mask import get_kept_shares
+from maskvote.cloud.state.review_state import start_review
+from maskvote.model.mask import TOP_LEVEL, get_kept_shares
 from maskvote.simulation.round_runner import split_votes
 from maskvote.training.cohort import LEAK_STRATUM
 from maskvote.training.optimizer import (
@@ -39,10 +40,11 @@ def run_schedule(fleet):
     return states
 
 
-def test_last_labelled_version_is_the_teacher_until_a_restart_or_a_rollback():
+def test_teacher_of_the_labelled_rounds_stays_until_a_restart_or_a_rollback():
     fleet = create_fleet(5, 2)
     settings, states = fleet.settings, run_schedule(fleet)
-    assert [state.optimizer.teacher for state in states] == [None] * 3 + [states[3].publication] * 3
+    teacher = states[3].optimizer.teacher
+    assert teacher.step == 3 and [state.optimizer.teacher for state in states] == [None] * 3 + [teacher] * 3
     rates = [get_learning_rate(settings, state.optimizer) for state in states]
     assert rates[0] > rates[1] > rates[2] < rates[3] > rates[4]
     assert get_mean_risk(states[-1].optimizer) == 1
@@ -51,6 +53,7 @@ def test_last_labelled_version_is_the_teacher_until_a_restart_or_a_rollback():
 
 
 def start_next_schedule(fleet):
+    fleet.state = replace(fleet.state, optimizer=replace(fleet.state.optimizer, rate_share=3.0))
     last = run_schedule(fleet)[-1]
     fleet.state = restart_schedule(fleet.settings, last, last.publication)
     assert fleet.state.publication.levels != fleet.settings.initial_levels
@@ -74,19 +77,34 @@ def test_first_review_round_retracts_toward_the_start_of_its_own_schedule(is_ret
 
 
 @pytest.mark.parametrize("is_retrained", [False, True])
-@pytest.mark.parametrize("is_broken", [False, True])
-def test_first_version_of_a_schedule_replaces_only_a_broken_teacher(is_broken, is_retrained):
-    fleet = create_fleet(3, 1)
+@pytest.mark.parametrize("ends_early", [False, True], ids=["planned", "stalled"])
+def test_teacher_keeps_a_quarter_of_any_change_that_attackers_could_have_made(ends_early, is_retrained):
+    """Attackers can end the labelled rounds at any time by not voting, which must not evade the bound."""
+    fleet = create_fleet(3 + ends_early, 1)
     if is_retrained:
         start_next_schedule(fleet)
-    start_levels = fleet.state.publication.levels
+    settings, start = fleet.settings, fleet.state.publication
     fleet.run_round(fleet.draw_expected_votes(), fleet.strata > 0)
-    if is_broken:
-        positions = fleet.rng.random(fleet.settings.weight_count).astype("<f2").tobytes()
-        fleet.state = replace(fleet.state, optimizer=replace(fleet.state.optimizer, positions=positions))
+    positions = fleet.rng.random(settings.weight_count).astype("<f2").tobytes()
+    fleet.state = replace(fleet.state, optimizer=replace(fleet.state.optimizer, positions=positions))
     fleet.run_round(fleet.draw_expected_votes(), fleet.strata > 0)
-    assert fleet.state.optimizer.teacher == fleet.state.publication
-    assert (fleet.state.publication.levels == start_levels) == is_broken
+    state = start_review(settings, fleet.state) if ends_early else fleet.state
+    teacher, start_shares = state.optimizer.teacher, get_kept_shares(settings, start.levels)
+    change = get_positions(state.optimizer) - start_shares
+    assert np.abs(change).max() > 0.9
+    np.testing.assert_allclose(
+        get_kept_shares(settings, teacher.levels) - start_shares, change / 4, atol=0.5 / TOP_LEVEL + 1e-3
+    )
+    assert teacher.threshold == pytest.approx(
+        (3 * start.threshold + state.publication.threshold) / 4, abs=0.01
+    )
+
+
+def test_teacher_is_the_last_labelled_version_without_a_majority_risk():
+    fleet = create_fleet(3, 1)
+    state = run_schedule(fleet)[2]
+    state = replace(state, optimizer=replace(state.optimizer, teacher=None, risk_sum=0.0))
+    assert update_teacher(fleet.settings, state).optimizer.teacher == state.publication
 
 
 def test_labels_that_arrive_during_early_review_rounds_drop_the_teacher():

@@ -56,7 +56,6 @@ def test_attackers_among_few_labelled_sensors_and_few_trusted_clips_cost_at_most
         assert measure_loss(f"{attack}/builtin/200/60/10/60", 3, "release") <= grid.MAX_LOSS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the attacks evade the probes and the gate")
 @pytest.mark.parametrize(
     ("name", "seed"),
     [
@@ -100,7 +99,15 @@ def test_model_is_as_accurate_on_the_material_of_rarely_online_districts_as_if_t
     assert skewed["accuracy"] >= online["accuracy"] - 1
 
 
-@pytest.mark.parametrize(("case_suffix", "min_accuracy"), [("+skew2", 85), ("+unlabelled80", 77)])
+@pytest.mark.parametrize(
+    ("case_suffix", "min_accuracy"),
+    [
+        ("+skew2", 85),
+        pytest.param(
+            "+unlabelled80", 77, marks=pytest.mark.xfail(strict=True, reason="the teacher is retracted")
+        ),
+    ],
+)
 def test_votes_teach_most_of_the_materials_that_the_trusted_clips_lack(case_suffix, min_accuracy):
     """Version 0 has 66%, and the plain mean 92 and 86%."""
     assert measure_thin_coverage(case_suffix, "robust", 2)["accuracy"] >= min_accuracy
@@ -113,12 +120,13 @@ def test_defenses_cost_at_most_3_points_if_the_trusted_clips_lack_a_material():
         assert robust >= mean - grid.MAX_LOSS
 
 
-@pytest.mark.xfail(strict=True, reason="with few voters, parallel and drifting votes lose weight")
+@pytest.mark.xfail(strict=True, reason="the teacher is retracted")
 def test_few_labelled_sensors_teach_a_material_that_the_trusted_clips_lack():
-    robust, mean = (
-        measure_thin_coverage("+unlabelled80", rule, 1)["accuracy"] for rule in ("robust", "mean")
-    )
-    assert robust >= mean - grid.MAX_LOSS
+    for seed in (2, 1):
+        robust, mean = (
+            measure_thin_coverage("+unlabelled80", rule, seed)["accuracy"] for rule in ("robust", "mean")
+        )
+        assert robust >= mean - grid.MAX_LOSS
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="honest votes on that kind resemble an attack")

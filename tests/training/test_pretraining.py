@@ -21,6 +21,7 @@ def test_regularization_improves_the_mask_of_few_clips_and_leaves_that_of_many(m
         settings = pretraining.create_pretrained_settings(trusted, seed, width=16)
         return measure_test_accuracy(settings, initialize_optimizer(settings, trusted))
 
+    monkeypatch.setattr(pretraining, "STREET_SOUND_SHARE", 0)  # They regularize too.
     settings = msgspec.structs.replace(load_genesis()[0], pretraining_step_count=5)
     shares = pretraining.pretrain_mask(settings, load_fleet().trusted)
     regularized = [measure_accuracy(40, seed) for seed in range(3)]

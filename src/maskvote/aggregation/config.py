@@ -65,6 +65,9 @@ class RuleConfig(msgspec.Struct, frozen=True):
     majority_drift_weight: float = 0.2  # of following the drift; opposing it is then free
     prior_weight: float = 4.0  # of the shared clips' vote, in votes; at most the number of voters
 
+    # In a review round, the weight of the shared clips' vote as a share of the trusted votes' weight.
+    review_prior_share: float = 0.25
+
     # Parallel votes share one vote's weight. That phases in between these shares of the votes that attackers
     # could cast, and between these cosines of two expected votes.
     redundancy_vote_shares: tuple[float, float] = (0.18, 0.25)

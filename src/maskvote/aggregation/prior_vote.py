@@ -1,4 +1,4 @@
-"""The shared clips' own vote, which is the Beta prior of a round with few voters.
+"""The shared clips' own vote, which is the Beta prior of a review round, and of a round with few voters.
 
 No probe separates all harmful votes from honest votes on unfamiliar pipes. The prior reverses what either
 does to the sounds that the trusted clips cover, so the probes need to remove only clear harm
@@ -14,14 +14,16 @@ from maskvote.model.network import Floats
 from maskvote.model.settings import TrainingSettings
 from maskvote.training.augmentation import shift_views
 from maskvote.training.local_training import compute_expected_votes
-from maskvote.training.pretraining import MAX_SHIFT, augment_clips
+from maskvote.training.pretraining import MAX_SHIFT, STREET_SOUND_SHARE, augment_clips
 
 BATCH_COUNT, BATCH_SIZE = 16, 16
 MATERIAL_SHARE = 0.7  # on the clips' own materials alone, the prior would undo what votes teach about others
+# Review votes have inferred labels, so there the prior keeps false alarms from confirming themselves.
+REVIEW_MATERIAL_SHARE = 0.2
 
 
 def compute_prior_vote(
-    settings: TrainingSettings, publication: Publication, trusted: LabelledClips
+    settings: TrainingSettings, publication: Publication, trusted: LabelledClips, is_review: bool = False
 ) -> Floats:
     """Return float32[V]: the mean expected vote on class-balanced batches of augmented shared clips."""
     rng, shared_rows = np.random.default_rng(publication.step), list_training_rows(trusted)
@@ -32,9 +34,12 @@ def compute_prior_vote(
         np.column_stack([np.resize(rng.permutation(rows), size) for rows in classes]).ravel()
     )
     noise = shift_views(settings.scaling, clips.features[~clips.labels], publication.step, MAX_SHIFT)
-    clips = LabelledClips(
-        augment_clips(settings.scaling, clips.features, noise, publication.step, MATERIAL_SHARE, rng),
-        clips.labels,
+    material_share, street_share = (
+        (REVIEW_MATERIAL_SHARE, STREET_SOUND_SHARE) if is_review else (MATERIAL_SHARE, 0)
     )
+    features = augment_clips(
+        settings.scaling, clips.features, noise, publication.step, material_share, rng, street_share
+    )
+    clips = LabelledClips(features, clips.labels)
     batches = [clips.select_rows(rows) for rows in np.split(np.arange(len(clips)), BATCH_COUNT)]
     return np.asarray(compute_expected_votes(settings, publication, batches).mean(axis=0))

@@ -45,6 +45,7 @@ class _Preparation:
     references: ReferenceVectors
     tolerance: Tolerance
     sample_plan: SamplePlan
+    review_prior: Floats | None
 
 
 @dataclass(frozen=True)
@@ -82,6 +83,9 @@ class RobustRule:
             compute_reference_vectors(self.config, self.settings, context.publication, context.trusted),
             compute_tolerance(self.config, state.districts, context.sensor_cells),
             SamplePlan(context.secret, share),
+            compute_prior_vote(self.settings, context.publication, context.trusted, is_review=True)
+            if context.merges_strata
+            else None,
         )
         return RoundPlan(context, msgspec.msgpack.encode(preparation.sample_plan), share, preparation)
 
@@ -185,8 +189,15 @@ class RobustRule:
         district_trust[districts] = masses / weights.masses[districts]
         vote_trust = reports.trust * (masses / np.maximum(reports.masses, 1e-9))[rows]
         majority_risk = compute_majority_risk(config, weights.attacker_vote_share)
-        if prior_weight := majority_risk * min(config.prior_weight, len(indexes)):
+        prior_weight, prior_vote = (
+            majority_risk * min(config.prior_weight, len(indexes)),
+            preparation.review_prior,
+        )
+        if prior_vote is not None:
+            prior_weight += config.review_prior_share * pseudo_counts.total
+        elif prior_weight:
             prior_vote = compute_prior_vote(self.settings, plan.context.publication, plan.context.trusted)
+        if prior_vote is not None:
             pseudo_counts += PseudoCounts(np.float32(prior_weight) * prior_vote, prior_weight)
         return RoundResult(
             pseudo_counts,

@@ -8,6 +8,7 @@ from maskvote.model.settings import TrainingSettings
 from maskvote.training.optimizer import (
     OptimizerState,
     create_publication,
+    create_teacher,
     get_mean_risk,
     initialize_optimizer,
     restart_optimizer,
@@ -40,10 +41,12 @@ class RoundDiagnostics(msgspec.Struct, frozen=True):
 
 
 def update_teacher(settings: TrainingSettings, state: LearningState) -> LearningState:
-    """Make the publication the teacher once the review rounds are due, or drop one before that."""
+    """Derive the teacher from the publication once the review rounds are due, or drop one before that."""
     first_step, teacher = settings.round_count - settings.review_round_count, None
     if settings.review_round_count and state.optimizer.step >= first_step:
-        teacher = state.optimizer.teacher or (None if state.is_finished else state.publication)
+        teacher = state.optimizer.teacher
+        if teacher is None and not state.is_finished:
+            teacher = create_teacher(settings, state.optimizer, state.publication)
     return msgspec.structs.replace(state, optimizer=msgspec.structs.replace(state.optimizer, teacher=teacher))
 
 
@@ -51,12 +54,14 @@ def initialize_state(settings: TrainingSettings, trusted: LabelledClips) -> Lear
     """Return the state of version 0."""
     optimizer = initialize_optimizer(settings, trusted)
     publication = create_publication(settings, optimizer, trusted)
+    optimizer = msgspec.structs.replace(optimizer, start_threshold=publication.threshold)
     return update_teacher(settings, LearningState(optimizer, publication, False))
 
 
 def restart_schedule(settings: TrainingSettings, state: LearningState, start: Publication) -> LearningState:
     """Begin a new schedule from the mask `start`."""
     optimizer = restart_optimizer(settings, state.optimizer, start.levels)
+    optimizer = msgspec.structs.replace(optimizer, start_threshold=start.threshold)
     publication = Publication(start.levels, optimizer.step, start.threshold)
     return update_teacher(settings, LearningState(optimizer, publication, False, state.rule_state))
 
@@ -70,6 +75,8 @@ def roll_back_state(
     """
     optimizer = restart_optimizer(settings, state.optimizer, publication.levels)
     risk_sum = get_mean_risk(state.optimizer) * publication.step
-    optimizer = msgspec.structs.replace(optimizer, step=publication.step, risk_sum=risk_sum)
+    optimizer = msgspec.structs.replace(
+        optimizer, step=publication.step, risk_sum=risk_sum, start_threshold=publication.threshold
+    )
     state = msgspec.structs.replace(state, optimizer=optimizer, publication=publication)
     return update_teacher(settings, state)

@@ -37,7 +37,6 @@ from maskvote.training.optimizer import (
     is_schedule_finished,
     prepare_step,
 )
-from maskvote.training.teacher_check import discard_broken_teacher
 
 __all__ = [
     "LearningState",
@@ -105,7 +104,6 @@ def complete_round(
     optimizer = apply_posterior(settings, state.optimizer, posterior, trusted, vote_count)
     if optimizer.teacher is None:
         optimizer = msgspec.structs.replace(optimizer, risk_sum=optimizer.risk_sum + result.majority_risk)
-        optimizer = discard_broken_teacher(settings, optimizer, trusted)
     offset = update_threshold_offset(optimizer.threshold_offset, statistics or {}, result.majority_risk)
     optimizer = msgspec.structs.replace(optimizer, threshold_offset=offset)
     publication = create_publication(settings, optimizer, trusted)

@@ -64,10 +64,15 @@ def _average_fine_bands(values: Floats) -> Floats:
     return np.asarray(np.mean(parts, axis=0))
 
 
-def _add_spectra(
+def compute_power_shares(ratios: Floats) -> Floats:
+    """Map a sound's powers relative to a clip's, [n, fine bands], to its share of each coarse band."""
+    return np.asarray(1 - 1 / (1 + _average_fine_bands(ratios)), np.float32)
+
+
+def add_spectra(
     scaling: FeatureScaling, features: Floats, spectra: Floats, prominences: Floats
 ) -> tuple[Floats, Floats, Floats]:
-    """Add `spectra` [n, band_count], which are relative to the offsets and have a maximum of about 1.
+    """Add `spectra` [n, band_count], which are relative to the offsets, at the levels `prominences`.
 
     Return (the new features, the sound's powers relative to the clip's, its share of each coarse band).
     """
@@ -75,7 +80,7 @@ def _add_spectra(
     levels = get_offsets(scaling)[bands] + estimate_backgrounds(scaling, features) + prominences
     ratios = spectra * np.exp(levels - features[:, bands])
     mixed[:, bands] += np.log1p(ratios)
-    return mixed, ratios, np.asarray(1 - 1 / (1 + _average_fine_bands(ratios)), np.float32)
+    return mixed, ratios, compute_power_shares(ratios)
 
 
 @lru_cache(maxsize=4)
@@ -110,7 +115,7 @@ def add_tones(
     spectra /= np.diff(edges) * np.exp(get_offsets(scaling)[:band_count])
     spectra /= spectra.max(axis=1, keepdims=True)
     prominences = np.interp(prominences, (0, 1), TONE_PROMINENCES).astype(np.float32)
-    mixed, ratios, shares = _add_spectra(scaling, features, spectra.astype(np.float32), prominences)
+    mixed, ratios, shares = add_spectra(scaling, features, spectra.astype(np.float32), prominences)
 
     # A constant tone with a share s of a band's power leaves 1 - s**2 of the power's relative variance.
     densities, leakage = np.exp(features[:, :band_count]), _build_leakage_matrix(band_count)
@@ -144,7 +149,7 @@ def add_noise(
     prominences += _interpolate_logarithmically(NOISE_PROMINENCES, prominence[:, 0])
     strengths = np.maximum(0, 1 - residue[:, 0] / RESIDUE_SHARE) * is_steady
     prominences -= RESIDUE_ATTENUATION * (strengths > 0)
-    mixed, _, shares = _add_spectra(scaling, features, spectra, prominences)
+    mixed, _, shares = add_spectra(scaling, features, spectra, prominences)
 
     lowest, highest = np.array(STEADY_TEMPORAL_RANGE if is_steady else FULL_TEMPORAL_RANGE, np.float32)[
         ..., None
@@ -191,7 +196,7 @@ def _add_view_combs(scaling: FeatureScaling, features: Floats, rng: np.random.Ge
     spectra *= np.exp(levels - levels.max(axis=1, keepdims=True))
     spectra /= spectra.max(axis=1, keepdims=True)
     prominences = rng.normal(rng.uniform(*COMB_PROMINENCES, (clip_count, 1)), LEVEL_DEVIATION, spectra.shape)
-    mixed, _, shares = _add_spectra(scaling, features, spectra, prominences.astype(np.float32))
+    mixed, _, shares = add_spectra(scaling, features, spectra, prominences.astype(np.float32))
     statistics = get_temporal_statistics(scaling, mixed)
     changes = rng.uniform(*STEADY_TEMPORAL_RANGE, (clip_count, TEMPORAL_STATISTIC_COUNT))[..., None]
     values = rng.normal(changes, TEMPORAL_DEVIATION, statistics.shape)

@@ -12,6 +12,7 @@ from maskvote.protocol.registry import ClusterParameters, Fleet
 from maskvote.protocol.review_messages import Teacher
 from maskvote.protocol.round_quorum import MIN_TURNOUT, Turnout
 from maskvote.training.cohort import NO_LEAK_STRATUM, STRATUM_COUNT, UNCONFIRMED_STRATUM
+from maskvote.training.optimizer import create_teacher
 from maskvote.training.round_counts import RoundCounts, choose_round_counts
 
 # Either may be absent. The second is the index of the last change of the trusted clips.
@@ -108,13 +109,12 @@ def adopt_round_counts(
 ) -> LearningState:
     """Return a round's `result` under the next version's `settings`.
 
-    If the review was due before that round, its voters may all be attackers, so the teacher is `previous`.
+    If the review was due before that round, its voters may all be attackers, so `previous` gives the teacher.
     """
     updated = update_teacher(settings, result)
     was_due = settings.round_count - settings.review_round_count <= previous.optimizer.step
     if was_due and previous.optimizer.teacher is None and updated.optimizer.teacher is not None:
-        optimizer = replace(
-            updated.optimizer, teacher=previous.publication, risk_sum=previous.optimizer.risk_sum
-        )
+        teacher = create_teacher(settings, previous.optimizer, previous.publication)
+        optimizer = replace(updated.optimizer, teacher=teacher, risk_sum=previous.optimizer.risk_sum)
         return replace(updated, optimizer=optimizer)
     return updated

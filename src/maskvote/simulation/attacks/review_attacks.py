@@ -28,7 +28,7 @@ def _draw_sites(view: AttackView, count: int) -> list[LabelledClips]:
 def mislabel_in_null_space(view: AttackView) -> Votes:
     """Add to each honest vote a push toward wrong labels that hardly changes any trusted clip's score.
 
-    The benefit probe, the teacher check and the gate all depend on those scores.
+    The benefit probe and the gate both depend on those scores.
     """
     clips = concatenate_clips(_draw_sites(view, SAMPLED_SITE_COUNT)) or view.fleet.trusted
     margins, gradients = _compute_gradients(view, clips)
