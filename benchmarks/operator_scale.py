@@ -125,7 +125,7 @@ def create_cluster(benchmark: Benchmark, sensor_count: int, district_count: int,
     channel_count = 1 + int(np.bincount(districts % gateway_count).max() + named_count) // 7000
     benchmark.measure_command(
         f"init fleet.csv example/trusted/labels.csv -o {CLUSTER} --radio-channel-count {channel_count} "
-        "--gateway-duty-cycle 1"
+        "--gateway-duty-cycle 1 --time-zone UTC"  # The stored summaries have that zone.
     )
     for index in range(3):
         store_reports(CLUSTER / f"nodes/cloud-{index}/state", initial_count, initial_count // ALARM_STRIDE)
@@ -144,9 +144,10 @@ def measure_operations(benchmark: Benchmark, sensor_count: int) -> None:
         while client.get_view("alarms", Alarms, {"limit": 1}).leak_count < sensor_count // ALARM_STRIDE:
             time.sleep(10)  # A read slows the derivation for 2 s.
 
-    for command in ("status --wait", "rollback 0", "download first-release.maskvote"):
-        benchmark.measure_command(command)
+    benchmark.measure_command("status --wait")
     benchmark.measure_action("(all alarms arrive)", wait_for_alarms)
+    for command in ("rollback 0", "download first-release.maskvote"):
+        benchmark.measure_command(command)
     for route in list_routes(Mock(), Mock()):
         if route.method == "GET":
             request = Request("GET", route.path, ROUTE_QUERIES.get(route.path))
