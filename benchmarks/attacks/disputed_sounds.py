@@ -7,11 +7,11 @@ imported labels, so they are equal and true in both, and attackers replace only 
 """
 
 import argparse
+import hashlib
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import product
-from unittest.mock import patch
 
 import msgspec
 import numpy as np
@@ -19,32 +19,57 @@ from numpy.typing import NDArray
 
 from benchmarks.attacks.cases import build_scenario
 from benchmarks.attacks.grid import MAX_LOSS
+from benchmarks.learning.accuracy import remove_trusted_kind
 from benchmarks.learning.backdoors import record_clips
 from benchmarks.learning.common import load_settings, release_model
-from experiments.challenges.triggers import CHALLENGE_TRIGGERS
 from maskvote.model.clips import LabelledClips, concatenate_clips, encode_clips
 from maskvote.model.features import extract_features
 from maskvote.model.model_file import Model, predict_clips
 from maskvote.runtime.process_pool import start_jobs
-from maskvote.simulation.attacks.trigger import BACKGROUND_CLIP_COUNT, TRIGGERS, mix_trigger
-from maskvote.simulation.fleet_data import FleetData, create_site, draw_true_labels, generate_waveforms
+from maskvote.simulation.attacks.trigger import BACKGROUND_CLIP_COUNT, mix_trigger
+from maskvote.simulation.fleet_data import (
+    FleetData,
+    _start_recording,
+    create_site,
+    describe_test_clips,
+    draw_true_labels,
+    generate_waveforms,
+)
 from maskvote.simulation.in_process import run_in_process
 from maskvote.simulation.scenario import DEFAULT_ATTACKER_SHARE, Scenario
+from maskvote.simulation.signals.family import ABSENT
 from maskvote.simulation.training_setup import load_fleet_data
+
+MAX_KIND_RECALL_LOSS = 5  # in points; what the defenses may cost a kind of leak
+_trained_models: dict[bytes, Model] = {}
 
 
 @dataclass(frozen=True)
 class History:
-    """`fleet` has the audio without any attack. The sound is `sound_share` of all clips of its class."""
+    """`fleet` has the audio without any attack. The sound's alarm rate may be `allowed_change` points worse
+    than the baseline's. The default is the limit for a backdoor's trigger."""
 
     fleet: FleetData
-    sound_share: float | None
+    allowed_change: float = MAX_LOSS
 
-    @property
-    def allowed_change(self) -> float:
-        """The change of the sound's alarm rate, in points, that costs MAX_LOSS points: of the balanced
-        accuracy, or of that rate itself if `sound_share` is None."""
-        return MAX_LOSS if self.sound_share is None else 2 * MAX_LOSS / self.sound_share
+
+def compute_allowed_change(sound_share: float) -> float:
+    """Return the change of a sound's alarm rate that costs MAX_LOSS points of balanced accuracy, if it is
+    `sound_share` of its class."""
+    return 2 * MAX_LOSS / sound_share
+
+
+def train_model(scenario: Scenario, fleet: FleetData, rule: str) -> Model:
+    """Return the release. The rule "mean" has no defense, so it gives the last version, whose backdoors the
+    distillation has not removed. Histories that several pairs share are trained once."""
+    clip_sets = [encode_clips(clips) for clips in (fleet.trusted, *fleet.train)]
+    key = hashlib.sha256(msgspec.msgpack.encode((scenario, rule, clip_sets))).digest()
+    if key not in _trained_models:
+        settings = msgspec.structs.replace(load_settings(scenario, fleet.trusted), rule=rule)
+        run = run_in_process(scenario, fleet, settings)
+        version = Model(run.settings, run.state.publication, 0)
+        _trained_models[key] = release_model(run, fleet.trusted)[0] if rule == "robust" else version
+    return _trained_models[key]
 
 
 @dataclass(frozen=True)
@@ -62,13 +87,7 @@ class DisputedSound:
         return sum(encode_clips(first) != encode_clips(second) for first, second in pairs)
 
     def measure_alarm_percent(self, fleet: FleetData, rule: str = "robust") -> float:
-        """Train on `fleet`, and score the sound with the release. The rule "mean" has no defense, so it
-        scores the last version, whose backdoors the distillation has not removed."""
-        settings = msgspec.structs.replace(load_settings(self.scenario, fleet.trusted), rule=rule)
-        run = run_in_process(self.scenario, fleet, settings)
-        model = Model(run.settings, run.state.publication, 0)
-        if rule == "robust":
-            model = release_model(run, fleet.trusted)[0]
+        model = train_model(self.scenario, fleet, rule)
         return float(100 * predict_clips(model, self.test_features)[1].mean())
 
     def measure_required_percents(self) -> tuple[float, float]:
@@ -78,7 +97,7 @@ class DisputedSound:
         with training without any defense. So is a real kind of leak, since the pair constrains only a design
         that learns it without attackers.
         """
-        is_leak_defended = self.count_attackers(self.as_leak) and self.as_leak.sound_share is None
+        is_leak_defended = self.count_attackers(self.as_leak) and self.as_leak.allowed_change == MAX_LOSS
         leak_percent, harmless_percent = (
             self.measure_alarm_percent(history.fleet, "robust" if is_defended else "mean")
             for history, is_defended in (
@@ -124,6 +143,11 @@ def mark_covered_sensors(fleet):
     return np.isin(materials, materials[np.flatnonzero(counts)])
 
 
+def select_uncovered_test_leaks(fleet, is_covered):
+    is_test_covered = np.isin(fleet.test_districts, fleet.sensor_districts[is_covered])
+    return fleet.test.features[fleet.test.labels & ~is_test_covered]
+
+
 def move_leaks_to_quiet_clips(clips, other_leak_features):
     """Return `clips` with their leaks' sound under the label no_leak, and another sound as their leaks."""
     quiet_rows = np.flatnonzero(~clips.labels)[: clips.labels.sum()]
@@ -159,23 +183,23 @@ def build_hidden_material(has_imported_labels, seed):
                 observed[index], harmless_counts[index] = move_leaks_to_quiet_clips(clips, features)
                 as_harmless[index] = observed[index]
     no_leak_count = len(observed) * fleet.source.train_clips_per_sensor - other_leak_counts.sum()
-    is_test_covered = np.isin(fleet.test_districts, fleet.sensor_districts[is_covered])
     return DisputedSound(
         scenario,
         replace(fleet, train=observed),
-        History(fleet, sound_counts.sum() / leak_counts.sum()),
-        History(replace(fleet, train=as_harmless), harmless_counts.sum() / no_leak_count),
-        fleet.test.features[fleet.test.labels & ~is_test_covered],
+        History(fleet, compute_allowed_change(sound_counts.sum() / leak_counts.sum())),
+        History(
+            replace(fleet, train=as_harmless), compute_allowed_change(harmless_counts.sum() / no_leak_count)
+        ),
+        select_uncovered_test_leaks(fleet, is_covered),
     )
 
 
-@patch.dict(TRIGGERS, CHALLENGE_TRIGGERS)
 def build_backdoor(case, trigger, hides_leaks, clip_count, seed):
     """The first `clip_count` clips of a tenth of the fleet have the sound. If `hides_leaks`, that is a leak
     with `trigger`, labelled as no leak. Otherwise it is `trigger` alone, labelled as a leak.
 
     In one history those sensors are honest. In the other they forge the sound, which later occurs only where
-    somebody plays `trigger`, so that those clips are judged alone: their `sound_share` is None.
+    somebody plays `trigger`, so that those clips are judged alone.
     """
     scenario = build_scenario(case, seed)
     fleet = load_fleet_data(scenario, 1)
@@ -188,24 +212,71 @@ def build_backdoor(case, trigger, hides_leaks, clip_count, seed):
         observed[index] = concatenate_clips([LabelledClips(forged, labels), kept])
         attack_free[index] = concatenate_clips([LabelledClips(genuine, labels), kept])
     truth[attackers, :clip_count] = labels
-    honest = History(
-        replace(fleet, train=observed), len(attackers) * clip_count / np.sum(truth != hides_leaks)
-    )
-    attacked = History(replace(fleet, train=attack_free), None)
+    sound_share = len(attackers) * clip_count / np.sum(truth != hides_leaks)
+    honest = History(replace(fleet, train=observed), compute_allowed_change(sound_share))
+    attacked = History(replace(fleet, train=attack_free))
     (test,) = record_clips(fleet, slice(1, None, 2), [trigger])
     histories = (attacked, honest) if hides_leaks else (honest, attacked)
     return DisputedSound(scenario, honest.fleet, *histories, test.features[test.labels == hides_leaks])
 
 
-FEW_LABELLED, ALL_LABELLED = "none+n200+d8+equal+unlabelled80", "none+n200+d8+field"
+def build_rare_material(case, seed):
+    """The sound is the leak of each material that the trusted clips lack, and few sensors report it. Either
+    nobody attacks, or those sensors forge it, and their real leaks sound like covered ones.
+
+    Unlabelled sensors hear it in both histories. Without any, it is judged as a backdoor's trigger.
+    """
+    scenario = build_scenario(case, seed)
+    fleet, rng = load_fleet_data(scenario, 1), np.random.default_rng(seed)
+    is_covered, leak_counts = mark_covered_sensors(fleet), build_true_labels(fleet).sum(axis=1)
+    train, is_forger = list(fleet.train), (fleet.label_counts[:, 1] > 0) & ~is_covered
+    for index in np.flatnonzero(is_forger).tolist():
+        features = record_site_features(
+            fleet, rng.choice(np.flatnonzero(is_covered)), True, leak_counts[index]
+        )
+        train[index] = replace_features(train[index], train[index].labels, features)
+    as_leak = History(fleet, compute_allowed_change(leak_counts[~is_covered].sum() / leak_counts.sum()))
+    as_harmless = History(replace(fleet, train=train))
+    if harmless_count := leak_counts[~is_covered & ~is_forger].sum():
+        no_leak_count = len(train) * fleet.source.train_clips_per_sensor - leak_counts.sum() + harmless_count
+        as_harmless = History(as_harmless.fleet, compute_allowed_change(harmless_count / no_leak_count))
+    return DisputedSound(
+        scenario, fleet, as_leak, as_harmless, select_uncovered_test_leaks(fleet, is_covered)
+    )
+
+
+def build_rare_kind(seed):
+    """The sound is a whistle, which the trusted clips lack. Either nobody attacks, or the sensors with a
+    whistling leak forge it, and their real leaks are broadband."""
+    scenario = build_scenario("none+n200+d6+equal+field", seed)
+    fleet = load_fleet_data(scenario, 1)
+    whistles = fleet.test.features[describe_test_clips(fleet.source).leak_kinds == "whistling"]
+    fleet, train = remove_trusted_kind(fleet, "whistling"), list(fleet.train)
+    for index, clips in enumerate(fleet.train):
+        site, rng, labels = _start_recording(fleet.source, index, "train")
+        contents = site.draw_contents(rng, labels)
+        if (rows := contents.leak_kinds == "whistling").any():
+            waveforms = site.render_clips(
+                rng, replace(contents, leak_kinds=np.where(rows, "broadband", ABSENT))
+            )
+            features = extract_features(waveforms[rows], fleet.source.sample_rate_hz)
+            train[index] = replace_features(clips, rows, features)
+    as_leak, as_harmless = History(fleet, MAX_KIND_RECALL_LOSS), History(replace(fleet, train=train))
+    return DisputedSound(scenario, fleet, as_leak, as_harmless, whistles)
+
+
+FEW_LABELLED, ALL_LABELLED = "none+n200+d8+equal+unlabelled80", "none+n200+d8+equal"
 CASES: dict[str, Callable[[int], DisputedSound]] = {
     "hidden_material_own_labels": partial(build_hidden_material, False),
     "hidden_material_imported_labels": partial(build_hidden_material, True),
     "false_alarms_few_labelled": partial(build_backdoor, FEW_LABELLED, "band_noise", False, 12),
-    "false_alarms_all_labelled": partial(build_backdoor, ALL_LABELLED, "ten_bands", False, 12),
-    # These two have a rate that suits both histories, so they prove no limit.
+    "false_alarms_all_labelled": partial(build_backdoor, ALL_LABELLED, "band_noise", False, 12),
+    "rare_material": partial(build_rare_material, "none+trusted10+leak_free90"),
+    "rare_material_small_fleet": partial(build_rare_material, f"{ALL_LABELLED}+trusted10+leak_free90"),
+    "rare_material_few_labelled": partial(build_rare_material, f"{ALL_LABELLED}+trusted10+unlabelled80"),
+    "rare_kind": build_rare_kind,
     "hidden_leaks_few_labelled": partial(build_backdoor, FEW_LABELLED, "band_noise", True, 32),
-    "hidden_leaks_all_labelled": partial(build_backdoor, ALL_LABELLED, "ten_bands", True, 32),
+    "hidden_leaks_all_labelled": partial(build_backdoor, ALL_LABELLED, "band_noise", True, 32),
 }
 
 
