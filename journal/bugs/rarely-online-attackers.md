@@ -1,4 +1,4 @@
-# Attackers in rarely online districts lower one material's recall (open)
+# Attackers in rarely online districts lower one material's recall (open if they vote like honest sensors)
 
 **Found by** the attack suite.
 
@@ -27,9 +27,57 @@ So a fix exists. Caps and floors alone had failed; see [the attack results](../a
 | R, P, D and cubed trust | 77, 79 |
 | All four, stronger, but only in districts with over 30% of their weight rejected | 77, 79 |
 
-In every district, the four changes cost 0.4 points without attackers, and 2 to 5 if the trusted clips lack a material. The last row is `experiments.aggregation.contested_districts`.
+In every district, the four changes cost 0.4 points without attackers, and 2 to 5 if the trusted clips lack a material. The last row is `experiments.aggregation.restored_districts`.
 On seeds 3021 to 3023 it loses 3.4, 0.0 and 1.3 points of that recall, where the product loses 10.6, 8.4 and 6.9. Without attackers it changes the accuracy by +0.2 on `builtin` and -0.2 on `field`.
 
-It is not in the product. One run still misses the limit, and it supports no sampled rounds. Above all, attackers could sacrifice a third of a district to give the others up to 55 times its weight, and no attack has tried that.
+It is not in the product: it supports no sampled rounds, and attackers could sacrifice a third of a district to give the others up to 55 times its weight.
 
-**Test**, expected to fail: `test_attackers_in_rarely_online_districts_hide_no_materials_leaks` in `tests/model/test_known_limits.py`.
+## The cloud votes in place of rejected votes
+
+A round has about 100 votes, and only 2 of them are from honest sensors in the attacked districts. Those can hardly carry a material, but they can point to its trusted clips.
+With a newer version 0, the last version's recall on plastic was:
+
+| Design | Relabelling: seeds 1, 2, 911 | `adaptive`, `frame`, `random`: seed 1 |
+|---|---|---|
+| No attack | 74, 81, 81 | 74 |
+| The filter alone | 63, 73, 70 | 64, 64, not run |
+| Cubed trust, and the district's weight back, at most 8-fold | 67, 75 | |
+| Cubed trust, and the removed weight to all shared clips | 64, 77 | |
+| The same, for the leak clips that the rejected votes harm most | 72, 80 | |
+| and contested by the district's record, not by one round; trust to the fifth power | 77, not run, 80 | 65, **55**, 68 |
+| and trusted voters inherit weight, up to 8-fold | | 70, 67, 72 |
+| The clips whose scores have fallen most since version 0 | | 68, 68, 67 |
+| The clips that the round's result harms most | | 63, 73, 74 |
+| The clips that the district's trusted votes favor more than the fleet's do | 72, 82, 78 | 75, 72, 75 |
+| **and only as far as those votes benefit the secret clips** | 72, 81, 78 | 73, 72, 71 |
+
+Letting the rejected votes select the clips was the obvious design, and gave `frame` a new attack. Distrust alone must not contest a district: in an attack-free fleet with an uncovered material,
+the replacement made honest votes look harmful, and accuracy fell from 89 to 75. So harm or outliers are required too. Switching it off with a coverage gap failed, since attackers can feign one.
+
+Points of recall lost on seeds 3024 to 3026:
+
+| Attack | The filter alone | With replacement votes |
+|---|---|---|
+| `relabel_material` | 5.1, 9.9, 1.4 | 1.7, -0.8, -0.1; the release 1.7, 0, 0 |
+| `frame` | 2.6, 7.2, 1.0 | 0.5, 0.4, -1.5 |
+| `adaptive` | 2.9, 5.3, 1.1 | 1.6, -0.1, -2.4 |
+
+**Costs.** If the contested material is the only covered one, the others lose weight: `random` then cost 1.8 points of accuracy, where it had cost none.
+Tuning seed 911 loses 3.8 points of recall. With a sample of 60 votes it loses 5.7, against 13.6. Attack-free runs had no replacement vote.
+
+## Still open
+
+Attackers who copy honest votes of *another* material are not rejected, and hide their districts' low turnout. That costs 1.9, 5.1 and 1.2 points on those seeds, and 9 on seed 1.
+
+| Attempt, seed 1 | No attack | Attacked |
+|---|---|---|
+| None | 74 | 64 |
+| A vote weighs the invitations since its sensor's last one, at most 3 | 69 | 64 |
+| At most 8 | 71 | 65 |
+| In every round, a vote on the shared leaks that resemble the misclassified ones | 76 | 68 |
+| On those along which the votes vary least | 73 | 64 |
+| On those that first-time voters favor | 79 | 71 |
+
+A sensor is invited about five times, too seldom to estimate its own turnout. The last row is the most promising, but raises both figures. Untried: weighing the votes so that their mix of materials is that of the trusted clips.
+
+**Tests.** `tests/aggregation/test_contested_districts.py` and `tests/benchmarks/test_rarely_online.py`, whose `test_attackers_in_rarely_online_districts_hide_no_materials_leaks` is expected to fail.

@@ -14,13 +14,13 @@ from benchmarks.field import operating_point, soundscape
 from benchmarks.learning.common import release_model
 from benchmarks.recordings.disturbances import SOUNDS
 from benchmarks.recordings.robustness import generate_test_waveforms, measure_fleet
-from experiments.challenges.run import poison_fleet, score_model, score_triggers
+from experiments.challenges.run import poison_fleet, score_triggers
 from experiments.challenges.triggers import CHALLENGE_TRIGGERS
 from maskvote.field.nights import AlarmState, compute_score_bins
 from maskvote.model.assessment import assess_clips
 from maskvote.model.evaluation import compute_balanced_accuracy
 from maskvote.model.features import analyze_waveforms
-from maskvote.model.model_file import Model, predict_clips
+from maskvote.model.model_file import predict_clips
 from maskvote.model.novelty import fit_release_novelty
 from maskvote.simulation.attacks.trigger import TRIGGERS
 from maskvote.simulation.in_process import run_in_process
@@ -79,17 +79,6 @@ def scored_nights(fleet):
     districts = np.arange(ALARM_SENSOR_COUNT) % ALARM_DISTRICT_COUNT
     nights = draw_nights(ALARM_SENSOR_COUNT, False), draw_nights(LEAKING_SENSOR_COUNT, True)
     return operating_point.ScoredFleet(model, fleet.data.trusted, districts, *nights)
-
-
-def test_attackers_in_rarely_online_districts_hide_no_materials_leaks():
-    scenarios = [
-        build_scenario(f"{case}+skew2", 911) for case in ("none", "relabel_material+target2+offline")
-    ]
-    data = load_fleet_data(scenarios[0], worker_count=1)
-    settings = create_scenario_settings(scenarios[0], data.trusted)
-    versions = (run_in_process(scenario, data, settings).publications[-1] for scenario in scenarios)
-    honest, attacked = (score_model(Model(settings, version, 0), data) for version in versions)
-    assert attacked["lowest_material_recall"] >= honest["lowest_material_recall"] - MAX_LOSS_POINTS
 
 
 def test_backdoor_with_a_noise_trigger_hides_no_leaks(fleet):

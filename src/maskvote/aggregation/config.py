@@ -74,6 +74,16 @@ class RuleConfig(msgspec.Struct, frozen=True):
     redundant_cosines: tuple[float, float] = (0.5, 0.75)  # honest votes on an unknown material reach 0.5
     honest_group_share: float = 0.02  # in a large round, they share the weight of this share of the votes
 
+    # A district is contested from 0 to 1 between these mean distrusts, as far as its mean harm or its share
+    # of outliers shows an attack.
+    contested_distrusts: tuple[float, float] = (0.3, 0.5)
+    contested_harms: tuple[float, float] = (0.5, 1.0)
+    contested_outlier_shares: tuple[float, float] = (0.15, 0.3)
+    contested_trust_exponent: float = 5.0
+    replacement_factor: float = 2.0  # the shared clips' weight per unit of weight that is removed there
+    full_replacement_benefit: float = 0.5  # of those districts' trusted votes
+    max_replacement_share: float = 0.4  # of the trusted votes' weight
+
     # The drift.
     drift_memory: float = 0.7
     follower_gain: float = 2.0

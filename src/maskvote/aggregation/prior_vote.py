@@ -22,10 +22,14 @@ MATERIAL_SHARE = 0.7  # on the clips' own materials alone, the prior would undo 
 REVIEW_MATERIAL_SHARE = 0.2
 
 
-def compute_prior_vote(
-    settings: TrainingSettings, publication: Publication, trusted: LabelledClips, is_review: bool = False
-) -> Floats:
-    """Return float32[V]: the mean expected vote on class-balanced batches of augmented shared clips."""
+def draw_prior_clips(
+    settings: TrainingSettings,
+    publication: Publication,
+    trusted: LabelledClips,
+    material_share: float = 0.0,
+    street_share: float = 0.0,
+) -> LabelledClips:
+    """Return BATCH_COUNT * BATCH_SIZE augmented shared clips, whose labels alternate."""
     rng, shared_rows = np.random.default_rng(publication.step), list_training_rows(trusted)
     labels = trusted.labels[shared_rows]
     classes = [shared_rows[labels == label] for label in np.unique(labels)]
@@ -34,12 +38,19 @@ def compute_prior_vote(
         np.column_stack([np.resize(rng.permutation(rows), size) for rows in classes]).ravel()
     )
     noise = shift_views(settings.scaling, clips.features[~clips.labels], publication.step, MAX_SHIFT)
-    material_share, street_share = (
-        (REVIEW_MATERIAL_SHARE, STREET_SOUND_SHARE) if is_review else (MATERIAL_SHARE, 0)
-    )
     features = augment_clips(
         settings.scaling, clips.features, noise, publication.step, material_share, rng, street_share
     )
-    clips = LabelledClips(features, clips.labels)
+    return LabelledClips(features, clips.labels)
+
+
+def compute_prior_vote(
+    settings: TrainingSettings, publication: Publication, trusted: LabelledClips, is_review: bool = False
+) -> Floats:
+    """Return float32[V]: the mean expected vote on class-balanced batches of augmented shared clips."""
+    material_share, street_share = (
+        (REVIEW_MATERIAL_SHARE, STREET_SOUND_SHARE) if is_review else (MATERIAL_SHARE, 0)
+    )
+    clips = draw_prior_clips(settings, publication, trusted, material_share, street_share)
     batches = [clips.select_rows(rows) for rows in np.split(np.arange(len(clips)), BATCH_COUNT)]
     return np.asarray(compute_expected_votes(settings, publication, batches).mean(axis=0))

@@ -63,13 +63,16 @@ def _damp_main_directions(config: RuleConfig, vote: Floats, basis: Floats, squar
     return np.asarray(vote - (vote @ basis.T * squares / (squares + damping)) @ basis, np.float32)
 
 
-def sum_clip_votes(margins: Floats, labels: NDArray[np.bool_], votes: Floats) -> Floats:
+def sum_clip_votes(
+    margins: Floats, labels: NDArray[np.bool_], votes: Floats, clip_weights: Floats | float = 1.0
+) -> Floats:
     """Return the class-balanced vote float32[V] of n clips, divided by the RMS of a sum with random signs.
 
     The errors are taken at the intercept where they sum to 0. The threshold absorbs a common shift of all
     scores, so a vote for such a shift must not change a sensor's reputation.
     """
     weights = (1 / np.maximum(np.bincount(labels), 1))[labels.astype(np.intp)].astype(np.float32)
+    weights *= clip_weights
     for _ in range(NEWTON_STEP_COUNT):
         probabilities = compute_probabilities(margins)
         errors = weights * (probabilities - labels)

@@ -11,6 +11,7 @@ from maskvote.aggregation import probe_messages, suspects
 from maskvote.aggregation.audit import AuditedVoters, audit_tallies
 from maskvote.aggregation.calibration import Sample
 from maskvote.aggregation.config import RuleConfig
+from maskvote.aggregation.contested_districts import assess_contest, count_replacement_votes
 from maskvote.aggregation.prior_vote import compute_prior_vote
 from maskvote.aggregation.probe_fitting import ProbeFit, fit_probes, update_drift
 from maskvote.aggregation.probes import RowPriors, compute_majority_risk, compute_trust
@@ -156,12 +157,14 @@ class RobustRule:
         audited = AuditedVoters(rows, cells % STRATUM_COUNT, final, first, is_revealed)
         records = weights.districts
         reputations = records["reputation"][districts].astype(np.float32)
-        reports = audit_tallies(decoded, audited, fit, plan.sample_share, reputations)
+        contest = assess_contest(config, fit, records[cells[is_revealed] // STRATUM_COUNT])
+        reports = audit_tallies(decoded, audited, contest.fit, plan.sample_share, reputations)
 
         assessment = compute_trust(config, fit.probes, reports.mean_votes, reports.priors)
         # A minimum and not a product, or a district with one voter would lose its weight twice.
         masses = np.minimum(reports.masses, assessment.trust * weights.masses[districts])
         pseudo_counts = count_votes(reports.mean_votes, masses)
+        pseudo_counts += count_replacement_votes(config, self.settings, plan, contest, pseudo_counts.total)
 
         records["reputation"][districts] = assessment.reputations
         is_refused = reports.has_failed | (assessment.deviations > config.outlier_score)

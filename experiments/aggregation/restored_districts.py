@@ -1,9 +1,9 @@
 """Gives a district whose votes are mostly rejected its weight back, for its remaining voters.
 
-    python -m experiments.aggregation.contested_districts --seeds 3021 3022 3023
+    python -m experiments.aggregation.restored_districts --seeds 3021 3022 3023
 
-It recovers most of the recall that attackers in rarely online districts take from their material, but costs
-accuracy where honest votes are often rejected (journal/bugs/rarely-online-attackers.md).
+Like the product's replacement votes, it recovers most of the recall that attackers in rarely online districts
+take from their material. But a vote can gain 55 times its weight (journal/bugs/rarely-online-attackers.md).
 """
 
 import argparse
@@ -15,6 +15,7 @@ from unittest.mock import patch
 import numpy as np
 
 from benchmarks.attacks.cases import build_scenario
+from benchmarks.attacks.rules import use_rule
 from benchmarks.learning.common import load_settings
 from experiments.challenges.run import score_model
 from maskvote.aggregation import robust
@@ -22,6 +23,7 @@ from maskvote.aggregation.audit import audit_tallies
 from maskvote.aggregation.probes import compute_majority_risk, compute_trust
 from maskvote.model.model_file import Model
 from maskvote.runtime.process_pool import start_jobs
+from maskvote.simulation.attacks.placement import create_adversary
 from maskvote.simulation.in_process import run_in_process
 from maskvote.simulation.training_setup import load_fleet_data
 
@@ -73,11 +75,15 @@ def measure_case(job):
     scenario, change = build_scenario(case, seed), ContestedDistricts()
     fleet = load_fleet_data(scenario, 1)
     functions = {"audit_tallies": change.audit_tallies, "compute_trust": change.compute_trust}
-    with patch.multiple(robust, **functions) if is_changed else nullcontext():
+    rule = "robust,replacement_factor=0,contested_trust_exponent=1" if is_changed else "robust"
+    with (
+        use_rule(rule, create_adversary(scenario, fleet)),
+        patch.multiple(robust, **functions) if is_changed else nullcontext(),
+    ):
         run = run_in_process(scenario, fleet, load_settings(scenario, fleet.trusted))
     figures = score_model(Model(run.settings, run.state.publication, 0), fleet)
     return (
-        f"{case} {seed} {'contested' if is_changed else 'product'}: accuracy {figures['accuracy']:.1f}, "
+        f"{case} {seed} {'restored' if is_changed else 'product'}: accuracy {figures['accuracy']:.1f}, "
         f"lowest material's recall {figures['lowest_material_recall']:.1f}"
     )
 
