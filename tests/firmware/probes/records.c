@@ -24,6 +24,7 @@ static const struct {
     {"open_batch", 232},
     {"outcomes", FIELD_BYTES(votes)},
     {"owner", 28},
+    {"paths", FIELD_BYTES(paths)},
     {"release", sizeof(maskvote_model_record)},
     {"report_cursors", FIELD_BYTES(reporter.record)},
     {"sound_history", sizeof(maskvote_history)},

@@ -2,6 +2,7 @@
 
 #include "maskvote_internal.h"
 
+#define PATHS_RECORD "paths"
 #define DEFAULT_REPLY_TIMEOUT_S 2.0f
 #define MAX_TIMEOUT_PERIODS 0.25f
 /* No timeout is below the gateway's last round trip and a margin, up to this many first timeouts. */
@@ -37,27 +38,51 @@ bool maskvote_has_share(maskvote_sensor *sensor, uint32_t slot, uint32_t share)
 
 /* Datagram limits: the detection of a link that drops large datagrams (RFC 8899, 4.3) */
 
-static uint32_t get_limit_bytes(const maskvote_sensor *sensor, const maskvote_contact *contact)
+void maskvote_load_paths(maskvote_sensor *sensor)
+{
+    maskvote_load_record(&sensor->storage, PATHS_RECORD, sensor->paths, sizeof sensor->paths);
+}
+
+static void save_paths(maskvote_sensor *sensor)
+{
+    maskvote_save_record(&sensor->storage, PATHS_RECORD, sensor->paths, sizeof sensor->paths);
+}
+
+static uint32_t get_limit_bytes(const maskvote_sensor *sensor, uint32_t slot)
 {
     const uint32_t max_bytes = sensor->budget.max_datagram_bytes;
-    const bool is_lowered = maskvote_get_time_ms(&sensor->timing) < contact->limit_expiry_ms;
-    return is_lowered ? MASKVOTE_MIN(contact->limit_bytes, max_bytes) : max_bytes;
+    const bool is_lowered = maskvote_get_time_ms(&sensor->timing) < sensor->paths[slot].expiry_ms;
+    return is_lowered ? MASKVOTE_MIN(sensor->paths[slot].limit_bytes, max_bytes) : max_bytes;
+}
+
+/* Call after a whole fetch or vote, or one of its large datagrams. */
+static void record_success(maskvote_sensor *sensor, uint32_t slot, bool is_vote)
+{
+    maskvote_path *path = &sensor->paths[slot];
+    if (path->timeout_counts[is_vote]) {
+        path->timeout_counts[is_vote] = 0;
+        path->is_lossy = true;
+        save_paths(sensor);
+    }
 }
 
 /* Return whether the limit was lowered. `has_reply`: the gateway has answered in this operation. */
-static bool record_timeout(maskvote_sensor *sensor, maskvote_contact *contact, bool is_vote, bool has_reply)
+static bool record_timeout(maskvote_sensor *sensor, uint32_t slot, bool is_vote, bool has_reply)
 {
-    const uint32_t limit_bytes = get_limit_bytes(sensor, contact);
-    const uint32_t count = contact->timeout_counts[is_vote] + 1u + (limit_bytes < sensor->budget.max_datagram_bytes);
+    maskvote_path *path = &sensor->paths[slot];
+    const uint32_t limit_bytes = get_limit_bytes(sensor, slot);
+    const uint32_t count = path->timeout_counts[is_vote] + 1u + (limit_bytes < sensor->budget.max_datagram_bytes);
     const bool is_lowered = (has_reply || is_vote) && limit_bytes > MASKVOTE_MIN_DATAGRAM_BYTES &&
-                            count >= (contact->is_lossy ? MAX_LOSSY_TIMEOUT_COUNT : MAX_TIMEOUT_COUNT);
-    contact->timeout_counts[is_vote] = (uint8_t)MASKVOTE_MIN(count, MAX_LOSSY_TIMEOUT_COUNT);
+                            count >= (path->is_lossy ? MAX_LOSSY_TIMEOUT_COUNT : MAX_TIMEOUT_COUNT);
+    path->timeout_counts[is_vote] = (uint8_t)MASKVOTE_MIN(count, MAX_LOSSY_TIMEOUT_COUNT);
     if (is_lowered) {
-        contact->timeout_counts[0] = contact->timeout_counts[1] = 0;
-        contact->limit_bytes = (uint16_t)MASKVOTE_MAX(limit_bytes / 2, MASKVOTE_MIN_DATAGRAM_BYTES);
-        contact->limit_expiry_ms = maskvote_get_time_ms(&sensor->timing) + LIMIT_LIFETIME_MS;
-        maskvote_record_event(sensor->board, "datagram_limit_lowered", contact->gateway_index, contact->limit_bytes);
+        path->timeout_counts[0] = path->timeout_counts[1] = 0;
+        path->limit_bytes = (uint16_t)MASKVOTE_MAX(limit_bytes / 2, MASKVOTE_MIN_DATAGRAM_BYTES);
+        path->expiry_ms = maskvote_get_time_ms(&sensor->timing) + LIMIT_LIFETIME_MS;
+        maskvote_record_event(sensor->board, "datagram_limit_lowered", sensor->config.gateways[slot].index,
+                              path->limit_bytes);
     }
+    save_paths(sensor);
     return is_lowered;
 }
 
@@ -132,10 +157,8 @@ static void record_reply(maskvote_sensor *sensor, const sent_attempt *attempt, b
     contact->generation = session->generation;
     contact->round_trip_ms = (uint32_t)maskvote_get_time_ms(&sensor->timing) - attempt->start_ms;
     if ((is_done && !is_query) || (is_vote && session->upload_offset) ||
-        2 * size_bytes > get_limit_bytes(sensor, contact)) {
-        contact->is_lossy |= contact->timeout_counts[is_vote] != 0;
-        contact->timeout_counts[is_vote] = 0;
-    }
+        2 * size_bytes > get_limit_bytes(sensor, session->gateway->slot))
+        record_success(sensor, session->gateway->slot, is_vote);
     if (!is_query && !is_vote)
         maskvote_save_record(&sensor->storage, maskvote_download_names[session->gateway->slot], client->download,
                              MASKVOTE_DOWNLOAD_SIZE(client->download));
@@ -167,7 +190,7 @@ maskvote_link_result maskvote_run_operation(maskvote_sensor *sensor, maskvote_op
     bool has_reply = false;
     for (uint32_t attempt_count = 1;; attempt_count++) {
         const bool is_attempted = has_reply || !is_probe || attempt_count == 1;
-        maskvote_set_datagram_limit(session, get_limit_bytes(sensor, contact));
+        maskvote_set_datagram_limit(session, get_limit_bytes(sensor, slot));
         const size_t request_bytes = is_attempted ? send_request(sensor, &operation, attempts) : 0;
         if (!request_bytes && attempt_count == 1) {
             result = MASKVOTE_LINK_OVER_BUDGET;
@@ -182,12 +205,9 @@ maskvote_link_result maskvote_run_operation(maskvote_sensor *sensor, maskvote_op
         const maskvote_progress progress =
             await_reply(sensor, draw_timeout_ms(sensor, contact, attempt_count, size_bytes), &size_bytes);
         if (progress == MASKVOTE_PROGRESS_IGNORED) {
-            const bool is_lowered = session->is_open && record_timeout(sensor, contact, !client->download, has_reply);
-            if (has_reply)
-                maskvote_save_contacts(sensor);
-            else /* The power may be cut before the failover. */
+            if (!has_reply) /* The power may be cut before the failover. */
                 maskvote_record_failure(sensor, slot);
-            if (is_lowered)
+            if (session->is_open && record_timeout(sensor, slot, !client->download, has_reply))
                 attempt_count = 0;
             if (attempt_count < MASKVOTE_MIN(operation.max_attempt_count, sensor->config.attempts_per_gateway))
                 continue;

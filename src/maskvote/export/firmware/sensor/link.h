@@ -17,6 +17,8 @@ typedef struct {
     bool is_query;
 } maskvote_operation;
 
+void maskvote_load_paths(maskvote_sensor *sensor);
+
 /* Return how much of the budget that gateway may cost. */
 uint32_t maskvote_get_share_bytes(const maskvote_sensor *sensor, uint32_t slot, uint32_t share);
 bool maskvote_has_share(maskvote_sensor *sensor, uint32_t slot, uint32_t share);

@@ -39,6 +39,7 @@ maskvote_status maskvote_start_sensor(maskvote_sensor *sensor, const maskvote_bo
     maskvote_save_timing(&sensor->timing);
     maskvote_load_unanswered(&sensor->unanswered, &sensor->timing);
     maskvote_load_contacts(sensor);
+    maskvote_load_paths(sensor);
     maskvote_load_vote_record(sensor);
     sensor->awaits_first_wake = !maskvote_load_windows(sensor);
     if (sensor->awaits_first_wake)

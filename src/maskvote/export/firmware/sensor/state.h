@@ -16,12 +16,17 @@
 typedef struct {
     int64_t checked_ms; /* of the last complete reply to a fetch */
     int64_t failed_ms;  /* 0 if it has answered since */
-    int64_t limit_expiry_ms;
     uint32_t gateway_index, generation, round_trip_ms;
-    uint16_t limit_bytes;      /* of a datagram, on a link that drops larger ones */
-    uint8_t timeout_counts[2]; /* of fetches and of votes, each since its last success */
-    bool is_lossy, is_due;
+    bool is_due;
 } maskvote_contact;
+
+/* The datagram limit on a gateway's link, which drops larger ones. */
+typedef struct {
+    int64_t expiry_ms;
+    uint16_t limit_bytes;
+    uint8_t timeout_counts[2]; /* of fetches and of votes, each since its last success */
+    bool is_lossy;
+} maskvote_path;
 
 /* What this boot knows of one gateway's last operation. */
 typedef struct {
@@ -44,6 +49,7 @@ typedef struct {
         maskvote_contact contacts[MASKVOTE_MAX_GATEWAY_COUNT];
         bool is_base_refused; /* A delta against the held version has failed. */
     } link;
+    maskvote_path paths[MASKVOTE_MAX_GATEWAY_COUNT];
     maskvote_gateway_state gateways[MASKVOTE_MAX_GATEWAY_COUNT];
     int64_t header_counter_ms; /* at which a gateway sent the header of the last fetch reply */
     bool is_over_budget;       /* The last wake was. */
