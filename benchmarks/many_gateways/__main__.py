@@ -62,9 +62,18 @@ def measure_step(cluster: Cluster, label: str) -> Iterator[None]:
 
 
 def measure_round(cluster: Cluster, kills_leader: bool = False) -> None:
+    """The deadline is the leader's. A gateway's own is later, by the time that its update took."""
     held = cluster.held_versions
-    wait_until(lambda: held["number"].min() == held["number"].max(), "equal versions")
-    number, deadline_s, leader = held["number"][0], held["deadline_s"].min(), cluster.find_leader()
+
+    def find_settled_leader() -> tuple[str, Sample] | None:
+        for name, sample in cluster.read_samples().items():
+            is_open = sample.is_leader and sample.deadline_s > time.monotonic()
+            if is_open and (held["number"] == sample.version_number).all():
+                return name, sample
+        return None
+
+    leader, sample = wait_until(find_settled_leader, "equal versions")
+    number, deadline_s = sample.version_number, sample.deadline_s
     with measure_step(cluster, "  the whole round"):
         time.sleep(max(0.0, deadline_s - time.monotonic()))
         if kills_leader:

@@ -20,6 +20,8 @@ class Sample(msgspec.Struct):
 
     time_s: float = 0.0
     is_leader: bool = False
+    version_number: int = -1
+    deadline_s: float = 0.0
     session_count: int = 0
     available_count: int = 0
     closed_session_count: int = 0
@@ -69,6 +71,8 @@ class CloudMeter:
             sample.stalls.append((time.monotonic(), cpu_s))
         if tick % TICKS_PER_SAMPLE == 0 or cpu_s >= TICKS_PER_SAMPLE * TICK_INTERVAL_S:
             sample.time_s, sample.is_leader = time.monotonic(), self._node.log.is_leader
+            sample.version_number = self._node.state.version.number
+            sample.deadline_s = self._node._coordinator.deadline_s
             sample.session_count = len(publisher.sessions)
             sample.available_count = sum(map(publisher.is_available, publisher.sessions))
             sample.closed_session_count = self._event_counts["session_closed"]

@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 import numpy as np
 
@@ -24,6 +25,8 @@ from maskvote.simulation.scenario import draw_district_sizes
 CLOUD_NAMES = [f"cloud-{index}" for index in range(3)]
 SIZE_SPREAD, MAX_DISTRICT_SIZE, HOSTS_PER_SUBNET = 1.8, 7000, 250
 TIMEOUT_S = 150.0
+
+ResultT = TypeVar("ResultT")
 
 
 def run_command(*arguments: object) -> None:
@@ -51,12 +54,13 @@ def provision_cluster(directory: Path, gateway_count: int, sensor_count: int, pe
     (directory / "cluster/sensors/bundles.zip").unlink(missing_ok=True)
 
 
-def wait_until(is_done: Callable[[], object], description: str) -> None:
+def wait_until(get_result: Callable[[], ResultT | None], description: str) -> ResultT:
     deadline_s = time.monotonic() + TIMEOUT_S
-    while not is_done():
+    while not (result := get_result()):
         if time.monotonic() > deadline_s:
             raise TimeoutError(f"waited {TIMEOUT_S:.0f} s for {description}")
         time.sleep(0.01)
+    return result
 
 
 class Cluster:

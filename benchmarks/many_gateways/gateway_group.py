@@ -36,7 +36,7 @@ from maskvote.training.vote import encode_vote
 MISS_RATE = 0.4
 # As shares of the round period: when the first invited sensor may wake, and over how long the others do.
 FIRST_WAKE_PERIODS, WAKE_SPREAD_PERIODS = 0.2, 0.3
-HELD_VERSION_ROW = np.dtype([("number", "<i8"), ("received_s", "<f8"), ("deadline_s", "<f8")])
+HELD_VERSION_ROW = np.dtype([("number", "<i8"), ("received_s", "<f8")])
 
 
 def create_held_versions(gateway_count: int) -> np.ndarray:
@@ -92,8 +92,7 @@ class Voters:
 async def _start_gateway(config: GatewayConfig, voters: Voters, held_versions: np.ndarray) -> object:
     def observe_event(kind: str, fields: dict) -> None:
         if kind == "version_held":
-            now_s = time.monotonic()
-            held_versions[node.index] = fields["version_number"], now_s, now_s + node.intake.get_remaining_s()
+            held_versions[node.index] = fields["version_number"], time.monotonic()
         if kind == "serving" or (kind == "version_held" and node.is_serving):
             voters.schedule_wakes(node, config.radio_bind_address)
 
