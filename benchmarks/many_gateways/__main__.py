@@ -40,7 +40,7 @@ def measure_step(cluster: Cluster, label: str) -> Iterator[None]:
         end_s, end_cpu_s = time.monotonic(), cluster.read_cpu_s()
         time.sleep(0.3)  # until the next sample
         cloud_cpu, gateway_cpu_s, sent_bytes, closed_count, ballot_count = [], 0.0, Counter(), 0, 0
-        after, stalls_s = cluster.read_samples(), [0.0]
+        after, stalls_s, resumed_count = cluster.read_samples(), [0.0], 0
         for name, process in sorted(cluster.processes.items()):
             cpu_s = end_cpu_s[process.pid] - start_cpu_s.get(process.pid, 0.0)
             if name not in CLOUD_NAMES:
@@ -50,12 +50,14 @@ def measure_step(cluster: Cluster, label: str) -> Iterator[None]:
             cloud_cpu.append(f"{cpu_s:.2f}{' (leader)' * last.is_leader}")
             sent_bytes += Counter(last.gateway_bytes) - Counter(first.gateway_bytes)
             closed_count += last.closed_session_count - first.closed_session_count
+            resumed_count += last.resumed_session_count - first.resumed_session_count
             ballot_count += last.ballot_count - first.ballot_count
             stalls_s += [stall_s for time_s, stall_s in last.stalls if time_s > start_s]
         largest = ", ".join(f"{kind} {size / 1e6:.1f}" for kind, size in sent_bytes.most_common(3))
         print(
             f"{label}: {end_s - start_s:.2f} s; CPU s: cloud {', '.join(cloud_cpu)}, gateways "
             f"{gateway_cpu_s:.1f}, longest stall {max(stalls_s):.2f}; closed sessions {closed_count}; "
+            f"resumed {resumed_count}; "
             f"ballots {ballot_count}; to gateways {sent_bytes.total() / 1e6:.1f} MB ({largest})",
             flush=True,
         )

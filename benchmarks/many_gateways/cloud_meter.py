@@ -25,6 +25,7 @@ class Sample(msgspec.Struct):
     session_count: int = 0
     available_count: int = 0
     closed_session_count: int = 0
+    resumed_session_count: int = 0
     ballot_count: int = 0
     gateway_bytes: dict[str, int] = {}
     cloud_bytes: int = 0  # sent to both other cloud nodes
@@ -76,6 +77,7 @@ class CloudMeter:
             sample.session_count = len(publisher.sessions)
             sample.available_count = sum(map(publisher.is_available, publisher.sessions))
             sample.closed_session_count = self._event_counts["session_closed"]
+            sample.resumed_session_count = self._node.host.counters["resumed_handshakes"]
             sample.ballot_count = self._event_counts["ballot_started"]
             self._path.with_suffix(".tmp").write_bytes(msgspec.json.encode(sample))
             self._path.with_suffix(".tmp").replace(self._path)

@@ -5,6 +5,8 @@ import sys
 from collections import Counter
 from contextlib import contextmanager
 from functools import partial
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import msgspec
 
@@ -12,6 +14,8 @@ from maskvote.cloud.gateways import fan_out, publisher
 from maskvote.cloud.state import commands
 from maskvote.protocol.backhaul_messages import RoundPreparation, RoundUpdate
 from maskvote.simulation.deterministic.backhaul import SimulatedTransport
+from maskvote.simulation.deterministic.deployment import CLOUD_CONFIG
+from maskvote.simulation.deterministic.scheduler import Scheduler
 from tests.cloud.cluster_harness import Cluster
 from tests.simulation.deterministic.scenarios import commit_rounds
 
@@ -103,3 +107,19 @@ def test_version_goes_out_in_bounded_steps_and_precedes_the_preparations(monkeyp
     cluster.scheduler.run_for(2)
     assert max(step_sizes) == 4
     assert kinds[-24:] == [RoundUpdate] * 12 + [RoundPreparation] * 12
+
+
+def test_relay_repeats_no_request_until_its_backlog_stops_shrinking(monkeypatch):
+    monkeypatch.setattr(fan_out, "compress_requests", lambda message: message)
+    scheduler, host = Scheduler(0), Mock(counters=Counter())
+    host.clock = SimpleNamespace(get_time_s=lambda: scheduler.now_s, call_later=scheduler.call_later)
+    host.call_after_sync = partial(scheduler.call_later, 0)
+    relay = fan_out.FanOut(host, CLOUD_CONFIG, 0, lambda _: True, lambda _: 0.01)
+    names = [f"gateway-{10 * index}" for index in range(400)]  # One follower relays to all of them.
+    relay.broadcast_request(names, Mock(spec=RoundUpdate))
+    for name in names[:200]:
+        scheduler.run_for(CLOUD_CONFIG.hedge_delay_s / 100)
+        relay.confirm_update(name)
+    assert host.counters["relay_fallbacks"] == 0
+    scheduler.run_for(2 * CLOUD_CONFIG.hedge_delay_s)
+    assert host.counters["relay_fallbacks"] == 200
