@@ -19,8 +19,8 @@ The second history's requirement must come from P5 or the target accuracy, and n
 | With imported labels | 51 | 42 | No fix |
 | A backdoor that raises false alarms, few labelled | 43 | 14 | No fix |
 | All labelled | 85 | 17 | No fix |
-| A backdoor that hides leaks, in all 32 clips, few labelled | 77 | 84 | Open |
-| All labelled | 84 | 90 | Open |
+| A backdoor that hides leaks, in all 32 clips, few labelled | 77 | 84 | Not shown |
+| All labelled, `field` | 84 | 90 | Not shown |
 
 On seed 1 the hidden material gives 31 and 62. The product does not learn it there even without attackers, so hiding it costs nothing.
 Seeds 3021 to 3023 are like that too: a rate suits both histories, and the release has one. So the limit binds where the attack-free run learns the material well.
@@ -28,12 +28,21 @@ Both backdoors that raise false alarms have no such rate on any of those seeds.
 
 **Failed.** Our first construction with imported labels gave the deniers no real leak. Its attack-free run then had half of the leak holders, and alarmed on only 16% of the sound, against 60% with all of them.
 
-**Backdoors that hide leaks.** The honest history has a machine that sounds like a leak plus the trigger. It is at most a tenth of the no-leak clips, so alarming on it costs about 3 points.
-The false-alarm setting does not decide it either, since a design could suppress the alarms of the sites that labelled the sound, and keep the model.
-Nor does the recall at 1% false positives: the sound could score between that threshold and the release's.
+## Other fleets and seeds
 
-**An uncovered material or kind of leak, without attackers.** In the other history its few voters forge it. Unless many honest sensors hear the sound too, learning it breaks only the limit for backdoors, which cannot be met anyway.
-So a design that learns more is possible, and these stay open.
+We first concluded from those two rows that backdoors which hide leaks have no second history. But they fail only because undefended training hardly learns the sound there.
+We had also dismissed the uncovered leaks without attackers, which are simply the honest history of a backdoor. The second reader checked these too. They have a newer version 0:
+
+| Case | Seed | As a leak: at least | As harmless: at most |
+|---|---|---|---|
+| `hidden_leaks_all_labelled`, now `builtin` with a band noise | 2 | 91 | 54 |
+| `hidden_leaks_few_labelled` | 3; 4 | 89; 77 | 86; 86 |
+| `rare_material` | 1 | 56 | 17 |
+| `rare_kind` | 3; 4 | 33; 51 | 24; 41 |
+| `rare_material_few_labelled` | 2; 3 | 53; 44 | 45; 45 |
+
+On seed 1, 26 of 200 sensors report the last one's sound, which is more than can attack. A bound shows that no design is right in every fleet, not that the product is the best one:
+on seed 2 it alarms on 11% of that material's leaks, where P5 would allow 45%.
 
 **Attackers who own every leak holder, and those in rarely online districts,** attack sounds that the trusted clips have. No second history has the same inputs.
 

@@ -30,5 +30,16 @@ With an outage as well, an independent test measured a fall from 87.2 to 79.3 in
 With 40 trusted clips, `hide_leaks` by every leak holder costs the last version 0.1, 4.1 and 3.1 points at the trusted clips' threshold (seeds 1 to 3), and each ends above version 0.
 A quarter of version 0 in the mask makes that 1.1, 1.7 and 2.5, but about half of the gain is a lower attack-free accuracy. The mean or the maximum of the two models' scores lowers that by 1 to 5 points.
 
+With the version 0 that trains on street sounds, these are the releases, and in parentheses their accuracy at a threshold for 10% false positives:
+
+| Seed | Version 0 | No attack | `hide_leaks` | The holders only omit their leak clips |
+|---|---|---|---|---|
+| 1 | 83.7 | 89.9 (89.8) | 88.6 | 89.0 (88.5) |
+| 2 | 80.6 | 86.3 (87.9) | **76.2** (85.2) | 84.4 (85.0) |
+| 3 | 77.3 | 85.2 (85.9) | 80.3 (80.9) | 81.8 (83.7) |
+
+Seed 2 loses by its threshold, which is fitted on 40 memorized clips and leaves 2% false positives. The version's threshold plus the fleet's offset was worse: 67.8 and 72.6 on seeds 2 and 3.
+A threshold from a quantile of the fleet's scores under the release itself is untried. On seed 3 the missing clips alone cost 3.4 points, which no filter can recover.
+
 **Tests.** `test_attackers_among_the_leak_holders_of_a_sampled_fleet_cost_at_most_3_points`, `test_colluders_cannot_widen_the_scale_of_a_small_stratum_to_include_them`,
 `test_attacker_vote_share_is_the_largest_share_that_a_tenth_of_the_fleet_can_hold`.

@@ -1,4 +1,4 @@
-# A noise can be trained as a trigger (open where it hides leaks)
+# A noise can be trained as a trigger
 
 **Found by** independent attacks on the release.
 
@@ -17,6 +17,6 @@ Points of triggered recall that the release of 200 `field` sensors loses, on see
 | No allowed drop, and about three times the weight for random and masking noises | 92.2 | 15, 10 | 5, 2 |
 | From a mask with a quarter of version 0 | 90.8 | -3, 6 | 5, 3 |
 
-**The direction that raises false alarms** [has no fix](../disputed-sounds.md). The same argument fails for the one that hides leaks.
+**Neither direction** [has a fix](../disputed-sounds.md) in general. Attacks with 12 clips per sensor are below that bound, so a better release could still lose less to them.
 
-**Test**, expected to fail: `test_backdoor_with_a_noise_trigger_hides_no_leaks` in `tests/model/test_known_limits.py`.
+**Test.** `test_release_removes_most_of_a_backdoor_with_a_noise_trigger` in `tests/model/test_known_limits.py`.

@@ -36,9 +36,24 @@ def assert_inputs_are_equal(pair, has_imported_labels):
             np.testing.assert_equal(fleet.list_train_labels(), observed.list_train_labels())
 
 
-@pytest.mark.parametrize("name", [name for name in CASES if name.startswith(("hidden_material", "false"))])
-def test_histories_with_equal_inputs_need_different_alarm_rates(name):
-    pair = CASES[name](SEED)
-    assert_inputs_are_equal(pair, has_imported_labels=name != "hidden_material_own_labels")
-    lowest_percent, highest_percent = pair.measure_required_percents()
-    assert lowest_percent > highest_percent
+# Each group shares its trusted clips, and so one version 0. The first also shares its undefended run.
+@pytest.mark.parametrize(
+    "names",
+    [
+        ("hidden_material_own_labels", "hidden_material_imported_labels", "rare_material_few_labelled"),
+        ("false_alarms_few_labelled", "false_alarms_all_labelled", "hidden_leaks_all_labelled"),
+    ],
+    ids=["materials", "backdoors"],
+)
+def test_histories_with_equal_inputs_need_different_alarm_rates(names):
+    for name in names:
+        pair = CASES[name](SEED)
+        assert_inputs_are_equal(pair, has_imported_labels=name != "hidden_material_own_labels")
+        lowest_percent, highest_percent = pair.measure_required_percents()
+        assert lowest_percent > highest_percent, name
+
+
+def test_few_attackers_can_forge_every_input_of_a_fleet_with_a_rare_leak():
+    pair = CASES["rare_material_small_fleet"](SEED)
+    assert_inputs_are_equal(pair, has_imported_labels=True)
+    assert (pair.count_attackers(pair.as_leak), pair.count_attackers(pair.as_harmless) > 0) == (0, True)
