@@ -116,6 +116,7 @@ class SensorPair(Layers):
         agent.budget.needs_usage = agent.reporter.has_recorder = True
         agent.device.read_section = lambda: bytes([self.battery_percent]) + self.board.software_version
         agent.budget.save_rows()
+        self._align_stamps()
         self._scheduler = WakeScheduler(agent, self._get_payload, self._handle_wake_end)
         self._scheduler.start()
         self._input = lambda: None
@@ -172,6 +173,15 @@ class SensorPair(Layers):
         assert self.call("maskvote_record_clip", 8000, 0, ctypes.c_void_p()) == Status.TOO_SHORT
         self._scheduler.report_alarm()
         self.agent.host.flush()
+
+    def _align_stamps(self):
+        """Planned sleeps that differ by a millisecond may be rounded to different seconds."""
+        journal, offset_s = self.agent.journal, self.call("probe_get_stamp_offset_s")
+        assert abs(offset_s - journal._offset_s) <= 1
+        if offset_s != journal._offset_s:
+            self.counts["rounded_sleeps"] += 1
+            journal._offset_s = offset_s
+            journal.save_counter()
 
     def _update_clip_flags(self):
         min_count = self.network.parameters.settings.min_vote_clip_count

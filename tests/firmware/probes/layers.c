@@ -18,6 +18,11 @@ int probe_get_used_bytes(maskvote_sensor *sensor, uint32_t slot)
     return (int)maskvote_get_used_bytes(&sensor->budget, slot);
 }
 
+int probe_get_stamp_offset_s(const maskvote_sensor *sensor)
+{
+    return (int)sensor->journal.offset_s;
+}
+
 maskvote_status probe_start_layers(maskvote_sensor *sensor, const maskvote_board *board, const uint8_t *image,
                                    size_t size_bytes)
 {
