@@ -44,7 +44,7 @@ status; configure;
 alarms; alarms --csv; alarms --geojson; evaluate; sensors show S0; sensors list --district d1;
 sensors enroll one.csv -o enrolled-one; sensors revoke S1; sensors reinstate S1;
 rounds; suspects; votes S0; audit; sensors list --csv; districts list;
-nodes list; operators list; pause; resume; configure --rounds 50 --now;
+nodes list; operators list; resume; configure --rounds 50 --now;
 sensors revoke --file named.csv --now; sensors reinstate --file named.csv --now;
 sensors rotate --file named.csv -o rotated --now; sensors move --file named.csv --to d1 -o moved --now;
 sensors enroll added.csv -o enrolled --now; sensors bundle --file named.csv -o bundles;
@@ -144,7 +144,8 @@ def measure_operations(benchmark: Benchmark, sensor_count: int) -> None:
         while client.get_view("alarms", Alarms, {"limit": 1}).leak_count < sensor_count // ALARM_STRIDE:
             time.sleep(10)  # A read slows the derivation for 2 s.
 
-    benchmark.measure_command("status --wait")
+    for command in ("status --wait", "pause"):  # No sensor votes, so a round would end as stalled.
+        benchmark.measure_command(command)
     benchmark.measure_action("(all alarms arrive)", wait_for_alarms)
     for command in ("rollback 0", "download first-release.maskvote"):
         benchmark.measure_command(command)
