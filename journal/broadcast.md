@@ -1,7 +1,7 @@
 # Broadcast releases
 
 **Problem.** Each of 7,000 sensors downloaded the same release. Within a duty cycle of 10%, the job took 19 to 21 hours. With broadcasts it takes 4.5 to 4.9;
-[docs/reference/broadcast.md](../docs/reference/broadcast.md#measured) has the runs. Sensors gain no radio time: they spend 0.01 to 0.10 s more. The simulation's wall time stayed the same
+the runs are [below](#measured). Sensors gain no radio time: they spend 0.01 to 0.10 s more. The simulation's wall time stayed the same
 (72, 78 and 111 s by unicast; 72, 72 and 104 s with broadcasts; one run each, on three shared cores).
 
 ## The library
@@ -49,3 +49,14 @@ The plan reserved unicast repairs for 1% of the sensors. None of 28,500 needed o
 ## Failures
 
 The fault simulation first passed without one received broadcast: its gateways' datagram limit was above its sensors', so all fell back. Its test now counts receptions.
+
+## Measured
+
+`maskvote load-test scenarios/load/broadcast.toml --seed 3011`, with `radio.loss_rate` and `radio.broadcast` varied: districts of 7,000, 500 and 500 sensors,
+255-byte frames, a duty cycle of 10% and a mask of about 900 bytes. Each cell is unicast / broadcast, from one run, and includes first contact and training.
+
+| Loss | Hours until 99% hold the release | Mean radio seconds per sensor | Of those, in the rollout |
+|---|---|---|---|
+| 2% | 19.0 / 4.5 | 1.05 / 1.15 | 0.74 / 0.76 |
+| 10% | 21.0 / 4.5 | 1.26 / 1.34 | 0.87 / 0.87 |
+| 30% | 20.3 / 4.9 | 2.27 / 2.28 | 1.53 / 1.29 |
