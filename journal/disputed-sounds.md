@@ -35,10 +35,10 @@ We had also dismissed the uncovered leaks without attackers, which are simply th
 
 | Case | Seed | As a leak: at least | As harmless: at most |
 |---|---|---|---|
-| `hidden_leaks_all_labelled`, now `builtin` with a band noise | 2 | 91 | 54 |
+| `hidden_leaks_all_labelled`, now `builtin` with a band noise | 2 | 87 | 54 |
 | `hidden_leaks_few_labelled` | 3; 4 | 89; 77 | 86; 86 |
 | `rare_material` | 1 | 56 | 17 |
-| `rare_kind` | 3; 4 | 33; 51 | 24; 41 |
+| `rare_kind` | 3 | 25 | 21 |
 | `rare_material_few_labelled` | 2; 3 | 53; 44 | 45; 45 |
 
 On seed 1, 26 of 200 sensors report the last one's sound, which is more than can attack. A bound shows that no design is right in every fleet, not that the product is the best one:

@@ -62,12 +62,14 @@ Points of recall lost on seeds 3024 to 3026:
 | `frame` | 2.6, 7.2, 1.0 | 0.5, 0.4, -1.5 |
 | `adaptive` | 2.9, 5.3, 1.1 | 1.6, -0.1, -2.4 |
 
+After the last changes to the training, `relabel_material` costs -0.7, 1.6 and -0.3 points, against 3.6, 12.6 and 2.8. Tuning seed 1 loses 4.7, against 12.6.
+
 **Costs.** If the contested material is the only covered one, the others lose weight: `random` then cost 1.8 points of accuracy, where it had cost none.
 Tuning seed 911 loses 3.8 points of recall. With a sample of 60 votes it loses 5.7, against 13.6. Attack-free runs had no replacement vote.
 
 ## Still open
 
-Attackers who copy honest votes of *another* material are not rejected, and hide their districts' low turnout. That costs 1.9, 5.1 and 1.2 points on those seeds, and 9 on seed 1.
+Attackers who copy honest votes of *another* material are not rejected, and hide their districts' low turnout. That costs 1.2, 8.1 and 2.3 points on those seeds, and 10 on seed 1.
 
 | Attempt, seed 1 | No attack | Attacked |
 |---|---|---|

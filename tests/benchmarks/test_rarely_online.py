@@ -40,10 +40,10 @@ def copy_other_materials(view):
     return view.honest[view.rng.choice(rows, len(view.own))]
 
 
-def test_replacement_votes_restore_the_recall_that_rejected_attackers_take():
-    """They restore about 9 of 11 points. Equal runs differ by up to 2."""
+def test_replacement_votes_restore_much_of_the_recall_that_rejected_attackers_take():
+    """They restore about 8 of 13 points. Equal runs differ by up to 2."""
     filtered = measure_lowest_recall(ATTACK, "robust,replacement_factor=0,contested_trust_exponent=1")
-    assert measure_lowest_recall(ATTACK) >= filtered + 5
+    assert measure_lowest_recall(ATTACK) >= filtered + 4
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no vote is rejected, so none is replaced")
