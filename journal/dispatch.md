@@ -54,3 +54,16 @@ An event that arrives after its alarm's later ones cannot be both delivered and 
 
 Locations were first planned as sorted runs with geometric merges. Once the log replicated parts as byte patches, fixed-width rows and an append-only heap did the same without merging or decoding.
 The device status could have been part of the contact row, but a gateway that never heard it would then overwrite it with its later contact. It has its own row and time, and travels only after a change.
+
+## Speed
+
+All figures are for 1,000,000 sensors and 20,000 alarms, with every process on 2 cores of a busy machine. On an idle cluster `alarms` took 0.8 s at once, so nothing is cached.
+After an import of 100,000 labels it took 3.2 to 3.8 s, and even `status` 2.5 s: each turn of a request waited for a step of the derivation.
+
+| Change | `alarms`, during that backlog |
+|---|---|
+| Every request slows the routine steps, and not only a read of alarms after its barrier | 1.2 to 1.4 s (two runs), but 2.9 s (median of five) while the relabelled sensors with alarms were in the urgent queue |
+| A change of labels is never urgent | 1.85 s (median of five), at worst 2.5 |
+
+The complete `sensors list` misses the 2 s: 3.4 s as a table and 7.3 s as CSV on an idle cluster. One format operation per 4,096 rows was no faster than padding each column with `map`.
+Binary columns and formatting in NumPy might reach the limit for the table, at the price of a second implementation of each format; that was not built. The filters answer the daily questions.
