@@ -32,6 +32,7 @@ MAX_DELAY_PERIODS, MAX_DELAY_S = 100, 3 * 3600
 MAX_HEAL_WAIT_S = 15.0
 CATCH_UP_TIMEOUT_S = 30.0
 RELEASE_TIMEOUT_S = 300.0  # in addition to the stall timeout
+LABEL_TIMEOUT_PER_REPORT_S = 0.005  # likewise: the cloud dates the reports before it sends their labels
 # Sensors take no wall-clock time to wake, so a gateway that has just come back gets this long to catch up.
 REJOIN_TIMEOUT_S = 1.5
 
@@ -80,7 +81,9 @@ class RoundDriver:
             for district in np.unique(plan.fleet.sensor_districts[sensors]).tolist():
                 for gateway in districts[district].get_gateways():
                     await self._wait_until(
-                        partial(has_labels, gateway, index), f"gateway {gateway} waits for its labels"
+                        partial(has_labels, gateway, index),
+                        f"gateway {gateway} waits for its labels",
+                        LABEL_TIMEOUT_PER_REPORT_S * report_count,
                     )
 
     async def _wait_for_reports(self, report_count: int) -> None:
