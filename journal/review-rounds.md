@@ -224,3 +224,22 @@ Where the trusted clips lack a material and a fifth of the sensors have labels, 
   presumably because the change also contains something useful. Such attackers cost 3 to 5 points on covered sounds, so we deleted it.
 
 Not tried: the districts of the trusted clips as an input, with which the cloud would know that a material is uncovered.
+
+### On unused seeds
+
+[Robustness](../docs/reference/robustness.md#few-labels) has the results. On seeds 3021 and 3022, the bound lowered the attack-free release of five fleets with 60 clips from 86.9 to 85.9, so part of their smaller loss is no gain.
+The uncovered fleet with a fifth labelled fell from 73.2 to 71.2, and on tuning seeds from about 76 to 70. The four uncovered fleets now trail the plain mean by 3.9 on average, against a limit of 3.
+
+Before the bound and the street sounds, on seeds 3011 and 3012 († only the first):
+
+| Suite | Runs | Version 0 | Attack-free | Attacked | Loss | 0.3.0: attack-free | Loss |
+|---|---|---|---|---|---|---|---|
+| `grid`†: 7 attacks on 18 fleets with 100, 10 or 2% labelled, and 240 or 400 clips | 126 | 89.3 / 61 | 91.5 / 71 | 91.3 / 71 | 0.2 (1.7) | 90.4 / 65 | 0.7 (3.0) |
+| `covered`: five hard cases with 240 and 400† clips | 15 | 89.6 / 65 | 91.7 / 74 | 91.1 / 73 | 0.6 (1.9) | 90.8 / 69 | 3.7 (**11.0**) |
+| `independent`: `null_space` and `ambiguous_sites`, 240 clips | 12 | 89.1 / 60 | 91.9 / 74 | 90.8 / 71 | 1.1 (1.7) | 90.8 / 68 | 5.0 (**12.3**) |
+| `strongest`: a tenth of the fleet or every leak holder attacks, 240 clips | 8 | 89.2 / 62 | 92.3 / 76 | 90.0 / 70 | 2.4 (**7.3**) | 91.4 / 69 | 5.5 (**9.9**) |
+| `retrained`†, its first case: four attacked schedules | 1 | 90.3 / 70 | 91.5 / 79 | 89.3 / 61 | 2.2 | | |
+| `few_clips`: 40 or 60 clips. All awaited approval | 16 | 83.7 / 49 | 88.3 / 64 | 86.0 / 58 | 2.3 (**7.5**) | 86.5 / 56 | 3.1 (**9.2**) |
+
+On real processes, the fleet of `scenarios/utility.toml` (seed 3011) rose from 86.8 to 92.6 without attackers. It reached 92.2 when 60% of its labelled sensors sent `informed_noise`,
+and 90.7 when all of them and 8% more did.
