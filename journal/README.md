@@ -1,0 +1,129 @@
+# Journal
+
+Each file has one design decision: the problem, every option with its numbers, and what failed. Figures are those of their time;
+[docs/](../docs/concepts.md) describes today's product. [bugs/](bugs/) has the causes of single bugs, and the attempts to fix them.
+
+## Model and training
+
+- [Features, network and mask](network-and-mask.md)
+- [One mask bit per weight](one-bit-mask.md)
+- [Two views of a clip](two-views.md)
+- [Votes, optimizer and schedule](votes-and-schedule.md)
+- [More accuracy from fewer rounds](curvature-and-rotation.md)
+- [Which clips train version 0](version-0.md)
+- [Review rounds](review-rounds.md)
+- [Review rounds on the cluster](review-schedule.md)
+- [The threshold follows the fleet's background](threshold.md)
+- [One distillation rounds the mask and removes backdoors](release-distillation.md)
+- [The release gate uses held-out trusted clips](release-gate.md)
+- [Uncertain clips](uncertain-clips.md)
+- [Starting a cluster from a model file](start-from-model.md)
+- [Tying a stored model to its code](model-specification.md)
+- [What a vote reveals](vote-privacy.md)
+- [Exporting the model](export.md)
+
+## Defenses
+
+- [One small rule at both tiers](aggregation-rule.md)
+- [From outlier removal to credit and drift](trust-rule.md)
+- [What counts as harm, and how much of it is allowed](benefit-probe.md)
+- [The first pass is a sample of raw votes, and the cloud audits tallies against it](first-pass-sample.md)
+- [Telling a weak attack from an honest group](honest-groups.md)
+- [A district weighs its roster, not its turnout](availability-weights.md)
+- [Holding accuracy when 60% of the gateways report](thin-coverage.md)
+- [The cloud searches for a backdoor's trigger](backdoor-hardening.md)
+- [Filtering a weak backdoor out of the tally](tally-projection.md)
+- [Backdoors and uncovered sounds after the review rounds](defenses-beyond-the-rule.md)
+- [Which learning faults have no fix](disputed-sounds.md)
+- [Independent attempts to break the aggregation rule](independent-attacks.md)
+- [Attack results](attack-results.md)
+- [Attack results of 0.1.0](attack-results-0.1.0.md)
+
+## Radio and sensors
+
+- [One revision of the sensor protocol](protocol-revision.md)
+- [Format 2 of the sensor protocol](sensor-protocol-2.md)
+- [A CoAP and OSCORE path of our own](oscore-fast-path.md)
+- [Session keys without stored counters](session-keys.md)
+- [The mask codec](mask-codec.md)
+- [Bytes per round on the sensor link](radio-overhead.md)
+- [Radio baselines, byte ranges and pacing](radio-baselines.md)
+- [Fitting the job to the channels](radio-plan.md)
+- [Invitations follow rounds, and bound a sensor's votes](cohorts.md)
+- [A shared channel in front of real gateways](shared-channel.md)
+- [The gateways' duty cycle](duty-cycle.md)
+- [Broadcast releases](broadcast.md)
+- [An airtime ledger that holds against an outside meter](airtime-ledger.md)
+- [A signed limit on the sleep](sleep-limit.md)
+- [What a sensor takes on a gateway's word](lying-gateways.md)
+- [The C sensor](c-sensor.md)
+
+## Alarms, labels and dispatch
+
+- [Alarms in the cloud](alarms-in-the-cloud.md)
+- [The sensor's side of reports](sensor-reports.md)
+- [Moving and storing reports](report-store.md)
+- [Labels for single clips, and the sensor's wall clock](labels-by-position.md)
+- [Labels that a gateway forges](forged-labels.md)
+- [A differential run for changes to the nights](random-clock-histories.md)
+- [The alarm rule, and lying sensors](operating-point.md)
+- [Where labels, alarms and statuses are kept](field.md)
+- [Dispatch](dispatch.md)
+- [Dashboard: figures that match what sensors do](dashboard.md)
+
+## Log, rounds and recovery
+
+- [A witnessed Paxos log, not etcd](quorum-log.md)
+- [Witnesses on every commit, not an all-three fast path](log-fast-path.md)
+- [Replicating values, not commands](state-as-parts.md)
+- [A change costs its own size](part-patches.md)
+- [One snapshot for catch-up, backup, restore, repair and compaction](snapshot.md)
+- [One recovery ballot for override and restore](recovery-ballot.md)
+- [A log starts only under a root-signed incarnation](incarnations.md)
+- [Reads in an outage](reads-in-an-outage.md)
+- [Releases are log entries](releases-as-entries.md)
+- [When a round may close](round-quorum.md)
+- [Copying votes to the standby, or having sensors resend them](standby-copy-or-resend.md)
+- [Faults at the gateway that the first checks missed](gateway-faults.md)
+- [Damaged rows, partial outputs and upgrades](stored-data.md)
+
+## Backhaul and scale
+
+- [Backhaul: TLS frames, not aiohttp](backhaul-transport.md)
+- [A large district on a 20 kbit/s backhaul](slow-backhaul.md)
+- [Relaying the leader's exchanges through the followers](relayed-fan-out.md)
+- [Thousands of gateways: nothing quadratic, and an overload that ends](many-gateways.md)
+- [From the deadline to the new version](commit-path.md)
+- [Serving 200,000 sensors: latency and CPU](serving-performance.md)
+- [Server CPU per vote with small districts](gateway-cpu.md)
+- [What blocks a cloud node's event loop, and what each command takes](event-loop-stalls.md)
+
+## Operators, keys and files
+
+- [The operator API: credentials, retries and the browser](operator-api.md)
+- [Credentials that work only if their command commits](credentials.md)
+- [Sensor keys that the cloud cannot read](key-custody.md)
+- [Writing 200,000 sensor bundles](sensor-bundles.md)
+- [Reading users' tables and recordings](reading-recordings.md)
+- [The CSV grammar, and rows that it hides](csv-grammar.md)
+
+## Simulation and checks
+
+- [The simulator: real processes on a logical clock](simulator.md)
+- [Training 200,000 sensors in the simulator](full-size-simulation.md)
+- [A trial tests on sensors that did not train](held-out-sensors.md)
+- [Three figures of the simulator that misled](misleading-figures.md)
+- [Signal family A](signal-family-a.md)
+- [Held-out signal family B](signal-family-b.md)
+- [Signal family C](signal-family-c.md)
+- [The signal families `field` and `hydrophone`](signal-family-field.md)
+- [Deterministic simulation of the whole system](deterministic-simulation.md)
+- [Checking a run from its recorded history](history-checker.md)
+- [The independent promise check](promise-check.md)
+- [Running on separate machines](multi-machine.md)
+- [Code review and fuzzing](code-review.md)
+- [A walk through the documentation](documentation-walk.md)
+- [The changed rule does not worsen the alarms](refuted-operating-point-regression.md)
+- [Suspected faults of the rounds that break no promise](refuted-round-leads.md)
+- [Baseline](baseline.md)
+- [The figures of 0.1.0](figures-0.1.0.md)
