@@ -74,6 +74,16 @@ On an idle 32-core VM, alternately, three runs each. The later commit also has o
 | Peak memory of a cloud node, GB | 1.4 | 1.8 |
 
 These latencies count from the gateways' earliest deadline, which is late by an update's delay, so they are too low, most of all those from before. The benchmark now uses the leader's deadline.
+With that, in three more runs of one round each:
+
+| 4,000 gateways | Before | After |
+|---|---|---|
+| Commit p99, s | 1.2 / 0.9 / 1.0 | 3.3 / 0.8 / 1.1 |
+| Leader killed, s | 2.9 / 4.4 / 6.0 | 4.6 / 3.7 / 3.1 |
+| One cloud node restarts, s | 9.5 / 9.2 / 9.5 | 15.7 / 13.0 / 11.0 |
+
+So an ordinary commit is no faster: the leader's one core is busy throughout it. The round of 3.3 s had three ballots without a fault, after a stall of 1.0 CPU s in the run whose host was busiest.
+Keepalives cover bursts of messages, but not one long computation, such as fitting the probes or planning the round. I have not found which stall that was.
 
 I expected resumption to shorten a reconnect, and it did not: with enough cores nothing timed out before either, and a session costs the cloud 5 to 6 CPU ms in all. At 400 gateways on the shared machine, all 1,200 sessions resumed, and a node took 1.4 CPU s, or 1.9 in another run, against 1.9 before. A restart became slower, for a reason that I have not found.
 A reconnect now also causes up to three ballots, probably because a follower, which does less per session, regains 60% before the leader.
