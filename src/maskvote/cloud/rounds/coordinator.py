@@ -151,7 +151,12 @@ class Coordinator:
                 self._schedule_retry()
 
     def take_change(self) -> Change | None:
-        """Return the entry that ends the round, once."""
+        """Return the entry that ends the round, once.
+
+        A commit can complete the collection before `reset_round` discards it, by disconnecting a gateway.
+        """
+        if self._round_hashes != self._state.get_part_hashes(ROUND_PARTS):
+            return None
         change = None
         if self.collection is not None and self.collection.is_complete:
             if change := self.collection.build_change(was_delayed=self.delay_reason is not None):
