@@ -42,7 +42,7 @@ from maskvote.training.plan_radio import RadioSettings
 
 HISTORY_NIGHT_COUNT = 16  # recorded before the cluster starts
 SURVEY_SHARE, CONTROL_SHARE = 0.1, 0.05
-FAULT_DURATION_S = 6 * 3600
+FAULT_DURATION_S, START_TIME_OF_DAY_S = 6 * 3600, 22 * 3600
 MUTED_SENSOR_COUNT = 3
 FAULTS = (("leader", False), ("gateway", True), ("follower", True), ("gateway", False), ("leader", True))
 
@@ -74,6 +74,8 @@ class Month:
         )
         self._nodes, self._runner = Nodes(directory / "cluster"), asyncio.Runner()
         today = int(self._nodes.time_s[0]) // NIGHT_LENGTH_S
+        # Before 02:00, the history's last clip would be in the future.
+        self._nodes.time_s[0] = max(self._nodes.time_s[0], today * NIGHT_LENGTH_S + START_TIME_OF_DAY_S)
         self._clip_times_s = (
             NIGHT_LENGTH_S * (today + 1 + np.arange(night_count) - HISTORY_NIGHT_COUNT) + 7200
         )
