@@ -19,6 +19,7 @@ from maskvote.cli import (
     init,
     labels,
     membership,
+    releases,
     sensor_details,
     start,
     status,
@@ -70,6 +71,10 @@ GROUPS: dict[tuple[str, str], Commands] = {
         "move": fleet.run_move_command,
         "rotate": fleet.run_rotate_command,
         "bundle": fleet.run_bundle_command,
+    },
+    ("releases", "List the releases, and show the evidence for one."): {
+        "list": releases.run_list_command,
+        "show": releases.run_show_command,
     },
     ("trusted", "Extend the utility's own labelled clips."): Commands(add=control.run_trusted_add_command),
     ("labels", "Import labels for the sensors' clips, and follow their delivery."): {

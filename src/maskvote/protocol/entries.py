@@ -12,6 +12,7 @@ from maskvote.protocol.releases import Release
 from maskvote.protocol.review_messages import Teacher
 from maskvote.protocol.versions import Version
 from maskvote.protocol.votes import UncountedVote
+from maskvote.release.figures import GateFigures
 
 RECORD_FORMAT = 2
 MAX_BITMAP_SIZE_BYTES = 2**20
@@ -53,12 +54,36 @@ class CommandRecord(msgspec.Struct, frozen=True):
     digest: bytes = b""
 
 
+class ReleaseProvenance(msgspec.Struct, frozen=True):
+    """What a release was computed from. The log up to `entry_index` has the labels and the commands.
+
+    `labelled_sensor_count` counts imported labels only. The gate compared it with release `deployed_number`.
+    """
+
+    version_number: int
+    version_mask_sha256: str
+    step: int
+    trusted_clip_count: int
+    trusted_sha256: str
+    sensor_count: int
+    labelled_sensor_count: int
+    entry_index: int
+    deployed_number: int | None
+
+
 class GateRecord(msgspec.Struct, frozen=True):
-    """The release gate's verdict on a version. `note` says why it is not released, or is empty."""
+    """The release gate's verdict on a version. `note` says why it is not released, or is empty.
+
+    `finding` is the gate's objection, which a rollback overrules. `mask_sha256` is the candidate's.
+    """
 
     version_number: int
     trusted_accuracy: float | None
     note: str
+    finding: str = ""
+    mask_sha256: str = ""
+    figures: GateFigures | None = None
+    inputs: ReleaseProvenance | None = None
 
 
 class EntryRecord(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -129,7 +129,7 @@ def _explain_regression(
     return ""
 
 
-def _compute_calibrated_losses(margins: Scores, labels: Flags) -> Scores:
+def compute_calibrated_losses(margins: Scores, labels: Flags) -> Scores:
     """Return each clip's term of the class-balanced cross-entropy, at the scale of `margins` that minimizes
     it. A model thus gains nothing by being more or less confident."""
     weights = 0.5 / np.bincount(labels)[labels.astype(np.intp)]
@@ -139,7 +139,7 @@ def _compute_calibrated_losses(margins: Scores, labels: Flags) -> Scores:
 
 def measure_loss_increase(labels: Flags, candidate: Scores, reference: Scores) -> float:
     return float(
-        (_compute_calibrated_losses(candidate, labels) - _compute_calibrated_losses(reference, labels)).sum()
+        (compute_calibrated_losses(candidate, labels) - compute_calibrated_losses(reference, labels)).sum()
     )
 
 
@@ -158,9 +158,9 @@ def _compare_losses(
 
     Paired losses detect a smaller regression than accuracies do. A gain on the deployed release passes.
     """
-    losses, verdict = _compute_calibrated_losses(candidate, labels), Verdict()
+    losses, verdict = compute_calibrated_losses(candidate, labels), Verdict()
     for name in (name for name in (DEPLOYED_NAME, INITIAL_NAME) if name in references):
-        expected = _compute_calibrated_losses(references[name], labels)
+        expected = compute_calibrated_losses(references[name], labels)
         increase, allowance = (losses - expected).sum(), ALLOWED_LOSS_INCREASE
         if name == DEPLOYED_NAME and increase <= 0:
             break

@@ -11,7 +11,7 @@ from aiohttp import web
 from msgspec.structs import astuple
 from numpy.typing import NDArray
 
-from maskvote.cloud.api import queries, views
+from maskvote.cloud.api import queries, release_history, views
 from maskvote.cloud.api.filters import create_row_filter, parse_choice, parse_district
 from maskvote.cloud.api.paging import Page, parse_page_request
 from maskvote.cloud.api.parameters import DEFAULT_ROW_COUNT, parse_integer
@@ -31,6 +31,7 @@ ROWS_PER_STEP = 50_000
 VOTE_OUTCOMES = ("counted", "late", "lost", "none", "unknown")
 ACTIONS = (*(str(kind.__struct_config__.tag) for kind in (*get_args(Command), OverrideCloudNode)), "damaged")
 VERSION_SOURCES = ("round", "genesis", "pending_change", "no_labels", *ACTIONS[:-1])
+RELEASE_STATUSES = get_args(release_history.ReleaseStatus)
 SENSOR_TABLE_TYPES = {
     None: views.SensorTable,
     "health": views.SensorHealthTable,
@@ -47,6 +48,15 @@ class ListReader:
     async def get_rounds(self, request: web.Request) -> Page[list[views.VersionRow]]:
         values = {"source": parse_choice(request, "source", VERSION_SOURCES)}
         return await _read_history(request, partial(queries.list_versions, self._state), "version", values)
+
+    async def get_releases(self, request: web.Request) -> Page[list[release_history.ReleaseRow]]:
+        values = {"status": parse_choice(request, "status", RELEASE_STATUSES)}
+        list_rows = partial(release_history.list_releases, self._state)
+        return await _read_history(request, list_rows, "number", values)
+
+    async def get_release(self, request: web.Request) -> release_history.ReleaseDetails:
+        number = parse_integer(request, "number", 0, 0, 2**32 - 1) if "number" in request.query else None
+        return await release_history.describe_release(self._state, number)
 
     async def get_audit(self, request: web.Request) -> Page[list[views.AuditRow]]:
         values = {

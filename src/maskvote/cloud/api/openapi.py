@@ -30,7 +30,7 @@ _MAXIMUMS = {
     "cursor": MAX_CURSOR,
     "gateway": MAX_GATEWAY_COUNT,
     "max_battery_percent": 100,
-    "version": 2**32 - 1,
+    **dict.fromkeys(("version", "number"), 2**32 - 1),
     "group_radius_m": MAX_GROUP_RADIUS_M,
     **dict.fromkeys(("confirm", "revoked", "take_over"), 1),
 }
@@ -139,6 +139,8 @@ def _describe_parameter(path: str, name: str) -> Schema:
         schema = {"type": "integer", "minimum": int(name == "limit"), "maximum": maximum}
     elif name in _CHOICES:
         schema["enum"] = list(_CHOICES[name])
+    elif (path, name) == ("/v1/releases", "status"):
+        schema["enum"] = list(lists.RELEASE_STATUSES)
     elif name == "status":
         schema["pattern"] = f"^(all|{_STATUS_PATTERN}(,{_STATUS_PATTERN})*)$"
     return {"name": name, "in": "query", "required": _REQUIRED_PARAMETERS.get(path) == name, "schema": schema}

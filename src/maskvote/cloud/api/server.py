@@ -63,6 +63,8 @@ def list_routes(node: CloudNode, reader: Reader) -> list[Route]:
         read("/v1/status", reader.get_status, "confirm", access="status", needs_catch_up=False),
         read("/v1/local-status", reader.get_local_status, access="cloud", needs_catch_up=False),
         read("/v1/rounds", lists.get_rounds, "source", *PAGE_PARAMETERS),
+        read("/v1/releases", lists.get_releases, "status", *PAGE_PARAMETERS),
+        read("/v1/release", lists.get_release, "number"),
         read("/v1/districts", lists.get_districts, "district", "gateway", *PAGE_PARAMETERS),
         read("/v1/suspects", lists.get_suspects, "district", *PAGE_PARAMETERS),
         read("/v1/votes", lists.get_votes, "sensor", "outcome", *PAGE_PARAMETERS),

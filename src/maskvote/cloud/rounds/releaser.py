@@ -1,17 +1,20 @@
 """The leader's release pipeline: it computes a due release in the worker process, and commits the verdict."""
 
+import hashlib
 import logging
 from collections.abc import Mapping
 from functools import partial
 
 import msgspec
+import numpy as np
 
 from maskvote.cloud.gateways.publisher import PREPARATION_DELAY_S
 from maskvote.cloud.rounds.proposer import Proposer
 from maskvote.cloud.rounds.stalls import StallRegister
 from maskvote.cloud.state.cluster_state import Change, ClusterState, build_version_change
-from maskvote.cloud.state.release_state import Candidate
-from maskvote.protocol.entries import GateRecord
+from maskvote.cloud.state.release_state import Candidate, ReleaseJob
+from maskvote.model.mask import compute_mask_hash
+from maskvote.protocol.entries import GateRecord, ReleaseProvenance
 from maskvote.protocol.releases import Release
 from maskvote.release.computation import ReleaseInputs, ReleaseResult, compute_release
 from maskvote.runtime.host import Host, Timer
@@ -25,6 +28,21 @@ logger = logging.getLogger(__name__)
 
 class StaleResultError(Exception):
     """The inputs of a computation changed before its result could be proposed."""
+
+
+def _describe_inputs(state: ClusterState, job: ReleaseJob) -> ReleaseProvenance:
+    is_active = ~state.fleet.get_revoked()
+    return ReleaseProvenance(
+        job.version_number,
+        compute_mask_hash(job.publication),
+        job.publication.step,
+        len(state.trusted),
+        hashlib.sha256(state.log.get_part("trusted")).hexdigest(),
+        int(np.count_nonzero(is_active)),
+        int(np.count_nonzero(state.fleet.get_strata()[is_active])),
+        state.log.commit_index,
+        None if state.release is None else state.release.number,
+    )
 
 
 def build_verdict_change(state: ClusterState, result: ReleaseResult, now_s: float) -> Change:
@@ -44,9 +62,11 @@ def build_verdict_change(state: ClusterState, result: ReleaseResult, now_s: floa
             version_parts = build_version_change(state, state.learning, now_s, has_release=True).parts
             candidate = candidate.replace_number(state.version.number + 1)
         releases = releases.deploy_candidate(candidate, state.log.next_index)
+    finding, mask_hash = result.note or result.approval_reason, compute_mask_hash(result.publication)
+    inputs = _describe_inputs(state, job)
     return Change(
         {"releases": releases, "release_jobs": later_jobs, **version_parts},
-        gate=GateRecord(number, result.accuracy, note),
+        gate=GateRecord(number, result.accuracy, note, finding, mask_hash, result.figures, inputs),
     )
 
 

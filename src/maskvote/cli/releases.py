@@ -1,0 +1,84 @@
+"""`maskvote releases list` and `releases show`."""
+
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from maskvote.cli.operator_options import CsvOption, LimitOption, Session
+from maskvote.cli.output import format_cell, print_json, print_structs, print_table
+from maskvote.time_format import format_time
+
+if TYPE_CHECKING:
+    from maskvote.cloud.api.release_history import ReleaseDetails, ReleaseRow
+
+
+def _describe_source(row: "ReleaseRow") -> str:
+    return row.source if row.original_number is None else f"{row.source}, mask of {row.original_number}"
+
+
+def run_list_command(session: Session, limit: LimitOption = 20, is_csv: CsvOption = False) -> None:
+    """List the latest releases, and the candidates that were not deployed."""
+    from maskvote.cloud.api.release_history import ReleaseRow
+
+    releases = session.client.get_view("releases", list[ReleaseRow], {"limit": limit})
+    if session.is_json or is_csv:
+        print_structs(ReleaseRow, releases, session.is_json, is_csv)
+        return
+    rows = [
+        (
+            row.number,
+            format_time(row.time_s),
+            row.status,
+            _describe_source(row),
+            None if row.trusted_accuracy is None else f"{row.trusted_accuracy:.1f}%",
+            row.approver or None,
+            row.mask_sha256[:8] or None,
+            row.note,
+        )
+        for row in releases
+    ]
+    print_table(("release", "time", "status", "source", "accuracy", "approver", "mask", "note"), rows)
+
+
+def run_show_command(
+    session: Session,
+    number: Annotated[
+        int | None, typer.Argument(min=0, max=2**32 - 1, help="See `releases list`. Default: the latest.")
+    ] = None,
+) -> None:
+    """Show a release's inputs, its figures at the gate, and who approved it."""
+    from maskvote.cloud.api.release_history import ReleaseDetails
+
+    details = session.client.get_view("release", ReleaseDetails, {"number": number})
+    if session.is_json:
+        print_json(details)
+        return
+    _print_summary(details)
+    if (gate := details.gate) is not None:
+        print(f"\nGate, on {gate.leak_clip_count:,} leak and {gate.no_leak_clip_count:,} no_leak clips:")
+        print_structs(type(gate.masks[0]), gate.masks, False, False)
+    print("\nHistory:")
+    rows = [(format_time(row.time_s), row.event, row.operator or None, row.reason) for row in details.events]
+    print_table(("time", "event", "operator", "reason"), rows)
+
+
+def _print_summary(details: "ReleaseDetails") -> None:
+    row = details.release
+    lines = {
+        "Release": f"{row.number}, {row.status}",
+        "Note": row.note,
+        "Source": _describe_source(row),
+        "Approver": row.approver or "none",
+        "Mask": row.mask_sha256,
+        "Finding": details.gate_finding,
+    }
+    if (inputs := details.inputs) is not None:
+        baseline = "none" if inputs.deployed_number is None else f"release {inputs.deployed_number}"
+        lines |= {
+            "Version": f"{inputs.version_number}, step {inputs.step}, mask {inputs.version_mask_sha256}",
+            "Trusted": f"{inputs.trusted_clip_count:,} clips, SHA-256 {inputs.trusted_sha256}",
+            "Sensors": f"{inputs.sensor_count:,} active; {inputs.labelled_sensor_count:,} with labels",
+            "Log": f"computed from the state at entry {inputs.entry_index}",
+            "Baseline": baseline,
+        }
+    print("\n".join(f"{label:<10}{format_cell(text)}" for label, text in lines.items() if text))
