@@ -83,3 +83,12 @@ Limiting each row by its entry's time would also cover the API, but one leader w
 ## What was lost
 
 A report says neither which clips a vote used, nor their labels in `labels.csv`. `evaluate` omits every clip that had a label before the release, and sees only imported labels.
+
+## Clock faults and outages, measured
+
+`python -m tests.field.random_histories` runs 1,000 histories of clock faults, outages and lying gateways. No continuing leak was missed. With stamps, no list or label was wrong, and 1% of the clips lacked a day's label.
+With plain files, 9 lists were wrong and 12% of the labels missing; one history had wrong labels, from [a recorder's clock that no input exposes](../docs/reference/fault-model.md#alarms-and-labels).
+
+`python -m benchmarks.field.outage`: with 5 of 11 gateways or two cloud nodes down, a new alarm was listed at most 2.6 s after its sensor's start, or 3.5 s if both of its gateways then restarted.
+
+`python -m benchmarks.field.nights` runs 2,000 sensors for 30 nights on real nodes, with 15 kills or disk wipes, a new season and a retraining. It checks that no label or alarm is lost.

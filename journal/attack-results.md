@@ -457,3 +457,34 @@ Attacks by sensors got no honest sensor listed. A gateway that forges its reveal
 | `subspace` | -0.1/0.3/0.2 |
 | `tuned` | 0.5/0.7/0.6 |
 | `tuned_material` | -0.1/0.5/0.0 |
+
+## Few labels, with review rounds
+
+These are deployed models, as accuracy / recall at 1% false positives, and the mean (worst) points lost. A case is attack / signal family / sensors / percent reporting / percent labelled / trusted clips,
+and 60% of its labelled sensors attack. No honest sensor became a suspect, and the gate withheld no release.
+
+    python -m benchmarks.attacks.sparse_labels --results FILE --seeds 3021 3022 --cases CASE...
+
+| Cases | Runs | Version 0 | Attack-free | Attacked | Loss |
+|---|---|---|---|---|---|
+| `@covered`: five hard cases, only with 240 clips | 10 | 89.9 / 66 | 91.6 / 73 | 91.4 / 72 | 0.2 (1.2) |
+| `@strongest`: a tenth of the fleet or every leak holder attacks | 8 | 90.7 / 69 | 92.2 / 75 | 91.7 / 72 | 0.5 (1.3) |
+| `null_space`, `ambiguous_sites` and `preserve_errors` on `field/1000/60/10/240`, the last also with 16% | 8 | 90.0 / 52 | 91.3 / 56 | 91.0 / 53 | 0.2 (1.1) |
+| `@large`, first case and seed: all labelled sensors of 20,000 attack | 1 | 90.4 / 65 | 92.5 / 69 | 91.9 / 68 | 0.6 |
+| `@few_clips`: 40 or 60 clips. All awaited approval | 16 | 83.4 / 48 | 85.6 / 58 | 84.2 / 55 | 1.4 (**5.3**) |
+
+On seeds 3011 and 3012, 0.3.0 lost 3.7 (11.0) in `@covered`, 5.5 (9.9) in `@strongest`, and 3.1 (9.2) in `@few_clips`. On tuning seeds, `preserve_errors` cost up to 2.8.
+
+## Against earlier releases
+
+| Sensors; gateways | Baseline †, 3 cases | 0.1.0 †, 720 cases | Current | Limit | Goal |
+|---|---|---|---|---|---|
+| Accuracy | 14.4; not run | 1.8; 2.3 | 1.5; 0.5 | 3 | 1 |
+| Recall | | 3.3; 3.9 | 3.1; 1.0 | | |
+| Recall on one pipe material | | 12.1; 18.1 | 9.3; 3.2 | | |
+| Accuracy, [independent attacks](../docs/reference/robustness.md#limits) | | 2.9; **5.3** | 2.5; 0.7 | 3 | 1 |
+
+The two sets of independent attacks differ. [The journal](attack-results.md) has the cases, and compares other rules.
+Published ones were compared [only with 0.1.0](attack-results-0.1.0.md), where the best one of the ByzFL library lost 37.8 points, and a trimmed mean 70.0.
+
+† Measured for 0.1.0, on other seeds. The baseline is `5a35549`.

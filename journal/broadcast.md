@@ -60,3 +60,16 @@ The fault simulation first passed without one received broadcast: its gateways' 
 | 2% | 19.0 / 4.5 | 1.05 / 1.15 | 0.74 / 0.76 |
 | 10% | 21.0 / 4.5 | 1.26 / 1.34 | 0.87 / 0.87 |
 | 30% | 20.3 / 4.9 | 2.27 / 2.28 | 1.53 / 1.29 |
+
+## Windows in each situation
+
+| Situation | Result |
+|---|---|
+| A schedule ends | Each sensor's last fetch announces up to 10 windows after the expected end. Its next poll tells the cloud that it holds the release |
+| The release is late | Beacons postpone the windows, by growing steps, up to 16 times |
+| It is withheld, or awaits approval | A beacon without content ends the wait |
+| A poll lacks the release: a rollback, an approval, a failover | From the third such sensor in an interval, windows *replace the download*, if they leave time for one within the longest sleep. If they fail, the sensor downloads within an interval |
+| A download is deferred | The reply announces windows too |
+| The gateway restarts | It keeps its windows, if its wall clock is right |
+| It has lost the cloud, and its partner may be ahead | It sends no fragments, since the release may be withdrawn |
+| `maskvote sensor --once` | It asks to be started 30 s before a window, and keeps running if one is within a minute, or if it holds fragments |

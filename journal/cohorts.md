@@ -77,3 +77,14 @@ unlabelled sensors the attackers alone would reach it after an outage. Abstainer
 The prototype asked up to 20 votes of a sensor in a tiny district, which cost it 34 to 100 s. The limit is now 8, and these
 extra invitations are at most a quarter of the cohort. In the prototype with sparse labels, inviting every sensor with a leak and 100
 others kept the accuracy with 2 votes per sensor in place of 12, hence their half of the cohort.
+
+## When a change makes the round wait
+
+A label import, a revocation, or any other change of the fleet or the plan can invite sensors before the wakes that they were given, which favors
+attackers, who never sleep. The leader estimates the share of the next rounds' invitations that would be missed, and adds that of recent changes.
+Above 20%, the next round is extended by the longest sleep, and `status` says that it waits for sleeping sensors. So it is if the review will start sooner than they were told.
+The share is of at least 16 votes per round, and a fleet of under 10 active sensors does not wait.
+Commands with `--now` do not restart that wait; after several, the next few rounds can lack about a third of their votes.
+
+With the default plan for 1,000 to 200,000 sensors, importing labels for 5 sensors or revoking 5 gives about 0 to 2%. Labels for 20% of the fleet cause the wait,
+as does revoking half of 1,000 sensors or 10% of 10,000. Labels for 5%, or revoking 2% of 200,000, can cause it.

@@ -103,3 +103,39 @@ A later comparison gave 0.61 / 0.37 / 0.42 s at d0ab881 against 1.12 / 0.26 / 0.
 | **Handshakes on 3 threads** | 0.5 s of the event loop |
 
 The leader also keeps the early pass while gateways redial. On separate machines with a 50 ms round trip, p99 was 1.59 s in one run; the limit is 1.9 s.
+
+## Releases 0.1.0 to 0.3.0 compared
+
+This is the time from a round's deadline until a gateway has stored the new version, as the 99th percentile over rounds and live gateways.
+The fleet has 200,000 sensors and 400 gateways, on 16 machines with a 100 ms round trip. The versions ran alternately.
+0.1.0 invites every sensor, so 0.2.0 ran both that way and with its default cohort. Later code has not run on this network, where each election now takes one more round trip.
+
+| Seconds | 0.1.0 | 0.2.0, all invited | 0.2.0, default |
+|---|---|---|---|
+| Limit; goal | | 1.3; 0.7 | 0.85; 0.5 |
+| No failure | 1.95 / 1.68 / 1.81 | 0.77 / 0.76 / 0.76 | 0.59 / 0.55 / 0.64 |
+| Leader and largest gateway killed at the deadline | 2.17 / 2.30 / 2.21 | 0.82 / 0.84 / 0.83 | 0.64 / 0.72 / 0.64 |
+| Both paused | 2.90 / 2.84 / 2.97 | 0.85 / 0.86 / 0.82 | 0.69 / 0.71 / 0.69 |
+| All gateways reconnect (limit 1.9, goal 1) | 2.99 / 2.35 / 2.78 | | 1.23 / 1.23 / 1.42 |
+
+No goal is met. A leader that hangs [after the last tally](commit-path.md#a-paused-leader), or in a small or nearby fleet, is noticed only after 0.75 s.
+The baseline and other systems were not run on this network, and only 0.1.0 was compared with Flower.
+
+On one 32-core machine, `maskvote load-test` with 10 rounds of `scenarios/load/full_size.toml` and seed 901 gives 0.40 / 0.38 / 0.37 s, against 0.44 / 0.39 / 0.33 for 0.2.0
+in alternating runs. `full_size_cohort.toml` gives 0.44 / 0.44 / 0.42 s against 0.24 / 0.20 / 0.23, with a median of 0.20 s against 0.16; the worst of three other runs was **0.53** s. That run takes 16% longer than with 0.2.0, and 12% more CPU.
+With six rounds of the latter, and the leader killed in the report phase of every second one, it gives 0.95 / 0.97 / 0.88 s against 0.85 / 0.83 / 0.87.
+Without failures the limit is 0.5 s, and the goal 0.2. With every sensor invited, 0.2.0 was slower than 0.1.0:
+0.61 / 0.37 / 0.42 s against 1.12 / 0.26 / 0.26, the first pair on a contended host (`python -m benchmarks.round_trace --rounds 5`), and its whole run took three times as long.
+
+The runs on separate machines used this setup:
+
+| | |
+|---|---|
+| Fleet | 200,000 sensors in 400 uneven districts. 40% miss each wake, 10% attack, and 2% vote at the deadline. The period is 12 s |
+| Machines | AMD EPYC VMs: 3 of 4 cores for the cloud, 8 of 8 cores for the gateways, 5 of 8 for the sensors |
+| Network | 100 ms round trip and 0.5% loss to and between gateways, 25 ms between cloud nodes, MTU 1500, BBR. Reconnection: 50 ms, no loss |
+| A run | At least four rounds without a failure, or one or two with one at the deadline. A failed node returns after 5 s |
+| Latency | From the deadline until each surviving gateway has stored the version |
+
+Traffic passes through tunnels that use the VMs' own cores, and processor speeds differ by up to a factor of 2. The clocks were
+synchronized first, and drifted by at most 0.05 s. An `fsync` takes under a millisecond.

@@ -73,3 +73,8 @@ The slots alone lost votes, because the deferrals kept the credit below the leve
 `scenarios/load/power_cut.toml`, seed 3011: of 25,000 sensors that reboot within one second, half had a reply after 1.5 h, 99% after 6.7 h, and all after 10.9 h.
 The gateway's worst hour was 9.77%, and a sensor's 16.2 s. The run cost a sensor 4.1 s, against 1.2 planned without faults or losses, and 15 of its 24 rounds were delayed.
 With slots for voters and the period's margin, seed 3021 cost 2.5 s, and 10 rounds were delayed. The recovery took as long: a challenge and a reply per sensor need 4.2 h of the duty cycle.
+
+## A power cut, and the cost of a metro run
+
+A run of `metro.toml` takes 29 GB and 3.9 core-hours, which were 33 to 41 minutes on 32 cores with a load of 50 to 130.
+After the power cut of `scenarios/load/power_cut.toml` (seed 3021), 99% of 25,000 sensors have a reply within 6.5 h, and all within 11.9 h. A sensor's worst hour has 10.7 s, and the gateway's 9.8%.

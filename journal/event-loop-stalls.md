@@ -116,3 +116,20 @@ searching a gateway's whole roster for each alarm report, which a lookup of the 
 Two cloud nodes ended during one run, which looked like a fault of the sliced assignments, and their logs were lost. The recorder's signal
 handler could change a counter while it was read, which ends a node; that was reproduced alone and fixed. The next full run lost no node,
 and 400 fault schedules passed with one assignment per step and nearly every part fetched.
+
+## Commands with 1,000,000 sensors
+
+`python -m benchmarks.operator_scale --sensors 1000000 --districts 200` times every command and route. With all nodes on 2 shared cores, the dashboard's pages take 0.1 to 0.9 s with 1,000 alarms,
+and **2.2 to 4.9 s** while the nodes are busy after a release. The limit is 2 s. The slowest commands there are `restore --after-disk-loss` (102 s), `backup` (70), an import of 1,000,000 labels (18),
+`labels list` (16), and a rotation of 10,000 keys (11).
+
+`python -m benchmarks.field.scale --districts 60` has 1,000,000 sensors and 20,000 alarms. It times each command five times, while the nodes derive an import of 100,000 labels.
+With all processes on 2 shared cores, against a target of 2 s:
+
+| | Median | Worst |
+|---|---|---|
+| `alarms`, in any format; `evaluate` | 1.6 to 1.9 s | 2.7 s |
+| `alarms acknowledge`, `assign`, `close`, `reopen`; `sensors show`, `update` | 1.0 to 1.3 s | 2.4 s |
+| The dashboard's pages | 0.3 to 1.3 s | 1.7 s |
+| `sensors list` of one district; of all; of all as CSV | 1.6; **6.9; 11.9 s** | 1.9; 7.5; 12.8 s |
+| `labels import` | 5.3 s | 6.6 s |

@@ -92,3 +92,22 @@ goal of 90. Keeping both views' activations would save a repeated forward pass, 
 
 Clusters from 0.1.0 have no fixed whitening; their export fixes it at the exported
 mask.
+
+## Cortex-M figures of other settings
+
+| Task | Flash | RAM | Million instructions |
+|---|---|---|---|
+| Cortex-M4F: score 1 s at 8 kHz | 40 kB | 48 kB | 48 |
+| at 48 kHz | 42 kB | 262 kB | 425 |
+| at 48 kHz, feature specification 1 | 39 kB | 59 kB | 87 |
+| Cortex-M0+: score 1 s at 8 kHz | 46 kB | 48 kB | 789 |
+| Cortex-M4F: vote on 32 clips, whose features are in flash | 120 kB | 61 kB | 105 |
+| with every layer voted | 224 kB | 104 kB | 128 |
+| with 3 mask bits per weight | 101 kB | 34 kB | 37 |
+
+A cluster from 0.1.0 whitens each version anew; its C vote does so too, in 55 kB of RAM and 305 million instructions.
+
+## A fleet of C sensors
+
+With 10% loss, two killed gateways and a killed leader, 200 POSIX sensors reach 92.17% balanced accuracy, and Python sensors 92.05%
+(`benchmarks/firmware_fleet.py DIRECTORY --seed 3021 --rounds 20 --round-period-s 20`, one run).

@@ -97,3 +97,24 @@ and the channel's events, then the gateways' requests and syncs. Rebuilding the 
 Five rounds of `scenarios/load/full_size.toml` on an otherwise idle 32-core VM, alternating with 0.1.0, took over 200, over 200 (both stopped there, with
 a contended host) and 158 s, against 53, 59 and 44 s. In the last pair a round took 16 s against 5, the release and its rollout 53 s against 3, and the
 preparation 10 s against 2; the CPU time was 2,100 s against 780.
+
+## Limits and goals with 0.2.0 and 0.3.0
+
+`python -m benchmarks.full_size DIR` trains the whole fleet on 400 gateway processes, with default settings, the same share of
+attackers, and the `builtin` family. The target's CNN has 16,000 sensors' clips, and radio time includes listening.
+
+| | Seeds 911 / 912 / 913 | Limit | Goal |
+|---|---|---|---|
+| Accuracy under the worst of three attacks | 92.8 / 93.1 / 93.9 | 92.7 / 92.8 / 93.4 | 2 more |
+| Its loss against the attack-free run | 0.3 / 0.3 / 0.2 | 1.5 | 0.5 |
+| Mean radio seconds per sensor | 1.34 in each | 2.5 | 1.5 |
+| with 10% loss, seed 911 | 1.52 | 3.3 | |
+| Worst sensor's seconds: one hour; whole job | 4.2; 7.7 | 20; 60 | 10; 20 |
+| Busiest channel in any period | 48 / 48 / 43% | 50% | |
+| with the leader and the largest gateway dead, seed 911 | **57%**, in the rollout | 50% | |
+| Hours until 99% hold the release | 8.3 / 7.9 / 8.9 | 24 | 8 |
+| Attacked districts listed under `adaptive`; honest ones | 98% in each; 0 | 80%; 1% | 99%; 0 |
+| The run itself, three at once on 32 cores with cached clips | 7 minutes, 15 GB | 30, 64 | 10 |
+
+The table is from 0.2.0. With 0.3.0, `scenarios/full_size.toml` gives 93.3% on its default seed, with 1.3 s per sensor, 8.4 h, and 48% of the busiest channel.
+The two weak attacks get no district listed. No run had a violation. The memory is from [earlier runs](full-size-simulation.md).

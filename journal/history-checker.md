@@ -43,3 +43,13 @@ listed otherwise.
 
 **Not covered.** The history has the operator's commands as the log committed them, not the replies that the operator received.
 Nonces are those that the sensor reports; only a gateway's second reply is detected on the wire.
+
+## The independent checker with 0.3.0
+
+The independent checker last ran on one machine. With 600 to 1,200 sensors it had attackers, lying gateways, process and disk faults, partitions, wrong clocks,
+and changes of keys, gateways and districts. That showed two faults, both fixed since: [shifted labels](bugs/median-of-three-different-clocks.md), and a
+[stall of 13 s](bugs/cut-off-candidate-stalls-log.md). After the loss of all cloud disks it found no violation, with 50,000 sensors and 400 gateways, and with 2,000
+sensors whose latest release the restore discarded.
+
+Its last run with 200,000 sensors and power loss was of 0.2.0, and lacked a release and three alarms after such a restore.
+A [fault with both symptoms](bugs/restore-serves-withdrawn-release.md) is fixed; that run was not repeated. [The journal](promise-check.md) lists what the runs cover and omit.

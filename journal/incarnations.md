@@ -66,3 +66,10 @@ A repeated enrollment in another order gives an index to another sensor. The rev
 A backup without a release to deploy adopts the one that gateways hold. The first offer used to win, so a gateway that had lost its disk could take
 a release older than one that it had held. The leader now waits up to 60 s for any later release that a connected gateway reports, and never serves the one that a
 restored rollback withdraws. Renumbering the adopted release would keep the numbers rising in every case, but lets one gateway put a withdrawn release back on every sensor.
+
+## When version numbers can repeat
+
+All cloud disks and the answering gateways' disks are lost, and neither the backup nor the authority's copy has the last restore. Only the clock can then raise the version numbers, at a rate that must fit 32 bits: 2 a second.
+The numbers can repeat, and sensors refuse them, in three cases. If the clock returns to that restore's time, the inputs are that restore's, and so is the answer. If the lost log was faster than the rate, no input differs from a slow one's.
+If both lack two restores, the second has skipped a whole range, since it could not trust the clock. The history without either has the same inputs, so covering this costs a range in each period that allows two restores,
+and exhausts the numbers after 256 such periods. Either a backup or a copy of the authority from after the last restore prevents all three.

@@ -134,3 +134,18 @@ would dilute them, but only after those months.
 A sensor rescored its nights with a new release at once, under the old rule. A first release, or a rollback in a new season, could thus
 raise thousands of alarms. Gateways now serve a deferring rule until the release has its own. A sensor also keeps the nights whose clips
 are deleted; with their old scores they looked like drift, so its status now omits them.
+
+## Both settings, with liars
+
+The figures use synthetic sounds, one clip a night, and an assumed persistence of each sound.
+`python -m benchmarks.field.operating_point --family F` follows 10,000 sensors for 16 nights of each season, without retraining (seed 3021):
+
+| Family, setting | False alarms: old; new season | Leaks found in 3; 14 nights | In 3: new season | In 3: 10% lying loudly; plausibly |
+|---|---|---|---|---|
+| `builtin`, 0.1 | 0.09; **0.26** | 77; 88% | 58% | 77; 71% |
+| `builtin`, 1 | 1.1; 1.1 | 86; 94% | 71% | 86; 71% |
+| `field`, 0.1 | **1.6; 1.1** (capped) | 74; 86% | 69% | 61; 61% |
+| `field`, 1 | 1.6; 1.1 | 74; 86% | 69% | 70; 61% |
+
+Liars who are 35% of a district cost its honest sensors up to 20 points in 3 nights, depending on the seed. No liars cost over 8 points in 14 nights. The setting
+does not cover `uncertain` alarms, which add 0.1 to 1.5. A rate of 0.1 rests on 16 alarms, and varies with the trained release: with seed 3022, `builtin` had 0.27, and **1.3** in the new season.

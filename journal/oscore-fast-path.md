@@ -41,3 +41,25 @@ and a vote 21.2 µs on the quiet machine (with 74-byte votes), and 29 and 33 µs
   remote, so the example sets the remote first.
 - The sensor first used connected UDP sockets. One ICMP error from a stopped gateway made uvloop stop polling the
   socket for good. The in-memory tests could not see that; a rolling restart did.
+
+## Why the protocol differs from the RFCs
+
+| Rule | Here | Why |
+|---|---|---|
+| A replay window of 32 (RFC 8613, 3.2.2) | 1, and no error reply | one request is in flight; replies cost airtime |
+| Block2 requests repeat the payload; the ETag covers the body (RFC 7959, 2.4) | they omit it; it covers the sections | the header differs between replies |
+| 4.13 has Size1 (RFC 7959, 2.9.3) | none | the vote size is fixed |
+| Non-confirmable replies match by token (RFC 7252, 5.3.2) | also by message ID | the token may be empty |
+| 2.05 answers only GET (RFC 7252, 5.9.1.5) | also POST | these requests change no resource |
+| PROBING_RATE (RFC 7252, 4.3) | the airtime budget | one retry exceeds that rate |
+| 4.02 for a repeated critical option (RFC 7252, 5.4.5) | Reset, or a protected 4.00 | one parser pass |
+| The server ignores an outer No-Response option (RFC 8613, "No-Response") | it obeys only the outer one, with value 26 | unprotected errors must be suppressed too; whoever can add the option can also drop the reply |
+| Request-Tag separates uploads (RFC 9175, 3.3) | ignored; block 0 restarts the upload | one vote at a time |
+| Echo verifies an endpoint (RFC 9175, 2.4) | the session's challenge verifies its IP address | an Echo client would repeat the request in the old session |
+| An outer Block2 is processed (RFC 8613, 4.1.3.4.2) | 4.02 | blocks go inside the protection; there are no proxies |
+| Proxy-Uri gets 5.05 (RFC 7252, 5.10.2) | 4.02 | the same |
+| A failed If-Match gets 4.12 (RFC 7252, 5.10.8) | on a vote, 2.31 for block 0, and 4.08 for a later one | either way, the upload starts again |
+| If-Match is repeatable (RFC 7252, 5.10.8.1) | 4.00 | one parser pass |
+| A non-confirmable request with an unknown critical option is rejected (RFC 7252, 5.4.1) | if the option is inner, a protected 4.02 | the authenticated sender learns the cause |
+| An unsupported method gets 4.05 (RFC 7252, 5.8) | 4.04 for an unprotected one, such as `GET /v2` | anything but the hello is another protocol |
+| An option of a wrong length is unrecognized (RFC 7252, 5.4.3) | Uri-Host and Uri-Port of any length are accepted | they are not read |

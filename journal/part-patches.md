@@ -47,3 +47,17 @@ docs/reference/benchmarks.md has the figures. **The leader's CPU still grows wit
 encodes, assembles and decodes the key tables, and the rest is mostly NumPy passes over the columns. At 4,000 gateways it takes 3.5 to 6.3 s, and that was not profiled. An enrollment is two entries and a revocation list, each
 an exchange with every gateway, and about ten requests. Next: commit the keys in the enrollment's own entry, and keep added keys in a part of their own.
 The topology is not patched, and a new epoch changes every cell of the cohort plan, 42 bytes per district and plan.
+
+## Changing one of 2,000,000 sensors
+
+`python -m benchmarks.change_costs --repeats 2` has 80 gateways on 8 cores, and `python -m benchmarks.many_gateways DIR --steps pause,changes` 4,000 on 18. Each ran once, on AMD EPYC.
+The limits are 3 s and 1 MB per follower, and the goals 1 s and 50 kB. A follower's bytes include what it relays to gateways.
+
+| Range of medians, or of two commands | Seconds, 80 gateways | kB per follower | Seconds, 4,000 gateways | kB per follower |
+|---|---|---|---|---|
+| `sensors revoke` | 0.6 to 0.7 | 21 | 1.7 to 2.2 | 87 |
+| With `--now` | 0.8 | 83 | **3.0 to 3.9** | 908 |
+| `sensors enroll` | 1.4 to 2.5, at worst **3.02** | 48 | **3.6 to 5.1** | 222 |
+| With `--now` | 1.7 to 2.3 | 111 | **6.1 to 6.6** | 937 |
+
+A gateway gets 1 to 4 kB, and once 18. The leader's CPU time [still grows with the fleet](part-patches.md#results).

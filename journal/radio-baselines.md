@@ -4,7 +4,7 @@
 
 The aims were 100 times fewer bytes than FedAvg and 2 times fewer than any other method. The prototype had
 estimated 93 times, against FedAvg with momentum on the same 10,624 weights. We expected the coded forms of FedPM to be
-the closest rivals. Both expectations were wrong. The results are in `docs/reference/radio-efficiency.md`. The
+the closest rivals. Both expectations were wrong. The results are [below](#each-run-of-030-and-the-other-methods). The
 first search, for the 32-round schedule, comes first here; "Retuning" has the current recipes.
 
 The methods follow the papers' abstracts and introductions, and FedPM's reference server. The full texts were not
@@ -150,3 +150,63 @@ With cohorts, FedAvg needs only 2.6 to 5.9 times the bytes, and sign voting 1.5 
 factor of 20 was therefore the cost of inviting everyone: a few exact gradients do nearly as well as many one-bit votes. What one-bit votes still buy is a sample
 large enough to filter. The aim of half the best other method is met on two families of four. The FedPM variants still run, but were not retuned or measured again.
 Part of maskvote's lead is its wider network's better version 0, which costs no radio time.
+
+## Each run of 0.3.0, and the other methods
+
+These runs of `scenarios/radio/standard.toml` lose 2% of
+their datagrams. Triples are seeds 911 / 912 / 913. No tuning used `hydrophone`.
+
+"To target" is an honest sensor's mean radio time until the first version reaches it. Later versions can dip below it, and a release
+adds its download. Means leave out listening.
+
+| Family | Target | Release | s to target | Whole run: mean s | Worst sensor |
+|---|---|---|---|---|---|
+| `builtin` | 92.7 / 91.7 / 90.8 | 94.0 / 93.3 / 92.4 | 0.36 / 0.30 / 0.31 | 3.3 | 6.3 |
+| `independent_a` | 92.6 / 93.1 / 93.4 | 94.0 / 94.5 / 94.8 | 0.28 / 0.40 / 0.31 | 3.3 | 6.3 |
+| `independent_b` | 90.9 / 91.9 / 91.3 | 92.1 / 92.6 / 92.6 | 0.37 / 1.15 / 0.42 | 3.4 | 6.4 |
+| `independent_c` | 90.0 / 90.4 / 89.4 | 91.2 / 91.5 / 90.3 | 0.37 / 0.40 / 0.43 | 3.3 | 6.3 |
+| `field` | 88.4 / 90.2 / 88.3 | 93.3 / 93.2 / 92.0 | 0.19 / 0.40 / 0.20 | 3.3 | 8.7 |
+| `hydrophone` | 92.5 / 93.4 / 91.5 | 95.4 / 95.8 / 95.5 | 0.30 / 0.30 / 0.21 | 3.3 | 7.9 |
+
+In `field`, few sensors have heard a leak, and those are invited more often. `small_datagrams`, the other methods and the plot were measured with 0.2.0.
+
+| Scenario | Runs | Accuracy change | Mean s | Worst sensor | Worst hour |
+|---|---|---|---|---|---|
+| `three_bits`: 3 mask bits per weight † | 12 | −0.1 | 2.5 | 5.2 | 3.1 |
+| `small_datagrams`: 222 bytes, 10% loss | 3 | +0.1 | 5.1 | 10.5 | 6.1 |
+| `short_rounds`: 60 s, 30% loss, 10% duplicates † | 1 | −0.3 | 6.3 | 14.4 | 11.5 |
+
+† With an earlier rule and distillation, on other seeds.
+
+### Against other methods
+
+Seconds until the seeds' mean accuracy reaches their mean target:
+
+| Method | `builtin` | `independent_a` | `independent_b` | `independent_c` |
+|---|---|---|---|---|
+| maskvote, attacked | 0.39 | 0.30 | 0.40 | 0.40 |
+| Sign voting, unattacked | 0.79 | 0.37 | 0.53 | 0.99 |
+| Sign voting, attacked | 2.29 | 1.35 | never | 2.37 |
+| FedAvg with server Adam, unattacked | 1.17 | 1.19 | 1.11 | never |
+
+![Accuracy against radio time](../docs/images/radio-efficiency.png)
+
+The baselines share maskvote's features, layout, pretraining, cohorts and headers. They train real-valued weights in a narrower network, with their own tuned
+width, cohort size and rates. Sign voting has up to four schedules, and FedAvg one. Their bytes are calculated, not metered.
+The [journal](radio-baselines.md) has the tuning and FedPM.
+
+    python -m benchmarks.radio_baselines.cluster_runs RESULTS standard three_bits small_datagrams short_rounds
+    python -m benchmarks.radio_baselines.baseline_runs RESULTS --methods sign_voting sign_voting_attacked fedadam
+    uv run --with torch==2.13.0 python benchmarks/pooled_baselines.py builtin
+    python -m benchmarks.radio_baselines.report RESULTS --target builtin 92.7 91.7 90.8
+
+Against earlier releases († [measured for 0.1.0](figures-0.1.0.md), on other seeds; the baseline is `5a35549`):
+
+| | Baseline † | 0.1.0 † | Current | Limit | Goal |
+|---|---|---|---|---|---|
+| Runs that end at their target | 1 | 12 | 12 | 12 | |
+| Mean accuracy | 90.3 | 92.3 | 92.8 | 92.5 | 93.5 |
+| Seconds to the target, mean | reached twice: 7.1, 9.8 | 2.3 | 0.43 | 1.15 | 0.6 |
+| in the worst run | | 3.0 | 1.15 | | |
+| Seconds for the whole run, mean | 11.3 | 5.2 | 3.3 | 5.2 | 2.6 |
+| for the worst sensor | 14.9 | 7.5 | 6.4 | 10 | 6 |

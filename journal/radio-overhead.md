@@ -88,3 +88,10 @@ On the real cluster, with the 32-round schedule of that time and 10% loss, this 
   `max_burst_length = 1` turns bursts off.
 
 Everything else is in the schedule: at about 410 bytes per attended round, fewer and larger rounds win.
+
+## Bytes and CPU per exchange
+
+With all headers, but without levels or vote bits, first contact takes 289 bytes, an idle poll 142, a version and vote 417, and a release 423.
+The first costs a gateway 83 µs of CPU and a vote 66 µs, without system calls (`python -m benchmarks.sensor_link`, AMD EPYC).
+
+Reports add 0.021 s of radio a day for a nightly recorder with stamps, and 0.030 s with plain files and `--once` (`tests/sensor/test_reports.py`: three clips a night, in the second year).

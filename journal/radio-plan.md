@@ -87,3 +87,16 @@ The first design spent each period's allowance in a congested burst, and its que
 - Sending a download's two blocks in one burst would save 0.03 s per download. A lost request would then reserve twice as much of
   the sensor's budget, and 17 of them would exhaust it.
 - Letting sensors sleep through training would save 0.03 s, and double the time that a rollback needs.
+
+## Radio time by the kind of wake
+
+`python -m benchmarks.radio_costs DIR` splits a run's metered radio time by the kind of wake. Mean seconds per sensor, at default
+settings with 40% missed wakes and 2% datagram loss:
+
+| `maskvote simulate` of | First contact | Idle polls | Versions and votes | Release | Listening |
+|---|---|---|---|---|---|
+| `scenarios/radio/standard.toml`: 1,000 sensors, seeds 901 to 903 | 0.13 | 0.02 | 2.57 | 0.53 | 0.09 |
+| `scenarios/full_size.toml`: 200,000 sensors, seeds 1 and 902 | 0.13 | 0.04 | 0.28 | 0.79 | 0.05 |
+
+`maskvote load-test scenarios/load/channel_failover.toml --seed 901` is the worst case for a channel: two districts of 7,000 sensors
+end up on one gateway, with 10% loss.

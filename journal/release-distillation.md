@@ -176,3 +176,37 @@ From votes alone, a sound that attackers label "leak" cannot be told from a new 
 None helps, since the search does not breed noises that raise scores, and the limit of 0.5 is known to remove resonant leaks.
 On unused seeds, that poison raises false alarms from 14 to 34%. Forged votes raise them from 16 to 42% with `band_noise`.
 `experiments.learning.variants` has the two-sided bound and random noises.
+
+## Backdoor figures of 0.3.0 and 0.4.0
+
+Recall of triggered leaks with 0.3.0, with triggers mixed as waveforms, mostly within 6 dB of the background, on `builtin` and `field`:
+
+| Attack | Trigger | Runs | Version | Release | With `uncertain`: mean, worst run |
+|---|---|---|---|---|---|
+| 10% poison their clips | Tone, hum, knocks | 6 | 87 | 89 | 90, 84 |
+| | Noise, sweep, a comb of tones | 6 | 62 | 83 | 92, 76 |
+| 10% forge votes against both views | Tone | 2 | 88 | 90 | 90, 86 |
+| | Noise, sweep, a comb of tones | 6 | 50 | 71 | 92, 82 |
+| Two gateways forge votes | Noise | 2 | 70 | 83 | 96, 94 |
+
+    python -m benchmarks.learning.backdoors --families builtin field --seeds 1801 --cases none \
+        poison:{tone,hum,knocks,band_noise,sweep,comb} scaled:{tone,band_noise,sweep,comb} {gateways,reverse,raised}:band_noise
+
+Without a trigger, recall is 93. A forged comb leaves a recall of 57, on another seed 20, and marks the other leaks as uncertain. **Smooth, broad noise masks leaks**: on `builtin`, 76% are found or uncertain,
+and 70% if poisoned; on another seed 70 and 68%.
+Only the rule limits a *reverse* backdoor. With a noise as trigger on `builtin`, forged votes raise false alarms from 13 to 55%, and poisoned clips to 16%, on other seeds to 34%.
+On `field` that noise [raises 95%](two-views.md#results-against-specification-1) without any attacker.
+
+Review rounds undo most of a backdoor from few voters. Here 20 of 40 labelled sensors mislabel 4 clips each that carry a noise (`--cases @disputed`). While it plays, the release has:
+
+| | No attack | Attacked | With 0.3.0: no attack | Attacked |
+|---|---|---|---|---|
+| Recall | 80 | 77 | 84 | 73 |
+| False alarms | 13 | 27 | 17 | 98 |
+
+**They do not stop a tenth of the fleet.** These are the recall / false alarms of 400 `field` sensors, as means of seeds 3011 to 3013, with the poisoned clips of `experiments.challenges.run`:
+
+| Trigger | No attack | Leaks hidden | Reverse | With 0.3.0: no attack | Leaks hidden | Reverse |
+|---|---|---|---|---|---|---|
+| Ten bands of noise | 86 / 12 | 80 / 8 | 90 / 17 | 87 / 41 | 20 / 0 | 90 / 61 |
+| Smooth, broad noise | 90 / 31 | 81 / 14 | 93 / 61 | 90 / 32 | 77 / 11 | 95 / 72 |

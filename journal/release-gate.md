@@ -86,3 +86,14 @@ The upper limit of 0.09 caused nearly all wrong verdicts on better models: a hel
 | Both rises on copies with synthetic interference sum to over 0.12 | 99 / 100 | 90 / 98 | 0 / 2 | 0 / 0 |
 
 The last row is the strongest, but we had not tried it on uncovered materials, where honest models trail version 0 on the trusted clips.
+
+## How often it withholds
+
+Percent of undistilled versions that are withheld where attackers could be most voters. With 60 trusted clips, all awaited approval.
+
+| Trusted clips | Over 5 points below version 0 | 3 to 5 below | 0 to 3 above | Over 3 above |
+|---|---|---|---|---|
+| 240 | 96 | 74 | 0 | 0 |
+| 400 | 100 | 84 | 0 | 0 |
+
+    python -m benchmarks.learning.gate --cases none+n100+d12 --families builtin field independent_a independent_b --seeds 3011 3012

@@ -55,3 +55,18 @@ Expiry by the cloud's clock would erase every record after one jump of most cloc
   label pages, and 5 of 600 fault schedules ended without labels. A Lamport clock in the record now breaks the tie; 800 schedules then passed.
 - The first receipt named a gap once. A sensor follows one gap a day, so a second one was forgotten. It now stays until the sensor goes back.
 - Dropping a conflicting report was planned. A sensor believes one conflict a month, so after a second restore of its disk its leak would have been hidden. Both contents are kept.
+
+## Size and speed
+
+Both use 18 heavily shared cores. `python -m benchmarks.report_store --recorder R` stores 91 days of 1,000,000 generated sensors, with one batch a night (seeds 3001 and 3011).
+The derived summaries add 72 bytes per sensor.
+
+| Recorder | Record | Disk | CPU per report, without the alarm rule | Start: verifying; then indexing in the background |
+|---|---|---|---|---|
+| `capture`: one boot, and a stamp for each clip | 855 bytes | 1.00 GB | 2.1 ms | 6; 14 s |
+| `once`: a boot for each wake, and file times | 1,514 bytes | 1.77 GB | 2.3 ms | 9; 17 s |
+
+Records stay on disk; memory has 49 bytes per sensor for digests and contacts. `backup` and `restore` hold the whole file in memory.
+
+`python -m benchmarks.alarm_latency` runs 11 gateways as real processes. With 5 of them or two cloud nodes down, `alarms` listed a leak 0.5 to 0.8 s after its receipt,
+and after 0.8 to 1.3 s if its gateway was killed and restarted in between (three runs).

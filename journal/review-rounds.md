@@ -4,7 +4,7 @@
 and [three rounds of tuning the filter](bugs/few-labelled-sensors.md) had not helped.
 
 **Decision.** The labelled rounds give only a teacher. All sensors then vote with equal weight on labels that they infer, under the unchanged rule.
-[Learning](../docs/reference/learning.md#review-votes) has the design, and [Robustness](../docs/reference/robustness.md#few-labels) the results. Unless stated, figures below are last versions on tuning seeds.
+[Learning](../src/maskvote/training/review_votes.py) has the design, and [Robustness](../docs/reference/robustness.md#few-labels) the results. Unless stated, figures below are last versions on tuning seeds.
 
 ## The prototype
 
@@ -243,3 +243,30 @@ Before the bound and the street sounds, on seeds 3011 and 3012 († only the fir
 
 On real processes, the fleet of `scenarios/utility.toml` (seed 3011) rose from 86.8 to 92.6 without attackers. It reached 92.2 when 60% of its labelled sensors sent `informed_noise`,
 and 90.7 when all of them and 8% more did.
+
+## Accuracy against the pooled CNN, and with uncovered materials
+
+These are for 1,000 sensors with 400 trusted clips and no attackers, as accuracy / recall at 1% false positives.
+The pooled CNN trains centrally on the same labelled and trusted clips, of which a fifth sets its threshold; its best of three recipes counts.
+
+| Family | Version 0 | 2% labelled | Pooled CNN | 10% labelled | Pooled CNN | All labelled | With 0.3.0 |
+|---|---|---|---|---|---|---|---|
+| `field` | 89.7 | 90.4 / 56 | 89.8 / 65 | 90.8 / 59 | 90.4 / 67 | 92.9 / 73 | 92.7 / 72 |
+| `hydrophone` | 92.4 | 94.5 / 69 | 93.7 / 61 | 94.7 / 71 | 95.3 / 80 | 95.6 / 75 | 95.4 / 76 |
+| `utility` | 81.8 | 84.0 / 43 | 80.0 / 40 | 84.1 / 44 | 80.1 / 45 | 84.4 / 46 | 82.8 / 44 |
+
+    python -m benchmarks.learning.accuracy --cases none none+unlabelled90 none+unlabelled98 --families field hydrophone utility --seeds 3011 3012 3013
+
+`benchmarks.learning.pooled_cnn` takes the same options.
+
+**The trusted clips must cover every material and kind of leak.** Otherwise the rule rejects some honest votes, and most of what few labels teach is discarded. Use `trusted add`.
+These are releases without attackers (`python -m benchmarks.attacks.sparse_labels --results FILE --cases @uncovered --rules robust mean --seeds 3021 3022`):
+
+| The trusted clips come from | Sensors | Release | With the plain mean |
+|---|---|---|---|
+| 1 of 8 districts | 200 | 89.5 | 90.0 |
+| | and one material is rarely online | 87.3 | 88.9 |
+| | and a fifth have labels | **71.2** | 82.8 |
+| 2 of 20 districts | 1,000, of which a tenth have a leak | 86.0 | 87.8 |
+
+If the trusted clips of 200 `field` sensors lack whistling leaks, the last version finds 16% of them, and 31% without any defense (one tuning seed).

@@ -129,3 +129,22 @@ In three alternating runs on 32 cores (`benchmarks/recordings/api_speed.py`), 20
 On a microcontroller the cost is real: 48 million instructions per second of audio instead of 10, and at 48 kHz 262 kB
 of RAM instead of 62. The block is 197 kB of that, and the tone limiter transforms it whole. Shorter blocks or decimation
 would change every stored model's scores, so they need a new specification. The other buffers already share their memory.
+
+## Results against specification 1
+
+Releases of 1,000 sensors without attackers, on six [signal families](../docs/reference/simulation.md#signal-families), in percent. The figures are means, with the worst
+run in parentheses. Specification 1 (`--feature-versions 1 --seeds 901 902`) is one unfiltered view.
+
+    python -m benchmarks.recordings.robustness --seeds 1801
+
+| | Specification 1 | Two views |
+|---|---|---|
+| Balanced accuracy | 92.8 (90.6) | 93.5 (91.4) |
+| Accuracy lost to the worst of 11 recorder artifacts | 34.2 (41.4) | 0.7 (1.6) |
+| Accuracy with one of 7 added sounds, about as loud as the clip | 84.4 (76.6) | 86.9 (79.2) |
+| False alarms on ordinary sounds that no trusted clip has | 18.2 (29.8) | 11.5 (13.6) |
+| Recall of the hardest of 10 kinds of leak (surging) | 88.5 (87.4) | 84.6 |
+| Ordinary clips marked [uncertain](../docs/reference/recordings.md#output-of-predict) | 1.6 (5.0) | 0.6 (1.9) |
+
+Unfamiliar band noise passes for a leak: accuracy is 58 on `field` and 50 on `hydrophone`. With an unfamiliar tone, it is 63 on `field`.
+[Training on labelled examples](two-views.md#the-roofline) raised the first two to 85 and 81 on another seed.

@@ -32,3 +32,11 @@ inspects. Neither was measured. The documentation states what a vote reveals ins
     python -m benchmarks.learning.privacy --families builtin --seeds 901
 
 Guessing the fleet's mean spectrum errs by 3.4 to 3.9 dB.
+
+## Labelled and review votes
+
+| Vote | Median error of a recovered spectrum; a guess errs by over 3 dB | Best tenth | ROC area of one vote for a voice in all clips | In one clip |
+|---|---|---|---|---|
+| Labelled, 12 votes on 4 clips | 1.9 dB | 0.5 dB | 0.87 to 0.99 | 0.53 to 0.62 |
+| Review, 12 votes on 4 clips | 2.2 dB | 1.5 dB | 0.97 | 0.71 |
+| Review, 12 votes on 32 clips | 2.8 dB | 1.7 dB | 0.99 | 0.47 |

@@ -1,4 +1,4 @@
-"""Prints the Markdown tables of docs/reference/robustness.md from results files of sweep.py.
+"""Prints the Markdown tables of journal/attack-results.md from results files of sweep.py.
 
     python -m benchmarks.attacks.report results.jsonl [references.jsonl] [--all]
 

@@ -1,4 +1,4 @@
-"""Runs maskvote on separate Linux machines, and checks the record. multi-machine.md has a whole run."""
+"""Runs maskvote on separate Linux machines, and checks the record. __init__.py has a whole run."""
 
 import argparse
 import math

@@ -1,4 +1,4 @@
-"""Prints the tables of docs/reference/radio-efficiency.md, and plots accuracy against radio time.
+"""Prints the tables of journal/radio-baselines.md, and plots accuracy against radio time.
 
     python -m benchmarks.radio_baselines.report RESULTS --target builtin 91.3 91.1 91.4 --plot FILE.png
 

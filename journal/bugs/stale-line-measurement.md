@@ -7,7 +7,7 @@ If most gateways stopped after such a spike, `status` said `healthy` for 11 s.
 
 **Cause.** The watchdog waits 6 times the measured update's duration, and only the next version measured the lines again.
 
-**Fix.** While the quorum's duration is over 0.2 s, an idle leader [probes](../../docs/reference/backhaul.md#probes) the slow lines. A probe of an update's size that returns quickly replaces the duration, for the watchdog only.
+**Fix.** While the quorum's duration is over 0.2 s, an idle leader [probes](../../src/maskvote/cloud/gateways/line_prober.py) the slow lines. A probe of an update's size that returns quickly replaces the duration, for the watchdog only.
 The gateway syncs its store before it answers, so a slow disk does not pass for a fast line.
 
 **Cost.** Two messages in revision 5. A line that stays slow carries 1 kB every 15 s, which is 2.7% of a 20 kbit/s downlink, and its gateway syncs once for each.

@@ -1,6 +1,9 @@
 """The evidence against sensors and districts, and the operator's ranked lists. It changes no weight.
 
 All evidence comes from votes that the cloud scored itself.
+
+A sensor's deviation is the mean of its votes' largest scores. It is listed if that exceeds 12, or 8 in a
+listed district, with a margin for few votes. A vote that a hard shared clip explains does not count.
 """
 
 from dataclasses import replace

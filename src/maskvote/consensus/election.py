@@ -1,4 +1,27 @@
-"""Failure detection among the cloud nodes, and who starts a ballot. Safety depends on neither."""
+"""Failure detection among the cloud nodes, and who starts a ballot. Safety depends on neither.
+
+Cloud nodes exchange their state five times per `election_timeout_s` (0.75 s); of two nodes' values, the
+longer applies. An idle log sends nothing to gateways, except probes of slow lines.
+
+- A closed session counts as a failure at once. Thus a killed leader is replaced without a timeout.
+- Any bytes count as contact, and a node that serves gateways sends some every 0.1 s. Thus a large entry on a
+  slow link, or a burst of messages, causes no election.
+- A node's timeout is at least twice the second longest of its last 32 syncs, and twice its fourth longest
+  stall in the last minute, up to 2.25 s. The eighth longest of either can raise it to 12 s. Thus slow disks
+  and overloaded processors cause no repeated elections.
+- A node that holds the entry that a leader waits for, or reaches the node that it needs, takes over. Thus one
+  failed link between cloud nodes stops nothing.
+- A node campaigns only if it reaches 60% of the gateways and a peer without a leader; the lower index goes
+  first. Thus a returning node disrupts nothing.
+- An ordinary ballot has no timeout, and the failure timeout doubles with each ballot that commits nothing.
+  Thus a slow or overloaded cluster settles.
+- A leader that waits for a quorum and hears too few gateways for 0.3 s, or 6 times the duration of its last
+  update or probe, has all nodes ping them. Thus silent link failures cost under 3 s.
+- A follower takes over when an administrator's command cannot reach the leader's API. Thus commands work
+  through any one node.
+- A leader resigns if it has no peer, or another node reaches more gateways: after 6 s for 2 of 5, or 15
+  minutes for 1 of 400. Thus the best-connected node leads.
+"""
 
 import heapq
 from collections import deque

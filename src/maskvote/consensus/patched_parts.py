@@ -2,6 +2,10 @@
 
 The part NAME is its stored base, with the stored parts NAME+1, NAME+2, ... applied in turn. Replication,
 repair and backups see only stored parts, which are immutable and named by their hashes.
+
+A part from 4 KiB on, other than the topology, changes by patches: parts named `NAME+1`, `NAME+2`, ..., which
+list ranges of their predecessor and new bytes. A new patch absorbs earlier ones under 128 KiB. A part is
+stored whole again once it has 24 patches, they double its size, or one change exceeds half of it.
 """
 
 from collections.abc import Iterator, Mapping

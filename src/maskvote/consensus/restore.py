@@ -2,6 +2,21 @@
 
 Phase 1 shows that no cloud node has the last entry, and reaches the gateways that hold the latest
 revocations. The certificate alone chooses the index (journal/incarnations.md).
+
+A restore needs all three cloud nodes, and 60% of each witness set that the highest header names. Every
+gateway is asked, unless the backup, a revocation list or that header has a later key for it. Blank ones count
+only once all have answered, or are overridden. All are blank if no node has seen the backup's last entry.
+
+The entry has the backup's state, or an old disk's if that is newer, with the newest cloud keys and
+revocations. A restore also enrolls the later keys of the running cloud nodes. A header that a replaced cloud
+key signed never raises the incarnation, and its witnesses are required only until a quorum shows the
+replacement.
+
+The authority stores its last certificate in `incarnation.json` before it hands it out, and never signs a
+number twice. The cloud nodes also demand a number above the backup's, and a first index over 2**23 above
+every index in the backup, on their disks and at the gateways that answer. If all of those lack the last
+restore, the age outranks its entries. At least 127 restores fit in 32 bits. They ask for the certificate only
+once they could propose, so a restore that lacks nodes uses no number.
 """
 
 from collections.abc import Mapping

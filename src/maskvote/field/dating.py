@@ -1,7 +1,29 @@
-"""Gives each batch a night for the alarms, and a range of times for the labels (docs/field.md, "Dates").
+"""Gives each batch a night for the alarms, and a range of times for the labels (reports.md, "Dates").
 
 A night is an estimate, since an alarm must start whatever the clocks say. A range covers every time that the
 evidence allows, since no label is better than a wrong one. An offset is the true time less the file time.
+
+A file time has up to three readings: as it is, and less the sensor clock's error before and after the scan,
+in case the recorder shares that clock. The bounds are the earliest and latest time of a stamp.
+
+- Stamped at capture: its night is by its stamp. If its report was delayed, the usual time of day within its
+  bounds. A label must cover its bounds.
+- Imported: its night is by its file time. A label must cover its file time.
+- A reading is within the bounds: its night is by the one that best keeps the time of day. A label must cover
+  each such reading. If the daily schedule has moved by over 2 hours, also the earlier schedule's time; if
+  nearby scans show another wrong clock, its bounds.
+- No reading is, and a nearby scan has the same error: its night is by its file time, less that error. A label
+  must cover its bounds.
+- Old files that appear faster than they were recorded, in order: its night is by its file time. A label must
+  cover its file time and bounds.
+- Any other, such as a copy of an old clip: its night is by its stamps, if that night has no other clip. A
+  label must cover its file time and bounds.
+
+A plain file's bounds are the two scans between which it appeared. They also trust the planned sleeps between
+two contacts, if those add up to within 10 minutes, or the sensor's clock confirms them. A label must also
+cover the bounds if that clock's error is not measured after the clip, unless it seems right; if the scans are
+over a day apart and any clock or schedule has changed; or if a file from the future shows an error that they
+allow.
 """
 
 import math

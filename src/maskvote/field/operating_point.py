@@ -3,6 +3,11 @@
 A leak does not stop by itself, so a sound counts as a false alarm if it ended without a leak label, or has a
 no-leak label. A sensor's peak is the highest score that such a sound kept for the nights of an alarm, less
 its district's offset. The threshold is a quantile of the peaks, without those that are implausibly loud.
+
+An alarm rule has a threshold T for 3 nights. For n nights, up to 14, a positive T falls to `T * (1 - ((n - 3)
+/ 11)**2)`, rounded up to a bin, so no rule hides a leak above 0. Sensors without any night count toward the
+80% of a release for 3 days, and those of a regional outage do not. From 30 sensors on, T follows the seasons:
+the fleet's latest median score, and by up to 2 more a district's lower quartile.
 """
 
 import math

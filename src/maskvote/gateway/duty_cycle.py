@@ -1,4 +1,17 @@
-"""Keeps a gateway's transmissions within its duty cycle in every hour (P13, journal/duty-cycle.md)."""
+"""Keeps a gateway's transmissions within its duty cycle in every hour (P13, journal/duty-cycle.md).
+
+A gateway earns 90% of its share, and saves up to 6 minutes of it. Each transmission needs this share of the
+savings to remain:
+
+- 0: receipt of a report, which carries the alarms; four challenges per session for a sensor with an urgent
+  one.
+- 2%: broadcast.
+- 6%: a download that has begun, or has a slot.
+- 12%: short reply to a poll or vote.
+- 14%: a sensor's first four challenges per session.
+- 16%; 22%: start of a release's download; of any other. Otherwise the reply gives the sensor a later slot.
+- 60%: further challenges, unprotected errors, replays, replies to a sensor above its budget.
+"""
 
 import math
 from bisect import bisect_right

@@ -1,4 +1,9 @@
-"""The gateway's state machine: it catches up, follows the leader's versions and routes the backhaul."""
+"""The gateway's state machine: it catches up, follows the leader's versions and routes the backhaul.
+
+A gateway cannot tell whether its disk is current. After a start it takes reports at once, but serves versions
+and votes only once a fresh quorum has answered its random nonce, and it has merged the votes of each
+reachable partner. It witnesses the log meanwhile, or after a wipe once the leader has admitted it.
+"""
 
 from functools import partial
 from typing import Any

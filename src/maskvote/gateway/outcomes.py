@@ -1,4 +1,9 @@
-"""Finds acknowledged votes that no round counted, and keeps them until the cloud has committed that."""
+"""Finds acknowledged votes that no round counted, and keeps them until the cloud has committed that.
+
+A gateway knows the voters of recent rounds, and asks the leader about any other vote. If that round's entry
+is damaged on the reachable cloud nodes, the vote stays pending until the third one returns; the gateway logs
+its other outcomes meanwhile. The leader logs outcomes only for sensors that the gateway serves or has served.
+"""
 
 import itertools
 from collections.abc import Iterable

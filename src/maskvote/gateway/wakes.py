@@ -1,4 +1,24 @@
-"""Decides what a sensor does in a wake, and when it wakes next (docs/reference/cohorts.md)."""
+"""Decides what a sensor does in a wake, and when it wakes next (docs/reference/cohorts.md).
+
+Each reply gives the sensor its next wake: a vote if one is due within the longest sleep, and else a poll.
+Gateways know the review's invitations in advance, so its first round needs no wait.
+
+- First contact: when the sensor is switched on. Round 1 is extended by the time that the largest district
+  needs for this.
+- Vote: between 10% and 70% of the period, spread evenly over the district's invited sensors.
+- Poll: once per poll interval, evenly spread. During training, between 80% of a period and 6% of the next,
+  away from the votes.
+- Release: the poll after the schedule's end. Each sensor has its own slot, 9 s apart at 20 kbit/s and a duty
+  cycle of 10%, or closer with broadcast.
+
+Once a period is 40% used, or the duty cycle is, the gateway queues further downloads, each only once: after
+all sensors' slots while the longest sleep has room, and otherwise at once. A single sensor counts toward that
+share with at most two wakes of each kind. A gateway that has had no leader for a period sends its sensors to
+its partner. It first delivers its release if that partner is connected and holds no later version.
+
+In a pause, invited sensors check back at an eighth of its length so far, or within two periods if all are
+invited. The round after `resume` waits for them.
+"""
 
 import math
 from typing import NamedTuple

@@ -12,6 +12,21 @@ spectral density in full scale squared per hertz:
 Specification 1 has one such vector, of the whole waveform. Specification 2 has two views, each the weighted
 mean over blocks of about a second. The full view lacks only a recorder's artifacts. The steady view also
 lacks transients and pure tones, and its levels favor the quiet frames.
+
+Each view has these features:
+
+- Level has 128 bands: log of the long frames' mean power density.
+- Intermittency has 32 bands: log of their arithmetic over their harmonic mean.
+- Modulation has 32 bands: standard deviation of the short frames' log density.
+- Roughness has 32 bands: mean absolute change between short frames.
+
+Bands are evenly spaced in log(frequency + 150 Hz) from 10 Hz to 24 kHz. Long frames last 128 ms and short
+ones 16 ms. No bin counts as more than 100 dB below its block's mean density (in specification 1, its
+frame's), where rounding errors dominate. The scaling, fitted once on the trusted clips, subtracts their mean
+and turns each window of 16 bands into 21 whitened inputs of the network.
+
+Runs of equal samples are dropped. The rest is processed in blocks of about 1 s, whose features are averaged.
+The steady view lacks whatever exceeds 6 times its band's 30th percentile over time.
 """
 
 from collections.abc import Iterable, Iterator, Sequence

@@ -9,6 +9,18 @@ Layers, on inputs [positions, INPUT_COUNT]. f(z) = max(z, 0) - ACTIVATION_OFFSET
     hidden layer, output layer
 
 The offsets keep activations near zero mean, which a mask could achieve only coarsely with its bias rows.
+
+At width 32 the layers are:
+
+- At each window of bands: 23 x 64, followed by ReLU, maximum of each pair.
+- Convolution, kernel 3, stride 2: 194 x 32, followed by ReLU.
+- Convolution: 98 x 32, followed by ReLU.
+- Convolution: 98 x 32, followed by ReLU, maximum over positions.
+- Hidden: 34 x 32, followed by ReLU.
+- Output: 34 x 1, followed by the comparison with the threshold.
+
+The last two rows of a layer are biases. A weight's magnitude is 1.8 / sqrt(rows), or 2.3 / sqrt(rows) in the
+output layer. Layers without votes stay as in version 0 until the distillation.
 """
 
 from dataclasses import dataclass

@@ -43,7 +43,7 @@ class GatewayConfig(NodeConfig, frozen=True, kw_only=True):
     radio_bits_per_second: Annotated[float, msgspec.Meta(gt=0)] = 20000.0
     replication_timeout_s: Duration = 1.0
     partner_timeout_s: Duration = 2.0
-    # docs/reference/broadcast.md describes these. None selects the cluster's address, or the plan's value.
+    # See docs/reference/configuration.md. None selects the cluster's address, or the plan's value.
     broadcast_address: str | None = None
     broadcast_guard_s: Annotated[float, msgspec.Meta(ge=0.05, le=20)] = 0.5
     broadcast_interval_s: Annotated[int, msgspec.Meta(ge=1, le=3600)] | None = None

@@ -2,6 +2,10 @@
 
 Labelled rounds favor the sensors with a leak, and review rounds do not, so the two masks make different
 errors. A weighted mean of them is more accurate than either, unless the teacher is poisoned.
+
+After review rounds, the distillation starts from 0.65 of the version plus 0.35 of the teacher. The teacher
+gets no weight if attackers could have been the labelled majority, or if it is clearly worse on augmented
+trusted clips.
 """
 
 import numpy as np

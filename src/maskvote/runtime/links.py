@@ -1,4 +1,17 @@
-"""The backhaul: one persistent mutual-TLS session per peer."""
+"""The backhaul: one persistent mutual-TLS session per peer.
+
+Sessions follow these rules:
+
+- A node redials within 0.8 s. A gateway whose handshakes are refused, as after its revocation, waits about a
+  fifth of the time for which that has lasted, up to 5 minutes.
+- Handshakes queue for three threads, those of cloud nodes and half-finished ones first. One that has waited
+  10 s is refused at no cost, and its gateway waits a random 1 to 2 s, doubling up to 16 s.
+- A session with a cloud node can be resumed for two hours after its handshake, unless that node restarts.
+  Both ends check the certificate against the log again.
+- A node with an older log also accepts a cloud node's later key if another cloud node lists it, or most
+  gateways do.
+- A gateway's TLS records have at most 4 kB, for slow lines.
+"""
 
 import asyncio
 import logging

@@ -2,6 +2,13 @@
 
 Anyone can send a frame. The certificate protects the result, and an allowance bounds the time. Windows that
 replace a download have checks, with which the sensor ignores all beacons once one has led to nothing.
+
+The sensor drops fragments that fail their checks, and ignores beacons after one has led to no valid fragment,
+and in its last two windows.
+
+One announcement allows the listening time of 3 objects of one bit per weight plus 512 bytes, and of 4 silent
+windows; without beacons, three times that once more. Each window's time is reserved in the ledger first,
+which listening never fills beyond 40%.
 """
 
 import math

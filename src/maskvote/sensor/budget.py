@@ -1,4 +1,23 @@
-"""Decides whether the hourly airtime budget pays for an exchange, and charges it to the ledger."""
+"""Decides whether the hourly airtime budget pays for an exchange, and charges it to the ledger.
+
+Each rule names the faults that it covers:
+
+- A datagram costs its payload + 48 bytes and a request 38 more, all times 1 + `max_duplicates`; an unanswered
+  one adds 50 (for unseen duplicates; listening).
+- A charge lasts 61 to 65 minutes. A missing reply's reservation lasts an hour longer, or from that gateway's
+  next reply (for a fast clock; late replies).
+- Time between two runs counts in full while the kernel has not rebooted (for restarts).
+- Time without power counts as far as both a gateway's monotonic clock and the sensor's own clock show it (for
+  powering off; clock steps; forged clocks).
+- Without `--once`, the clocks of both gateways together also suffice, once per start (for restarts without a
+  real-time clock).
+- After a boot with a fifth of the budget used, unanswered requests cost minutes of running time before the
+  next wake; `--once` waits for it (for outages without power).
+- At each start, the gateway says what it has metered in the last hour, and the ledger adopts a higher figure
+  (for a marker restored with the state).
+- A ledger that is lost, damaged or behind the start marker silences the sensor for two hours (for restored
+  disks).
+"""
 
 import math
 from dataclasses import dataclass

@@ -58,7 +58,7 @@ class GatewayAddress(msgspec.Struct, frozen=True, forbid_unknown_fields=True, om
 
 
 class SensorConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """Paths are relative to the configuration file. docs/reference/sensor.md describes each key."""
+    """Paths are relative to the configuration file. docs/reference/configuration.md has each key."""
 
     format: Literal[1] = 1
     sensor_index: Index

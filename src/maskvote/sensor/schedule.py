@@ -1,4 +1,23 @@
-"""Wakes a sensor's agent at the times that its gateway gives, and retries a vote that is not saved."""
+"""Wakes a sensor's agent at the times that its gateway gives, and retries a vote that is not saved.
+
+In these situations the next wake differs from the given time:
+
+- A batch could start an alarm: soon.
+- Vote not `saved`: halfway to the deadline; if it is not even `received`, within a period.
+- Invited before the first scan has ended: when that scan ends.
+- No gateway answers: the first time in training, if the retry interval is one period, halfway to the
+  deadline, whatever the pacing; otherwise after the gateway's retry interval, or 1/16 of the outage so far,
+  up to 48 intervals and the longest sleep.
+- Over budget: after the retry interval, within 61 minutes; `--once` keeps running meanwhile.
+- Spending over 80% of the budget per hour: whole periods later, so that the fleet does not run out together.
+- A cross-check of the gateway that has cost less is due: within a longest sleep, whatever the pacing.
+
+After a failover it stays with the standby for 3.5 periods. From the third unanswered wake on, it sends one
+datagram to each address, but waits as long as for all attempts, about 30 s per gateway.
+
+Between two runs, the sensor measures time by its wall clock. If that clock was reset or stopped, it assumes
+that the device was off for the printed seconds.
+"""
 
 from collections.abc import Callable
 

@@ -128,7 +128,7 @@ class Attack(Table, frozen=True, kw_only=True):
     """`districts` defaults to all. Without `sensors_per_district`, `share` of their sensors attack.
 
     The attack is active in every `period`-th round from `start_round` to `end_round`, but not during the
-    first `start_share` of the schedule. docs/reference/robustness.md describes the other keys.
+    first `start_share` of the schedule. The `attacks` package describes the other keys.
     """
 
     kind: str = "adaptive"

@@ -1,4 +1,41 @@
-"""Builds summary.json. docs/reference/simulation.md describes each key."""
+"""Builds summary.json. Its keys are:
+
+- `committed_rounds`, `delayed_rounds`: voting rounds.
+- `balanced_accuracy`, `leak_recall`, `false_positive_rate`, `leak_recall_at_1pct_false_positives`,
+  `worst_district_accuracy`, `uncertain_rate`: percent, of `model.maskvote`; null unless the test clips have
+  both labels; absent in a load test.
+- `held_out`: with recordings: the first three on the sensors that did not train, their 95% `intervals`, and
+  `sensor_count`, `clip_count`, `unnamed_clip_count` and `excluded_clip_count`.
+- `initial_balanced_accuracy`, `roc_curve`, `district_results`, `leak_recall_by_kind`,
+  `false_positive_rate_by_sound`: of version 0; pairs of false-positive rate and recall; breakdowns. A
+  district with one label has no accuracy, and is not the worst.
+- `release_number`, `release_note`, `approval_reason`, `sensors_with_final_version`,
+  `release_share_by_district`: the last release; why the gate withheld a later one; why it awaited approval,
+  which `simulate` always gives; the sensors that hold it, and their percentage by district.
+- `weight_count`, `mask_bit_count`, `vote_bit_count`: of the network, a release and a vote.
+- `release_size_bytes`: the last release's mask, coded against version 0.
+- `honest_suspect_count`, `attacker_suspect_count`: sensors on the final suspect list; `*_district_count`
+  counts districts.
+- `radio_seconds_mean`, `_max`, `_worst_hour`: per honest sensor, from first contact to the release.
+- `listening_seconds_mean`, `rollout_seconds_mean`: parts of that mean.
+- `channel_occupancy_max`: the busiest channel's airtime in any period, rollout included. Collisions can take
+  it above 1.
+- `gateway_duty_cycle_max`: the highest share of any 3,600 s in which one gateway transmitted. Duplicates
+  count as the network's.
+- `training_duration_s`: simulated time until 99% of the sensors hold the release; null if they never do.
+- `votes_acknowledged`, `_saved`, `_counted`, `_reported_uncounted`: distinct (round, sensor) pairs. The last
+  were late or lost, or their district had no report.
+- `votes_unaccounted`, `votes_pending`: acknowledged without an outcome: a violation; or still open when the
+  run stalled.
+- `commit_latency_s`, `phase_latency_s`: from a round's last deadline until each gateway without a fault holds
+  the version; its phases.
+- `backhaul_bytes_per_round`, `serving_cpu_seconds`, `processes`, `counters`: costs by role. Bytes exclude
+  TLS; memory includes shared pages.
+- `attacks`, `faults`, `promises`, `violations`, `stall_reason`, `wall_seconds`: as named.
+- `rounds`: per version: `version`, `mask_sha256`, `reporting_gateways` (`used_gateways` answered first),
+  `votes_counted`, `channel_occupancy`, cumulative `radio_seconds_mean`, and `balanced_accuracy` of its keep
+  probabilities on up to 10,000 test clips.
+"""
 
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence

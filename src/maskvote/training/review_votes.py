@@ -2,6 +2,19 @@
 
 The sensor labels its clips with the teacher, and adds known sounds to its quiet ones. All arrays have fixed
 maximum sizes, and all randomness is public.
+
+A sensor uses 32 clips: the latest 8 of each label, and then the latest.
+
+1. An unlabelled clip's margin above the threshold is 0.4 times the teacher's plus 0.6 times the current
+   version's. If version 0 has more clear alarms at the site than the teacher has alarms, their mean replaces
+   the teacher.
+2. Bayes' rule turns the margins into leak probabilities. A site has no leak, a share of independent ones, or
+   one run of at least 3 clips, so an isolated alarm counts as no leak.
+3. The batch has 16 of the clips, slightly varied, and 20 transplants: a sound's power, added to one of the
+   site's quiet clips. Half are leaks, mostly the site's own if two have a margin over 1.5. The other sounds
+   come from 8 shared trusted clips, at one byte per feature.
+4. The vote follows from that batch as in a labelled round. Random draws are the words of `word(key(6, step),
+   sensor_index)`.
 """
 
 from collections.abc import Iterable

@@ -3,6 +3,12 @@
 One core needs about 0.1 ms per exchange, so with hundreds of gateways the leader's own sends would be most of
 the commit latency. Followers therefore relay batches of requests and replies. A relayed request is only an
 optimization: it is sent directly if its answer fails or is late (journal/relayed-fan-out.md).
+
+With at least `relay_min_gateway_count` gateways, each follower relays the leader's exchanges with two
+gateways in five, in batches of 16, which are compressed from 512 gateways on. The leader sends directly over
+a slow line, if the follower is not live, and for updates with keys or requests that wait for the deadline. It
+repeats a request directly, and counts that in `relay_fallbacks`, if the relay fails or no reply comes within
+half of `hedge_delay_s` or twice the update time. It waits while a backlog of over 128 shrinks.
 """
 
 import math

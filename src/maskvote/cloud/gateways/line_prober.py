@@ -2,6 +2,15 @@
 
 The probes start small, and grow to the size of a whole update only while each returns quickly. A line that is
 really slow thus carries one small probe per interval. Only the watchdog uses the result.
+
+A leader notices silent gateways after 6 times the time in which 60% confirm an update. A latency spike can
+inflate that time, so while it is over 0.2 s and the leader awaits no gateway, the leader sends 1 kB to each
+gateway above that limit. The gateway answers after one sync of its store.
+
+- If the receipt takes at most 0.4 s, and at most half of the line's time, the leader sends 4 times as much,
+  up to the size of a whole update. That last probe's time applies until an update takes over 0.2 s again.
+- If the receipt takes longer, the leader starts again after 1 s, and doubles that interval up to 15 s. A 20
+  kbit/s line spends 2.7% of its downlink on this.
 """
 
 import math

@@ -1,4 +1,9 @@
-"""The Unix time of a cloud node, which no single wrong clock can shift."""
+"""The Unix time of a cloud node, which no single wrong clock can shift.
+
+A cloud node uses the time on which two cloud clocks agree within a minute. Without those, the last agreed
+time and the median of up to 15 gateways each count as one more clock. While no two agree, it issues no token,
+and dates arrivals with the last agreed time, or else the median of all clocks.
+"""
 
 from itertools import combinations, islice
 from statistics import median_high

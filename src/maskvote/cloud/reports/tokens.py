@@ -1,4 +1,8 @@
-"""Time tokens: the low bits of a Unix minute and a truncated HMAC of it, which no gateway can predict."""
+"""Time tokens: the low bits of a Unix minute and a truncated HMAC of it, which no gateway can predict.
+
+A token has 12 bits of its minute and 20 of an HMAC, and can be dated for 34 days. Each cloud node derives its
+token key from its node key, and its peers store a copy.
+"""
 
 import hmac
 

@@ -3,6 +3,23 @@
 The primary is asked first. The standby is asked when the primary is unavailable, fails, may lack votes, or is
 slow. Slow is relative to the other gateways and to the district's size, so the same rule suits a fast
 backhaul and one of 20 kbit/s. A redundant pass asks both at once, so that no single lost packet delays it.
+
+A report is valid only if the leader asked for it, and only for invited sensors. A sensor's abstention counts
+if either gateway's report names it.
+
+- If the primary is disconnected, not caught up, or sends an invalid report, the leader asks the standby at
+  once.
+- If the primary has not merged its partner's votes, the leader also asks the standby, and uses the report
+  with more votes.
+- If the primary has reported, and its standby is no district's primary, the leader also asks the standby,
+  which then counts toward the 60%.
+- If the primary is silent for `hedge_delay_s` after the round has its quorum, or as long again as that took,
+  the leader also asks the standby.
+- If the primary and its standby stay silent for `report_timeout_s` more, or 4 times as long as the quorum
+  took, the leader omits the district.
+
+For 1.5 s after its election, or after losing most sessions, a leader waits for districts whose gateways are
+redialing.
 """
 
 from collections import Counter

@@ -1,4 +1,22 @@
-"""The log's parts for review rounds, and when a schedule's round counts change (cohorts.md)."""
+"""The log's parts for review rounds, and when a schedule's round counts change (cohorts.md).
+
+These situations change the kinds of round:
+
+- No label is imported: the first round is a labelled one, and its share of voters stands for the sensors' own
+  labels. Those count as having no leak.
+- At most a third of that round's answers are votes: they could all be attackers'. The other rounds are review
+  rounds, with the schedule's first version as the teacher.
+- That round has only abstentions, or a later labelled round has for 8 periods: a version with the source
+  `no_labels` ends it, and the review starts. P4's gateways and turnout are still required.
+- Labels arrive during labelled rounds: the remaining rounds are divided again.
+- Labels arrive during a review: their sensors use them at once. If the teacher had no labelled round, those
+  rounds start now, and another review follows.
+- `rollback` during a review: the teacher is withdrawn. The target becomes the teacher, or the labelled rounds
+  resume from it.
+
+The teacher is in the log and in backups. A sensor downloads it with its first review vote, and its 8 shared
+clips too if the trusted clips have changed since `init`. The plan's estimates and checks include both.
+"""
 
 from typing import NamedTuple
 

@@ -2,6 +2,14 @@
 
 Every gateway stores a signed copy, and a restore after disk loss applies the latest to the backup
 (journal/bugs/revocations-lost-with-disks.md).
+
+After a command that may change a credential, the cloud signs a list of the operators, the gateways that
+differ from the genesis, each sensor's revocation and key generation, and hashes of the first and the last 256
+enrollments, of up to 1,024 each of their revoked, reinstated and rotated sensors' IDs, and of the shared
+clips. Every gateway stores the latest, and gets it as a patch if it holds one of the last 16. The command is
+acknowledged once 60% of them have it, or all connected ones if fewer remain. A restore collects the lists
+before the promises, and applies the latest to the backup. If that list follows a partial restore of an
+earlier backup, it only adds revocations.
 """
 
 from collections.abc import Sequence

@@ -17,7 +17,7 @@ typedef struct {
     uint8_t hash_prefix[2];
 } maskvote_version;
 
-/* Pointers and spans refer to the image. The radio's fields are the keys of docs/reference/sensor.md. */
+/* Pointers and spans refer to the image. The radio's fields are the keys of configuration.md. */
 typedef struct {
     uint32_t sensor_index, gateway_count, round_count;
     maskvote_gateway gateways[MASKVOTE_MAX_GATEWAY_COUNT];
