@@ -77,7 +77,7 @@ def run_close_command(
 
 
 def run_reopen_command(session: DispatchSession, ids: IdsArgument) -> None:
-    """Undo the closure of these alarms, and withdraw its labels."""
+    """Undo the last closure of these alarms, even if they have opened again, and withdraw its labels."""
     from maskvote.cloud.state.commands import ReopenAlarms
 
-    session.commit_command(ReopenAlarms(**session.get_fields(ids)), "Reopened.")
+    session.commit_command(ReopenAlarms(**session.get_fields(ids)), "The last closure is undone.")

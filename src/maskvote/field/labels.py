@@ -20,6 +20,20 @@ def get_label_values(
     return values[np.searchsorted(bounds, _get_positions(sensors, times_s), "right")]
 
 
+def find_latest_rows(rows: Rows, sensors: NDArray[np.integer], times_s: NDArray[np.integer]) -> Positions:
+    """Return the index of the last row that includes each of `sensors` at the corresponding time, or -1."""
+    bounds = _list_bounds(rows)
+    numbers = np.insert(_resolve_row_numbers(rows, bounds), 0, 0)
+    return numbers[np.searchsorted(bounds, _get_positions(sensors, times_s), "right")] - 1
+
+
+def split_ranges(*tables: Rows) -> Rows:
+    """Return a LABEL_ROW without a value from each bound in `tables` to its sensor's next one."""
+    bounds = np.unique(np.concatenate(list(map(_list_bounds, tables))))
+    starts = np.flatnonzero(np.diff(bounds >> 32) == 0)
+    return _build_rows(bounds[starts], bounds[starts + 1], np.zeros(len(starts), np.uint8))
+
+
 def get_night_labels(
     rows: Rows, sensors: NDArray[np.integer], nights: NDArray[np.integer], night_shift_s: int = 0
 ) -> NDArray[np.uint8]:
@@ -44,10 +58,7 @@ def find_label_changes(held: Rows, added: Rows) -> Rows:
     edges = np.flatnonzero(np.diff(changes, prepend=-1))  # The last bound starts an unchanged range.
     is_changed = changes[edges[:-1]] >= 0
     starts, ends = edges[:-1][is_changed], edges[1:][is_changed]
-    changed = np.zeros(len(starts), LABEL_ROW)
-    changed["sensor"], changed["value"] = bounds[starts] >> 32, changes[starts]
-    changed["start_s"], changed["end_s"] = bounds[starts] & 0xFFFFFFFF, bounds[ends] & 0xFFFFFFFF
-    return changed
+    return _build_rows(bounds[starts], bounds[ends], changes[starts])
 
 
 def resolve_labels(rows: Rows) -> Rows:
@@ -81,6 +92,13 @@ def compute_strata(rows: Rows, sensor_count: int) -> NDArray[np.uint8]:
     return strata
 
 
+def _build_rows(starts: Positions, ends: Positions, values: NDArray[np.integer]) -> Rows:
+    rows = np.zeros(len(starts), LABEL_ROW)
+    rows["sensor"], rows["value"] = starts >> 32, values
+    rows["start_s"], rows["end_s"] = starts & 0xFFFFFFFF, ends & 0xFFFFFFFF
+    return rows
+
+
 def _get_positions(sensors: NDArray[np.integer], times_s: NDArray[np.integer]) -> Positions:
     return np.asarray(sensors.astype(np.int64) << 32 | np.clip(times_s.astype(np.int64), 0, 0xFFFFFFFF))
 
@@ -93,7 +111,12 @@ def _list_bounds(rows: Rows) -> Positions:
 
 
 def _resolve_values(rows: Rows, bounds: Positions) -> NDArray[np.uint8]:
-    """Return the value from each bound to the next. `bounds` includes the bounds of all `rows`.
+    """Return the value from each bound to the next. `bounds` includes the bounds of all `rows`."""
+    return np.concatenate([np.zeros(1, np.uint8), rows["value"]])[_resolve_row_numbers(rows, bounds)]
+
+
+def _resolve_row_numbers(rows: Rows, bounds: Positions) -> Positions:
+    """Return 1 + the index of the row in force from each bound to the next, or 0.
 
     A row covers two blocks of 2**level ranges, and each block passes its latest row on to both halves. Nested
     rows thus take O(n log n) time, not O(n**2).
@@ -102,10 +125,10 @@ def _resolve_values(rows: Rows, bounds: Positions) -> NDArray[np.uint8]:
         np.searchsorted(bounds, _get_positions(rows["sensor"], rows[name])) for name in ("start_s", "end_s")
     )
     levels = np.frexp(stops - firsts)[1] - 1
-    latest = np.zeros(len(bounds), np.int64)  # 1 + the row's index
+    latest = np.zeros(len(bounds), np.int64)
     for level in range(int(levels.max(initial=0)), -1, -1):
         size, indexes = 1 << level, np.flatnonzero(levels == level)
         latest[size:] = np.maximum(latest[size:], latest[:-size])
         np.maximum.at(latest, firsts[indexes], indexes + 1)
         np.maximum.at(latest, stops[indexes] - size, indexes + 1)
-    return np.concatenate([np.zeros(1, np.uint8), rows["value"]])[latest]
+    return latest

@@ -34,6 +34,7 @@ from maskvote.protocol.entries import CommandRecord
 from maskvote.protocol.field_messages import Rows
 from maskvote.protocol.keys import TrustAnchor
 from maskvote.runtime.worker import ProcessWorker
+from maskvote.time_format import format_time
 
 # Decoding holds the GIL for 6 ms per MB, so a larger body goes to a process (journal/event-loop-stalls.md).
 MAX_INLINE_BODY_SIZE_BYTES = 5 * 2**20
@@ -94,19 +95,31 @@ class CommandPreparer:
         if decoded.label_rows is not None:
             apply_date_limits(self._state, decoded.label_rows, now_s)
         async with nullcontext() if decoded.label_rows is None else self._import_lock:
-            yield decoded.request, PreparedCommand(decoded.record, await self._prepare_parts(decoded))
+            # A client that timed out during the preparation would do so again on each retry.
+            is_new = decoded.request.command_id not in get_operations(self._state).command_indexes
+            if is_new and isinstance(command := decoded.request.command, commands.DispatchCommand):
+                yield decoded.request, await self._prepare_dispatch(command, decoded.record)
+            else:
+                yield (
+                    decoded.request,
+                    PreparedCommand(decoded.record, await self._prepare_parts(decoded, is_new)),
+                )
 
-    async def _prepare_parts(self, decoded: DecodedCommand) -> Callable[[ClusterState], Parts]:
+    async def _prepare_dispatch(
+        self, command: commands.DispatchCommand, record: CommandRecord
+    ) -> PreparedCommand:
+        await prepare_sensor_indexes(self._state)
+        context, find_keys = self._dispatch.plan_command(command, record.operator)
+        keys = iterate_in_slices(await asyncio.to_thread(find_keys))
+        facts = {key: self._dispatch.read_facts(context, key) async for key in keys}
+        if context.repair_range_s is not None:  # The command's text may be relative, such as "now".
+            times = " to ".join(dict.fromkeys(map(format_time, context.repair_range_s)))
+            record = msgspec.structs.replace(record, arguments=record.arguments | {"repaired": times})
+        return PreparedCommand(record, lambda _: self._dispatch.build_parts(context, facts))
+
+    async def _prepare_parts(self, decoded: DecodedCommand, is_new: bool) -> Callable[[ClusterState], Parts]:
         state, command = self._state, decoded.request.command
         build_parts = partial(build_command_parts, anchor=self._anchor, command=command)
-        # A client that timed out during the preparation would do so again on each retry.
-        is_new = decoded.request.command_id not in get_operations(state).command_indexes
-        if is_new and isinstance(command, commands.DispatchCommand):
-            await prepare_sensor_indexes(state)
-            context, find_keys = self._dispatch.plan_command(command, decoded.record.operator)
-            keys = iterate_in_slices(await asyncio.to_thread(find_keys))
-            facts = {key: self._dispatch.read_facts(context, key) async for key in keys}
-            return lambda _: self._dispatch.build_parts(context, facts)
         if decoded.label_rows is not None:
             resolve = partial(resolve_import, rows=decoded.label_rows, names=state.sensor_names)
             get_import = await precompute_result(state, resolve, _defer_import) if is_new else resolve

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from maskvote.cloud.commands.fleet import find_indexes, get_sensor_indexes
+from maskvote.cloud.field.closure_labels import CLOSURE_LABELS_PART, read_closure_labels, record_import
 from maskvote.cloud.field.tables import LABELS, get_calendar
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.commands import ImportLabels
@@ -30,12 +31,16 @@ MAX_ENTRY_ROW_COUNT = 13_000_000
 
 
 class ResolvedImport(NamedTuple):
-    """`strata` is by sensor index, and valid where `is_named`. `kept` replaces the table's rows."""
+    """`strata` is by sensor index, and valid where `is_named`. `kept` replaces the table's rows.
+
+    `closure_labels` replaces those of that table.
+    """
 
     changes: Rows
     is_named: NDArray[np.bool_]
     strata: NDArray[np.uint8]
     kept: Rows | None
+    closure_labels: Rows | None = None
 
 
 def import_labels(state: ClusterState, command: ImportLabels) -> dict[str, object]:
@@ -46,9 +51,12 @@ def import_labels(state: ClusterState, command: ImportLabels) -> dict[str, objec
 def build_import_parts(state: ClusterState, resolved: ResolvedImport) -> dict[str, object]:
     """Only what changes a label is stored, so importing a growing export again costs no radio."""
     fleet = state.next_fleet
+    parts: dict[str, object] = {}
+    if resolved.closure_labels is not None:
+        parts[CLOSURE_LABELS_PART] = resolved.closure_labels.tobytes()
     if not len(resolved.changes):
-        return {}
-    parts = LABELS.append_rows(state, resolved.changes, resolved.kept)
+        return parts
+    parts |= LABELS.append_rows(state, resolved.changes, resolved.kept)
     strata, named = fleet.get_strata().copy(), np.flatnonzero(resolved.is_named)
     strata[named] = resolved.strata[named]
     if not np.array_equal(strata, fleet.get_strata()):
@@ -92,17 +100,15 @@ def get_day_end_s(state: ClusterState, time_s: float) -> int:
     return min(calendar.get_time_s(calendar.get_day(time_s) + 1, 0), MAX_TIME_S)
 
 
-def resolve_import(
-    state: ClusterState, rows: Rows, names: list[str], may_compact: bool = True
-) -> ResolvedImport:
-    """The result stays valid when more sensors than `names` are enrolled.
-
-    A compaction takes seconds, so without `may_compact` only a limit causes one.
-    """
-    return resolve_rows(rows, LABELS.read_rows(state), names, may_compact)
+def resolve_import(state: ClusterState, rows: Rows, names: list[str]) -> ResolvedImport:
+    """The result stays valid when more sensors than `names` are enrolled."""
+    resolved, held = resolve_rows(rows, LABELS.read_rows(state), names), read_closure_labels(state)
+    closure_labels = record_import(held, rows)
+    return resolved._replace(closure_labels=closure_labels) if len(closure_labels) > len(held) else resolved
 
 
 def resolve_rows(rows: Rows, held: Rows, names: list[str], may_compact: bool = True) -> ResolvedImport:
+    """A compaction takes seconds, so without `may_compact` only a limit causes one."""
     is_named = np.zeros(len(names), np.bool_)
     is_named[rows["sensor"]] = True
     earlier = held[is_named[held["sensor"]]]

@@ -42,10 +42,19 @@ class ActionKind(IntEnum):
 LabelRange = tuple[int, int, int]  # start_s, the exclusive end_s, and a LabelValue
 
 
+class Closure(NamedTuple):
+    """A closure that can be undone: its log entry, and the alarm's `min_label_s` and `is_urgent` before it."""
+
+    entry: int
+    min_label_s: int
+    is_urgent: bool
+
+
 class Details(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The repair took place within `repair_range_s`. The closure has written `labels`.
 
     A later closure labels nothing before `min_label_s`, which an earlier visit has settled.
+    `closures` has one for each visit, oldest first, including those whose verdict has opened the alarm again.
     """
 
     operator: str = ""
@@ -56,6 +65,7 @@ class Details(msgspec.Struct, frozen=True, array_like=True, gc=False):
     repair_range_s: tuple[int, int] | None = None
     labels: tuple[LabelRange, ...] = ()
     min_label_s: int = 0
+    closures: tuple[Closure, ...] = ()
 
 
 class Action(NamedTuple):

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from maskvote.cloud.dispatch.actions import Action, ActionKind, Status
+from maskvote.cloud.dispatch.actions import Action, ActionKind, Closure, Status
 from maskvote.cloud.dispatch.alarm_keys import SILENCE_BIT
 from maskvote.cloud.dispatch.closures import AlarmFacts, plan_labels
 from maskvote.cloud.state.commands import AssignAlarms, CloseAlarms, DispatchCommand, ReopenAlarms
@@ -35,11 +35,10 @@ def build_action(context: CommandContext, previous: Action, facts: AlarmFacts, e
     if isinstance(command, CloseAlarms):
         return _close_alarm(context, command, action, facts)
     if isinstance(command, ReopenAlarms):
-        if previous.status is not Status.CLOSED:
+        if not details.closures:
             raise InputError("is not closed")
-        details = replace(details, outcome=None, repair_range_s=None, labels=())
         status = Status.ASSIGNED if details.assignee else Status.ACKNOWLEDGED
-        return action._replace(kind=ActionKind.REOPENED, status=status, awaits_verdict=False, details=details)
+        return _undo_closure(action)._replace(kind=ActionKind.REOPENED, status=status)
     if previous.status is Status.CLOSED:
         raise InputError("is closed; `maskvote alarms reopen` undoes that")
     if isinstance(command, AssignAlarms):
@@ -49,17 +48,37 @@ def build_action(context: CommandContext, previous: Action, facts: AlarmFacts, e
     return action._replace(kind=ActionKind.ACKNOWLEDGED, status=status)
 
 
+def _undo_closure(action: Action) -> Action:
+    *earlier, closure = action.details.closures
+    details = replace(
+        action.details,
+        outcome=None,
+        repair_range_s=None,
+        labels=(),
+        min_label_s=closure.min_label_s,
+        closures=tuple(earlier),
+    )
+    return action._replace(is_urgent=closure.is_urgent, awaits_verdict=False, details=details)
+
+
 def _close_alarm(context: CommandContext, command: CloseAlarms, action: Action, facts: AlarmFacts) -> Action:
     if action.key & SILENCE_BIT and command.outcome != "unknown":
         raise InputError(
             f"is a silence, which has no clips to label {command.outcome}; use the outcome unknown"
         )
+    if action.status is Status.CLOSED and action.details.closures:
+        action = _undo_closure(action)
     repair_range_s, min_label_s = context.repair_range_s, action.details.min_label_s
     if repair_range_s is not None and repair_range_s[1] <= (earliest_s := max(facts.start_s, min_label_s)):
+        advice = "; if its earlier visit was entered wrongly, `maskvote alarms reopen` undoes that closure"
         raise InputError(
             f"has lasted since {format_time(earliest_s)}, but repaired = {command.repaired!r} is not later"
+            + advice * (min_label_s > facts.start_s)
         )
-    details = replace(action.details, outcome=command.outcome, repair_range_s=repair_range_s)
+    closures = (*action.details.closures, Closure(action.entry, min_label_s, action.is_urgent))
+    details = replace(
+        action.details, outcome=command.outcome, repair_range_s=repair_range_s, closures=closures
+    )
     return action._replace(
         kind=ActionKind.CLOSED,
         status=Status.CLOSED,
