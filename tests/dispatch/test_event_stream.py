@@ -8,7 +8,9 @@ from hypothesis import strategies as st
 from maskvote.cloud.api.webhook_forwarder import Webhook
 from maskvote.cloud.api.webhook_outbox import Message, Outbox
 from maskvote.cloud.dispatch import cursors
+from maskvote.cloud.dispatch.actions import get_actions
 from maskvote.cloud.dispatch.event_stream import EventStream
+from maskvote.cloud.field.alarm_events import MAX_EVENT_COUNT
 from maskvote.cloud.state import commands
 from maskvote.errors import InputError
 from tests.dispatch.dispatch_harness import DispatchCluster, format_day
@@ -69,7 +71,9 @@ def test_a_cursor_continues_on_another_node_with_every_change_and_action():
         *("0-1 repair_failed", "1-1 clear", "1-1 repair_confirmed"),
     ]
     assert {event.group_id for event in rest.events} == {f"{cluster.prefix}0-g1"}
-    assert [event.sequence - 2**16 for event in rest.events if event.sensor_id[-1] == "0"] == [1, 2, 3]
+    assigned, closed = get_actions(cluster.state).rows["entry"][:2].tolist()
+    sequences = [event.sequence - 2**34 for event in rest.events if event.sensor_id[-1] == "0"]
+    assert sequences == [4 * assigned, 4 * closed, 4 * closed + 2]
     assert (rest.events[2].assignee, rest.events[2].outcome) == ("North", "leak")
     assert read_page(cluster, 2, rest.events[3].cursor).events == rest.events[4:]
     assert read_page(cluster, 2, rest.cursor).events == []
@@ -96,6 +100,42 @@ def test_the_outbox_keeps_each_alarms_order_and_repeats_what_follows_a_late_even
     assert (outbox.get_cursor(), deliver_messages(outbox)) == ("first", ["a1", "a3"])
     outbox.add_messages(messages.values(), "second")
     assert deliver_messages(outbox) == ["a2", "a3"]
+
+
+def add_stream(outbox, names, incarnation=0):
+    """`names` are the stream's last events. One in upper case has a type that is not forwarded."""
+    messages = [
+        Message(name, name[0].lower(), int(name[1:]), b"" if name.islower() else None) for name in names
+    ]
+    outbox.add_messages(messages, "cursor", True, incarnation)
+    outbox.discard_missing_events(lambda lost: lost[0]._replace(id="-" + "".join(m.id for m in lost)))
+
+
+def test_the_outbox_reports_the_events_that_a_restore_has_discarded(tmp_path):
+    outbox = Outbox(tmp_path / "state")
+    add_stream(outbox, ["a1", "a2", "a3", "b1", "c1", "C2", "d1", "D2"])
+    assert deliver_messages(outbox) == ["a1", "a2", "a3", "b1", "c1", "d1"]
+    add_stream(outbox, ["a1", "c1", "C2", "d1", "a9"], incarnation=7)
+    assert deliver_messages(outbox) == ["-a2a3", "a1", "a9", "-b1"]
+    add_stream(outbox, ["b1"], incarnation=7)
+    assert deliver_messages(outbox) == ["b1"]
+
+
+@pytest.mark.parametrize(("late", "expected"), [("a2", ["-a3", "a1", "a2"]), ("A2", ["-a3", "a1"])])
+def test_the_outbox_discards_a_lone_nodes_verdict_that_a_command_has_prevented(tmp_path, late, expected):
+    outbox = Outbox(tmp_path / "state")
+    add_stream(outbox, ["a1", "a3"])
+    assert deliver_messages(outbox) == ["a1", "a3"]
+    add_stream(outbox, [late])
+    assert deliver_messages(outbox) == expected
+
+
+def test_an_expired_event_is_not_reported_as_discarded(tmp_path):
+    outbox, names = Outbox(tmp_path / "state"), [f"A{index + 2}" for index in range(MAX_EVENT_COUNT)]
+    add_stream(outbox, ["a1", *names])
+    assert deliver_messages(outbox) == ["a1"]
+    add_stream(outbox, names, incarnation=7)
+    assert deliver_messages(outbox) == []
 
 
 @pytest.mark.parametrize(

@@ -11,6 +11,8 @@ from functools import partial
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 from maskvote.cloud.api.client import Request, UnavailableError
+from maskvote.time_format import format_time
+from tests.cli.test_disk_loss import lose_all_disks
 from tests.provisioning.running_cluster import RunningCluster, wait_until
 from tests.reports.test_real_cluster import report_leak
 
@@ -141,3 +143,49 @@ def test_a_forwarder_can_omit_the_history_and_other_types(tmp_path):
         cluster.run("alarms", "close", "s0-0-1", "--outcome", "unknown")
         events = wait_until(lambda: read_lines(log_file), "an event")
         assert [event["data"]["type"] for event in events] == ["closed"]
+
+
+def compute_held_ids(events):
+    ids = set()
+    for event in events:
+        ids = ids - set(event["discarded_ids"]) if event["type"] == "discarded" else ids | {event["id"]}
+    return ids
+
+
+def test_a_webhook_ends_with_the_clusters_state_after_a_restore_has_discarded_events(tmp_path):
+    log_file = tmp_path / "received"
+    log_file.touch()
+    with ExitStack() as stack:
+        cluster = stack.enter_context(RunningCluster(tmp_path / "cluster"))
+        listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        cluster.start_node("receiver", partial(run_receiver, listener, log_file))
+
+        def list_events(alarm_id):
+            return [event["data"] for event in read_lines(log_file) if event["subject"] == alarm_id]
+
+        def wait_for_last_type(alarm_id, expected):
+            wait_until(lambda: [e["type"] for e in list_events(alarm_id)][-1:] == [expected], expected)
+
+        for name in ("s0-0", "s1-0", "s2-0"):
+            wait_until(lambda name=name: report_leak(cluster, name), "a receipt")
+            wait_until(lambda name=name: cluster.run_json("alarms", "--sensor", name), "an alarm")
+        cluster.run("backup", tmp_path / "backup")
+        start_command(stack, cluster, "forward", f"http://127.0.0.1:{listener.getsockname()[1]}")
+        cluster.run("alarms", "assign", "s0-0-1", "--to", "North")
+        cluster.run("alarms", "close", "s0-0-1", "s1-0-1", "--outcome", "leak", "--repaired", "now")
+        repaired = cluster.run_json("audit")[-1]["arguments"]["repaired"]
+        for alarm_id in ("s0-0-1", "s1-0-1"):
+            wait_for_last_type(alarm_id, "closed")
+        assert repaired == format_time(list_events("s0-0-1")[-1]["time_s"])
+        lose_all_disks(cluster)
+        cluster.run("restore", tmp_path / "backup", "--after-disk-loss")
+        cluster.run("alarms", "acknowledge", "s0-0-1")
+        stream = [json.loads(line) for line in cluster.run("alarms", "--events").splitlines()]
+        for alarm_id, last_type in (("s0-0-1", "acknowledged"), ("s1-0-1", "leak")):
+            ids = {event["id"] for event in stream if event["alarm_id"] == alarm_id}
+            wait_until(lambda key=alarm_id, ids=ids: compute_held_ids(list_events(key)) == ids, "a notice")
+            wait_for_last_type(alarm_id, last_type)
+            pairs = {(event["sequence"], event["id"]) for event in list_events(alarm_id)}
+            assert len(dict(pairs)) == len(pairs)
+    assert len(list_events("s2-0-1")) == 1
+    assert max(list_events("s0-0-1"), key=lambda event: event["sequence"])["type"] == "acknowledged"

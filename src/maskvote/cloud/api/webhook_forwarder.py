@@ -3,9 +3,11 @@
 import http.client
 import sys
 import time
+import uuid
 from collections.abc import Collection
 from contextlib import closing
 from datetime import UTC, datetime
+from typing import Any
 from urllib.parse import urlsplit
 
 import msgspec
@@ -71,19 +73,34 @@ def fetch_event_page(client: ApiClient, cursor: str | None, group_radius_m: int 
         client.reload_credential()
 
 
-def build_message(event: Event, cluster_id: str) -> Message:
-    data = {name: value for name, value in msgspec.structs.asdict(event).items() if name != "cursor"}
+def build_message(data: dict[str, Any], cluster_id: str) -> Message:
+    """`data` has the fields of an Event."""
     envelope = {
         "specversion": "1.0",
-        "id": event.id,
+        "id": data["id"],
         "source": f"urn:maskvote:{cluster_id}",
-        "type": f"maskvote.alarm.{event.type}",
-        "subject": event.alarm_id,
-        "time": datetime.fromtimestamp(event.time_s, UTC),
+        "type": f"maskvote.alarm.{data['type']}",
+        "subject": data["alarm_id"],
+        "time": datetime.fromtimestamp(data["time_s"], UTC),
         "datacontenttype": "application/json",
-        "data": data,
+        "data": {name: value for name, value in data.items() if name != "cursor"},
     }
-    return Message(event.id, event.alarm_id, event.sequence, msgspec.json.encode(envelope))
+    return Message(data["id"], data["alarm_id"], data["sequence"], msgspec.json.encode(envelope))
+
+
+def build_notice(discarded: list[Message], cluster_id: str, incarnation: int) -> Message:
+    """Return the event `discarded` for these messages of one alarm, which ascend."""
+    last = msgspec.json.decode(discarded[-1].body or b"")["data"]
+    defaults = {field.name: field.default for field in msgspec.structs.fields(Event) if not field.required}
+    fields = {
+        "id": f"{last['alarm_id']}/discarded/{uuid.uuid4().hex}",
+        "type": "discarded",
+        "sequence": last["sequence"] + 1,
+        "time_s": int(time.time()),
+        "incarnation": incarnation,
+        "discarded_ids": [message.id for message in discarded],
+    }
+    return build_message(last | defaults | fields, cluster_id)
 
 
 class Forwarder:
@@ -109,7 +126,8 @@ class Forwarder:
                 time.sleep(POLL_INTERVAL_S)
                 continue
             cursor = page.cursor
-            self._outbox.add_messages(self._list_messages(page), None if page.has_more else cursor, False)
+            stored_cursor = None if page.has_more else cursor
+            self._outbox.add_messages(self._list_messages(page), stored_cursor, False, page.incarnation)
 
     def run_forever(self) -> None:
         poll_s = retry_s = 0.0
@@ -121,7 +139,7 @@ class Forwarder:
             message = self._outbox.find_next_message() if time.monotonic() >= retry_s else None
             if message is None:
                 time.sleep(min(MIN_RETRY_DELAY_S, max(0.0, poll_s - time.monotonic())))
-            elif (problem := self._webhook.post_body(message.body)) is None:
+            elif (problem := self._webhook.post_body(message.body or b"")) is None:
                 self._outbox.record_delivery(message)
                 retry_delay_s = MIN_RETRY_DELAY_S
             else:
@@ -135,9 +153,19 @@ class Forwarder:
     def _fetch_events(self) -> bool:
         """Return whether more events wait."""
         page = fetch_event_page(self._client, self._outbox.get_cursor(), self._radius_m)
-        if page is not None:
-            self._outbox.add_messages(self._list_messages(page), page.cursor)
-        return page is not None and page.has_more
+        if page is None:
+            return False
+        self._outbox.add_messages(self._list_messages(page), page.cursor, True, page.incarnation)
+        if page.is_current and not page.has_more:
+            self._outbox.discard_missing_events(
+                lambda discarded: build_notice(discarded, self._cluster_id, page.incarnation)
+            )
+        return page.has_more
 
     def _list_messages(self, page: EventPage) -> list[Message]:
-        return [build_message(event, self._cluster_id) for event in page.events if event.type in self._types]
+        return [
+            build_message(msgspec.structs.asdict(event), self._cluster_id)
+            if event.type in self._types
+            else Message(event.id, event.alarm_id, event.sequence, None)
+            for event in page.events
+        ]

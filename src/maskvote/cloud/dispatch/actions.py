@@ -43,7 +43,7 @@ LabelRange = tuple[int, int, int]  # start_s, the exclusive end_s, and a LabelVa
 
 
 class Closure(NamedTuple):
-    """A closure that can be undone: its log entry, and the alarm's `min_label_s` and `is_urgent` before it."""
+    """A closure that can be undone: its entry, and the alarm's `min_label_s` and `is_urgent` before it."""
 
     entry: int
     min_label_s: int

@@ -14,7 +14,9 @@ from maskvote.cloud.field.alarm_events import AlarmEvent, Cause
 from maskvote.field.nights import AlarmState, get_score_margin
 from maskvote.protocol.field_messages import MAX_TIME_S
 
-ACTIONS_PER_STEP = 2**16  # `sequence` is the state's step times this, plus the number of the action
+# `sequence` has the state's step, an action's entry, and a bit for a verdict. No restore repeats an entry.
+# The lowest bit is left to the forwarder.
+STEP_SHIFT, ENTRY_SHIFT, VERDICT_BIT = 34, 2, 2
 
 
 class EventStream:
@@ -29,32 +31,32 @@ class EventStream:
         sources = np.append(np.arange(len(changes)), ~action_indexes)
         keys = np.append(snapshot.event_keys, actions["key"])
         steps = np.append(changes["step"], actions["step"]).astype(np.int64)
-        order = np.lexsort((steps, keys))
-        sources, keys, steps = sources[order], keys[order], steps[order]
+        entries, is_verdict = actions["entry"].astype(np.int64), actions["kind"] >= ActionKind.REPAIR_FAILED
+        sequences = steps << STEP_SHIFT
+        sequences[len(changes) :] |= entries << ENTRY_SHIFT | is_verdict * VERDICT_BIT
+        order = np.lexsort((sequences, keys))
+        sources, keys, sequences = sources[order], keys[order], sequences[order]
         is_first = np.diff(keys, prepend=-1) != 0
-        positions = np.arange(len(keys))
-        step_starts = np.maximum.accumulate(positions * (is_first | (np.diff(steps, prepend=-1) != 0)))
-        sequences = steps * ACTIONS_PER_STEP + positions - step_starts + (sources[step_starts] < 0)
         times_s, alarm_indexes = (
             np.append(changes["logged_s"], actions["time_s"])[order],
             is_first.cumsum() - 1,
         )
         times_s = np.maximum.accumulate(alarm_indexes << 32 | times_s) & MAX_TIME_S
-        origins = np.append(
-            -1 - changes["step"].astype(np.int64), actions["entry"].astype(np.int64) << 8 | actions["kind"]
-        )
+        origins = np.append(-1 - changes["step"].astype(np.int64), entries << 8 | actions["kind"])
         columns = np.stack(
             [keys, spans.restore_indexes[alarm_indexes], origins[order], sequences, times_s, sources]
         )
         self._columns = columns[:, np.argsort(times_s, kind="stable")]
-        self._digests = cursors.compute_prefix_digests(*self._columns[:3])
+        # A cursor from before a restore starts again, so that its reader learns which events remain.
+        incarnations = np.full(len(keys), snapshot.incarnation)
+        self._digests = cursors.compute_prefix_digests(*self._columns[:3], incarnations)
 
     def read_page(self, after: str | None, limit: int, radius_m: float, is_current: bool) -> views.EventPage:
         start = 0 if after is None else cursors.find_position(self._digests, after)
         stop = min(start + limit, event_count := self._columns.shape[1])
         events = self._build_events(np.arange(start, stop), radius_m) if start < stop else []
         (cursor,) = cursors.encode_cursors(self._digests, np.array([stop]))
-        return views.EventPage(events, cursor, stop < event_count, is_current)
+        return views.EventPage(events, cursor, stop < event_count, is_current, self._snapshot.incarnation)
 
     def list_sensor_events(self, sensor: int, radius_m: float) -> list[views.Event]:
         return self._build_events(np.flatnonzero(self._columns[0] >> SENSOR_SHIFT == sensor), radius_m)
@@ -76,7 +78,17 @@ class EventStream:
             origin = names[key >> SENSOR_SHIFT], snapshot.field.district_names[district], group_id, *site
             event_id = f"{alarm_id}/{event_type}/{number}"
             events.append(
-                views.Event(event_id, event_type, alarm_id, sequence, time_s, *origin, cursor, **fields)
+                views.Event(
+                    event_id,
+                    event_type,
+                    alarm_id,
+                    sequence,
+                    time_s,
+                    *origin,
+                    cursor,
+                    snapshot.incarnation,
+                    **fields,
+                )
             )
         return events
 

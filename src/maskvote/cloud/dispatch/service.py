@@ -58,7 +58,8 @@ class DispatchService:
 
     def take_snapshot(self, field: FieldSnapshot | None = None) -> DispatchSnapshot:
         field = field or self._field.take_snapshot()
-        return DispatchSnapshot(field, get_sites(self._state), self.verdicts.get_shown_actions())
+        actions, incarnation = self.verdicts.get_shown_actions(), self._state.log.incarnation_counter
+        return DispatchSnapshot(field, get_sites(self._state), actions, incarnation)
 
     def plan_command(self, command: DispatchCommand, operator_name: str) -> CommandPlan:
         if not self._reports.is_synchronized:

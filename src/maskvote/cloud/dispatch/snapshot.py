@@ -35,6 +35,7 @@ class DispatchSnapshot:
     field: FieldSnapshot
     sites: SiteTable = SiteTable()  # noqa: RUF009
     actions: ActionTable = ActionTable()  # noqa: RUF009
+    incarnation: int = 0  # the entry of the last restore after disk loss
 
     @cached_property
     def event_keys(self) -> Keys:

@@ -26,7 +26,7 @@ class Event(msgspec.Struct, frozen=True, gc=False):
     """`sequence` ascends within an alarm, with gaps. The stream continues after this event from `cursor`.
 
     A change of state has `start_s`, `cause` and `score`, and an action the fields from `operator` to
-    `outcome`. The district, the group and the site are those at the time of the request.
+    `outcome`. The district, the group, the site and `incarnation` are those at the time of the request.
     """
 
     id: str
@@ -42,6 +42,7 @@ class Event(msgspec.Struct, frozen=True, gc=False):
     address: str
     material: str
     cursor: str
+    incarnation: int
     start_s: int | None = None
     cause: str | None = None
     score: float | None = None
@@ -53,12 +54,16 @@ class Event(msgspec.Struct, frozen=True, gc=False):
 
 
 class EventPage(msgspec.Struct, frozen=True):
-    """The next request passes `cursor` as `after`; at once if `has_more`."""
+    """The next request passes `cursor` as `after`; at once if `has_more`.
+
+    A restore after disk loss changes `incarnation`. The stream then starts again, without the lost events.
+    """
 
     events: list[Event]
     cursor: str
     has_more: bool
     is_current: bool
+    incarnation: int
 
 
 class NightRow(msgspec.Struct, frozen=True, gc=False):

@@ -1,7 +1,7 @@
 """The labels that closures have written, with the imported ones under them (journal/dispatch.md).
 
-The label table holds only the outcome of all writes. This table lets a closure be undone exactly. Its rows are
-in the order of their writing. An import is final, so it hides all earlier rows in its range. A time is
+The label table holds only the outcome of all writes. This table lets a closure be undone exactly. Its rows
+are in the order of their writing. An import is final, so it hides all earlier rows in its range. A time is
 *covered* if a closure's row follows the last imported row there, which then holds the value beneath.
 """
 
@@ -39,7 +39,7 @@ def record_import(table: Rows, imported: Rows) -> Rows:
 def change_closures(
     table: Rows, labels: Rows, withdrawals: Collection[Withdrawal], added: Rows
 ) -> tuple[Rows, Rows]:
-    """Return the new table, and the LABEL_ROWs that give its effect. `labels` has those of `added`'s sensors."""
+    """Return the new table, and the LABEL_ROWs that give its effect. `labels` covers `added`'s sensors."""
     sensors = [*(withdrawal[1] for withdrawal in withdrawals), *added["sensor"].tolist()]
     indexes = np.flatnonzero(np.isin(table["sensor"], sensors))
     rows = table[indexes]
