@@ -38,6 +38,19 @@ every node derives and shows it, and the leader commits it with its labels. A cl
 A closure could hide three things: a later silence, since a sensor with an open alarm gets no other; an `uncertain` alarm that becomes a leak; and a new leak beside a known noise, hence the 30 days.
 An assigned alarm that ends stays listed, or it would vanish before anyone had entered its outcome.
 
+## Undoing a closure
+
+The label table stores only changes, and is compacted, so it cannot say what a closure has covered. The first version withdrew the closure's ranges wherever they still had its value.
+That deleted the imported labels beneath, and those that a later import had confirmed. A replay model now checks random histories; the first version failed 8 of 8.
+
+| Option | Result |
+|---|---|
+| Save the covered labels in the action | Wrong after a later import of the same value, which leaves no trace, and for overlapping closures that are undone out of order |
+| Imports in their own table, with closures as an overlay | Doubles 10,000,000 rows, and every reader must merge them |
+| **A small table of the closures' rows in order, with the value beneath, and a row wherever an import hides one** | Exact. It grows only with closures, even if an export is imported daily |
+
+A verdict used to forget its closure, so a mistaken repair could not be undone. An alarm's record now has a stack of visits.
+
 ## The stream's cursor
 
 | Option | Result |
@@ -49,6 +62,10 @@ An assigned alarm that ends stays listed, or it would vanish before anyone had e
 
 Distances count events and not seconds, because a whole morning's alarms share a few seconds, and one wrong clock would otherwise make every later event late.
 An event that arrives after its alarm's later ones cannot be both delivered and in order. The forwarder sends it, and then those again, so the last one received is right.
+
+Events can also vanish: in a restore, or as a lone node's verdict that a command on the other side has prevented. The forwarder used to repeat those last.
+New IDs for the whole stream after a restore would have paged every old leak again, and a summary event from the cloud cannot name an alarm that the backup lacks.
+So the forwarder repeats an event only when the stream has repeated it, and reports the rest as `discarded`. A sequence holds the action's entry, which no restore reuses.
 
 ## Storage
 
