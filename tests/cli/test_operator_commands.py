@@ -299,7 +299,7 @@ def test_status_names_the_cause_of_each_stall(tmp_path):
         assert time.monotonic() - start_s >= 1
 
 
-def test_configure_changes_the_radio_settings(cluster):
+def test_configure_changes_the_radio_settings(cluster, tmp_path):
     keys, before = (
         ("gateway_duty_cycle", "broadcast_address", "poll_interval_s"),
         cluster.run_json("configure"),
@@ -319,6 +319,8 @@ def test_configure_changes_the_radio_settings(cluster):
     )
     assert list(map(cluster.run_json("configure").get, keys)) == [0.5, address, 30]
     assert "every 30 s" in cluster.run("configure")
+    cluster.run("sensors", "bundle", "s0-0", "-o", tmp_path / "bundles")
+    assert load_enrollment(tmp_path / "bundles/enrollment.bin").parameters.radio.broadcast_address == address
     cluster.run("configure", "--gateway-duty-cycle", 1, "--broadcast-address", "none", "--poll-interval-s", 0)
     assert list(map(cluster.run_json("configure").get, keys)) == [1, None, before["poll_interval_s"]]
 
@@ -345,3 +347,4 @@ def test_configure_trusted_add_and_repeated_rotation(cluster, tmp_path):
         for directory in (cluster.directory / "sensors", tmp_path / "bundles")
     ]
     assert clip_counts[1] == clip_counts[0] + 3
+    assert load_enrollment(tmp_path / "bundles/enrollment.bin").parameters.round_period_s == 2

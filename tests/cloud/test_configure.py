@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import Change
+from maskvote.cloud.state.review_state import REVIEW_PART, ReviewState
 from maskvote.errors import InputError
 from maskvote.training.plan_radio import RadioSettings
 from tests.cloud.cluster_harness import Cluster
@@ -98,3 +99,35 @@ def test_new_district_that_respells_another_is_refused():
     name = cluster.state.topology.districts[0].name
     with pytest.raises(InputError, match=f"differs from district '{name}' only in punctuation"):
         cluster.run_command(commands.AssignDistrict(commands.DistrictAssignment(f"{name}.", 0, 1)))
+
+
+@pytest.mark.parametrize("sensor_count", [300, 1000, 3000, 9000])
+@pytest.mark.parametrize("round_count", [None, 40])
+@pytest.mark.parametrize("local_label_share", [0.0, 0.4, 1.0])
+def test_fit_accepts_its_own_plan(sensor_count, round_count, local_label_share):
+    cluster = Cluster()
+    names, district = (
+        [f"new-{index}" for index in range(sensor_count)],
+        cluster.state.topology.districts[0].name,
+    )
+    cluster.run_command(commands.EnrollSensors(names, [district] * sensor_count))
+    radio = RadioSettings(gateway_duty_cycle=0.1, broadcast_address="127.255.255.255:5684")
+    parts = {
+        "next_parameters": replace(cluster.state.next_parameters, radio=radio),
+        REVIEW_PART: ReviewState(local_label_share=local_label_share),
+    }
+    cluster.leader.submit_change(lambda _: Change(parts), lambda _: None)
+    cluster.run_command(commands.Configure(rounds=round_count, is_fitted=True))
+    settings = cluster.state.next_parameters.settings
+    assert bool(settings.review_round_count) and round_count in (None, settings.round_count)
+
+
+@pytest.mark.parametrize(("idle_s", "expected_wait_s"), [(5, 600), (300, 305), (900, 120)])
+def test_retrain_waits_only_for_the_rest_of_an_earlier_poll_interval(idle_s, expected_wait_s):
+    cluster = Cluster()
+    cluster.run_command(commands.Configure(rounds=1, poll_interval_s=550), is_immediate=True)
+    cluster.scheduler.run_for(2)
+    cluster.run_command(commands.Configure(poll_interval_s=110))
+    cluster.scheduler.run_for(idle_s)
+    cluster.run_command(commands.Retrain())
+    assert cluster.state.open_round.wait_s == pytest.approx(expected_wait_s, abs=5)

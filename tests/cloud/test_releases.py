@@ -1,11 +1,13 @@
 """Releases as entries (P10)."""
 
+import asyncio
 import inspect
 from functools import partial
 
 import msgspec
 import pytest
 
+from maskvote.cloud.api.queries import SUPERSEDED_NOTE, list_versions
 from maskvote.cloud.api.status import build_status
 from maskvote.cloud.commands.restore import build_restore_command
 from maskvote.cloud.rounds import releaser
@@ -132,6 +134,21 @@ def test_release_waits_for_a_required_approval():
         cluster.run_command(commands.ApproveRelease(number - 1))
     cluster.run_command(commands.ApproveRelease(number))
     wait_for_rollout(cluster, number)
+
+
+@pytest.mark.parametrize("command", [commands.RollBack(1), commands.Retrain()])
+def test_only_the_current_candidate_is_listed_as_waiting_for_approval(command):
+    def list_notes():
+        return {row.version: row.note for row in asyncio.run(list_versions(cluster.state, 50))}
+
+    cluster = Cluster()
+    cluster.run_command(commands.Configure(requires_approval=True))
+    number = finish_schedule(cluster)
+    assert list_notes()[number] == releaser.APPROVAL_NOTE
+    cluster.run_command(command)
+    cluster.wait_until(lambda: "training" if cluster.state.version.is_training else None, 300, 0.01)
+    wait_until(cluster, lambda: not cluster.state.release_jobs, "the next release")
+    assert list_notes()[number] == SUPERSEDED_NOTE
 
 
 def test_restore_deploys_the_backups_release_but_not_an_unapproved_one():

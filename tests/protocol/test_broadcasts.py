@@ -116,3 +116,9 @@ def test_group_addresses_are_parsed(address):
 def test_other_addresses_are_refused(address):
     with pytest.raises(InputError, match="broadcast_address"):
         parse_broadcast_address(address)
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "192.0.2.7", "192.0.2.127", "[2001:db8::ff]"])
+def test_unicast_addresses_are_refused(host):
+    with pytest.raises(InputError, match="ends in 255"):
+        parse_broadcast_address(f"{host}:5684")

@@ -14,6 +14,8 @@ from maskvote.protocol.broadcasts import Beacon, Fragment, decode_frame, encode_
 from maskvote.protocol.erasure_code import compute_layout, encode_fragments
 from maskvote.protocol.sensor_messages import Section
 from maskvote.protocol.updates import THRESHOLD
+from maskvote.training.plan import Planner, Schedule, describe_plan
+from maskvote.training.plan_radio import estimate_airtimes
 from tests.sensor.broadcast_harness import NOVELTY, PERIOD_S, POLL_INTERVAL_S, BroadcastNetwork
 from tests.sensor.radio_harness import CLOUD, FEATURES, create_key_set
 
@@ -165,6 +167,28 @@ def test_windows_start_with_the_third_waiting_sensor():
     assert [agent.release for agent in agents] == [network.release, network.release, None]
     network.clock.advance_time(2 * PERIOD_S)
     assert agents[2].host.counters["broadcasts_received"] == 1
+
+
+@pytest.mark.parametrize(("bits_per_second", "is_broadcast"), [(20_000, True), (1e7, False)])
+def test_the_plan_names_the_method_that_the_gateway_uses(bits_per_second, is_broadcast):
+    network = BroadcastNetwork(radio={"bits_per_second": bits_per_second}, broadcast_min_sensor_count=None)
+    agents = [start_rollback(network), network.start_listener(1), network.start_listener(2)]
+    assert (agents[2].release is None) == is_broadcast
+    parameters, cell_sizes = network.parameters, np.array([[len(network.roster), 0, 0]])
+    settings, radio = parameters.settings, parameters.radio
+    airtimes = estimate_airtimes(radio, settings.vote_bit_count, settings.mask_bit_count)
+    description = describe_plan(Planner(cell_sizes, [(0, 1)], radio, airtimes), Schedule(1, PERIOD_S, 4))
+    assert ("by broadcast" if is_broadcast else "by unicast") in description
+
+
+def test_the_radio_counters_include_broadcast_frames():
+    network = BroadcastNetwork()
+    start_rollback(network)
+    counters = network.gateways[0].host.counters
+    datagram_count, size_bytes = counters["radio_datagrams"], counters["radio_bytes"]
+    network.clock.advance_time(2 * PERIOD_S)
+    assert counters["radio_datagrams"] - datagram_count == len(network.frames) > 0
+    assert counters["radio_bytes"] - size_bytes == sum(len(data) + 48 for _, data in network.frames)
 
 
 def test_windows_stay_within_the_duty_cycle():

@@ -67,7 +67,10 @@ def run_configure_command(
         poll_interval_s,
     )
     if command != Configure():
-        session.commit_command(command, "`maskvote configure` without options shows the new plan.")
+        note = "Each sensor adopts the poll interval at its next wake. " * (poll_interval_s is not None)
+        if command.broadcast_address:
+            note += "Enrolled sensors need the broadcast address too; `maskvote sensors bundle` writes it. "
+        session.commit_command(command, f"{note}`maskvote configure` without options shows the new plan.")
     elif session.is_json:
         print_json(session.client.get_view("configuration", Configuration))
     else:

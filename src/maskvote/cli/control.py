@@ -57,7 +57,10 @@ def run_retrain_command(
     from maskvote.cloud.state.commands import Retrain
 
     clips = None if trusted is None else _read_clips(session, trusted, is_addition=False)
-    message = "A new schedule has begun. Its first round waits for idle sensors; see `maskvote status`."
+    message = (
+        "A new schedule has begun. Its first round waits for idle sensors, which sleep by the poll interval "
+        "of their last wake, even if it has been shortened since. `maskvote status` shows the deadline."
+    )
     session.commit_command(Retrain(clips, are_labels_confirmed), message)
 
 

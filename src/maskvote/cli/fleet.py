@@ -305,4 +305,6 @@ def _write_bundles(session: Session, authority: "Authority", names: list[str], d
         directory,
         shared_clips,
         first_named_index=registry.first_named_index,
+        round_period_s=registry.round_period_s,
+        radio=registry.radio,
     )

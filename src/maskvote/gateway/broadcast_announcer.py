@@ -20,7 +20,7 @@ from maskvote.protocol.fragment_checks import KEY_SIZE_BYTES, FragmentChecks, co
 from maskvote.protocol.registry import ClusterParameters
 from maskvote.protocol.releases import CertifiedRelease
 from maskvote.protocol.sensor_messages import MAX_SLEEP_S, FetchRequest, Section
-from maskvote.training.plan_broadcast import ROLLOUT_WINDOW_COUNT, select_window_interval_s
+from maskvote.training.plan_broadcast import is_broadcast_needed, select_window_interval_s
 from maskvote.training.plan_radio import (
     MIN_BROADCAST_SENSOR_COUNT,
     Airtimes,
@@ -33,7 +33,6 @@ MIN_WAITING_SENSOR_COUNT = 3
 RELEASE_DELAY_S = 30.0  # for computing a release and sending it to the gateways; at most a period
 WAKE_DURATION_PERIODS, MAX_WAKE_DURATION_S = 0.1, 10.0  # the rest of a wake, after its announcement
 LATE_WINDOW_COUNT = 3  # once the release's deadline has passed, or a restart has lost it
-MAX_UNICAST_POLL_SHARE = 1 / 3  # of a poll interval, so that two districts' downloads fit after a failover
 
 
 def _estimate_airtimes(intake: VoteIntake) -> Airtimes:
@@ -150,7 +149,6 @@ class BroadcastAnnouncer:
         return min(WINDOW_COUNT, math.floor((deadline_s - first_s) / self._interval_s) - 1)
 
     def _is_enabled(self, sensor_index: int) -> bool:
-        """Few sensors download sooner than windows would reach them, and each saves a beacon and a poll."""
         intake = self._intake
         if intake.parameters is not self._parameters:  # Each assignment has its own object.
             self._apply_assignment()
@@ -160,12 +158,12 @@ class BroadcastAnnouncer:
         count = self._sensor_counts[district.primary]
         if (min_count := self._windows.config.broadcast_min_sensor_count) is not None:
             return count >= min_count
-        max_duration_s = min(
-            ROLLOUT_WINDOW_COUNT * self._interval_s,
-            MAX_UNICAST_POLL_SHARE * district.invitations.cohort.plan.poll_interval_s,
+        return is_broadcast_needed(
+            self._sensor_counts.total(),
+            count * self._download_spacing_s,
+            self._interval_s,
+            district.invitations.cohort.plan.poll_interval_s,
         )
-        is_large = self._sensor_counts.total() >= MIN_BROADCAST_SENSOR_COUNT
-        return is_large and count * self._download_spacing_s > max_duration_s
 
     def _apply_assignment(self) -> None:
         intake, radio = self._intake, self._intake.duty_cycle.radio

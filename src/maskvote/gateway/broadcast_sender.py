@@ -72,6 +72,7 @@ class WindowBuilder:
             for _ in range(intake.duty_cycle.radio.channel_count)
         )
         intake.host.counters["broadcast_frames" if is_admitted else "broadcast_frames_dropped"] += 1
+        intake.host.counters["radio_datagrams"] += is_admitted
         intake.host.counters["radio_bytes"] += is_admitted * (len(frame.data) + DATAGRAM_OVERHEAD_BYTES)
         return is_admitted
 

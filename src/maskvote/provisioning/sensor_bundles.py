@@ -19,6 +19,7 @@ from maskvote.provisioning.zip_archive import Chunk, encode_chunk, write_archive
 from maskvote.recordings.tables import write_table
 from maskvote.runtime.process_pool import start_jobs
 from maskvote.sensor.config import GatewayAddress, load_enrollment, write_enrollment
+from maskvote.training.plan_radio import RadioSettings
 
 ENROLLMENT_FILE_NAME = "enrollment.bin"
 INDEX_FILE_NAME = "index.csv"
@@ -58,15 +59,26 @@ def write_sensor_bundles(
     directory: Path,
     shared_clips: bytes | None = None,
     first_named_index: int | None = None,
+    round_period_s: float | None = None,
+    radio: RadioSettings | None = None,
 ) -> None:
     """Write STEM.toml for each sensor, the enrollment file, and an index from names to files.
 
-    `shared_clips` replace those that the cluster was created with. `first_named_index` is that of Registry.
+    `shared_clips`, `round_period_s` and `radio` replace the values that the cluster was created with.
+    `first_named_index` is that of Registry.
     """
     create_private_directory(directory)
     enrollment = load_enrollment(authority.directory / ENROLLMENT_FILE_NAME)
+    parameters = msgspec.structs.replace(
+        enrollment.parameters,
+        round_period_s=round_period_s or enrollment.parameters.round_period_s,
+        radio=radio or enrollment.parameters.radio,
+    )
     enrollment = msgspec.structs.replace(
-        enrollment, key_set=topology.key_set, shared_clips=shared_clips or enrollment.shared_clips
+        enrollment,
+        key_set=topology.key_set,
+        parameters=parameters,
+        shared_clips=shared_clips or enrollment.shared_clips,
     )
     write_enrollment(directory / ENROLLMENT_FILE_NAME, enrollment)
     districts = {

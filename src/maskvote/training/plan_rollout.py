@@ -10,7 +10,11 @@ from numpy.typing import NDArray
 
 from maskvote.errors import InputError
 from maskvote.training.cohort import Indexes
-from maskvote.training.plan_broadcast import ROLLOUT_WINDOW_COUNT, select_window_interval_s
+from maskvote.training.plan_broadcast import (
+    ROLLOUT_WINDOW_COUNT,
+    is_broadcast_needed,
+    select_window_interval_s,
+)
 from maskvote.training.plan_radio import (
     MAX_POLL_INTERVAL_S,
     MIN_BROADCAST_SENSOR_COUNT,
@@ -73,15 +77,14 @@ class RolloutPlanner:
             district_sizes, district_gateways
         )
         served_counts = self._own_counts + self._adopted_counts
-        self._is_broadcasting = bool(radio.broadcast_address) & (served_counts >= MIN_BROADCAST_SENSOR_COUNT)
+        can_broadcast = bool(radio.broadcast_address) & (served_counts >= MIN_BROADCAST_SENSOR_COUNT)
         # An adopted sensor needs a session. By unicast, its slot is another sensor's, so one is deferred.
         self._rollouts_s = self._adopted_counts * spacings.session_s + np.where(
-            self._is_broadcasting,
+            can_broadcast,
             served_counts * spacings.broadcast_s,
             served_counts * spacings.download_s + self._adopted_counts * spacings.poll_s,
         )
         self.min_rollout_s = float(self._rollouts_s.max())
-        self.has_broadcast = bool(self._is_broadcasting.any())
         self._poll_downlink_s = float(self._polling_counts.max()) * self._downlink.poll_s
 
     @property
@@ -99,6 +102,17 @@ class RolloutPlanner:
         )
         return min(max(interval_s, self.min_rollout_s), MAX_POLL_INTERVAL_S)
 
+    def mark_broadcasting(self, round_period_s: float) -> NDArray[np.bool_]:
+        """Return bool[G]: the gateways that broadcast a release to their own sensors, by default settings."""
+        window_interval_s = select_window_interval_s(self._radio, self._airtimes.release_s, round_period_s)
+        intervals_s = window_interval_s, self.compute_poll_interval_s(round_period_s)
+        counts = zip(self._polling_counts.tolist(), self._own_counts.tolist(), strict=True)
+        flags = [
+            is_broadcast_needed(served, own * self._spacings.download_s, *intervals_s)
+            for served, own in counts
+        ]
+        return np.logical_and(flags, bool(self._radio.broadcast_address))
+
     def estimate_cost(self, round_period_s: float) -> RolloutEstimate:
         interval_s, channel_count = self.compute_poll_interval_s(round_period_s), self._radio.channel_count
         slots_s = np.maximum(
@@ -107,16 +121,17 @@ class RolloutPlanner:
         )
         window_interval_s = select_window_interval_s(self._radio, self._airtimes.release_s, round_period_s)
         windows_s = ROLLOUT_WINDOW_COUNT * window_interval_s
+        is_broadcasting = self.mark_broadcasting(round_period_s)
 
         def compute_rollout_share(times: Airtimes) -> float:
             polls = self._own_counts * times.poll_s / np.minimum(slots_s, interval_s)
             windows = channel_count * self._downlink.release_s / window_interval_s
             downloads = self._own_counts * times.release_s / slots_s
-            return float(np.where(self._is_broadcasting, polls + windows, downloads).max())
+            return float(np.where(is_broadcasting, polls + windows, downloads).max())
 
         return RolloutEstimate(
             interval_s,
-            float(np.where(self._is_broadcasting, np.minimum(windows_s, slots_s), slots_s).max()),
+            float(np.where(is_broadcasting, np.minimum(windows_s, slots_s), slots_s).max()),
             compute_rollout_share(self._airtimes) / channel_count,
             compute_rollout_share(self._downlink),
             float(self._polling_counts.max()) * self._airtimes.poll_s / channel_count / interval_s,

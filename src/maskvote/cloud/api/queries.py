@@ -12,6 +12,7 @@ from maskvote.cloud.api import views
 from maskvote.cloud.api.streaming import iterate_in_slices
 from maskvote.cloud.commands.apply import get_operations
 from maskvote.cloud.commands.fleet import find_sensors, prepare_sensor_indexes
+from maskvote.cloud.rounds.releaser import APPROVAL_NOTE
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.version_archive import iterate_archived_versions
 from maskvote.consensus.storage import DamagedEntryError
@@ -29,6 +30,7 @@ from maskvote.protocol.versions import Version
 MAX_VERSIONS_SINCE_ROUND = 100
 REPAIR_TIMEOUT_S, REPAIR_POLL_INTERVAL_S = 2.0, 0.05
 RELEASING_COMMANDS = ("rollback", "restore")
+SUPERSEDED_NOTE = "it was superseded before its approval"
 
 RowFilter = Callable[[object], bool]
 
@@ -77,6 +79,7 @@ async def list_versions(
     deployments: dict[int, EntryRecord] = {}
     verdicts: dict[int, GateRecord] = {}
     pending, successor = {job.version_number for job in state.release_jobs}, None
+    unapproved = state.releases.unapproved
     async for record in scan_records(state):  # A release is recorded with or after its version.
         if record.release is not None:
             deployments[record.release.number] = record
@@ -85,6 +88,8 @@ async def list_versions(
         if (version := record.version) is not None:
             deployment, verdict = deployments.pop(version.number, None), verdicts.pop(version.number, None)
             row = _describe_version(record, version, deployment, verdict)
+            if unapproved is None or unapproved.release.number != row.version:
+                row = replace(row, note=row.note.replace(APPROVAL_NOTE, SUPERSEDED_NOTE))
             if record.is_release_due or row.source in RELEASING_COMMANDS:
                 if not (deployment or verdict):
                     row = replace(

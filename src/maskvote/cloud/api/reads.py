@@ -175,7 +175,10 @@ class Reader:
         budget = get_operations(self._state).radio_budget
         topology = add_session_keys(self._state, self._node.get_peer_identity)
         first_named_index = get_inherited_revocations(self._state).first_named_index
-        return Registry(self._node.anchor.cluster_id.hex(), topology, budget, first_named_index)
+        cluster_id, parameters = self._node.anchor.cluster_id.hex(), self._state.next_parameters
+        return Registry(
+            cluster_id, topology, budget, first_named_index, parameters.round_period_s, parameters.radio
+        )
 
     async def get_model(self, request: web.Request) -> Model:
         """A version's model is its release if it has one. A release that is being computed is awaited."""

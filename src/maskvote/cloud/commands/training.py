@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import astuple
 
 import msgspec
 
@@ -11,7 +10,7 @@ from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.cloud.state.commands import Configure
 from maskvote.cloud.state.operators import OPERATIONS_PART, Operations
 from maskvote.cloud.state.release_state import INITIAL_RELEASE_PART, Candidate, ReleaseJob
-from maskvote.cloud.state.review_state import ReviewState, fit_round_counts
+from maskvote.cloud.state.review_state import ReviewState, choose_fleet_round_counts, fit_round_counts
 from maskvote.cloud.state.trusted_clips import get_shared_clip_groups
 from maskvote.cloud.state.version_archive import find_archived_version
 from maskvote.cloud.state.version_lookup import read_version_entry
@@ -173,19 +172,27 @@ def configure_cluster(state: ClusterState, command: Configure) -> Parts:
         )
     parameters = msgspec.structs.replace(parameters, radio=msgspec.structs.replace(radio, **radio_changes))
     planner = create_next_planner(state, parameters)
-    if command.is_fitted:
-        requested = astuple(planner.choose_valid_schedule(*requested))[:3]
-    round_count, round_period_s, cohort_size = requested
+    round_count = command.rounds or parameters.settings.round_count
+    if command.is_fitted and not command.rounds:
+        round_count = choose_fleet_round_counts(fleet, state.review.local_label_share or 0.0, None).total
     parameters = msgspec.structs.replace(
         parameters,
-        settings=msgspec.structs.replace(
-            parameters.settings, round_count=round_count or parameters.settings.round_count
-        ),
-        round_period_s=round_period_s or parameters.round_period_s,
-        cohort_size=cohort_size or parameters.cohort_size,
+        settings=msgspec.structs.replace(parameters.settings, round_count=round_count),
         is_round_count_fitted=not command.rounds and (command.is_fitted or parameters.is_round_count_fitted),
     )
+    # The period and the cohort size depend on the counts of both kinds of round, so those come first.
     parameters = fit_next_parameters(state, parameters)
+    settings, period_s, cohort_size = parameters.settings, command.round_period_s, command.cohort_size
+    if command.is_fitted:
+        schedule = planner.choose_valid_schedule(
+            settings.round_count, period_s, cohort_size, settings.review_round_count
+        )
+        period_s, cohort_size = schedule.round_period_s, schedule.cohort_size
+    parameters = msgspec.structs.replace(
+        parameters,
+        round_period_s=period_s or parameters.round_period_s,
+        cohort_size=cohort_size or parameters.cohort_size,
+    )
     planner.validate_schedule(get_schedule(parameters, fleet))
     return (
         parts

@@ -385,6 +385,9 @@ def _plan_open_round(
     previous, current = state.open_round, state.parameters
     is_idle = not state.version.is_training
     wait_s = previous.wait_s if is_idle or (previous.is_waking and not closes_round) else 0.0
+    if is_idle and state.version.max_sleep_s:  # A version of 0.1.0 does not date the sleeps that it covers.
+        # The sleeps of an earlier plan began before this version's deadline, so they expire.
+        wait_s -= max(0.0, now_s - state.version.deadline_s)
     share_wait_s = 0.0
     if previous.keeps_deadline:
         remaining_s = state.version.deadline_s - now_s - current.round_period_s
