@@ -61,7 +61,10 @@ def test_a_dispatchers_commands_apply_once_are_audited_and_survive_the_loss_of_e
     assert len(cluster.run_json("alarms", "--history", "--sensor", "s0-1")) == 1
 
     assert cluster.run_json("sensors", "show", "s0-0", **options)["address"] == ADDRESS
-    assert "cloud-0" in cluster.run("status", **options) and cluster.run("alarms", "--events", **options)
+    assert "cloud-0" in cluster.run("status", **options)
+    assert "cloud-0" in cluster.run("status", "--wait", **options) and cluster.run(
+        "alarms", "--events", **options
+    )
     for arguments in (
         ["sensors", "list"],
         ["pause"],

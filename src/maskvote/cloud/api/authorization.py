@@ -27,7 +27,7 @@ ROOT_KEY_PATHS = (
 ROOT_KEY_REFUSAL = "the root key is accepted only for recovery; run `maskvote operators recover`"
 # All that a dispatcher may request. Its only commands are those of DispatchCommand.
 DISPATCHER_PATHS = (
-    *("/dashboard", "/v1/overview", "/v1/status", "/v1/commands", "/v1/openapi.json"),
+    *("/dashboard", "/v1/overview", "/v1/status", "/v1/local-status", "/v1/commands", "/v1/openapi.json"),
     *("/v1/alarms", "/v1/alarms.geojson", "/v1/alarm-events", "/v1/events", "/v1/sensor"),
 )
 DISPATCHER_REFUSAL = "is a dispatcher, and may only read and handle alarms"
