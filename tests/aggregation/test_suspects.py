@@ -1,12 +1,13 @@
 """The operator's lists, and the bounded records behind them."""
 
+import msgspec
 import numpy as np
 import pytest
 
 from maskvote.aggregation import rule_state
 from maskvote.aggregation.round_state import restart_schedule
 from maskvote.aggregation.rule import MERGED_STRATUM
-from maskvote.aggregation.suspects import DISPUTED_LEAK_EVIDENCE
+from maskvote.aggregation.suspects import DISPUTED_LEAK_EVIDENCE, ROUND_WINDOW
 from maskvote.training.cohort import LEAK_STRATUM
 from maskvote.training.vote import get_thresholds
 from tests.aggregation.round_harness import SyntheticFleet, configure_rule
@@ -25,6 +26,25 @@ def test_suspects_are_the_attackers_and_their_district():
     after_revocation = np.where(np.arange(240) == 80, -1, fleet.sensor_districts)
     limited = fleet.rule.list_suspects(fleet.state.rule_state, after_revocation, sensor_limit=5)
     assert (len(limited.sensors), limited.sensor_suspect_count) == (5, 19)
+
+
+def test_only_labelled_rounds_clear_the_suspects_of_labelled_rounds():
+    fleet = SyntheticFleet([40] * 3)
+    fleet.settings = msgspec.structs.replace(fleet.settings, round_count=26, review_round_count=20)
+    for step in range(26):
+        expected = fleet.draw_expected_votes()
+        if step < 6:
+            expected[80:92] = 0.5 * expected[80:92] + 0.5 * fleet.draw_direction()
+        fleet.run_round(expected)
+    suspects = fleet.list_suspects()
+    assert sorted(suspect.sensor_index for suspect in suspects.sensors) == list(range(80, 92))
+    assert [entry.district for entry in suspects.districts] == [2]
+    fleet.settings = msgspec.structs.replace(fleet.settings, review_round_count=0)
+    fleet.state = restart_schedule(fleet.settings, fleet.state, fleet.state.publication)
+    for _ in range(ROUND_WINDOW + 1):
+        assert fleet.list_suspects().sensor_suspect_count == 12
+        fleet.run_round(fleet.draw_expected_votes())
+    assert (fleet.list_suspects().sensors, fleet.list_suspects().districts) == ([], [])
 
 
 def test_district_that_keeps_pulling_its_own_way_is_uncovered_and_no_suspect():

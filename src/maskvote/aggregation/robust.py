@@ -187,6 +187,7 @@ class RobustRule:
         leak_votes = suspects.record_leak_votes(
             config, state, plan.context.publication.step, cells[is_revealed], evidence
         )
+        labelled_evidence = suspects.retain_labelled_evidence(config, state, plan.context.merges_strata)
         drift = update_drift(config, preparation.references, state.drift, fit, mean_vote)
         district_trust = np.ones_like(weights.masses)
         district_trust[districts] = masses / weights.masses[districts]
@@ -204,7 +205,7 @@ class RobustRule:
             pseudo_counts += PseudoCounts(np.float32(prior_weight) * prior_vote, prior_weight)
         return RoundResult(
             pseudo_counts,
-            encode_rule_state(RuleState(drift, sensors, records, leak_votes)),
+            encode_rule_state(RuleState(drift, sensors, records, leak_votes, labelled_evidence)),
             district_trust,
             int(np.count_nonzero(vote_trust < DISTRUST_LIMIT)),
             tuple(districts[reports.has_failed].tolist()),

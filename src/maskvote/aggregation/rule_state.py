@@ -41,6 +41,17 @@ LEAK_VOTE_DTYPE = np.dtype([("vote_count", "<f2"), ("distrust", "<f2"), ("drift"
 Records = NDArray[np.void]
 
 
+class LabelledEvidence(msgspec.Struct, frozen=True, array_like=True):
+    """The deviating sensors' records and all districts', as they were when the last review began.
+
+    `age_rounds` counts the labelled rounds since then.
+    """
+
+    sensors: bytes = b""
+    districts: bytes = b""
+    age_rounds: int = 1
+
+
 @dataclass(frozen=True)
 class RuleState:
     """`drift` is float32[V]. `sensors` has SENSOR_DTYPE, latest voter first. `districts` has DISTRICT_DTYPE
@@ -50,6 +61,7 @@ class RuleState:
     sensors: Records
     districts: Records
     leak_votes: Records
+    labelled_evidence: LabelledEvidence
 
     def find_sensors(self, sensor_indexes: Indexes) -> Records:
         """Return a new record for each of the distinct `sensor_indexes`; an unknown one has no votes."""
@@ -66,6 +78,7 @@ class _StoredState(msgspec.Struct, frozen=True, array_like=True):
     sensors: bytes = b""
     districts: bytes = b""
     leak_votes: bytes = b""
+    labelled_evidence: LabelledEvidence = LabelledEvidence()
 
 
 def decode_rule_state(data: bytes, vote_bit_count: int, district_count: int = 0) -> RuleState:
@@ -76,16 +89,23 @@ def decode_rule_state(data: bytes, vote_bit_count: int, district_count: int = 0)
     return RuleState(
         np.frombuffer(stored.drift or bytes(2 * vote_bit_count), "<f2").astype(np.float32),
         np.frombuffer(stored.sensors, SENSOR_DTYPE),
-        *(
-            np.frombuffer(records.ljust(district_count * dtype.itemsize, b"\0"), dtype)
-            for records, dtype in ((stored.districts, DISTRICT_DTYPE), (stored.leak_votes, LEAK_VOTE_DTYPE))
-        ),
+        decode_district_records(stored.districts, district_count),
+        decode_district_records(stored.leak_votes, district_count, LEAK_VOTE_DTYPE),
+        stored.labelled_evidence,
     )
+
+
+def decode_district_records(
+    data: bytes, district_count: int, dtype: np.dtype[np.void] = DISTRICT_DTYPE
+) -> Records:
+    return np.frombuffer(data.ljust(district_count * dtype.itemsize, b"\0"), dtype)
 
 
 def encode_rule_state(state: RuleState) -> bytes:
     arrays = (state.drift.astype("<f2"), state.sensors, state.districts, state.leak_votes)
-    return msgspec.msgpack.encode(_StoredState(STATE_FORMAT, *(array.tobytes() for array in arrays)))
+    drift, sensors, districts, leak_votes = (array.tobytes() for array in arrays)
+    stored = _StoredState(STATE_FORMAT, drift, sensors, districts, leak_votes, state.labelled_evidence)
+    return msgspec.msgpack.encode(stored)
 
 
 def add_observations(

@@ -10,11 +10,20 @@ from dataclasses import replace
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace as replace_fields
 from numpy.typing import NDArray
 
 from maskvote.aggregation.config import RuleConfig
 from maskvote.aggregation.probes import Assessment
-from maskvote.aggregation.rule_state import Records, RuleState, add_observations, merge_sensors
+from maskvote.aggregation.rule_state import (
+    SENSOR_DTYPE,
+    LabelledEvidence,
+    Records,
+    RuleState,
+    add_observations,
+    decode_district_records,
+    merge_sensors,
+)
 from maskvote.model.network import Floats
 from maskvote.training.cohort import LEAK_STRATUM, STRATUM_COUNT, Indexes
 
@@ -138,6 +147,22 @@ def record_leak_votes(
     return records
 
 
+def retain_labelled_evidence(config: RuleConfig, state: RuleState, is_review: bool) -> LabelledEvidence:
+    """Return `state.labelled_evidence` after one more round. It lasts until labelled rounds have replaced it.
+
+    Review votes use the teacher's labels. They cannot clear a sensor whose own labels are false, yet they
+    dilute the moving averages.
+    """
+    held = state.labelled_evidence
+    if not is_review:
+        is_replaced = held.age_rounds >= ROUND_WINDOW or not held.districts
+        return LabelledEvidence() if is_replaced else replace_fields(held, age_rounds=held.age_rounds + 1)
+    if not held.age_rounds:
+        return held
+    sensors = state.sensors[_mark_deviating_sensors(config, state.sensors, config.outlier_score)]
+    return LabelledEvidence(sensors.tobytes(), state.districts.tobytes(), 0)
+
+
 def record_reports(records: Records, districts: Indexes, is_refused: NDArray[np.bool_]) -> None:
     """Add one report of each of `districts` to the district `records`, in place."""
     counts, failures = (
@@ -187,12 +212,15 @@ def _list_disputed_leaks(
     ]
 
 
-def list_suspects(
-    config: RuleConfig, state: RuleState, sensor_districts: Indexes, sensor_limit: int | None
-) -> Suspects:
-    sensor_counts = np.bincount(sensor_districts[sensor_districts >= 0], minlength=len(state.districts))
-    districts, uncovered = _list_districts(config, state.districts, sensor_counts)
-    records = state.sensors[_mark_deviating_sensors(config, state.sensors, config.outlier_score)]
+def _select_sensors(
+    config: RuleConfig,
+    records: Records,
+    sensor_districts: Indexes,
+    districts: list[DistrictFinding],
+    uncovered: list[DistrictFinding],
+) -> Records:
+    """Return the suspects among the sensor `records`, given the suspect and the uncovered districts."""
+    records = records[_mark_deviating_sensors(config, records, config.outlier_score)]
     records = records[records["index"] < len(sensor_districts)]
     record_districts = sensor_districts[records["index"]]
     # An honest sensor with unusual clips can be an outlier. Outside a suspect district, it takes more.
@@ -201,7 +229,28 @@ def list_suspects(
     # An uncovered district explains a deviation, unless every vote had the largest possible score.
     is_explained = np.isin(record_districts, [finding.district for finding in uncovered])
     is_explained &= records["deviation"] < 2 * config.rejection_score
-    records = records[is_listed & ~is_explained & (record_districts >= 0)]
+    return records.compress(is_listed & ~is_explained & (record_districts >= 0))
+
+
+def list_suspects(
+    config: RuleConfig, state: RuleState, sensor_districts: Indexes, sensor_limit: int | None
+) -> Suspects:
+    sensor_counts = np.bincount(sensor_districts[sensor_districts >= 0], minlength=len(state.districts))
+    districts, uncovered = _list_districts(config, state.districts, sensor_counts)
+    records = _select_sensors(config, state.sensors, sensor_districts, districts, uncovered)
+    held = state.labelled_evidence
+    findings = _list_districts(
+        config, decode_district_records(held.districts, len(sensor_counts)), sensor_counts
+    )
+    earlier = _select_sensors(config, np.frombuffer(held.sensors, SENSOR_DTYPE), sensor_districts, *findings)
+    records = np.concatenate([records, earlier[~np.isin(earlier["index"], records["index"])]])
+    listed = {finding.district for finding in (*districts, *uncovered)}
+    districts += [
+        replace_fields(finding, evidence=f"before the last review rounds, {finding.evidence}")
+        for finding in findings[0]
+        if finding.district not in listed
+    ]
+    districts.sort(key=lambda finding: -finding.distrust)
     records = records[np.lexsort((records["index"], -records["deviation"], -records["distrust"]))]
     sensors = [
         SensorSuspect(index, int(sensor_districts[index]), round(distrust, 3), round(deviation, 1), count)
