@@ -1,5 +1,6 @@
 """The C sensor's start, records and clip store."""
 
+import ctypes
 import random
 import re
 
@@ -54,14 +55,49 @@ def test_image_of_another_model_is_refused():
 @pytest.mark.parametrize("version", [b"seventeen letters", b"1.0\n", "1.0\u00df".encode()])
 def test_invalid_software_version_is_refused(version):
     (sensor := Layers(create_network())).board.software_version = version
-    assert sensor.start() is Status.INVALID_BOARD
+    assert sensor.start() is Status.INVALID_SOFTWARE_VERSION
 
 
 @pytest.mark.parametrize(
-    "geometry", [(8, 4096, 16), (999, 256, 16), (99, 4000, 16), (99, 4096, 3), (99, 4096, 0)]
+    ("field", "value", "expected"),
+    [
+        ("flash_block_count", 8, Status.TOO_FEW_BLOCKS),
+        ("flash_block_count", 2**19, Status.TOO_MANY_BLOCKS),
+        ("flash_block_size_bytes", 256, Status.INVALID_BLOCK_SIZE),
+        ("flash_block_size_bytes", 4000, Status.INVALID_BLOCK_SIZE),
+        ("flash_program_size_bytes", 3, Status.INVALID_PROGRAM_SIZE),
+        ("flash_program_size_bytes", 0, Status.INVALID_PROGRAM_SIZE),
+        *[(f"{verb}_datagram", 0, Status.MISSING_RADIO_FUNCTION) for verb in ("send", "receive")],
+        *[(f"{verb}_flash", 0, Status.MISSING_FLASH_FUNCTION) for verb in ("read", "program", "erase")],
+        *[
+            (name, 0, Status.MISSING_INPUT_FUNCTION)
+            for name in ("read_counter_ms", "fill_random", "read_audio")
+        ],
+    ],
 )
-def test_invalid_flash_geometry_is_refused(geometry):
-    assert Layers(create_network(), flash=Flash(*geometry)).start() is Status.INVALID_BOARD
+def test_invalid_board_is_refused_with_a_description_that_names_the_field(field, value, expected):
+    sensor = Layers(create_network())
+    setattr(sensor.board, field, type(getattr(sensor.board, field))(value))
+    assert sensor.start() is expected and sensor.call("maskvote_run_wake") == expected
+    sensor.library.maskvote_describe_status.restype = ctypes.c_char_p
+    assert field in sensor.library.maskvote_describe_status(expected).decode()
+
+
+def test_a_driver_that_wraps_writes_within_a_page_is_distinguished_from_one_that_fails():
+    class WrappingFlash(Flash):
+        def program_bytes(self, offset, data):
+            for index, byte in enumerate(data):
+                self.data[offset // 64 * 64 + (offset + index) % 64] &= byte
+            return True
+
+    assert Layers(create_network(), flash=WrappingFlash(23)).start() is Status.FILE_SYSTEM_FAILED
+    (flash := Flash(23)).cut_write_index = 1
+    assert Layers(create_network(), flash=flash).start() is Status.FLASH_FAILED
+
+
+@pytest.mark.parametrize(("block_size_bytes", "expected"), [(512, 171), (2048, 42), (4096, 23), (65536, 19)])
+def test_least_block_counts_are_those_of_the_porting_guide(block_size_bytes, expected):
+    assert load_library(get_default_settings()).maskvote_get_min_block_count(block_size_bytes) == expected
 
 
 def test_state_of_another_sensor_or_geometry_is_refused_and_kept():
@@ -70,8 +106,14 @@ def test_state_of_another_sensor_or_geometry_is_refused_and_kept():
     write_count = flash.write_count
     assert Layers(network, sensor_index=1, flash=flash).start() is Status.FOREIGN_STATE
     flash.block_count += 1
-    assert Layers(network, flash=flash).start() is Status.FOREIGN_STATE
+    assert Layers(network, flash=flash).start() is Status.FOREIGN_GEOMETRY
     assert flash.write_count == write_count
+
+
+def test_state_of_another_format_is_refused():
+    sensor = start_layers()
+    sensor.save_record("owner", b"\xff" + sensor.load_record("owner")[1:])
+    assert sensor.start() is Status.FOREIGN_BUILD
 
 
 def test_a_damaged_record_counts_as_absent_and_can_be_saved_again():

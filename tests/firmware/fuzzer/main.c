@@ -111,7 +111,7 @@ static bool run_input(const fuzz_target *target, maskvote_sensor *sensor, const 
     uint8_t *copy = memcpy(malloc(source->size_bytes), source->data, source->size_bytes);
     const bool may_change_state = target->run(sensor, MASKVOTE_SPAN(copy, source->size_bytes));
     free(copy);
-    assert(!sensor->storage.has_failed);
+    assert(!sensor->storage.failure);
     return may_change_state;
 }
 

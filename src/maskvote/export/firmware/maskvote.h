@@ -42,10 +42,21 @@ typedef enum {
     /* Only maskvote_sensor.h returns the rest. */
     MASKVOTE_INVALID_IMAGE, /* The provisioning image is absent, damaged or of another format. */
     MASKVOTE_WRONG_MODEL,   /* The library was exported from another cluster's model than the image's. */
-    MASKVOTE_INVALID_BOARD, /* A required function is NULL, or the flash's geometry is invalid or too small. */
-    MASKVOTE_FOREIGN_STATE, /* The flash has the state of another sensor, cluster, geometry or build; erase it. */
-    MASKVOTE_FLASH_FAILED,
-    MASKVOTE_CRYPTO_FAILED
+    MASKVOTE_MISSING_RADIO_FUNCTION, /* This and the next seven refuse a maskvote_board. */
+    MASKVOTE_MISSING_FLASH_FUNCTION,
+    MASKVOTE_MISSING_INPUT_FUNCTION,
+    MASKVOTE_INVALID_SOFTWARE_VERSION,
+    MASKVOTE_INVALID_BLOCK_SIZE,
+    MASKVOTE_INVALID_PROGRAM_SIZE,
+    MASKVOTE_TOO_FEW_BLOCKS,
+    MASKVOTE_TOO_MANY_BLOCKS,
+    MASKVOTE_FOREIGN_GEOMETRY, /* After this and the next two, erase the flash or undo the change. */
+    MASKVOTE_FOREIGN_BUILD,
+    MASKVOTE_FOREIGN_STATE,
+    MASKVOTE_CRYPTO_FAILED,
+    /* After these two, the sensor sends and stores nothing until it is started again. */
+    MASKVOTE_FLASH_FAILED,      /* A flash function of the board has returned false. */
+    MASKVOTE_FILE_SYSTEM_FAILED /* None has, but the flash does not return what was programmed. */
 } maskvote_status;
 
 /* Why a clip is uncertain. */

@@ -18,17 +18,6 @@ typedef enum {
     MASKVOTE_PROGRESS_DONE         /* `reply` or `vote_status` is set. */
 } maskvote_progress;
 
-/* The values of maskvote.protocol.votes.VoteStatus. */
-typedef enum {
-    MASKVOTE_VOTE_RECEIVED = 1,
-    MASKVOTE_VOTE_SAVED = 2,
-    MASKVOTE_VOTE_WRONG_ROUND = 3,
-    MASKVOTE_VOTE_CONFLICT = 4,
-    MASKVOTE_VOTE_MALFORMED = 5,
-    MASKVOTE_VOTE_NOT_INVITED = 6,
-    MASKVOTE_VOTE_UNAVAILABLE = 7
-} maskvote_vote_status;
-
 /* Add sections to `request`, while maskvote_get_request_size stays within `max_size_bytes`. It is called once per
  * session of a fetch. The sections' bytes must stay valid until the fetch ends. */
 typedef void maskvote_request_extender(void *context, maskvote_fetch_request *request, size_t max_size_bytes);

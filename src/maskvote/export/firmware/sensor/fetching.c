@@ -155,9 +155,10 @@ static void finish_failed_fetch(maskvote_sensor *sensor, maskvote_receipts *rece
     maskvote_wake_timing *timing = &sensor->timing;
     const bool is_revoked = record_refusals(sensor);
     maskvote_finish_reports(sensor, receipts, false);
-    maskvote_schedule_after_failure(timing, wake_ms, is_unreachable);
+    maskvote_schedule_after_failure(timing, wake_ms, is_unreachable, maskvote_get_required_uptime_ms(&sensor->budget));
+    const int64_t poll_ms = maskvote_get_time_ms(timing) + maskvote_convert_to_ms(maskvote_get_max_sleep_s(timing));
     if (is_revoked && maskvote_is_in_outage(timing) && !sensor->votes.unlogged_count)
-        timing->next_wake_ms = maskvote_get_time_ms(timing) + maskvote_convert_to_ms(maskvote_get_max_sleep_s(timing));
+        timing->next_wake_ms = MASKVOTE_MAX(timing->next_wake_ms, poll_ms);
 }
 
 maskvote_link_result maskvote_fetch_updates(maskvote_sensor *sensor, uint32_t *slot, maskvote_fetch_reply *reply)

@@ -129,7 +129,7 @@ static maskvote_progress await_reply(maskvote_sensor *sensor, int32_t timeout_ms
     const maskvote_board *board = sensor->board;
     maskvote_client *client = &sensor->workspace.radio.client;
     const int64_t deadline_ms = maskvote_get_time_ms(&sensor->timing) + timeout_ms;
-    for (int64_t remaining_ms = timeout_ms; remaining_ms > 0 && !sensor->storage.has_failed;
+    for (int64_t remaining_ms = timeout_ms; remaining_ms > 0 && !sensor->storage.failure;
          remaining_ms = deadline_ms - maskvote_get_time_ms(&sensor->timing)) {
         *size_bytes = board->receive_datagram(board->context, client->session->gateway, client->datagram,
                                               sizeof client->datagram, (uint32_t)remaining_ms);

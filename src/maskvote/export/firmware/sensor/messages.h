@@ -3,6 +3,7 @@
 #define MASKVOTE_MESSAGES_H
 
 #include "bytes.h"
+#include "maskvote_events.h"
 
 enum {
     MASKVOTE_FLAG_ABSTENTION = 0x10,
@@ -43,14 +44,6 @@ enum {
     MASKVOTE_SECTION_SCHEDULE = 16,
     MASKVOTE_SECTION_KIND_COUNT
 };
-
-typedef enum {
-    MASKVOTE_OUTCOME_PENDING,
-    MASKVOTE_OUTCOME_COUNTED,
-    MASKVOTE_OUTCOME_LATE,
-    MASKVOTE_OUTCOME_LOST,
-    MASKVOTE_OUTCOME_UNKNOWN
-} maskvote_outcome;
 
 typedef enum {
     MASKVOTE_PARTICIPATION_VOTE_NEEDED,

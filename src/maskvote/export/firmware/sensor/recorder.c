@@ -177,5 +177,5 @@ maskvote_status maskvote_add_recording(maskvote_sensor *sensor, uint32_t sample_
     maskvote_store_scored_clip(&sensor->clips, entry, &sensor->workspace.scoring);
     if (is_batch_due(sensor, &open))
         maskvote_add_batch(journal, open.batch);
-    return sensor->storage.has_failed ? MASKVOTE_FLASH_FAILED : MASKVOTE_OK;
+    return sensor->storage.failure;
 }

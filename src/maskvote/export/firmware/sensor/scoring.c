@@ -33,7 +33,7 @@ maskvote_status maskvote_score_audio(maskvote_models *models, uint32_t sample_ra
     maskvote_load_record(models->storage, HISTORY_RECORD, &workspace->history, sizeof workspace->history);
     maskvote_update_history(&workspace->history, workspace->features, result);
     workspace->causes = result->causes & (RECORDING_CAUSES | MASKVOTE_CHANGED);
-    return models->storage->has_failed ? MASKVOTE_FLASH_FAILED : MASKVOTE_OK;
+    return models->storage->failure;
 }
 
 void maskvote_store_scored_clip(maskvote_clip_store *store, maskvote_clip_entry entry,

@@ -16,11 +16,6 @@ typedef enum {
     WAKE_OVER_BUDGET
 } wake_result;
 
-static maskvote_status get_storage_status(const maskvote_sensor *sensor)
-{
-    return sensor->storage.has_failed ? MASKVOTE_FLASH_FAILED : MASKVOTE_OK;
-}
-
 static void schedule_alarm_report(maskvote_sensor *sensor)
 {
     if (maskvote_is_any_report_urgent(&sensor->reporter) && !maskvote_is_in_outage(&sensor->timing) &&
@@ -45,20 +40,20 @@ maskvote_status maskvote_start_sensor(maskvote_sensor *sensor, const maskvote_bo
     if (sensor->awaits_first_wake)
         sensor->timing.next_wake_ms += maskvote_get_required_uptime_ms(&sensor->budget);
     schedule_alarm_report(sensor);
-    return get_storage_status(sensor);
+    return sensor->storage.failure;
 }
 
 maskvote_status maskvote_record_clip(maskvote_sensor *sensor, uint32_t sample_rate_hz, maskvote_label label,
                                      maskvote_result *result)
 {
     maskvote_result unused_result;
-    if (sensor->storage.has_failed)
-        return MASKVOTE_FLASH_FAILED;
+    if (sensor->storage.failure)
+        return sensor->storage.failure;
     sensor->listener.has_fragments = false;
     const maskvote_status status =
         maskvote_add_recording(sensor, sample_rate_hz, label, result ? result : &unused_result);
     schedule_alarm_report(sensor);
-    return sensor->storage.has_failed ? MASKVOTE_FLASH_FAILED : status;
+    return sensor->storage.failure ? sensor->storage.failure : status;
 }
 
 static void save_clocks(maskvote_sensor *sensor)
@@ -141,8 +136,8 @@ static void run_exchanges(maskvote_sensor *sensor)
 
 maskvote_status maskvote_run_wake(maskvote_sensor *sensor)
 {
-    if (sensor->storage.has_failed)
-        return MASKVOTE_FLASH_FAILED;
+    if (sensor->storage.failure)
+        return sensor->storage.failure;
     const uint32_t release_number = sensor->models.release_number;
     if (maskvote_get_window_delay_ms(sensor) <= 0) {
         maskvote_receive_window(sensor);
@@ -159,12 +154,12 @@ maskvote_status maskvote_run_wake(maskvote_sensor *sensor)
         if (!was_urgent)
             schedule_alarm_report(sensor);
     }
-    return get_storage_status(sensor);
+    return sensor->storage.failure;
 }
 
 uint32_t maskvote_get_sleep_ms(const maskvote_sensor *sensor)
 {
-    if (sensor->storage.has_failed)
+    if (sensor->storage.failure)
         return 0;
     int64_t sleep_ms = maskvote_get_window_delay_ms(sensor);
     if (sleep_ms == INT64_MAX)
@@ -174,11 +169,11 @@ uint32_t maskvote_get_sleep_ms(const maskvote_sensor *sensor)
 
 uint32_t maskvote_prepare_power_off(maskvote_sensor *sensor)
 {
-    if (sensor->storage.has_failed || !sensor->board->can_power_off || sensor->is_over_budget ||
+    if (sensor->storage.failure || !sensor->board->can_power_off || sensor->is_over_budget ||
         maskvote_get_required_uptime_ms(&sensor->budget) || !maskvote_get_power_off_ms(sensor))
         return 0;
     save_clocks(sensor);
-    return sensor->storage.has_failed ? 0 : sensor->timing.record.sleep_ms;
+    return sensor->storage.failure ? 0 : sensor->timing.record.sleep_ms;
 }
 
 uint32_t maskvote_get_release_number(const maskvote_sensor *sensor)

@@ -48,26 +48,39 @@ static bool is_version_valid(const char *version)
     return !version[length];
 }
 
-static bool is_board_valid(const maskvote_board *board)
+static maskvote_status validate_board(const maskvote_board *board)
 {
-    const uint32_t program_bytes = board->flash_program_size_bytes;
-    return board->send_datagram && board->receive_datagram && board->read_flash && board->program_flash &&
-           board->erase_flash && board->read_counter_ms && board->fill_random && board->read_audio && program_bytes &&
-           (!board->software_version || is_version_valid(board->software_version)) &&
-           MASKVOTE_CACHE_SIZE_BYTES % program_bytes == 0 &&
-           board->flash_block_count >= maskvote_get_min_block_count(board->flash_block_size_bytes) &&
-           (uint64_t)board->flash_block_count * board->flash_block_size_bytes <= INT32_MAX;
+    const uint32_t min_block_count = maskvote_get_min_block_count(board->flash_block_size_bytes);
+    if (!board->send_datagram || !board->receive_datagram)
+        return MASKVOTE_MISSING_RADIO_FUNCTION;
+    if (!board->read_flash || !board->program_flash || !board->erase_flash)
+        return MASKVOTE_MISSING_FLASH_FUNCTION;
+    if (!board->read_counter_ms || !board->fill_random || !board->read_audio)
+        return MASKVOTE_MISSING_INPUT_FUNCTION;
+    if (board->software_version && !is_version_valid(board->software_version))
+        return MASKVOTE_INVALID_SOFTWARE_VERSION;
+    if (min_block_count == UINT32_MAX)
+        return MASKVOTE_INVALID_BLOCK_SIZE;
+    if (!board->flash_program_size_bytes || MASKVOTE_CACHE_SIZE_BYTES % board->flash_program_size_bytes)
+        return MASKVOTE_INVALID_PROGRAM_SIZE;
+    if (board->flash_block_count < min_block_count)
+        return MASKVOTE_TOO_FEW_BLOCKS;
+    return board->flash_block_count > INT32_MAX / board->flash_block_size_bytes ? MASKVOTE_TOO_MANY_BLOCKS
+                                                                                : MASKVOTE_OK;
 }
 
 /* Another sensor's vote or journal must never be sent under this sensor's key. */
-static bool claim_storage(maskvote_storage *storage, const maskvote_config *config)
+static maskvote_status claim_storage(maskvote_storage *storage, const maskvote_config *config)
 {
     owner_record stored, expected = {STATE_FORMAT, MASKVOTE_CLIP_CAPACITY, config->sensor_index, {0}};
     memcpy(expected.cluster_id, config->cluster_id.data, sizeof expected.cluster_id);
-    if (maskvote_load_record(storage, OWNER_RECORD, &stored, sizeof stored))
-        return !memcmp(&stored, &expected, sizeof stored);
-    maskvote_save_record(storage, OWNER_RECORD, &expected, sizeof expected);
-    return true;
+    if (!maskvote_load_record(storage, OWNER_RECORD, &stored, sizeof stored)) {
+        maskvote_save_record(storage, OWNER_RECORD, &expected, sizeof expected);
+        return MASKVOTE_OK;
+    }
+    if (stored.format != expected.format || stored.clip_capacity != expected.clip_capacity)
+        return MASKVOTE_FOREIGN_BUILD;
+    return memcmp(&stored, &expected, sizeof stored) ? MASKVOTE_FOREIGN_STATE : MASKVOTE_OK;
 }
 
 maskvote_status maskvote_load_sensor(maskvote_sensor *sensor, const maskvote_board *board, maskvote_span image)
@@ -75,26 +88,21 @@ maskvote_status maskvote_load_sensor(maskvote_sensor *sensor, const maskvote_boa
     maskvote_storage *storage = &sensor->storage;
     memset(sensor, 0, sizeof *sensor);
     sensor->board = board;
-    storage->has_failed = true; /* until it is mounted, so that a sensor that has not started does nothing */
-    if (!is_board_valid(board))
-        return MASKVOTE_INVALID_BOARD;
-    if (!maskvote_start_crypto())
-        return MASKVOTE_CRYPTO_FAILED;
-    maskvote_status status = maskvote_parse_image(&sensor->config, image);
+    maskvote_status status = validate_board(board);
+    if (status == MASKVOTE_OK)
+        status = maskvote_start_crypto() ? maskvote_parse_image(&sensor->config, image) : MASKVOTE_CRYPTO_FAILED;
     if (status == MASKVOTE_OK)
         status = maskvote_mount_storage(storage, board,
                                         board->flash_block_count >=
                                             maskvote_get_min_block_count(board->flash_block_size_bytes) +
                                                 WEAR_LEVELLING_BLOCK_COUNT);
+    if (status == MASKVOTE_OK)
+        status = claim_storage(storage, &sensor->config);
     if (status != MASKVOTE_OK)
-        return status;
-    if (!claim_storage(storage, &sensor->config)) {
-        storage->has_failed = true;
-        return MASKVOTE_FOREIGN_STATE;
-    }
+        return storage->failure = status; /* A sensor that has not started does nothing. */
     maskvote_load_models(&sensor->models, &sensor->config, storage, &sensor->workspace.radio.update.base.record);
     maskvote_load_clips(&sensor->clips, storage, &sensor->workspace.scoring.stage.page);
     maskvote_load_journal(&sensor->journal, storage);
     maskvote_load_reporter(&sensor->reporter, &sensor->config, &sensor->journal);
-    return storage->has_failed ? MASKVOTE_FLASH_FAILED : MASKVOTE_OK;
+    return storage->failure;
 }

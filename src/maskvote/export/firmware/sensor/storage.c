@@ -6,19 +6,30 @@
 
 const char *const maskvote_download_names[] = {"download_0", "download_1"};
 
+/* The first failure is kept, since it causes the later ones. */
+static int record_status(maskvote_storage *storage, maskvote_status status)
+{
+    if (!storage->failure)
+        storage->failure = status;
+    return storage->failure ? LFS_ERR_IO : LFS_ERR_OK;
+}
+
+static int record_board_result(maskvote_storage *storage, bool has_succeeded)
+{
+    return record_status(storage, has_succeeded ? MASKVOTE_OK : MASKVOTE_FLASH_FAILED);
+}
+
 static int record_result(maskvote_storage *storage, bool has_succeeded)
 {
-    storage->has_failed |= !has_succeeded;
-    return storage->has_failed ? LFS_ERR_IO : LFS_ERR_OK;
+    return record_status(storage, has_succeeded ? MASKVOTE_OK : MASKVOTE_FILE_SYSTEM_FAILED);
 }
 
 static int read_block(const struct lfs_config *config, lfs_block_t block, lfs_off_t offset, void *data, lfs_size_t size)
 {
     maskvote_storage *storage = config->context;
     const maskvote_board *board = storage->board;
-    return record_result(storage,
-                         !storage->has_failed &&
-                             board->read_flash(board->context, block * config->block_size + offset, data, size));
+    offset += block * config->block_size;
+    return record_board_result(storage, !storage->failure && board->read_flash(board->context, offset, data, size));
 }
 
 static int program_block(const struct lfs_config *config, lfs_block_t block, lfs_off_t offset, const void *data,
@@ -27,15 +38,15 @@ static int program_block(const struct lfs_config *config, lfs_block_t block, lfs
     maskvote_storage *storage = config->context;
     const maskvote_board *board = storage->board;
     offset += block * config->block_size;
-    return record_result(storage, !storage->has_failed && board->program_flash(board->context, offset, data, size));
+    return record_board_result(storage, !storage->failure && board->program_flash(board->context, offset, data, size));
 }
 
 static int erase_block(const struct lfs_config *config, lfs_block_t block)
 {
     maskvote_storage *storage = config->context;
     const maskvote_board *board = storage->board;
-    return record_result(storage,
-                         !storage->has_failed && board->erase_flash(board->context, block * config->block_size));
+    return record_board_result(storage,
+                               !storage->failure && board->erase_flash(board->context, block * config->block_size));
 }
 
 static int sync_blocks(const struct lfs_config *config)
@@ -65,11 +76,13 @@ maskvote_status maskvote_mount_storage(maskvote_storage *storage, const maskvote
         .lookahead_buffer = storage->lookahead,
     };
     int error = lfs_mount(&storage->file_system, &storage->config);
-    storage->is_new = error == LFS_ERR_CORRUPT && !storage->has_failed;
+    storage->is_new = error == LFS_ERR_CORRUPT && !storage->failure;
     if (storage->is_new && !(error = lfs_format(&storage->file_system, &storage->config)))
         error = lfs_mount(&storage->file_system, &storage->config);
+    if (error == LFS_ERR_INVAL && !storage->is_new)
+        record_status(storage, MASKVOTE_FOREIGN_GEOMETRY);
     record_result(storage, !error);
-    return error == LFS_ERR_INVAL ? MASKVOTE_FOREIGN_STATE : error ? MASKVOTE_FLASH_FAILED : MASKVOTE_OK;
+    return storage->failure;
 }
 
 uint32_t maskvote_count_record_blocks(uint32_t block_size_bytes, size_t size_bytes)
@@ -81,7 +94,7 @@ uint32_t maskvote_count_record_blocks(uint32_t block_size_bytes, size_t size_byt
 
 static bool open_file(maskvote_storage *storage, const char *name, int flags)
 {
-    if (storage->has_failed)
+    if (storage->failure)
         return false;
     storage->file_config.buffer = storage->file_cache;
     const int error = lfs_file_opencfg(&storage->file_system, &storage->file, name, flags, &storage->file_config);
@@ -157,7 +170,7 @@ void maskvote_discard_downloads(maskvote_storage *storage)
 
 bool maskvote_save_record(maskvote_storage *storage, const char *name, const void *data, size_t size_bytes)
 {
-    if (storage->has_failed)
+    if (storage->failure)
         return false;
     if (!size_bytes) {
         const int error = lfs_remove(&storage->file_system, name);

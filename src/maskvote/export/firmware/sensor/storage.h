@@ -13,8 +13,8 @@
 
 typedef struct {
     const maskvote_board *board;
-    /* Set by the first failed flash operation. Every later one then fails, and the caller must send nothing. */
-    bool has_failed;
+    /* MASKVOTE_OK until a flash operation has failed. Every later one then fails, and the caller must send nothing. */
+    maskvote_status failure;
     bool is_new; /* The region had no file system at this start. */
     lfs_t file_system;
     lfs_file_t file;

@@ -122,7 +122,7 @@ static void save_offer(maskvote_models *models, const maskvote_key_set *key_set,
     if (offer->novelty.size_bytes)
         memcpy(record->novelty, offer->novelty.data, offer->novelty.size_bytes);
     maskvote_save_model(models, offer->kind, key_set, record, workspace->decoded.levels);
-    if (is_new && !models->storage->has_failed)
+    if (is_new && !models->storage->failure)
         maskvote_record_event(models->storage->board, event_names[offer->kind], offer->header.number,
                               maskvote_read_integer(&hash, 4));
 }

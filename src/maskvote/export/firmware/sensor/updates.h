@@ -8,13 +8,6 @@
 
 #define MASKVOTE_MAX_REVIEW_INPUTS_BYTES 10
 
-typedef enum {
-    MASKVOTE_UPDATE_ACCEPTED,
-    MASKVOTE_UPDATE_MALFORMED,
-    MASKVOTE_UPDATE_OLD,
-    MASKVOTE_UPDATE_UNCERTIFIED
-} maskvote_update_result;
-
 /* A record is unpacked into, or packed from, the levels of the other buffer. */
 typedef union {
     uint8_t levels[MASKVOTE_WEIGHT_COUNT];

@@ -111,7 +111,7 @@ static maskvote_status record_clip(maskvote_label label)
     const uint32_t instruction_count = get_instruction_count() - start_count;
     if (status != MASKVOTE_OK) {
         record_event(NULL, "clip_refused", status, 0);
-        return status == MASKVOTE_FLASH_FAILED ? status : MASKVOTE_OK;
+        return status >= MASKVOTE_FLASH_FAILED ? status : MASKVOTE_OK;
     }
     memcpy(&score_bits, &result.score, sizeof score_bits);
     record_event(NULL, "clip_scored", score_bits, result.causes);

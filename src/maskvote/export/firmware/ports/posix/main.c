@@ -94,7 +94,7 @@ static void record_file(const char *name)
     maskvote_result result;
     const maskvote_status status = maskvote_record_clip(&sensor, MASKVOTE_MAX_SAMPLE_RATE_HZ, label, &result);
     fclose(state.audio_file);
-    if (status == MASKVOTE_FLASH_FAILED)
+    if (status >= MASKVOTE_FLASH_FAILED)
         exit_with_error(name, maskvote_describe_status(status));
     if (status == MASKVOTE_OK)
         fprintf(stderr, "clip_scored %s %.9g %d\n", name, (double)result.score, result.causes);

@@ -10,7 +10,7 @@
  *         sleep until the next recording, or for maskvote_get_sleep_ms(&sensor)
  *     }
  *
- * After MASKVOTE_FLASH_FAILED, the sensor sends and stores nothing until it is started again.
+ * maskvote.h has maskvote_status, and maskvote_events.h the values of the events.
  */
 #ifndef MASKVOTE_SENSOR_H
 #define MASKVOTE_SENSOR_H
@@ -18,6 +18,9 @@
 #ifdef __cplusplus
 extern "C" {
 #endif
+
+#include "maskvote.h"
+#include "maskvote_events.h"
 
 #include "../state.h" /* only for the size of maskvote_sensor, whose fields are private */
 
