@@ -20,3 +20,7 @@ successor commits its own estimate. That is wrong only if it also learned of the
 
 **Tests.** `test_a_release_by_a_leader_whose_clock_is_behind_waits_for_first_statuses`, `test_a_node_that_learns_of_a_release_late_does_not_repeat_the_wait`,
 `test_the_rollout_start_is_committed_once_on_the_median_clock`.
+
+**It returned.** When every node began to derive alarms, a timer on each node's monotonic clock replaced the logged start, and the test of the late node was deleted with it.
+A paused or wiped node that then led waited up to 3 more days. The leader now commits its timer's age every 6 hours while alarms wait, and each node takes the higher of the two ages.
+A logged wall time would have brought back [the clock steps](clock-step-ends-rollout-wait.md). The restored test has 9 cases, of which 4 fail without the commit.

@@ -102,3 +102,30 @@ def test_a_step_before_a_restarted_node_leads_keeps_the_rollout_wait(restart_day
     leader.kill()
     cluster.scheduler.run_for(40)
     assert list_deferrals(cluster, final_day) == {True}
+
+
+@pytest.mark.parametrize("fault", ["none", "pause", "empty disk"])
+@pytest.mark.parametrize(("age_s", "is_deferred"), [(100, True), (280, False), (310, False)])
+def test_a_node_that_learns_of_a_release_late_does_not_repeat_the_wait(
+    monkeypatch, fault, age_s, is_deferred
+):
+    monkeypatch.setattr(calibration, "FIRST_REPORT_TIMEOUT_S", 300)
+    cluster = AlarmCluster(3, 4)
+    follower = next(cloud for cloud in cluster.clouds if cloud is not cluster.find_leader())
+    if fault == "pause":
+        follower.pause()
+    cluster.deploy_release()
+    cluster.scheduler.run_for(age_s)
+    if fault == "empty disk":
+        follower.restore_disk({})
+        follower.boot()
+    follower.resume()
+    cluster.scheduler.run_for(30)
+    for _ in range(6):
+        if (leader := cluster.find_leader()) is not follower:
+            leader.pause()
+            cluster.scheduler.run_for(5)
+            leader.resume()
+            cluster.scheduler.run_for(5)
+    assert cluster.find_leader() is follower
+    assert list_deferrals(cluster) == {is_deferred}

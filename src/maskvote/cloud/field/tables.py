@@ -29,6 +29,7 @@ class AlarmPolicy(msgspec.Struct, frozen=True):
     """The operator's settings, and the rule that the cloud has derived from it for `release_number`.
 
     `offsets` shift the rule, in bins by district index. The stored policy of an earlier format has neither.
+    `rollout_age` is (release number, seconds since its deployment), for a node that learns of it late.
     """
 
     false_alarms_per_1000: float = DEFAULT_FALSE_ALARMS_PER_1000
@@ -38,6 +39,7 @@ class AlarmPolicy(msgspec.Struct, frozen=True):
     offsets: dict[int, int] = {}
     release_number: int | None = None
     time_zone: str = DEFAULT_TIME_ZONE
+    rollout_age: tuple[int, float] | None = None
 
 
 @dataclass(frozen=True)
