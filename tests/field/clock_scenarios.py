@@ -84,6 +84,14 @@ def generate_excursions():
     ):
         error = step_at(24 * first_day, 24 * days + ODD_HOURS, 24 * stop_day)
         yield Scenario("wrong_for_some_nights", nights, error, **scan_each_clip(*hours))
+    for nights, days, first_day, stop_day, hours in (
+        *(("QQLLLLLQQQ", days, 3, 5, (2,)) for days in (-30, 30)),
+        *(("QQLLQQLQQQ", 30, 4, 6, hours) for hours in ((2,), (2, 3, 4))),
+        *(("QLLLQQQLQQQ", 30, 4, 7, hours) for hours in ((2,), (2, 3, 4))),
+        *(("QQQLLLLQLLLQQQ", 30, 3, 7, hours) for hours in ((2,), (2, 3, 4))),
+    ):
+        error = step_at(24 * first_day, 24 * days, 24 * stop_day)
+        yield Scenario("wrong_by_whole_days", nights, error, **scan_each_clip(*hours))
     for nights in ("QQLL QQQLLQQQ", "QQLL  QQLLQQQ"):
         yield Scenario("correction_reaches_earlier_dates", nights, step_at(-99, 96, 192))
     for days in (-4, 3, 4):
@@ -108,7 +116,8 @@ def generate_excursions():
         *((nights, 30, range(4, 10)) for nights in ("QQLLQQQQQQQQ", "QQQQLLLQQQQQ", "QLLLQQQQQQQQ")),
     ):
         error = step_at(24 * contactless[0], 24 * days)
-        yield Scenario("step_without_contact", nights, error, days_without_contact=contactless)
+        options = {"days_without_contact": contactless, "start_hour": 24 * nights.index("L") + 2}
+        yield Scenario("step_without_contact", nights, error, **options)
     for nights in ("QQLLLQQQ", "QQLLQQQQ"):
         yield Scenario(
             "step_between_clip_and_scan", nights, step_at(52, -720), days_without_contact=range(2, 6)
@@ -161,9 +170,11 @@ def generate_resets():
             return (hour >= 72) * (reset_hours - (hour // 24 - 3) * lost_hours)
 
         yield Scenario("reset_daily", "QQQQQQQLLLLQQQQ", compute_error, clip_hours=(2, 3), file_name=name)
-    for days, hours in ((1, 6), (1, 12), (1, 16), (2, 48), (3, 72), (4, 96)):
+    for (days, hours), name in product(
+        ((1, 6), (1, 12), (1, 16), (2, 48), (3, 72), (4, 96)), (COUNTER_NAME, TIME_NAME)
+    ):
         error = lambda hour, days=days, hours=hours: -240 - hour // (24 * days) * hours  # noqa: E731
-        yield Scenario("loses_time_repeatedly", "QQQQQQQQLLLQQQ", error, file_name=TIME_NAME)
+        yield Scenario("loses_time_repeatedly", "QQQQQQQQLLLQQQ", error, file_name=name)
     for hours in (20, 24):
         error = lambda hour, hours=hours: hour // 24 * (1 / 60 - hours) - 240  # noqa: E731
         yield Scenario("stalled_clock", "QQQQQQQLLLQQQQ", error, **scan_each_clip(2, 3))
@@ -190,23 +201,36 @@ def generate_separate_clocks():
             "repeated_date", f"QQQQQQ{leak}QQQQ", RIGHT, error, (2, 3), file_name=name, is_silent=False
         )
     for (sensor_days, recorder_days), empty_count in product(
-        ((0, -4), (0, 365), (5, 0), (-7300, 0), (-7300, -7300), (5, 5)), (2, 4)
+        ((0, -4), (0, 365), (5, 0), (-7300, 0), (-7300, -7300), (5, 5)), (0, 2, 3, 4, 6)
     ):
         errors = step_at(72, 24 * sensor_days), step_at(72, 24 * recorder_days)
         yield Scenario(
             "silent", "Q" * 8 + " " * empty_count, *errors, is_silent=empty_count > 3, label_count=3
         )
-    for rng in map(random.Random, range(6)):
-        days = [
-            rng.choice([0, rng.choice([-7300, -30, -5, -3, -2, -1, 1, 2, 3, 5, 30, 365])]) for _ in range(6)
-        ]
-        steps = 24 * rng.randrange(2, 9), 24 * rng.randrange(12, 20)
-        errors = [
-            lambda hour, days=part, steps=steps: 24 * days[sum(hour >= other for other in steps)]
-            for part in (days[:3], days[3:])[: rng.randint(1, 2)]
-        ]
-        nights = ("Q" * rng.randrange(2, 12) + "L" * 10).ljust(24, "Q")
-        yield Scenario("steps_of_either_clock", nights, *errors, clip_hours=(2, 3), is_silent=False)
+    yield Scenario("repeats_one_date", "QQQQLLLLL", RIGHT, lambda hour: -24 * (30 + hour // 24))
+    for seed in (*range(12), 5028):
+        yield from build_random_steps(random.Random(seed))
+
+
+def build_random_steps(rng):
+    """Either clock steps twice. The histories end in the leak, long after it, and after 6 empty nights."""
+
+    def draw_error():
+        days = rng.choice([-7300, -30, -5, -3, -2, -1, 1, 2, 3, 5, 30, 365])
+        return rng.choice([0, 24 * days + ODD_HOURS])
+
+    periods, is_shared = [[draw_error(), draw_error()]], rng.random() < 0.5
+    step_days, leak_day = (rng.randrange(2, 9), rng.randrange(12, 20)), rng.randrange(2, 12)
+    for _ in step_days:
+        periods.append(list(periods[-1]))
+        periods[-1][0 if is_shared else rng.randrange(2)] = draw_error()
+    errors = [
+        lambda hour, clock=clock: periods[sum(hour >= 24 * day for day in step_days)][clock]
+        for clock in range(1 if is_shared else 2)
+    ]
+    nights = ("Q" * leak_day + "L" * 10).ljust(40, "Q")
+    for prefix in (nights[: leak_day + 8], nights, nights + " " * 6):
+        yield Scenario("steps_of_either_clock", prefix, *errors, clip_hours=(2, 3), is_silent=" " in prefix)
 
 
 def generate_label_scenarios():
@@ -238,11 +262,14 @@ def generate_label_scenarios():
 
 
 def generate_upgrades():
-    for nights, days in product(("QQLLLQQQ", "QLLLQQQ", "QQQLLQQQ", "QQLLQQQ"), (-30, -2, 30)):
+    for nights, days in product(("QQLLLQQQ", "QLLLQQQ", "QQQLLQQQ", "QQLLQQQ"), (-30, -3, -2, 30)):
         yield Scenario("step_after_an_upgrade", nights, step_at(96, 24 * days), upgrade=(66, False))
     for days, has_clips in ((-3, False), *product((0, -30, 30), (False, True))):
         name = "upgrade_with_retained_clips" if has_clips else "step_at_an_upgrade"
         yield Scenario(name, "QLLLQQQQ", step_at(72, 24 * days), upgrade=(66, has_clips))
+    for days in (0, -30, -3, 30):
+        options = {"upgrade": (66, False), "wakes": (*range(6, 180, 24), 66)}
+        yield Scenario("wake_between_an_upgrade_and_a_step", "QLLLQQQQ", step_at(72, 24 * days), **options)
     for days, nights in product((-30, -1, 1, 30), ("QLLLQQQ", "QLLQQQ")):
         yield Scenario("constant_error_at_an_upgrade", nights, keep_error(24 * days), upgrade=(66, False))
     for days in (0, 1, 2):
@@ -266,6 +293,8 @@ def generate_copies():
     yield Scenario(
         "unknown_old_quiet_clips", "LLLL    ", copies=copy_daily(range(4, 8), 40, "Q" * 8), states=ENDED
     )
+    wakes, copies = (*range(6, 230, 24), 121), [(121, 98 - 720, "L")]
+    yield Scenario("late_second_channel", "QQQQLLQQQQ", RIGHT, keep_error(-720), wakes=wakes, copies=copies)
     yield Scenario("repair_sets_the_date_back", "LLLLQQQQ", RIGHT, step_at(96, -960))
 
 

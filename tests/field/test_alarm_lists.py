@@ -220,3 +220,17 @@ def test_a_short_leak_that_one_gateway_withholds_enters_the_history_with_the_oth
     cluster.run_fetch(0, 4)
     cluster.run_fetch(0, 1, gateway=1)
     assert [row.split()[1] for row in cluster.list_history()] == ["leak", "clear"]
+
+
+def test_an_alarm_and_the_evaluation_have_the_reported_figures():
+    cluster = AlarmCluster(3, 4)
+    cluster.deploy_release()
+    for sensor in range(4):
+        cluster.scripts[sensor].release = cluster.take_snapshot().release_number
+        cluster.report_nights(sensor, "QQQQLLLL" if sensor == 2 else "Q" * 8)
+    cluster.import_labels((2, -7, -5, NO_LEAK), (2, -4, 0, LEAK))
+    (alarm,) = cluster.list_alarms().alarms
+    assert (alarm.sensor_id, alarm.state, alarm.label) == (cluster.sensors[2].name, "leak", "leak")
+    assert (alarm.score, alarm.start_s) == (3, get_time_s(-3))
+    fleet = cluster.evaluate_fleet()
+    assert (fleet.release_share, fleet.clip_count, fleet.leak_recall, fleet.alarm_rate) == (100, 8, 80, 25)

@@ -1,5 +1,7 @@
 """Labels and alarms between production sensors, gateways and cloud nodes, in simulated time."""
 
+from itertools import pairwise
+
 import msgspec
 import numpy as np
 import pytest
@@ -331,3 +333,6 @@ def test_no_acknowledged_label_or_alarm_is_lost_while_nodes_fail(seed):
     cluster.scheduler.run_for(20)
     assert list(map(list_states, cluster.clouds)) == [expected_states] * 3
     assert len(field.list_events("labels_received")) <= 14
+    for sensor in range(4):  # No sensor downloads a page that it holds.
+        events = [event for event in field.list_events("labels_received") if event["sensor_index"] == sensor]
+        assert all(first["cursor"] != second["cursor"] for first, second in pairwise(events))

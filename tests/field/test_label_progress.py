@@ -20,6 +20,7 @@ from maskvote.protocol.label_pages import decode_label_page
 from maskvote.protocol.reports import Batch, BatchSource, HeldToken, Report, Stamp
 from tests.cloud.test_restored_releases import restore_after_disk_loss
 from tests.field.alarm_harness import AlarmCluster, create_batch, get_time_s
+from tests.field.test_delivery import FieldCluster
 from tests.sensor.radio_harness import ANCHOR, RadioNetwork, create_key_set, encode_signed_page
 
 UNKNOWN, NO_LEAK, LEAK = LabelValue
@@ -51,6 +52,60 @@ def test_a_restore_keeps_the_alarm_and_withdraws_the_labels_that_it_discards(mon
     cluster.scheduler.run_for(20)
     assert cluster.fetch_labels(0, gateway) == [value] * 8
     assert cluster.count_labels() == (value, value, 0)
+
+
+def deliver_label(field, value):
+    field.import_labels((0, 0, 7, int(value)))
+    field.wait_until(lambda: field.get_labels(0) == [value] * 8)
+    field.wait_until(lambda: not queries.count_labels(field.take_snapshot()).fleet.pending_sensor_count)
+
+
+def restore_earlier_label(monkeypatch, value):
+    """Return a cluster whose log has `value` for production sensor 0, which is off and holds LEAK."""
+    field = FieldCluster()
+    if value:
+        deliver_label(field, value)
+    backup = decode_snapshot(b"".join(field.cluster.find_leader().node.log.export_snapshot()))
+    deliver_label(field, LEAK)
+    field.sensors[0].kill()
+    with monkeypatch.context() as patch:
+        patch.setattr(field.sensors[0], "boot", lambda: None)
+        restore_after_disk_loss(field.cluster, backup)
+    field.cluster.scheduler.run_for(20)
+    return field
+
+
+@pytest.mark.parametrize("value", [UNKNOWN, NO_LEAK])
+@pytest.mark.parametrize("is_gateway_wiped", [False, True])
+def test_a_sensor_accepts_the_first_page_after_a_restore(monkeypatch, value, is_gateway_wiped):
+    field = restore_earlier_label(monkeypatch, value)
+    cursor = int(field.take_snapshot().contacts["label_cursor"][0])
+    for gateway in field.cluster.gateways[:2]:
+        if is_gateway_wiped:
+            gateway.restore_disk({})
+            gateway.boot()
+            field.cluster.scheduler.run_for(20)
+        assert gateway.node.intake.reports.find_label_page(0, cursor, 0)
+    field.sensors[0].boot()
+    assert field.get_labels(0) == [LEAK] * 8
+    field.wait_until(lambda: field.get_labels(0) == [value] * 8)
+    field.wait_until(lambda: not queries.count_labels(field.take_snapshot()).fleet.pending_sensor_count)
+    assert not field.list_events("labels_rejected")
+
+
+@pytest.mark.parametrize("value", [UNKNOWN, NO_LEAK])
+def test_a_lagging_gateway_resets_no_label_that_was_imported_after_a_restore(monkeypatch, value):
+    field = restore_earlier_label(monkeypatch, value)
+    cursor = int(field.take_snapshot().contacts["label_cursor"][0])
+    stale_page = field.cluster.gateways[1].node.intake.reports.find_label_page(0, cursor, 0)
+    field.sensors[0].boot()
+    field.wait_until(lambda: field.get_labels(0) == [value] * 8)
+    deliver_label(field, LEAK)
+    served_pages = []
+    for gateway in field.cluster.gateways[:2]:
+        gateway.node.intake.reports.find_label_page = lambda *_: served_pages.append(stale_page) or stale_page
+    field.wait_until(lambda: len(served_pages) >= 3)
+    assert stale_page and field.get_labels(0) == [LEAK] * 8
 
 
 @pytest.mark.parametrize(("value", "expected_count"), [(UNKNOWN, 0), (NO_LEAK, 1)])

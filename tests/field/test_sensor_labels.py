@@ -1,6 +1,7 @@
 """Clips in, labels out."""
 
 import random
+import shutil
 
 import pytest
 
@@ -48,6 +49,19 @@ def test_an_archived_clip_keeps_its_label(tmp_path, monkeypatch):
     for name in expected:
         (sensor.directory / name).rename(sensor.directory / "archive" / name)
     assert sensor.fetch_labels(100) == {f"archive/{name}": value for name, value in expected.items()}
+
+
+@pytest.mark.parametrize("errors_s", [(-86400, 0), (0, 3 * 3600)])
+def test_a_plain_clip_that_is_archived_after_a_clock_step_keeps_its_label(tmp_path, monkeypatch, errors_s):
+    sensor = RecordingSensor(tmp_path, monkeypatch)
+    sensor.run_nights([*"QQQQ", *[""] * 4], get_error_s=lambda hour: errors_s[hour >= 120])
+    shutil.copytree(sensor.directory, tmp_path / "copy")
+    (tmp_path / "copy").rename(sensor.directory / "archive")
+    sensor.run_wake(175, 176)
+    for path in sensor.directory.glob("*.wav"):
+        path.unlink()
+    expected = sensor.import_labels(4)
+    assert sensor.fetch_labels(176) == {f"archive/{name}": value for name, value in expected.items()}
 
 
 def test_the_stamp_of_an_overwritten_clip_does_not_date_its_successor(tmp_path, monkeypatch):

@@ -87,11 +87,13 @@ def test_a_late_second_channel_of_a_lagging_recorder_counts_no_night_twice(senso
     assert sensor.list_states() == []
 
 
-def test_a_step_of_three_days_before_a_release_is_not_silent_after_midnight(sensor):
+@pytest.mark.parametrize(("step_days", "has_release"), [(3, True), (4, True), (4, False)])
+def test_a_forward_step_before_a_release_is_not_silent_after_midnight(sensor, step_days, has_release):
     sensor.run_nights("QQQQ")
-    sensor.run_command(commands.RollBack(1))
-    sensor.cluster.scheduler.run_for(10)
-    sensor.run_schedule({}, [90], lambda hour: 3 * DAY_S)
+    if has_release:
+        sensor.run_command(commands.RollBack(1))
+        sensor.cluster.scheduler.run_for(10)
+    sensor.run_schedule({}, [90], lambda hour: step_days * DAY_S)
     sensor.skip_to(97)
     assert sensor.list_alarm_events() == []
 

@@ -176,6 +176,7 @@ def test_few_secret_leaks_do_not_waive_the_comparison_with_version_0(leak_count)
 def test_nothing_deploys_without_approval_with_few_voters_and_few_clips(separation, leak_count):
     shares = measure_verdict_shares(separation, slice(100 - leak_count, None), Evidence(0, True, (0, 60)))
     assert shares.sum() == pytest.approx(1)
+    assert separation < 1.5 or shares[0] < 0.1  # 4 points better
 
 
 def test_training_clips_of_version_0_sharpen_the_verdict_but_withhold_no_clear_gain():

@@ -19,8 +19,12 @@ def test_an_unverified_broadcast_is_caught(monkeypatch):
             patches.setattr(held_models, "is_release_certificate_valid", lambda *_: True)
             return apply_broadcast(models, sections)
 
-    monkeypatch.setattr(held_models.HeldModels, "apply_broadcast", apply_unverified)
+    def violates_p2(seed):
+        return (check_seed(seed, has_broadcasts=True).failure or "").startswith("ViolationError: P2")
+
     monkeypatch.setattr(FragmentChecks, "is_fragment_valid", lambda *_: True)  # or few forgeries get that far
     monkeypatch.setattr(broadcasts, "INJECTION_RATE", 0.5)
-    failures = (check_seed(seed, has_broadcasts=True).failure or "" for seed in range(100))
-    assert any(failure.startswith("ViolationError: P2") for failure in failures)
+    with monkeypatch.context() as mutation:
+        mutation.setattr(held_models.HeldModels, "apply_broadcast", apply_unverified)
+        seed = next(filter(violates_p2, range(100)))
+    assert check_seed(seed, has_broadcasts=True).failure is None  # The certificate alone prevents it.
