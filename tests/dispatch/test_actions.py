@@ -4,7 +4,7 @@ import pytest
 
 from maskvote.cloud.dispatch.actions import ActionKind, Status, get_actions
 from maskvote.cloud.dispatch.alarm_list import AlarmList
-from maskvote.cloud.dispatch.closures import parse_repair_time
+from maskvote.cloud.dispatch.closures import parse_repair_time, resolve_relative_time
 from maskvote.cloud.state import commands
 from maskvote.errors import InputError
 from maskvote.field.night_calendar import load_calendar
@@ -230,3 +230,10 @@ def test_a_repair_time_covers_every_reading_in_the_clusters_zone():
     ranges_s = [parse_repair_time(text, calendar, midnight_s + 30 * 3600) for text in texts]
     hours = [tuple((time_s - midnight_s) / 3600 for time_s in range_s) for range_s in ranges_s]
     assert hours == [(0, 25), (0, 25), (2.5, 3.5), (4.5, 4.5)]
+
+
+@pytest.mark.parametrize("text", ["now", " Today", "yesterday", "2026-10-25 02:30"])
+def test_the_logged_repair_time_means_the_same_a_week_later(text):
+    calendar, now_s = load_calendar("Europe/Oslo"), 1_792_987_200
+    logged = resolve_relative_time(text, calendar, now_s)
+    assert parse_repair_time(logged, calendar, now_s + 7 * 86400) == parse_repair_time(text, calendar, now_s)

@@ -23,6 +23,7 @@ from maskvote.cloud.commands.label_import import (
     build_label_rows,
     resolve_import,
 )
+from maskvote.cloud.dispatch.closures import resolve_relative_time
 from maskvote.cloud.dispatch.service import DispatchService
 from maskvote.cloud.rounds.proposer import NotLeaderError
 from maskvote.cloud.state import commands
@@ -34,7 +35,6 @@ from maskvote.protocol.entries import CommandRecord
 from maskvote.protocol.field_messages import Rows
 from maskvote.protocol.keys import TrustAnchor
 from maskvote.runtime.worker import ProcessWorker
-from maskvote.time_format import format_time
 
 # Decoding holds the GIL for 6 ms per MB, so a larger body goes to a process (journal/event-loop-stalls.md).
 MAX_INLINE_BODY_SIZE_BYTES = 5 * 2**20
@@ -112,9 +112,10 @@ class CommandPreparer:
         context, find_keys = self._dispatch.plan_command(command, record.operator)
         keys = iterate_in_slices(await asyncio.to_thread(find_keys))
         facts = {key: self._dispatch.read_facts(context, key) async for key in keys}
-        if context.repair_range_s is not None:  # The command's text may be relative, such as "now".
-            times = " to ".join(dict.fromkeys(map(format_time, context.repair_range_s)))
-            record = msgspec.structs.replace(record, arguments=record.arguments | {"repaired": times})
+        if isinstance(command, commands.CloseAlarms) and command.repaired is not None:
+            # After a restore, the operator repeats the command from its log line.
+            repaired = resolve_relative_time(command.repaired, context.calendar, context.now_s)
+            record = msgspec.structs.replace(record, arguments=record.arguments | {"repaired": repaired})
         return PreparedCommand(record, lambda _: self._dispatch.build_parts(context, facts))
 
     async def _prepare_parts(self, decoded: DecodedCommand, is_new: bool) -> Callable[[ClusterState], Parts]:
