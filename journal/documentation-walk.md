@@ -69,6 +69,10 @@ The last row changes the example, and is not a gain of the filter. Independent i
 variation, and the guide now says that it is mostly missed; it was not walked again under the final rule. The idea came from
 an accident: the walk gave its own sensor a copy of another's clips, and both reached deviations of 7 to 10.
 
+With review rounds the list was empty again, for two reasons. Twenty review votes, which use the teacher's labels, diluted the mean deviation from about 11 to 6; any sensor that
+lies only in labelled rounds left the list that way. The rule now keeps the evidence from the start of the review. That alone still listed none of the 12, since the limit is 12.2: on seed 1 the copied sensor had only one label
+(13 to 14 in process, against 22 to 23 with both labels). The example now copies the sensor with the most even labels. Lowering the limit was not tried, since it would list honest sensors with unusual clips.
+
 ## The first dashboard request after enrolling 200,000 sensors
 
 It took 1.12 s, while the leader derived the sensors' keys in slices of about 16 ms. A request passes through the event loop

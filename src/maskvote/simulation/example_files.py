@@ -18,6 +18,7 @@ from maskvote.simulation.fleet_data import (
     Split,
     create_site,
     draw_district_sizes,
+    draw_true_labels,
     generate_waveforms,
 )
 from maskvote.simulation.signals import DEFAULT_FAMILY
@@ -34,7 +35,8 @@ def write_example(directory: Path, seed: int, sensor_count: int, district_count:
 
     Each sensor also has an unlabelled clip of each recent night. orders.csv has those nights' true labels.
 
-    The sensors in tampered.csv collude: each holds the clips of the first one, with every label inverted.
+    The sensors in tampered.csv collude: each holds the clips of one sensor, with every label inverted. That
+    sensor has the most of its rarer label, since a sensor with one label gives too faint an outlier.
     """
     sizes = draw_district_sizes(seed, sensor_count, district_count)
     source = FleetSource(DEFAULT_FAMILY, seed, tuple(sizes))
@@ -42,6 +44,7 @@ def write_example(directory: Path, seed: int, sensor_count: int, district_count:
     districts = [f"district-{index + 1}" for index, size in enumerate(sizes) for _ in range(size)]
     order = np.random.default_rng(seed).permutation(sensor_count)
     tampered = sorted(order[: int(TAMPERED_SHARE * sensor_count)].tolist())
+    copied = max(range(sensor_count), key=lambda index: np.var(draw_true_labels(source, index)).item())
     directory.mkdir(parents=True, exist_ok=True)
     sites = (_create_site_cells(index, number) for index, size in enumerate(sizes) for number in range(size))
     fleet_rows = ((*ids, *site) for *ids, site in zip(names, districts, sites, strict=True))
@@ -52,9 +55,7 @@ def write_example(directory: Path, seed: int, sensor_count: int, district_count:
     for index, name in enumerate(names):
         sensor_directory = directory / "recordings" / name
         is_tampered = index in tampered
-        rows = _write_clips(
-            source, tampered[0] if is_tampered else index, "train", sensor_directory, is_tampered
-        )
+        rows = _write_clips(source, copied if is_tampered else index, "train", sensor_directory, is_tampered)
         _write_csv(sensor_directory / LABELS_FILE_NAME, ("path", "label"), rows)
         order_rows.append((name, *_write_recent_nights(source, index, sensor_directory, index in leaking)))
         trusted_rows += _write_clips(source, index, "trusted", directory / "trusted", False)
