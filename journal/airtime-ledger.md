@@ -72,3 +72,23 @@ update checks and a lag monitor. Now each gateway has 33 slots of 4 minutes, its
 
 Shares also end the [delay without a reserve](bugs/endless-reply-takes-budget.md). Timeouts that follow the round trip, and reservations that a later
 reply shortens, end the [delay by retries](bugs/reservations-delay-release.md). The tighter use exposed that a duplicated request's listening was not charged: 4.03 of 4 s.
+
+## The cloud's clock
+
+A sensor without `--once` or a real-time clock counted time without power only if both gateways' clocks showed it. With one working gateway, it skipped wakes after frequent power cuts.
+
+| Option | Result |
+|---|---|
+| Trust the one gateway | A liar and a crash loop exceed the budget |
+| The versions' signed deadlines | They show that time has passed, but not since when: a liar saves up a day's versions, and serves them in a minute |
+| A proof that arrives with the next wake | No reply waits for the backhaul, but the ledger needs a third copy of its charges, from the time of the nonce. Not built |
+| **A query with a nonce, which the leader answers with its clock and a MAC** | No wake is skipped in 60 and 100 boots, with one gateway, a dead second one, or one that withholds the proofs |
+
+It replaced the rule of two gateways, which two liars could defeat once per start. Only a sensor that has used a fifth of its budget and whose own clock shows
+no downtime asks, once per start. A new leader has another clock, which loses one interval. While no cloud node leads, gateways send sensors away anyway.
+
+## Unpaid probes
+
+A sensor that started during an outage kept its schedule, so the uptime that pays for its probes accumulated, and the next start waited for all of it: 7.06 h after a day with rounds of 5 s.
+Each retry now follows that uptime. Limiting the sum to the ledger's lifetime would still have left 2 h. The backoff ended at the longest sleep, there 10 s. It now ends at no less than 20 minutes,
+the longest sleep of a small fleet at the default period, and that day has under 200 wakes. So with shorter rounds, a sensor returns up to 1/16 of its outage late.

@@ -19,3 +19,19 @@ old bound of 8 rounds had been reduced to a forged sleep of two periods.
 Gateways cut their own sleeps to the signed limit, so an honest one never exceeds it. The price is that sensors of a fleet in which all are invited
 check back every two periods during a pause, as they did in 0.1.0. With a cohort, a sensor cannot verify that it is uninvited, so a liar that
 stays within the limit still delays it by a day plus one sleep. A version that 0.1.0 signed has no limit, and allows a day.
+
+## A release within one longest sleep, despite a lying gateway
+
+This is open, and not impossible. A sensor cannot tell "no release" from a withheld one, so it needs fresh word from another node within each longest sleep.
+`python -m experiments.radio.frequent_cross_checks` measures one idle sensor for 30 days (seed 3031, a longest sleep of 6.5 h), running and with `--once`:
+
+| Option | Wakes a day | Radio a day | Worst delay, longest sleeps | Decision |
+|---|---|---|---|---|
+| **A cross-check after 2.9 longest sleeps, and daily** | 4.0 | 0.29 and 0.58 s | 3.67 | Kept |
+| A fetch from each gateway within each longest sleep | 7.7 | 0.55 and 1.12 s | 0.99 | It doubles the idle radio time |
+| The cloud authenticates the sensor's nonce and the latest release in each poll, like its [clock](airtime-ledger.md#the-clouds-clock) | 4.0 | about 10% more, modelled | 1 | Not built. Each poll would wait for the leader, and it needs the second option whenever a proof is missing |
+| A signed heartbeat, or a hash chain | 4.0 | | | Not built. A liar that lags from the first contact on is not detected without a nonce or a synchronized clock |
+
+A version of the second option inside the sensor also exceeded three tested costs: 1,133 bytes on the first idle day against 840, 0.031 s for reports against 0.030, and the attendance at 30% loss.
+It is incomplete too. If the honest gateway defers the download, the sensor takes that slot to the liar, so a reply would have to say that a release is pending. And the checks
+repeat the burst of the first contact at the standby, one longest sleep later. The plan already reserves the airtime of evenly spread checks.

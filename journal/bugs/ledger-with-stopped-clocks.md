@@ -29,9 +29,9 @@ The copies also began with the ledger's samples. An independent review saw that 
 now begin without any (`forged_under_the_other_gateways_clock_id`).
 
 **Cost.** If *both* gateways lie, they can refill the budget of a sensor without `--once` once per restart. With one gateway, or one that is down,
-time without power still needs the sensor's own clock; `one_gateway_and_no_clock` is an expected failure. Such a sensor gets the same input from an honest gateway
+time without power still needs the sensor's own clock; `one_gateway_and_no_clock` was an expected failure. Such a sensor gets the same input from an honest gateway
 after an hour without power as from a liar after a second. The versions' signed deadlines do not help, since a liar can hold versions back and serve them in quick succession.
-That is no impossibility: a cloud node could authenticate its time and the sensor's nonce with the report key. It needs a round trip over the backhaul within a wake, and is not built.
+That is no impossibility: a cloud node could authenticate its time and the sensor's nonce with the report key. That [has since replaced](../airtime-ledger.md#the-clouds-clock) the rule of two gateways.
 
 **Tests.** In `tests/sensor/test_power_cycles.py`: `clocks_stand_still` (also with one forged clock), `two_forged_clocks`, `start_up_counts_once`,
 `does_not_fill_a_current_ledger` and `loses_no_time_by_changing_its_gateway`.

@@ -18,7 +18,7 @@ from maskvote.protocol.varints import encode_varint
 from maskvote.runtime.host import Host
 from maskvote.sensor import client
 from maskvote.sensor.agent import SensorAgent, WakeResult
-from maskvote.sensor.ledger import Boot
+from maskvote.sensor.ledger import CLOUD_CLOCK, Boot
 from maskvote.sensor.main import create_sensor_host
 from maskvote.sensor.schedule import WakeScheduler
 from tests.firmware.board import Status, create_config
@@ -50,7 +50,7 @@ def add_reply_limit(monkeypatch, limit_bytes):
 
     def handle_limited_reply(self, request, reply, reply_iv):
         is_first_block = reply.code == client.coap.CONTENT and not request.offset
-        if is_first_block and REPLY_LIMIT in self._extended[0].sections:
+        if is_first_block and self._extended and REPLY_LIMIT in self._extended[0].sections:
             limited_sessions.add(self.id_context)
         return handle_reply(self, request, reply, reply_iv)
 
@@ -116,6 +116,13 @@ class SensorPair(Layers):
         agent.budget.needs_usage = agent.reporter.has_recorder = True
         agent.device.read_section = lambda: bytes([self.battery_percent]) + self.board.software_version
         agent.budget.save_rows()
+        apply_reading = agent.budget.apply_clock_reading
+
+        def count_reading(index, *arguments):
+            self.counts["cloud_clock_readings"] += index == CLOUD_CLOCK
+            return apply_reading(index, *arguments)
+
+        agent.budget.apply_clock_reading = count_reading
         self._align_stamps()
         self._scheduler = WakeScheduler(agent, self._get_payload, self._handle_wake_end)
         self._scheduler.start()

@@ -13,11 +13,12 @@ from maskvote.model.mask import Publication
 from maskvote.model.novelty import NOVELTY_FORMAT, NOVELTY_SIZE_BYTES
 from maskvote.protocol import broadcasts, coap
 from maskvote.protocol import sensor_messages as messages
+from maskvote.protocol.clock_proofs import encode_clock_proof
 from maskvote.protocol.erasure_code import encode_fragments, select_layout
 from maskvote.protocol.field_messages import LabelValue
 from maskvote.protocol.label_pages import Boundary, LabelPage
 from maskvote.protocol.releases import Release
-from maskvote.protocol.reports import Receipt, encode_receipt
+from maskvote.protocol.reports import Receipt, derive_report_key, encode_receipt
 from maskvote.protocol.review_messages import RoundKind, Teacher, encode_round_kind
 from maskvote.protocol.sensor_messages import FetchReply, Participation, Section
 from maskvote.protocol.updates import encode_key_set
@@ -26,7 +27,7 @@ from tests.firmware import layers
 from tests.firmware.board import create_blank_model
 from tests.firmware.builds import build_target
 from tests.firmware.test_reports import start_labelled_sensor
-from tests.sensor.radio_harness import create_key_set, encode_signed_page
+from tests.sensor.radio_harness import create_key_set, encode_signed_page, get_secret
 
 SCALE = int(os.environ.get("MASKVOTE_FUZZ_SCALE", 1))
 INPUT_COUNTS = {
@@ -35,6 +36,7 @@ INPUT_COUNTS = {
     "fetch_reply": 200_000,
     "signed_section": 1200,
     "receipt": 5000,
+    "clock_proof": 5000,
     "wake": 600,
     "broadcast": 1500,
 }
@@ -142,6 +144,12 @@ def create_examples():
             encode_broadcast(messages.encode_sections({Section.RELEASE: stored[Section.RELEASE]}), 53): True,
             encode_broadcast(bytes(range(130)), 1): False,
             encode_broadcast(b"\x12no", 2): False,
+        },
+        "clock_proof": {
+            encode_clock_proof(
+                messages.ClockReading(b"boot", 2**31), derive_report_key(get_secret(0)), nonce
+            ): is_valid
+            for nonce, is_valid in [(b"12345678", True), (b"87654321", False)]
         },
         "wake": dict.fromkeys(list_wake_replies(), True),
         "receipt": {messages.encode_sections(UNSIGNED_SECTIONS): True},

@@ -73,7 +73,7 @@ class History:
         for gateway in network.gateways.values():
             self._intercept_replies(gateway)
 
-    def run(self):
+    def run(self, restart_rate=0.0):
         pair, rng = self.pair, self.rng
         pair.power_on(restarts_counter=True)
         for wake_index in range(WAKE_COUNT):
@@ -88,7 +88,7 @@ class History:
                 continue
             if pair.board.can_power_off and (sleep_s := pair.prepare_power_off()):
                 self._restart_sensor(sleep_s * rng.choice([1, 1, 1, 0.5, 3]))
-            elif rng.random() < self.cut_rate:
+            elif rng.random() < self.cut_rate + restart_rate:
                 self._restart_sensor(rng.choice([1, 30, 5000]))
             if rng.random() < 0.25:
                 self._advance_time(rng.random() * pair.get_sleep_s())
@@ -232,3 +232,16 @@ def test_both_sensors_send_the_same_datagrams_at_the_same_times(shard_index, mon
         "VOTE_SAVED NOT_INVITED UNREACHABLE OVER_BUDGET cuts_in_a_wake release_accepted report_acknowledged"
     )
     assert counts["datagrams"] > 1000 and all(counts[name] for name in expected.split())
+
+
+def test_both_sensors_use_the_clouds_clock_alike_if_each_restart_resets_their_own(monkeypatch):
+    counts, limit_bytes = Counter(), load_library(get_small_settings()).probe_get_reply_limit()
+    for seed in range(HISTORY_COUNT // SHARD_COUNT):
+        print(f"{seed=}")
+        with monkeypatch.context() as patches:
+            add_reply_limit(patches, limit_bytes)
+            history = History(seed)
+            history.pair.board.can_power_off, history.counter_restart_rate = False, 1
+            history.run(restart_rate=0.7)
+        counts += history.pair.counts
+    assert counts["cloud_clock_readings"] > 20

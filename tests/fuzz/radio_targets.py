@@ -180,7 +180,9 @@ def build_request_seeds():
         [coap.Message(code, {}, FETCH_REQUEST), coap.Message(code, {coap.BLOCK2: coap.encode_block(block)})]
         for code, block in ((coap.FETCH, coap.Block(64, 64)), (coap.POST, coap.Block(64, coap.BYTE_RANGE)))
     ]
-    return [SEPARATOR.join(map(coap.encode_message, requests)) for requests in (upload, *downloads)]
+    query = messages.FetchRequest(0, is_query=True, sections={messages.RequestSection.CLOCK_NONCE: bytes(8)})
+    queries = [coap.Message(coap.POST, {}, messages.encode_fetch_request(query))] * 2
+    return [SEPARATOR.join(map(coap.encode_message, requests)) for requests in (upload, *downloads, queries)]
 
 
 def check_sensor(data):

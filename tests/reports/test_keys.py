@@ -1,11 +1,13 @@
 """Only a sensor can write its record, through every change of keys."""
 
+import pytest
 from msgspec.structs import replace
 
 from maskvote.cloud.api.status import build_status
 from maskvote.cloud.state import commands
 from maskvote.cloud.state.cluster_state import Change
 from maskvote.cloud.state.report_keys import REPORT_KEYS_PART, ReportKeyTable, get_report_key_table
+from maskvote.protocol.clock_proofs import verify_clock_proof
 from maskvote.protocol.report_backhaul import ForwardedReport
 from maskvote.protocol.reports import Stamp
 from maskvote.protocol.sealed_keys import CLOUD_RECIPIENT, SealedKeys
@@ -84,3 +86,25 @@ def test_a_cluster_without_report_keys_takes_reports_and_drops_forged_stamps_onc
     cluster.submit_report(create_report(1))
     cluster.wait_for_numbers([0, 1])
     assert [anchor.stamp for anchor in cluster.read_journals(0)[0].arrivals] == [(1, 2), (1, 3)]
+
+
+def test_the_leader_proves_its_clock_to_one_sensor_and_nonce():
+    cluster, proofs, nonce, key = ReportCluster(), [], b"12345678", derive_report_key(0)
+    for _ in range(2):
+        cluster.get_relay(0).request_clock_proof(0, nonce, proofs.append)
+        cluster.scheduler.run_for(10)
+    first, second = (verify_clock_proof(proof, key, nonce) for proof in proofs)
+    assert first.clock_id == second.clock_id and abs(second.time_s - first.time_s - 10) <= 1
+    for arguments in [
+        (proofs[0], derive_report_key(1), nonce),
+        (proofs[0], key, bytes(8)),
+        (proofs[0][1:], key, nonce),
+        (b"", key, nonce),
+    ]:
+        with pytest.raises(ValueError, match="MAC"):
+            verify_clock_proof(*arguments)
+    cluster.get_relay(0)._get_key_generation = lambda _: 9
+    for request_nonce in (nonce, b"short"):
+        cluster.get_relay(0).request_clock_proof(0, request_nonce, proofs.append)
+        cluster.scheduler.run_for(1)
+    assert proofs[2:] == [b"", b""]

@@ -23,13 +23,16 @@ from maskvote.model.mask import LEVEL_COUNT, Publication
 from maskvote.model.settings import create_settings
 from maskvote.protocol import backhaul_messages as backhaul
 from maskvote.protocol import keys
+from maskvote.protocol.clock_proofs import encode_clock_proof
 from maskvote.protocol.cohorts import add_sleep_limit, create_planner, plan_cohort
 from maskvote.protocol.config import GatewayConfig
 from maskvote.protocol.label_pages import compute_batch_checksum, encode_label_page, get_signed_page_content
 from maskvote.protocol.registry import ClusterParameters, District, NodeRecord, create_fleet
 from maskvote.protocol.releases import CertifiedRelease, Release, get_signed_release_content
+from maskvote.protocol.report_backhaul import ClockProof, ClockProofRequest
+from maskvote.protocol.reports import derive_report_key
 from maskvote.protocol.sealed_keys import SealedKeys, compute_key_ids, seal_keys
-from maskvote.protocol.sensor_messages import is_leading_datagram
+from maskvote.protocol.sensor_messages import ClockReading, is_leading_datagram
 from maskvote.protocol.versions import (
     Certificate,
     CertifiedVersion,
@@ -178,6 +181,8 @@ class Gateway:
             self.nonce = message.nonce
         if isinstance(message, backhaul.UncountedVotes):
             self.clock.call_later(self.network.commit_delay_s, partial(self._log_votes, message.votes))
+        if isinstance(message, ClockProofRequest):
+            self.clock.call_later(0, partial(self._prove_clock, message))
         partner = self.network.gateways.get(1 - self.index)
         if partner is not None and partner.identity.name in peers and self.network.are_partners_connected:
             self.network.partner_messages.append(message)
@@ -190,6 +195,11 @@ class Gateway:
 
     def disconnect(self, peer):
         pass
+
+    def _prove_clock(self, request):
+        key = derive_report_key(get_secret(request.sensor, request.key_generation))
+        data = encode_clock_proof(ClockReading(b"boot", int(self.network.clock.time_s)), key, request.nonce)
+        self.node.handle_message(CLOUD, ClockProof(request.sensor, request.nonce, data))
 
     def _log_votes(self, votes):
         self.network.logged_votes += votes

@@ -16,7 +16,8 @@ from maskvote.protocol.sensor_messages import Section
 from maskvote.protocol.updates import THRESHOLD
 from maskvote.training.plan import Planner, Schedule, describe_plan
 from maskvote.training.plan_radio import estimate_airtimes
-from tests.sensor.broadcast_harness import NOVELTY, PERIOD_S, POLL_INTERVAL_S, BroadcastNetwork
+from tests.sensor.broadcast_harness import NOVELTY, PERIOD_S, POLL_INTERVAL_S, BroadcastNetwork, Receiver
+from tests.sensor.device_harness import record_nights
 from tests.sensor.radio_harness import CLOUD, FEATURES, create_key_set
 
 ENDLESS_OBJECT = broadcasts.BroadcastObject(b"none", Section.RELEASE, 99, compute_layout(100_000, 50))
@@ -315,3 +316,16 @@ def test_a_damaged_row_of_windows_is_rewritten_from_memory():
     gateway.store.put(WINDOW_TABLE, 0, b"damaged")
     gateway.node._repair_row(WINDOW_TABLE, 0)
     assert gateway.store.get(WINDOW_TABLE) == expected
+
+
+def test_report_queries_after_the_announcement_do_not_shift_its_windows():
+    times_s = []
+    for batch_count in (0, 100):
+        network = BroadcastNetwork()
+        agent = network.boot_sensor(network.idle_sensors[0])
+        agent.listener.receiver = Receiver(network)
+        record_nights(agent, [-3] * batch_count)
+        network.get_delays = lambda _: [0.2]
+        network.run_operation(agent.fetch)
+        times_s.append(agent.listener.get_window_time_s())
+    assert len(network.transmissions) > 6 and times_s[1] == pytest.approx(times_s[0], abs=0.02)

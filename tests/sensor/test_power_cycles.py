@@ -8,6 +8,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from maskvote.protocol.clock_proofs import encode_clock_proof
+from maskvote.protocol.reports import derive_report_key
 from maskvote.protocol.sensor_messages import ClockReading
 from maskvote.sensor.agent import WakeResult
 from maskvote.sensor.config import GatewayAddress
@@ -15,7 +17,7 @@ from maskvote.sensor.ledger import Boot, Ledger
 from maskvote.sensor.migration import migrate_state
 from maskvote.sensor.state import LEDGER_TABLE, decode_row, encode_row
 from tests.sensor.device_harness import record_nights
-from tests.sensor.radio_harness import MemoryStore, RadioNetwork
+from tests.sensor.radio_harness import MemoryStore, RadioNetwork, get_secret
 from tests.sensor.test_reconnection import create_header, encode_clock, replace_replies
 from tests.sensor.test_restarts import create_field_network
 
@@ -323,10 +325,45 @@ def test_a_device_with_20_s_of_power_per_night_reports_each_night_and_gets_each_
         network.clock.advance_time(86400 - 20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no second clock confirms the gateway's")
 def test_a_sensor_with_one_gateway_and_no_clock_skips_no_wake_after_frequent_power_cuts():
     network, results = RadioNetwork(1), set()
     for boot_index in range(60):
         results.add(network.run_wake(boot_without_clock(network, boot_index, **ONE_GATEWAY)))
         network.run_rounds(1, changed_share=0.001)
     assert WakeResult.OVER_BUDGET not in results
+
+
+@pytest.mark.parametrize("fault", ["dead", "withholds_proofs"])
+@pytest.mark.parametrize("faulty_index", [0, 1])
+def test_a_sensor_without_a_clock_skips_no_wake_while_one_of_its_gateways_works(fault, faulty_index):
+    network, results = RadioNetwork(1), set()
+    if fault == "dead":
+        network.kill_gateway(faulty_index)
+    else:
+        relay = network.gateways[faulty_index].node.intake.reports
+        relay.request_clock_proof = lambda _sensor, _nonce, on_proof: on_proof(b"")
+    for boot_index in range(100):
+        results.add(network.run_wake(boot_without_clock(network, boot_index)))
+        network.run_rounds(1, changed_share=0.001)
+    assert results == {WakeResult.VOTE_SAVED if fault != "dead" else WakeResult.VOTE_RECEIVED}
+
+
+@pytest.mark.parametrize("forgery", ["altered_time", "recorded_proofs"])
+def test_forged_clock_proofs_do_not_refill_the_budget(forgery):
+    """The recorded proofs are true readings for other nonces, two hours apart."""
+    network, key = RadioNetwork(1), derive_report_key(get_secret(0))
+    network.commit_round(is_training=False)
+    forge_clock(network, 0)
+    readings = (ClockReading(b"boot", 2**21 + 7400 * index) for index in itertools.count())
+
+    def forge_proof(_, nonce, on_proof):
+        proof = encode_clock_proof(next(readings), key, bytes(8))
+        true_mac = encode_clock_proof(ClockReading(b"boot", 2**21), key, nonce)[-8:]
+        on_proof(proof if forgery == "recorded_proofs" else proof[:-8] + true_mac)
+
+    network.gateways[0].node.intake.reports.request_clock_proof = forge_proof
+    for boot_index in range(100):
+        agent = boot_without_clock(network, boot_index, seconds_per_hour=6, max_duplicates=0, **ONE_GATEWAY)
+        network.run_operation(agent.fetch)
+        network.clock.advance_time(1)
+    assert next(readings).time_s > 2**21 + 5 * 7400 and 2 < network.get_worst_hour_s() <= 6

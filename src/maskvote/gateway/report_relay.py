@@ -1,4 +1,4 @@
-"""Takes reports from sensors to all cloud nodes, and time tokens and label pages back (reports.md).
+"""Takes reports from sensors to all cloud nodes, and time tokens, clock proofs and label pages back.
 
 Reports need no leader, version or boot check.
 """
@@ -10,6 +10,7 @@ from maskvote.gateway.report_queue import HEADER_TABLE, REPORT_TABLE, ReportQueu
 from maskvote.gateway.report_uploader import ReportUploader
 from maskvote.gateway.status_migration import migrate_statuses
 from maskvote.protocol import report_backhaul as messages
+from maskvote.protocol.clock_proofs import NONCE_SIZE_BYTES
 from maskvote.protocol.keys import CLOUD_NODE_COUNT, get_cloud_name
 from maskvote.protocol.reports import decode_report, encode_receipt
 from maskvote.protocol.sensor_messages import FetchRequest, RequestSection, Section
@@ -30,7 +31,8 @@ class ReportRelay:
         self._token = b""
         self._pages: dict[str, dict[int, messages.SensorPages]] = {}  # by cloud node and sensor
         self._leader: str | None = None
-        self._label_entry_index = 0
+        self._label_entry_index, self._is_leader_connected = 0, False
+        self._proof_requests: dict[int, tuple[bytes, Callable[[bytes], None]]] = {}  # nonces, by sensor
 
     # Sensors
 
@@ -69,11 +71,20 @@ class ReportRelay:
         is_current = self.queue.get_journal_id(sensor) in (b"", held.journal_id)
         return held.pages[index][1] if is_current and index < len(cursors) else None
 
+    def request_clock_proof(self, sensor: int, nonce: bytes, on_proof: Callable[[bytes], None]) -> None:
+        """`on_proof` gets b"" if there is none. A later request of that sensor cancels this one."""
+        if not (self._leader and self._is_leader_connected and len(nonce) == NONCE_SIZE_BYTES):
+            return on_proof(b"")
+        self._proof_requests[sensor] = nonce, on_proof
+        self._host.send(
+            self._leader, messages.ClockProofRequest(sensor, self._get_key_generation(sensor), nonce)
+        )
+
     # Cloud nodes
 
     def set_leader(self, leader: str | None) -> None:
         """The last leader's pages are served until there is another."""
-        self._leader = leader or self._leader
+        self._leader, self._is_leader_connected = leader or self._leader, leader is not None
 
     def handle_session_change(self, peer: str) -> None:
         if peer in self._uploaders:
@@ -92,6 +103,9 @@ class ReportRelay:
                 self._token = message.token
                 self.contacts.set_cloud_time(message.time_s)
                 self.queue.delete_expired_reports(message.time_s)
+            case messages.ClockProof():
+                if self._proof_requests.get(message.sensor, (b"",))[0] == message.nonce:
+                    self._proof_requests.pop(message.sensor)[1](message.data)
             case messages.LabelPages():
                 self._store_pages(cloud, message)
 

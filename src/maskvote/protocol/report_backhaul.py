@@ -5,6 +5,7 @@ from typing import Annotated
 import msgspec
 import numpy as np
 
+from maskvote.protocol.clock_proofs import MAX_PROOF_SIZE_BYTES, NONCE_SIZE_BYTES
 from maskvote.protocol.device_status import DEVICE_ROW
 from maskvote.protocol.reports import TOKEN_SIZE_BYTES
 
@@ -22,6 +23,7 @@ _Uint16 = Annotated[int, msgspec.Meta(ge=0, lt=2**16)]
 _Uint32 = Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
 _Sequence = Annotated[int, msgspec.Meta(ge=0, lt=2**62)]
 _Identifier = Annotated[bytes, msgspec.Meta(max_length=32)]
+_Nonce = Annotated[bytes, msgspec.Meta(min_length=NONCE_SIZE_BYTES, max_length=NONCE_SIZE_BYTES)]
 
 
 class _Message(msgspec.Struct, frozen=True, array_like=True):
@@ -156,10 +158,24 @@ class BucketRows(_Message, frozen=True, tag=111):
     rows: dict[int, bytes]
 
 
+class ClockProofRequest(_Message, frozen=True, tag=112):
+    sensor: _Uint32
+    key_generation: _Uint16
+    nonce: _Nonce
+
+
+class ClockProof(_Message, frozen=True, tag=113):
+    """`data` is empty if the cloud node lacks the sensor's report key."""
+
+    sensor: _Uint32
+    nonce: _Nonce
+    data: Annotated[bytes, msgspec.Meta(max_length=MAX_PROOF_SIZE_BYTES)]
+
+
 ReplicationMessage = BucketDigests | BucketRequest | BucketRows
 CloudReportMessage = ClockRequest | ClockReply | TokenKey | ReplicationMessage
-GatewayReportRequest = ClockRequest | TimeToken | UploadRequest | UploadReceipt | LabelPages
-GatewayReportReply = ClockReply | ReportUpload | LabelPagesReceipt
+GatewayReportRequest = ClockRequest | TimeToken | UploadRequest | UploadReceipt | LabelPages | ClockProof
+GatewayReportReply = ClockReply | ReportUpload | LabelPagesReceipt | ClockProofRequest
 
 
 def limit_time_s(time_s: float) -> int:

@@ -94,6 +94,7 @@ class RequestSection(IntEnum):
     REPLY_LIMIT = 3
     DEVICE = 4
     UNANSWERED = 7
+    CLOCK_NONCE = 8
 
 
 class Challenge(msgspec.Struct, frozen=True):

@@ -3,7 +3,7 @@
 A gateway may lie, so the effect of each unsigned input is bounded:
 
 - Sleep, retry interval and period: the signed limit. A short period shortens no timeout.
-- Clock: it refills the budget no faster than the sensor's own clock, or the other gateway's.
+- Clock: it refills the budget no faster than the sensor's own clock, or the cloud's.
 - Time token: an old or false one only widens the range of a clip's time, which can cost its label.
 - Wasted airtime: a fetch goes to the other gateway once one has cost half of the budget, and ends at 5/8; a
   quarter more while the other is down. Each has its own partial download.

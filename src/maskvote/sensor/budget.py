@@ -9,7 +9,7 @@ Each rule names the faults that it covers:
 - Time between two runs counts in full while the kernel has not rebooted (for restarts).
 - Time without power counts as far as both a gateway's monotonic clock and the sensor's own clock show it (for
   powering off; clock steps; forged clocks).
-- Without `--once`, the clocks of both gateways together also suffice, once per start (for restarts without a
+- Without `--once`, a cloud node's authenticated clock also suffices, once per start (for restarts without a
   real-time clock).
 - After a boot with a fifth of the budget used, unanswered requests cost minutes of running time before the
   next wake; `--once` waits for it (for outages without power).
@@ -148,9 +148,10 @@ class AirtimeBudget:
         self._update_ledger().close_reservations(gateway_index)
 
     def apply_clock_reading(self, gateway_index: int, reading: ClockReading, max_age_s: float) -> bool:
-        """Return whether the other gateway must confirm it. Without planned sleeps, `clock` may stop."""
-        ledger, may_stop = self._update_ledger(), not self._clock.can_power_off
-        return ledger.apply_reading(gateway_index, reading, max_age_s, self._clock.get_time_s(), may_stop)
+        """Return whether the cloud's clock is needed. Without planned sleeps, the sensor's own may stop."""
+        ledger, own_time_s = self._update_ledger(), self._clock.get_time_s()
+        may_have_stopped = ledger.apply_reading(gateway_index, reading, max_age_s, own_time_s)
+        return may_have_stopped and not self._clock.can_power_off
 
     def apply_usage(self, gateway_index: int, size_bytes: int) -> None:
         """Charge what that gateway has metered in the last hour and the ledger lacks, as after a restore."""

@@ -12,6 +12,7 @@ from maskvote.protocol.sensor_messages import FetchReply, FetchRequest, Section
 from maskvote.protocol.updates import decode_key_set
 from maskvote.sensor.broadcast_listener import BroadcastListener
 from maskvote.sensor.client import MAX_SHORT_REPLY_BYTES
+from maskvote.sensor.clock_query import query_cloud_clock
 from maskvote.sensor.config import Enrollment
 from maskvote.sensor.device_status import DeviceStatus
 from maskvote.sensor.held_models import HeldModels
@@ -81,13 +82,18 @@ class Fetcher:
             else:
                 has_more_labels = self._apply_label_page(reply.sections)
                 is_suspect |= has_more_labels is None  # The gateway may forge labels in every reply.
-                if download is None and index not in self._consulted:
-                    is_suspect |= self._correct_ledger(index, reply.sections, start_s)
+                header_time_s = link.header_time_s  # The queries' replies replace it.
+                is_new = download is None and index not in self._consulted
+                needs_proof = is_new and self._correct_ledger(index, reply.sections, start_s)
                 yield from finish_reports(link, self.reporter, replies | {index: reply.sections}, True)
+                if needs_proof:
+                    key = self.reporter.report_key
+                    is_suspect |= not (yield from query_cloud_clock(self.store.host, link, index, key))
+                is_suspect |= needs_proof is None
                 # A resumed reply's header is old, and a newer version may exist.
                 if download is None and not has_more_labels:
                     link.failover.record_check(index, link.timing.handle_reply(reply) or is_suspect)
-                    self.listener.handle_reply(index, reply, link.header_time_s, request.prefers_broadcast)
+                    self.listener.handle_reply(index, reply, header_time_s, request.prefers_broadcast)
                     return index, reply
                 plan, replies = [(other, None) for other in link.failover.list_gateways(index)], {}
         self._record_refusals()
@@ -162,8 +168,13 @@ class Fetcher:
             self.link.discard_downloads()  # The other gateway's is coded against the earlier models.
         return reason is None
 
-    def _correct_ledger(self, gateway_index: int, sections: dict[Section, bytes], start_s: float) -> bool:
-        """Return whether the other gateway's clock is needed. A forged usage fills only this one's share."""
+    def _correct_ledger(
+        self, gateway_index: int, sections: dict[Section, bytes], start_s: float
+    ) -> bool | None:
+        """Return whether the cloud's clock is needed, or None if a section is malformed.
+
+        A forged usage fills only this gateway's share.
+        """
         budget, max_bytes = self.link.budget, self.link.get_share_bytes(gateway_index, CONTINUATION_SHARE)
         try:
             usage_bytes = messages.decode_usage(sections.get(Section.USAGE, b"\0"))
@@ -173,7 +184,7 @@ class Fetcher:
                 and messages.decode_clock_reading(sections[Section.CLOCK])
             )
         except ValueError:
-            return True
+            return None
         self._consulted += (gateway_index,) * (usage_bytes <= max_bytes)
         budget.has_missed_time, age_s = False, self.store.host.duration_clock.get_time_s() - start_s
         is_unconfirmed = reading and budget.apply_clock_reading(gateway_index, reading, age_s)

@@ -1,7 +1,8 @@
 """The stored record of a sensor's recent airtime, in a fixed number of slots (journal/airtime-ledger.md).
 
 Its clock counts only time that a monotonic clock has measured, so it never runs ahead of real time. Time
-without power expires a charge only if two other clocks show it: a gateway may lie, and a wall clock may step.
+without power expires a charge only if a cloud node's clock shows it, or both a gateway's and the sensor's
+own: a gateway may lie, and a wall clock may step.
 """
 
 import math
@@ -18,6 +19,7 @@ RESERVATION_LIFETIME_S = 3600 + CHARGE_LIFETIME_S
 SLOT_LENGTH_S = 240  # At most 33 slots per gateway are in use.
 MIN_MISSED_S = 60  # A stopped clock gains less than this between two runs.
 UNKNOWN_GATEWAY = -1
+CLOUD_CLOCK = -1  # in place of a gateway index
 
 
 class Boot(NamedTuple):
@@ -31,7 +33,6 @@ class _GatewayClock(msgspec.Struct, array_like=True):
     clock_id: bytes
     offset_s: float  # at the checkpoint, or at a later reading if `is_late`
     is_late: bool
-    gain_s: float = 0.0  # on the ledger, from then to its latest reading
 
 
 class _Checkpoint(msgspec.Struct, array_like=True):
@@ -82,42 +83,34 @@ class Ledger(msgspec.Struct, array_like=True):
             self.checkpoint.charges.get(gateway_index, {}).pop(slot, None)
 
     def apply_reading(
-        self,
-        gateway_index: int,
-        reading: ClockReading,
-        age_s: float,
-        own_time_s: float,
-        is_own_optional: bool,
+        self, gateway_index: int, reading: ClockReading, age_s: float, own_time_s: float
     ) -> bool:
         """Count the time that the ledger has missed since its checkpoint. `reading` is at most `age_s` old.
 
-        With `is_own_optional`, both gateways' clocks suffice. Return whether they are needed.
+        Return whether the sensor's own clock shows no missed time, as if it had stopped.
         """
         checkpoint, own_gain_s = self.checkpoint, own_time_s - self.time_s - self.checkpoint.own_offset_s
-        needs_both = is_own_optional and own_gain_s < MIN_MISSED_S
+        may_have_stopped = own_gain_s < MIN_MISSED_S
         clocks = checkpoint.gateway_clocks
         clock, is_late = clocks.get(gateway_index), bool(clocks)
         gain_s = reading.time_s - self.time_s - clock.offset_s if clock else 0.0
         if clock is not None and clock.clock_id == reading.clock_id and gain_s > -MIN_MISSED_S:
-            clock.gain_s = gain_s
-            gains_s = [item.gain_s for item in clocks.values() if is_own_optional or item is clock]
-            missed_s = sorted([own_gain_s, *gains_s])[-2]
+            missed_s = gain_s if gateway_index == CLOUD_CLOCK else min(own_gain_s, gain_s)
             if missed_s < MIN_MISSED_S:
-                return needs_both
+                return may_have_stopped
             self._skip_time(missed_s, checkpoint.charges)
-            # The other clock's new offset is known if two clocks have covered the whole interval.
+            # The other clocks' new offsets are known if two clocks have covered the whole interval.
             if clock.is_late or own_gain_s < missed_s:
                 clocks.clear()
             for other in clocks.values():
                 other.offset_s, other.is_late = other.offset_s + max(own_gain_s, gain_s) - missed_s, False
-                other.gain_s = 0.0
             is_late = False
         if not is_late:
             checkpoint.charges = {index: dict(sizes) for index, sizes in self.charges.items()}
             checkpoint.own_offset_s = own_time_s - self.time_s
         offset_s = reading.time_s + 1 + age_s - self.time_s  # The reading is rounded down.
         clocks[gateway_index] = _GatewayClock(reading.clock_id, offset_s, is_late)
-        return needs_both
+        return may_have_stopped
 
     def _skip_time(self, missed_s: float, earlier_charges: dict[int, dict[int, int]]) -> None:
         """Any other charge may have been made after the missed time, so its expiry moves along."""

@@ -66,6 +66,10 @@ class Reporter:
         self._row = row
 
     @property
+    def report_key(self) -> bytes:
+        return reports.derive_report_key(bytes.fromhex(self._secret))
+
+    @property
     def is_commissioning(self) -> bool:
         is_new = self._journal.get_stamp().minutes < FIRST_STAMP.minutes + COMMISSIONING_MINUTES
         return is_new and self._journal.next_number < COMMISSIONING_BATCH_COUNT
@@ -135,7 +139,7 @@ class Reporter:
             return asking if can_ask and len(
                 encode_fetch_request(asking)
             ) <= max_size_bytes else request, None
-        report, key = self._build_report(cursor, now), reports.derive_report_key(bytes.fromhex(self._secret))
+        report, key = self._build_report(cursor, now), self.report_key
         counts = range(len(report.batches) or 1, 0, -1)
         candidates = [(asking, replace(report, batches=report.batches[:count])) for count in counts]
         if request.is_query and report.token:

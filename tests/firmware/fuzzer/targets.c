@@ -1,6 +1,7 @@
 /* Every parser of radio input. test_fuzzing.py has each target's examples. */
 #include <assert.h>
 
+#include "clock_query.h"
 #include "fuzzer.h"
 #include "labels.h"
 
@@ -119,6 +120,17 @@ static bool fuzz_receipt(maskvote_sensor *sensor, maskvote_span input)
            (!sections[MASKVOTE_SECTION_RECEIPT].data && sections[MASKVOTE_SECTION_TOKEN].size_bytes == 4);
 }
 
+/* A valid proof is stored. */
+static bool fuzz_clock_proof(maskvote_sensor *sensor, maskvote_span input)
+{
+    const maskvote_span content = maskvote_verify_clock_proof(input, sensor->config.secret, MASKVOTE_TEXT("12345678"));
+    maskvote_clock_reading reading;
+    sensor->timing.models = &sensor->models;
+    maskvote_parse_clock_reading(sensor, input, 0, &reading);
+    return maskvote_parse_clock_reading(sensor, content, 0, &reading) &&
+           maskvote_save_record(&sensor->storage, "checkpoint", content.data, content.size_bytes);
+}
+
 /* A whole start and wake, which also parse the clock and the usage. They store the airtime and the next wake, but an
  * unsigned reply must change no model, label or batch, and must end the wake within the budget. */
 static bool fuzz_wake(maskvote_sensor *sensor, maskvote_span input)
@@ -192,6 +204,7 @@ const fuzz_target fuzz_targets[] = {
     {"fetch_reply", fuzz_fetch_reply},
     {"signed_section", fuzz_signed_section},
     {"receipt", fuzz_receipt},
+    {"clock_proof", fuzz_clock_proof},
     {"wake", fuzz_wake},
     {NULL, NULL},
 };

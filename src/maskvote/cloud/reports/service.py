@@ -17,8 +17,10 @@ from maskvote.cloud.reports.uploads import CURSOR_TABLE, UploadReader
 from maskvote.cloud.state.assignments import list_sensor_gateways
 from maskvote.cloud.state.cluster_state import ClusterState
 from maskvote.protocol import report_backhaul as messages
+from maskvote.protocol.clock_proofs import encode_clock_proof
 from maskvote.protocol.device_status import DEVICE_ROW
 from maskvote.protocol.keys import parse_node_name
+from maskvote.protocol.sensor_messages import CLOCK_ID_SIZE_BYTES, ClockReading
 from maskvote.runtime.credentials import Credentials
 from maskvote.runtime.host import Callback, Host
 
@@ -32,7 +34,8 @@ class ReportService:
     def __init__(self, host: Host, state: ClusterState, credentials: Credentials) -> None:
         self._host, self._state = host, state
         self.clock, self._tokens = ClusterClock(host), TokenKeys(host, credentials)
-        admission = ReportAdmission(host, state, Keyring(state, credentials.signing_key), self._tokens)
+        self._keyring, self._clock_id = Keyring(state, credentials.signing_key), b""
+        admission = ReportAdmission(host, state, self._keyring, self._tokens)
         self.records, self.migrated = admission.records, admission.migrated
         self.contacts = ContactTable(host, state, self.clock, CONTACT_TABLE, messages.CONTACT_ROW)
         self.devices = ContactTable(host, state, self.clock, DEVICE_TABLE, DEVICE_ROW)
@@ -136,6 +139,8 @@ class ReportService:
             case messages.ClockReply():
                 self.clock.handle_reply(peer, message)
                 self._send_token()
+            case messages.ClockProofRequest():
+                self._host.send(peer, self._build_clock_proof(message))
             case messages.TokenKey():
                 self._tokens.set_key(index, message.key)
             case _:
@@ -154,6 +159,13 @@ class ReportService:
             self._uploads.reset_cursor(key)
         elif table == TOKEN_KEY_TABLE:
             self._tokens.write_row(key)
+
+    def _build_clock_proof(self, request: messages.ClockProofRequest) -> messages.ClockProof:
+        self._clock_id = self._clock_id or self._host.get_random_bytes(CLOCK_ID_SIZE_BYTES)
+        reading = ClockReading(self._clock_id, int(self._host.duration_clock.get_time_s()) % 2**32)
+        key = self._keyring.find_key(request.sensor, request.key_generation)
+        data = b"" if key is None else encode_clock_proof(reading, key, request.nonce)
+        return messages.ClockProof(request.sensor, request.nonce, data)
 
     def _load_tables(self) -> None:
         for table in self.tables.values():

@@ -1,11 +1,13 @@
 #include "fetching.h"
 
+#include "clock_query.h"
 #include "labels.h"
 #include "pending_votes.h"
 #include "report_queries.h"
 
 #define MAX_REPEAT_COUNT 6 /* for omitted sections, which a gateway could claim forever */
-#define CLOCK_ID_SIZE_BYTES 4
+
+typedef enum { LEDGER_CORRECTED, LEDGER_NEEDS_PROOF, LEDGER_SECTION_MALFORMED } ledger_result;
 
 /* The gateways take turns, from `slot` on. Only the first has a limit on its attempts. */
 typedef struct {
@@ -110,29 +112,27 @@ static bool apply_updates(maskvote_sensor *sensor, uint32_t slot, const maskvote
     return result == MASKVOTE_UPDATE_ACCEPTED;
 }
 
-/* Return whether the other gateway's clock is needed. A forged usage fills only this one's share. */
-static bool correct_ledger(maskvote_sensor *sensor, uint32_t slot, const maskvote_span *sections, int64_t start_ms)
+/* A forged usage fills only this gateway's share. */
+static ledger_result correct_ledger(maskvote_sensor *sensor, uint32_t slot, const maskvote_span *sections,
+                                    int64_t start_ms)
 {
     maskvote_budget *budget = &sensor->budget;
     maskvote_reader usage = MASKVOTE_READER(sections[MASKVOTE_SECTION_USAGE]);
-    maskvote_reader clock = MASKVOTE_READER(sections[MASKVOTE_SECTION_CLOCK]);
-    const bool has_clock = budget->has_missed_time && clock.rest.data;
+    const maskvote_span clock = sections[MASKVOTE_SECTION_CLOCK];
+    const bool has_clock = budget->has_missed_time && clock.data;
     const uint32_t usage_bytes = usage.rest.data ? maskvote_read_varint(&usage) : 0;
-    maskvote_clock_reading reading = {.own_time_ms = maskvote_get_time_ms(&sensor->timing),
-                                      .clock_id = maskvote_read_integer(&clock, CLOCK_ID_SIZE_BYTES)};
-    reading.time_ms = INT64_C(1000) * maskvote_read_varint(&clock);
-    reading.error_ms = 1000 + reading.own_time_ms - start_ms; /* The reading is rounded down. */
-    if (!maskvote_is_read_complete(&usage) || (has_clock && !maskvote_is_read_complete(&clock)))
-        return true;
+    maskvote_clock_reading reading;
+    if (!maskvote_is_read_complete(&usage) ||
+        (has_clock && !maskvote_parse_clock_reading(sensor, clock, start_ms, &reading)))
+        return LEDGER_SECTION_MALFORMED;
     const uint32_t max_bytes = maskvote_get_share_bytes(sensor, slot, MASKVOTE_CONTINUATION_SHARE);
     sensor->gateways[slot].is_consulted = usage_bytes <= max_bytes;
     budget->has_missed_time = false;
     maskvote_update_ledger(&budget->ledger);
-    /* Without planned sleeps, the sensor's own clock may stop. */
-    const bool is_unconfirmed =
-        has_clock && maskvote_apply_clock_reading(&budget->ledger, slot, &reading, !sensor->board->can_power_off);
+    const bool may_have_stopped = has_clock && maskvote_apply_clock_reading(&budget->ledger, slot, &reading);
     maskvote_apply_usage(budget, slot, MASKVOTE_MIN(usage_bytes, max_bytes));
-    return is_unconfirmed;
+    /* Without planned sleeps, the sensor's own clock may stop. */
+    return may_have_stopped && !sensor->board->can_power_off ? LEDGER_NEEDS_PROOF : LEDGER_CORRECTED;
 }
 
 /* Return whether all gateways have said, with authentication, that the sensor is revoked. */
@@ -198,10 +198,12 @@ maskvote_link_result maskvote_fetch_updates(maskvote_sensor *sensor, uint32_t *s
         const maskvote_label_result labels =
             maskvote_apply_label_page(&sensor->journal, &sensor->clips, &sensor->models, reply->sections);
         is_suspect |= labels == MASKVOTE_LABELS_REFUSED; /* The gateway may forge labels in every reply. */
-        if (!is_resumed && !sensor->gateways[*slot].is_consulted)
-            is_suspect |= correct_ledger(sensor, *slot, reply->sections, start_ms);
+        const bool is_new = !is_resumed && !sensor->gateways[*slot].is_consulted;
+        const ledger_result ledger = is_new ? correct_ledger(sensor, *slot, reply->sections, start_ms) : LEDGER_CORRECTED;
         maskvote_keep_receipt(&receipts, *slot, reply->sections);
         maskvote_finish_reports(sensor, &receipts, true);
+        is_suspect |= ledger == LEDGER_SECTION_MALFORMED ||
+                      (ledger == LEDGER_NEEDS_PROOF && !maskvote_query_cloud_clock(sensor, *slot));
         /* A resumed reply's header is old, and a newer version may exist. */
         if (is_resumed || labels == MASKVOTE_LABELS_INCOMPLETE ||
             (reply->sections[MASKVOTE_SECTION_OMITTED].data && repeat_count++ < MAX_REPEAT_COUNT)) {

@@ -124,37 +124,33 @@ void maskvote_close_reservations(maskvote_ledger *ledger, uint32_t slot)
     }
 }
 
-bool maskvote_apply_clock_reading(maskvote_ledger *ledger, uint32_t slot, const maskvote_clock_reading *reading,
-                                  bool is_own_optional)
+bool maskvote_apply_clock_reading(maskvote_ledger *ledger, uint32_t slot, const maskvote_clock_reading *reading)
 {
-    maskvote_gateway_clock *clock = &ledger->checkpoint.clocks[slot], *other = &ledger->checkpoint.clocks[1 - slot];
+    maskvote_gateway_clock *clocks = ledger->checkpoint.clocks, *clock = clocks + slot;
     const int64_t own_gain_ms = reading->own_time_ms - ledger->header.time_ms - ledger->checkpoint.own_offset_ms;
     const int64_t gain_ms = reading->time_ms - ledger->header.time_ms - clock->offset_ms;
-    const bool needs_both = is_own_optional && own_gain_ms < MIN_MISSED_MS;
-    bool is_late = clock->is_known || other->is_known;
+    bool is_late = clocks[0].is_known || clocks[1].is_known || clocks[MASKVOTE_CLOUD_SLOT].is_known;
     if (clock->is_known && clock->clock_id == reading->clock_id && gain_ms > -MIN_MISSED_MS) {
-        const int64_t higher_ms = MASKVOTE_MAX(own_gain_ms, gain_ms);
-        int64_t missed_ms = MASKVOTE_MIN(own_gain_ms, gain_ms); /* the second highest gain */
-        if (is_own_optional && other->is_known && other->gain_ms > missed_ms)
-            missed_ms = MASKVOTE_MIN(other->gain_ms, higher_ms);
-        clock->gain_ms = gain_ms;
+        const int64_t missed_ms = slot == MASKVOTE_CLOUD_SLOT ? gain_ms : MASKVOTE_MIN(own_gain_ms, gain_ms);
         if (missed_ms < MIN_MISSED_MS)
-            return needs_both;
+            return own_gain_ms < MIN_MISSED_MS;
         advance_time(ledger, missed_ms, (uint32_t)((uint64_t)(missed_ms + INTERVAL_MS - 1) / INTERVAL_MS));
-        /* The other clock's new offset is known if two clocks have covered the whole interval. */
-        other->is_known &= !clock->is_late && own_gain_ms >= missed_ms;
-        other->offset_ms += higher_ms - missed_ms;
-        other->gain_ms = 0;
-        other->is_late = is_late = false;
+        /* The other clocks' new offsets are known if two clocks have covered the whole interval. */
+        const bool are_offsets_known = !clock->is_late && own_gain_ms >= missed_ms;
+        for (maskvote_gateway_clock *other = clocks; other <= clocks + MASKVOTE_CLOUD_SLOT; other++) {
+            other->is_known &= are_offsets_known;
+            other->offset_ms += MASKVOTE_MAX(own_gain_ms, gain_ms) - missed_ms;
+            other->is_late = false;
+        }
+        is_late = false;
     }
     if (!is_late) {
         ledger->checkpoint_charges = ledger->charges;
         ledger->checkpoint.own_offset_ms = reading->own_time_ms - ledger->header.time_ms;
     }
     clock->offset_ms = reading->time_ms + reading->error_ms - ledger->header.time_ms;
-    clock->gain_ms = 0;
     clock->clock_id = reading->clock_id;
     clock->is_known = true;
     clock->is_late = is_late;
-    return needs_both;
+    return own_gain_ms < MIN_MISSED_MS;
 }

@@ -1,13 +1,15 @@
 /* The stored record of a sensor's recent airtime; the reference is maskvote.sensor.ledger.
  *
  * Its clock counts only time that the board's counter has measured, so it never runs ahead of real time. Time without
- * power expires a charge only if two other clocks show it. A `slot` is that of a maskvote_gateway. */
+ * power expires a charge only if a cloud node's clock shows it, or both a gateway's and the sensor's own.
+ * A `slot` is that of a maskvote_gateway. */
 #ifndef MASKVOTE_LEDGER_H
 #define MASKVOTE_LEDGER_H
 
 #include "storage.h"
 
 #define MASKVOTE_LEDGER_INTERVAL_COUNT 33
+#define MASKVOTE_CLOUD_SLOT MASKVOTE_MAX_GATEWAY_COUNT /* only for a clock reading */
 #define MASKVOTE_CHARGE_LIFETIME_MS 3660000 /* an hour, and a margin for a fast counter */
 /* A missing reply may still come within an hour. */
 #define MASKVOTE_RESERVATION_LIFETIME_MS (3600000 + MASKVOTE_CHARGE_LIFETIME_MS)
@@ -20,7 +22,6 @@ typedef struct {
 /* Each offset is a clock's reading less the ledger's time. */
 typedef struct {
     int64_t offset_ms; /* at the checkpoint, or at a later reading if `is_late` */
-    int64_t gain_ms;   /* on the ledger, from then to its latest reading */
     uint32_t clock_id;
     bool is_known, is_late;
 } maskvote_gateway_clock;
@@ -34,7 +35,7 @@ typedef struct {
     } header;
     struct {
         int64_t own_offset_ms;
-        maskvote_gateway_clock clocks[MASKVOTE_MAX_GATEWAY_COUNT];
+        maskvote_gateway_clock clocks[MASKVOTE_CLOUD_SLOT + 1];
     } checkpoint;
     maskvote_charges charges, checkpoint_charges;
 } maskvote_ledger;
@@ -61,9 +62,8 @@ void maskvote_add_charge(maskvote_ledger *ledger, uint32_t slot, uint32_t interv
 /* A gateway that has answered the latest request answers no earlier one, so those reservations count from now. */
 void maskvote_close_reservations(maskvote_ledger *ledger, uint32_t slot);
 
-/* Count the time that the ledger has missed since its checkpoint. With `is_own_optional`, both gateways' clocks
- * suffice. Return whether they are needed. */
-bool maskvote_apply_clock_reading(maskvote_ledger *ledger, uint32_t slot, const maskvote_clock_reading *reading,
-                                  bool is_own_optional);
+/* Count the time that the ledger has missed since its checkpoint. Return whether the sensor's own clock shows no missed
+ * time, as if it had stopped. */
+bool maskvote_apply_clock_reading(maskvote_ledger *ledger, uint32_t slot, const maskvote_clock_reading *reading);
 
 #endif

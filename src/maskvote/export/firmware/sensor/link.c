@@ -147,7 +147,7 @@ static void record_reply(maskvote_sensor *sensor, const sent_attempt *attempt, b
     const maskvote_session *session = client->session;
     maskvote_contact *contact = &sensor->link.contacts[session->gateway->slot];
     const bool is_vote = !client->download;
-    if (client->has_header) {
+    if (client->has_header && !is_query) {
         const float airtime_s =
             8 * (float)(size_bytes + MASKVOTE_DATAGRAM_OVERHEAD_BYTES) / sensor->config.bits_per_second;
         sensor->header_counter_ms = maskvote_read_counter_ms(&sensor->storage) - maskvote_convert_to_ms(airtime_s);

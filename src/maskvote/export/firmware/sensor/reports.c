@@ -1,7 +1,5 @@
 #include "reports.h"
 
-#include "crypto.h"
-
 #define MAC_SIZE_BYTES 8
 #define ESCAPED_BOOT_COUNT 3u
 
@@ -26,11 +24,17 @@ static void write_batch(maskvote_writer *writer, const maskvote_batch *batch, ma
         maskvote_write_varint(writer, 2u * batch->positive_count);
 }
 
+bool maskvote_derive_report_key(maskvote_span secret, uint8_t key[MASKVOTE_KEY_SIZE_BYTES])
+{
+    return maskvote_expand_key(secret, MASKVOTE_TEXT("maskvote report 1\0\0\0\0\0\0\0\0"), key,
+                               MASKVOTE_KEY_SIZE_BYTES);
+}
+
 static bool compute_report_mac(maskvote_span secret, uint32_t release, maskvote_span content, uint8_t *mac)
 {
     uint8_t key[MASKVOTE_KEY_SIZE_BYTES], prefix[4];
     maskvote_write_integer(&MASKVOTE_WRITER(prefix, sizeof prefix), release, sizeof prefix);
-    return maskvote_expand_key(secret, MASKVOTE_TEXT("maskvote report 1\0\0\0\0\0\0\0\0"), key, sizeof key) &&
+    return maskvote_derive_report_key(secret, key) &&
            maskvote_compute_mac(MASKVOTE_SPAN(key, sizeof key), MASKVOTE_SPAN(prefix, sizeof prefix), content, mac,
                                 MAC_SIZE_BYTES);
 }

@@ -2,6 +2,7 @@
 #ifndef MASKVOTE_REPORTS_H
 #define MASKVOTE_REPORTS_H
 
+#include "crypto.h"
 #include "journal.h"
 
 #define MASKVOTE_MAX_REPORT_BATCH_COUNT 64u
@@ -18,6 +19,8 @@ typedef struct {
     uint32_t release, first_number, batch_count;
     maskvote_token token;
 } maskvote_report;
+
+bool maskvote_derive_report_key(maskvote_span secret, uint8_t key[MASKVOTE_KEY_SIZE_BYTES]);
 
 /* `held_release` is that of the request which carries the report. */
 void maskvote_write_report(maskvote_writer *writer, const maskvote_report *report, maskvote_journal *journal,

@@ -2,7 +2,7 @@
 
 #define OWNER_RECORD "owner"
 /* Records are structures as this build lays them out. A change of one needs a new format, and a migration. */
-#define STATE_FORMAT 2
+#define STATE_FORMAT 3
 #define MIN_BLOCK_SIZE_BYTES 512u
 /* Bounds the names and the small records. littlefs fills at most half of each metadata pair, and at least a quarter. */
 #define METADATA_SIZE_BYTES 3072u
