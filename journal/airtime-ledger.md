@@ -90,5 +90,7 @@ no downtime asks, once per start. A new leader has another clock, which loses on
 ## Unpaid probes
 
 A sensor that started during an outage kept its schedule, so the uptime that pays for its probes accumulated, and the next start waited for all of it: 7.06 h after a day with rounds of 5 s.
-Each retry now follows that uptime. Limiting the sum to the ledger's lifetime would still have left 2 h. The backoff ended at the longest sleep, there 10 s. It now ends at no less than 20 minutes,
-the longest sleep of a small fleet at the default period, and that day has under 200 wakes. So with shorter rounds, a sensor returns up to 1/16 of its outage late.
+Each wake now discards the earlier wakes' share. Limiting the sum to the ledger's lifetime would still have left 2 h.
+
+That sensor also retried every 10 s, its longest sleep. We built a backoff to 20 minutes, with each retry after that uptime, and the day had under 200 wakes. It was undone: such a sensor
+is reachable again long before it wakes, which breaks P10.

@@ -1,5 +1,4 @@
 from maskvote.sensor.agent import WakeResult
-from maskvote.sensor.schedule import WakeScheduler
 from tests.sensor.radio_harness import RadioNetwork
 
 
@@ -12,12 +11,11 @@ def test_a_failed_wake_that_outlasts_the_retry_interval_is_followed_by_a_sleep()
         assert agent.next_wake_s > agent.host.duration_clock.get_time_s()
 
 
-def test_a_day_without_contact_takes_few_wakes_and_a_reset_then_adds_no_sleep():
-    network, results = RadioNetwork(1, period_s=5), []
+def test_a_reset_after_a_long_outage_waits_only_for_the_last_wakes_probes():
+    network, radio = RadioNetwork(1, period_s=5), {"bits_per_second": 140_000}
     network.get_delays = lambda _: []
-    WakeScheduler(agent := network.boot_sensor(), lambda _: None, results.append).start()
-    network.clock.advance_time(86400)
-    sleep_s = agent.next_wake_s - network.clock.time_s
+    network.start_scheduler(agent := network.boot_sensor(**radio))
+    network.clock.advance_time(2 * 3600)
     agent.stop()
     agent.host.flush()
-    assert network.boot_sensor().budget.get_required_uptime_s() <= sleep_s <= 1200 and len(results) < 200
+    assert network.boot_sensor(**radio).budget.get_required_uptime_s() < 60

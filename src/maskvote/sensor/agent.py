@@ -160,16 +160,13 @@ class SensorAgent:
 
     def _run_fetch(self) -> Task[WakeResult]:
         timing, self._wake_s = self.timing, self.host.duration_clock.get_time_s()
+        self.budget.start_wake()
         result = yield from self._fetcher.fetch_reply(self.is_abstaining)
         if not isinstance(result, Failure):
             return (yield from self._handle_reply(*result))
-        timing.handle_failure(
-            self._wake_s, result is Failure.UNREACHABLE, self.budget.get_required_uptime_s()
-        )
+        timing.handle_failure(self._wake_s, result is Failure.UNREACHABLE)
         if self._fetcher.is_revoked and timing.is_in_outage and not self.votes.record.unlogged_rounds:
-            self.next_wake_s = max(
-                self.next_wake_s, self.host.duration_clock.get_time_s() + timing.max_sleep_s
-            )
+            self.next_wake_s = self.host.duration_clock.get_time_s() + timing.max_sleep_s
         return WakeResult[result.name]
 
     def _handle_reply(self, gateway_index: int, reply: FetchReply) -> Task[WakeResult]:

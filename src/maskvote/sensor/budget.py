@@ -12,7 +12,7 @@ Each rule names the faults that it covers:
 - Without `--once`, a cloud node's authenticated clock also suffices, once per start (for restarts without a
   real-time clock).
 - After a boot with a fifth of the budget used, unanswered requests cost minutes of running time before the
-  next wake; `--once` waits for it (for outages without power).
+  next start's wake; `--once` waits for it (for outages without power).
 - At each start, the gateway says what it has metered in the last hour, and the ledger adopts a higher figure
   (for a marker restored with the state).
 - A ledger that is lost, damaged or behind the start marker silences the sensor for two hours (for restored
@@ -94,6 +94,10 @@ class AirtimeBudget:
     def get_required_uptime_s(self) -> float:
         """Return how long to run before the next wake. Without a gateway, nothing else drains the ledger."""
         return max(0.0, self._ledger.probe_time_s - self._update_ledger().time_s)
+
+    def start_wake(self) -> None:
+        """Only the last wake's probes are paid for, or a run's would add up, and delay the next start."""
+        self._ledger.probe_time_s = 0.0
 
     def get_cost_bytes(self, size_bytes: int) -> int:
         return self._copy_count * (size_bytes + DATAGRAM_OVERHEAD_BYTES)

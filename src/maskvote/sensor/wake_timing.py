@@ -11,8 +11,7 @@ from maskvote.sensor.state import WAKE_TABLE, SensorStore
 # The retry interval is at least this share of the outage so far. The fleet's retries then grow only with the
 # logarithm of an outage's length, and it is back within that share of it.
 OUTAGE_BACKOFF_SHARE = 1 / 16
-# The backoff ends at the longest sleep, but not below this: with rounds of seconds, it would drain a battery.
-MIN_BACKOFF_LIMIT_S = 1200
+MAX_BACKOFF_FACTOR = 48
 RETRY_JITTER = 0.25
 POLL_RETRY_JITTERS = 1.0, 0.5  # before and in an outage, since a whole district may have booted together
 MIN_SLEEP_PERIODS = 1 / 128
@@ -109,25 +108,21 @@ class WakeTiming:
         self.next_wake_s, self.is_paced = self._host.duration_clock.get_time_s() + sleep_s, True
         return is_forged
 
-    def handle_failure(self, wake_s: float, is_unreachable: bool, required_uptime_s: float) -> None:
-        """Schedule the repetition of a fetch that began at `wake_s`.
-
-        It follows `required_uptime_s`, which would otherwise accumulate, and be due at the next start.
-        """
+    def handle_failure(self, wake_s: float, is_unreachable: bool) -> None:
+        """Schedule the repetition of a fetch that began at `wake_s`, within the longest sleep."""
         row, now_s = self._row, self._host.duration_clock.get_time_s()
-        interval_s, limit_s = self._get_retry_interval_s(), max(self.max_sleep_s, MIN_BACKOFF_LIMIT_S)
-        factor = max(1.0, min(OUTAGE_BACKOFF_SHARE * row.outage_length, limit_s / interval_s))
+        max_factor = MAX_BACKOFF_FACTOR * row.longest_period_s / row.round_period_s
+        factor = min(max(1.0, OUTAGE_BACKOFF_SHARE * row.outage_length), max_factor)
         row.outage_length += factor * is_unreachable
         self.save_rows()
-        delay_s = min(factor * interval_s, limit_s)
+        delay_s = min(factor * self._get_retry_interval_s(), self.max_sleep_s)
         is_poll = is_unreachable and row.retry_periods > 1
         jitter = POLL_RETRY_JITTERS[self.is_in_outage] if is_poll else RETRY_JITTER * self.is_in_outage
         delay_s *= 1 - jitter * self._draw_share()
         if not is_unreachable:
             delay_s = min(max(delay_s, min(MIN_BUDGET_DELAY_S, row.longest_period_s)), MAX_BUDGET_DELAY_S)
         # A wake that has outlasted the delay must still be followed by a sleep, in which `--once` exits.
-        retry_s = (wake_s if wake_s + delay_s > now_s else now_s) + delay_s
-        self.next_wake_s = max(retry_s, now_s + required_uptime_s)
+        self.next_wake_s = (wake_s if wake_s + delay_s > now_s else now_s) + delay_s
         is_vote_due = (
             self._models.version.is_training and row.retry_periods == 1 and self.deadline_s <= wake_s
         )

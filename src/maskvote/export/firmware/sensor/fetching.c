@@ -155,10 +155,9 @@ static void finish_failed_fetch(maskvote_sensor *sensor, maskvote_receipts *rece
     maskvote_wake_timing *timing = &sensor->timing;
     const bool is_revoked = record_refusals(sensor);
     maskvote_finish_reports(sensor, receipts, false);
-    maskvote_schedule_after_failure(timing, wake_ms, is_unreachable, maskvote_get_required_uptime_ms(&sensor->budget));
-    const int64_t poll_ms = maskvote_get_time_ms(timing) + maskvote_convert_to_ms(maskvote_get_max_sleep_s(timing));
+    maskvote_schedule_after_failure(timing, wake_ms, is_unreachable);
     if (is_revoked && maskvote_is_in_outage(timing) && !sensor->votes.unlogged_count)
-        timing->next_wake_ms = MASKVOTE_MAX(timing->next_wake_ms, poll_ms);
+        timing->next_wake_ms = maskvote_get_time_ms(timing) + maskvote_convert_to_ms(maskvote_get_max_sleep_s(timing));
 }
 
 maskvote_link_result maskvote_fetch_updates(maskvote_sensor *sensor, uint32_t *slot, maskvote_fetch_reply *reply)
@@ -166,6 +165,8 @@ maskvote_link_result maskvote_fetch_updates(maskvote_sensor *sensor, uint32_t *s
     const maskvote_client *client = &sensor->workspace.radio.client;
     const int64_t wake_ms = maskvote_get_time_ms(&sensor->timing);
     attempt_plan plan = plan_attempts(sensor);
+    /* Only the last wake's probes are paid for, or a run's would add up, and delay the next start. */
+    sensor->budget.ledger.header.probe_time_ms = 0;
     send_urgent_reports(sensor, plan.slot);
 
     maskvote_link_result failure = MASKVOTE_LINK_UNREACHABLE;

@@ -7,7 +7,7 @@
 #define INVITED_SLEEP_PERIODS 2
 #define MIN_SLEEP_PERIODS (1.0f / 128)
 #define OUTAGE_BACKOFF_SHARE (1.0f / 16) /* The retry interval is at least this share of the outage so far. */
-#define MIN_BACKOFF_LIMIT_S 1200.0f /* With rounds of seconds, the longest sleep would drain a battery. */
+#define MAX_BACKOFF_FACTOR 48
 #define RETRY_JITTER 0.25f
 /* After a wake without budget, a forged retry interval causes no busy loop, and no idle budget. */
 #define MIN_BUDGET_DELAY_S 60.0f
@@ -114,26 +114,22 @@ bool maskvote_schedule_after_reply(maskvote_wake_timing *timing, const maskvote_
     return timing->record.was_sleep_limited && knows_limit;
 }
 
-void maskvote_schedule_after_failure(maskvote_wake_timing *timing, int64_t wake_ms, bool is_unreachable,
-                                     int64_t required_uptime_ms)
+void maskvote_schedule_after_failure(maskvote_wake_timing *timing, int64_t wake_ms, bool is_unreachable)
 {
     const float period_s = timing->record.round_period_s, longest_period_s = timing->record.longest_period_s;
-    const float interval_s = get_retry_interval_s(timing);
-    const float limit_s = get_maximum(maskvote_get_max_sleep_s(timing), MIN_BACKOFF_LIMIT_S);
-    const float factor =
-        get_maximum(1.0f, MASKVOTE_MIN(OUTAGE_BACKOFF_SHARE * timing->record.outage_length, limit_s / interval_s));
+    const float factor = clamp_value(OUTAGE_BACKOFF_SHARE * timing->record.outage_length, 1.0f,
+                                     MAX_BACKOFF_FACTOR * longest_period_s / period_s);
     timing->record.outage_length += is_unreachable ? factor : 0.0f;
     const bool is_in_outage = maskvote_is_in_outage(timing);
     float jitter = is_in_outage ? RETRY_JITTER : 0.0f;
     if (is_unreachable && timing->record.retry_periods > 1) /* A whole district may have booted together. */
         jitter = is_in_outage ? 0.5f : 1.0f;
-    float delay_s = MASKVOTE_MIN(factor * interval_s, limit_s);
+    float delay_s = clamp_value(factor * get_retry_interval_s(timing), 0.0f, maskvote_get_max_sleep_s(timing));
     delay_s *= 1 - jitter * draw_share(timing);
     if (!is_unreachable)
         delay_s = clamp_value(delay_s, MASKVOTE_MIN(MIN_BUDGET_DELAY_S, longest_period_s), MAX_BUDGET_DELAY_S);
     const int64_t now_ms = maskvote_get_time_ms(timing), delay_ms = maskvote_convert_to_ms(delay_s);
-    const int64_t retry_ms = (wake_ms + delay_ms > now_ms ? wake_ms : now_ms) + delay_ms;
-    timing->next_wake_ms = MASKVOTE_MAX(retry_ms, now_ms + required_uptime_ms);
+    timing->next_wake_ms = (wake_ms + delay_ms > now_ms ? wake_ms : now_ms) + delay_ms;
 
     const int64_t deadline_ms = timing->record.deadline_ms;
     timing->is_paced = true;

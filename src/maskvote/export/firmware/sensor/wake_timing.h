@@ -39,10 +39,8 @@ bool maskvote_is_in_outage(const maskvote_wake_timing *timing);
 
 /* Return whether the reply's sleep is forged. */
 bool maskvote_schedule_after_reply(maskvote_wake_timing *timing, const maskvote_fetch_reply *reply);
-/* Schedule the repetition of a fetch that began at `wake_ms`. It follows `required_uptime_ms`, which would otherwise
- * accumulate, and be due at the next start. */
-void maskvote_schedule_after_failure(maskvote_wake_timing *timing, int64_t wake_ms, bool is_unreachable,
-                                     int64_t required_uptime_ms);
+/* Schedule the repetition of a fetch that began at `wake_ms`. */
+void maskvote_schedule_after_failure(maskvote_wake_timing *timing, int64_t wake_ms, bool is_unreachable);
 /* Add one wake per round, halfway to the deadline. */
 void maskvote_schedule_vote_retry(maskvote_wake_timing *timing);
 /* The delay is random, since many sensors record at the same hour. */
