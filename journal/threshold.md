@@ -48,3 +48,22 @@ The share of sites between the background and the loud leaks was 7 to 8% against
 but a tenth of the sensors can set it, and would then cost the first fleet 5 points.
 
 Capping each district at the median district's weight would let attackers in many small districts dominate, so the cap is the third largest.
+
+## Releases from few clips
+
+The tables above score last versions. A release from 40 or 60 clips has a better fit than its version, so the same rise left it only 2.5 to 6% false positives, and up to 4 points below its best threshold.
+Points lost against that one, on 35 releases of seeds 1 to 7, attacked or not. *Holders* is `hide_leaks+n300+d6+leak_free90`, with 40 clips; the others have 60, and a tenth labelled:
+
+| Threshold | Holders: attack-free | Attacked | `builtin` | `field` | `independent_a` | `utility` | Worst run |
+|---|---|---|---|---|---|---|---|
+| Before | 1.21 | 1.87 | 0.72 | 0.26 | 0.55 | 1.43 | 4.0 |
+| A rise of at most 3 / √clips | 1.18 | 1.63 | 0.27 | 0.26 | 0.07 | 1.43 | 3.9 |
+| No rise | 0.43 | 0.41 | 0.44 | 0.26 | 0.50 | 1.43 | 1.9 |
+| `b` = 0.2 | 0.29 | 0.64 | 0.72 | 0.05 | 0.55 | 0.87 | 1.7 |
+| `b` = 0 | 0.26 | 0.32 | 0.72 | 0.12 | 0.55 | 0.50 | 1.4 |
+| `b` = 0, and 3 / √clips | 0.26 | 0.32 | 0.27 | 0.12 | 0.07 | 0.50 | 1.3 |
+| The version's threshold, converted by equal alarm rates on augmented no-leak clips | 0.93 | 1.94 | 1.04 | 0.50 | 1.07 | 2.60 | 4.5 |
+| The 85th percentile of those clips | 0.58 | 0.53 | 0.72 | 0.11 | 3.78 | 0.77 | 6.6 |
+
+We took `b` = 0.1 up to 60 clips, rising to 0.55 at 240, and a rise of at most 0.35. Nothing changes from 240 clips on. One `builtin` fleet with 60 clips and complete labels loses 0.6 by it.
+We had expected the conversion to win, and the limit of 5% false positives to be the cause. That limit was not active in the bad runs: their threshold had been *raised*.

@@ -104,7 +104,9 @@ def complete_round(
     optimizer = apply_posterior(settings, state.optimizer, posterior, trusted, vote_count)
     if optimizer.teacher is None:
         optimizer = msgspec.structs.replace(optimizer, risk_sum=optimizer.risk_sum + result.majority_risk)
-    offset = update_threshold_offset(optimizer.threshold_offset, statistics or {}, result.majority_risk)
+    offset = update_threshold_offset(
+        optimizer.threshold_offset, statistics or {}, result.majority_risk, len(trusted)
+    )
     optimizer = msgspec.structs.replace(optimizer, threshold_offset=offset)
     publication = create_publication(settings, optimizer, trusted)
     diagnostics = RoundDiagnostics(

@@ -17,13 +17,16 @@ from maskvote.model.settings import TrainingSettings
 MAX_CLIP_COUNT, MIN_CLIP_COUNT, SITE_QUANTILE = 32, 4, 0.9
 MAX_STATISTIC = 64.0  # in logits
 MIN_STATISTIC_COUNT = 5
-GAP_SHARE, CLEARANCE = 0.6, 0.55  # The offset in logits is GAP_SHARE * the median statistic + CLEARANCE.
+GAP_SHARE = 0.6  # The offset in logits is GAP_SHARE * the median statistic + a clearance.
+# The clearance is interpolated between these trusted clip counts. A model from few clips separates the
+# classes less, so its faint leaks score just above the background.
+CLEARANCE_CLIP_COUNTS, CLEARANCES = (60, 240), (0.1, 0.55)
 UPDATE_RATE = 0.5
 LAST_ROUND_COUNT, ROUND_INTERVAL = 5, 20
 MAX_TRUSTED_FALSE_POSITIVE_RATE = 0.05  # No statistics can lower the threshold beyond it.
-# Unlabelled leaks can raise the statistics without bound, so the threshold rises by at most this many logits
-# divided by the square root of the trusted clip count.
-MAX_RISE_SCALE = 5.0
+# Unlabelled leaks can raise the statistics without bound, so the threshold rises by at most MAX_RISE logits,
+# and by at most MAX_RISE_SCALE divided by the square root of the trusted clip count.
+MAX_RISE, MAX_RISE_SCALE = 0.35, 5.0
 
 
 def is_statistic_requested(settings: TrainingSettings, step: int) -> bool:
@@ -65,12 +68,13 @@ def combine_statistics(statistics: Mapping[int, NDArray[np.float16]]) -> float |
 
 
 def update_threshold_offset(
-    offset: float, statistics: Mapping[int, NDArray[np.float16]], majority_risk: float
+    offset: float, statistics: Mapping[int, NDArray[np.float16]], majority_risk: float, trusted_count: int
 ) -> float:
     """Return the offset after a round. A round that attackers could dominate leaves it."""
     if (median := combine_statistics(statistics)) is None:
         return offset
-    target = GAP_SHARE * float(np.clip(median, -MAX_STATISTIC, MAX_STATISTIC)) + CLEARANCE
+    clearance = float(np.interp(trusted_count, CLEARANCE_CLIP_COUNTS, CLEARANCES))
+    target = GAP_SHARE * float(np.clip(median, -MAX_STATISTIC, MAX_STATISTIC)) + clearance
     return offset + UPDATE_RATE * (1 - majority_risk) * (target - offset)
 
 
@@ -78,5 +82,5 @@ def select_fleet_threshold(scores: Scores, labels: Flags, offset: float) -> floa
     """Return the threshold, exact in float16, of a release with these `scores` on the trusted clips."""
     fitted = select_threshold(scores, labels)
     lowest = np.quantile(scores[~labels], 1 - MAX_TRUSTED_FALSE_POSITIVE_RATE, method="higher")
-    highest = fitted + MAX_RISE_SCALE / np.sqrt(len(labels))
+    highest = fitted + min(MAX_RISE, MAX_RISE_SCALE / np.sqrt(len(labels)))
     return float(np.float16(np.clip(fitted + offset, min(fitted, float(lowest)), highest)))
