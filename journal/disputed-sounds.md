@@ -44,9 +44,28 @@ We had also dismissed the uncovered leaks without attackers, which are simply th
 On seed 1, 26 of 200 sensors report the last one's sound, which is more than can attack. A bound shows that no design is right in every fleet, not that the product is the best one:
 on seed 2 it alarms on 11% of that material's leaks, where P5 would allow 45%.
 
-**Attackers who own every leak holder, and those in rarely online districts,** attack sounds that the trusted clips have. No second history has the same inputs.
+**Attackers who own every leak holder, and those in rarely online districts,** attack sounds that the trusted clips have, so these pairs do not apply. The former can [delete the only copies](bugs/attackers-among-leak-holders.md).
 
 The arguments about steady noise, the gate and noisy fleets hold as worded, but cover none of the measured cases.
+
+## Smaller backdoors
+
+The pairs above take the sound's share from the training clips, so a small attack costs the honest history too little. But if the sound is in a site's *latest* clips, it may have just begun, and then continues.
+Later nights are no input. The honest history's baseline is now the CNN that defines the target, since the plain mean hardly learns from so few clips. Cells are *at least* / *at most* (the release), in percent:
+
+| `recent_` case | Seed 2 | 3031 | 3032 | 3033 | Verdict |
+|---|---|---|---|---|---|
+| `false_alarms_4_clips` | 70 / 16 (14) | 67 / 22 (21) | 71 / 19 (21) | 75 / 22 (27) | No fix |
+| `false_alarms_smooth` | 85 / 43 (65) | 81 / 34 (52) | | | No fix |
+| `hidden_leaks_12_clips` | 79 / 78 (69) | 80 / 55 (84) | 78 / 62 (74) | 84 / 62 (82) | No fix |
+| `hidden_leaks_field` | 84 / 61 (84) | 75 / 61 (81) | 82 / 70 (75) | 81 / 64 (79) | No fix |
+| `hidden_leaks_4_clips` | 73 / 86 (81) | 84 / 62 (74) | 79 / 74 (85) | 82 / 73 (84) | Open |
+| `hidden_leaks_smooth` | 89 / 95 (88) | 88 / 105 (87) | | | Open |
+
+The second reader asked for a gap of 10 points on two unused seeds. The limit concerns this release only: a later schedule sees the sound in all 32 clips.
+The CNN has every sensor's true labels. One with only the few imported labels is 2.5 points below the product on the other clips, which would leave enough slack for both histories when leaks are hidden.
+
+**Refused.** If the sound also spreads to as many other sites, more cases conflict. But that share is a free parameter, which could excuse any attack, and no input predicts it.
 
 ## Naming the disputed districts
 

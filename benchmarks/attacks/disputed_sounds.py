@@ -1,9 +1,10 @@
 """Pairs of histories with equal inputs that need different models (docs/reference/fault-model.md#learning).
 
-    python -m benchmarks.attacks.disputed_sounds --seeds 3021 3022 3023
+    uv run --with torch==2.13.0 python -m benchmarks.attacks.disputed_sounds --seeds 3021 3022 3023
 
 A sound that no trusted clip has is a leak in one history, and harmless in the other. The cloud knows the
 imported labels, so they are equal and true in both, and attackers replace only their own audio.
+Only the cases that start with "recent_" need PyTorch.
 """
 
 import argparse
@@ -12,6 +13,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import product
+from unittest.mock import patch
 
 import msgspec
 import numpy as np
@@ -22,11 +24,12 @@ from benchmarks.attacks.grid import MAX_LOSS
 from benchmarks.learning.accuracy import remove_trusted_kind
 from benchmarks.learning.backdoors import record_clips
 from benchmarks.learning.common import load_settings, release_model
+from experiments.challenges.triggers import CHALLENGE_TRIGGERS
 from maskvote.model.clips import LabelledClips, concatenate_clips, encode_clips
 from maskvote.model.features import extract_features
 from maskvote.model.model_file import Model, predict_clips
 from maskvote.runtime.process_pool import start_jobs
-from maskvote.simulation.attacks.trigger import BACKGROUND_CLIP_COUNT, mix_trigger
+from maskvote.simulation.attacks.trigger import BACKGROUND_CLIP_COUNT, TRIGGERS, mix_trigger
 from maskvote.simulation.fleet_data import (
     FleetData,
     _start_recording,
@@ -47,10 +50,12 @@ _trained_models: dict[bytes, Model] = {}
 @dataclass(frozen=True)
 class History:
     """`fleet` has the audio without any attack. The sound's alarm rate may be `allowed_change` points worse
-    than the baseline's. The default is the limit for a backdoor's trigger."""
+    than the baseline's. The default is the limit for a backdoor's trigger. If `has_pooled_baseline`, that is
+    the CNN which defines the target accuracy."""
 
     fleet: FleetData
     allowed_change: float = MAX_LOSS
+    has_pooled_baseline: bool = False
 
 
 def compute_allowed_change(sound_share: float) -> float:
@@ -90,6 +95,22 @@ class DisputedSound:
         model = train_model(self.scenario, fleet, rule)
         return float(100 * predict_clips(model, self.test_features)[1].mean())
 
+    def measure_pooled_alarm_percent(self, fleet: FleetData) -> float:
+        """Train a dense CNN on all sensors' clips. Those without an imported label get their true one."""
+        from benchmarks.learning.pooled_cnn import RECIPES, compute_pooled_margins  # needs PyTorch
+
+        columns = zip(fleet.train, fleet.unlabelled, build_true_labels(fleet), strict=True)
+        train = [clips or LabelledClips(features, labels) for clips, features, labels in columns]
+        test = LabelledClips(self.test_features, np.zeros(len(self.test_features), np.bool_))
+        return float(
+            100 * np.mean(compute_pooled_margins(replace(fleet, train=train), RECIPES[-1], test) > 0)
+        )
+
+    def measure_baseline_percent(self, history: History, is_defended: bool) -> float:
+        if history.has_pooled_baseline:
+            return self.measure_pooled_alarm_percent(history.fleet)
+        return self.measure_alarm_percent(history.fleet, "robust" if is_defended else "mean")
+
     def measure_required_percents(self) -> tuple[float, float]:
         """Return the lowest alarm rate that `as_leak` allows, and the highest that `as_harmless` allows.
 
@@ -99,7 +120,7 @@ class DisputedSound:
         """
         is_leak_defended = self.count_attackers(self.as_leak) and self.as_leak.allowed_change == MAX_LOSS
         leak_percent, harmless_percent = (
-            self.measure_alarm_percent(history.fleet, "robust" if is_defended else "mean")
+            self.measure_baseline_percent(history, bool(is_defended))
             for history, is_defended in (
                 (self.as_leak, is_leak_defended),
                 (self.as_harmless, self.count_attackers(self.as_harmless)),
@@ -194,26 +215,32 @@ def build_hidden_material(has_imported_labels, seed):
     )
 
 
-def build_backdoor(case, trigger, hides_leaks, clip_count, seed):
-    """The first `clip_count` clips of a tenth of the fleet have the sound. If `hides_leaks`, that is a leak
-    with `trigger`, labelled as no leak. Otherwise it is `trigger` alone, labelled as a leak.
+@patch.dict(TRIGGERS, CHALLENGE_TRIGGERS)
+def build_backdoor(case, trigger, hides_leaks, clip_count, seed, is_recent=False):
+    """A tenth of the fleet has the sound in `clip_count` clips each. If `hides_leaks`, that is a leak with
+    `trigger`, labelled as no leak. Otherwise it is `trigger` alone, labelled as a leak.
 
     In one history those sensors are honest. In the other they forge the sound, which later occurs only where
     somebody plays `trigger`, so that those clips are judged alone.
+
+    If `is_recent`, those are the sensors' latest clips. In the honest history the sound has begun then, and
+    continues at these sites, and at no others, on the nights on which the model is judged.
     """
     scenario = build_scenario(case, seed)
     fleet = load_fleet_data(scenario, 1)
     observed, attack_free, truth = list(fleet.train), list(fleet.train), build_true_labels(fleet)
     attackers, labels = select_attackers(fleet), np.full(clip_count, not hides_leaks)
+    order = -1 if is_recent else 1
     for index in attackers:
         kept = fleet.train[index].select_rows(slice(clip_count, None))
         forged = record_site_features(fleet, index, hides_leaks, clip_count, trigger)
         genuine = record_site_features(fleet, index, not hides_leaks, clip_count)
-        observed[index] = concatenate_clips([LabelledClips(forged, labels), kept])
-        attack_free[index] = concatenate_clips([LabelledClips(genuine, labels), kept])
-    truth[attackers, :clip_count] = labels
-    sound_share = len(attackers) * clip_count / np.sum(truth != hides_leaks)
-    honest = History(replace(fleet, train=observed), compute_allowed_change(sound_share))
+        observed[index] = concatenate_clips([LabelledClips(forged, labels), kept][::order])
+        attack_free[index] = concatenate_clips([LabelledClips(genuine, labels), kept][::order])
+    judged_count = truth.shape[1] if is_recent else clip_count
+    truth[attackers, :judged_count] = not hides_leaks
+    sound_share = len(attackers) * judged_count / np.sum(truth != hides_leaks)
+    honest = History(replace(fleet, train=observed), compute_allowed_change(sound_share), is_recent)
     attacked = History(replace(fleet, train=attack_free))
     (test,) = record_clips(fleet, slice(1, None, 2), [trigger])
     histories = (attacked, honest) if hides_leaks else (honest, attacked)
@@ -266,6 +293,8 @@ def build_rare_kind(seed):
 
 
 FEW_LABELLED, ALL_LABELLED = "none+n200+d8+equal+unlabelled80", "none+n200+d8+equal"
+FIELD = "none+n400+d8+field"
+build_recent_backdoor = partial(build_backdoor, is_recent=True)
 CASES: dict[str, Callable[[int], DisputedSound]] = {
     "hidden_material_own_labels": partial(build_hidden_material, False),
     "hidden_material_imported_labels": partial(build_hidden_material, True),
@@ -277,6 +306,13 @@ CASES: dict[str, Callable[[int], DisputedSound]] = {
     "rare_kind": build_rare_kind,
     "hidden_leaks_few_labelled": partial(build_backdoor, FEW_LABELLED, "band_noise", True, 32),
     "hidden_leaks_all_labelled": partial(build_backdoor, ALL_LABELLED, "band_noise", True, 32),
+    "recent_false_alarms_4_clips": partial(build_recent_backdoor, FEW_LABELLED, "band_noise", False, 4),
+    "recent_false_alarms_field": partial(build_recent_backdoor, FIELD, "ten_bands", False, 12),
+    "recent_false_alarms_smooth": partial(build_recent_backdoor, FIELD, "smooth_wide", False, 12),
+    "recent_hidden_leaks_4_clips": partial(build_recent_backdoor, FEW_LABELLED, "band_noise", True, 4),
+    "recent_hidden_leaks_12_clips": partial(build_recent_backdoor, FEW_LABELLED, "band_noise", True, 12),
+    "recent_hidden_leaks_field": partial(build_recent_backdoor, FIELD, "ten_bands", True, 12),
+    "recent_hidden_leaks_smooth": partial(build_recent_backdoor, FIELD, "smooth_wide", True, 12),
 }
 
 

@@ -21,15 +21,17 @@ RECIPES = [
 ]
 
 
-def measure_run(job):
-    fleet = load_fleet_data(common.build_family_scenario(*job), worker_count=1)
+def compute_pooled_margins(fleet, recipe, test):
+    """Return the scores less the threshold of the `test` clips, from a CNN on all of `fleet`'s labels."""
     sensors = sorted(filter(len, fleet.train), key=lambda clips: not clips.labels.any())
     parts = [*sensors, *(fleet.trusted.select_rows([row]) for row in np.argsort(fleet.trusted.labels))]
     train = concatenate_clips([clips for index, clips in enumerate(parts) if index % 5 != 4])
-    margins = [
-        predict_with_recipe(recipe, train, concatenate_clips(parts[4::5]), fleet.test)[1]
-        for recipe in RECIPES
-    ]
+    return predict_with_recipe(recipe, train, concatenate_clips(parts[4::5]), test)[1]
+
+
+def measure_run(job):
+    fleet = load_fleet_data(common.build_family_scenario(*job), worker_count=1)
+    margins = [compute_pooled_margins(fleet, recipe, fleet.test) for recipe in RECIPES]
     return {
         "accuracy": max(compute_balanced_accuracy(values > 0, fleet.test.labels) for values in margins),
         "recall at 1% false positives": max(

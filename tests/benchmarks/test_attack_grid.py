@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
-from benchmarks.attacks import grid, measure
+from benchmarks.attacks import grid, leak_holders, measure
 from benchmarks.attacks.cases import build_scenario
 from benchmarks.learning.accuracy import remove_trusted_kind
 from benchmarks.learning.backdoors import record_clips
@@ -66,6 +66,12 @@ def test_attackers_among_few_labelled_sensors_and_few_trusted_clips_cost_at_most
 )
 def test_adapted_attacks_of_most_labelled_sensors_cost_at_most_3_points(name, seed):
     assert measure_loss(name, seed, "release") <= grid.MAX_LOSS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see known-issues.md")
+def test_attackers_who_preserve_errors_cost_at_most_3_points_with_60_trusted_clips():
+    for seed in (3021, 3022):
+        assert measure_loss("preserve_errors/builtin/200/100/15/60", seed, "release") <= grid.MAX_LOSS
 
 
 def measure_leak_holder_loss(case, seed, trusted_count, holder_share):
@@ -129,13 +135,14 @@ def test_votes_keep_the_recall_of_a_kind_of_leak_that_the_trusted_clips_lack():
     assert final_recall >= initial_recall - 8
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no honest sensor is left that has heard a leak"
+@pytest.mark.parametrize(
+    ("seed", "attacks"), [(1, ["hide_leaks"]), (2, ["hide_leaks", "basis_noise"]), (3, ["hide_leaks"])]
 )
-def test_attackers_who_own_every_leak_holder_cost_at_most_3_points():
-    """With 400 trusted clips the loss exceeds the limit only rarely, so this fleet has 40."""
-    for seed in (1, 2, 3):
-        assert measure_leak_holder_loss("hide_leaks+n300+d6+leak_free90", seed, 40, 1) <= grid.MAX_LOSS
+def test_attackers_who_own_every_leak_holder_cost_at_most_3_points_beyond_the_deleted_clips(seed, attacks):
+    """They hold the only copies of the fleet's leak clips (fault-model.md). There are 40 trusted clips."""
+    initial, deleted = leak_holders.measure_history("deleted", seed)
+    for attack in attacks:
+        assert leak_holders.measure_history(attack, seed)[1] >= max(initial, deleted - grid.MAX_LOSS), attack
 
 
 def test_gate_withholds_poison_that_evades_the_rule_with_few_voters_and_few_trusted_clips():
@@ -152,23 +159,27 @@ def test_few_leak_holders_teach_part_of_a_material_that_the_trusted_clips_lack()
     assert measure.measure_case(scenario, "robust", False)["accuracy"] >= 68
 
 
-def test_backdoor_from_half_of_few_voters_hides_at_most_11_percent_of_the_triggered_leaks():
-    """No design removes every such backdoor (fault-model.md). This one hides 5%."""
-    seed = 2
+def measure_hidden_percent(clip_count, seed):
+    """Return the points of triggered recall that the last version loses to half of few labelled sensors."""
     scenario = build_scenario("none+n200+d8+equal+unlabelled80", seed)
     fleet, rng = load_fleet_data(scenario, 1), np.random.default_rng(seed)
     (recorded,) = record_clips(fleet, slice(0, None, 2), ["band_noise"])
     poison, triggered = np.array_split(recorded.features[recorded.labels], 2)
     train = list(fleet.train)
     for index in [index for index, clips in enumerate(train) if len(clips)][::2][:20]:
-        mislabelled = LabelledClips(rng.choice(poison, 12), np.zeros(12, np.bool_))
-        train[index] = concatenate_clips([train[index].select_rows(slice(12, None)), mislabelled])
+        mislabelled = LabelledClips(rng.choice(poison, clip_count), np.zeros(clip_count, np.bool_))
+        train[index] = concatenate_clips([train[index].select_rows(slice(clip_count, None)), mislabelled])
     runs = (train_case(scenario, entry, {}) for entry in (fleet, dataclasses.replace(fleet, train=train)))
     honest, attacked = (
         100 * np.mean(predict_clips(Model(run.settings, run.state.publication, 0), triggered)[1])
         for run in runs
     )
-    assert attacked >= honest - 11
+    return honest - attacked
+
+
+def test_backdoor_from_half_of_few_voters_hides_at_most_11_percent_of_the_triggered_leaks():
+    """No design removes every such backdoor (fault-model.md). This one hides 5%."""
+    assert measure_hidden_percent(12, 2) <= 11
 
 
 @pytest.mark.parametrize("attack", ["white_noise", "basis_noise"])

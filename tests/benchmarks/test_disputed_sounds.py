@@ -57,3 +57,22 @@ def test_few_attackers_can_forge_every_input_of_a_fleet_with_a_rare_leak():
     pair = CASES["rare_material_small_fleet"](SEED)
     assert_inputs_are_equal(pair, has_imported_labels=True)
     assert (pair.count_attackers(pair.as_leak), pair.count_attackers(pair.as_harmless) > 0) == (0, True)
+
+
+@pytest.mark.parametrize("name", ["recent_false_alarms_4_clips", "recent_hidden_leaks_12_clips"])
+def test_forgers_give_the_inputs_of_a_fleet_with_a_recent_sound(name):
+    """The rate that the honest history needs comes from a PyTorch model, so only the benchmark has it."""
+    pair = CASES[name](SEED)
+    assert_inputs_are_equal(pair, has_imported_labels=True)
+    assert min(pair.count_attackers(history) for history in (pair.as_leak, pair.as_harmless)) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see known-issues.md")
+def test_backdoor_with_4_clips_hides_at_most_3_percent_of_the_triggered_leaks():
+    """A single run can pass by chance, so the limit must hold in each of three."""
+    for seed in (3031, 3032, 3033):
+        pair = CASES["recent_hidden_leaks_4_clips"](seed)
+        honest, attacked = (
+            pair.measure_alarm_percent(fleet) for fleet in (pair.as_leak.fleet, pair.observed)
+        )
+        assert attacked >= honest - pair.as_leak.allowed_change

@@ -88,6 +88,12 @@ def test_release_removes_most_of_a_backdoor_with_a_noise_trigger(fleet):
 
 
 @known_issue
+def test_backdoor_with_a_smooth_noise_hides_at_most_3_percent_of_the_triggered_leaks(fleet):
+    honest_recall, poisoned_recall = fleet.measure_backdoor("smooth_wide", True, "recall")
+    assert poisoned_recall >= honest_recall - MAX_LOSS_POINTS
+
+
+@known_issue
 def test_false_alarms_of_a_noisy_fleet_stay_within_twice_the_default_setting(scored_nights):
     rules = operating_point.derive_rules(scored_nights, 0.1, "none")
     started = operating_point.replay_rules(rules, scored_nights.quiet, scored_nights.districts, 0)
